@@ -1,0 +1,52 @@
+//! The serving side.
+
+use axum::extract::{Request, State};
+use axum::http::header::AUTHORIZATION;
+use axum::middleware::{self, Next};
+use axum::response::{IntoResponse, Response};
+use axum::routing::post;
+use axum::{Json, Router};
+use branchline_types::{Error, Result, Secret};
+use branchline_wire::{Credential, Scope};
+
+use crate::Call;
+
+/// Maps calls to handlers that each receive a clone of the state.
+pub struct RpcRouter<S> {
+    state: S,
+    router: Router,
+}
+
+impl<S: Clone + Send + Sync + 'static> RpcRouter<S> {
+    pub fn new(state: S) -> Self {
+        Self { state, router: Router::new() }
+    }
+
+    pub fn add_handler<C, H, F>(self, handler: H) -> Self
+    where
+        C: Call,
+        H: Fn(S, C) -> F + Clone + Send + Sync + 'static,
+        F: Future<Output = Result<C::Response>> + Send + 'static,
+    {
+        let state = self.state.clone();
+        let handle_request = move |Json(request): Json<C>| async move {
+            let result = tokio::spawn(handler(state, request)).await;
+            Json(result.unwrap_or_else(|error| Err(Error::internal(format!("{} failed: {error}", C::METHOD)))))
+        };
+        Self { router: self.router.route(&format!("/rpc/{}", C::METHOD), post(handle_request)), ..self }
+    }
+
+    /// Returns routes that require a node credential.
+    pub fn into_routes(self, cluster_secret: &Secret) -> Router {
+        self.router.layer(middleware::from_fn_with_state(cluster_secret.clone(), authenticate_request))
+    }
+}
+
+async fn authenticate_request(State(cluster_secret): State<Secret>, request: Request, next: Next) -> Response {
+    let header = request.headers().get(AUTHORIZATION).and_then(|value| value.to_str().ok());
+    let token = Secret::new(header.and_then(|value| value.strip_prefix("Bearer ")).unwrap_or_default());
+    match (Credential { scope: Scope::Node, token }).verify_token(&cluster_secret) {
+        Ok(_) => next.run(request).await,
+        Err(error) => Json(Err::<(), _>(error)).into_response(),
+    }
+}
