@@ -1,0 +1,81 @@
+//! Linearizable reads and writes.
+
+use std::sync::Arc;
+
+use branchline_types::{Error, Result};
+
+use crate::record::format_key;
+use crate::store::Store;
+use crate::store::etcd::EtcdStore;
+use crate::store::memory::MemoryStore;
+use crate::{EtcdConfig, Record, RecordKey, Revision, TableCache, Transaction, Versioned};
+
+/// Clones share one connection. After an `Unavailable` error, a transaction may or may not have been applied.
+#[derive(Clone)]
+pub struct Metadata {
+    store: Arc<dyn Store>,
+}
+
+impl Metadata {
+    pub fn new(store: Arc<dyn Store>) -> Self {
+        Self { store }
+    }
+
+    /// Connects on first use. It requires a Tokio runtime.
+    pub fn connect_to_etcd(config: EtcdConfig) -> Result<Self> {
+        Ok(Self::new(Arc::new(EtcdStore::new(config)?)))
+    }
+
+    /// For tests and simulation.
+    pub fn create_in_memory() -> Self {
+        Self::new(Arc::new(MemoryStore::default()))
+    }
+
+    pub async fn get_record<R: Record>(&self, key: &R::Key) -> Result<Option<Versioned<R>>> {
+        let entry = self.store.get_entry(&format_key::<R>(key)).await?;
+        entry.as_ref().map(Versioned::decode_entry).transpose()
+    }
+
+    /// Returns `NotFound` for an absent record.
+    pub async fn get_required<R: Record>(&self, key: &R::Key) -> Result<Versioned<R>> {
+        let build_error = || Error::not_found(format!("metadata key {} does not exist", format_key::<R>(key)));
+        self.get_record(key).await?.ok_or_else(build_error)
+    }
+
+    /// Returns one snapshot of the records under `prefix`, in key order. The prefix `&()` selects the whole table.
+    pub async fn list_records<R: Record>(&self, prefix: &impl RecordKey) -> Result<Vec<Versioned<R>>> {
+        let (entries, _) = self.store.list_entries(&format_key::<R>(prefix)).await?;
+        entries.iter().map(Versioned::decode_entry).collect()
+    }
+
+    /// Returns the new revision, or `None` if a condition failed.
+    pub async fn commit_transaction(&self, transaction: Transaction) -> Result<Option<Revision>> {
+        self.store.commit_transaction(transaction.conditions, transaction.operations).await
+    }
+
+    /// Writes unconditionally.
+    pub async fn put_record<R: Record>(&self, record: &R) -> Result<()> {
+        self.commit_transaction(Transaction::new().put_record(record)).await.map(drop)
+    }
+
+    /// Applies `modify` to an existing record by compare-and-swap, repeating on conflict, and returns the result.
+    pub async fn update_record<R: Record>(
+        &self,
+        key: &R::Key,
+        mut modify: impl FnMut(&mut R) -> Result<()>,
+    ) -> Result<Versioned<R>> {
+        loop {
+            let mut record = self.get_required::<R>(key).await?;
+            modify(&mut record.value)?;
+            let transaction = Transaction::new().require_unchanged(&record).put_record(&record.value);
+            if let Some(revision) = self.commit_transaction(transaction).await? {
+                return Ok(Versioned { value: record.value, revision });
+            }
+        }
+    }
+
+    /// Loads a table, and follows it until every clone of the cache is dropped. Create one per table and process.
+    pub async fn watch_table<R: Record>(&self) -> Result<TableCache<R>> {
+        TableCache::start(self.store.clone()).await
+    }
+}

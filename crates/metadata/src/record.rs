@@ -1,0 +1,101 @@
+//! How records map to keys and values.
+
+use std::fmt::Debug;
+use std::ops::Deref;
+
+use branchline_types::{BranchId, ComputeId, DatabaseId, Error, NodeName, Result, ShardId};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::store::Entry;
+
+/// The stored format's version is part of every key.
+const KEY_ROOT: &str = "branchline/v1";
+
+/// etcd's cluster-wide modification counter. It is positive.
+pub type Revision = i64;
+
+pub trait Record: Serialize + DeserializeOwned + Clone + Debug + Send + Sync + 'static {
+    const TABLE: &'static str;
+    type Key: RecordKey;
+
+    fn get_key(&self) -> Self::Key;
+}
+
+/// A key, or a prefix of a table's keys: `DatabaseId` is a prefix of `BranchId`, and `A` is a prefix of `(A, B)`.
+pub trait RecordKey: Send + Sync {
+    /// Returns path components that each end with `/`.
+    fn format_path(&self) -> String;
+}
+
+macro_rules! implement_record_key {
+    ($($key:ty),*) => {
+        $(impl RecordKey for $key {
+            fn format_path(&self) -> String {
+                format!("{self}/")
+            }
+        })*
+    };
+}
+implement_record_key!(DatabaseId, ComputeId, NodeName, ShardId, String, u64);
+
+impl RecordKey for () {
+    fn format_path(&self) -> String {
+        String::new()
+    }
+}
+
+impl RecordKey for BranchId {
+    fn format_path(&self) -> String {
+        format!("{}/{:016x}/", self.get_database(), self.get_number())
+    }
+}
+
+impl<A: RecordKey, B: RecordKey> RecordKey for (A, B) {
+    fn format_path(&self) -> String {
+        self.0.format_path() + &self.1.format_path()
+    }
+}
+
+pub(crate) fn format_key<R: Record>(key: &impl RecordKey) -> String {
+    format!("{KEY_ROOT}/{}/{}", R::TABLE, key.format_path())
+}
+
+/// A record with the revision of its last modification.
+#[derive(Clone, Debug)]
+pub struct Versioned<R> {
+    pub value: R,
+    pub revision: Revision,
+}
+
+impl<R> Deref for Versioned<R> {
+    type Target = R;
+
+    fn deref(&self) -> &R {
+        &self.value
+    }
+}
+
+impl<R: Record> Versioned<R> {
+    pub(crate) fn decode_entry(entry: &Entry) -> Result<Self> {
+        let value = serde_json::from_slice(&entry.value)
+            .map_err(|error| Error::corruption(format!("metadata key {} is malformed: {error}", entry.key)))?;
+        Ok(Self { value, revision: entry.revision })
+    }
+}
+
+/// Implements [`Record`]: `define_record!(Type, "table", KeyType, |record| record.key)`.
+#[macro_export]
+macro_rules! define_record {
+    ($record:ty, $table:literal, $key:ty, |$value:ident| $get_key:expr) => {
+        impl $crate::Record for $record {
+            const TABLE: &'static str = $table;
+            type Key = $key;
+
+            fn get_key(&self) -> $key {
+                let $value = self;
+                $get_key
+            }
+        }
+    };
+}

@@ -1,0 +1,61 @@
+//! Branches, and the limits of cleanup.
+
+use branchline_types::{BranchId, ComputeId, DatabaseId, ForkPoint, Lsn, Timestamp};
+use serde::{Deserialize, Serialize};
+
+use crate::define_record;
+
+/// Written by controllers. It outlives the branch's deletion for as long as a descendant exists. Once it is absent,
+/// nodes discard their local state of the branch, and controllers delete its objects.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BranchRecord {
+    pub id: BranchId,
+    pub name: String,
+    /// The branch that the user named as the source. Storage follows `ancestry` instead.
+    pub parent: Option<BranchId>,
+    /// The time that the user named as the target, or else the commit time at the fork point.
+    pub parent_time: Option<Timestamp>,
+    /// The logs that precede this branch's own, nearest first, with strictly decreasing LSNs. It is immutable and empty
+    /// for a root branch. Each entry pins the page versions that are visible at it.
+    pub ancestry: Vec<ForkPoint>,
+    pub created_at: Timestamp,
+    pub expires_at: Option<Timestamp>,
+    pub is_protected: bool,
+    pub deleted_at: Option<Timestamp>,
+}
+define_record!(BranchRecord, "branches", BranchId, |branch| branch.id);
+
+/// Reserves the name of a branch that is not deleted.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct BranchNameRecord {
+    pub name: String,
+    pub id: BranchId,
+}
+define_record!(BranchNameRecord, "branch-names", (DatabaseId, String), |record| (
+    record.id.get_database(),
+    record.name.clone()
+));
+
+/// Below `lsn`, cleanup keeps only the versions that are visible at `lsn` or at a pin. Controllers advance it, and an
+/// absent record allows no cleanup.
+///
+/// A transaction that adds a pin requires that this record is unchanged and not above the pin. Cleanup reads this
+/// record first and the pins second, both linearizably, so it sees every pin below the horizon that it uses.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HorizonRecord {
+    pub branch: BranchId,
+    pub lsn: Lsn,
+    /// Every time from this one resolves to at least `lsn`.
+    pub time: Timestamp,
+}
+define_record!(HorizonRecord, "horizons", BranchId, |horizon| horizon.branch);
+
+/// Holds the horizon at or below `lsn` for a reader that follows the log, such as a warming standby. Its holder
+/// advances and deletes it. Cleanup uses the lesser of the horizon and these records.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReaderPinRecord {
+    pub branch: BranchId,
+    pub holder: ComputeId,
+    pub lsn: Lsn,
+}
+define_record!(ReaderPinRecord, "reader-pins", (BranchId, ComputeId), |pin| (pin.branch, pin.holder));

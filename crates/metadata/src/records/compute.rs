@@ -1,0 +1,51 @@
+//! Desired and observed state of PostgreSQL servers.
+
+use std::path::PathBuf;
+
+use branchline_types::{BranchId, ComputeId, NodeName};
+use serde::{Deserialize, Serialize};
+
+use crate::define_record;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ComputeSpec {
+    pub id: ComputeId,
+    pub node: NodeName,
+    /// A stock PostgreSQL installation on `node`, or `None` for the agent's default.
+    pub postgres_directory: Option<PathBuf>,
+}
+
+/// The server that a branch should have. Controllers write it; it is absent for a stopped branch.
+///
+/// The named agent runs the server and restarts it after a crash. Only that compute may open an epoch.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ComputeRecord {
+    pub branch: BranchId,
+    pub primary: ComputeSpec,
+}
+define_record!(ComputeRecord, "computes", BranchId, |compute| compute.branch);
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ComputeState {
+    Starting,
+    /// The postmaster with process ID `pid` accepts connections at `address` (`HOST:PORT`).
+    Running {
+        address: String,
+        pid: u32,
+        is_warm: bool,
+    },
+    /// The last start failed, and the agent will retry.
+    Failed {
+        message: String,
+    },
+}
+
+/// Written by the compute's agent, which deletes it once the server has stopped.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ComputeStatusRecord {
+    pub branch: BranchId,
+    pub id: ComputeId,
+    pub state: ComputeState,
+}
+define_record!(ComputeStatusRecord, "compute-statuses", (BranchId, ComputeId), |status| (status.branch, status.id));

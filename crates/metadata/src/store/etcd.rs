@@ -1,0 +1,247 @@
+//! The store on a real etcd cluster.
+
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
+
+use async_trait::async_trait;
+use branchline_types::{Error, Result, Secret};
+use futures::{Stream, StreamExt, stream};
+use parking_lot::Mutex;
+use prost::Message;
+use serde::{Deserialize, Serialize};
+use tonic::codegen::http::uri::PathAndQuery;
+use tonic::metadata::{Ascii, MetadataValue};
+use tonic::transport::{Channel, Endpoint};
+use tonic::{Code, Request, Status, Streaming};
+use tonic_prost::ProstCodec;
+
+use super::etcd_messages::*;
+use super::{Condition, Entry, Event, EventStream, Operation, Store};
+use crate::Revision;
+
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
+/// etcd closes a connection that pings more often than every 5 s.
+const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(6);
+const MAX_RESPONSE_BYTES: usize = 1 << 30;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct EtcdConfig {
+    /// Client URLs, such as `http://127.0.0.1:2379`.
+    pub endpoints: Vec<String>,
+    pub user: String,
+    pub password: Secret,
+}
+
+struct Member {
+    channel: Channel,
+    token: Mutex<Option<MetadataValue<Ascii>>>,
+}
+
+pub struct EtcdStore {
+    config: EtcdConfig,
+    members: Vec<Member>,
+    /// The member that receives requests. It advances when that member fails.
+    member_index: AtomicUsize,
+}
+
+fn convert_status(status: Status) -> Error {
+    let message = format!("etcd request failed: {}", status.message());
+    match status.code() {
+        Code::InvalidArgument | Code::PermissionDenied if !is_token_rejected(&status) => Error::internal(message),
+        _ => Error::unavailable(message),
+    }
+}
+
+/// etcd rejects these requests before it applies them, so repeating one is safe.
+fn is_token_rejected(status: &Status) -> bool {
+    status.code() == Code::Unauthenticated || status.message().contains("revision in header is old")
+}
+
+fn build_prefix_range(prefix: &str) -> KeyRange {
+    let stem = prefix.strip_suffix('/').unwrap_or_else(|| panic!("prefix={prefix} does not end with a slash"));
+    KeyRange { key: prefix.to_owned(), range_end: format!("{stem}0") }
+}
+
+fn convert_key_value(pair: KeyValue) -> Entry {
+    Entry { key: pair.key, value: pair.value, revision: pair.mod_revision }
+}
+
+impl Member {
+    async fn open_stream<Q: Message + 'static, R: Message + Default + 'static>(
+        &self,
+        method: &'static str,
+        messages: impl Stream<Item = Q> + Send + 'static,
+        token: Option<MetadataValue<Ascii>>,
+    ) -> Result<Streaming<R>, Status> {
+        let mut request = Request::new(messages);
+        // Without this header, a watch on a partitioned member stalls silently.
+        request.metadata_mut().insert("hasleader", MetadataValue::from_static("true"));
+        if let Some(token) = token {
+            request.metadata_mut().insert("token", token);
+        }
+        let mut client = tonic::client::Grpc::new(self.channel.clone()).max_decoding_message_size(MAX_RESPONSE_BYTES);
+        client.ready().await.map_err(|error| Status::unavailable(error.to_string()))?;
+        Ok(client.streaming(request, PathAndQuery::from_static(method), ProstCodec::default()).await?.into_inner())
+    }
+
+    async fn send_request<R: Message + Default + 'static>(
+        &self,
+        method: &'static str,
+        message: impl Message + 'static,
+        token: Option<MetadataValue<Ascii>>,
+    ) -> Result<R, Status> {
+        let mut responses = self.open_stream(method, stream::iter([message]), token).await?;
+        let response = responses.message().await?.ok_or_else(|| Status::unavailable("empty response"))?;
+        responses.trailers().await?;
+        Ok(response)
+    }
+
+    async fn get_token(&self, config: &EtcdConfig) -> Result<MetadataValue<Ascii>, Status> {
+        if let Some(token) = self.token.lock().clone() {
+            return Ok(token);
+        }
+        let request = AuthRequest { name: config.user.clone(), argument: config.password.expose_value().to_owned() };
+        let response: AuthenticateResponse =
+            self.send_request("/etcdserverpb.Auth/Authenticate", request, None).await?;
+        let token: MetadataValue<Ascii> = response.token.parse().map_err(|_| Status::internal("malformed token"))?;
+        Ok(self.token.lock().insert(token).clone())
+    }
+}
+
+impl EtcdStore {
+    pub fn new(config: EtcdConfig) -> Result<Self> {
+        if config.endpoints.is_empty() {
+            return Err(Error::invalid_input("no etcd endpoint is configured"));
+        }
+        let create_member = |url: &String| {
+            let endpoint = Endpoint::from_shared(url.clone())
+                .map_err(|error| Error::invalid_input(format!("etcd endpoint {url:?} is not a URL: {error}")))?;
+            let endpoint = endpoint.connect_timeout(REQUEST_TIMEOUT).http2_keep_alive_interval(KEEP_ALIVE_INTERVAL);
+            Ok(Member { channel: endpoint.keep_alive_timeout(REQUEST_TIMEOUT).connect_lazy(), token: Mutex::new(None) })
+        };
+        let members = config.endpoints.iter().map(create_member).collect::<Result<_>>()?;
+        Ok(Self { config, members, member_index: AtomicUsize::new(0) })
+    }
+
+    /// Creates the configured user with etcd's `root` role on a new cluster, and makes credentials mandatory. It is
+    /// idempotent. etcd requires that the user is named `root`.
+    pub async fn enable_authentication(&self) -> Result<()> {
+        let member = &self.members[0];
+        if member.get_token(&self.config).await.is_ok() {
+            return Ok(());
+        }
+        let (user, password) = (self.config.user.as_str(), self.config.password.expose_value());
+        for (method, name, argument) in [
+            ("/etcdserverpb.Auth/RoleAdd", "root", ""),
+            ("/etcdserverpb.Auth/UserAdd", user, password),
+            ("/etcdserverpb.Auth/UserGrantRole", user, "root"),
+            ("/etcdserverpb.Auth/AuthEnable", "", ""),
+        ] {
+            let request = AuthRequest { name: name.to_owned(), argument: argument.to_owned() };
+            match member.send_request::<Empty>(method, request, None).await {
+                Err(status) if !status.message().contains("already exists") => return Err(convert_status(status)),
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+
+    /// Runs `operation` on the current member with a valid token. A failure selects the next member.
+    async fn call_member<'a, T, F: Future<Output = Result<T, Status>>>(
+        &'a self,
+        operation: impl Fn(&'a Member, Option<MetadataValue<Ascii>>) -> F,
+    ) -> Result<T> {
+        let index = self.member_index.load(Ordering::Relaxed);
+        let member = &self.members[index];
+        let attempt = async {
+            match operation(member, Some(member.get_token(&self.config).await?)).await {
+                Err(status) if is_token_rejected(&status) => {
+                    member.token.lock().take();
+                    operation(member, Some(member.get_token(&self.config).await?)).await
+                }
+                result => result,
+            }
+        };
+        let timeout_status = |_| Status::unavailable(format!("no response within {REQUEST_TIMEOUT:?}"));
+        tokio::time::timeout(REQUEST_TIMEOUT, attempt).await.map_err(timeout_status).flatten().map_err(|status| {
+            self.member_index.store((index + 1) % self.members.len(), Ordering::Relaxed);
+            convert_status(status).add_context(&self.config.endpoints[index])
+        })
+    }
+
+    /// Reads are idempotent, so a failed one is repeated on each other member.
+    async fn read_range(&self, range: KeyRange) -> Result<RangeResponse> {
+        let mut remaining_attempts = self.members.len();
+        loop {
+            remaining_attempts -= 1;
+            let method = "/etcdserverpb.KV/Range";
+            match self.call_member(|member, token| member.send_request(method, range.clone(), token)).await {
+                Err(error) if error.is_retryable() && remaining_attempts > 0 => {}
+                result => return result,
+            }
+        }
+    }
+}
+
+#[async_trait]
+impl Store for EtcdStore {
+    async fn get_entry(&self, key: &str) -> Result<Option<Entry>> {
+        let mut response = self.read_range(KeyRange { key: key.to_owned(), range_end: String::new() }).await?;
+        Ok(response.kvs.pop().map(convert_key_value))
+    }
+
+    async fn list_entries(&self, prefix: &str) -> Result<(Vec<Entry>, Revision)> {
+        let response = self.read_range(build_prefix_range(prefix)).await?;
+        Ok((response.kvs.into_iter().map(convert_key_value).collect(), response.header.revision))
+    }
+
+    async fn commit_transaction(
+        &self,
+        conditions: Vec<Condition>,
+        operations: Vec<Operation>,
+    ) -> Result<Option<Revision>> {
+        let convert_condition = |condition| {
+            let (result, key, revision) = match condition {
+                Condition::HasRevision { key, revision } => (COMPARE_EQUAL, key, revision),
+                Condition::Exists { key } => (COMPARE_GREATER, key, 0),
+            };
+            Compare { result, target: TARGET_MOD_REVISION, key, mod_revision: Some(revision) }
+        };
+        let convert_operation = |operation| match operation {
+            Operation::Put { key, value } => RequestOp { put: Some(PutRequest { key, value }), delete_range: None },
+            Operation::DeletePrefix { prefix } => {
+                RequestOp { put: None, delete_range: Some(build_prefix_range(&prefix)) }
+            }
+        };
+        let request = TxnRequest {
+            compare: conditions.into_iter().map(convert_condition).collect(),
+            success: operations.into_iter().map(convert_operation).collect(),
+        };
+        let response: TxnResponse = self
+            .call_member(|member, token| member.send_request("/etcdserverpb.KV/Txn", request.clone(), token))
+            .await?;
+        Ok(response.succeeded.then_some(response.header.revision))
+    }
+
+    async fn watch_entries(&self, prefix: &str, first_revision: Revision) -> Result<EventStream> {
+        let KeyRange { key, range_end } = build_prefix_range(prefix);
+        let request = WatchRequest { create: WatchCreateRequest { key, range_end, start_revision: first_revision } };
+        let responses: Streaming<WatchResponse> = self
+            .call_member(|member, token| {
+                let messages = stream::iter([request.clone()]).chain(stream::pending());
+                member.open_stream("/etcdserverpb.Watch/Watch", messages, token)
+            })
+            .await?;
+        let convert_event = |event: WatchEvent| match event.is_delete {
+            true => Event::Delete { key: event.kv.key },
+            false => Event::Put(convert_key_value(event.kv)),
+        };
+        let convert_response = move |response: Result<WatchResponse, Status>| match response.map_err(convert_status)? {
+            WatchResponse { canceled: true, cancel_reason, .. } => {
+                Err(Error::unavailable(format!("etcd canceled the watch: {cancel_reason}")))
+            }
+            WatchResponse { events, .. } => Ok(events.into_iter().map(convert_event).collect()),
+        };
+        Ok(responses.map(convert_response).boxed())
+    }
+}

@@ -1,0 +1,140 @@
+//! The fields of etcd's v3 gRPC messages that Branchline uses.
+//!
+//! They are declared here because generated etcd clients need `protoc` at build time. A `oneof` is declared as optional
+//! fields, which has the same encoding.
+
+use prost::Message;
+
+#[derive(Clone, Message)]
+pub struct Empty {}
+
+#[derive(Clone, Message)]
+pub struct ResponseHeader {
+    #[prost(int64, tag = "3")]
+    pub revision: i64,
+}
+
+#[derive(Clone, Message)]
+pub struct KeyValue {
+    #[prost(string, tag = "1")]
+    pub key: String,
+    #[prost(int64, tag = "3")]
+    pub mod_revision: i64,
+    #[prost(bytes = "vec", tag = "5")]
+    pub value: Vec<u8>,
+}
+
+/// `RangeRequest` and `DeleteRangeRequest`.
+#[derive(Clone, Message)]
+pub struct KeyRange {
+    #[prost(string, tag = "1")]
+    pub key: String,
+    #[prost(string, tag = "2")]
+    pub range_end: String,
+}
+
+#[derive(Clone, Message)]
+pub struct RangeResponse {
+    #[prost(message, required, tag = "1")]
+    pub header: ResponseHeader,
+    #[prost(message, repeated, tag = "2")]
+    pub kvs: Vec<KeyValue>,
+}
+
+#[derive(Clone, Message)]
+pub struct PutRequest {
+    #[prost(string, tag = "1")]
+    pub key: String,
+    #[prost(bytes = "vec", tag = "2")]
+    pub value: Vec<u8>,
+}
+
+pub const COMPARE_EQUAL: i32 = 0;
+pub const COMPARE_GREATER: i32 = 1;
+pub const TARGET_MOD_REVISION: i32 = 2;
+
+#[derive(Clone, Message)]
+pub struct Compare {
+    #[prost(int32, tag = "1")]
+    pub result: i32,
+    #[prost(int32, tag = "2")]
+    pub target: i32,
+    #[prost(string, tag = "3")]
+    pub key: String,
+    #[prost(int64, optional, tag = "6")]
+    pub mod_revision: Option<i64>,
+}
+
+#[derive(Clone, Message)]
+pub struct RequestOp {
+    #[prost(message, optional, tag = "2")]
+    pub put: Option<PutRequest>,
+    #[prost(message, optional, tag = "3")]
+    pub delete_range: Option<KeyRange>,
+}
+
+#[derive(Clone, Message)]
+pub struct TxnRequest {
+    #[prost(message, repeated, tag = "1")]
+    pub compare: Vec<Compare>,
+    #[prost(message, repeated, tag = "2")]
+    pub success: Vec<RequestOp>,
+}
+
+#[derive(Clone, Message)]
+pub struct TxnResponse {
+    #[prost(message, required, tag = "1")]
+    pub header: ResponseHeader,
+    #[prost(bool, tag = "2")]
+    pub succeeded: bool,
+}
+
+#[derive(Clone, Message)]
+pub struct WatchCreateRequest {
+    #[prost(string, tag = "1")]
+    pub key: String,
+    #[prost(string, tag = "2")]
+    pub range_end: String,
+    #[prost(int64, tag = "3")]
+    pub start_revision: i64,
+}
+
+#[derive(Clone, Message)]
+pub struct WatchRequest {
+    #[prost(message, required, tag = "1")]
+    pub create: WatchCreateRequest,
+}
+
+#[derive(Clone, Message)]
+pub struct WatchEvent {
+    #[prost(bool, tag = "1")]
+    pub is_delete: bool,
+    #[prost(message, required, tag = "2")]
+    pub kv: KeyValue,
+}
+
+#[derive(Clone, Message)]
+pub struct WatchResponse {
+    #[prost(bool, tag = "4")]
+    pub canceled: bool,
+    #[prost(string, tag = "6")]
+    pub cancel_reason: String,
+    #[prost(message, repeated, tag = "11")]
+    pub events: Vec<WatchEvent>,
+}
+
+/// `AuthenticateRequest` and `AuthUserAddRequest` (name, password), `AuthUserGrantRoleRequest` (user, role), and
+/// `AuthRoleAddRequest` (name).
+#[derive(Clone, Message)]
+pub struct AuthRequest {
+    #[prost(string, tag = "1")]
+    pub name: String,
+    #[prost(string, tag = "2")]
+    pub argument: String,
+}
+
+#[derive(Clone, Message)]
+pub struct AuthenticateResponse {
+    #[prost(string, tag = "2")]
+    pub token: String,
+}

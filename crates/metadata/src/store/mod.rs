@@ -1,0 +1,61 @@
+//! The untyped key-value interface, so that simulation can replace etcd.
+
+pub mod etcd;
+mod etcd_messages;
+pub mod memory;
+
+use async_trait::async_trait;
+use branchline_types::Result;
+use futures::stream::BoxStream;
+
+use crate::Revision;
+
+#[derive(Clone, Debug)]
+pub struct Entry {
+    pub key: String,
+    pub value: Vec<u8>,
+    pub revision: Revision,
+}
+
+#[derive(Clone, Debug)]
+pub enum Condition {
+    /// An absent key has revision 0.
+    HasRevision {
+        key: String,
+        revision: Revision,
+    },
+    Exists {
+        key: String,
+    },
+}
+
+#[derive(Clone, Debug)]
+pub enum Operation {
+    Put { key: String, value: Vec<u8> },
+    DeletePrefix { prefix: String },
+}
+
+#[derive(Clone, Debug)]
+pub enum Event {
+    Put(Entry),
+    Delete { key: String },
+}
+
+/// Each item holds whole transactions.
+pub type EventStream = BoxStream<'static, Result<Vec<Event>>>;
+
+#[async_trait]
+pub trait Store: Send + Sync {
+    async fn get_entry(&self, key: &str) -> Result<Option<Entry>>;
+
+    /// Returns the entries in key order, and the revision of the snapshot.
+    async fn list_entries(&self, prefix: &str) -> Result<(Vec<Entry>, Revision)>;
+
+    async fn commit_transaction(
+        &self,
+        conditions: Vec<Condition>,
+        operations: Vec<Operation>,
+    ) -> Result<Option<Revision>>;
+
+    async fn watch_entries(&self, prefix: &str, first_revision: Revision) -> Result<EventStream>;
+}

@@ -1,0 +1,93 @@
+//! What every Branchline service receives at start.
+//!
+//! Each service crate exports `async fn run_service(context: NodeContext, listeners: Listeners, config: Config)`, and
+//! calls [`NodeContext::serve_control`] once it is ready for requests.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use axum::Router;
+use axum::routing::get;
+use axum::serve::ListenerExt;
+use branchline_metadata::records::{NodeRecord, NodeRole};
+use branchline_metadata::{Metadata, Transaction};
+use branchline_rpc::calls::GetNodeName;
+use branchline_rpc::{RpcClient, RpcRouter};
+use branchline_types::{Error, NodeName, Result, Secret};
+use branchline_wire::{Credential, Scope};
+use object_store::ObjectStore;
+use parking_lot::Mutex;
+use prometheus_client::registry::Registry;
+
+/// A node's identity and its clients of the rest of the cluster. Clones share the clients.
+#[derive(Clone)]
+pub struct NodeContext {
+    pub name: NodeName,
+    pub role: NodeRole,
+    pub failure_domain: String,
+    /// `HOST:PORT` at which other nodes reach `Listeners::control`.
+    pub control_address: String,
+    /// `HOST:PORT` at which other nodes, or a gateway's clients, reach `Listeners::data`.
+    pub data_address: String,
+    pub data_directory: PathBuf,
+    pub cluster_secret: Secret,
+    pub metadata: Metadata,
+    pub objects: Arc<dyn ObjectStore>,
+    pub rpc: RpcClient,
+    pub metrics: Arc<Mutex<Registry>>,
+}
+
+/// Bound sockets in blocking mode.
+pub struct Listeners {
+    /// Control calls, health, metrics and, on a controller, the HTTP API.
+    pub control: std::net::TcpListener,
+    /// Data-path frames or, on a gateway, the PostgreSQL protocol. Controllers and compute agents drop it.
+    pub data: std::net::TcpListener,
+}
+
+impl NodeContext {
+    pub fn issue_node_credential(&self) -> Credential {
+        Credential::issue(&self.cluster_secret, Scope::Node)
+    }
+
+    /// Registers the node, then serves `routes` with the routes that all nodes have. It returns only on failure.
+    pub async fn serve_control(&self, listener: std::net::TcpListener, routes: Router) -> Result<()> {
+        self.register_node().await?;
+        let common_calls = RpcRouter::new(self.name.clone()).add_handler(|name, GetNodeName| async { Ok(name) });
+        let metrics = self.metrics.clone();
+        let encode_metrics = move || async move {
+            let mut text = String::new();
+            prometheus_client::encoding::text::encode(&mut text, &metrics.lock()).expect("writing to a string");
+            text
+        };
+        let routes = routes
+            .merge(common_calls.into_routes(&self.cluster_secret))
+            .route("/health", get(|| async { "ok" }))
+            .route("/metrics", get(encode_metrics));
+        listener.set_nonblocking(true)?;
+        let listener = tokio::net::TcpListener::from_std(listener)?.tap_io(|socket| drop(socket.set_nodelay(true)));
+        Ok(axum::serve(listener, routes).await?)
+    }
+
+    async fn register_node(&self) -> Result<()> {
+        loop {
+            let existing = self.metadata.get_record::<NodeRecord>(&self.name).await?;
+            if let Some(existing) = existing.as_ref().filter(|existing| existing.role != self.role) {
+                return Err(Error::refused(format!("node name {} is in use by a {}", self.name, existing.role)));
+            }
+            let record = NodeRecord {
+                name: self.name.clone(),
+                role: self.role,
+                failure_domain: self.failure_domain.clone(),
+                control_address: self.control_address.clone(),
+                data_address: self.data_address.clone(),
+                is_reachable: true,
+                is_draining: existing.as_ref().is_some_and(|existing| existing.is_draining),
+            };
+            let transaction = Transaction::new().require_current(&self.name, existing.as_ref()).put_record(&record);
+            if self.metadata.commit_transaction(transaction).await?.is_some() {
+                return Ok(());
+            }
+        }
+    }
+}
