@@ -21,6 +21,8 @@ pub struct BranchRecord {
     pub created_at: Timestamp,
     pub expires_at: Option<Timestamp>,
     pub is_protected: bool,
+    /// Name of the API token that created the branch, unless that was the cluster's own token.
+    pub owner: Option<String>,
     pub deleted_at: Option<Timestamp>,
 }
 define_record!(BranchRecord, "branches", BranchId, |branch| branch.id);

@@ -15,6 +15,8 @@ pub struct DatabaseRecord {
     /// False until the root branch holds a complete PostgreSQL cluster. Users cannot see such a database.
     pub is_ready: bool,
     pub retention_seconds: u64,
+    /// No earlier time is restorable: the first state's time, or the start of retention when it was last lengthened.
+    pub history_start: Timestamp,
     /// Bound on the sum of a compute's shared buffers and local page cache.
     pub cache_bytes: u64,
     /// PostgreSQL settings of every compute.

@@ -1,0 +1,90 @@
+//! Branches, restores and swaps.
+
+use std::path::PathBuf;
+
+use branchline_types::{Lsn, Timestamp};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+/// A point in a branch's history.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Target {
+    /// Includes every commit that was acknowledged before the request.
+    #[default]
+    Head,
+    /// Includes exactly the transactions whose commit time is at or before this time.
+    #[schema(value_type = String)]
+    Time(Timestamp),
+    /// Includes exactly the WAL records that end at or before this LSN.
+    #[schema(value_type = String)]
+    Lsn(Lsn),
+    /// Includes everything before the commit record of this 32-bit or 64-bit transaction ID.
+    BeforeXid(u64),
+}
+
+/// `POST /v1/databases/{database}/branches` returns a [`Branch`]. It starts no server.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct CreateBranch {
+    pub name: String,
+    /// Defaults to `main`.
+    pub parent: Option<String>,
+    #[serde(default)]
+    pub target: Target,
+    pub ttl_seconds: Option<u64>,
+}
+
+/// `POST /v1/databases/{database}/branches/{branch}/restore` returns the new [`Branch`] once it serves the endpoints.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct RestoreBranch {
+    pub target: Target,
+    /// Defaults to `restore-` and the current time.
+    pub name: Option<String>,
+    #[serde(default)]
+    pub endpoints: Vec<String>,
+}
+
+/// `POST /v1/databases/{database}/branches/{branch}/swap` returns the [`Branch`] once its new server accepts writes.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct SwapCompute {
+    pub node: Option<String>,
+    #[schema(value_type = Option<String>)]
+    pub postgres_directory: Option<PathBuf>,
+    pub timeout_millis: Option<u64>,
+    #[serde(default)]
+    pub force: bool,
+}
+
+/// `GET /v1/databases/{database}/branches` (an array, oldest first) and `GET …/branches/{branch}`. It is also the result
+/// of `POST …/branches/{branch}/undelete`, `…/protect` and `…/unprotect`.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Branch {
+    pub name: String,
+    pub database: String,
+    pub parent: Option<String>,
+    #[schema(value_type = Option<String>)]
+    pub parent_lsn: Option<Lsn>,
+    #[schema(value_type = Option<String>, format = DateTime)]
+    pub parent_time: Option<Timestamp>,
+    #[schema(value_type = String, format = DateTime)]
+    pub created_at: Timestamp,
+    #[schema(value_type = Option<String>, format = DateTime)]
+    pub expires_at: Option<Timestamp>,
+    pub protected: bool,
+    /// The endpoints that point to this branch.
+    pub endpoints: Vec<String>,
+    /// Null unless a server is running.
+    pub compute: Option<Compute>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Compute {
+    pub node: String,
+    /// Process ID of the postmaster.
+    pub pid: u32,
+    /// Bypasses the gateway.
+    pub direct_uri: String,
+}

@@ -1,0 +1,17 @@
+//! Nodes.
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+/// `GET /v1/nodes` returns an array of these. `POST /v1/nodes/{node}/drain` returns one once the node has no work.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Node {
+    pub name: String,
+    pub role: String,
+    pub address: String,
+    pub failure_domain: String,
+    pub reachable: bool,
+    pub draining: bool,
+    /// Computes, shards or log replicas, according to the role.
+    pub assignment_count: usize,
+}

@@ -1,0 +1,82 @@
+//! Databases and endpoints.
+
+use std::collections::BTreeMap;
+
+use branchline_types::Timestamp;
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+/// `POST /v1/databases` returns a [`Database`] once `main` accepts connections.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct CreateDatabase {
+    pub name: String,
+    pub retention_seconds: Option<u64>,
+    /// Defaults to the number of page servers, up to 8.
+    pub shard_count: Option<u32>,
+    /// Consecutive 8 kB blocks per shard.
+    pub stripe_blocks: Option<u32>,
+    pub cache_bytes: Option<u64>,
+    #[serde(default)]
+    pub settings: BTreeMap<String, String>,
+}
+
+/// `PATCH /v1/databases/{database}` returns a [`Database`]. The cache size and the settings apply to servers that start
+/// afterwards, as in a swap.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct UpdateDatabase {
+    pub retention_seconds: Option<u64>,
+    pub cache_bytes: Option<u64>,
+    /// A null value removes the setting.
+    #[serde(default)]
+    pub settings: BTreeMap<String, Option<String>>,
+}
+
+/// `GET /v1/databases` returns an array of these.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct DatabaseSummary {
+    pub name: String,
+    #[schema(value_type = String, format = DateTime)]
+    pub created_at: Timestamp,
+    pub retention_seconds: u64,
+    #[schema(value_type = String, format = DateTime)]
+    pub oldest_restorable_time: Timestamp,
+    pub shard_count: u32,
+    pub branch_count: usize,
+    pub cache_bytes: u64,
+    pub settings: BTreeMap<String, String>,
+}
+
+/// `GET /v1/databases/{database}`, and the result of `POST /v1/databases/{database}/gc`.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Database {
+    #[serde(flatten)]
+    pub summary: DatabaseSummary,
+    /// Size of the relations on the branch that the `writes` endpoint points to.
+    pub logical_bytes: u64,
+    /// Size of all of the database's objects in the object store.
+    pub storage_bytes: u64,
+}
+
+/// `GET /v1/databases/{database}/endpoints` returns an array of these.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Endpoint {
+    pub name: String,
+    pub branch: String,
+    pub read_only: bool,
+}
+
+/// `PUT /v1/databases/{database}/endpoints/{endpoint}` returns an [`Endpoint`] once none of its connections can start a
+/// transaction on the previous branch.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct SetEndpoint {
+    pub branch: String,
+}
+
+/// `GET /v1/databases/{database}/branches/{branch}/uri` and `GET /v1/databases/{database}/endpoints/{endpoint}/uri`.
+#[derive(Clone, Serialize, Deserialize, ToSchema)]
+pub struct Uri {
+    pub uri: String,
+}

@@ -1,0 +1,31 @@
+//! Request and response bodies of the HTTP API. Each type's documentation names its route.
+//!
+//! Requests carry `Authorization: Bearer TOKEN`. A request that changes state and repeats an earlier request's
+//! [`IDEMPOTENCY_KEY_HEADER`] continues that request and never acts twice. A failure has the body [`ErrorBody`].
+
+mod branch;
+mod cluster;
+mod database;
+
+pub use branch::*;
+use branchline_types::Error;
+pub use cluster::*;
+pub use database::*;
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+pub const IDEMPOTENCY_KEY_HEADER: &str = "idempotency-key";
+pub const MAIN_BRANCH: &str = "main";
+
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct ErrorBody {
+    /// Has the string fields `code` and `message`. Only the code `unavailable` is worth a retry.
+    #[schema(value_type = Object)]
+    pub error: Error,
+}
+
+/// The result of each `DELETE`.
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct Deleted {
+    pub name: String,
+}

@@ -1,0 +1,3 @@
+//! The HTTP API, placement, healing and cleanup policy.
+
+pub mod api;
