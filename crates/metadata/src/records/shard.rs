@@ -11,6 +11,17 @@ pub struct Shard {
     pub range: HashRange,
     pub node: NodeName,
     pub generation: Generation,
+    /// The retired shards that this one was split from, nearest first. For a branch for which this shard has published
+    /// nothing, it continues from the first of their manifests.
+    pub split_from: Vec<ShardId>,
+}
+
+impl Shard {
+    /// The current owner can publish nothing afterwards, and `node` continues from the published manifests.
+    pub fn assign_to(&mut self, node: NodeName) {
+        self.node = node;
+        self.generation = self.generation.get_next();
+    }
 }
 
 /// Written by controllers, and by a page server that takes a new generation at its start.
@@ -26,6 +37,21 @@ define_record!(ShardMapRecord, "shard-maps", DatabaseId, |map| map.database);
 impl ShardMapRecord {
     pub fn get_filter(&self, shard: &Shard) -> ShardFilter {
         ShardFilter { stripe_size: self.stripe_size, range: shard.range }
+    }
+
+    /// Replaces the shard at `index` with two halves, the upper one on `upper_node`. No data moves.
+    pub fn split_shard(&mut self, index: usize, upper_node: NodeName) {
+        let first_unused_id = self.shards.iter().map(|shard| shard.id.0 + 1).max().expect("a shard map is not empty");
+        let retired = self.shards[index].clone();
+        let halves = retired.range.split_evenly(2).zip([retired.node, upper_node]).zip(first_unused_id..);
+        let halves = halves.map(|((range, node), id)| Shard {
+            id: ShardId(id),
+            range,
+            node,
+            generation: retired.generation.get_next(),
+            split_from: std::iter::once(retired.id).chain(retired.split_from.iter().copied()).collect(),
+        });
+        self.shards.splice(index..=index, halves);
     }
 }
 

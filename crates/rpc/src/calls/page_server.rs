@@ -1,0 +1,44 @@
+//! Calls that page servers serve. Unless noted, a call covers the shards of the called server only.
+
+use branchline_types::{BranchId, DatabaseId, Error, Lsn, ShardId};
+use serde::{Deserialize, Serialize};
+
+use crate::define_call;
+
+/// Returns the bytes of all relations at the end of the branch's committed log. Any page server answers for all shards.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct GetLogicalSize {
+    pub branch: BranchId,
+}
+define_call!(GetLogicalSize => u64);
+
+/// Returns once the published manifests hold every commit that was acknowledged before the call.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct FlushDatabase {
+    pub database: DatabaseId,
+}
+define_call!(FlushDatabase => ());
+
+/// Flushes and compacts every branch, and deletes all that the horizons and pins allow.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct CleanUpDatabase {
+    pub database: DatabaseId,
+}
+define_call!(CleanUpDatabase => ());
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct GetIngestStatus {
+    pub branch: BranchId,
+}
+define_call!(GetIngestStatus => Vec<IngestStatus>);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct IngestStatus {
+    pub shard: ShardId,
+    /// Reads up to this LSN do not wait.
+    pub ingested_lsn: Lsn,
+    /// The published manifest holds every change up to this LSN.
+    pub durable_lsn: Lsn,
+    /// Why ingest has stopped, if it has.
+    pub error: Option<Error>,
+}
