@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use branchline_types::{BranchId, ComputeId, NodeName};
+use branchline_types::{BranchId, ComputeId, NodeName, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use crate::define_record;
@@ -15,6 +15,14 @@ pub struct ComputeSpec {
     pub postgres_directory: Option<PathBuf>,
 }
 
+/// A hot standby that a swap is preparing. Making `spec` the record's primary commits the swap.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Replacement {
+    pub spec: ComputeSpec,
+    /// After this time any controller removes the replacement, because the swap's own controller has failed.
+    pub expires_at: Timestamp,
+}
+
 /// The server that a branch should have. Controllers write it; it is absent for a stopped branch.
 ///
 /// The named agent runs the server and restarts it after a crash. Only that compute may open an epoch.
@@ -22,23 +30,19 @@ pub struct ComputeSpec {
 pub struct ComputeRecord {
     pub branch: BranchId,
     pub primary: ComputeSpec,
+    pub replacement: Option<Replacement>,
 }
 define_record!(ComputeRecord, "computes", BranchId, |compute| compute.branch);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum ComputeState {
+    /// The server is starting, restarting or stopping, or is still a standby.
     Starting,
     /// The postmaster with process ID `pid` accepts connections at `address` (`HOST:PORT`).
-    Running {
-        address: String,
-        pid: u32,
-        is_warm: bool,
-    },
+    Running { address: String, pid: u32, is_warm: bool },
     /// The last start failed, and the agent will retry.
-    Failed {
-        message: String,
-    },
+    Failed { message: String },
 }
 
 /// Written by the compute's agent, which deletes it once the server has stopped.
@@ -47,5 +51,7 @@ pub struct ComputeStatusRecord {
     pub branch: BranchId,
     pub id: ComputeId,
     pub state: ComputeState,
+    /// The time since which a running server has had no client connection. It is updated every few seconds.
+    pub idle_since: Option<Timestamp>,
 }
 define_record!(ComputeStatusRecord, "compute-statuses", (BranchId, ComputeId), |status| (status.branch, status.id));

@@ -1,5 +1,7 @@
 //! Calls that compute agents serve. A call for a branch that the agent does not run returns `Unavailable`.
 
+use std::collections::BTreeMap;
+
 use branchline_types::{BranchId, LogPosition, Secret, Timestamp};
 use serde::{Deserialize, Serialize};
 
@@ -11,6 +13,13 @@ pub struct InitializeBranch {
     pub branch: BranchId,
 }
 define_call!(InitializeBranch => LogPosition);
+
+/// Returns `InvalidInput` if PostgreSQL or Branchline would reject one of a database's settings.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ValidateSettings {
+    pub settings: BTreeMap<String, String>,
+}
+define_call!(ValidateSettings => ());
 
 /// Returns once the branch's committed log holds a stamp after `time`.
 #[derive(Debug, Serialize, Deserialize)]
