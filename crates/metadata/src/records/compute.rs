@@ -50,6 +50,7 @@ pub enum ComputeState {
 pub struct ComputeStatusRecord {
     pub branch: BranchId,
     pub id: ComputeId,
+    pub node: NodeName,
     pub state: ComputeState,
     /// The time since which a running server has had no client connection. It is updated every few seconds.
     pub idle_since: Option<Timestamp>,
