@@ -20,6 +20,7 @@
 
 mod cache;
 mod client;
+pub mod pins;
 mod record;
 pub mod records;
 pub mod store;

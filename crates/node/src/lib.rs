@@ -11,9 +11,9 @@ use axum::routing::get;
 use axum::serve::ListenerExt;
 use branchline_metadata::records::{NodeRecord, NodeRole};
 use branchline_metadata::{Metadata, Transaction};
-use branchline_rpc::calls::GetNodeName;
+use branchline_rpc::calls::{ProbeNode, ProbeReply};
 use branchline_rpc::{RpcClient, RpcRouter};
-use branchline_types::{Error, NodeName, Result, Secret};
+use branchline_types::{Error, NodeName, Result, Secret, Timestamp};
 use branchline_wire::{Credential, Scope};
 use object_store::ObjectStore;
 use parking_lot::Mutex;
@@ -53,7 +53,8 @@ impl NodeContext {
     /// Registers the node, then serves `routes` with the routes that all nodes have. It returns only on failure.
     pub async fn serve_control(&self, listener: std::net::TcpListener, routes: Router) -> Result<()> {
         self.register_node().await?;
-        let common_calls = RpcRouter::new(self.name.clone()).add_handler(|name, GetNodeName| async { Ok(name) });
+        let common_calls = RpcRouter::new(self.name.clone())
+            .add_handler(|name, ProbeNode| async { Ok(ProbeReply { name, time: Timestamp::now() }) });
         let metrics = self.metrics.clone();
         let encode_metrics = move || async move {
             let mut text = String::new();

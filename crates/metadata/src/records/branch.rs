@@ -39,10 +39,7 @@ define_record!(BranchNameRecord, "branch-names", (DatabaseId, String), |record| 
 ));
 
 /// Below `lsn`, cleanup keeps only the versions that are visible at `lsn` or at a pin. Controllers advance it, and an
-/// absent record allows no cleanup.
-///
-/// A transaction that adds a pin requires that this record is unchanged and not above the pin. Cleanup reads this
-/// record first and the pins second, both linearizably, so it sees every pin below the horizon that it uses.
+/// absent record allows no cleanup. See [`crate::pins`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct HorizonRecord {
     pub branch: BranchId,

@@ -5,9 +5,17 @@ pub mod controller;
 pub mod gateway;
 pub mod page_server;
 
+use branchline_types::{NodeName, Timestamp};
 use serde::{Deserialize, Serialize};
 
 /// Served by every node.
 #[derive(Debug, Serialize, Deserialize)]
-pub struct GetNodeName;
-crate::define_call!(GetNodeName => branchline_types::NodeName);
+pub struct ProbeNode;
+crate::define_call!(ProbeNode => ProbeReply);
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ProbeReply {
+    pub name: NodeName,
+    /// The node's wall clock.
+    pub time: Timestamp,
+}

@@ -1,0 +1,96 @@
+//! Runs the same checks on a real etcd and on the in-memory store that simulations use.
+
+use std::path::Path;
+use std::process::Stdio;
+use std::time::Duration;
+
+use branchline_metadata::records::HorizonRecord;
+use branchline_metadata::store::etcd::EtcdStore;
+use branchline_metadata::{Change, EtcdConfig, Metadata, Transaction};
+use branchline_types::{BranchId, DatabaseId, Lsn, Secret, Timestamp};
+use tokio::process::{Child, Command};
+use tokio::time::{sleep, timeout};
+
+const TIMEOUT: Duration = Duration::from_secs(60);
+
+fn build_horizon(database: u64, branch: u64, lsn: u64) -> HorizonRecord {
+    HorizonRecord { branch: BranchId::new(DatabaseId(database), branch), lsn: Lsn(lsn), time: Timestamp(0) }
+}
+
+async fn check_store_semantics(metadata: &Metadata) {
+    let commit = async |transaction| metadata.commit_transaction(transaction).await.unwrap().is_some();
+    let first = build_horizon(1, 1, 8);
+    let create_first = Transaction::new().require_absent::<HorizonRecord>(&first.branch).put_record(&first);
+    assert!(!commit(Transaction::new().require_present::<HorizonRecord>(&first.branch)).await);
+    assert!(commit(create_first.clone()).await);
+    assert!(!commit(create_first).await);
+    assert!(commit(Transaction::new().require_present::<HorizonRecord>(&first.branch)).await);
+
+    let cache = metadata.watch_table::<HorizonRecord>().await.unwrap();
+    let mut changes = cache.subscribe_changes();
+    let original = metadata.get_required::<HorizonRecord>(&first.branch).await.unwrap();
+    assert!(commit(Transaction::new().require_unchanged(&original).put_record(&build_horizon(1, 1, 16))).await);
+    assert!(!commit(Transaction::new().require_unchanged(&original).put_record(&build_horizon(1, 1, 24))).await);
+    metadata.put_record(&build_horizon(2, 1, 32)).await.unwrap();
+    assert_eq!(metadata.list_records::<HorizonRecord>(&DatabaseId(1)).await.unwrap().len(), 1);
+    assert!(commit(Transaction::new().delete_records::<HorizonRecord>(&DatabaseId(1))).await);
+
+    for expected in [("put", 8), ("put", 16), ("put", 32), ("delete", 16)] {
+        let actual = match timeout(TIMEOUT, changes.recv()).await.unwrap().unwrap() {
+            Change::Put(record) => ("put", record.lsn.0),
+            Change::Delete(record) => ("delete", record.lsn.0),
+        };
+        assert_eq!(actual, expected);
+    }
+    assert_eq!(cache.list_records(&()).iter().map(|record| record.lsn).collect::<Vec<_>>(), [Lsn(32)]);
+}
+
+async fn start_etcd(directory: &Path, ports: &[u16], config: &EtcdConfig) -> Child {
+    let (client_url, peer_url) = (&config.endpoints[0], format!("http://127.0.0.1:{}", ports[1]));
+    let child = Command::new(branchline_runtime::install_services().unwrap().etcd)
+        .args(["--listen-client-urls", client_url, "--advertise-client-urls", client_url])
+        .args(["--listen-peer-urls", &peer_url, "--initial-advertise-peer-urls", &peer_url])
+        .args(["--initial-cluster", &format!("default={peer_url}"), "--bcrypt-cost", "4", "--data-dir"])
+        .arg(directory.join("etcd"))
+        .stderr(Stdio::null())
+        .kill_on_drop(true)
+        .spawn()
+        .unwrap();
+    let wait_for_etcd = async {
+        while EtcdStore::new(config.clone()).unwrap().enable_authentication().await.is_err() {
+            sleep(Duration::from_millis(50)).await;
+        }
+    };
+    timeout(TIMEOUT, wait_for_etcd).await.unwrap();
+    child
+}
+
+#[tokio::test]
+async fn memory_store_has_etcd_semantics() {
+    check_store_semantics(&Metadata::create_in_memory()).await;
+}
+
+#[tokio::test]
+async fn etcd_requires_credentials_and_clients_survive_its_restart() {
+    let directory = tempfile::tempdir().unwrap();
+    let ports = branchline_runtime::reserve_ports(directory.path(), 2).unwrap();
+    let endpoints = vec![format!("http://127.0.0.1:{}", ports[0])];
+    let config = EtcdConfig { endpoints, user: "root".into(), password: Secret::new("correct") };
+    let mut etcd = start_etcd(directory.path(), &ports, &config).await;
+    let metadata = Metadata::connect_to_etcd(config.clone()).unwrap();
+    check_store_semantics(&metadata).await;
+
+    let stranger = Metadata::connect_to_etcd(EtcdConfig { password: Secret::new("wrong"), ..config.clone() }).unwrap();
+    let error = stranger.list_records::<HorizonRecord>(&()).await.unwrap_err();
+    assert!(error.message.contains("authentication failed"), "{error}");
+
+    let cache = metadata.watch_table::<HorizonRecord>().await.unwrap();
+    etcd.kill().await.unwrap();
+    assert!(metadata.list_records::<HorizonRecord>(&()).await.unwrap_err().is_retryable());
+    assert_eq!(cache.list_records(&()).len(), 1);
+    let _etcd = start_etcd(directory.path(), &ports, &config).await;
+    let record = build_horizon(3, 1, 40);
+    Metadata::connect_to_etcd(config).unwrap().put_record(&record).await.unwrap();
+    timeout(TIMEOUT, cache.wait_until(|cache| cache.get_record(&record.branch))).await.unwrap();
+    assert_eq!(metadata.list_records::<HorizonRecord>(&()).await.unwrap().len(), 2);
+}
