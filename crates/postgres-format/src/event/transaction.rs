@@ -1,0 +1,133 @@
+//! Records of the transaction resource manager.
+
+use branchline_types::{Lsn, RelationId, Result, Timestamp};
+
+use super::Event;
+use crate::wal::xact_opcode::*;
+use crate::{ByteReader, DatabaseDirectory, Packed, PackedArray, Record, Xid};
+use crate::{align_to_eight, compute_crc32c, define_layout};
+
+/// In `xl_info`: a word of the following flags says which optional sections exist.
+const HAS_SECTION_FLAGS: u8 = 0x80;
+const HAS_DATABASE: u32 = 1 << 0;
+const HAS_SUBTRANSACTIONS: u32 = 1 << 1;
+const HAS_DROPPED_RELATIONS: u32 = 1 << 2;
+const HAS_INVALIDATIONS: u32 = 1 << 3;
+const HAS_PREPARED_XID: u32 = 1 << 4;
+const HAS_ORIGIN_PROGRESS: u32 = 1 << 5;
+const HAS_GLOBAL_IDENTIFIER: u32 = 1 << 7;
+const HAS_DROPPED_STATISTICS: u32 = 1 << 8;
+
+/// The size of both a dropped statistics entry and an invalidation message.
+const IGNORED_ITEM_SIZE: usize = 16;
+
+/// The commit or abort of a transaction or subtransaction.
+#[derive(Clone, Copy, Debug)]
+pub struct Completion<'a> {
+    /// For a prepared transaction, its own XID rather than the one in the record header.
+    pub xid: Xid,
+    pub is_commit: bool,
+    pub is_prepared: bool,
+    pub time: Timestamp,
+    /// Present with `wal_level=logical`, and in commits that invalidate caches.
+    pub database: Option<DatabaseDirectory>,
+    pub subtransactions: PackedArray<'a, Xid>,
+    pub dropped_relations: PackedArray<'a, RelationId>,
+    pub origin_progress: Option<OriginProgress>,
+}
+
+/// The remote commit that a logical replication worker applied. [`Record::origin`] names the origin.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct OriginProgress {
+    pub lsn: Lsn,
+    pub time: Timestamp,
+}
+define_layout!(OriginProgress, size = 16, { lsn @ 0, time @ 8 });
+
+/// The first phase of a two-phase commit.
+#[derive(Clone, Copy, Debug)]
+pub struct Prepare<'a> {
+    pub xid: Xid,
+    pub subtransactions: PackedArray<'a, Xid>,
+    pub origin_progress: Option<OriginProgress>,
+    /// The argument of [`encode_two_phase_file`].
+    pub state: &'a [u8],
+}
+
+struct PrepareHeader {
+    xid: Xid,
+    subtransaction_count: u32,
+    identifier_length: u16,
+    origin_progress: OriginProgress,
+}
+define_layout!(PrepareHeader, size = 72, {
+    xid @ 8, subtransaction_count @ 28, identifier_length @ 54, origin_progress @ 56
+});
+
+pub fn encode_two_phase_file(state: &[u8]) -> Vec<u8> {
+    [state, &compute_crc32c(state).to_le_bytes()].concat()
+}
+
+pub fn format_two_phase_path(full_xid: u64) -> String {
+    format!("pg_twophase/{full_xid:016X}")
+}
+
+pub(super) fn decode_transaction_event<'a>(record: &Record<'a>) -> Result<Option<Event<'a>>> {
+    let mut reader = ByteReader::new(record.main_data);
+    Ok(Some(match record.header.get_opcode() {
+        COMMIT | ABORT | COMMIT_PREPARED | ABORT_PREPARED => Event::Completion(decode_completion(record)?),
+        PREPARE => {
+            let header: PrepareHeader = reader.read_value()?;
+            reader.skip_bytes(align_to_eight(header.identifier_length.into()))?;
+            Event::Prepare(Prepare {
+                xid: header.xid,
+                subtransactions: reader.read_array(header.subtransaction_count as usize)?,
+                origin_progress: Some(header.origin_progress).filter(|_| record.origin != 0),
+                state: record.main_data,
+            })
+        }
+        ASSIGNMENT => {
+            Event::Assignment { top_level_xid: reader.read_value()?, subtransactions: reader.read_counted_array()? }
+        }
+        INVALIDATIONS => Event::None,
+        _ => return Ok(None),
+    }))
+}
+
+#[inline]
+fn decode_completion<'a>(record: &Record<'a>) -> Result<Completion<'a>> {
+    let mut reader = ByteReader::new(record.main_data);
+    let time = reader.read_value()?;
+    let flags = read_optional_value(&mut reader, record.header.info & HAS_SECTION_FLAGS != 0)?.unwrap_or(0);
+    let has_section = |flag: u32| flags & flag != 0;
+    let database = read_optional_value(&mut reader, has_section(HAS_DATABASE))?;
+    let subtransactions = read_optional_array(&mut reader, has_section(HAS_SUBTRANSACTIONS))?;
+    let dropped_relations = read_optional_array(&mut reader, has_section(HAS_DROPPED_RELATIONS))?;
+    for flag in [HAS_DROPPED_STATISTICS, HAS_INVALIDATIONS] {
+        let item_count: u32 = read_optional_value(&mut reader, has_section(flag))?.unwrap_or(0);
+        reader.skip_bytes(item_count as usize * IGNORED_ITEM_SIZE)?;
+    }
+    let prepared_xid = read_optional_value(&mut reader, has_section(HAS_PREPARED_XID))?;
+    if has_section(HAS_GLOBAL_IDENTIFIER) {
+        reader.read_c_string()?;
+    }
+    let opcode = record.header.get_opcode();
+    Ok(Completion {
+        xid: prepared_xid.unwrap_or(record.header.xid),
+        is_commit: matches!(opcode, COMMIT | COMMIT_PREPARED),
+        is_prepared: matches!(opcode, COMMIT_PREPARED | ABORT_PREPARED),
+        time,
+        database,
+        subtransactions,
+        dropped_relations,
+        origin_progress: read_optional_value(&mut reader, has_section(HAS_ORIGIN_PROGRESS))?,
+    })
+}
+
+fn read_optional_value<T: Packed>(reader: &mut ByteReader, is_present: bool) -> Result<Option<T>> {
+    is_present.then(|| reader.read_value()).transpose()
+}
+
+fn read_optional_array<'a, T: Packed>(reader: &mut ByteReader<'a>, is_present: bool) -> Result<PackedArray<'a, T>> {
+    if is_present { reader.read_counted_array() } else { Ok(PackedArray::default()) }
+}

@@ -1,0 +1,165 @@
+//! A borrowed view of one WAL record.
+//!
+//! ```text
+//! record  = header (24 bytes), section header*, (image, data) of each block, main data
+//! section = block reference (ID 0 to 32, ascending) | origin | top-level XID | main data length (always last)
+//! ```
+
+use std::fmt::{self, Display};
+
+use branchline_types::{Lsn, Result, ResultExt, Timestamp};
+
+use super::block::{BlockHeader, BlockReference, MAX_BLOCK_ID};
+use super::{ResourceManager, xact_opcode, xlog_opcode};
+use crate::{ByteReader, Packed, Xid, compute_crc32c, define_layout, ensure_valid};
+
+pub const RECORD_HEADER_SIZE: usize = 24;
+const CRC_OFFSET: usize = 20;
+
+pub(super) const SHORT_MAIN_DATA_ID: u8 = 255;
+pub(super) const LONG_MAIN_DATA_ID: u8 = 254;
+const ORIGIN_ID: u8 = 253;
+const TOP_LEVEL_XID_ID: u8 = 252;
+
+/// `XLogRecord`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct RecordHeader {
+    /// Includes this header, but neither page headers nor alignment padding.
+    pub total_length: u32,
+    pub xid: Xid,
+    /// Start of the previous record.
+    pub previous_lsn: Lsn,
+    pub info: u8,
+    pub resource_manager: ResourceManager,
+    pub crc: u32,
+}
+define_layout!(RecordHeader, size = RECORD_HEADER_SIZE, {
+    total_length @ 0, xid @ 4, previous_lsn @ 8, info @ 16, resource_manager @ 17, crc @ CRC_OFFSET
+});
+
+impl RecordHeader {
+    /// Parses the first [`RECORD_HEADER_SIZE`] bytes.
+    #[inline]
+    pub fn parse(bytes: &[u8]) -> Result<Self> {
+        ByteReader::new(bytes).read_value()
+    }
+
+    #[inline]
+    pub fn get_opcode(&self) -> u8 {
+        self.resource_manager.get_opcode(self.info)
+    }
+
+    /// The next record after a segment switch starts in the next segment.
+    #[inline]
+    pub(super) fn is_segment_switch(&self) -> bool {
+        self.resource_manager == ResourceManager::XLOG && self.get_opcode() == xlog_opcode::SWITCH
+    }
+}
+
+/// Computes the CRC of the record's body followed by its header up to the CRC field.
+#[inline]
+pub(super) fn compute_record_crc(record: &[u8]) -> u32 {
+    // XOR-ing a finished CRC into the next four bytes continues it. Two one-shot calls avoid a streaming digest's setup.
+    let mut header = [0; CRC_OFFSET];
+    header.copy_from_slice(&record[..CRC_OFFSET]);
+    (u32::unpack(&header) ^ compute_crc32c(&record[RECORD_HEADER_SIZE..])).pack(&mut header);
+    compute_crc32c(&header)
+}
+
+/// A structurally valid record.
+#[derive(Clone, Copy, Debug)]
+pub struct Record<'a> {
+    pub header: RecordHeader,
+    pub start_lsn: Lsn,
+    /// The LSN at which the record takes effect. It includes alignment padding.
+    pub end_lsn: Lsn,
+    /// The header and body, without page headers and padding.
+    pub bytes: &'a [u8],
+    pub main_data: &'a [u8],
+    /// The replication origin, or zero.
+    pub origin: u16,
+    /// With `wal_level=logical`, a subtransaction's first record names its top-level XID. Otherwise zero.
+    pub top_level_xid: Xid,
+    block_count: u8,
+    /// Offset in `bytes` of the first block's image or data.
+    payload_offset: u32,
+}
+
+impl<'a> Record<'a> {
+    /// Validates the structure, but not the CRC, which [`WalDecoder`](super::WalDecoder) checks.
+    #[inline]
+    pub fn parse(bytes: &'a [u8], start_lsn: Lsn, end_lsn: Lsn) -> Result<Self> {
+        Self::parse_sections(bytes, start_lsn, end_lsn).add_context(|| format!("WAL record ending at {end_lsn}"))
+    }
+
+    #[inline]
+    fn parse_sections(bytes: &'a [u8], start_lsn: Lsn, end_lsn: Lsn) -> Result<Self> {
+        let mut reader = ByteReader::new(bytes);
+        let header: RecordHeader = reader.read_value()?;
+        let total_length = header.total_length as usize;
+        ensure_valid!(total_length == bytes.len(), "total_length={total_length}, but it has {} bytes", bytes.len());
+        let (mut origin, mut top_level_xid, mut block_count) = (0, 0, 0);
+        let (mut block_payload_length, mut main_length, mut next_block_id, mut relation) = (0, 0, 0, None);
+        while reader.get_remaining().len() > block_payload_length && main_length == 0 {
+            match reader.read_value()? {
+                SHORT_MAIN_DATA_ID => main_length = reader.read_value::<u8>()?.into(),
+                LONG_MAIN_DATA_ID => main_length = reader.read_value::<u32>()? as usize,
+                // `iterate_blocks` relies on block references being the first sections.
+                ORIGIN_ID => origin = reader.read_value()?,
+                TOP_LEVEL_XID_ID => top_level_xid = reader.read_value()?,
+                id => {
+                    ensure_valid!((next_block_id..=MAX_BLOCK_ID).contains(&id), "unexpected block ID {id}");
+                    block_payload_length +=
+                        BlockHeader::read_from(&mut reader, id, &mut relation)?.get_payload_length();
+                    block_count += 1;
+                    next_block_id = id + 1;
+                    continue;
+                }
+            }
+            next_block_id = MAX_BLOCK_ID + 1;
+        }
+        let payload = reader.get_remaining();
+        ensure_valid!(
+            payload.len() == block_payload_length + main_length,
+            "{} payload bytes, expected {block_payload_length} for blocks and {main_length} for main data",
+            payload.len()
+        );
+        let (main_data, payload_offset) = (&payload[block_payload_length..], (total_length - payload.len()) as u32);
+        Ok(Self { header, start_lsn, end_lsn, bytes, main_data, origin, top_level_xid, block_count, payload_offset })
+    }
+
+    #[inline]
+    pub fn has_blocks(&self) -> bool {
+        self.block_count > 0
+    }
+
+    /// Yields the block references in ascending order of ID.
+    #[inline]
+    pub fn iterate_blocks(&self) -> impl Iterator<Item = BlockReference<'a>> + use<'a> {
+        let mut headers = ByteReader::new(&self.bytes[RECORD_HEADER_SIZE..]);
+        let mut payloads = ByteReader::new(&self.bytes[self.payload_offset as usize..]);
+        let mut relation = None;
+        let mut read_block = move || {
+            let id = headers.read_value()?;
+            BlockHeader::read_from(&mut headers, id, &mut relation)?.read_payload(&mut payloads)
+        };
+        (0..self.block_count).map(move |_| read_block().expect("Record::parse validated the block references"))
+    }
+
+    /// Returns the stamp of a COMMIT, ABORT, COMMIT PREPARED or ABORT PREPARED record.
+    #[inline]
+    pub fn get_completion_time(&self) -> Option<Timestamp> {
+        use xact_opcode::{ABORT, ABORT_PREPARED, COMMIT, COMMIT_PREPARED};
+        let is_completion = self.header.resource_manager == ResourceManager::XACT
+            && matches!(self.header.get_opcode(), COMMIT | ABORT | COMMIT_PREPARED | ABORT_PREPARED);
+        self.main_data.get(..Timestamp::SIZE).filter(|_| is_completion).map(Timestamp::unpack)
+    }
+}
+
+/// Identifies the record in error messages.
+impl Display for Record<'_> {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let RecordHeader { resource_manager, info, .. } = self.header;
+        write!(formatter, "{resource_manager} record with info={info:#04X} ending at {}", self.end_lsn)
+    }
+}
