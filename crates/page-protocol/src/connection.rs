@@ -1,0 +1,71 @@
+//! Pipelined page reads from one page server.
+
+use std::collections::VecDeque;
+use std::net::TcpStream;
+use std::sync::Arc;
+
+use branchline_types::{Error, Key, Lsn, Result};
+use branchline_wire::Credential;
+use branchline_wire::blocking::Connection;
+
+use crate::page_reply::decode_page_reply;
+use crate::{Page, ReadRequest, Request};
+
+/// The server works on pipelined requests concurrently, and replies in request order.
+pub struct PageConnection {
+    connection: Connection,
+    /// The keys of each unanswered request, oldest first.
+    pending_keys: VecDeque<Vec<Key>>,
+    is_broken: bool,
+}
+
+impl PageConnection {
+    pub fn connect(address: &str, credential: &Credential) -> Result<Self> {
+        Ok(Self {
+            connection: Connection::connect(address, credential)?,
+            pending_keys: VecDeque::new(),
+            is_broken: false,
+        })
+    }
+
+    /// For timeouts and polling only.
+    pub fn get_socket(&self) -> &Arc<TcpStream> {
+        self.connection.get_socket()
+    }
+
+    pub fn get_pending_count(&self) -> usize {
+        self.pending_keys.len()
+    }
+
+    /// True after a transport or protocol error. Every later call then fails.
+    pub fn is_broken(&self) -> bool {
+        self.is_broken
+    }
+
+    fn use_connection<T>(&mut self, operation: impl FnOnce(&mut Connection) -> Result<T>) -> Result<T> {
+        if self.is_broken {
+            return Err(Error::unavailable("the page server connection failed earlier"));
+        }
+        operation(&mut self.connection).inspect_err(|_| self.is_broken = true)
+    }
+
+    /// The caller keeps at most `MAX_PENDING_REQUESTS` requests unanswered.
+    pub fn send_read(&mut self, request: ReadRequest) -> Result<()> {
+        let keys = request.keys.clone();
+        self.use_connection(|connection| connection.writer.send_message(&Request::ReadPages(request)))?;
+        self.pending_keys.push_back(keys);
+        Ok(())
+    }
+
+    /// Returns false, and loses no data, if the socket's read timeout expires or a signal arrives.
+    pub fn wait_for_reply(&mut self) -> Result<bool> {
+        self.use_connection(|connection| connection.reader.wait_for_frame())
+    }
+
+    /// Receives the reply to the oldest unanswered request, and visits its pages in request order. Returns an LSN up
+    /// to which they include every change.
+    pub fn receive_pages(&mut self, visit_page: impl FnMut(Page<'_>)) -> Result<Lsn> {
+        let keys = self.pending_keys.pop_front().expect("receive_pages requires an unanswered request");
+        self.use_connection(|connection| decode_page_reply(connection.reader.receive_frame()?, &keys, visit_page))?
+    }
+}

@@ -1,0 +1,34 @@
+//! The page servers' data-path protocol, with a blocking client that starts no threads.
+//!
+//! - A page read returns no change after its `lsn`, and every change up to its `not_modified_since`.
+//! - A reply repeats its keys, and the client rejects a reply that does not match its request.
+//! - After an `Unavailable` error the caller retries. After `Fenced` it first reloads its [`ShardRoutes`].
+//!
+//! ```no_run
+//! # use branchline_page_protocol::*;
+//! # use branchline_types::*;
+//! # fn read(routes: ShardRoutes, credential: branchline_wire::Credential, branch: BranchId, key: Key) -> Result<()> {
+//! let mut connection = PageConnection::connect(routes.get_address(&key), &credential)?;
+//! let lsn = Lsn(0x100_0028);
+//! connection.send_read(ReadRequest { branch, lsn, not_modified_since: lsn, keys: vec![key], is_compressed: false })?;
+//! connection.receive_pages(|page| println!("{:?} last changed at {}", page.key, page.version))?;
+//! # Ok(()) }
+//! ```
+
+mod connection;
+mod import;
+mod messages;
+mod page_reply;
+mod routes;
+mod slru;
+mod small_file;
+mod start_state;
+
+pub use connection::PageConnection;
+pub use import::{Importer, import_data_directory};
+pub use messages::{ByteString, ImportItem, MAX_BATCH_PAGES, MAX_PENDING_REQUESTS, ReadRequest, Request, ShardTarget};
+pub use page_reply::{Page, encode_page_reply};
+pub use routes::{ShardRoute, ShardRoutes};
+pub use slru::{SLRU_KEY_KIND, SLRU_SEGMENT_PAGES, SlruSegment, get_slru_key};
+pub use small_file::{FileChange, MAX_SMALL_FILE_BYTES, SmallFile, decode_file_change, encode_file_change};
+pub use start_state::{ClusterState, DirectoryListing, ForkSize, ShardStartState, StartState, fetch_start_state};

@@ -1,0 +1,65 @@
+//! Requests. Each gets one reply frame, in request order.
+
+use branchline_postgres_format::Slru;
+use branchline_types::{BranchId, HashRange, Key, Lsn, RelationFork};
+use serde::{Deserialize, Serialize};
+
+pub const MAX_BATCH_PAGES: usize = 256;
+/// A server stops reading a connection that has this many unanswered requests.
+pub const MAX_PENDING_REQUESTS: usize = 64;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadRequest {
+    pub branch: BranchId,
+    /// The reply holds no change after this LSN. A primary may pass `Lsn::MAX`.
+    pub lsn: Lsn,
+    /// The server waits until it has ingested this LSN, then reads at the lesser of `lsn` and its ingested LSN.
+    pub not_modified_since: Lsn,
+    /// At most `MAX_BATCH_PAGES` relation or SLRU pages, on any shards of the connected server.
+    pub keys: Vec<Key>,
+    /// Compression pays on links slower than a few hundred MB/s.
+    pub is_compressed: bool,
+}
+
+/// One shard's state of a branch at a record boundary.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ShardTarget {
+    pub branch: BranchId,
+    pub range: HashRange,
+    pub lsn: Lsn,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum ImportItem<'a> {
+    /// Sent to every shard, once for each segment file.
+    ForkSize { file: RelationFork, block_count: u32 },
+    /// Consecutive pages of one stripe.
+    Pages { file: RelationFork, first_block: u32, contents: ByteString<'a> },
+    /// Sent to the first shard.
+    SlruSegment { slru: Slru, number: u32, contents: ByteString<'a> },
+    /// Any other file that storage keeps. Sent to the first shard.
+    File { path: &'a str, contents: ByteString<'a> },
+}
+
+/// Serializes with one copy, where `&[u8]` serializes byte by byte.
+#[derive(Debug, Deserialize)]
+pub struct ByteString<'a>(pub &'a [u8]);
+
+impl Serialize for ByteString<'_> {
+    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_bytes(self.0)
+    }
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Request<'a> {
+    /// The reply's format is in `page_reply.rs`.
+    ReadPages(ReadRequest),
+    /// The reply is a `Result<ShardStartState>`.
+    GetStartState(ShardTarget),
+    /// The connection then carries only `AddImportItem` and `FinishImport`. Each reply is a `Result<()>`.
+    BeginImport(ShardTarget),
+    #[serde(borrow)]
+    AddImportItem(ImportItem<'a>),
+    FinishImport,
+}

@@ -1,0 +1,127 @@
+//! The reply to a page read.
+//!
+//! The frame holds a `postcard` `Result<ReplyHeader>`, then the contents of the present pages in request order. In a
+//! compressed reply, the contents are one zstd frame.
+
+use branchline_types::{Error, Key, Lsn, PAGE_SIZE, Result};
+use serde::{Deserialize, Serialize};
+
+const COMPRESSION_LEVEL: i32 = 1;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Page<'a> {
+    pub key: Key,
+    /// End LSN of the page's last change, which can differ from `pd_lsn`. It is zero for an absent page.
+    pub version: Lsn,
+    /// `None` if the page was never written, or was truncated or dropped. It then reads as zeros.
+    pub contents: Option<&'a [u8; PAGE_SIZE]>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct PageEntry {
+    key: Key,
+    version: Lsn,
+    is_present: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+struct ReplyHeader {
+    /// Every page includes all changes up to this LSN.
+    lsn: Lsn,
+    is_compressed: bool,
+    entries: Vec<PageEntry>,
+}
+
+/// Appends a successful reply to `frame`. A failure is sent as a plain `Err` message.
+pub fn encode_page_reply(frame: &mut Vec<u8>, lsn: Lsn, pages: &[Page<'_>], is_compressed: bool) {
+    let build_entry =
+        |page: &Page| PageEntry { key: page.key, version: page.version, is_present: page.contents.is_some() };
+    let header = ReplyHeader { lsn, is_compressed, entries: pages.iter().map(build_entry).collect() };
+    postcard::to_io(&Ok::<_, Error>(header), &mut *frame).expect("a reply header serializes into memory");
+    let contents_start = frame.len();
+    for contents in pages.iter().filter_map(|page| page.contents) {
+        frame.extend_from_slice(contents);
+    }
+    if is_compressed {
+        let compressed =
+            zstd::bulk::compress(&frame[contents_start..], COMPRESSION_LEVEL).expect("compressing in memory");
+        frame.truncate(contents_start);
+        frame.extend_from_slice(&compressed);
+    }
+}
+
+/// The outer error means that the frame is not a valid reply to `expected_keys`; the inner one is the server's.
+pub(crate) fn decode_page_reply(
+    frame: &[u8],
+    expected_keys: &[Key],
+    mut visit_page: impl FnMut(Page<'_>),
+) -> Result<Result<Lsn>> {
+    let (header, mut contents) = postcard::take_from_bytes::<Result<ReplyHeader>>(frame)
+        .map_err(|error| Error::corruption(format!("malformed page reply: {error}")))?;
+    let header = match header {
+        Ok(header) => header,
+        Err(error) => return Ok(Err(error)),
+    };
+    if !header.entries.iter().map(|entry| &entry.key).eq(expected_keys) {
+        let first_key = expected_keys.first();
+        return Err(Error::corruption(format!(
+            "a page reply does not match the request that starts with {first_key:?}"
+        )));
+    }
+    let expected_length = header.entries.iter().filter(|entry| entry.is_present).count() * PAGE_SIZE;
+    let decompressed;
+    if header.is_compressed {
+        decompressed = zstd::bulk::decompress(contents, expected_length)
+            .map_err(|error| Error::corruption(format!("malformed compressed page reply: {error}")))?;
+        contents = &decompressed;
+    }
+    if contents.len() != expected_length {
+        let length = contents.len();
+        return Err(Error::corruption(format!("a page reply has {length} bytes of pages, expected {expected_length}")));
+    }
+    let mut pages = contents.as_chunks().0.iter();
+    for PageEntry { key, version, is_present } in header.entries {
+        visit_page(Page { key, version, contents: if is_present { pages.next() } else { None } });
+    }
+    Ok(Ok(header.lsn))
+}
+
+#[cfg(test)]
+mod tests {
+    use branchline_postgres_format::Slru;
+    use branchline_types::ErrorKind;
+
+    use super::*;
+    use crate::get_slru_key;
+
+    fn encode_two_pages(is_compressed: bool) -> (Vec<u8>, [Key; 2]) {
+        let keys = [0, 1].map(|page_number| get_slru_key(Slru::Xact, page_number));
+        let pages = [
+            Page { key: keys[0], version: Lsn::ZERO, contents: None },
+            Page { key: keys[1], version: Lsn(8), contents: Some(&[7; PAGE_SIZE]) },
+        ];
+        let mut frame = Vec::new();
+        encode_page_reply(&mut frame, Lsn(16), &pages, is_compressed);
+        (frame, keys)
+    }
+
+    #[test]
+    fn reply_survives_encoding() {
+        for is_compressed in [false, true] {
+            let (frame, keys) = encode_two_pages(is_compressed);
+            let mut pages = Vec::new();
+            let lsn = decode_page_reply(&frame, &keys, |page| pages.push((page.version, page.contents.copied())));
+            assert_eq!(lsn, Ok(Ok(Lsn(16))));
+            assert_eq!(pages, [(Lsn::ZERO, None), (Lsn(8), Some([7; PAGE_SIZE]))]);
+        }
+    }
+
+    #[test]
+    fn mismatched_or_truncated_reply_yields_no_page() {
+        let (frame, [first, second]) = encode_two_pages(false);
+        for (frame, keys) in [(&frame[..], [second, first]), (&frame[..frame.len() - 1], [first, second])] {
+            let error = decode_page_reply(frame, &keys, |page| panic!("visited {:?}", page.key)).unwrap_err();
+            assert_eq!(error.kind, ErrorKind::Corruption);
+        }
+    }
+}

@@ -1,0 +1,120 @@
+//! Everything but pages that a PostgreSQL server needs to start at a record boundary.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::time::Duration;
+
+use branchline_postgres_format::{ControlFile, DatabaseDirectory, StandbyLock, Xid};
+use branchline_types::{BranchId, Error, Fork, Lsn, Result, ResultExt};
+use branchline_wire::Credential;
+use branchline_wire::blocking::Connection;
+use serde::{Deserialize, Serialize};
+
+use crate::{Request, ShardRoutes, ShardTarget, SlruSegment, SmallFile};
+
+/// Longer than a server waits for ingest, so it expires only for a server that hangs.
+const REPLY_TIMEOUT: Duration = Duration::from_secs(15);
+const MAX_LISTED_XIDS: u64 = 1 << 24;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ForkSize {
+    pub relation: u32,
+    pub fork: Fork,
+    pub block_count: u32,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DirectoryListing {
+    pub directory: DatabaseDirectory,
+    /// Sorted by relation and fork.
+    pub forks: Vec<ForkSize>,
+}
+
+/// The state outside relations, which the first shard holds.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ClusterState {
+    /// `checkpoint` and `parameters` hold the values at the requested LSN. The start recipes set the other fields.
+    pub control: ControlFile,
+    /// Every unfinished 64-bit XID below the next XID, ascending: subtransactions, prepared transactions and XIDs that
+    /// are absent from the WAL too.
+    pub running_xids: Vec<Range<u64>>,
+    pub standby_locks: Vec<StandbyLock>,
+    /// Their pages are read on demand.
+    pub slru_segments: Vec<SlruSegment>,
+    /// `PG_VERSION` files, relation maps, two-phase state, replication origins, timeline history and versioned files.
+    pub files: Vec<SmallFile>,
+    /// Directories to create even if they hold nothing, relative to the data directory.
+    pub tablespace_directories: Vec<String>,
+}
+
+impl ClusterState {
+    /// Returns the list that a standby's start needs.
+    pub fn list_running_xids(&self) -> Result<Vec<Xid>> {
+        let xid_count: u64 = self.running_xids.iter().map(|range| range.end - range.start).sum();
+        if xid_count > MAX_LISTED_XIDS {
+            return Err(Error::unavailable(format!(
+                "{xid_count} XIDs are unfinished, over the limit of {MAX_LISTED_XIDS}"
+            )));
+        }
+        Ok(self.running_xids.iter().cloned().flatten().map(|xid| xid as Xid).collect())
+    }
+}
+
+/// One shard's part of a [`StartState`].
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ShardStartState {
+    /// Each size is a lower bound, and at least one shard has the exact size.
+    pub directories: Vec<DirectoryListing>,
+    pub cluster: Option<ClusterState>,
+    pub has_interrupted_drop: bool,
+}
+
+#[derive(Clone, Debug)]
+pub struct StartState {
+    /// Every database directory, `global` included.
+    pub directories: Vec<DirectoryListing>,
+    pub cluster: ClusterState,
+    /// A `DROP DATABASE` had not committed. Storage makes that database valid again when it ingests the next shutdown
+    /// checkpoint, so a read-write server's lowest `not_modified_since` must be the end of its start checkpoint.
+    pub has_interrupted_drop: bool,
+}
+
+/// Queries all shards concurrently. Each waits until it has ingested `lsn`, which is a record boundary.
+pub fn fetch_start_state(
+    routes: &ShardRoutes,
+    credential: &Credential,
+    branch: BranchId,
+    lsn: Lsn,
+) -> Result<StartState> {
+    let mut connections = Vec::new();
+    for shard in &routes.shards {
+        let mut connection = Connection::connect(&shard.address, credential)?;
+        connection.get_socket().set_read_timeout(Some(REPLY_TIMEOUT))?;
+        connection.writer.send_message(&Request::GetStartState(ShardTarget { branch, range: shard.range, lsn }))?;
+        connections.push(connection);
+    }
+    let parts = connections.iter_mut().zip(&routes.shards).map(|(connection, shard)| {
+        let reply = connection.reader.receive_message::<Result<ShardStartState>>().flatten();
+        reply.add_context(|| format!("reading the state of branch {branch} at {lsn} from {}", shard.address))
+    });
+    merge_start_states(parts.collect::<Result<_>>()?)
+}
+
+fn merge_start_states(parts: Vec<ShardStartState>) -> Result<StartState> {
+    let has_interrupted_drop = parts.iter().any(|part| part.has_interrupted_drop);
+    let mut cluster = None;
+    let mut forks_by_directory = BTreeMap::<_, Vec<_>>::new();
+    for part in parts {
+        cluster = cluster.or(part.cluster);
+        for listing in part.directories {
+            forks_by_directory.entry(listing.directory).or_default().extend(listing.forks);
+        }
+    }
+    let directories = forks_by_directory.into_iter().map(|(directory, mut forks)| {
+        forks.sort_by_key(|size| (size.relation, size.fork, std::cmp::Reverse(size.block_count)));
+        forks.dedup_by_key(|size| (size.relation, size.fork));
+        DirectoryListing { directory, forks }
+    });
+    let cluster = cluster.ok_or_else(|| Error::invalid_input("the shard routes do not include the first shard"))?;
+    Ok(StartState { directories: directories.collect(), cluster, has_interrupted_drop })
+}
