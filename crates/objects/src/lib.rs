@@ -1,0 +1,115 @@
+//! Connects to the object store: any S3 service, or several that share the objects.
+//!
+//! Credentials and endpoints come only from [`ObjectStoreConfig`], never from an instance metadata service. Every HTTP
+//! request is counted and, for local clusters and benchmarks, can be delayed as a public object store would delay it.
+//!
+//! ```
+//! use branchline_objects::{LatencyProfile, ObjectStoreConfig, open_object_store};
+//! use branchline_types::Secret;
+//!
+//! let config = ObjectStoreConfig {
+//!     endpoints: vec!["http://127.0.0.1:9000".to_owned()],
+//!     bucket: "branchline".to_owned(),
+//!     region: "us-east-1".to_owned(),
+//!     access_key_id: "branchline".to_owned(),
+//!     secret_access_key: Secret::new("example"),
+//!     added_latency: LatencyProfile::S3,
+//! };
+//! let objects = open_object_store(&config, &mut Default::default())?;
+//! # Ok::<(), branchline_types::Error>(())
+//! ```
+
+mod latency;
+mod partitioned;
+mod transport;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use branchline_types::{Error, Result, Secret};
+pub use latency::LatencyProfile;
+use object_store::aws::{AmazonS3Builder, AwsAuthorizer, AwsCredential};
+use object_store::client::{HttpConnector, HttpRequestBody, ReqwestConnector};
+use object_store::{ClientOptions, ObjectStore};
+use prometheus_client::registry::Registry;
+use serde::{Deserialize, Serialize};
+
+use crate::partitioned::PartitionedStore;
+use crate::transport::InstrumentedConnector;
+
+/// A large upload on a slow link must be able to finish.
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(120);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ObjectStoreConfig {
+    /// URLs of S3 services. Each object is on one of them, chosen by a hash of its name, so the list and its order
+    /// must be the same on every node and must never change.
+    pub endpoints: Vec<String>,
+    pub bucket: String,
+    pub region: String,
+    pub access_key_id: String,
+    pub secret_access_key: Secret,
+    /// Off by default, because a real object store has its own latency. Turn it on to measure against a local S3
+    /// server; see journal/local-cluster.md.
+    #[serde(default)]
+    pub added_latency: LatencyProfile,
+}
+
+/// Builds a client without contacting the store, and registers its counters in `metrics`.
+pub fn open_object_store(config: &ObjectStoreConfig, metrics: &mut Registry) -> Result<Arc<dyn ObjectStore>> {
+    let connector = InstrumentedConnector::new(config.added_latency, metrics);
+    let open_endpoint = |endpoint: &String| -> Result<Arc<dyn ObjectStore>> {
+        let store = AmazonS3Builder::new()
+            .with_endpoint(endpoint)
+            .with_bucket_name(&config.bucket)
+            .with_region(&config.region)
+            .with_access_key_id(&config.access_key_id)
+            .with_secret_access_key(config.secret_access_key.expose_value())
+            // Every object carries its own checksums, so a SHA-256 of each upload would only cost CPU time.
+            .with_unsigned_payload(true)
+            .with_client_options(build_client_options(endpoint)?)
+            .with_http_connector(connector.clone())
+            .build()
+            .map_err(Error::invalid_input)?;
+        Ok(Arc::new(store))
+    };
+    let mut stores = config.endpoints.iter().map(open_endpoint).collect::<Result<Vec<_>>>()?;
+    match stores.len() {
+        0 => Err(Error::invalid_input("object_store.endpoints is empty")),
+        1 => Ok(stores.remove(0)),
+        _ => Ok(Arc::new(PartitionedStore::new(stores))),
+    }
+}
+
+fn build_client_options(endpoint: &str) -> Result<ClientOptions> {
+    let is_plaintext = match endpoint.parse::<http::Uri>().ok().as_ref().and_then(http::Uri::scheme_str) {
+        Some("http") => true,
+        Some("https") => false,
+        _ => {
+            return Err(Error::invalid_input(format!("object store endpoint {endpoint:?} is not an HTTP or HTTPS URL")));
+        }
+    };
+    Ok(ClientOptions::new().with_allow_http(is_plaintext).with_timeout(REQUEST_TIMEOUT))
+}
+
+/// Creates the bucket at each endpoint that lacks it.
+pub async fn create_bucket(config: &ObjectStoreConfig) -> Result<()> {
+    let credential = AwsCredential {
+        key_id: config.access_key_id.clone(),
+        secret_key: config.secret_access_key.expose_value().to_owned(),
+        token: None,
+    };
+    for endpoint in &config.endpoints {
+        let url = format!("{}/{}", endpoint.trim_end_matches('/'), config.bucket);
+        let mut request = http::Request::put(&url).body(HttpRequestBody::empty()).map_err(Error::invalid_input)?;
+        let authorizer = AwsAuthorizer::new(&credential, "s3", &config.region);
+        authorizer.try_authorize(&mut request, None).map_err(Error::invalid_input)?;
+        let client = ReqwestConnector::default().connect(&build_client_options(endpoint)?).map_err(Error::internal)?;
+        let status = client.execute(request).await.map_err(Error::unavailable)?.status();
+        if !status.is_success() && status != http::StatusCode::CONFLICT {
+            return Err(Error::unavailable(format!("creating the bucket {url} failed with HTTP status {status}")));
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,132 @@
+//! Spreads objects over several stores, for data that no single S3 server can hold.
+
+use std::fmt::{self, Display};
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use futures::future::try_join_all;
+use futures::stream::{self, BoxStream};
+use futures::{StreamExt, TryStreamExt};
+use object_store::path::Path;
+use object_store::{
+    CopyMode, CopyOptions, GetOptions, GetResult, ListResult, MultipartUpload, ObjectMeta, ObjectStore, ObjectStoreExt,
+    PutMode, PutMultipartOptions, PutOptions, PutPayload, PutResult, Result,
+};
+
+const MAX_CONCURRENT_DELETES: usize = 32;
+
+/// An object's store is the first 8 bytes of the BLAKE3 hash of its name, little-endian, modulo the store count. This
+/// mapping is part of the stored format.
+#[derive(Clone, Debug)]
+pub(crate) struct PartitionedStore {
+    stores: Arc<[Arc<dyn ObjectStore>]>,
+}
+
+impl PartitionedStore {
+    pub fn new(stores: Vec<Arc<dyn ObjectStore>>) -> Self {
+        Self { stores: stores.into() }
+    }
+
+    fn select_store(&self, location: &Path) -> &dyn ObjectStore {
+        let hash = blake3::hash(location.as_ref().as_bytes());
+        let hash = u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes"));
+        &*self.stores[(hash % self.stores.len() as u64) as usize]
+    }
+}
+
+impl Display for PartitionedStore {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{} partitioned object stores", self.stores.len())
+    }
+}
+
+#[async_trait]
+impl ObjectStore for PartitionedStore {
+    async fn put_opts(&self, location: &Path, payload: PutPayload, options: PutOptions) -> Result<PutResult> {
+        self.select_store(location).put_opts(location, payload, options).await
+    }
+
+    async fn put_multipart_opts(
+        &self,
+        location: &Path,
+        options: PutMultipartOptions,
+    ) -> Result<Box<dyn MultipartUpload>> {
+        self.select_store(location).put_multipart_opts(location, options).await
+    }
+
+    async fn get_opts(&self, location: &Path, options: GetOptions) -> Result<GetResult> {
+        self.select_store(location).get_opts(location, options).await
+    }
+
+    fn delete_stream(&self, locations: BoxStream<'static, Result<Path>>) -> BoxStream<'static, Result<Path>> {
+        let store = self.clone();
+        let delete_object = move |location: Path| {
+            let store = store.clone();
+            async move { store.select_store(&location).delete(&location).await.map(|()| location) }
+        };
+        locations.map_ok(delete_object).try_buffered(MAX_CONCURRENT_DELETES).boxed()
+    }
+
+    fn list(&self, prefix: Option<&Path>) -> BoxStream<'static, Result<ObjectMeta>> {
+        let listings = self.stores.iter().map(|store| store.list(prefix).try_collect::<Vec<_>>());
+        // Sorted as S3 sorts, so that callers see no difference from a single store.
+        let list_sorted = try_join_all(listings);
+        stream::once(list_sorted)
+            .map_ok(|listings| stream::iter(merge_listings(listings.concat()).into_iter().map(Ok)))
+            .try_flatten()
+            .boxed()
+    }
+
+    async fn list_with_delimiter(&self, prefix: Option<&Path>) -> Result<ListResult> {
+        let listings = try_join_all(self.stores.iter().map(|store| store.list_with_delimiter(prefix))).await?;
+        let mut common_prefixes: Vec<_> = listings.iter().flat_map(|listing| listing.common_prefixes.clone()).collect();
+        common_prefixes.sort();
+        common_prefixes.dedup();
+        let objects = merge_listings(listings.into_iter().flat_map(|listing| listing.objects).collect());
+        Ok(ListResult { common_prefixes, objects, extensions: Default::default() })
+    }
+
+    async fn copy_opts(&self, from: &Path, to: &Path, options: CopyOptions) -> Result<()> {
+        let mode = match options.mode {
+            CopyMode::Overwrite => PutMode::Overwrite,
+            CopyMode::Create => PutMode::Create,
+        };
+        self.put_opts(to, self.get(from).await?.bytes().await?.into(), mode.into()).await.map(drop)
+    }
+}
+
+fn merge_listings(mut objects: Vec<ObjectMeta>) -> Vec<ObjectMeta> {
+    objects.sort_by(|left, right| left.location.cmp(&right.location));
+    objects
+}
+
+#[cfg(test)]
+mod tests {
+    use object_store::memory::InMemory;
+
+    use super::*;
+
+    async fn list_names(store: &dyn ObjectStore) -> Vec<Path> {
+        store.list(None).map_ok(|object| object.location).try_collect().await.unwrap()
+    }
+
+    #[tokio::test]
+    async fn several_stores_behave_as_one() {
+        let members: Vec<Arc<dyn ObjectStore>> = (0..3).map(|_| Arc::new(InMemory::new()) as _).collect();
+        let store = PartitionedStore::new(members.clone());
+        let names: Vec<Path> = (0..60).map(|index| format!("{}/{index:02}", index / 30).into()).collect();
+        for name in &names {
+            store.put(name, name.to_string().into()).await.unwrap();
+        }
+        for member in &members {
+            assert!((10..30).contains(&list_names(&**member).await.len()));
+        }
+        assert_eq!(list_names(&store).await, names);
+        assert_eq!(store.list_with_delimiter(None).await.unwrap().common_prefixes, ["0".into(), "1".into()]);
+        store.copy(&names[7], &names[8]).await.unwrap();
+        assert_eq!(store.get_range(&names[8], 2..4).await.unwrap(), "07");
+        let deleted = store.delete_stream(stream::iter(names.clone()).map(Ok).boxed());
+        assert_eq!(deleted.try_collect::<Vec<_>>().await.unwrap(), names);
+        assert_eq!(list_names(&store).await, []);
+    }
+}
