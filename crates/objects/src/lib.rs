@@ -87,7 +87,9 @@ fn build_client_options(endpoint: &str) -> Result<ClientOptions> {
         Some("http") => true,
         Some("https") => false,
         _ => {
-            return Err(Error::invalid_input(format!("object store endpoint {endpoint:?} is not an HTTP or HTTPS URL")));
+            return Err(Error::invalid_input(format!(
+                "object store endpoint {endpoint:?} is not an HTTP or HTTPS URL"
+            )));
         }
     };
     Ok(ClientOptions::new().with_allow_http(is_plaintext).with_timeout(REQUEST_TIMEOUT))
