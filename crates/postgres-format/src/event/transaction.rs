@@ -17,6 +17,7 @@ const HAS_PREPARED_XID: u32 = 1 << 4;
 const HAS_ORIGIN_PROGRESS: u32 = 1 << 5;
 const HAS_GLOBAL_IDENTIFIER: u32 = 1 << 7;
 const HAS_DROPPED_STATISTICS: u32 = 1 << 8;
+const IS_FLUSH_FORCED: u32 = 1 << 31;
 
 /// The size of both a dropped statistics entry and an invalidation message.
 const IGNORED_ITEM_SIZE: usize = 16;
@@ -28,6 +29,8 @@ pub struct Completion<'a> {
     pub xid: Xid,
     pub is_commit: bool,
     pub is_prepared: bool,
+    /// Set by commands whose file operations cannot be rolled back, such as DROP DATABASE.
+    pub is_flush_forced: bool,
     pub time: Timestamp,
     /// Present with `wal_level=logical`, and in commits that invalidate caches.
     pub database: Option<DatabaseDirectory>,
@@ -64,6 +67,18 @@ define_layout!(PrepareHeader, size = 72, {
     xid @ 8, subtransaction_count @ 28, identifier_length @ 54, origin_progress @ 56
 });
 
+impl<'a> Prepare<'a> {
+    /// Parses a PREPARE record's main data, which is also a two-phase file without its CRC.
+    pub fn parse(state: &'a [u8]) -> Result<Self> {
+        let mut reader = ByteReader::new(state);
+        let PrepareHeader { xid, subtransaction_count, identifier_length, origin_progress } = reader.read_value()?;
+        reader.skip_bytes(align_to_eight(identifier_length.into()))?;
+        let subtransactions = reader.read_array(subtransaction_count as usize)?;
+        let origin_progress = Some(origin_progress).filter(|progress| progress.lsn != Lsn::ZERO);
+        Ok(Self { xid, subtransactions, origin_progress, state })
+    }
+}
+
 pub fn encode_two_phase_file(state: &[u8]) -> Vec<u8> {
     [state, &compute_crc32c(state).to_le_bytes()].concat()
 }
@@ -76,16 +91,7 @@ pub(super) fn decode_transaction_event<'a>(record: &Record<'a>) -> Result<Option
     let mut reader = ByteReader::new(record.main_data);
     Ok(Some(match record.header.get_opcode() {
         COMMIT | ABORT | COMMIT_PREPARED | ABORT_PREPARED => Event::Completion(decode_completion(record)?),
-        PREPARE => {
-            let header: PrepareHeader = reader.read_value()?;
-            reader.skip_bytes(align_to_eight(header.identifier_length.into()))?;
-            Event::Prepare(Prepare {
-                xid: header.xid,
-                subtransactions: reader.read_array(header.subtransaction_count as usize)?,
-                origin_progress: Some(header.origin_progress).filter(|_| record.origin != 0),
-                state: record.main_data,
-            })
-        }
+        PREPARE => Event::Prepare(Prepare::parse(record.main_data)?),
         ASSIGNMENT => {
             Event::Assignment { top_level_xid: reader.read_value()?, subtransactions: reader.read_counted_array()? }
         }
@@ -116,6 +122,7 @@ fn decode_completion<'a>(record: &Record<'a>) -> Result<Completion<'a>> {
         xid: prepared_xid.unwrap_or(record.header.xid),
         is_commit: matches!(opcode, COMMIT | COMMIT_PREPARED),
         is_prepared: matches!(opcode, COMMIT_PREPARED | ABORT_PREPARED),
+        is_flush_forced: has_section(IS_FLUSH_FORCED),
         time,
         database,
         subtransactions,

@@ -133,6 +133,11 @@ impl<'a> Record<'a> {
         self.block_count > 0
     }
 
+    #[inline]
+    pub fn get_block_count(&self) -> usize {
+        self.block_count.into()
+    }
+
     /// Yields the block references in ascending order of ID.
     #[inline]
     pub fn iterate_blocks(&self) -> impl Iterator<Item = BlockReference<'a>> + use<'a> {
