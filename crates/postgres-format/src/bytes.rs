@@ -37,9 +37,9 @@ pub trait Packed: Sized {
     }
 }
 
-macro_rules! implement_packed_for_integers {
-    ($($integer:ty),*) => {$(
-        impl Packed for $integer {
+macro_rules! implement_packed_for_numbers {
+    ($($number:ty),*) => {$(
+        impl Packed for $number {
             const SIZE: usize = size_of::<Self>();
 
             #[inline]
@@ -54,7 +54,7 @@ macro_rules! implement_packed_for_integers {
         }
     )*};
 }
-implement_packed_for_integers!(u8, u16, u32, u64, i64);
+implement_packed_for_numbers!(u8, u16, u32, u64, i64, f64);
 
 impl Packed for bool {
     const SIZE: usize = 1;

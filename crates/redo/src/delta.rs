@@ -156,7 +156,7 @@ fn apply_record_delta(page: &mut Page, block: u32, end_lsn: Lsn, bytes: &[u8]) -
         return Ok(());
     }
     match role {
-        BlockRole::Change(redo) => {
+        BlockRole::Change(redo) | BlockRole::ChangeAfterImage(redo) | BlockRole::ChangeIf(_, redo) => {
             ensure_valid!(delta.will_initialize || !page.is_new(), "the page has no earlier version");
             redo(page, &delta)?;
             page.set_lsn(end_lsn);

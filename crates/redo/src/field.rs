@@ -53,8 +53,26 @@ pub fn assign_flags(flags: u16, mask: u16, is_set: bool) -> u16 {
     if is_set { flags | mask } else { flags & !mask }
 }
 
-/// `ItemPointerData`. The block number is stored as its high half followed by its low half.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+/// `BlockIdData`: a block number that is stored as its high half followed by its low half.
+#[derive(Clone, Copy)]
+pub struct BlockId(pub u32);
+
+impl Packed for BlockId {
+    const SIZE: usize = 4;
+
+    #[inline]
+    fn unpack(bytes: &[u8]) -> Self {
+        Self(u32::unpack(bytes).rotate_left(16))
+    }
+
+    #[inline]
+    fn pack(&self, bytes: &mut [u8]) {
+        self.0.rotate_left(16).pack(bytes);
+    }
+}
+
+/// `ItemPointerData`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ItemPointer {
     pub block: u32,
     pub offset_number: u16,
@@ -69,12 +87,12 @@ impl Packed for ItemPointer {
 
     #[inline]
     fn unpack(bytes: &[u8]) -> Self {
-        Self { block: u32::unpack(bytes).rotate_left(16), offset_number: u16::unpack(&bytes[4..]) }
+        Self { block: BlockId::unpack(bytes).0, offset_number: u16::unpack(&bytes[4..]) }
     }
 
     #[inline]
     fn pack(&self, bytes: &mut [u8]) {
-        self.block.rotate_left(16).pack(bytes);
+        BlockId(self.block).pack(bytes);
         self.offset_number.pack(&mut bytes[4..]);
     }
 }

@@ -29,10 +29,14 @@
 //! # Ok::<(), branchline_types::Error>(())
 //! ```
 
+mod brin;
 mod btree;
 mod delta;
 mod field;
 mod generic;
+mod gin;
+mod gist;
+mod hash;
 mod heap;
 mod image;
 mod index_tuple;
@@ -40,6 +44,7 @@ mod page_edit;
 mod record_type;
 mod route;
 mod sequence;
+mod spgist;
 mod split;
 mod visibility_map;
 

@@ -11,6 +11,9 @@ use crate::field::{read_at, update_at};
 
 pub const UNUSED_LINE_POINTER: LinePointer = LinePointer { offset: 0, state: LinePointerState::Unused, length: 0 };
 
+/// In the page header: for heap pages the oldest XID whose changes pruning could remove, or zero.
+pub const PRUNE_XID_OFFSET: usize = 20;
+
 const SIZE_AND_VERSION_OFFSET: usize = 18;
 const LAYOUT_VERSION: u16 = 4;
 
@@ -158,6 +161,16 @@ pub fn delete_item(page: &mut Page, offset_number: u16) -> Result<()> {
     let (position, item_count) = (locate_line_pointer(offset_number), page.get_item_count());
     page.copy_within(position + LINE_POINTER_SIZE..locate_line_pointer(item_count + 1), position);
     truncate_line_pointers(page, item_count - 1);
+    Ok(())
+}
+
+/// Removes an item, and keeps the other items' offset numbers.
+pub fn release_item(page: &mut Page, offset_number: u16) -> Result<()> {
+    resize_item(page, offset_number, 0)?;
+    page.set_line_pointer(offset_number, UNUSED_LINE_POINTER)?;
+    if offset_number == page.get_item_count() {
+        truncate_line_pointers(page, offset_number - 1);
+    }
     Ok(())
 }
 

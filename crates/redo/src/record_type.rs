@@ -4,7 +4,7 @@ use branchline_postgres_format::{Page, ResourceManager};
 use branchline_types::Result;
 
 use crate::delta::Delta;
-use crate::{btree, generic, heap, sequence};
+use crate::{brin, btree, generic, gin, gist, hash, heap, sequence, spgist};
 
 pub type RedoFunction = fn(&mut Page, &Delta) -> Result<()>;
 
@@ -15,6 +15,10 @@ pub enum BlockRole {
     Change(RedoFunction),
     /// Like `Change`, but keeps the LSN, and accepts a page that does not exist.
     ChangeWithoutLsn(RedoFunction),
+    /// Like `Change`, but an image can predate the change, so the function also runs on the restored image.
+    ChangeAfterImage(RedoFunction),
+    /// Like `Change` if the predicate accepts the main data, and otherwise like `Unchanged`.
+    ChangeIf(fn(&[u8]) -> Result<bool>, RedoFunction),
     /// The reference must have an image.
     Image,
     /// The page changes only if the reference has an image.
@@ -67,6 +71,11 @@ pub fn get_record_types(manager: ResourceManager) -> &'static [RecordType] {
         ResourceManager::HEAP => heap::HEAP_RECORD_TYPES,
         ResourceManager::HEAP2 => heap::HEAP2_RECORD_TYPES,
         ResourceManager::BTREE => btree::RECORD_TYPES,
+        ResourceManager::HASH => hash::RECORD_TYPES,
+        ResourceManager::GIN => gin::RECORD_TYPES,
+        ResourceManager::GIST => gist::RECORD_TYPES,
+        ResourceManager::SPGIST => spgist::RECORD_TYPES,
+        ResourceManager::BRIN => brin::RECORD_TYPES,
         ResourceManager::SEQUENCE => sequence::RECORD_TYPES,
         ResourceManager::GENERIC => generic::RECORD_TYPES,
         _ => &[],

@@ -3,7 +3,7 @@
 use branchline_postgres_format::{BlockReference, Event, Page, Record, build_corruption_error, ensure_valid};
 use branchline_types::{Key, PAGE_SIZE, Result, ResultExt};
 
-use crate::delta::encode_delta;
+use crate::delta::{decode_delta, encode_delta};
 use crate::record_type::{BlockRole, RecordType, find_record_type, is_access_method};
 use crate::visibility_map::{MapChange, MapOperation};
 use crate::{heap, restore_image};
@@ -100,10 +100,15 @@ impl RecordSplitter {
         );
         if let Some(image) = reference.image.filter(|image| image.is_for_redo) {
             restore_image(&mut self.image, &image, record.end_lsn)?;
+            if let BlockRole::ChangeAfterImage(redo) = role {
+                encode_delta(record, record_type, reference, &mut self.delta)?;
+                redo(&mut self.image, &decode_delta(&self.delta, key.block, record.end_lsn)?.1)?;
+            }
             return Ok(Some(PageChange { key, kind: ChangeKind::Image, bytes: &self.image[..], extends_fork: true }));
         }
         let kind = match role {
             BlockRole::Unchanged => return Ok(None),
+            BlockRole::ChangeIf(is_changed, _) if !is_changed(record.main_data)? => return Ok(None),
             BlockRole::Image => return Err(build_corruption_error(format_args!("the image is absent"))),
             BlockRole::VisibilityMap => {
                 let map_change = map_change.filter(|change| change.iterate_pages().any(|page| page == key));
@@ -112,7 +117,10 @@ impl RecordSplitter {
                 map_change.encode_delta(key.block, true, &mut self.delta);
                 ChangeKind::Delta
             }
-            BlockRole::Change(_) | BlockRole::ChangeWithoutLsn(_) => {
+            BlockRole::Change(_)
+            | BlockRole::ChangeWithoutLsn(_)
+            | BlockRole::ChangeAfterImage(_)
+            | BlockRole::ChangeIf(..) => {
                 encode_delta(record, record_type, reference, &mut self.delta)?;
                 if reference.will_initialize { ChangeKind::InitializingDelta } else { ChangeKind::Delta }
             }

@@ -27,10 +27,6 @@ struct Split {
 }
 define_layout!(Split, size = 10, { level @ 0, first_right_offset_number @ 4, new_offset_number @ 6, posting_index @ 8 });
 
-pub fn insert_tuple(page: &mut Page, delta: &Delta) -> Result<()> {
-    insert_item(page, delta.read_main()?, delta.block_data)
-}
-
 pub fn insert_into_posting_list(page: &mut Page, delta: &Delta) -> Result<()> {
     let offset_number: u16 = delta.read_main()?;
     let mut reader = ByteReader::new(delta.block_data);

@@ -11,6 +11,7 @@ use branchline_types::Result;
 
 use crate::delta::Delta;
 use crate::field::{get_bytes_at, read_at, write_at, write_bytes_at};
+use crate::index_tuple::insert_logged_tuple;
 use crate::page_edit::{initialize_with_special, update_special};
 use crate::record_type::BlockRole::Change;
 use crate::record_type::{BlockRole, RecordType};
@@ -65,9 +66,9 @@ const UNLINK_ROLES: &[BlockRole] = &[
 ];
 
 pub const RECORD_TYPES: &[RecordType] = &[
-    RecordType::new(0x00, "INSERT_LEAF", &[Change(insert::insert_tuple)]),
-    RecordType::new(0x10, "INSERT_UPPER", &[Change(insert::insert_tuple), CHILD]),
-    RecordType::new(0x20, "INSERT_META", &[Change(insert::insert_tuple), CHILD, META]),
+    RecordType::new(0x00, "INSERT_LEAF", &[Change(insert_logged_tuple)]),
+    RecordType::new(0x10, "INSERT_UPPER", &[Change(insert_logged_tuple), CHILD]),
+    RecordType::new(0x20, "INSERT_META", &[Change(insert_logged_tuple), CHILD, META]),
     RecordType::new(SPLIT_WITH_NEW_ITEM_ON_LEFT, "SPLIT_L", SPLIT_ROLES),
     RecordType::new(0x40, "SPLIT_R", SPLIT_ROLES),
     RecordType::new(0x50, "INSERT_POST", &[Change(insert::insert_into_posting_list)]),
@@ -104,6 +105,6 @@ fn rebuild_meta_page(page: &mut Page, delta: &Delta) -> Result<()> {
     let meta = &mut page[PAGE_HEADER_SIZE..];
     write_at(meta, 0, MAGIC)?;
     write_bytes_at(meta, u32::SIZE, get_bytes_at(delta.block_data, 0, LOGGED_FIELDS_LENGTH)?)?;
-    write_at(meta, TUPLE_COUNT_OFFSET, UNKNOWN_TUPLE_COUNT.to_bits())?;
+    write_at(meta, TUPLE_COUNT_OFFSET, UNKNOWN_TUPLE_COUNT)?;
     write_at(meta, DEDUPLICATION_FLAG_OFFSET, read_at::<bool>(delta.block_data, LOGGED_FIELDS_LENGTH)?)
 }

@@ -9,6 +9,7 @@ use super::tuple::{TupleHeader, update_tuple_header};
 use super::{CLEARS_MAP_BITS, CLEARS_NEW_PAGE_MAP_BITS, HOT_UPDATE, PAGE_IS_ALL_VISIBLE, assign_page_flags};
 use crate::delta::Delta;
 use crate::field::{INVALID_BLOCK, ItemPointer, read_at, write_bytes_at};
+use crate::page_edit::PRUNE_XID_OFFSET;
 
 const DELETE_ABORTS_SPECULATIVE_INSERTION: u8 = 0x08;
 const DELETE_MOVES_PARTITION: u8 = 0x10;
@@ -16,8 +17,6 @@ const UPDATE_HAS_PREFIX: u8 = 0x20;
 const UPDATE_HAS_SUFFIX: u8 = 0x40;
 
 const MOVED_TO_OTHER_PARTITION: ItemPointer = ItemPointer { block: INVALID_BLOCK, offset_number: 0xFFFD };
-/// In the page header: the oldest XID whose changes pruning could remove, or zero.
-pub const PRUNE_XID_OFFSET: usize = 20;
 
 /// The main data of deletions and locks.
 pub struct XmaxChange {
