@@ -29,6 +29,6 @@ pub use import::{Importer, import_data_directory};
 pub use messages::{ByteString, ImportItem, MAX_BATCH_PAGES, MAX_PENDING_REQUESTS, ReadRequest, Request, ShardTarget};
 pub use page_reply::{Page, encode_page_reply};
 pub use routes::{ShardRoute, ShardRoutes};
-pub use slru::{SLRU_KEY_KIND, SLRU_SEGMENT_PAGES, SlruSegment, get_slru_key};
+pub use slru::{SLRU_KEY_KIND, SLRU_SEGMENT_PAGES, SlruSegment, get_slru_key, parse_slru_path};
 pub use small_file::{FileChange, MAX_SMALL_FILE_BYTES, SmallFile, decode_file_change, encode_file_change};
 pub use start_state::{ClusterState, DirectoryListing, ForkSize, ShardStartState, StartState, fetch_start_state};

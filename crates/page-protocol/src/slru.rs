@@ -33,7 +33,7 @@ impl SlruSegment {
 }
 
 /// Returns the SLRU and segment number of a path relative to the data directory.
-pub(crate) fn parse_slru_path(path: &str) -> Option<(Slru, u32)> {
+pub fn parse_slru_path(path: &str) -> Option<(Slru, u32)> {
     let (directory, name) = path.rsplit_once('/')?;
     let slru = Slru::ALL.into_iter().find(|slru| slru.get_directory() == directory)?;
     let number = u32::from_str_radix(name, 16).ok()?;
