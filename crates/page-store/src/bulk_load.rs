@@ -1,0 +1,170 @@
+//! Loads any number of unsorted images at one LSN, in bounded memory.
+//!
+//! Each writer sorts a buffer at a time into a temporary run, and the commit merges those. Writers that copy whole files
+//! produce mostly disjoint layers, which the merge keeps without rewriting them.
+
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use branchline_types::{Error, Key, Lsn, Result};
+use futures::{StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
+
+use crate::maintenance::{MAX_TIER, NewObjects};
+use crate::retention::Retention;
+use crate::rewrite::{RunPlan, RunWriter, merge_runs, run_job};
+use crate::run::Run;
+use crate::{Branch, ValueKind, WriteBatch};
+
+/// Each input of a merge has a few megabytes of read-ahead.
+const MAX_MERGE_INPUTS: usize = 32;
+const MAX_CONCURRENT_MERGES: usize = 4;
+
+struct LoadState {
+    objects: Arc<NewObjects>,
+    plan: RunPlan,
+    runs: Mutex<Vec<Arc<Run>>>,
+    /// What finished writers had left in their buffers, and the range deletions.
+    remainder: Mutex<WriteBatch>,
+    unfinished_writer_count: AtomicUsize,
+}
+
+/// A load that is invisible until it is committed. Dropping it deletes what it wrote.
+pub struct BulkLoad {
+    state: Arc<LoadState>,
+}
+
+/// One of a load's parallel inputs. It buffers up to half of `Tuning::memory_layer_bytes`.
+pub struct BulkWriter {
+    state: Arc<LoadState>,
+    buffer: WriteBatch,
+    /// Set while the buffer's contents are being stored, so that it stays set if that fails or is cancelled.
+    has_lost_images: bool,
+}
+
+impl Branch {
+    /// Starts a load that holds every change in `(get_last_lsn(), lsn]`. Call no `write_batch` until it ends.
+    pub fn begin_bulk_load(&self, lsn: Lsn) -> BulkLoad {
+        let start_lsn = self.get_last_lsn();
+        // A root's first state is already a base, and compaction leaves it alone.
+        let tier = if start_lsn == Lsn::ZERO { MAX_TIER } else { 0 };
+        let plan = RunPlan { start_lsn, end_lsn: lsn, tier, input_bytes: 0, cleaned_pin_count: None };
+        let objects = NewObjects::new(&self.state);
+        let (runs, remainder, unfinished_writer_count) = Default::default();
+        BulkLoad { state: Arc::new(LoadState { objects, plan, runs, remainder, unfinished_writer_count }) }
+    }
+}
+
+impl LoadState {
+    fn is_full(&self, buffer: &WriteBatch) -> bool {
+        buffer.get_byte_count() >= self.objects.branch.get_tuning().memory_layer_bytes / 2
+    }
+
+    async fn write_run(&self, mut buffer: WriteBatch) -> Result<()> {
+        buffer.validate_changes(self.plan.start_lsn, self.plan.end_lsn)?;
+        let plan = RunPlan { input_bytes: buffer.get_byte_count() as u64, ..self.plan };
+        let run = run_job(&self.objects, move |job| {
+            buffer.sort_by_key();
+            let mut writer = RunWriter::new(job, plan);
+            buffer.iterate_changes().try_for_each(|(key, change)| writer.push_change(key, change))?;
+            writer.finish_run(buffer.get_deletions().iter().copied().collect())
+        });
+        let run = run.await?;
+        self.runs.lock().push(run);
+        Ok(())
+    }
+
+    async fn merge_all_runs(&self) -> Result<Arc<Run>> {
+        let get_first_key = |run: &Arc<Run>| Some(run.get_cached_directory()?.partitions.first()?.first_key);
+        let mut runs = std::mem::take(&mut *self.runs.lock());
+        runs.sort_by_key(get_first_key);
+        while runs.len() > 1 {
+            let groups: Vec<_> = runs.chunks(MAX_MERGE_INPUTS).map(<[_]>::to_vec).collect();
+            let tier = self.plan.tier;
+            let merge_group =
+                |group: Vec<_>| run_job(&self.objects, move |job| merge_runs(job, &group, tier, &Retention::default()));
+            runs = stream::iter(groups).map(merge_group).buffered(MAX_CONCURRENT_MERGES).boxed().try_collect().await?;
+        }
+        Ok(runs.remove(0))
+    }
+}
+
+impl BulkLoad {
+    pub fn create_writer(&self) -> BulkWriter {
+        self.state.unfinished_writer_count.fetch_add(1, Ordering::SeqCst);
+        BulkWriter { state: self.state.clone(), buffer: WriteBatch::default(), has_lost_images: false }
+    }
+
+    /// Takes effect before the images.
+    pub fn delete_range(&self, keys: RangeInclusive<Key>) {
+        self.state.remainder.lock().delete_range(keys, self.state.plan.end_lsn);
+    }
+
+    /// Makes the load visible and durable. It is refused unless every writer's `finish_writing` has succeeded.
+    pub async fn commit_load(self) -> Result<()> {
+        let (state, branch) = (&self.state, &self.state.objects.branch);
+        let RunPlan { start_lsn, end_lsn, .. } = state.plan;
+        let writer_count = state.unfinished_writer_count.load(Ordering::SeqCst);
+        if writer_count > 0 || end_lsn <= start_lsn {
+            return Err(Error::invalid_input(format!(
+                "cannot commit a bulk load from LSN {start_lsn} to {end_lsn} with {writer_count} unfinished writers"
+            )));
+        }
+        let remainder = std::mem::take(&mut *state.remainder.lock());
+        if !remainder.is_empty() || state.runs.lock().is_empty() {
+            state.write_run(remainder).await?;
+        }
+        let run = state.merge_all_runs().await?;
+        let objects = run.list_objects(branch.get_storage()).await?;
+        branch.flush_memory_layers().await?;
+        {
+            let _writer = branch.writer_lock.lock();
+            branch.update_view(|view, ledger| {
+                if (view.get_flushed_lsn(), view.get_last_lsn()) != (start_lsn, start_lsn) {
+                    let last_lsn = view.get_last_lsn();
+                    return Err(Error::refused(format!("LSN went from {start_lsn} to {last_lsn} during a bulk load")));
+                }
+                ledger.adopt_objects(&objects);
+                view.runs.push(run);
+                view.active_layer = branch.create_memory_layer(end_lsn);
+                view.manifest_number += 1;
+                Ok(())
+            })?;
+        }
+        branch.lsn_advanced.notify_waiters();
+        branch.wait_for_publication().await
+    }
+}
+
+impl BulkWriter {
+    /// Each key may be put once per load.
+    pub async fn put_image(&mut self, key: Key, bytes: &[u8]) -> Result<()> {
+        self.buffer.put_value(key, self.state.plan.end_lsn, ValueKind::Image, bytes);
+        if self.state.is_full(&self.buffer) {
+            let had_lost_images = std::mem::replace(&mut self.has_lost_images, true);
+            self.state.write_run(std::mem::take(&mut self.buffer)).await?;
+            self.has_lost_images = had_lost_images;
+        }
+        Ok(())
+    }
+
+    /// Writers with little data share one run.
+    pub async fn finish_writing(self) -> Result<()> {
+        if self.has_lost_images {
+            return Err(Error::refused("an earlier put_image of this writer failed or was cancelled"));
+        }
+        let full_buffer = {
+            let mut remainder = self.state.remainder.lock();
+            for (key, change) in self.buffer.iterate_changes() {
+                remainder.put_value(*key, change.lsn, ValueKind::Image, change.bytes);
+            }
+            self.state.is_full(&remainder).then(|| std::mem::take(&mut *remainder))
+        };
+        if let Some(buffer) = full_buffer {
+            self.state.write_run(buffer).await?;
+        }
+        self.state.unfinished_writer_count.fetch_sub(1, Ordering::SeqCst);
+        Ok(())
+    }
+}

@@ -1,0 +1,63 @@
+//! Node-wide settings.
+
+use std::time::Duration;
+
+use branchline_types::PAGE_SIZE;
+use serde::Deserialize;
+
+pub(crate) const MEGABYTE: u64 = 1 << 20;
+
+#[derive(Clone, Debug, Deserialize, clap::Args)]
+#[serde(default, deny_unknown_fields)]
+#[group(id = "page-store")]
+pub struct Config {
+    /// Memory for changes that are not yet in the object store, in MB. Ingest waits above it.
+    #[arg(long, default_value_t = Self::default().memory_layer_limit_mb)]
+    pub memory_layer_limit_mb: u64,
+    /// Memory for cached indexes and blocks, in MB.
+    #[arg(long, default_value_t = Self::default().memory_cache_mb)]
+    pub memory_cache_mb: u64,
+    /// Disk space for cached layers, in MB. 0 disables the disk cache.
+    #[arg(long, default_value_t = Self::default().disk_cache_mb)]
+    pub disk_cache_mb: u64,
+    #[arg(skip)]
+    #[serde(skip)]
+    pub tuning: Tuning,
+}
+
+impl Default for Config {
+    fn default() -> Self {
+        Self { memory_layer_limit_mb: 1024, memory_cache_mb: 1024, disk_cache_mb: 8192, tuning: Tuning::default() }
+    }
+}
+
+/// Parameters that only tests and benchmarks vary. Any values give the same results, and layers written under one set
+/// are readable under another.
+#[derive(Clone, Debug)]
+pub struct Tuning {
+    /// A branch's memory layer is flushed at this size.
+    pub memory_layer_bytes: usize,
+    /// A memory layer is also flushed at this age, which bounds the WAL that a restart ingests again.
+    pub memory_layer_age: Duration,
+    /// Compressed size of the layer objects of a large run.
+    pub layer_bytes: usize,
+    /// Uncompressed size at which a block is closed.
+    pub block_bytes: usize,
+    /// Replay cost of a key's deltas at which an image is stored. A larger value uses its own length instead.
+    pub image_threshold_bytes: usize,
+    /// Number of runs of one tier that are compacted into one run of the next.
+    pub fan_in: usize,
+}
+
+impl Default for Tuning {
+    fn default() -> Self {
+        Self {
+            memory_layer_bytes: 128 << 20,
+            memory_layer_age: Duration::from_secs(60),
+            layer_bytes: 64 << 20,
+            block_bytes: 2 * PAGE_SIZE,
+            image_threshold_bytes: PAGE_SIZE,
+            fan_in: 8,
+        }
+    }
+}

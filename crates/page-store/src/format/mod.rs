@@ -1,0 +1,19 @@
+//! Stored formats. This module performs no I/O, and no input makes a decoder panic.
+//!
+//! ```text
+//! registry -> manifest -> run directory -> index -> block -> history of one key
+//!             (object)    (object)         (sections of a layer object)
+//! ```
+//!
+//! A **run** holds every change of one branch and shard in an LSN range, sorted by (key, LSN). It is divided into
+//! **partitions**, each of which is a sequence of blocks followed by their index. A **layer** is an object that holds
+//! whole partitions. Manifests, directories, indexes and blocks are all wrapped in a [`section`].
+
+pub(crate) mod block;
+pub(crate) mod directory;
+pub(crate) mod history;
+pub(crate) mod index;
+pub(crate) mod manifest;
+pub(crate) mod object_name;
+pub(crate) mod section;
+mod varint;

@@ -1,0 +1,55 @@
+//! Object names: `BRANCH_PREFIX/layers/SHARD-GENERATION-ID.KIND`. No name is written twice with different contents.
+
+use branchline_types::{BranchId, Generation, ShardId};
+use object_store::path::Path;
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub(crate) enum ObjectKind {
+    Layer,
+    Directory,
+    Manifest,
+}
+
+impl ObjectKind {
+    fn get_extension(self) -> &'static str {
+        match self {
+            Self::Layer => "layer",
+            Self::Directory => "run",
+            Self::Manifest => "manifest",
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub(crate) struct ObjectName {
+    /// Random, so that it alone identifies the object in caches and checksums.
+    pub id: u128,
+    /// The shard that wrote the object. After a split, other shards read it.
+    pub shard: ShardId,
+    pub generation: Generation,
+    pub kind: ObjectKind,
+}
+
+pub(crate) fn get_layer_prefix(branch: BranchId) -> Path {
+    format!("{}/layers", branch.get_object_prefix()).into()
+}
+
+impl ObjectName {
+    pub fn get_path(&self, branch: BranchId) -> Path {
+        let Self { id, shard, generation, kind } = self;
+        format!("{}/{shard}-{generation}-{id:032x}.{}", get_layer_prefix(branch), kind.get_extension()).into()
+    }
+
+    pub fn parse_path(path: &str) -> Option<Self> {
+        let (stem, extension) = path.rsplit_once('/')?.1.split_once('.')?;
+        let kinds = [ObjectKind::Layer, ObjectKind::Directory, ObjectKind::Manifest];
+        let mut fields = stem.splitn(3, '-');
+        Some(Self {
+            shard: ShardId(fields.next()?.parse().ok()?),
+            generation: Generation(fields.next()?.parse().ok()?),
+            id: u128::from_str_radix(fields.next()?, 16).ok()?,
+            kind: kinds.into_iter().find(|kind| kind.get_extension() == extension)?,
+        })
+    }
+}

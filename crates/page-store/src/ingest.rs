@@ -1,0 +1,117 @@
+//! The write path: changes go to the active memory layer, without waiting for the object store.
+
+use std::sync::Arc;
+
+use branchline_types::{Key, Lsn, Result};
+
+use crate::format::history::Change;
+use crate::read::Access;
+use crate::state::BranchState;
+use crate::view::View;
+use crate::{Branch, CachedRead, WriteBatch};
+
+/// Ingest waits while this many of the branch's memory layers wait for their flush.
+const MAX_FROZEN_LAYERS: usize = 4;
+
+impl Branch {
+    /// Applies backpressure: it waits only for this branch's own flushes. Call it before each `write_batch`.
+    pub async fn wait_for_capacity(&self) -> Result<()> {
+        let state = &self.state;
+        let has_capacity = |view: &View| match view.frozen_layers.len() {
+            0 => true,
+            count => count < MAX_FROZEN_LAYERS && !state.shard.node.memory_budget.should_wait(view.get_memory_bytes()),
+        };
+        if !has_capacity(&state.view.load()) {
+            state.get_storage().metrics.backpressure_waits.inc();
+            state.wait_for_view(has_capacity).await?;
+        }
+        state.check_running()
+    }
+
+    /// Adds every change in `(get_last_lsn(), complete_lsn]` atomically. `complete_lsn` must be a record boundary.
+    pub fn write_batch(&self, batch: &WriteBatch, complete_lsn: Lsn) -> Result<()> {
+        let state = &self.state;
+        state.check_running()?;
+        let _writer = state.writer_lock.lock();
+        let layer = state.view.load().active_layer.clone();
+        let last_lsn = layer.get_end_lsn();
+        batch.validate_changes(last_lsn, complete_lsn)?;
+
+        let mut writer = layer.begin_batch(state.get_tuning().image_threshold_bytes);
+        batch.get_deletions().iter().for_each(|&deletion| writer.insert_deletion(deletion));
+        let mut image = Vec::new();
+        let mut byte_count = 0;
+        for (key, mut change) in batch.iterate_changes() {
+            byte_count += change.bytes.len() as u64;
+            if !writer.try_insert_change(key, change) {
+                if build_image(state, key, change, &mut image) {
+                    change = Change::for_image(change.lsn, &image);
+                }
+                assert!(writer.try_insert_change(key, change), "{key:?} is due for two images at LSN {}", change.lsn);
+            }
+        }
+        writer.complete_batch(complete_lsn);
+        state.lsn_advanced.notify_waiters();
+        state.get_storage().metrics.ingested_bytes.inc_by(byte_count);
+
+        let layer_bytes = layer.get_byte_count();
+        if layer_bytes >= state.get_tuning().memory_layer_bytes
+            || state.shard.node.memory_budget.should_flush_early(layer_bytes)
+        {
+            state.freeze_active_layer_while_locked();
+        } else if last_lsn == layer.start_lsn {
+            state.state_changed.notify_waiters();
+        }
+        Ok(())
+    }
+
+    /// Returns once every change that was written before the call is in a published manifest.
+    pub async fn flush_changes(&self) -> Result<()> {
+        self.state.flush_memory_layers().await?;
+        self.state.wait_for_publication().await
+    }
+}
+
+/// Computes the value after `delta` from cached data. Returns false if it cannot; the flush then adds the image.
+fn build_image(state: &Arc<BranchState>, key: &Key, delta: Change<'_>, image: &mut Vec<u8>) -> bool {
+    match state.read_cached_value(key, delta.lsn, Access::Internal, image) {
+        Ok(CachedRead::Found(_) | CachedRead::Absent) => {
+            let is_built = state.shard.materializer.apply_delta(key, delta.lsn, delta.bytes, image).is_ok();
+            state.get_storage().metrics.created_images.inc_by(is_built.into());
+            is_built
+        }
+        Ok(CachedRead::NotCached) => {
+            if let Ok(permit) = state.shard.node.prefetch_permits.clone().try_acquire_owned() {
+                let (reader, key, lsn) = (state.clone(), *key, state.view.load().get_last_lsn());
+                state.spawn_task(async move { drop((reader.read_values(&[key], lsn, Access::Client).await, permit)) });
+            }
+            false
+        }
+        // Reads of the key report the error. It must not stop the ingest of other keys.
+        Err(_) => false,
+    }
+}
+
+impl BranchState {
+    /// The caller holds `writer_lock`.
+    fn freeze_active_layer_while_locked(&self) {
+        self.update_view(|view, _| {
+            let last_lsn = view.get_last_lsn();
+            if last_lsn > view.active_layer.start_lsn {
+                view.frozen_layers.push(std::mem::replace(&mut view.active_layer, self.create_memory_layer(last_lsn)));
+            }
+        });
+    }
+
+    /// Hands the active layer to the flush task, unless its LSN range is empty.
+    pub(crate) fn freeze_active_layer(&self) {
+        let _writer = self.writer_lock.lock();
+        self.freeze_active_layer_while_locked();
+    }
+
+    pub(crate) async fn flush_memory_layers(&self) -> Result<()> {
+        let last_lsn = self.view.load().get_last_lsn();
+        self.freeze_active_layer();
+        self.wait_for_view(|view| view.frozen_layers.first().is_none_or(|layer| layer.start_lsn >= last_lsn)).await
+    }
+}

@@ -1,0 +1,97 @@
+//! Tiered compaction: `fan_in` consecutive runs of one tier become one run of the next.
+//!
+//! A change is therefore rewritten at most `MAX_TIER` times, whatever the size of the database.
+
+use std::collections::HashSet;
+use std::sync::Arc;
+
+use branchline_types::Result;
+
+use super::ledger::ObsoleteObjects;
+use super::{NewObjects, ObjectLedger, retry_operation, start_task};
+use crate::rewrite::{merge_runs, run_job};
+use crate::run::Run;
+use crate::state::BranchState;
+
+/// Only cleanup merges runs of this tier. With the default tuning, one holds about 4,000 flushes.
+pub(crate) const MAX_TIER: u8 = 4;
+const MAX_SHORT_MERGE_TIER: u8 = 2;
+
+pub(super) async fn run_compactions(branch: Arc<BranchState>) -> Result<()> {
+    loop {
+        let merge = branch.wait_for_value(&branch.state_changed, || reserve_compaction(&branch)).await?;
+        start_task(
+            &branch,
+            async move { retry_operation(&merge.branch, "compaction", || merge.execute_merge()).await },
+        );
+    }
+}
+
+fn reserve_compaction(branch: &Arc<BranchState>) -> Option<ReservedMerge> {
+    let mut ledger = branch.ledger.lock();
+    let view = branch.view.load();
+    let inputs = view.runs.windows(branch.get_tuning().fan_in).find(|runs| {
+        let tier = runs[0].descriptor.tier;
+        tier < MAX_TIER && runs.iter().all(|run| run.descriptor.tier == tier && !ledger.is_merging(run))
+    })?;
+    Some(ReservedMerge::new(branch, &mut ledger, inputs, inputs[0].descriptor.tier + 1))
+}
+
+/// Keeps other merges away from its inputs until it is dropped.
+pub(super) struct ReservedMerge {
+    branch: Arc<BranchState>,
+    inputs: Vec<Arc<Run>>,
+    output_tier: u8,
+}
+
+impl ReservedMerge {
+    /// `inputs` are consecutive runs of the current view, none of which is being merged.
+    pub fn new(branch: &Arc<BranchState>, ledger: &mut ObjectLedger, inputs: &[Arc<Run>], output_tier: u8) -> Self {
+        ledger.merging_runs.extend(inputs.iter().map(|run| run.descriptor.directory));
+        Self { branch: branch.clone(), inputs: inputs.to_vec(), output_tier }
+    }
+
+    /// Does nothing if a repair has discarded an input.
+    pub async fn execute_merge(&self) -> Result<()> {
+        let (branch, node) = (&self.branch, &self.branch.shard.node);
+        let is_short = self.output_tier <= MAX_SHORT_MERGE_TIER;
+        let _permit = if is_short { &node.short_merge_permits } else { &node.long_merge_permits }.acquire().await;
+        let last_input = &self.inputs[self.inputs.len() - 1];
+        if branch.view.load().find_run(last_input).is_none() {
+            return Ok(());
+        }
+
+        let new_objects = NewObjects::new(branch);
+        let (inputs, tier, retention) = (self.inputs.clone(), self.output_tier, branch.view.load().retention.clone());
+        let output = run_job(&new_objects, move |job| merge_runs(job, &inputs, tier, &retention)).await?;
+        let output_objects = output.list_objects(&node.storage).await?;
+        let kept_names: HashSet<_> = output_objects.iter().map(|object| object.name).collect();
+        let mut objects = Vec::new();
+        for input in &self.inputs {
+            objects.extend(input.list_objects(&node.storage).await?);
+        }
+        objects.retain(|object| !kept_names.contains(&object.name));
+
+        branch.update_view(|view, ledger| {
+            let Some(last_index) = view.find_run(last_input) else { return };
+            view.runs.splice(last_index + 1 - self.inputs.len()..=last_index, [output]);
+            view.manifest_number += 1;
+            ledger.adopt_objects(&output_objects);
+            let runs = self.inputs.iter().map(Arc::downgrade).collect();
+            ledger.obsolete_objects.push_back(ObsoleteObjects { manifest_number: view.manifest_number, runs, objects });
+            node.storage.metrics.merges.inc();
+        });
+        Ok(())
+    }
+}
+
+impl Drop for ReservedMerge {
+    fn drop(&mut self) {
+        let mut ledger = self.branch.ledger.lock();
+        for run in self.inputs.drain(..) {
+            ledger.merging_runs.remove(&run.descriptor.directory);
+        }
+        drop(ledger);
+        self.branch.state_changed.notify_waiters();
+    }
+}

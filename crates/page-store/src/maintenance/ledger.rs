@@ -1,0 +1,96 @@
+//! Tracks the objects of a branch that are not in its view: those before their first use, and those after their last.
+
+use std::collections::{HashSet, VecDeque};
+use std::sync::{Arc, Weak};
+
+use branchline_types::Result;
+use bytes::Bytes;
+use parking_lot::Mutex;
+
+use crate::ManifestPointer;
+use crate::format::object_name::ObjectName;
+use crate::run::Run;
+use crate::state::BranchState;
+use crate::storage::StoredObject;
+
+/// Objects that can be deleted once `manifest_number` is published and `runs` have no readers.
+pub(super) struct ObsoleteObjects {
+    pub manifest_number: u64,
+    pub runs: Vec<Weak<Run>>,
+    pub objects: Vec<StoredObject>,
+}
+
+pub(crate) struct ObjectLedger {
+    /// The last manifest that is known to be published, and the `View::manifest_number` that it was built from.
+    pub(super) pointer: Option<ManifestPointer>,
+    pub(super) published_manifest_number: u64,
+    /// Objects that are being uploaded or wait for the end of their job.
+    pub(super) new_objects: HashSet<ObjectName>,
+    /// Deleted in order, because a reader of an earlier entry's run can use a layer that a later entry deletes.
+    pub(super) obsolete_objects: VecDeque<ObsoleteObjects>,
+    /// The directories of the runs that are being merged.
+    pub(super) merging_runs: HashSet<ObjectName>,
+}
+
+impl ObjectLedger {
+    pub fn new(pointer: Option<ManifestPointer>) -> Self {
+        let (new_objects, obsolete_objects, merging_runs) = Default::default();
+        Self { pointer, published_manifest_number: 0, new_objects, obsolete_objects, merging_runs }
+    }
+
+    pub fn get_pointer(&self) -> Option<&ManifestPointer> {
+        self.pointer.as_ref()
+    }
+
+    /// Takes objects from their `NewObjects`. Call it in the step that makes them reachable.
+    pub fn adopt_objects(&mut self, objects: &[StoredObject]) {
+        for object in objects {
+            self.new_objects.remove(&object.name);
+        }
+    }
+
+    pub(super) fn is_merging(&self, run: &Run) -> bool {
+        self.merging_runs.contains(&run.descriptor.directory)
+    }
+}
+
+/// The uploads of one job. When the job and its uploads have ended, the objects that were not adopted are deleted.
+pub(crate) struct NewObjects {
+    pub branch: Arc<BranchState>,
+    objects: Mutex<Vec<StoredObject>>,
+}
+
+impl NewObjects {
+    pub fn new(branch: &Arc<BranchState>) -> Arc<Self> {
+        Arc::new(Self { branch: branch.clone(), objects: Mutex::default() })
+    }
+
+    pub async fn upload_object(&self, object: StoredObject, bytes: Bytes) -> Result<()> {
+        self.objects.lock().push(object);
+        self.branch.ledger.lock().new_objects.insert(object.name);
+        self.branch.get_storage().write_object(self.branch.id, object.name, bytes).await
+    }
+}
+
+impl Drop for NewObjects {
+    fn drop(&mut self) {
+        let mut objects = std::mem::take(self.objects.get_mut());
+        let mut ledger = self.branch.ledger.lock();
+        objects.retain(|object| ledger.new_objects.remove(&object.name));
+        drop(ledger);
+        if !objects.is_empty() {
+            // No manifest has ever named them, so even a fenced owner may delete them. A failure leaves orphans.
+            let branch = self.branch.clone();
+            self.branch.get_storage().runtime.spawn(async move { branch.delete_objects(&objects).await });
+        }
+    }
+}
+
+impl BranchState {
+    /// Leaves objects from before a split to `remove_orphans`, because the other half may use them.
+    pub(super) async fn delete_objects(&self, objects: &[StoredObject]) -> Result<()> {
+        objects.iter().for_each(|object| self.get_storage().evict_object(object));
+        let names = objects.iter().map(|object| object.name).filter(|name| name.shard == self.shard.id);
+        self.get_storage().delete_objects(self.id, names.collect()).await
+    }
+}

@@ -1,0 +1,84 @@
+//! Removes objects that no manifest names and none ever will: those of crashed or fenced owners, and those that both
+//! halves of a split have replaced.
+//!
+//! It relies on one invariant: a manifest names only objects that its predecessor names, and new objects of its own
+//! shard and generation. Objects are listed first, so every candidate existed before the state that it is checked
+//! against.
+
+use std::collections::HashSet;
+use std::sync::Arc;
+
+use branchline_types::{Error, Result};
+use futures::future::try_join_all;
+
+use crate::Branch;
+use crate::format::object_name::ObjectName;
+use crate::run::Run;
+use crate::state::BranchState;
+
+impl Branch {
+    /// Lists all of the branch's objects, so call it rarely. Returns the number of objects that it deleted.
+    pub async fn remove_orphans(&self) -> Result<usize> {
+        let (branch, shard) = (&self.state, &self.state.shard);
+        let mut names = branch.get_storage().list_objects(branch.id).await?;
+        names.retain(|name| name.shard != shard.id || name.generation <= shard.generation);
+        let used_names = collect_used_names(branch).await?;
+        names.retain(|name| !used_names.contains(name));
+
+        let (mut orphans, foreign_names): (Vec<_>, Vec<_>) = names.into_iter().partition(|name| name.shard == shard.id);
+        if !orphans.is_empty() {
+            // A delayed publication by an earlier instance of this generation could still name them. It fails after
+            // this one.
+            branch.update_view(|view, _| view.manifest_number += 1);
+            branch.wait_for_publication().await?;
+        }
+        orphans.extend(select_retired_orphans(branch, foreign_names).await?);
+        let orphan_count = orphans.len();
+        branch.get_storage().delete_objects(branch.id, orphans).await?;
+        Ok(orphan_count)
+    }
+}
+
+async fn collect_used_names(branch: &BranchState) -> Result<HashSet<ObjectName>> {
+    let (mut names, runs) = {
+        let ledger = branch.ledger.lock();
+        let mut names = ledger.new_objects.clone();
+        names.extend(ledger.obsolete_objects.iter().flat_map(|entry| &entry.objects).map(|object| object.name));
+        names.extend(ledger.pointer.as_ref().map(|pointer| pointer.parse_object_name()).transpose()?);
+        (names, branch.view.load().runs.clone())
+    };
+    names.extend(list_run_objects(branch, &runs).await?);
+    Ok(names)
+}
+
+async fn list_run_objects(branch: &BranchState, runs: &[Arc<Run>]) -> Result<Vec<ObjectName>> {
+    let objects = try_join_all(runs.iter().map(|run| run.list_objects(branch.get_storage()))).await?;
+    Ok(objects.into_iter().flatten().map(|object| object.name).collect())
+}
+
+/// Selects the objects that a retired shard wrote and that no current shard's manifest names.
+async fn select_retired_orphans(branch: &BranchState, mut names: Vec<ObjectName>) -> Result<Vec<ObjectName>> {
+    if names.is_empty() {
+        return Ok(names);
+    }
+    let manifests = branch.shard.registry.list_manifests(branch.id).await?;
+    if !manifests.iter().any(|(shard, _)| *shard == branch.shard.id) {
+        return Err(Error::fenced(format!("shard {} is no longer in the shard map", branch.shard.id)));
+    }
+    names.retain(|name| !manifests.iter().any(|(shard, _)| *shard == name.shard));
+    for pointer in manifests.iter().filter_map(|(_, pointer)| pointer.as_ref()) {
+        if names.is_empty() {
+            break;
+        }
+        let list_manifest_objects = async {
+            let runs = branch.shard.read_manifest(branch.id, pointer).await?.runs;
+            let runs: Vec<_> = runs.into_iter().map(|descriptor| Run::new(branch.id, descriptor, None)).collect();
+            list_run_objects(branch, &runs).await
+        };
+        // The manifest's owner may have replaced and deleted it meanwhile.
+        let used_names = list_manifest_objects.await.map_err(Error::unavailable)?;
+        let used_names: HashSet<_> = used_names.into_iter().chain([pointer.parse_object_name()?]).collect();
+        names.retain(|name| !used_names.contains(name));
+    }
+    Ok(names)
+}

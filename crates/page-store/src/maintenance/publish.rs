@@ -1,0 +1,77 @@
+//! Publishes manifests, and deletes the objects that published manifests have dropped.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use branchline_types::Result;
+
+use super::ledger::ObsoleteObjects;
+use super::retry_operation;
+use crate::ManifestPointer;
+use crate::format::object_name::ObjectKind;
+use crate::state::BranchState;
+use crate::storage::{Storage, StoredObject};
+
+/// Readers do not announce their end, because that would add work to every read.
+const READER_POLL_INTERVAL: Duration = Duration::from_millis(20);
+
+pub(super) async fn run_publications(branch: Arc<BranchState>) -> Result<()> {
+    loop {
+        branch.wait_for_view(|view| view.manifest_number > branch.ledger.lock().published_manifest_number).await?;
+        let view = branch.view.load_full();
+        let (manifest, manifest_number) = (view.build_manifest(), view.manifest_number);
+        drop(view);
+        let name = branch.shard.generate_object_name(ObjectKind::Manifest);
+        let bytes = Storage::encode_record(name, &manifest)?;
+        // If the branch stops, the outcome of the publication is unknown, so the object must stay.
+        branch.ledger.lock().new_objects.insert(name);
+        let upload = || branch.get_storage().write_object(branch.id, name, bytes.clone());
+        retry_operation(&branch, "manifest upload", upload).await?;
+
+        let previous = branch.ledger.lock().pointer.clone();
+        let next = ManifestPointer { object: name.get_path(branch.id).into(), durable_lsn: manifest.durable_lsn };
+        let publish = || branch.shard.registry.publish_manifest(branch.id, previous.as_ref(), &next);
+        retry_operation(&branch, "manifest publication", publish).await?;
+
+        let previous_name = previous.as_ref().map(ManifestPointer::parse_object_name).transpose()?;
+        let objects = Vec::from_iter(previous_name.map(|name| StoredObject { name, cacheable_bytes: 0 }));
+        branch.update_view(|_, ledger| {
+            ledger.new_objects.remove(&name);
+            (ledger.pointer, ledger.published_manifest_number) = (Some(next), manifest_number);
+            ledger.obsolete_objects.push_back(ObsoleteObjects { manifest_number, runs: Vec::new(), objects });
+        });
+    }
+}
+
+pub(super) async fn run_deletions(branch: Arc<BranchState>) -> Result<()> {
+    loop {
+        let find_published_entry = || {
+            let ledger = branch.ledger.lock();
+            let entry = ledger.obsolete_objects.front()?;
+            (entry.manifest_number <= ledger.published_manifest_number)
+                .then(|| (entry.runs.clone(), entry.objects.clone()))
+        };
+        let (runs, objects) = branch.wait_for_value(&branch.state_changed, find_published_entry).await?;
+        while runs.iter().any(|run| run.strong_count() > 0) {
+            tokio::time::sleep(READER_POLL_INTERVAL).await;
+        }
+        retry_operation(&branch, "object deletion", || branch.delete_objects(&objects)).await?;
+        branch.update_view(|_, ledger| ledger.obsolete_objects.pop_front());
+    }
+}
+
+impl BranchState {
+    /// Waits until the current view, or a later one, is published.
+    pub(crate) async fn wait_for_publication(&self) -> Result<()> {
+        let manifest_number = self.view.load().manifest_number;
+        self.wait_for_view(|_| self.ledger.lock().published_manifest_number >= manifest_number).await
+    }
+
+    /// Waits until the objects that the current view has dropped are deleted.
+    pub(super) async fn wait_for_deletions(&self) -> Result<()> {
+        let manifest_number = self.view.load().manifest_number;
+        self.wait_for_publication().await?;
+        let is_later = |entry: &ObsoleteObjects| entry.manifest_number > manifest_number;
+        self.wait_for_view(|_| self.ledger.lock().obsolete_objects.iter().all(is_later)).await
+    }
+}

@@ -1,0 +1,185 @@
+//! Replaces a delta with an image wherever a key's chain of deltas gets too costly to replay.
+
+use branchline_types::{Error, Key, Lsn, Result};
+use foldhash::HashMap;
+
+use super::{Job, RunWriter};
+use crate::deletions::DeletionSet;
+use crate::format::history::{Change, HistoryBuffer};
+use crate::read::Access;
+
+/// What the current key's unapplied changes apply to.
+#[derive(PartialEq, Eq)]
+enum Origin {
+    /// The key's value at the start of the run, which has not been read.
+    EarlierRuns,
+    /// `Imager::value`.
+    Value,
+    /// Reading or replaying failed, so the key gets no image before its next base. Reads of it report the failure.
+    Unknown,
+}
+
+pub(super) struct Imager<'a> {
+    job: &'a Job,
+    writer: RunWriter<'a>,
+    deletions: &'a DeletionSet,
+    threshold: usize,
+    is_carrying_costs: bool,
+    /// Values at the start of the run, for keys of the current window. `None` marks a failed read.
+    earlier_values: HashMap<Key, Option<Vec<u8>>>,
+    key: Option<Key>,
+    /// The key's range deletions after its last change.
+    deletion_lsns: &'a [Lsn],
+    origin: Origin,
+    value: Vec<u8>,
+    unapplied_changes: HistoryBuffer,
+    /// The replay cost since the last base, and the cost above which an image is due.
+    cost: usize,
+    max_cost: usize,
+}
+
+impl<'a> Imager<'a> {
+    pub fn new(job: &'a Job, writer: RunWriter<'a>, deletions: &'a DeletionSet) -> Self {
+        // Where two runs meet, two chains below the threshold join. Twice the threshold adds no image there.
+        let threshold = 2 * job.branch.get_tuning().image_threshold_bytes;
+        Self {
+            job,
+            writer,
+            deletions,
+            threshold,
+            is_carrying_costs: false,
+            earlier_values: HashMap::default(),
+            key: None,
+            deletion_lsns: &[],
+            origin: Origin::EarlierRuns,
+            value: Vec::new(),
+            unapplied_changes: HistoryBuffer::default(),
+            cost: 0,
+            max_cost: threshold,
+        }
+    }
+
+    /// Makes each key continue from its cost at the previous flush.
+    pub fn carry_costs_between_runs(&mut self) {
+        self.is_carrying_costs = true;
+        self.threshold = self.job.branch.get_tuning().image_threshold_bytes;
+    }
+
+    /// Reads the earlier values that the window's images need. Returns the cost that each key starts with.
+    pub fn prepare_window<'b>(
+        &mut self,
+        window: impl Iterator<Item = (Key, impl Iterator<Item = Change<'b>>)>,
+    ) -> Result<Vec<usize>> {
+        let branch = &self.job.branch;
+        let (mut carried_costs, mut due_keys) = (Vec::new(), Vec::new());
+        for (key, mut changes) in window {
+            let mut cost = 0;
+            let has_base = changes.any(|change| {
+                cost += if change.is_base() { 0 } else { change.get_replay_cost() };
+                change.is_base()
+            });
+            // A key that has a base anyway gets no second image shortly before it.
+            let is_carried = self.is_carrying_costs && !has_base;
+            let carried_cost = if is_carried { branch.shard.node.cost_sketch.get_cost(branch.id, &key) } else { 0 };
+            carried_costs.push(carried_cost);
+            if carried_cost + cost > self.threshold && self.key != Some(key) {
+                due_keys.push(key);
+            }
+        }
+        self.read_earlier_values(&due_keys)?;
+        Ok(carried_costs)
+    }
+
+    fn read_earlier_values(&mut self, keys: &[Key]) -> Result<()> {
+        let read = self.job.branch.read_values(keys, self.writer.plan.start_lsn, Access::Internal);
+        self.earlier_values = match self.job.block_on(async { Ok(read.await) })? {
+            Ok(values) => {
+                let values = values.into_iter().map(|value| Some(value.map(|value| value.bytes).unwrap_or_default()));
+                keys.iter().copied().zip(values).collect()
+            }
+            Err(error) => {
+                self.report_failure(&error);
+                keys.iter().map(|&key| (key, None)).collect()
+            }
+        };
+        Ok(())
+    }
+
+    fn report_failure(&self, error: &Error) {
+        tracing::warn!(branch = %self.job.branch.id, %error, "cannot build an image; keeping the deltas");
+    }
+
+    pub fn start_key(&mut self, key: Key, carried_cost: usize) {
+        self.finish_key();
+        self.key = Some(key);
+        self.deletion_lsns = self.deletions.get_deletion_lsns(&key);
+        self.reset_chain(0);
+        (self.origin, self.cost) = (Origin::EarlierRuns, carried_cost);
+    }
+
+    fn finish_key(&self) {
+        if let Some(key) = self.key.filter(|_| self.is_carrying_costs) {
+            self.job.branch.shard.node.cost_sketch.set_cost(self.job.branch.id, &key, self.cost);
+        }
+    }
+
+    fn reset_chain(&mut self, base_bytes: usize) {
+        self.value.clear();
+        self.unapplied_changes.clear();
+        (self.origin, self.cost, self.max_cost) = (Origin::Value, 0, self.threshold.max(base_bytes));
+    }
+
+    pub fn push_change(&mut self, change: Change<'_>) -> Result<()> {
+        let key = self.key.expect("start_key precedes push_change");
+        if self.deletion_lsns.first().is_some_and(|&lsn| lsn <= change.lsn) {
+            self.deletion_lsns = &self.deletion_lsns[self.deletion_lsns.partition_point(|&lsn| lsn <= change.lsn)..];
+            self.reset_chain(0);
+        }
+        if change.is_base() {
+            self.reset_chain(change.bytes.len());
+        } else {
+            self.cost += change.get_replay_cost();
+        }
+        if self.origin != Origin::Unknown {
+            self.unapplied_changes.push_change(change);
+            if self.cost > self.max_cost && self.materialize_value(&key)? {
+                self.max_cost = self.threshold.max(self.value.len());
+                if self.cost > self.max_cost {
+                    self.cost = 0;
+                    self.job.branch.get_storage().metrics.created_images.inc();
+                    return self.writer.push_change(&key, Change::for_image(change.lsn, &self.value));
+                }
+            }
+        }
+        self.writer.push_change(&key, change)
+    }
+
+    /// Brings `value` up to the last change. Returns false if that failed.
+    fn materialize_value(&mut self, key: &Key) -> Result<bool> {
+        if self.origin == Origin::EarlierRuns {
+            if !self.earlier_values.contains_key(key) {
+                // The key began in an earlier window. The values of the current window are still needed.
+                let window_values = std::mem::take(&mut self.earlier_values);
+                self.read_earlier_values(&[*key])?;
+                self.earlier_values.extend(window_values);
+            }
+            let value = self.earlier_values.remove(key).flatten();
+            self.origin = if value.is_some() { Origin::Value } else { Origin::Unknown };
+            self.value = value.unwrap_or_default();
+        }
+        let (changes, materializer) = (self.unapplied_changes.get_history(), &*self.job.branch.shard.materializer);
+        if self.origin == Origin::Value
+            && let Err(error) = changes.apply_changes(materializer, key, &mut self.value)
+        {
+            self.report_failure(&error);
+            self.origin = Origin::Unknown;
+        }
+        self.unapplied_changes.clear();
+        Ok(self.origin == Origin::Value)
+    }
+
+    pub fn into_writer(self) -> RunWriter<'a> {
+        self.finish_key();
+        self.writer
+    }
+}

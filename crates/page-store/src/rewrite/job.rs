@@ -1,0 +1,39 @@
+//! Runs CPU-heavy work on a blocking thread, so that it never delays the runtime's reads.
+
+use std::sync::Arc;
+
+use branchline_types::{Error, Result};
+use tokio::task::JoinError;
+use tokio_util::sync::CancellationToken;
+
+use crate::maintenance::NewObjects;
+use crate::state::BranchState;
+
+pub(crate) struct Job {
+    pub branch: Arc<BranchState>,
+    pub objects: Arc<NewObjects>,
+    cancellation: CancellationToken,
+}
+
+impl Job {
+    /// Fails if the branch stops or the job's caller is dropped.
+    pub fn block_on<T>(&self, future: impl Future<Output = Result<T>>) -> Result<T> {
+        let result = self.branch.get_storage().runtime.block_on(self.cancellation.run_until_cancelled(future));
+        result.unwrap_or_else(|| Err(self.branch.build_stopped_error()))
+    }
+}
+
+pub(super) fn convert_join_error(error: JoinError) -> Error {
+    if error.is_panic() { Error::internal(error) } else { Error::unavailable("the node is stopping") }
+}
+
+/// `objects` records what the job uploads.
+pub(crate) async fn run_job<T: Send + 'static>(
+    objects: &Arc<NewObjects>,
+    work: impl FnOnce(&Job) -> Result<T> + Send + 'static,
+) -> Result<T> {
+    let branch = &objects.branch;
+    let job = Job { branch: branch.clone(), objects: objects.clone(), cancellation: branch.cancellation.child_token() };
+    let _cancel_on_drop = job.cancellation.clone().drop_guard();
+    branch.get_storage().runtime.spawn_blocking(move || work(&job)).await.map_err(convert_join_error)?
+}

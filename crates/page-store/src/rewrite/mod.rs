@@ -1,0 +1,117 @@
+//! Writing runs. A flush, a merge and a bulk load all push key histories through one pipeline on a blocking thread:
+//!
+//! ```text
+//! Rewriter: Cleaner (drops unretained changes) -> Imager (bounds chains) -> RunWriter (blocks, layers, uploads)
+//! ```
+
+mod cleaner;
+mod cost_sketch;
+mod cursor;
+mod imager;
+mod job;
+mod merge;
+mod run_writer;
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use branchline_types::{Key, Lsn, Result};
+
+use self::cleaner::Cleaner;
+pub(crate) use self::cost_sketch::CostSketch;
+pub(crate) use self::cursor::{RunCursor, Source};
+use self::imager::Imager;
+pub(crate) use self::job::{Job, run_job};
+pub(crate) use self::merge::merge_runs;
+pub(crate) use self::run_writer::{RunPlan, RunWriter};
+use crate::deletions::DeletionSet;
+use crate::format::history::History;
+use crate::memory_layer::MemoryLayer;
+use crate::retention::Retention;
+use crate::run::Run;
+
+/// The earlier values that the images of one window need are read in one parallel round.
+const WINDOW_BYTES: usize = 16 << 20;
+
+/// Part of one key's history, in `Rewriter::window_bytes`.
+struct Piece {
+    key: Key,
+    previous_lsn: Lsn,
+    range: Range<usize>,
+}
+
+struct Rewriter<'a> {
+    cleaner: Cleaner<'a>,
+    imager: Imager<'a>,
+    pieces: Vec<Piece>,
+    window_bytes: Vec<u8>,
+    current_key: Option<Key>,
+}
+
+impl<'a> Rewriter<'a> {
+    /// `deletions` are the range deletions of the input.
+    fn new(job: &'a Job, writer: RunWriter<'a>, deletions: &'a DeletionSet, retention: &'a Retention) -> Self {
+        let is_oldest = writer.plan.start_lsn == Lsn::ZERO;
+        Self {
+            cleaner: Cleaner::new(&*job.branch.shard.materializer, retention, deletions, is_oldest),
+            imager: Imager::new(job, writer, deletions),
+            pieces: Vec::new(),
+            window_bytes: Vec::new(),
+            current_key: None,
+        }
+    }
+
+    /// Histories must arrive in (key, LSN) order.
+    fn push_history(&mut self, key: Key, history: History<'_>) -> Result<()> {
+        let start = self.window_bytes.len();
+        self.window_bytes.extend_from_slice(history.bytes);
+        self.pieces.push(Piece { key, previous_lsn: history.previous_lsn, range: start..self.window_bytes.len() });
+        if self.window_bytes.len() + size_of_val(&*self.pieces) >= WINDOW_BYTES {
+            self.process_window()?;
+        }
+        Ok(())
+    }
+
+    fn process_window(&mut self) -> Result<()> {
+        let Self { cleaner, imager, pieces, window_bytes, current_key } = self;
+        let get_history =
+            |piece: &Piece| History { previous_lsn: piece.previous_lsn, bytes: &window_bytes[piece.range.clone()] };
+        let groups =
+            || pieces.chunk_by(|a, b| a.key == b.key).map(|group| (group[0].key, group.iter().flat_map(get_history)));
+        let carried_costs = imager.prepare_window(groups())?;
+        for ((key, changes), carried_cost) in groups().zip(carried_costs) {
+            if current_key.replace(key) != Some(key) {
+                cleaner.release_changes(imager)?;
+                cleaner.start_key(key);
+                imager.start_key(key, carried_cost);
+            }
+            for change in changes {
+                cleaner.push_change(change, imager)?;
+            }
+        }
+        pieces.clear();
+        window_bytes.clear();
+        Ok(())
+    }
+
+    fn finish_run(mut self) -> Result<Arc<Run>> {
+        self.process_window()?;
+        self.cleaner.release_changes(&mut self.imager)?;
+        self.imager.into_writer().finish_run(self.cleaner.collect_needed_deletions())
+    }
+}
+
+pub(crate) fn write_memory_layer(job: &Job, layer: &MemoryLayer) -> Result<Arc<Run>> {
+    let (start_lsn, end_lsn, input_bytes) = (layer.start_lsn, layer.get_end_lsn(), layer.get_byte_count() as u64);
+    let writer = RunWriter::new(job, RunPlan { start_lsn, end_lsn, tier: 0, input_bytes, cleaned_pin_count: None });
+    let (stripes, deletions, retention) = (layer.lock_stripes(), layer.lock_deletions(), Retention::default());
+    let mut histories: Vec<_> =
+        stripes.iter().flat_map(|stripe| stripe.iter()).map(|(key, history)| (*key, history)).collect();
+    histories.sort_unstable_by_key(|(key, _)| *key);
+    let mut rewriter = Rewriter::new(job, writer, &deletions, &retention);
+    rewriter.imager.carry_costs_between_runs();
+    for (key, history) in histories {
+        history.iterate_segments().try_for_each(|segment| rewriter.push_history(key, segment))?;
+    }
+    rewriter.finish_run()
+}

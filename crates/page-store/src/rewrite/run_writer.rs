@@ -1,0 +1,264 @@
+//! Packs sorted changes into blocks, partitions and layers, and uploads the layers while it builds the next.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use branchline_types::{Key, Lsn, Result};
+use bytes::Bytes;
+use tokio::task::JoinHandle;
+
+use super::Job;
+use super::job::convert_join_error;
+use crate::deletions::DeletionSet;
+use crate::format::block::BlockBuilder;
+use crate::format::directory::{Directory, Layer, Partition};
+use crate::format::history::{Change, ChangeKind, HistoryBuffer};
+use crate::format::index::IndexBuilder;
+use crate::format::manifest::RunDescriptor;
+use crate::format::object_name::{ObjectKind, ObjectName};
+use crate::format::section::{Codec, SectionAddress, append_record, append_section};
+use crate::run::Run;
+use crate::storage::{Storage, StoredObject};
+
+/// These keep an index near 64 kB in memory, and the directory of a 2.5 TB run near 2 MB.
+const MAX_PARTITION_KEYS: usize = 16_384;
+const MAX_PARTITION_BLOCKS: usize = 4096;
+const MAX_CONCURRENT_UPLOADS: usize = 6;
+/// A small run uses layers of down to this fraction of `Tuning::layer_bytes`, so that its uploads are parallel too.
+pub(super) const MIN_LAYER_FRACTION: usize = 16;
+
+#[derive(Clone, Copy)]
+pub(crate) struct RunPlan {
+    pub start_lsn: Lsn,
+    pub end_lsn: Lsn,
+    pub tier: u8,
+    /// An estimate of the run's size.
+    pub input_bytes: u64,
+    pub cleaned_pin_count: Option<usize>,
+}
+
+struct OpenLayer {
+    name: ObjectName,
+    bytes: Vec<u8>,
+    /// Both count uncompressed bytes.
+    change_bytes: u64,
+    superseded_bytes: u64,
+}
+
+impl OpenLayer {
+    fn new(job: &Job) -> Self {
+        let name = job.branch.shard.generate_object_name(ObjectKind::Layer);
+        Self { name, bytes: Vec::new(), change_bytes: 0, superseded_bytes: 0 }
+    }
+}
+
+pub(crate) struct RunWriter<'a> {
+    job: &'a Job,
+    pub plan: RunPlan,
+    layer_bytes: usize,
+    directory: Directory,
+    /// Partitions of reused layers that are after the last key, in key order.
+    reused_partitions: VecDeque<Partition>,
+    uploads: VecDeque<JoinHandle<Result<()>>>,
+    layer: OpenLayer,
+    /// The open partition, whose `index_range` is not yet set, and its index.
+    partition: Option<Partition>,
+    index: IndexBuilder,
+    block: BlockBuilder,
+    /// The last key's changes in the open block.
+    history: HistoryBuffer,
+    last_key: Option<Key>,
+    /// Size of the last key's changes since its last base, and whether that base is an image.
+    chain_bytes: u64,
+    is_chain_on_image: bool,
+}
+
+impl<'a> RunWriter<'a> {
+    pub fn new(job: &'a Job, plan: RunPlan) -> Self {
+        let max_layer_bytes = job.branch.get_tuning().layer_bytes;
+        let layer_bytes = plan.input_bytes as usize / (2 * MIN_LAYER_FRACTION);
+        Self {
+            job,
+            plan,
+            layer_bytes: layer_bytes.clamp(max_layer_bytes / MIN_LAYER_FRACTION, max_layer_bytes),
+            directory: Directory::default(),
+            reused_partitions: VecDeque::new(),
+            uploads: VecDeque::new(),
+            layer: OpenLayer::new(job),
+            partition: None,
+            index: IndexBuilder::default(),
+            block: BlockBuilder::default(),
+            history: HistoryBuffer::default(),
+            last_key: None,
+            chain_bytes: 0,
+            is_chain_on_image: false,
+        }
+    }
+
+    /// Makes existing layers part of the run. Call it first, and push no key that is within one of their partitions.
+    pub fn reuse_layers(&mut self, layers: Vec<Layer>, mut partitions: Vec<Partition>) {
+        partitions.sort_by_key(|partition| partition.first_key);
+        (self.directory.layers, self.reused_partitions) = (layers, partitions.into());
+    }
+
+    /// Changes must arrive in (key, LSN) order.
+    pub fn push_change(&mut self, key: &Key, change: Change<'_>) -> Result<()> {
+        let is_new_key = self.last_key != Some(*key);
+        if is_new_key {
+            assert!(self.last_key < Some(*key), "{key:?} is written after {:?}", self.last_key);
+            self.close_history();
+            if self.reused_partitions.front().is_some_and(|partition| partition.first_key < *key) {
+                self.close_partition()?;
+                let count = self.reused_partitions.partition_point(|partition| partition.first_key < *key);
+                self.directory.partitions.extend(self.reused_partitions.drain(..count));
+            }
+            (self.last_key, self.chain_bytes, self.is_chain_on_image) = (Some(*key), 0, false);
+        }
+        if is_new_key || change.is_base() {
+            self.close_full_containers()?;
+        }
+        if self.history.is_empty() {
+            self.open_history(key, is_new_key, change);
+        }
+        if change.is_base() {
+            self.index.mark_base();
+        }
+        self.history.push_change(change);
+        self.count_superseded_bytes(change);
+        Ok(())
+    }
+
+    fn count_superseded_bytes(&mut self, change: Change<'_>) {
+        const HEADER_BYTES: u64 = 4;
+        let byte_count = change.bytes.len() as u64 + HEADER_BYTES;
+        self.layer.change_bytes += byte_count;
+        if change.is_base() {
+            self.layer.superseded_bytes += std::mem::take(&mut self.chain_bytes);
+            self.is_chain_on_image = change.kind == ChangeKind::Image;
+        }
+        // Cleanup folds deltas into the image before them without enlarging it.
+        if change.kind == ChangeKind::Deletion || (change.kind == ChangeKind::Delta && self.is_chain_on_image) {
+            self.layer.superseded_bytes += byte_count;
+        } else {
+            self.chain_bytes += byte_count;
+        }
+    }
+
+    fn close_full_containers(&mut self) -> Result<()> {
+        if self.block.get_bytes().len() + self.history.get_byte_count() >= self.job.branch.get_tuning().block_bytes {
+            self.close_block()?;
+            if self.layer.bytes.len() >= self.layer_bytes {
+                self.close_layer()?;
+            } else if self.index.get_block_count() >= MAX_PARTITION_BLOCKS {
+                self.close_partition()?;
+            }
+        }
+        if self.index.get_key_count() >= MAX_PARTITION_KEYS {
+            self.close_partition()?;
+        }
+        Ok(())
+    }
+
+    fn open_history(&mut self, key: &Key, is_new_key: bool, first_change: Change<'_>) {
+        let offset = self.layer.bytes.len() as u32;
+        if is_new_key || self.partition.is_none() {
+            self.index.push_key(key);
+        }
+        let partition = self.partition.get_or_insert(Partition {
+            first_key: *key,
+            first_lsn: first_change.lsn,
+            last_key: *key,
+            layer_index: self.directory.layers.len() as u32,
+            offset,
+            index_range: 0..0,
+        });
+        partition.last_key = *key;
+        if self.block.get_bytes().is_empty() {
+            self.index.push_block(offset, first_change.lsn, first_change.is_base());
+        }
+    }
+
+    fn close_history(&mut self) {
+        if !self.history.is_empty() {
+            self.block.push_history(self.history.get_history());
+            self.history.clear();
+        }
+    }
+
+    fn close_block(&mut self) -> Result<()> {
+        self.close_history();
+        if !self.block.get_bytes().is_empty() {
+            append_section(&mut self.layer.bytes, self.layer.name.id, Codec::Lz4, self.block.get_bytes())?;
+            self.block.clear();
+        }
+        Ok(())
+    }
+
+    fn close_partition(&mut self) -> Result<()> {
+        self.close_block()?;
+        let Some(partition) = self.partition.take() else { return Ok(()) };
+        let (index, object_id, offset) =
+            (std::mem::take(&mut self.index), self.layer.name.id, self.layer.bytes.len() as u32);
+        append_record(&mut self.layer.bytes, object_id, &index)?;
+        self.directory.partitions.push(Partition { index_range: offset..self.layer.bytes.len() as u32, ..partition });
+        self.job.branch.get_storage().cache_section(SectionAddress { object_id, offset }, index.build_index(offset)?);
+        Ok(())
+    }
+
+    fn close_layer(&mut self) -> Result<()> {
+        self.close_partition()?;
+        let OpenLayer { name, bytes, change_bytes, superseded_bytes } =
+            std::mem::replace(&mut self.layer, OpenLayer::new(self.job));
+        if bytes.is_empty() {
+            return Ok(());
+        }
+        let byte_count = bytes.len() as u32;
+        let superseded_bytes =
+            (superseded_bytes.min(change_bytes) * u64::from(byte_count)).div_ceil(change_bytes) as u32;
+        self.directory.layers.push(Layer { name, byte_count, superseded_bytes });
+        let bytes = Bytes::from(bytes);
+        self.start_upload(StoredObject { name, cacheable_bytes: byte_count }, bytes.clone())?;
+        let storage = self.job.branch.get_storage();
+        if storage.is_worth_caching(self.plan.input_bytes) {
+            storage.cache_chunks(name.id, 0, &bytes);
+        }
+        Ok(())
+    }
+
+    fn start_upload(&mut self, object: StoredObject, bytes: Bytes) -> Result<()> {
+        self.wait_for_uploads(MAX_CONCURRENT_UPLOADS - 1)?;
+        let objects = self.job.objects.clone();
+        let upload = async move { objects.upload_object(object, bytes).await };
+        self.uploads.push_back(self.job.branch.get_storage().runtime.spawn(upload));
+        Ok(())
+    }
+
+    fn wait_for_uploads(&mut self, max_remaining: usize) -> Result<()> {
+        let count = self.uploads.len().saturating_sub(max_remaining);
+        let mut uploads = self.uploads.drain(..count);
+        uploads.try_for_each(|upload| self.job.block_on(async { upload.await.map_err(convert_join_error)? }))
+    }
+
+    /// Returns when all of the run's objects are stored.
+    pub fn finish_run(mut self, deletions: DeletionSet) -> Result<Arc<Run>> {
+        self.close_layer()?;
+        self.directory.partitions.extend(self.reused_partitions.drain(..));
+        self.directory.deletions = deletions;
+        let name = self.job.branch.shard.generate_object_name(ObjectKind::Directory);
+        self.start_upload(StoredObject { name, cacheable_bytes: 0 }, Storage::encode_record(name, &self.directory)?)?;
+        self.wait_for_uploads(0)?;
+        let RunPlan { start_lsn, end_lsn, tier, cleaned_pin_count, .. } = self.plan;
+        let byte_count = self.directory.layers.iter().map(|layer| u64::from(layer.byte_count)).sum();
+        let superseded_bytes = self.directory.layers.iter().map(|layer| u64::from(layer.superseded_bytes)).sum();
+        let descriptor = RunDescriptor {
+            directory: name,
+            start_lsn,
+            end_lsn,
+            tier,
+            byte_count,
+            superseded_bytes,
+            cleaned_pin_count,
+        };
+        Ok(Run::new(self.job.branch.id, descriptor, Some(self.directory)))
+    }
+}

@@ -1,0 +1,146 @@
+//! The state of one open branch that its writer, readers and background tasks share.
+
+use std::sync::atomic::AtomicBool;
+use std::sync::{Arc, OnceLock};
+
+use arc_swap::ArcSwap;
+use branchline_types::{BranchId, Error, Lsn, Result};
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+use tokio_util::sync::CancellationToken;
+use tokio_util::task::TaskTracker;
+
+use crate::format::manifest::Manifest;
+use crate::maintenance::{self, ObjectLedger};
+use crate::memory_layer::MemoryLayer;
+use crate::retention::Retention;
+use crate::run::Run;
+use crate::shard::ShardContext;
+use crate::storage::Storage;
+use crate::view::View;
+use crate::{ManifestPointer, Tuning};
+
+pub(crate) struct BranchState {
+    pub shard: Arc<ShardContext>,
+    pub id: BranchId,
+    pub parent: Option<Arc<BranchState>>,
+    /// The fork point, or zero for a root branch. The branch's own changes are after it.
+    pub start_lsn: Lsn,
+    /// Replaced only by `update_view`.
+    pub view: ArcSwap<View>,
+    /// Held to write to the active memory layer, or to replace it. It is taken before `ledger`.
+    pub writer_lock: Mutex<()>,
+    pub ledger: Mutex<ObjectLedger>,
+    /// Set once every ancestor has reached its fork point.
+    pub are_ancestors_complete: AtomicBool,
+    /// Notified whenever the last LSN advances.
+    pub lsn_advanced: Notify,
+    /// Notified when the view or the ledger changes, and when the active layer leaves its start LSN.
+    pub state_changed: Notify,
+    pub cancellation: CancellationToken,
+    /// Why the branch stopped by itself. It is set before `cancellation`.
+    failure: OnceLock<Error>,
+    pub tasks: TaskTracker,
+}
+
+impl BranchState {
+    pub fn start_branch(
+        shard: Arc<ShardContext>,
+        id: BranchId,
+        parent: Option<Arc<Self>>,
+        start_lsn: Lsn,
+        manifest: Option<(ManifestPointer, Manifest)>,
+    ) -> Arc<Self> {
+        let (pointer, manifest) = manifest.unzip();
+        let manifest =
+            manifest.unwrap_or(Manifest { durable_lsn: start_lsn, retention: Retention::default(), runs: vec![] });
+        let view = View {
+            runs: manifest.runs.into_iter().map(|descriptor| Run::new(id, descriptor, None)).collect(),
+            frozen_layers: Vec::new(),
+            active_layer: Arc::new(MemoryLayer::new(manifest.durable_lsn, shard.node.memory_budget.clone())),
+            retention: Arc::new(manifest.retention),
+            manifest_number: 0,
+        };
+        let state = Arc::new(Self {
+            cancellation: parent.as_ref().map_or(&shard.cancellation, |parent| &parent.cancellation).child_token(),
+            shard,
+            id,
+            parent,
+            start_lsn,
+            view: ArcSwap::from_pointee(view),
+            writer_lock: Mutex::new(()),
+            ledger: Mutex::new(ObjectLedger::new(pointer)),
+            are_ancestors_complete: AtomicBool::new(false),
+            lsn_advanced: Notify::new(),
+            state_changed: Notify::new(),
+            failure: OnceLock::new(),
+            tasks: TaskTracker::new(),
+        });
+        maintenance::start_tasks(&state);
+        state
+    }
+
+    pub fn get_storage(&self) -> &Arc<Storage> {
+        &self.shard.node.storage
+    }
+
+    pub fn get_tuning(&self) -> &Tuning {
+        &self.shard.node.tuning
+    }
+
+    /// This branch, then its ancestors.
+    pub fn iterate_lineage(&self) -> impl Iterator<Item = &Self> {
+        std::iter::successors(Some(self), |state| state.parent.as_deref())
+    }
+
+    pub fn create_memory_layer(&self, start_lsn: Lsn) -> Arc<MemoryLayer> {
+        Arc::new(MemoryLayer::new(start_lsn, self.shard.node.memory_budget.clone()))
+    }
+
+    /// Changes the view and the ledger in one atomic step.
+    pub fn update_view<T>(&self, update: impl FnOnce(&mut View, &mut ObjectLedger) -> T) -> T {
+        let mut ledger = self.ledger.lock();
+        let mut view = View::clone(&self.view.load());
+        let result = update(&mut view, &mut ledger);
+        let old_view = self.view.swap(Arc::new(view));
+        drop(ledger);
+        drop(old_view);
+        self.state_changed.notify_waiters();
+        result
+    }
+
+    /// The task is dropped when the branch stops.
+    pub fn spawn_task(&self, task: impl Future<Output = ()> + Send + 'static) {
+        self.tasks.spawn_on(self.cancellation.clone().run_until_cancelled_owned(task), &self.get_storage().runtime);
+    }
+
+    pub fn stop_branch(&self, failure: Error) {
+        self.failure.get_or_init(|| failure);
+        self.cancellation.cancel();
+    }
+
+    pub fn build_stopped_error(&self) -> Error {
+        let failure = self.iterate_lineage().find_map(|state| state.failure.get()).cloned();
+        failure.unwrap_or_else(|| Error::fenced(format!("branch {} is closed in shard {}", self.id, self.shard.id)))
+    }
+
+    pub fn check_running(&self) -> Result<()> {
+        if self.cancellation.is_cancelled() { Err(self.build_stopped_error()) } else { Ok(()) }
+    }
+
+    /// Evaluates `poll` now and after each notification, until it returns a value or the branch stops.
+    pub async fn wait_for_value<T>(&self, notify: &Notify, mut poll: impl FnMut() -> Option<T>) -> Result<T> {
+        loop {
+            let notified = notify.notified();
+            if let Some(value) = poll() {
+                return Ok(value);
+            }
+            self.cancellation.run_until_cancelled(notified).await.ok_or_else(|| self.build_stopped_error())?;
+        }
+    }
+
+    /// Waits until `condition` holds for the current view.
+    pub async fn wait_for_view(&self, condition: impl Fn(&View) -> bool) -> Result<()> {
+        self.wait_for_value(&self.state_changed, || condition(&self.view.load()).then_some(())).await
+    }
+}

@@ -1,0 +1,205 @@
+//! The object store behind the node's memory and disk caches.
+
+mod disk_cache;
+mod fetch;
+mod memory_cache;
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use branchline_types::{BranchId, Error, Result};
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use object_store::path::Path;
+use object_store::{GetOptions, ObjectStore, ObjectStoreExt};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tokio::runtime::Handle;
+
+use self::disk_cache::DiskCache;
+use self::fetch::ChunkReads;
+pub(crate) use self::memory_cache::LayerSection;
+use self::memory_cache::{MemoryCache, create_memory_cache};
+use crate::Config;
+use crate::config::MEGABYTE;
+use crate::format::block::Block;
+use crate::format::index::Index;
+use crate::format::object_name::{ObjectName, get_layer_prefix};
+use crate::format::section::{SectionAddress, append_record, decode_record, decode_section};
+use crate::metrics::Metrics;
+
+/// A byte range of a layer.
+#[derive(Clone, Debug)]
+pub(crate) struct Extent {
+    pub branch: BranchId,
+    pub object: ObjectName,
+    pub range: Range<u32>,
+}
+
+impl Extent {
+    pub fn get_address(&self) -> SectionAddress {
+        SectionAddress { object_id: self.object.id, offset: self.range.start }
+    }
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct StoredObject {
+    pub name: ObjectName,
+    /// The size of a layer, and 0 for other objects.
+    pub cacheable_bytes: u32,
+}
+
+pub(crate) struct Storage {
+    objects: Arc<dyn ObjectStore>,
+    /// Indexes have their own cache, so that no scan of blocks evicts them.
+    indexes: MemoryCache<Index>,
+    blocks: MemoryCache<Block>,
+    disk_cache: DiskCache,
+    chunk_reads: ChunkReads,
+    pub runtime: Handle,
+    pub metrics: Metrics,
+}
+
+/// An object that a manifest names is either present or lost, so its absence is corruption.
+fn convert_error(error: object_store::Error) -> Error {
+    match error {
+        object_store::Error::NotFound { path, .. } => Error::corruption(format!("object {path} is missing")),
+        error => Error::unavailable(format!("object store: {error}")),
+    }
+}
+
+impl Storage {
+    pub fn new(config: &Config, cache_directory: &std::path::Path, objects: Arc<dyn ObjectStore>) -> Result<Self> {
+        let memory_bytes = config.memory_cache_mb.saturating_mul(MEGABYTE);
+        Ok(Self {
+            objects,
+            indexes: create_memory_cache(memory_bytes / 4),
+            blocks: create_memory_cache(memory_bytes - memory_bytes / 4),
+            disk_cache: DiskCache::create_cache(cache_directory, config.disk_cache_mb.saturating_mul(MEGABYTE))?,
+            chunk_reads: ChunkReads::default(),
+            runtime: Handle::current(),
+            metrics: Metrics::default(),
+        })
+    }
+
+    /// Returns a section from memory or from the disk cache.
+    #[inline]
+    pub fn get_cached_section<T: LayerSection>(&self, extent: &Extent) -> Option<Arc<T>> {
+        T::get_cache(self).get(&extent.get_address()).or_else(|| {
+            let bytes = self.disk_cache.read_range(extent.object.id, &extent.range)?;
+            self.metrics.disk_cache_reads.inc();
+            let section = self.decode_extent(extent, &bytes);
+            let section = section.inspect_err(|error| tracing::warn!(%error, "ignoring the disk cache's copy")).ok()?;
+            Some(self.cache_section(extent.get_address(), section))
+        })
+    }
+
+    pub fn cache_section<T: LayerSection>(&self, address: SectionAddress, section: T) -> Arc<T> {
+        let section = Arc::new(section);
+        T::get_cache(self).insert(address, section.clone());
+        section
+    }
+
+    /// On failure it evicts the extent from the disk cache, so that the next attempt reads the object store.
+    pub fn decode_extent<T: LayerSection>(&self, extent: &Extent, bytes: &[u8]) -> Result<T> {
+        let address = extent.get_address();
+        decode_section(address, bytes).and_then(|contents| T::decode_contents(address, contents)).map_err(|error| {
+            self.metrics.damaged_sections.inc();
+            self.disk_cache.evict_range(extent.object.id, &extent.range);
+            error.add_context(format_args!("{} at offset {}", extent.object.get_path(extent.branch), address.offset))
+        })
+    }
+
+    async fn read_object(&self, path: &Path, range: Option<Range<u64>>) -> Result<Bytes> {
+        self.metrics.object_reads.inc();
+        let options = GetOptions::new().with_range(range.clone());
+        let bytes = match self.objects.get_opts(path, options).await {
+            Ok(response) => response.bytes().await.map_err(convert_error)?,
+            // A range beyond the end of a truncated object fails with no distinct error, and must not look transient.
+            Err(error) => match (range, self.objects.head(path).await) {
+                (Some(range), Ok(object)) if object.size <= range.start => Bytes::new(),
+                _ => return Err(convert_error(error)),
+            },
+        };
+        self.metrics.object_read_bytes.inc_by(bytes.len() as u64);
+        Ok(bytes)
+    }
+
+    /// Bypasses the caches. The result is shorter than the extent if the object is truncated.
+    pub async fn read_stored_extent(&self, extent: &Extent) -> Result<Bytes> {
+        let range = extent.range.start.into()..extent.range.end.into();
+        self.read_object(&extent.object.get_path(extent.branch), Some(range)).await
+    }
+
+    /// Reads an extent that is needed once: it uses the disk cache, but does not fill it.
+    pub async fn read_transient_extent(self: &Arc<Self>, extent: &Extent) -> Result<Bytes> {
+        let (storage, object_id, range) = (self.clone(), extent.object.id, extent.range.clone());
+        match self.runtime.spawn_blocking(move || storage.disk_cache.read_range(object_id, &range)).await {
+            Ok(Some(bytes)) => Ok(bytes.into()),
+            _ => self.read_stored_extent(extent).await,
+        }
+    }
+
+    /// Reads a manifest or a run directory.
+    pub async fn read_record<T: DeserializeOwned>(&self, branch: BranchId, name: ObjectName) -> Result<T> {
+        let path = name.get_path(branch);
+        let bytes = self.read_object(&path, None).await?;
+        decode_section(SectionAddress { object_id: name.id, offset: 0 }, &bytes)
+            .and_then(|contents| decode_record(&contents))
+            .map_err(|error| error.add_context(path))
+    }
+
+    pub fn encode_record(name: ObjectName, record: &impl Serialize) -> Result<Bytes> {
+        let mut bytes = Vec::new();
+        append_record(&mut bytes, name.id, record)?;
+        Ok(bytes.into())
+    }
+
+    pub async fn write_object(&self, branch: BranchId, name: ObjectName, bytes: Bytes) -> Result<()> {
+        let byte_count = bytes.len() as u64;
+        self.objects.put(&name.get_path(branch), bytes.into()).await.map_err(Error::unavailable)?;
+        self.metrics.object_writes.inc();
+        self.metrics.object_written_bytes.inc_by(byte_count);
+        Ok(())
+    }
+
+    /// Returns true if a run of this size can be written through the disk cache without evicting most of it.
+    pub fn is_worth_caching(&self, byte_count: u64) -> bool {
+        byte_count <= self.disk_cache.get_capacity_bytes() / 2
+    }
+
+    /// Blocks on the disk.
+    pub fn cache_chunks(&self, object_id: u128, first_chunk_index: u32, bytes: &[u8]) {
+        if let Err(error) = self.disk_cache.write_chunks(object_id, first_chunk_index, bytes)
+            && self.metrics.disk_cache_failures.inc().is_multiple_of(1000)
+        {
+            tracing::warn!(%error, "cannot write to the disk cache; reads use the object store instead");
+        }
+    }
+
+    pub fn evict_object(&self, object: &StoredObject) {
+        self.disk_cache.evict_range(object.name.id, &(0..object.cacheable_bytes));
+    }
+
+    /// Succeeds for objects that are already absent.
+    pub async fn delete_objects(&self, branch: BranchId, names: Vec<ObjectName>) -> Result<()> {
+        let paths = stream::iter(names).map(move |name| Ok(name.get_path(branch)));
+        let mut results = self.objects.delete_stream(paths.boxed());
+        while let Some(result) = results.next().await {
+            match result {
+                Ok(_) | Err(object_store::Error::NotFound { .. }) => self.metrics.object_deletions.inc(),
+                Err(error) => return Err(convert_error(error)),
+            };
+        }
+        Ok(())
+    }
+
+    /// Lists the branch's objects, of all shards. It skips names that this release does not write.
+    pub async fn list_objects(&self, branch: BranchId) -> Result<Vec<ObjectName>> {
+        (self.objects.list(Some(&get_layer_prefix(branch))))
+            .try_filter_map(|object| std::future::ready(Ok(ObjectName::parse_path(object.location.as_ref()))))
+            .try_collect()
+            .await
+            .map_err(Error::unavailable)
+    }
+}

@@ -1,0 +1,83 @@
+//! The resources that all shards of a node share.
+
+use std::path::Path;
+use std::sync::Arc;
+
+use branchline_types::{Error, Generation, Result, ShardId};
+use object_store::ObjectStore;
+use prometheus_client::registry::Registry;
+use tokio::sync::Semaphore;
+
+use crate::config::MEGABYTE;
+use crate::memory_budget::MemoryBudget;
+use crate::rewrite::CostSketch;
+use crate::storage::Storage;
+use crate::{Config, ManifestRegistry, Materializer, Metrics, Shard, Tuning};
+
+/// A slot of the cost sketch has 4 bytes, so the sketch takes 1/64 of the memory-layer limit.
+const MEMORY_BYTES_PER_SKETCH_SLOT: usize = 256;
+/// Flushes mostly wait for the object store, so they are not limited to the core count.
+const MAX_CONCURRENT_FLUSHES: usize = 32;
+const MAX_CONCURRENT_PREFETCHES: usize = 64;
+
+pub(crate) struct Node {
+    pub tuning: Tuning,
+    pub storage: Arc<Storage>,
+    pub memory_budget: Arc<MemoryBudget>,
+    pub cost_sketch: CostSketch,
+    pub flush_permits: Semaphore,
+    /// Merges have two pools, so that hours-long merges cannot starve those of recent runs.
+    pub short_merge_permits: Semaphore,
+    pub long_merge_permits: Semaphore,
+    pub prefetch_permits: Arc<Semaphore>,
+}
+
+/// One node's caches, memory budget and background capacity. Clones share them.
+#[derive(Clone)]
+pub struct PageStore {
+    node: Arc<Node>,
+}
+
+impl PageStore {
+    /// Call it inside the Tokio runtime that is to run the background work. `cache_directory` is disposable.
+    pub fn open(config: Config, cache_directory: &Path, objects: Arc<dyn ObjectStore>) -> Result<Self> {
+        if config.memory_layer_limit_mb == 0 || config.tuning.fan_in < 2 {
+            return Err(Error::invalid_input(format!(
+                "memory_layer_limit_mb={} must be at least 1, and fan_in={} at least 2",
+                config.memory_layer_limit_mb, config.tuning.fan_in
+            )));
+        }
+        let memory_limit_bytes = config.memory_layer_limit_mb.saturating_mul(MEGABYTE) as usize;
+        let merge_count = (std::thread::available_parallelism()?.get() / 4).max(1);
+        let node = Node {
+            storage: Arc::new(Storage::new(&config, cache_directory, objects)?),
+            tuning: config.tuning,
+            memory_budget: Arc::new(MemoryBudget::new(memory_limit_bytes)),
+            cost_sketch: CostSketch::new(memory_limit_bytes / MEMORY_BYTES_PER_SKETCH_SLOT),
+            flush_permits: Semaphore::new(MAX_CONCURRENT_FLUSHES),
+            short_merge_permits: Semaphore::new(merge_count),
+            long_merge_permits: Semaphore::new(merge_count),
+            prefetch_permits: Arc::new(Semaphore::new(MAX_CONCURRENT_PREFETCHES)),
+        };
+        Ok(Self { node: Arc::new(node) })
+    }
+
+    /// Performs no I/O. Dropping the last clone of the shard stops its branches and discards their unflushed changes.
+    pub fn open_shard(
+        &self,
+        id: ShardId,
+        generation: Generation,
+        registry: Arc<dyn ManifestRegistry>,
+        materializer: Arc<dyn Materializer>,
+    ) -> Shard {
+        Shard::new(self.node.clone(), id, generation, registry, materializer)
+    }
+
+    pub fn get_metrics(&self) -> &Metrics {
+        &self.node.storage.metrics
+    }
+
+    pub fn register_metrics(&self, registry: &mut Registry) {
+        self.get_metrics().register_counters(registry);
+    }
+}

@@ -1,0 +1,56 @@
+//! A snapshot of the sources of one branch. Readers use it without locks, and each change replaces it as a whole.
+
+use std::sync::Arc;
+
+use branchline_types::Lsn;
+
+use crate::format::manifest::Manifest;
+use crate::memory_layer::MemoryLayer;
+use crate::retention::Retention;
+use crate::run::Run;
+
+/// In the order runs, frozen layers, active layer, the sources have ascending and disjoint LSN ranges. The state at
+/// each source's start and end LSN stays readable for as long as that source exists, even below the horizon.
+#[derive(Clone)]
+pub(crate) struct View {
+    pub runs: Vec<Arc<Run>>,
+    /// Memory layers that wait for their flush.
+    pub frozen_layers: Vec<Arc<MemoryLayer>>,
+    pub active_layer: Arc<MemoryLayer>,
+    /// Its horizon is never above the flushed LSN, so that it also holds after a restart.
+    pub retention: Arc<Retention>,
+    /// Increases whenever a new manifest is needed.
+    pub manifest_number: u64,
+}
+
+impl View {
+    pub fn get_last_lsn(&self) -> Lsn {
+        self.active_layer.get_end_lsn()
+    }
+
+    /// The runs hold every change up to this LSN.
+    pub fn get_flushed_lsn(&self) -> Lsn {
+        self.frozen_layers.first().unwrap_or(&self.active_layer).start_lsn
+    }
+
+    /// Oldest first.
+    pub fn iterate_memory_layers(&self) -> impl DoubleEndedIterator<Item = &Arc<MemoryLayer>> {
+        self.frozen_layers.iter().chain([&self.active_layer])
+    }
+
+    pub fn get_memory_bytes(&self) -> usize {
+        self.iterate_memory_layers().map(|layer| layer.get_byte_count()).sum()
+    }
+
+    pub fn find_run(&self, run: &Arc<Run>) -> Option<usize> {
+        self.runs.iter().position(|candidate| Arc::ptr_eq(candidate, run))
+    }
+
+    pub fn build_manifest(&self) -> Manifest {
+        Manifest {
+            durable_lsn: self.get_flushed_lsn(),
+            retention: Retention::clone(&self.retention),
+            runs: self.runs.iter().map(|run| run.descriptor.clone()).collect(),
+        }
+    }
+}
