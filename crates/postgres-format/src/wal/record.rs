@@ -51,7 +51,7 @@ impl RecordHeader {
 
     /// The next record after a segment switch starts in the next segment.
     #[inline]
-    pub(super) fn is_segment_switch(&self) -> bool {
+    pub fn is_segment_switch(&self) -> bool {
         self.resource_manager == ResourceManager::XLOG && self.get_opcode() == xlog_opcode::SWITCH
     }
 }

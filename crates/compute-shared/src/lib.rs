@@ -1,0 +1,49 @@
+//! The storage logic of one PostgreSQL server, and the memory that its processes share with their agent.
+//!
+//! The shim turns file operations into calls of [`PageReader`], [`SharedServer::write_page`] and
+//! [`SharedServer::append_wal`]. The agent forwards WAL to the log, and publishes what the log and etcd tell it.
+//!
+//! - Only final WAL bytes reach the agent, each exactly once.
+//! - A page read returns what PostgreSQL last wrote, apart from hints, whether or not the page was evicted.
+//! - The page cache holds nothing that exists nowhere else, so any process can evict any page, and a failing cache
+//!   file costs only time.
+//! - No wait outlasts [`SharedServer::close`], even if a process died while it held a lock.
+//!
+//! ```no_run
+//! # use branchline_compute_shared::{ServerConfig, SharedServer};
+//! # use branchline_types::{LogPosition, Lsn, Result};
+//! # fn append_durably(_: Lsn, _: &[u8]) -> Result<()> { Ok(()) }
+//! # fn run(config: ServerConfig, start: LogPosition) -> Result<()> {
+//! let server = SharedServer::create("server/shim".as_ref(), config)?;
+//! server.begin_writing(start);
+//! server.forward_wal(|lsn, bytes| {
+//!     append_durably(lsn, bytes)?;
+//!     server.set_committed_lsn(lsn + bytes.len() as u64);
+//!     Ok(())
+//! })
+//! # }
+//! ```
+
+mod lease;
+mod memory;
+mod pages;
+mod placeholder;
+mod routing;
+mod server;
+mod sync;
+mod wal;
+
+#[cfg(test)]
+mod testing;
+
+pub use pages::{Backend, BufferedPage, PageLoader, PageReader, Statistics};
+pub use placeholder::{FileClass, classify_new_file, load_slru_file, mark_relation_logged, resolve_file_class};
+pub use routing::Routing;
+pub use server::{ServerConfig, SharedServer};
+
+/// The name of a server's shared directory, which is a sibling of its data directory.
+pub const SHARED_DIRECTORY_NAME: &str = "shim";
+/// The environment variable that tells the shim which inherited descriptor is the shared memory.
+pub const MEMORY_DESCRIPTOR_VARIABLE: &str = "BRANCHLINE_MEMORY_DESCRIPTOR";
+/// Records the contents of `shared_buffers` for [`SharedServer::list_hot_pages`]. It requires a superuser.
+pub const LIST_BUFFERS_SQL: &str = "SET branchline.run_task = list_buffers";

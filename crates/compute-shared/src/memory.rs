@@ -1,0 +1,57 @@
+//! The shared mapping. It holds only atomics, so no interleaving of processes is undefined behavior.
+//!
+//! The memory is a sealed `memfd`. A mapped disk file would make commits wait for writeback and the file system's
+//! journal. The agent and the shim come from one binary, so the layout needs no version.
+
+#![allow(unsafe_code)]
+
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::{io, ptr, slice};
+
+use rustix::fs::{self, MemfdFlags, SealFlags};
+use rustix::mm::{self, MapFlags, ProtFlags};
+use zerocopy::FromBytes;
+
+/// Zero-initialized memory that costs nothing until it is touched.
+pub(crate) struct SharedMemory {
+    descriptor: OwnedFd,
+    address: usize,
+    byte_count: usize,
+}
+
+impl SharedMemory {
+    pub fn create(byte_count: usize) -> io::Result<Self> {
+        let descriptor = fs::memfd_create("branchline-server", MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING)?;
+        fs::ftruncate(&descriptor, byte_count as u64)?;
+        fs::fcntl_add_seals(&descriptor, SealFlags::SHRINK | SealFlags::GROW | SealFlags::SEAL)?;
+        Self::map_descriptor(descriptor)
+    }
+
+    pub fn map_descriptor(descriptor: OwnedFd) -> io::Result<Self> {
+        let byte_count = fs::fstat(&descriptor)?.st_size as usize;
+        let protection = ProtFlags::READ | ProtFlags::WRITE;
+        // SAFETY: the kernel chooses an unused address range.
+        let pointer = unsafe { mm::mmap(ptr::null_mut(), byte_count, protection, MapFlags::SHARED, &descriptor, 0)? };
+        Ok(Self { descriptor, address: pointer.expose_provenance(), byte_count })
+    }
+
+    pub fn get_descriptor(&self) -> BorrowedFd<'_> {
+        self.descriptor.as_fd()
+    }
+
+    /// Returns `count` values at byte `offset`. Every field of `T` must be atomic.
+    pub fn get_slice<T: FromBytes + Sync>(&self, offset: usize, count: usize) -> &[T] {
+        let is_in_bounds = offset <= self.byte_count && count <= (self.byte_count - offset) / size_of::<T>();
+        assert!(is_in_bounds && offset.is_multiple_of(align_of::<T>()), "invalid offset={offset} or count={count}");
+        // SAFETY: the range is mapped while `self` lives, and is aligned. `T` accepts any bytes and concurrent writes.
+        unsafe { slice::from_raw_parts(ptr::with_exposed_provenance(self.address + offset), count) }
+    }
+}
+
+impl Drop for SharedMemory {
+    fn drop(&mut self) {
+        // SAFETY: this is the whole mapping, and no borrow of it outlives `self`.
+        unsafe { mm::munmap(ptr::with_exposed_provenance_mut(self.address), self.byte_count) }
+            .expect("the range is a mapping");
+    }
+}

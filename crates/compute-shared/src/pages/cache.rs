@@ -1,0 +1,202 @@
+//! The bounded page cache: a set-associative index in shared memory, and page contents in files.
+//!
+//! A page can occupy only the ways of one set. Each set has its own lock and its own clock sweep, so there are no
+//! global lists. Contents are copied with `pread` and `pwrite`, which report a full or failing disk as an error where
+//! a mapping would raise `SIGBUS`. After any such error the page is no longer cached.
+
+use std::fs::File;
+use std::io;
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::path::Path;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU8, AtomicU32};
+
+use branchline_postgres_format::Page;
+use branchline_types::{Key, KeyKind, PAGE_SIZE, Result};
+use zerocopy::FromBytes;
+
+use crate::SharedServer;
+use crate::sync::{Lock, LockGuard};
+
+const WAY_COUNT: usize = 32;
+/// Linux serializes buffered writes to one file.
+const FILE_COUNT: usize = 16;
+/// A page survives this many sweeps without use, at most.
+pub(super) const MAX_USAGE: u8 = 7;
+const EMPTY_TAG: u32 = 0;
+
+pub(super) fn hash_words(words: &[u32]) -> u64 {
+    words.iter().fold(0x243F_6A88_85A3_08D3, |hash, word| {
+        let product = u128::from(hash ^ u64::from(*word)) * 0x9E37_79B9_7F4A_7C15;
+        (product >> 64) as u64 ^ product as u64
+    })
+}
+
+pub(super) type KeyWords = [u32; 5];
+
+pub(super) fn encode_key(key: &Key) -> KeyWords {
+    [key.tablespace, key.database, key.relation, key.fork.into(), key.block]
+}
+
+pub(super) fn decode_key([tablespace, database, relation, fork, block]: KeyWords) -> Key {
+    Key { kind: KeyKind::RELATION_PAGE, tablespace, database, relation, fork: fork as u8, block }
+}
+
+/// `lock` protects all fields, and the set's part of its file.
+#[derive(FromBytes)]
+#[repr(C, align(64))]
+pub(crate) struct CacheSet {
+    lock: Lock,
+    clock_hand: AtomicU8,
+    usages: [AtomicU8; WAY_COUNT],
+    /// Part of each key's hash, so that a look-up reads few cache lines.
+    tags: [AtomicU32; WAY_COUNT],
+    keys: [[AtomicU32; 5]; WAY_COUNT],
+}
+
+impl CacheSet {
+    /// The size of the pages that one set holds.
+    pub const BYTE_COUNT: u64 = (WAY_COUNT * PAGE_SIZE) as u64;
+
+    fn get_key_words(&self, way: usize) -> KeyWords {
+        self.keys[way].each_ref().map(|word| word.load(Relaxed))
+    }
+
+    fn iterate_occupied_ways(&self) -> impl Iterator<Item = usize> {
+        (0..WAY_COUNT).filter(|way| self.tags[*way].load(Relaxed) != EMPTY_TAG)
+    }
+
+    fn choose_victim(&self) -> usize {
+        if let Some(way) = self.tags.iter().position(|tag| tag.load(Relaxed) == EMPTY_TAG) {
+            return way;
+        }
+        loop {
+            let way = usize::from(self.clock_hand.load(Relaxed)) % WAY_COUNT;
+            self.clock_hand.store(way as u8 + 1, Relaxed);
+            match self.usages[way].load(Relaxed) {
+                0 => return way,
+                usage => self.usages[way].store(usage - 1, Relaxed),
+            }
+        }
+    }
+}
+
+pub(crate) struct CacheFiles(Vec<File>);
+
+impl CacheFiles {
+    pub fn open(directory: &Path) -> io::Result<Self> {
+        let mut options = File::options();
+        options.read(true).write(true).create(true).mode(0o600);
+        let open_file = |index| options.open(directory.join(format!("cache.{index}")));
+        (0..FILE_COUNT).map(open_file).collect::<io::Result<_>>().map(Self)
+    }
+}
+
+/// Exclusive access to one key, whether or not its page is cached.
+pub(super) struct LockedSlot<'a> {
+    key: &'a Key,
+    hash: u64,
+    set: &'a CacheSet,
+    way: Option<usize>,
+    file: &'a File,
+    set_offset: u64,
+    _guard: LockGuard<'a>,
+}
+
+fn compute_tag(hash: u64) -> u32 {
+    (hash >> 32) as u32 | 1
+}
+
+impl LockedSlot<'_> {
+    pub fn get_key(&self) -> &Key {
+        self.key
+    }
+
+    pub fn get_hash(&self) -> u64 {
+        self.hash
+    }
+
+    pub fn has_page(&self) -> bool {
+        self.way.is_some()
+    }
+
+    fn get_file_offset(&self, way: usize) -> u64 {
+        self.set_offset + (way * PAGE_SIZE) as u64
+    }
+
+    /// Returns false if the page is not cached. `page` is then unspecified.
+    pub fn load_page(&mut self, page: &mut Page) -> bool {
+        if self.way.is_some_and(|way| self.file.read_exact_at(page, self.get_file_offset(way)).is_err()) {
+            self.remove_page();
+        }
+        self.has_page()
+    }
+
+    pub fn store_page(&mut self, page: &Page) {
+        let way = *self.way.get_or_insert_with(|| {
+            let way = self.set.choose_victim();
+            self.set.tags[way].store(compute_tag(self.hash), Relaxed);
+            self.set.usages[way].store(1, Relaxed);
+            self.set.keys[way].iter().zip(encode_key(self.key)).for_each(|(word, value)| word.store(value, Relaxed));
+            way
+        });
+        if self.file.write_all_at(page, self.get_file_offset(way)).is_err() {
+            self.remove_page();
+        }
+    }
+
+    pub fn remove_page(&mut self) {
+        if let Some(way) = self.way.take() {
+            self.set.tags[way].store(EMPTY_TAG, Relaxed);
+        }
+    }
+
+    pub fn record_use(&self) {
+        if let Some(usage) = self.way.map(|way| &self.set.usages[way]) {
+            usage.store(MAX_USAGE.min(usage.load(Relaxed) + 1), Relaxed);
+        }
+    }
+}
+
+impl SharedServer {
+    pub(super) fn lock_slot<'a>(&'a self, key: &'a Key) -> Result<LockedSlot<'a>> {
+        let words = encode_key(key);
+        let hash = hash_words(&words);
+        let sets = self.get_cache_sets();
+        let set_index = hash as u32 as usize % sets.len();
+        let set = &sets[set_index];
+        let guard = set.lock.acquire_guard(&self.get_header().closed)?;
+        let is_match =
+            |way: &usize| set.tags[*way].load(Relaxed) == compute_tag(hash) && set.get_key_words(*way) == words;
+        Ok(LockedSlot {
+            key,
+            hash,
+            set,
+            way: (0..WAY_COUNT).find(is_match),
+            file: &self.cache_files.0[set_index % FILE_COUNT],
+            set_offset: (set_index / FILE_COUNT) as u64 * CacheSet::BYTE_COUNT,
+            _guard: guard,
+        })
+    }
+
+    /// Calls `visit` for each cached page, under the lock of its set.
+    fn scan_sets(&self, mut visit: impl FnMut(&CacheSet, usize, Key)) -> Result<()> {
+        for set in self.get_cache_sets() {
+            let _guard = set.lock.acquire_guard(&self.get_header().closed)?;
+            set.iterate_occupied_ways().for_each(|way| visit(set, way, decode_key(set.get_key_words(way))));
+        }
+        Ok(())
+    }
+
+    pub(super) fn remove_pages(&self, is_selected: impl Fn(&Key) -> bool) -> Result<()> {
+        self.scan_sets(|set, way, key| {
+            if is_selected(&key) {
+                set.tags[way].store(EMPTY_TAG, Relaxed);
+            }
+        })
+    }
+
+    pub(super) fn visit_usages(&self, mut visit: impl FnMut(Key, u8)) -> Result<()> {
+        self.scan_sets(|set, way, key| visit(key, set.usages[way].load(Relaxed)))
+    }
+}

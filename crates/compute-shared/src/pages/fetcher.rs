@@ -1,0 +1,180 @@
+//! One process's or thread's connections to the page servers, and the requests that are pending on them.
+//!
+//! The fetcher never retries. When a connection fails or the shards move, it forgets the affected requests, and the
+//! caller asks again for whatever it still needs. Replies therefore cannot outlive the connection of their request.
+
+use std::collections::{HashMap, VecDeque};
+use std::time::{Duration, Instant};
+
+use branchline_page_protocol::{MAX_PENDING_REQUESTS, PageConnection, ReadRequest};
+use branchline_postgres_format::Page;
+use branchline_types::{Error, Key, Lsn, Result, ResultExt};
+
+use crate::sync::POLL_INTERVAL;
+use crate::{Routing, SharedServer};
+
+/// Small enough that a server works on one request while the client consumes the previous reply.
+const MAX_REQUEST_PAGES: usize = 64;
+/// After this long without a reply, the connection may be half-open, and is replaced.
+const REPLY_TIMEOUT: Duration = Duration::from_secs(30);
+
+struct PendingRequest {
+    keys: Vec<Key>,
+    not_modified_since: Lsn,
+}
+
+struct Link {
+    address: String,
+    connection: Option<PageConnection>,
+    /// Oldest first. Empty if there is no connection.
+    requests: VecDeque<PendingRequest>,
+}
+
+/// A page of a reply. `contents` is `None` if storage does not have the page.
+pub(super) struct FetchedPage<'a> {
+    pub key: &'a Key,
+    pub contents: Option<&'a Page>,
+    pub not_modified_since: Lsn,
+}
+
+pub(super) struct Fetcher<'a> {
+    server: &'a SharedServer,
+    is_compressed: bool,
+    links: Vec<Link>,
+    /// The index in `links` of each key that has a pending request.
+    pending_keys: HashMap<Key, usize>,
+    last_failure_time: Option<Instant>,
+}
+
+impl<'a> Fetcher<'a> {
+    pub fn new(server: &'a SharedServer, is_compressed: bool) -> Self {
+        Self { server, is_compressed, links: Vec::new(), pending_keys: HashMap::new(), last_failure_time: None }
+    }
+
+    pub fn get_server(&self) -> &'a SharedServer {
+        self.server
+    }
+
+    pub fn has_failed_within(&self, duration: Duration) -> bool {
+        self.last_failure_time.is_some_and(|time| time.elapsed() < duration)
+    }
+
+    pub fn is_pending(&self, key: &Key) -> bool {
+        self.pending_keys.contains_key(key)
+    }
+
+    pub fn get_pending_page_count(&self) -> usize {
+        self.pending_keys.len()
+    }
+
+    /// Returns a pending key and the request count of the connection with the most requests.
+    pub fn find_longest_backlog(&self) -> Option<(Key, usize)> {
+        let link = self.links.iter().max_by_key(|link| link.requests.len())?;
+        Some((link.requests.front()?.keys[0], link.requests.len()))
+    }
+
+    fn disconnect_link(&mut self, link_index: usize) {
+        self.last_failure_time = Some(Instant::now());
+        let link = &mut self.links[link_index];
+        link.connection = None;
+        for key in link.requests.drain(..).flat_map(|request| request.keys) {
+            self.pending_keys.remove(&key);
+        }
+    }
+
+    pub fn disconnect_all(&mut self) {
+        (0..self.links.len()).for_each(|link_index| self.disconnect_link(link_index));
+    }
+
+    fn find_link(&mut self, address: &str) -> usize {
+        self.links.iter().position(|link| link.address == address).unwrap_or_else(|| {
+            self.links.push(Link { address: address.to_owned(), connection: None, requests: VecDeque::new() });
+            self.links.len() - 1
+        })
+    }
+
+    /// Requests pages that are not pending, each with its last-written LSN, which is committed. Pages for a connection
+    /// that has `MAX_PENDING_REQUESTS` are left out.
+    pub fn request_pages(&mut self, pages: &[(Key, Lsn)]) -> Result<()> {
+        if pages.is_empty() {
+            return Ok(());
+        }
+        let routing = self.server.get_routing()?;
+        let mut routed_pages: Vec<_> =
+            pages.iter().map(|(key, lsn)| (self.find_link(routing.routes.get_address(key)), *key, *lsn)).collect();
+        routed_pages.sort_unstable();
+        routed_pages.dedup_by_key(|(_, key, _)| *key);
+        let links = routed_pages.chunk_by(|left, right| left.0 == right.0);
+        for batch in links.flat_map(|link_pages| link_pages.chunks(MAX_REQUEST_PAGES)) {
+            let link_index = batch[0].0;
+            let keys = batch.iter().map(|(_, key, _)| *key).collect();
+            let not_modified_since = batch.iter().map(|(_, _, lsn)| *lsn).max().expect("a chunk is not empty");
+            if self.links[link_index].requests.len() < MAX_PENDING_REQUESTS {
+                self.send_request(&routing, link_index, PendingRequest { keys, not_modified_since })
+                    .inspect_err(|_| self.disconnect_link(link_index))?;
+            }
+        }
+        Ok(())
+    }
+
+    fn send_request(&mut self, routing: &Routing, link_index: usize, request: PendingRequest) -> Result<()> {
+        let link = &mut self.links[link_index];
+        let connection = match &mut link.connection {
+            Some(connection) => connection,
+            None => {
+                let connection = PageConnection::connect(&link.address, &routing.credential)?;
+                connection.get_socket().set_read_timeout(Some(POLL_INTERVAL))?;
+                connection.get_socket().set_write_timeout(Some(REPLY_TIMEOUT))?;
+                link.connection.insert(connection)
+            }
+        };
+        let PendingRequest { ref keys, not_modified_since } = request;
+        // A standby has committed nothing, so it reads at a position that it has replayed. The bound also keeps a
+        // deposed primary from reading its successor's changes.
+        let lsn = self.server.get_committed_lsn().max(not_modified_since);
+        let (branch, is_compressed) = (routing.branch, self.is_compressed);
+        connection.send_read(ReadRequest { branch, lsn, not_modified_since, keys: keys.clone(), is_compressed })?;
+        self.pending_keys.extend(keys.iter().map(|key| (*key, link_index)));
+        link.requests.push_back(request);
+        Ok(())
+    }
+
+    /// Receives the next reply on the connection on which `key` is pending, or else on the fullest one. `check_wait`
+    /// is called about every `POLL_INTERVAL` while no reply arrives, and its error ends the wait.
+    pub fn receive_reply(
+        &mut self,
+        key: &Key,
+        check_wait: impl Fn() -> Result<()>,
+        mut visit_page: impl FnMut(&FetchedPage<'_>),
+    ) -> Result<()> {
+        let find_other_key = || self.find_longest_backlog().expect("some request is pending").0;
+        let key = if self.is_pending(key) { *key } else { find_other_key() };
+        let link_index = self.pending_keys[&key];
+        let Link { address, connection, requests } = &mut self.links[link_index];
+        let connection = connection.as_mut().expect("a link with requests is connected");
+        let mut receive_pages = || {
+            let deadline = Instant::now() + REPLY_TIMEOUT;
+            while !connection.wait_for_reply()? {
+                check_wait()?;
+                if self.server.get_routing()?.routes.get_address(&key) != address {
+                    return Err(Error::unavailable("the shard has moved"));
+                }
+                if Instant::now() >= deadline {
+                    return Err(Error::unavailable(format!("no reply within {REPLY_TIMEOUT:?}")));
+                }
+            }
+            let not_modified_since = requests[0].not_modified_since;
+            connection.receive_pages(|page| {
+                visit_page(&FetchedPage { key: &page.key, contents: page.contents, not_modified_since })
+            })
+        };
+        if let Err(error) = receive_pages().add_context(|| format!("page server {address}")) {
+            self.disconnect_link(link_index);
+            return Err(error);
+        }
+        for key in requests.pop_front().expect("the reply had a request").keys {
+            self.pending_keys.remove(&key);
+        }
+        Ok(())
+    }
+}

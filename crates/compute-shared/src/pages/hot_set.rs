@@ -1,0 +1,59 @@
+//! Ranking of pages by use.
+//!
+//! The hottest pages stay in `shared_buffers`, are never read again, and so look cold to the page cache. A backend
+//! therefore lists the buffers in a file on request: for each, the five words of its key and its usage count.
+
+use std::collections::HashSet;
+use std::{fs, io};
+
+use branchline_types::{Key, Result, ResultExt};
+use zerocopy::{FromBytes, Immutable, IntoBytes};
+
+use super::cache::{KeyWords, MAX_USAGE, decode_key, encode_key};
+use crate::SharedServer;
+
+const BUFFER_LIST_NAME: &str = "buffers";
+
+#[derive(FromBytes, IntoBytes, Immutable)]
+#[repr(C)]
+pub struct BufferedPage {
+    key: KeyWords,
+    usage_count: u32,
+}
+
+impl BufferedPage {
+    pub fn new(key: &Key, usage_count: u32) -> Self {
+        Self { key: encode_key(key), usage_count }
+    }
+
+    /// A buffer that was used once ranks with a page that the cache served once, and any other above all cached pages.
+    fn compute_score(&self) -> u32 {
+        if self.usage_count > 1 { self.usage_count.saturating_add(MAX_USAGE.into()) } else { self.usage_count + 1 }
+    }
+}
+
+impl SharedServer {
+    pub fn save_buffer_list(&self, buffers: &[BufferedPage]) -> Result<()> {
+        let temporary_path = self.directory.join(format!("{BUFFER_LIST_NAME}.{}", std::process::id()));
+        fs::write(&temporary_path, buffers.as_bytes())
+            .and_then(|()| fs::rename(&temporary_path, self.directory.join(BUFFER_LIST_NAME)))
+            .add_context(|| "saving the list of buffers")
+    }
+
+    /// Returns pages hottest first, and in key order within one rank. It includes `shared_buffers` as of the last
+    /// [`LIST_BUFFERS_SQL`](crate::LIST_BUFFERS_SQL).
+    pub fn list_hot_pages(&self, max_page_count: usize) -> Result<Vec<Key>> {
+        let buffer_list = match fs::read(self.directory.join(BUFFER_LIST_NAME)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
+            result => result.add_context(|| "reading the list of buffers")?,
+        };
+        let mut pages: Vec<_> = (buffer_list.chunks_exact(size_of::<BufferedPage>()))
+            .map(|bytes| BufferedPage::read_from_bytes(bytes).expect("the chunk has the size of the type"))
+            .map(|buffer| (buffer.compute_score(), decode_key(buffer.key)))
+            .collect();
+        self.visit_usages(|key, usage| pages.push((usage.into(), key)))?;
+        pages.sort_unstable_by_key(|(score, key)| (std::cmp::Reverse(*score), *key));
+        let mut listed_keys = HashSet::new();
+        Ok(pages.into_iter().map(|(_, key)| key).filter(|key| listed_keys.insert(*key)).take(max_page_count).collect())
+    }
+}

@@ -1,0 +1,245 @@
+//! Relation pages: what a write records, and how a later read finds the same contents.
+//!
+//! A write never goes to the page servers, which rebuild the page from WAL. Under the lock of the page's cache set it:
+//!
+//! 1. records the current WAL position, the *last-written LSN*, as the `not_modified_since` of later fetches;
+//! 2. saves the state that the WAL omits in the [`spill`] store;
+//! 3. stores the page in the [`cache`].
+//!
+//! A fetched page is accepted, under the same lock, only if the last-written LSN has not passed its request's
+//! `not_modified_since`. So a prefetch that races a write cannot bring back an old version.
+
+mod cache;
+mod fetcher;
+mod hot_set;
+mod loader;
+mod local_state;
+mod reader;
+mod retry;
+mod spill;
+#[cfg(test)]
+mod tests;
+
+use std::ops::Range;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU32, AtomicU64};
+
+use branchline_postgres_format::{Page, PageHeader, RelationPath, Xid};
+use branchline_types::{Key, Lsn, PAGE_SIZE, RelationId, Result};
+use zerocopy::FromBytes;
+
+pub(crate) use self::cache::{CacheFiles, CacheSet};
+use self::cache::{LockedSlot, hash_words};
+use self::fetcher::FetchedPage;
+pub use self::hot_set::BufferedPage;
+pub use self::loader::PageLoader;
+use self::local_state::{LocalState, extract_local_state};
+pub use self::reader::PageReader;
+pub(crate) use self::spill::SpillStore;
+use crate::SharedServer;
+use crate::sync::AtomicLsn;
+
+const RELATION_LSN_COUNT: usize = 4096;
+
+/// What the storage logic needs from the PostgreSQL process that calls it.
+pub trait Backend {
+    /// Returns the end of the last record that was inserted, or of the record that a standby is replaying.
+    fn get_wal_position(&self) -> Lsn;
+    /// Returns once the log is committed up to `lsn`, which is a result of [`Self::get_wal_position`].
+    fn flush_wal(&self, lsn: Lsn);
+    /// May return true for a finished transaction, and never returns false for a running one.
+    fn is_xid_running(&self, xid: Xid) -> bool;
+    /// Returns whether a read that is waiting for an unavailable page server should fail.
+    fn is_cancelled(&self) -> bool;
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Statistics {
+    pub capacity_pages: u64,
+    /// Pages that backends read from the cache.
+    pub hit_count: u64,
+    /// Pages for which a backend waited for a page server.
+    pub miss_count: u64,
+    /// Backends that are waiting for a page server now.
+    pub pending_demand_reads: u32,
+}
+
+#[derive(FromBytes)]
+#[repr(align(64))]
+struct ReadCounters {
+    hit_count: AtomicU64,
+    miss_count: AtomicU64,
+    pending_demand_reads: AtomicU32,
+}
+
+#[derive(FromBytes)]
+pub(crate) struct PageState {
+    /// A lower bound of every page's last-written LSN.
+    pub min_lsn: AtomicLsn,
+    /// Lower bounds for the pages of the relations with each hash, raised by creation and truncation.
+    relation_lsns: [AtomicLsn; RELATION_LSN_COUNT],
+    counters: ReadCounters,
+}
+
+/// Summarizes all writes of the pages with one hash. A collision only makes a read more cautious, so the table has a
+/// fixed size and needs neither keys nor eviction.
+#[derive(FromBytes)]
+pub(crate) struct WriteRecord {
+    lsn: AtomicLsn,
+    /// Nonzero if one of the pages ever had an entry in the spill store.
+    has_spilled: AtomicU32,
+}
+
+/// The outcome of a look-up in the cache and the spill store.
+enum Lookup {
+    Found,
+    Missing { not_modified_since: Lsn },
+}
+
+impl SharedServer {
+    fn get_write_record(&self, slot: &LockedSlot) -> &WriteRecord {
+        let records = self.get_write_records();
+        &records[(slot.get_hash().rotate_left(32) % records.len() as u64) as usize]
+    }
+
+    fn get_relation_lsn(&self, RelationId { tablespace, database, number }: RelationId) -> &AtomicLsn {
+        let hash = hash_words(&[tablespace, database, number]);
+        &self.get_header().pages.relation_lsns[hash as usize % RELATION_LSN_COUNT]
+    }
+
+    fn get_last_written_lsn(&self, slot: &LockedSlot) -> Lsn {
+        let Key { tablespace, database, relation: number, .. } = *slot.get_key();
+        let relation_lsn = self.get_relation_lsn(RelationId { tablespace, database, number }).get_lsn();
+        self.get_write_record(slot).lsn.get_lsn().max(relation_lsn).max(self.get_header().pages.min_lsn.get_lsn())
+    }
+
+    fn load_local_state(&self, slot: &LockedSlot, page: &mut Page) -> Result<LocalState> {
+        if self.get_write_record(slot).has_spilled.load(Relaxed) == 0 {
+            return Ok(LocalState::None);
+        }
+        self.spill_store.load_state(slot.get_key(), page)
+    }
+
+    /// Stores a page that PostgreSQL wrote. After an error, PostgreSQL keeps its buffer dirty and writes it again.
+    pub fn write_page(&self, key: &Key, page: &Page, backend: &impl Backend) -> Result<()> {
+        // PostgreSQL flushes WAL only up to the page's LSN, which setting the all-visible flag does not advance.
+        let lsn = backend.get_wal_position();
+        let local_state = extract_local_state(key, page, |xid| backend.is_xid_running(xid));
+        let mut slot = self.lock_slot(key)?;
+        let record = self.get_write_record(&slot);
+        record.lsn.advance_to(lsn);
+        if local_state != LocalState::None {
+            record.has_spilled.store(1, Relaxed);
+        }
+        if record.has_spilled.load(Relaxed) != 0 {
+            self.spill_store.save_state(key, &local_state, page).inspect_err(|_| slot.remove_page())?;
+        }
+        if page.is_new() {
+            slot.remove_page()
+        } else {
+            slot.store_page(page)
+        }
+        Ok(())
+    }
+
+    fn look_up_page(&self, key: &Key, page: &mut Page) -> Result<Lookup> {
+        let mut slot = self.lock_slot(key)?;
+        if slot.load_page(page) {
+            slot.record_use();
+        } else if self.load_local_state(&slot, page)? == LocalState::WholePage {
+            slot.store_page(page);
+        } else {
+            return Ok(Lookup::Missing { not_modified_since: self.get_last_written_lsn(&slot) });
+        }
+        Ok(Lookup::Found)
+    }
+
+    /// A primary's page servers cannot reach an LSN that is still in its WAL buffers.
+    fn is_fetchable(&self, lsn: Lsn) -> bool {
+        lsn <= self.get_committed_lsn() || !self.is_primary()
+    }
+
+    /// Returns the keys that are not cached and need no WAL flush, with their last-written LSNs.
+    fn select_fetchable_pages(&self, keys: impl Iterator<Item = Key>) -> Result<Vec<(Key, Lsn)>> {
+        let mut pages = Vec::new();
+        for key in keys {
+            let slot = self.lock_slot(&key)?;
+            let lsn = self.get_last_written_lsn(&slot);
+            if !slot.has_page() && self.is_fetchable(lsn) {
+                pages.push((key, lsn));
+            }
+        }
+        Ok(pages)
+    }
+
+    /// Caches a fetched page and copies its current contents to `page`. Returns false if the fetch is outdated.
+    fn accept_page(&self, fetched: &FetchedPage<'_>, page: &mut Page) -> Result<bool> {
+        let FetchedPage { key, contents, not_modified_since } = *fetched;
+        let mut slot = self.lock_slot(key)?;
+        if slot.load_page(page) {
+            return Ok(true);
+        }
+        match self.load_local_state(&slot, page)? {
+            LocalState::WholePage => {}
+            _ if self.get_last_written_lsn(&slot) > not_modified_since => return Ok(false),
+            local_state => {
+                *page = *contents.unwrap_or(&[0; PAGE_SIZE]);
+                local_state.apply_overlay(page).map_err(|error| error.add_context(format_args!("{key:?}")))?;
+            }
+        }
+        if !page.is_new() {
+            slot.store_page(page);
+        }
+        Ok(true)
+    }
+
+    /// Forgets `blocks` of a file that is being created, truncated or removed. They then read as zeros.
+    pub fn discard_pages(&self, path: RelationPath, blocks: Range<u32>, backend: &impl Backend) -> Result<()> {
+        self.get_relation_lsn(path.file.relation).advance_to(backend.get_wal_position());
+        if blocks.is_empty() {
+            return Ok(());
+        }
+        self.spill_store.discard_states(path, blocks.clone())?;
+        // Probing costs about as much per page as scanning costs per set.
+        if blocks.len() > self.get_cache_sets().len() {
+            return self.remove_pages(|key| key.get_relation_fork() == Some(path.file) && blocks.contains(&key.block));
+        }
+        blocks
+            .into_iter()
+            .try_for_each(|block| self.lock_slot(&Key::for_page(path.file, block)).map(|mut slot| slot.remove_page()))
+    }
+
+    /// Follows the log before PostgreSQL starts. Call it for every page change; `apply` runs if the page is cached.
+    pub fn update_page(&self, key: &Key, end_lsn: Lsn, apply: impl FnOnce(&mut Page) -> Result<()>) -> Result<()> {
+        let mut slot = self.lock_slot(key)?;
+        self.get_write_record(&slot).lsn.advance_to(end_lsn);
+        let mut page = [0; PAGE_SIZE];
+        if slot.load_page(&mut page) {
+            apply(&mut page).inspect_err(|_| slot.remove_page())?;
+            slot.store_page(&page);
+        }
+        Ok(())
+    }
+
+    /// Follows a truncation or drop before PostgreSQL starts. `None` stands for all relations.
+    pub fn invalidate_pages(&self, relation: Option<RelationId>, end_lsn: Lsn) -> Result<()> {
+        let min_lsn = &self.get_header().pages.min_lsn;
+        relation.map_or(min_lsn, |relation| self.get_relation_lsn(relation)).advance_to(end_lsn);
+        self.remove_pages(|key| relation.is_none() || key.get_relation_fork().map(|file| file.relation) == relation)
+    }
+
+    /// Raises `ServerConfig::start_lsn` to where PostgreSQL will start, after the cache followed the log up to there.
+    pub fn advance_start_lsn(&self, lsn: Lsn) {
+        self.get_header().pages.min_lsn.advance_to(lsn);
+    }
+
+    pub fn get_statistics(&self) -> Statistics {
+        let counters = &self.get_header().pages.counters;
+        Statistics {
+            capacity_pages: self.get_cache_sets().len() as u64 * CacheSet::BYTE_COUNT / PAGE_SIZE as u64,
+            hit_count: counters.hit_count.load(Relaxed),
+            miss_count: counters.miss_count.load(Relaxed),
+            pending_demand_reads: counters.pending_demand_reads.load(Relaxed),
+        }
+    }
+}

@@ -1,0 +1,159 @@
+//! Reads of one PostgreSQL process, which go through the cache straight to the page servers.
+
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use branchline_page_protocol::{MAX_PENDING_REQUESTS, SLRU_SEGMENT_PAGES, SlruSegment, get_slru_key};
+use branchline_postgres_format::Page;
+use branchline_types::{Key, Lsn, PAGE_SIZE, Result};
+
+use super::fetcher::{FetchedPage, Fetcher};
+use super::retry::{FetchGoal, build_wait_check, cache_prefetched_page, fetch_goal};
+use super::{Backend, Lookup};
+use crate::SharedServer;
+
+/// A process does not prefetch for this long after a failure, because connecting can block.
+const PREFETCH_SUSPENSION: Duration = Duration::from_secs(2);
+/// One process's prefetched pages displace at most this fraction of the cache before they are used.
+const PREFETCH_CACHE_DIVISOR: u64 = 8;
+const MAX_PREFETCH_PAGES: u64 = 512;
+
+struct DemandRead<'a, 'page, B> {
+    server: &'a SharedServer,
+    backend: &'a B,
+    first_key: Key,
+    pages: &'a mut [&'page mut Page],
+    /// Indexes into `pages`.
+    missing_indexes: Vec<usize>,
+}
+
+impl<B: Backend> DemandRead<'_, '_, B> {
+    fn get_key(&self, index: usize) -> Key {
+        Key { block: self.first_key.block + index as u32, ..self.first_key }
+    }
+}
+
+impl<B: Backend> FetchGoal for DemandRead<'_, '_, B> {
+    fn list_missing_pages(&mut self) -> Result<Vec<(Key, Lsn)>> {
+        let mut missing_pages = Vec::new();
+        for index in std::mem::take(&mut self.missing_indexes) {
+            let key = self.get_key(index);
+            if let Lookup::Missing { not_modified_since } = self.server.look_up_page(&key, self.pages[index])? {
+                self.missing_indexes.push(index);
+                missing_pages.push((key, not_modified_since));
+            }
+        }
+        if let Some(lsn) = missing_pages.iter().map(|(_, lsn)| *lsn).max().filter(|lsn| !self.server.is_fetchable(*lsn))
+        {
+            self.backend.flush_wal(lsn);
+        }
+        Ok(missing_pages)
+    }
+
+    fn accept_page(&mut self, page: &FetchedPage<'_>) -> Result<bool> {
+        let Some(position) = self.missing_indexes.iter().position(|index| self.get_key(*index) == *page.key) else {
+            return Ok(false);
+        };
+        if self.server.accept_page(page, self.pages[self.missing_indexes[position]])? {
+            self.missing_indexes.remove(position);
+        }
+        Ok(true)
+    }
+}
+
+/// Pages that the server has never written, and that bypass the cache.
+struct UncachedRead<'a> {
+    keys: &'a [Key],
+    not_modified_since: Lsn,
+    pages: Vec<Option<Page>>,
+}
+
+impl FetchGoal for UncachedRead<'_> {
+    fn list_missing_pages(&mut self) -> Result<Vec<(Key, Lsn)>> {
+        let missing_keys = self.keys.iter().zip(&self.pages).filter(|(_, page)| page.is_none());
+        Ok(missing_keys.map(|(key, _)| (*key, self.not_modified_since)).collect())
+    }
+
+    fn accept_page(&mut self, page: &FetchedPage<'_>) -> Result<bool> {
+        let Ok(index) = self.keys.binary_search(page.key) else { return Ok(false) };
+        self.pages[index] = Some(*page.contents.unwrap_or(&[0; PAGE_SIZE]));
+        Ok(true)
+    }
+}
+
+/// While a page server is unavailable, a read waits until it is cancelled or the server is closed.
+pub struct PageReader<'a> {
+    fetcher: Fetcher<'a>,
+}
+
+impl<'a> PageReader<'a> {
+    pub fn new(server: &'a SharedServer) -> Self {
+        Self { fetcher: Fetcher::new(server, false) }
+    }
+
+    /// Reads `first_key` and the blocks after it into `pages`, with one request to each page server involved.
+    pub fn read_pages(&mut self, first_key: Key, pages: &mut [&mut Page], backend: &impl Backend) -> Result<()> {
+        let server = self.fetcher.get_server();
+        let page_count = pages.len();
+        let mut read = DemandRead { server, backend, first_key, pages, missing_indexes: (0..page_count).collect() };
+        let miss_count = read.list_missing_pages()?.len();
+        let counters = &server.get_header().pages.counters;
+        counters.hit_count.fetch_add((page_count - miss_count) as u64, Relaxed);
+        if miss_count == 0 {
+            return Ok(());
+        }
+        counters.miss_count.fetch_add(miss_count as u64, Relaxed);
+        counters.pending_demand_reads.fetch_add(1, Relaxed);
+        let result = fetch_goal(&mut self.fetcher, &mut read, || backend.is_cancelled());
+        counters.pending_demand_reads.fetch_sub(1, Relaxed);
+        result
+    }
+
+    /// Returns how many pages may be prefetched ahead of their use.
+    pub fn get_prefetch_limit(&self) -> u32 {
+        let capacity_pages = self.fetcher.get_server().get_statistics().capacity_pages;
+        (capacity_pages / PREFETCH_CACHE_DIVISOR).min(MAX_PREFETCH_PAGES) as u32
+    }
+
+    /// Requests the pages that are not cached. It waits only to keep the pending pages within the prefetch limit.
+    pub fn prefetch_pages(&mut self, keys: impl Iterator<Item = Key>, backend: &impl Backend) {
+        if !self.fetcher.has_failed_within(PREFETCH_SUSPENSION) {
+            // A prefetch is a hint, and the read that follows reports a lasting failure.
+            let _ = self.send_prefetch(keys, backend);
+        }
+    }
+
+    fn send_prefetch(&mut self, keys: impl Iterator<Item = Key>, backend: &impl Backend) -> Result<()> {
+        let server = self.fetcher.get_server();
+        let max_pending_pages = self.get_prefetch_limit() as usize;
+        let keys = keys.take(max_pending_pages).filter(|key| !self.fetcher.is_pending(key));
+        let pages = server.select_fetchable_pages(keys)?;
+        if pages.is_empty() {
+            return Ok(());
+        }
+        let check_wait = build_wait_check(server, || backend.is_cancelled());
+        while let Some((key, request_count)) = self.fetcher.find_longest_backlog()
+            && (request_count == MAX_PENDING_REQUESTS
+                || self.fetcher.get_pending_page_count() + pages.len() > max_pending_pages)
+        {
+            self.fetcher.receive_reply(&key, &check_wait, |page| cache_prefetched_page(server, page))?;
+        }
+        self.fetcher.request_pages(&pages)
+    }
+
+    /// Returns the contents of a status file that this server has not opened before, and so has not written.
+    pub fn read_slru_segment(&mut self, segment: SlruSegment, is_cancelled: impl Fn() -> bool) -> Result<Vec<u8>> {
+        let first_page = segment.number * SLRU_SEGMENT_PAGES;
+        let keys: Vec<_> =
+            (0..segment.page_count).map(|index| get_slru_key(segment.slru, first_page + index)).collect();
+        self.read_uncached_pages(&keys, is_cancelled)
+    }
+
+    /// Returns the concatenated contents of the sorted `keys`, which this server has not written.
+    pub(crate) fn read_uncached_pages(&mut self, keys: &[Key], is_cancelled: impl Fn() -> bool) -> Result<Vec<u8>> {
+        let not_modified_since = self.fetcher.get_server().get_header().pages.min_lsn.get_lsn();
+        let mut read = UncachedRead { keys, not_modified_since, pages: vec![None; keys.len()] };
+        fetch_goal(&mut self.fetcher, &mut read, is_cancelled)?;
+        Ok(read.pages.into_iter().flatten().collect::<Vec<Page>>().into_flattened())
+    }
+}

@@ -1,0 +1,265 @@
+use std::fs::{self, File};
+
+use branchline_postgres_format::{
+    LinePointer, LinePointerState, PAGE_HEADER_SIZE, Packed, Page, PageHeader, RelationPath,
+};
+use branchline_types::{Error, ErrorKind, Fork, Key, Lsn, PAGE_SIZE, RelationFork, RelationId, Result};
+
+use super::local_state::{LocalState, extract_local_state};
+use super::{BufferedPage, PageReader};
+use crate::testing::{Fault, MockBackend, MockPageServer, START_LSN, TestServer};
+
+const FILE: RelationFork =
+    RelationFork { relation: RelationId { tablespace: 1663, database: 5, number: 16384 }, fork: Fork::Main };
+const ZERO_PAGE: Page = [0; PAGE_SIZE];
+const RUNNING_XID: u32 = 1000;
+
+fn get_key(block: u32) -> Key {
+    Key::for_page(FILE, block)
+}
+
+/// Returns an empty heap page that `marker` identifies.
+fn build_page(lsn: Lsn, marker: u32) -> Page {
+    let mut page = ZERO_PAGE;
+    page.set_lsn(lsn);
+    page.set_lower(PAGE_HEADER_SIZE);
+    page.set_upper(PAGE_SIZE);
+    page.set_special(PAGE_SIZE);
+    marker.pack(&mut page[2048..]);
+    page
+}
+
+/// Returns a heap page with one tuple for each pair of inserting XID and command ID.
+fn build_heap_page(tuples: impl IntoIterator<Item = (u32, u32)>) -> Page {
+    let mut page = build_page(START_LSN, 0);
+    for (xid, command_id) in tuples {
+        let offset = page.get_upper() - 24;
+        page.set_upper(offset);
+        page.set_lower(page.get_lower() + 4);
+        let pointer = LinePointer { offset: offset as u16, state: LinePointerState::Normal, length: 24 };
+        page.set_line_pointer(page.get_item_count(), pointer).unwrap();
+        xid.pack(&mut page[offset..]);
+        command_id.pack(&mut page[offset + 8..]);
+        0x0800u16.pack(&mut page[offset + 20..]);
+    }
+    page
+}
+
+fn build_index_page(special_space: &[u8]) -> Page {
+    let mut page = build_page(START_LSN, 0);
+    page.set_special(PAGE_SIZE - special_space.len());
+    page.get_special_space_mut().unwrap().copy_from_slice(special_space);
+    page
+}
+
+fn start_with_pages(page_count: u32) -> TestServer {
+    let server = TestServer::start();
+    (0..page_count)
+        .for_each(|block| server.page_server.add_version(get_key(block), START_LSN, build_page(START_LSN, block)));
+    server
+}
+
+fn read_page(reader: &mut PageReader, block: u32, backend: &MockBackend) -> Result<Page> {
+    let mut page = [0xFF; PAGE_SIZE];
+    reader.read_pages(get_key(block), &mut [&mut page], backend).map(|()| page)
+}
+
+fn evict_all_pages(server: &TestServer) {
+    server.remove_pages(|_| true).unwrap();
+}
+
+fn set_faults(server: &TestServer, faults: Vec<Fault>) {
+    server.page_server.storage.lock().unwrap().faults = faults;
+}
+
+#[test]
+fn vectored_read_makes_one_request_and_fills_the_cache() {
+    let server = start_with_pages(15);
+    let (mut reader, backend) = (PageReader::new(&server), MockBackend::new(&server));
+    let mut pages = [[0xFF; PAGE_SIZE]; 16];
+    reader.read_pages(get_key(0), &mut pages.each_mut(), &backend).unwrap();
+    assert!((0..15).all(|block| pages[block as usize] == build_page(START_LSN, block)));
+    assert!(pages[15] == ZERO_PAGE);
+    assert!(read_page(&mut reader, 3, &backend).unwrap() == pages[3]);
+    assert_eq!(server.page_server.storage.lock().unwrap().request_count, 1);
+}
+
+#[test]
+fn evicted_page_is_fetched_at_the_wal_position_of_its_write() {
+    let server = start_with_pages(1);
+    let backend = MockBackend::new(&server);
+    // As when the all-visible flag is set, the page keeps its LSN.
+    let (lsn, page) = (backend.insert_record(), build_page(START_LSN, 77));
+    server.page_server.add_version(get_key(0), lsn, page);
+    server.write_page(&get_key(0), &page, &backend).unwrap();
+    evict_all_pages(&server);
+    assert!(read_page(&mut PageReader::new(&server), 0, &backend).unwrap() == page);
+    assert_eq!(server.get_committed_lsn(), lsn);
+}
+
+#[test]
+fn prefetch_that_races_a_write_or_a_truncation_is_discarded() {
+    let server = start_with_pages(2);
+    let (mut reader, backend) = (PageReader::new(&server), MockBackend::new(&server));
+    reader.prefetch_pages([get_key(0)].into_iter(), &backend);
+    let lsn = backend.insert_record();
+    server.page_server.add_version(get_key(0), lsn, build_page(lsn, 77));
+    server.write_page(&get_key(0), &build_page(lsn, 77), &backend).unwrap();
+    evict_all_pages(&server);
+    assert!(read_page(&mut reader, 0, &backend).unwrap() == build_page(lsn, 77));
+
+    reader.prefetch_pages([get_key(1)].into_iter(), &backend);
+    server.page_server.add_version(get_key(1), backend.insert_record(), ZERO_PAGE);
+    server.discard_pages(RelationPath { file: FILE, segment: 0 }, 1..2, &backend).unwrap();
+    assert!(read_page(&mut reader, 1, &backend).unwrap() == ZERO_PAGE);
+}
+
+#[test]
+fn state_outside_the_wal_survives_eviction() {
+    let build_redo_heap = |tuple_count| build_heap_page(vec![(RUNNING_XID, 0); tuple_count]);
+    let mut speculative_page = build_redo_heap(1);
+    0xFFFEu16.pack(&mut speculative_page.get_item_mut(1).unwrap()[16..]);
+    let cases = [
+        ("one command", build_heap_page([(RUNNING_XID, 5); 200]), build_redo_heap(200)),
+        ("loop", build_heap_page((0..200).map(|index| (RUNNING_XID, 1 + index * 3))), build_redo_heap(200)),
+        ("irregular", build_heap_page((0..200).map(|index| (RUNNING_XID, index * index))), build_redo_heap(200)),
+        ("speculative", speculative_page, build_redo_heap(1)),
+        ("cycle ID", build_index_page(&[7; 16]), build_index_page(&[[7; 4], [7; 4], [7; 4], [0; 4]].concat())),
+        (
+            "evacuation",
+            build_index_page(&[0, 0, 0, 0, 1, 0, 0x93, 0xF0]),
+            build_index_page(&[0, 0, 0, 0, 0, 0, 0x93, 0xF0]),
+        ),
+        ("sequence", build_index_page(&[0x17, 0x17, 0, 0, 0, 0, 0, 0]), ZERO_PAGE),
+        ("unlogged build", build_page(Lsn(1), 9), ZERO_PAGE),
+    ];
+    let server = TestServer::start();
+    let (mut reader, backend) = (PageReader::new(&server), MockBackend::new(&server));
+    for (name, written_page, redo_page) in cases {
+        for page in [written_page, redo_page] {
+            server.page_server.add_version(get_key(3), backend.insert_record(), redo_page);
+            server.write_page(&get_key(3), &page, &backend).unwrap();
+            evict_all_pages(&server);
+            assert!(read_page(&mut reader, 3, &backend).unwrap() == page, "{name}");
+        }
+    }
+}
+
+#[test]
+fn regular_command_ids_need_no_whole_page() {
+    let extract_state = |page| extract_local_state(&get_key(0), &page, |xid| xid == RUNNING_XID);
+    assert_eq!(extract_state(build_heap_page([(RUNNING_XID, 0), (RUNNING_XID - 1, 9)])), LocalState::None);
+    let loop_state = extract_state(build_heap_page((0..250).map(|index| (RUNNING_XID, index))));
+    assert!(matches!(loop_state, LocalState::CommandIds(_)));
+}
+
+#[test]
+fn truncation_removes_cached_and_spilled_pages() {
+    let server = TestServer::start();
+    let (mut reader, backend) = (PageReader::new(&server), MockBackend::new(&server));
+    (0..4).for_each(|block| server.write_page(&get_key(block), &build_page(Lsn::ZERO, block), &backend).unwrap());
+    for blocks in [3..4, 1..3, 0..1] {
+        assert!(read_page(&mut reader, blocks.start, &backend).unwrap() == build_page(Lsn::ZERO, blocks.start));
+        server.discard_pages(RelationPath { file: FILE, segment: 0 }, blocks.clone(), &backend).unwrap();
+        assert!(read_page(&mut reader, blocks.start, &backend).unwrap() == ZERO_PAGE);
+    }
+    assert_eq!(fs::read_dir(server.directory.path().join("spill")).unwrap().count(), 0);
+}
+
+#[test]
+fn failed_spill_fails_the_write() {
+    let server = TestServer::start();
+    fs::remove_dir(server.directory.path().join("spill")).unwrap();
+    assert!(server.write_page(&get_key(0), &build_page(Lsn::ZERO, 1), &MockBackend::new(&server)).is_err());
+}
+
+#[test]
+fn unreadable_cache_file_is_a_miss() {
+    let server = start_with_pages(1);
+    let (mut reader, backend) = (PageReader::new(&server), MockBackend::new(&server));
+    read_page(&mut reader, 0, &backend).unwrap();
+    File::create(server.directory.path().join("cache.0")).unwrap();
+    assert!(read_page(&mut reader, 0, &backend).unwrap() == build_page(START_LSN, 0));
+    assert_eq!(server.get_statistics().miss_count, 2);
+}
+
+#[test]
+fn reads_keep_page_identity_across_faults_during_prefetch() {
+    let server = start_with_pages(400);
+    let backend = MockBackend::new(&server);
+    let faults = [
+        Fault::CloseConnection,
+        Fault::ReplyWithOtherKeys,
+        Fault::ReplyWithError(Error::unavailable("restarting")),
+        Fault::ReplyWithError(Error::fenced("shard moved")),
+    ];
+    for (first_block, fault) in (0..390).step_by(10).zip(faults.iter().cycle()) {
+        let mut reader = PageReader::new(&server);
+        set_faults(&server, vec![fault.clone()]);
+        (0..3).for_each(|index| reader.prefetch_pages([get_key(first_block + index * 3)].into_iter(), &backend));
+        for block in (first_block..first_block + 10).rev() {
+            assert!(read_page(&mut reader, block, &backend).unwrap() == build_page(START_LSN, block), "{fault:?}");
+        }
+    }
+}
+
+#[test]
+fn cancelled_read_leaves_no_reply_for_the_next_read() {
+    let server = start_with_pages(2);
+    let (mut reader, mut backend) = (PageReader::new(&server), MockBackend::new(&server));
+    set_faults(&server, vec![Fault::NeverReply]);
+    backend.is_cancelled = true;
+    assert_eq!(read_page(&mut reader, 0, &backend).unwrap_err().kind, ErrorKind::Unavailable);
+    backend.is_cancelled = false;
+    assert!(read_page(&mut reader, 1, &backend).unwrap() == build_page(START_LSN, 1));
+}
+
+#[test]
+fn lasting_corruption_is_reported() {
+    let server = start_with_pages(1);
+    set_faults(&server, vec![Fault::ReplyWithError(Error::corruption("bad layer")); 10]);
+    let error = read_page(&mut PageReader::new(&server), 0, &MockBackend::new(&server)).unwrap_err();
+    assert_eq!(error.kind, ErrorKind::Corruption);
+}
+
+#[test]
+fn blocked_read_follows_its_shard() {
+    let server = TestServer::start();
+    let new_owner = MockPageServer::start();
+    new_owner.add_version(get_key(0), START_LSN, build_page(START_LSN, 7));
+    set_faults(&server, vec![Fault::NeverReply; 10]);
+    std::thread::scope(|scope| {
+        let read = scope.spawn(|| read_page(&mut PageReader::new(&server), 0, &MockBackend::new(&server)));
+        while server.page_server.storage.lock().unwrap().request_count == 0 {
+            std::thread::yield_now();
+        }
+        server.set_shard_routes(new_owner.get_routes()).unwrap();
+        assert!(read.join().unwrap().unwrap() == build_page(START_LSN, 7));
+    });
+}
+
+#[test]
+fn loader_fills_the_cache_that_redo_then_updates() {
+    let server = start_with_pages(2000);
+    let mut loader = server.create_page_loader(true);
+    assert_eq!(loader.load_pages(&(0..2100).map(get_key).collect::<Vec<_>>()).unwrap(), 2000);
+    let updated_page = build_page(START_LSN + 64, 77);
+    let apply_change = |page: &mut Page| {
+        *page = updated_page;
+        Ok(())
+    };
+    server.update_page(&get_key(1999), START_LSN + 64, apply_change).unwrap();
+    assert!(read_page(&mut PageReader::new(&server), 1999, &MockBackend::new(&server)).unwrap() == updated_page);
+}
+
+#[test]
+fn hot_set_ranks_busy_buffers_first_and_lists_each_page_once() {
+    let server = start_with_pages(3);
+    let (mut reader, backend) = (PageReader::new(&server), MockBackend::new(&server));
+    for block in [0, 1, 2, 2, 2] {
+        read_page(&mut reader, block, &backend).unwrap();
+    }
+    server.save_buffer_list(&[BufferedPage::new(&get_key(1), 5)]).unwrap();
+    assert_eq!(server.list_hot_pages(10).unwrap(), [1, 2, 0].map(get_key));
+    assert_eq!(server.list_hot_pages(1).unwrap(), [get_key(1)]);
+}

@@ -1,0 +1,193 @@
+//! Placeholders: sparse, unreadable files that give relations and status files their names and sizes.
+//!
+//! PostgreSQL lists, measures, extends and removes them natively. A read that the shim does not intercept fails, where
+//! a readable sparse file would return zeros. A file's class is its permission mode, so no table grows with the number
+//! of files. Paths are relative to the working directory of a PostgreSQL process, which is the data directory.
+
+use std::fs::{self, File, Permissions};
+use std::io::{self, Write};
+use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
+use std::path::Path;
+
+use branchline_page_protocol::{ForkSize, SlruSegment, StartState};
+use branchline_postgres_format::{BLOCKS_PER_SEGMENT_FILE, DatabaseDirectory, RelationPath, Slru};
+use branchline_types::{Fork, Key, PAGE_SIZE, RelationFork, RelationId, Result, ResultExt};
+use rustix::fs::{FlockOperation, Mode, OFlags};
+use rustix::io::Errno;
+
+use crate::{Backend, PageReader, SharedServer};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum FileClass {
+    /// The contents are in the page servers.
+    Remote,
+    /// An ordinary file: a fork of an unlogged relation, or a status file that was loaded.
+    Local,
+    /// A new relation that holds only zeros. Its name does not tell whether it is logged: an unlogged index gets its
+    /// init fork after its build. It becomes remote when its creation appears in the WAL.
+    Undecided,
+}
+
+impl FileClass {
+    pub fn from_mode(mode: u32) -> Self {
+        [Self::Remote, Self::Undecided]
+            .into_iter()
+            .find(|class| class.get_mode() == mode & 0o777)
+            .unwrap_or(Self::Local)
+    }
+
+    pub fn get_mode(self) -> u32 {
+        match self {
+            Self::Remote => 0o200,
+            Self::Undecided => 0o300,
+            Self::Local => 0o600,
+        }
+    }
+}
+
+fn format_first_path(relation: RelationId, fork: Fork) -> String {
+    RelationPath { file: RelationFork { relation, fork }, segment: 0 }.to_string()
+}
+
+/// Returns `None` if the file does not exist.
+fn read_file_class(path: &str) -> Result<Option<FileClass>> {
+    match rustix::fs::stat(path) {
+        Err(Errno::NOENT) => Ok(None),
+        result => Ok(Some(FileClass::from_mode(result.map_err(io::Error::from).add_context(|| path)?.st_mode))),
+    }
+}
+
+fn write_file_class(path: &str, class: FileClass) -> Result<()> {
+    match fs::set_permissions(path, Permissions::from_mode(class.get_mode())) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+        result => result.add_context(|| format!("setting the mode of {path}")),
+    }
+}
+
+/// Records that the WAL holds the creation of the relation's main fork.
+pub fn mark_relation_logged(relation: RelationId) -> Result<()> {
+    write_file_class(&format_first_path(relation, Fork::Main), FileClass::Remote)
+}
+
+/// Returns `Remote` or `Local` for a relation that is in use.
+///
+/// PostgreSQL logs a relation's creation right after it creates the file, and before any other access. So a relation
+/// that is still undecided after a WAL flush is unlogged.
+pub fn resolve_file_class(relation: RelationId, backend: &impl Backend) -> Result<FileClass> {
+    let path = format_first_path(relation, Fork::Main);
+    if read_file_class(&path)? == Some(FileClass::Undecided) {
+        backend.flush_wal(backend.get_wal_position());
+    }
+    match read_file_class(&path)?.unwrap_or(FileClass::Remote) {
+        FileClass::Undecided => write_file_class(&path, FileClass::Local).map(|()| FileClass::Local),
+        class => Ok(class),
+    }
+}
+
+/// Returns the class of a file that PostgreSQL is about to create. `copy_source` is the relation file that this process
+/// has open for copying, if any.
+pub fn classify_new_file(
+    path: RelationPath,
+    copy_source: Option<RelationPath>,
+    is_in_recovery: bool,
+    backend: &impl Backend,
+) -> Result<FileClass> {
+    let RelationFork { relation, fork } = path.file;
+    match (fork, copy_source) {
+        (Fork::Init, _) => Ok(FileClass::Remote),
+        // The end of recovery resets unlogged relations from their init forks.
+        (_, Some(source)) if source.file.fork == Fork::Init => Ok(FileClass::Local),
+        // CREATE DATABASE and ALTER DATABASE SET TABLESPACE copy whole directories.
+        (_, Some(source)) => resolve_file_class(source.file.relation, backend),
+        _ if is_in_recovery => Ok(FileClass::Remote),
+        (Fork::Main, _) if path.segment == 0 => Ok(FileClass::Undecided),
+        _ => resolve_file_class(relation, backend),
+    }
+}
+
+/// Replaces the placeholder of a status file, if there is one, with its contents.
+pub fn load_slru_file(
+    slru: Slru,
+    number: u32,
+    read_segment: impl FnOnce(SlruSegment) -> Result<Vec<u8>>,
+) -> Result<()> {
+    let segment = SlruSegment { slru, number, page_count: 0 };
+    let path = segment.format_path();
+    if read_file_class(&path)? != Some(FileClass::Remote) {
+        return Ok(());
+    }
+    let load_contents = || -> Result<()> {
+        // `File::open` would call the shim's `open`, which calls this function.
+        let descriptor = rustix::fs::open(&path, OFlags::WRONLY | OFlags::CLOEXEC, Mode::empty());
+        let mut file = File::from(descriptor.map_err(io::Error::from)?);
+        rustix::io::retry_on_intr(|| rustix::fs::flock(&file, FlockOperation::LockExclusive))
+            .map_err(io::Error::from)?;
+        let metadata = file.metadata()?;
+        if FileClass::from_mode(metadata.permissions().mode()) == FileClass::Remote {
+            let page_count = (metadata.len() / PAGE_SIZE as u64) as u32;
+            file.write_all(&read_segment(SlruSegment { page_count, ..segment })?)?;
+            file.set_permissions(Permissions::from_mode(FileClass::Local.get_mode()))?;
+        }
+        Ok(())
+    };
+    load_contents().add_context(|| format!("loading {path}"))
+}
+
+fn create_file(path: &Path, class: FileClass) -> Result<File> {
+    let file = File::options().write(true).create_new(true).mode(class.get_mode()).open(path);
+    file.add_context(|| format!("creating {}", path.display()))
+}
+
+fn create_placeholder(path: &Path, page_count: u32) -> Result<()> {
+    let file = create_file(path, FileClass::Remote)?;
+    if page_count > 0 {
+        file.set_len(u64::from(page_count) * PAGE_SIZE as u64)
+            .add_context(|| format!("extending {}", path.display()))?;
+    }
+    Ok(())
+}
+
+impl SharedServer {
+    /// Creates the database directories, and a placeholder for each relation segment and status file. It resets each
+    /// unlogged relation from its init fork, as crash recovery does.
+    pub fn create_placeholders(&self, data_directory: &Path, state: &StartState) -> Result<()> {
+        let create_directory =
+            |path: &str| fs::create_dir_all(data_directory.join(path)).add_context(|| format!("creating {path}"));
+        let mut reader = PageReader::new(self);
+        for listing in &state.directories {
+            create_directory(&listing.directory.to_string())?;
+            let DatabaseDirectory { tablespace, database } = listing.directory;
+            for forks in listing.forks.chunk_by(|left, right| left.relation == right.relation) {
+                let relation = RelationId { tablespace, database, number: forks[0].relation };
+                create_relation_files(data_directory, relation, forks, &mut reader)?;
+            }
+        }
+        Slru::ALL.into_iter().try_for_each(|slru| create_directory(slru.get_directory()))?;
+        (state.cluster.slru_segments.iter())
+            .try_for_each(|segment| create_placeholder(&data_directory.join(segment.format_path()), segment.page_count))
+    }
+}
+
+fn create_relation_files(
+    data_directory: &Path,
+    relation: RelationId,
+    mut forks: &[ForkSize],
+    reader: &mut PageReader,
+) -> Result<()> {
+    if let Some(init_fork) = forks.iter().find(|size| size.fork == Fork::Init) {
+        let file = RelationFork { relation, fork: Fork::Init };
+        let keys: Vec<_> = (0..init_fork.block_count).map(|block| Key::for_page(file, block)).collect();
+        let contents = reader.read_uncached_pages(&keys, || false)?;
+        let path = data_directory.join(format_first_path(relation, Fork::Main));
+        create_file(&path, FileClass::Local)?.write_all(&contents).add_context(|| path.display())?;
+        forks = std::slice::from_ref(init_fork);
+    }
+    for &ForkSize { fork, block_count, .. } in forks {
+        for segment in 0..block_count.div_ceil(BLOCKS_PER_SEGMENT_FILE).max(1) {
+            let path = RelationPath { file: RelationFork { relation, fork }, segment };
+            let page_count = BLOCKS_PER_SEGMENT_FILE.min(block_count - segment * BLOCKS_PER_SEGMENT_FILE);
+            create_placeholder(&data_directory.join(path.to_string()), page_count)?;
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,120 @@
+//! Shard addresses and endpoint versions, which the agent writes and every backend reads.
+
+use std::collections::BTreeMap;
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release, SeqCst};
+use std::sync::atomic::{AtomicU64, fence};
+use std::sync::{Arc, Mutex};
+
+use branchline_page_protocol::ShardRoutes;
+use branchline_types::{BranchId, Error, Result};
+use branchline_wire::{Credential, decode_message};
+use serde::{Deserialize, Serialize};
+use zerocopy::FromBytes;
+
+use crate::SharedServer;
+use crate::sync::{ClosedFlag, Notifier, load_words, store_words};
+
+/// Enough for about 30,000 shards or endpoints.
+const MAX_ROUTING_BYTES: usize = 1 << 20;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Routing {
+    pub branch: BranchId,
+    pub(crate) credential: Credential,
+    pub(crate) routes: ShardRoutes,
+    /// The lowest route version that may start a transaction, by endpoint name.
+    pub(crate) min_versions: BTreeMap<String, u64>,
+}
+
+impl Routing {
+    pub fn is_route_current(&self, endpoint: &str, version: u64) -> bool {
+        self.min_versions.get(endpoint).is_none_or(|min_version| version >= *min_version)
+    }
+}
+
+/// A serialized [`Routing`] under a sequence lock, so that the agent never waits for a paused backend.
+#[derive(FromBytes)]
+#[repr(align(64))]
+pub(crate) struct SharedRouting {
+    /// Odd during a write.
+    sequence: AtomicU64,
+    word_count: AtomicU64,
+    change: Notifier,
+    words: [AtomicU64; MAX_ROUTING_BYTES / 8],
+}
+
+impl SharedRouting {
+    /// Calls must not overlap.
+    pub fn store_routing(&self, routing: &Routing) -> Result<()> {
+        let mut bytes = postcard::to_stdvec(routing).expect("routing serializes into memory");
+        bytes.resize(bytes.len().next_multiple_of(8), 0);
+        if bytes.len() > MAX_ROUTING_BYTES {
+            let byte_count = bytes.len();
+            return Err(Error::refused(format!(
+                "routes need {byte_count} bytes, over the limit of {MAX_ROUTING_BYTES}"
+            )));
+        }
+        self.sequence.fetch_add(1, SeqCst);
+        fence(Release);
+        store_words(&self.words, &bytes);
+        self.word_count.store(bytes.len() as u64 / 8, Relaxed);
+        self.sequence.fetch_add(1, SeqCst);
+        self.change.notify_all();
+        Ok(())
+    }
+
+    fn load_routing(&self, closed: &ClosedFlag) -> Result<(u64, Routing)> {
+        loop {
+            self.change.wait_until(closed, || self.sequence.load(SeqCst).is_multiple_of(2))?;
+            let sequence = self.sequence.load(SeqCst);
+            let mut bytes = Vec::new();
+            load_words(&self.words[..self.word_count.load(Relaxed) as usize], &mut bytes);
+            fence(Acquire);
+            if sequence.is_multiple_of(2) && self.sequence.load(SeqCst) == sequence {
+                return Ok((sequence, decode_message(&bytes)?));
+            }
+        }
+    }
+}
+
+/// A process's decoded copy.
+#[derive(Default)]
+pub(crate) struct RoutingCache {
+    latest: Mutex<Option<(u64, Arc<Routing>)>>,
+    writer_lock: Mutex<()>,
+}
+
+impl SharedServer {
+    /// Returns the same allocation until the agent changes the routing.
+    pub fn get_routing(&self) -> Result<Arc<Routing>> {
+        let header = self.get_header();
+        let mut latest = self.routing_cache.latest.lock().expect("no holder panics");
+        if let Some((sequence, routing)) = &*latest
+            && *sequence == header.routing.sequence.load(SeqCst)
+        {
+            return Ok(routing.clone());
+        }
+        let (sequence, routing) = header.routing.load_routing(&header.closed)?;
+        Ok(latest.insert((sequence, Arc::new(routing))).1.clone())
+    }
+
+    fn update_routing(&self, change: impl FnOnce(&mut Routing)) -> Result<()> {
+        let _guard = self.routing_cache.writer_lock.lock().expect("no holder panics");
+        let mut routing = Routing::clone(&*self.get_routing()?);
+        change(&mut routing);
+        self.get_header().routing.store_routing(&routing)
+    }
+
+    /// Reads that are waiting for a shard's previous server move to its new one.
+    pub fn set_shard_routes(&self, routes: ShardRoutes) -> Result<()> {
+        self.update_routing(|routing| routing.routes = routes)
+    }
+
+    /// After this returns, no backend with a lower version starts a transaction. The minimum never decreases.
+    pub fn set_min_route_version(&self, endpoint: &str, min_version: u64) -> Result<()> {
+        self.update_routing(|routing| {
+            let version = routing.min_versions.entry(endpoint.to_owned()).or_default();
+            *version = min_version.max(*version);
+        })
+    }
+}

@@ -1,0 +1,145 @@
+//! Creation and layout of one server's shared state.
+
+use std::os::fd::{BorrowedFd, OwnedFd};
+use std::path::{Path, PathBuf};
+use std::sync::atomic::AtomicU32;
+use std::sync::atomic::Ordering::Relaxed;
+
+use branchline_page_protocol::ShardRoutes;
+use branchline_postgres_format::SegmentSize;
+use branchline_types::{BranchId, Lsn, Result, ResultExt};
+use branchline_wire::Credential;
+use zerocopy::FromBytes;
+
+use crate::lease::Lease;
+use crate::memory::SharedMemory;
+use crate::pages::{CacheFiles, CacheSet, PageState, SpillStore, WriteRecord};
+use crate::routing::{Routing, RoutingCache, SharedRouting};
+use crate::sync::ClosedFlag;
+use crate::wal::WalRing;
+
+/// With fewer records, unrelated writes would often make a read wait for ingest.
+const MIN_WRITE_RECORDS: usize = 1 << 16;
+const WRITE_RECORDS_PER_CACHE_SET: usize = 128;
+
+pub struct ServerConfig {
+    pub branch: BranchId,
+    /// Users' code runs in the server, so the scope is `Scope::Branch`.
+    pub credential: Credential,
+    pub routes: ShardRoutes,
+    /// The lowest `not_modified_since` of any read.
+    pub start_lsn: Lsn,
+    pub segment_size: SegmentSize,
+    pub page_cache_bytes: u64,
+}
+
+/// The start of the shared memory. The write records and then the cache sets follow it.
+#[derive(FromBytes)]
+pub(crate) struct Header {
+    cache_set_count: AtomicU32,
+    segment_bytes: AtomicU32,
+    pub closed: ClosedFlag,
+    pub lease: Lease,
+    pub routing: SharedRouting,
+    pub pages: PageState,
+    pub wal: WalRing,
+}
+
+#[derive(Clone, Copy)]
+struct Layout {
+    cache_set_count: usize,
+}
+
+impl Layout {
+    fn get_write_record_count(self) -> usize {
+        (self.cache_set_count * WRITE_RECORDS_PER_CACHE_SET).max(MIN_WRITE_RECORDS)
+    }
+
+    fn get_cache_sets_offset(self) -> usize {
+        let end = size_of::<Header>() + self.get_write_record_count() * size_of::<WriteRecord>();
+        end.next_multiple_of(align_of::<CacheSet>())
+    }
+
+    fn get_byte_count(self) -> usize {
+        self.get_cache_sets_offset() + self.cache_set_count * size_of::<CacheSet>()
+    }
+}
+
+/// One process's handle on a server's shared state. The server is a standby until [`Self::begin_writing`].
+pub struct SharedServer {
+    memory: SharedMemory,
+    layout: Layout,
+    segment_size: SegmentSize,
+    pub(crate) directory: PathBuf,
+    pub(crate) routing_cache: RoutingCache,
+    pub(crate) cache_files: CacheFiles,
+    pub(crate) spill_store: SpillStore,
+}
+
+impl SharedServer {
+    /// Creates the shared memory, and `directory` with the cache files. The time does not depend on the cache size.
+    pub fn create(directory: &Path, config: ServerConfig) -> Result<Self> {
+        let ServerConfig { branch, credential, routes, start_lsn, segment_size, page_cache_bytes } = config;
+        let layout = Layout { cache_set_count: (page_cache_bytes / CacheSet::BYTE_COUNT).max(1) as usize };
+        let memory = SharedMemory::create(layout.get_byte_count()).add_context(|| "creating shared memory")?;
+        let header = &memory.get_slice::<Header>(0, 1)[0];
+        header.cache_set_count.store(layout.cache_set_count as u32, Relaxed);
+        header.segment_bytes.store(segment_size.get_byte_count() as u32, Relaxed);
+        header.pages.min_lsn.advance_to(start_lsn);
+        header.routing.store_routing(&Routing { branch, credential, routes, min_versions: Default::default() })?;
+        SpillStore::new(directory).create_directory().add_context(|| format!("creating {}", directory.display()))?;
+        Self::open_memory(directory, memory)
+    }
+
+    /// Attaches to the server whose [`Self::get_memory_descriptor`] this process inherited.
+    pub fn open(directory: &Path, memory_descriptor: OwnedFd) -> Result<Self> {
+        let memory = SharedMemory::map_descriptor(memory_descriptor).add_context(|| "mapping shared memory")?;
+        Self::open_memory(directory, memory)
+    }
+
+    fn open_memory(directory: &Path, memory: SharedMemory) -> Result<Self> {
+        let header = &memory.get_slice::<Header>(0, 1)[0];
+        Ok(Self {
+            layout: Layout { cache_set_count: header.cache_set_count.load(Relaxed) as usize },
+            segment_size: SegmentSize::new(header.segment_bytes.load(Relaxed))?,
+            directory: directory.to_owned(),
+            routing_cache: RoutingCache::default(),
+            cache_files: CacheFiles::open(directory)
+                .add_context(|| format!("page cache in {}", directory.display()))?,
+            spill_store: SpillStore::new(directory),
+            memory,
+        })
+    }
+
+    /// Makes every present and future wait fail with `Fenced`. Call it when the postmaster exits or the log is lost.
+    pub fn close(&self) {
+        let header = self.get_header();
+        header.closed.set_closed();
+        self.set_lease_expiry(0);
+        header.wal.notify_waiters();
+    }
+
+    pub fn get_memory_descriptor(&self) -> BorrowedFd<'_> {
+        self.memory.get_descriptor()
+    }
+
+    pub fn get_directory(&self) -> &Path {
+        &self.directory
+    }
+
+    pub fn get_segment_size(&self) -> SegmentSize {
+        self.segment_size
+    }
+
+    pub(crate) fn get_header(&self) -> &Header {
+        &self.memory.get_slice(0, 1)[0]
+    }
+
+    pub(crate) fn get_write_records(&self) -> &[WriteRecord] {
+        self.memory.get_slice(size_of::<Header>(), self.layout.get_write_record_count())
+    }
+
+    pub(crate) fn get_cache_sets(&self) -> &[CacheSet] {
+        self.memory.get_slice(self.layout.get_cache_sets_offset(), self.layout.cache_set_count)
+    }
+}
