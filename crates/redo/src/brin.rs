@@ -19,6 +19,9 @@ pub const RANGE_MAP_PAGE_TYPE: u16 = 0xF092;
 const REGULAR_PAGE_TYPE: u16 = 0xF093;
 const POINTERS_PER_RANGE_MAP_PAGE: u32 = 1360;
 
+/// A page flag that the primary sets, without WAL, while it empties a page for the range map.
+pub const IS_BEING_EVACUATED: u16 = 0x1;
+
 pub struct Special {
     pub flags: u16,
     pub page_type: u16,

@@ -19,13 +19,15 @@ const ROOT_BLOCK: u32 = 0;
 // Page flags.
 const IS_LEAF: u16 = 0x01;
 const IS_DELETED: u16 = 0x02;
+/// Nothing reads this flag, and minor releases differ in when they set it. Redo never does.
+pub const HAD_TUPLES_DELETED: u16 = 0x04;
 const MUST_FOLLOW_RIGHT: u16 = 0x08;
 pub const HAS_DEAD_ITEMS: u16 = 0x10;
 
 /// `GISTPageOpaqueData`.
 pub struct Special {
     /// Has its halves swapped, like a page's LSN.
-    pub split_lsn: u64,
+    split_lsn: u64,
     right_link: u32,
     pub flags: u16,
     page_id: u16,

@@ -31,6 +31,7 @@
 
 mod brin;
 mod btree;
+mod check;
 mod delta;
 mod field;
 mod generic;
@@ -48,7 +49,7 @@ mod spgist;
 mod split;
 mod visibility_map;
 
+pub use check::{ConsistencyChecker, RelationSet, SELF_TEST_SQL, check_self_test_wal, compare_pages};
 pub use delta::apply_delta;
-pub use image::restore_image;
 pub use route::{Route, route_record};
 pub use split::{ChangeKind, PageChange, RecordSplitter};

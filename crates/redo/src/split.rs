@@ -1,12 +1,15 @@
 //! The division of a record into independent changes of single pages.
 
-use branchline_postgres_format::{BlockReference, Event, Page, Record, build_corruption_error, ensure_valid};
+use branchline_postgres_format::{
+    BlockImage, BlockReference, Event, Page, Record, build_corruption_error, ensure_valid,
+};
 use branchline_types::{Key, PAGE_SIZE, Result, ResultExt};
 
 use crate::delta::{decode_delta, encode_delta};
+use crate::heap;
+use crate::image::restore_image;
 use crate::record_type::{BlockRole, RecordType, find_record_type, is_access_method};
 use crate::visibility_map::{MapChange, MapOperation};
-use crate::{heap, restore_image};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ChangeKind {
@@ -82,6 +85,22 @@ impl RecordSplitter {
         Ok(())
     }
 
+    /// Returns the page after `record`, from the image in `reference`.
+    pub(crate) fn restore_block(
+        &mut self,
+        record: &Record,
+        record_type: &RecordType,
+        reference: &BlockReference,
+        image: &BlockImage,
+    ) -> Result<&Page> {
+        restore_image(&mut self.image, image, record.end_lsn)?;
+        if let Some(BlockRole::ChangeAfterImage(redo)) = record_type.get_role(reference.id) {
+            encode_delta(record, record_type, reference, &mut self.delta)?;
+            redo(&mut self.image, &decode_delta(&self.delta, reference.block, record.end_lsn)?.1)?;
+        }
+        Ok(&self.image)
+    }
+
     #[inline]
     fn build_change(
         &mut self,
@@ -99,12 +118,8 @@ impl RecordSplitter {
             "the record references {key:?} twice"
         );
         if let Some(image) = reference.image.filter(|image| image.is_for_redo) {
-            restore_image(&mut self.image, &image, record.end_lsn)?;
-            if let BlockRole::ChangeAfterImage(redo) = role {
-                encode_delta(record, record_type, reference, &mut self.delta)?;
-                redo(&mut self.image, &decode_delta(&self.delta, key.block, record.end_lsn)?.1)?;
-            }
-            return Ok(Some(PageChange { key, kind: ChangeKind::Image, bytes: &self.image[..], extends_fork: true }));
+            let bytes = self.restore_block(record, record_type, reference, &image)?;
+            return Ok(Some(PageChange { key, kind: ChangeKind::Image, bytes, extends_fork: true }));
         }
         let kind = match role {
             BlockRole::Unchanged => return Ok(None),

@@ -27,6 +27,7 @@ const IS_ROOT: u16 = 0x002;
 const IS_DELETED: u16 = 0x004;
 const IS_META: u16 = 0x008;
 const IS_HALF_DEAD: u16 = 0x010;
+pub const ENDS_SPLIT_GROUP: u16 = 0x020;
 pub const HAS_DEAD_ITEMS: u16 = 0x040;
 const HAS_INCOMPLETE_SPLIT: u16 = 0x080;
 const HAS_FULL_XID: u16 = 0x100;
@@ -74,7 +75,7 @@ pub const RECORD_TYPES: &[RecordType] = &[
     RecordType::new(0x50, "INSERT_POST", &[Change(insert::insert_into_posting_list)]),
     RecordType::new(0x60, "DEDUP", &[Change(posting::deduplicate_page)]),
     RecordType::new(0x70, "DELETE", &[Change(posting::delete_dead_tuples)]),
-    RecordType::new(0x80, "UNLINK_PAGE", UNLINK_ROLES),
+    RecordType::new(0x80, "UNLINK_PAGE", UNLINK_ROLES.split_at(4).0),
     RecordType::new(0x90, "UNLINK_PAGE_META", UNLINK_ROLES),
     RecordType::new(0xA0, "NEWROOT", &[Change(insert::build_root), CHILD, META]),
     RecordType::new(

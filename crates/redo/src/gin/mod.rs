@@ -91,7 +91,7 @@ pub const RECORD_TYPES: &[RecordType] = &[
     RecordType::new(0x90, "VACUUM_DATA_LEAF_PAGE", &[Change(posting_tree::edit_leaf_segments)]),
 ];
 
-fn initialize_gin_page(page: &mut Page, flags: u16) {
+pub fn initialize_gin_page(page: &mut Page, flags: u16) {
     initialize_with_special(page, Special { right_link: INVALID_BLOCK, entry_count: 0, flags });
 }
 

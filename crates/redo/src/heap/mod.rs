@@ -31,7 +31,7 @@ const CLEARS_MAP_BITS: u8 = 0x1;
 const CLEARS_NEW_PAGE_MAP_BITS: u8 = 0x2;
 const VISIBLE_BITS_OFFSET: usize = 4;
 
-pub const PAGE_IS_ALL_VISIBLE: u16 = 0x4;
+const PAGE_IS_ALL_VISIBLE: u16 = 0x4;
 
 /// The new page, the old page if it differs, and their map pages.
 const UPDATE_ROLES: &[BlockRole] =

@@ -7,9 +7,11 @@ use crate::field::{ItemPointer, assign_flags, update_at};
 
 // Bits of `infomask`.
 const XMAX_KEY_SHARE_LOCK: u16 = 0x0010;
-pub const HAS_COMBO_COMMAND_ID: u16 = 0x0020;
+const HAS_COMBO_COMMAND_ID: u16 = 0x0020;
 const XMAX_EXCLUSIVE_LOCK: u16 = 0x0040;
 const XMAX_IS_LOCK_ONLY: u16 = 0x0080;
+pub const XMIN_COMMITTED: u16 = 0x0100;
+pub const XMIN_INVALID: u16 = 0x0200;
 pub const XMAX_COMMITTED: u16 = 0x0400;
 pub const XMAX_INVALID: u16 = 0x0800;
 const XMAX_IS_MULTIXACT: u16 = 0x1000;

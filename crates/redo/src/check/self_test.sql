@@ -1,0 +1,15 @@
+CREATE TABLE self_test (id serial PRIMARY KEY, category int, label text, tags int[], location point, note text);
+CREATE INDEX ON self_test (category);
+CREATE INDEX ON self_test USING hash (category);
+CREATE INDEX ON self_test USING gin (tags) WITH (gin_pending_list_limit = 64);
+CREATE INDEX ON self_test USING gist (location);
+CREATE INDEX ON self_test USING spgist (label);
+CREATE INDEX ON self_test USING brin (id) WITH (pages_per_range = 1);
+INSERT INTO self_test (category, label, tags, location) SELECT i % 3, repeat(md5(i::text), 2), ARRAY[0, i % 50], point(i % 37, i) FROM generate_series(1, 450) AS i;
+VACUUM (FREEZE) self_test;
+SELECT count(*) FROM (SELECT FROM self_test WHERE id % 50 = 0 FOR SHARE) AS locked;
+UPDATE self_test SET category = category + 1 WHERE id % 9 = 0;
+UPDATE self_test SET note = 'updated' WHERE id % 7 = 0;
+INSERT INTO self_test (id) VALUES (1), (1000) ON CONFLICT (id) DO UPDATE SET note = 'conflict';
+DELETE FROM self_test WHERE id BETWEEN 100 AND 400;
+VACUUM self_test;

@@ -1,0 +1,7 @@
+//! Tests of redo on the WAL of stock PostgreSQL.
+
+mod external;
+mod fuzz;
+mod images;
+mod recording;
+mod standby;
