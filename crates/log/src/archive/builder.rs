@@ -1,0 +1,97 @@
+//! Encodes one archive object.
+
+use std::ops::RangeInclusive;
+
+use branchline_metadata::records::{ArchiveExtent, LogCursor};
+use branchline_postgres_format::{SegmentSize, widen_xid};
+use branchline_types::{Error, Lsn, Result};
+use bytes::Bytes;
+
+use super::{FORMAT_VERSION, INDEX_FANOUT, IndexEntry, Root};
+use crate::scan::{WalScanner, visit_committed_xids};
+
+const COMPRESSION_LEVEL: i32 = 1;
+/// Leaves room for transactions that are older than the first one to commit.
+const FIRST_REFERENCE_XID: u64 = 1 << 33;
+
+pub struct ArchiveObject {
+    pub bytes: Bytes,
+    pub root: ArchiveExtent,
+    pub end: LogCursor,
+}
+
+pub struct ObjectBuilder {
+    root: Root,
+    scanner: WalScanner,
+    end_lsn: Lsn,
+    nonce: u64,
+    bytes: Vec<u8>,
+    compressor: zstd::bulk::Compressor<'static>,
+}
+
+fn merge_ranges(left: Option<RangeInclusive<u64>>, right: RangeInclusive<u64>) -> Option<RangeInclusive<u64>> {
+    Some(left.map_or(right.clone(), |left| *left.start().min(right.start())..=*left.end().max(right.end())))
+}
+
+impl ObjectBuilder {
+    /// `root` indexes the archive up to `start`. The blocks that follow must end at `end_lsn`.
+    pub fn new(root: Root, start: LogCursor, end_lsn: Lsn, segment_size: SegmentSize) -> Self {
+        let mut compressor = zstd::bulk::Compressor::new(COMPRESSION_LEVEL).expect("the compression level is valid");
+        compressor.include_checksum(true).expect("zstd supports checksums");
+        let scanner = WalScanner::new(start, segment_size);
+        Self { root, scanner, end_lsn, nonce: rand::random(), bytes: Vec::new(), compressor }
+    }
+
+    fn write_frame(&mut self, contents: &[u8]) -> Result<ArchiveExtent> {
+        let start = self.bytes.len() as u64;
+        self.bytes.extend(self.compressor.compress(contents)?);
+        Ok(ArchiveExtent {
+            object_end: self.end_lsn,
+            object_nonce: self.nonce,
+            byte_range: start..self.bytes.len() as u64,
+        })
+    }
+
+    /// Checks every record of `wal`, so that the archive never replaces a good replica with bad bytes.
+    pub fn add_block(&mut self, wal: &[u8]) -> Result<()> {
+        let (start, mut xids) = (self.scanner.get_cursor(), None);
+        let reference_xid = &mut self.root.reference_xid;
+        self.scanner.scan_bytes(wal, |record, _, _| {
+            visit_committed_xids(record, |xid| {
+                let wide_xid = widen_xid(xid, reference_xid.unwrap_or(FIRST_REFERENCE_XID));
+                *reference_xid = Some(wide_xid);
+                xids = merge_ranges(xids.take(), wide_xid..=wide_xid);
+            })
+        })?;
+        let end = self.scanner.get_cursor().position;
+        if end.lsn != start.get_lsn() + wal.len() as u64 {
+            return Err(Error::corruption(format!(
+                "the block at {} does not end with a whole record",
+                start.get_lsn()
+            )));
+        }
+        let extent = self.write_frame(wal)?;
+        self.root.entries.push(IndexEntry { level: 0, start, end, xids, extent });
+        self.write_full_nodes()
+    }
+
+    fn write_full_nodes(&mut self) -> Result<()> {
+        while let Some([first, .., last]) = self.root.entries.last_chunk::<INDEX_FANOUT>()
+            && first.level == last.level
+        {
+            let (level, start, end) = (first.level + 1, first.start, last.end);
+            let children = self.root.entries.split_off(self.root.entries.len() - INDEX_FANOUT);
+            let extent = self.write_frame(&postcard::to_stdvec(&children).map_err(Error::internal)?)?;
+            let xids = children.into_iter().filter_map(|child| child.xids).fold(None, merge_ranges);
+            self.root.entries.push(IndexEntry { level, start, end, xids, extent });
+        }
+        Ok(())
+    }
+
+    pub fn finish_object(mut self) -> Result<ArchiveObject> {
+        let end = self.scanner.get_cursor();
+        assert_eq!(end.get_lsn(), self.end_lsn, "the blocks do not end at end_lsn");
+        let root = self.write_frame(&postcard::to_stdvec(&(FORMAT_VERSION, &self.root)).map_err(Error::internal)?)?;
+        Ok(ArchiveObject { bytes: self.bytes.into(), root, end })
+    }
+}

@@ -1,0 +1,210 @@
+//! Searches, reads and deletes archived WAL.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use branchline_metadata::records::{ArchiveExtent, ArchiveRecord, LogCursor};
+use branchline_postgres_format::{SegmentSize, Xid};
+use branchline_types::{BranchId, Error, Lsn, Result};
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, future, stream};
+use object_store::path::Path;
+use object_store::{ObjectStore, ObjectStoreExt};
+use parking_lot::Mutex;
+use serde::de::DeserializeOwned;
+
+use super::{ArchiveObject, FORMAT_VERSION, IndexEntry, Root};
+use crate::batch::WalBatch;
+use crate::run_blocking;
+use crate::scan::{CommitLocation, Target, WalScanner, find_commits};
+
+const MAX_CACHED_BYTES: usize = 16 << 20;
+const MAX_CACHED_FRAMES: usize = 1024;
+/// A sequential read returns about this much WAL, from up to `MAX_PARALLEL_READS` requests.
+const READ_AHEAD_BYTES: u64 = 32 << 20;
+const BLOCKS_PER_READ: usize = 8;
+const MAX_PARALLEL_READS: usize = 16;
+
+/// The decompressed frames that searches used most recently, oldest first.
+#[derive(Default)]
+pub struct FrameCache(Mutex<VecDeque<(ArchiveExtent, Bytes)>>);
+
+impl FrameCache {
+    fn remove_frame(&self, extent: &ArchiveExtent) -> Option<Bytes> {
+        let mut frames = self.0.lock();
+        let index = frames.iter().rposition(|(cached, _)| cached == extent)?;
+        frames.remove(index).map(|(_, contents)| contents)
+    }
+
+    fn insert_frame(&self, extent: ArchiveExtent, contents: Bytes) {
+        let mut frames = self.0.lock();
+        frames.push_back((extent, contents));
+        let mut byte_count: usize = frames.iter().map(|(_, contents)| contents.len()).sum();
+        while byte_count > MAX_CACHED_BYTES || frames.len() > MAX_CACHED_FRAMES {
+            byte_count -= frames.pop_front().map_or(0, |(_, contents)| contents.len());
+        }
+    }
+}
+
+/// One branch's archive.
+pub struct Archive {
+    pub branch: BranchId,
+    pub objects: Arc<dyn ObjectStore>,
+    pub cache: Arc<FrameCache>,
+}
+
+fn convert_error(error: object_store::Error) -> Error {
+    match error {
+        object_store::Error::NotFound { path, .. } => Error::corruption(format!("archive object {path} is missing")),
+        error => Error::unavailable(error),
+    }
+}
+
+fn decode_frame<T: DeserializeOwned>(contents: &[u8]) -> Result<T> {
+    postcard::from_bytes(contents).map_err(|error| Error::corruption(format!("malformed archive index: {error}")))
+}
+
+fn check_retained(record: &ArchiveRecord, entry: &IndexEntry) -> Result<()> {
+    if entry.extent.object_end < record.deleted_below {
+        let ArchiveRecord { branch, deleted_below, .. } = record;
+        return Err(Error::refused(format!("the WAL of branch {branch} before {deleted_below} was deleted")));
+    }
+    Ok(())
+}
+
+impl Archive {
+    fn get_prefix(&self) -> Path {
+        Path::from(format!("{}/wal", self.branch.get_object_prefix()))
+    }
+
+    fn get_path(&self, extent: &ArchiveExtent) -> Path {
+        Path::from(format!("{}/{:016x}-{:016x}", self.get_prefix(), extent.object_end.0, extent.object_nonce))
+    }
+
+    pub async fn put_object(&self, object: &ArchiveObject) -> Result<()> {
+        let path = self.get_path(&object.root);
+        self.objects.put(&path, object.bytes.clone().into()).await.map(drop).map_err(Error::unavailable)
+    }
+
+    pub async fn delete_object(&self, extent: &ArchiveExtent) -> Result<()> {
+        self.objects.delete(&self.get_path(extent)).await.map_err(Error::unavailable)
+    }
+
+    /// Deletes the objects that end before `lsn`, including those that were never recorded.
+    pub async fn delete_objects_below(&self, lsn: Lsn) -> Result<()> {
+        let limit = Path::from(format!("{}/{:016x}", self.get_prefix(), lsn.0));
+        // S3 lists in key order, so the listing stops at the first object that stays.
+        let paths = self.objects.list(Some(&self.get_prefix())).map_ok(|object| object.location);
+        let paths = paths.try_take_while(move |path| future::ok(*path < limit));
+        self.objects.delete_stream(paths.boxed()).try_for_each(|_| future::ok(())).await.map_err(Error::unavailable)
+    }
+
+    /// Reads and decompresses one frame or several adjacent ones.
+    async fn read_frames(&self, extent: &ArchiveExtent) -> Result<Bytes> {
+        let (path, range) = (self.get_path(extent), extent.byte_range.clone());
+        let compressed = self.objects.get_range(&path, range.clone()).await.map_err(convert_error)?;
+        let describe_error =
+            move |error| Error::corruption(format!("bytes {range:?} of archive object {path}: {error}"));
+        run_blocking(move || zstd::decode_all(&compressed[..]).map(Bytes::from).map_err(describe_error)).await
+    }
+
+    async fn load_frame(&self, extent: &ArchiveExtent) -> Result<Bytes> {
+        let contents = match self.cache.remove_frame(extent) {
+            Some(contents) => contents,
+            None => self.read_frames(extent).await?,
+        };
+        self.cache.insert_frame(extent.clone(), contents.clone());
+        Ok(contents)
+    }
+
+    pub async fn load_root(&self, record: &ArchiveRecord) -> Result<Root> {
+        match self.load_frame(&record.root).await?.split_first() {
+            Some((&FORMAT_VERSION, root)) => decode_frame(root),
+            header => {
+                let version = header.map(|(version, _)| version);
+                Err(Error::corruption(format!("archive format version {version:?} is not {FORMAT_VERSION}")))
+            }
+        }
+    }
+
+    /// Returns the first block that ends past `target`, followed by its later siblings. The archive must end past it.
+    async fn find_blocks(&self, record: &ArchiveRecord, target: Target) -> Result<Vec<IndexEntry>> {
+        let mut entries = self.load_root(record).await?.entries;
+        loop {
+            entries.drain(..entries.partition_point(|entry| !target.is_before(&entry.end)));
+            let first =
+                entries.first().ok_or_else(|| Error::corruption(format!("the index ends before {target:?}")))?;
+            check_retained(record, first)?;
+            if first.level == 0 {
+                return Ok(entries);
+            }
+            entries = decode_frame(&self.load_frame(&first.extent).await?)?;
+        }
+    }
+
+    /// Returns the last cursor that is not past `target`. The archive must end past it.
+    pub async fn find_cursor(
+        &self,
+        record: &ArchiveRecord,
+        segment_size: SegmentSize,
+        target: Target,
+    ) -> Result<LogCursor> {
+        let block = &self.find_blocks(record, target).await?[0];
+        target.find_cursor(block.start, segment_size, &self.load_frame(&block.extent).await?)
+    }
+
+    /// Returns consecutive batches from the record boundary `from`, which is before the archive's end.
+    pub async fn read_wal(&self, record: &ArchiveRecord, from: Lsn) -> Result<Vec<WalBatch>> {
+        let mut blocks = self.find_blocks(record, Target::Lsn(from)).await?;
+        blocks.retain(|block| block.start.get_lsn() < from + READ_AHEAD_BYTES);
+        let are_adjacent = |left: &IndexEntry, right: &IndexEntry| {
+            left.extent.object_nonce == right.extent.object_nonce
+                && left.extent.byte_range.end == right.extent.byte_range.start
+        };
+        let read_run = async |run: &[IndexEntry]| {
+            let (first, last) = (&run[0], &run[run.len() - 1]);
+            let byte_range = first.extent.byte_range.start..last.extent.byte_range.end;
+            let bytes = self.read_frames(&ArchiveExtent { byte_range, ..first.extent }).await?;
+            let (block_lsn, start_lsn) = (first.start.get_lsn(), first.start.get_lsn().max(from));
+            if block_lsn + bytes.len() as u64 != last.end.lsn {
+                return Err(Error::corruption(format!(
+                    "archived blocks at {block_lsn} do not end at {}",
+                    last.end.lsn
+                )));
+            }
+            Ok(WalBatch { start_lsn, bytes: bytes.slice((start_lsn - block_lsn) as usize..) })
+        };
+        let mut reads = Vec::new();
+        for run in blocks.chunk_by(are_adjacent).flat_map(|run| run.chunks(BLOCKS_PER_READ)).take(MAX_PARALLEL_READS) {
+            reads.push(read_run(run));
+        }
+        future::try_join_all(reads).await
+    }
+
+    /// Returns the commits of `xid` in the WAL that is not deleted, oldest first. It reads each level in parallel.
+    pub async fn find_commits(
+        &self,
+        record: &ArchiveRecord,
+        segment_size: SegmentSize,
+        xid: Xid,
+    ) -> Result<Vec<CommitLocation>> {
+        let (mut entries, mut locations) = (self.load_root(record).await?.entries, Vec::new());
+        while !entries.is_empty() {
+            entries.retain(|entry| entry.may_commit_xid(xid) && check_retained(record, entry).is_ok());
+            let load_entry =
+                |entry: IndexEntry| async move { Ok::<_, Error>((self.load_frame(&entry.extent).await?, entry)) };
+            let mut frames =
+                stream::iter(std::mem::take(&mut entries)).map(load_entry).buffer_unordered(MAX_PARALLEL_READS);
+            while let Some((contents, entry)) = frames.try_next().await? {
+                match entry.level {
+                    0 => {
+                        locations.extend(find_commits(&mut WalScanner::new(entry.start, segment_size), &contents, xid)?)
+                    }
+                    _ => entries.extend(decode_frame::<Vec<IndexEntry>>(&contents)?),
+                }
+            }
+        }
+        locations.sort_by_key(|location| location.end.lsn);
+        Ok(locations)
+    }
+}

@@ -1,0 +1,166 @@
+//! Access to any branch's log, across its epochs, replicas and archive.
+
+mod pool;
+mod resolution;
+mod subscription;
+mod takeover;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use branchline_metadata::records::{ArchiveRecord, LogCursor, LogRecord, NodeRecord, NodeRole};
+use branchline_metadata::{Metadata, TableCache, Versioned};
+use branchline_node::NodeContext;
+use branchline_types::{BranchId, Error, Lsn, NodeName, Result, Timestamp};
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+pub use subscription::Subscription;
+use tokio::time::Instant;
+
+use crate::archive::{Archive, FrameCache};
+use crate::protocol::{QUORUM_SIZE, REPLICA_COUNT};
+use crate::request::Request;
+
+/// An operation gives up with `Unavailable` after retrying for this long.
+const OPERATION_TIMEOUT: Duration = Duration::from_secs(5);
+const MIN_RETRY_DELAY: Duration = Duration::from_millis(1);
+const MAX_RETRY_DELAY: Duration = Duration::from_millis(200);
+/// Once a quorum of clocks has answered, further ones are awaited for this long.
+const CLOCK_GRACE_PERIOD: Duration = Duration::from_millis(20);
+
+/// Exponential delays between the attempts of one operation.
+pub(crate) struct Backoff {
+    delay: Duration,
+    deadline: Instant,
+}
+
+impl Backoff {
+    pub fn new() -> Self {
+        Self { delay: MIN_RETRY_DELAY, deadline: Instant::now() + OPERATION_TIMEOUT }
+    }
+
+    pub async fn wait_before_retry(&mut self) {
+        tokio::time::sleep(self.delay).await;
+        self.delay = (self.delay * 2).min(MAX_RETRY_DELAY);
+    }
+
+    pub fn has_timed_out(&self) -> bool {
+        Instant::now() >= self.deadline
+    }
+
+    /// Waits if `error` allows another attempt, and otherwise returns it.
+    pub async fn absorb_error(&mut self, error: Error) -> Result<()> {
+        if !error.is_retryable() || self.has_timed_out() {
+            return Err(error);
+        }
+        self.wait_before_retry().await;
+        Ok(())
+    }
+}
+
+struct Shared {
+    context: NodeContext,
+    logs: TableCache<LogRecord>,
+    archives: TableCache<ArchiveRecord>,
+    pool: pool::ServerPool,
+    frame_cache: Arc<FrameCache>,
+}
+
+/// Create one for each process. Clones share caches and connections.
+#[derive(Clone)]
+pub struct LogClient(Arc<Shared>);
+
+impl LogClient {
+    pub async fn start(context: &NodeContext) -> Result<Self> {
+        let metadata = &context.metadata;
+        let (logs, archives, nodes) =
+            tokio::try_join!(metadata.watch_table(), metadata.watch_table(), metadata.watch_table())?;
+        let pool = pool::ServerPool::new(nodes, context.issue_node_credential());
+        Ok(Self(Arc::new(Shared { context: context.clone(), logs, archives, pool, frame_cache: Arc::default() })))
+    }
+
+    pub fn get_logs(&self) -> &TableCache<LogRecord> {
+        &self.0.logs
+    }
+
+    pub fn get_nodes(&self) -> &TableCache<NodeRecord> {
+        &self.0.pool.nodes
+    }
+
+    pub(crate) fn get_archives(&self) -> &TableCache<ArchiveRecord> {
+        &self.0.archives
+    }
+
+    pub(crate) fn get_context(&self) -> &NodeContext {
+        &self.0.context
+    }
+
+    pub(crate) fn get_metadata(&self) -> &Metadata {
+        &self.0.context.metadata
+    }
+
+    pub(crate) fn open_archive(&self, branch: BranchId) -> Archive {
+        Archive { branch, objects: self.0.context.objects.clone(), cache: self.0.frame_cache.clone() }
+    }
+
+    /// Returns a lower bound of the archive's end, whose LSN is zero if nothing is known to be archived.
+    pub(crate) fn get_archived_cursor(&self, branch: BranchId) -> LogCursor {
+        self.0.archives.get_record(&branch).map(|archive| archive.end).unwrap_or_default()
+    }
+
+    /// Reads linearizably, the log first. The archive then covers every epoch that was removed from the log.
+    async fn load_records(&self, branch: BranchId) -> Result<(Versioned<LogRecord>, Option<ArchiveRecord>)> {
+        let log = self.get_metadata().get_required(&branch).await?;
+        let archive = self.get_metadata().get_record::<ArchiveRecord>(&branch).await?;
+        Ok((log, archive.map(|archive| archive.value)))
+    }
+
+    /// Returns the branches that have an open epoch or unarchived WAL on `node`, according to the caches.
+    pub fn list_branches_on(&self, node: &NodeName) -> Vec<BranchId> {
+        let is_on_node = |log: &LogRecord| {
+            let archived_lsn = self.get_archived_cursor(log.branch).get_lsn().max(log.start.lsn);
+            let mut unarchived =
+                log.epochs.iter().filter(|epoch| epoch.end.is_none_or(|end| end.get_lsn() > archived_lsn));
+            unarchived.any(|epoch| epoch.replicas.iter().any(|replica| replica.node == *node))
+        };
+        self.0.logs.list_records(&()).iter().filter(|log| is_on_node(log)).map(|log| log.branch).collect()
+    }
+
+    /// Returns the lower median of the log servers' clocks. One clock that jumps forward cannot move it.
+    pub async fn get_cluster_time(&self) -> Result<Timestamp> {
+        let mut servers = self.get_nodes().list_records(&());
+        servers.retain(|server| server.role == NodeRole::LogServer);
+        servers.sort_by_key(|server| !server.is_reachable);
+        let read_clock =
+            |server: &Arc<Versioned<NodeRecord>>| self.0.pool.start_call::<Timestamp>(&server.name, Request::GetTime);
+        let mut calls: FuturesUnordered<_> = servers.iter().take(2 * REPLICA_COUNT - 1).map(read_clock).collect();
+        let (mut times, mut deadline) = (Vec::<Timestamp>::new(), Instant::now() + OPERATION_TIMEOUT);
+        while let Ok(Some(result)) = tokio::time::timeout_at(deadline, calls.next()).await {
+            times.extend(result);
+            if times.len() >= QUORUM_SIZE {
+                deadline = deadline.min(Instant::now() + CLOCK_GRACE_PERIOD);
+            }
+        }
+        if times.len() < QUORUM_SIZE {
+            return Err(Error::unavailable(format!(
+                "{} log servers told their time, of {QUORUM_SIZE} needed",
+                times.len()
+            )));
+        }
+        times.sort_unstable();
+        Ok(times[(times.len() - 1) / 2])
+    }
+
+    /// Deletes archived WAL below `lsn`, in whole objects. Reads from `lsn`, and searches that end after it, still work.
+    pub async fn delete_wal_below(&self, branch: BranchId, lsn: Lsn) -> Result<()> {
+        let Some(mut archive) = self.get_metadata().get_record::<ArchiveRecord>(&branch).await? else { return Ok(()) };
+        if archive.deleted_below < lsn.min(archive.end.get_lsn()) {
+            let raise_limit = |archive: &mut ArchiveRecord| {
+                archive.deleted_below = archive.deleted_below.max(lsn.min(archive.end.get_lsn()));
+                Ok(())
+            };
+            archive = self.get_metadata().update_record(&branch, raise_limit).await?;
+        }
+        self.open_archive(branch).delete_objects_below(archive.deleted_below).await
+    }
+}

@@ -1,0 +1,163 @@
+//! Turns times, LSNs and XIDs into positions of a branch's own log.
+
+use std::time::Duration;
+
+use branchline_metadata::records::{Epoch, LogCursor, LogRecord};
+use branchline_postgres_format::{SegmentSize, Xid};
+use branchline_types::{BranchId, Error, LogPosition, Lsn, Result, Timestamp};
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use serde::de::DeserializeOwned;
+
+use super::{Backoff, LogClient};
+use crate::protocol::messages::ReplicaAddress;
+use crate::request::{ReplicaRequest, Request, Scan};
+use crate::scan::{CommitLocation, Target};
+
+/// A search goes to one more replica whenever this time passes without an answer.
+const HEDGE_DELAY: Duration = Duration::from_millis(100);
+
+enum SearchResult {
+    /// The last cursor that is not past the target. The log is past the target after it.
+    Found(LogCursor),
+    /// No record up to this head is past the target. `is_closed` means that no epoch is open.
+    NotReached { head: LogCursor, time_floor: Timestamp, is_closed: bool },
+}
+
+/// Returns the epochs that the archive does not cover, each with the cursor where its unarchived part starts.
+fn list_unarchived_epochs(log: &LogRecord, archived: LogCursor) -> Vec<(&Epoch, LogCursor)> {
+    let epochs = log.epochs.iter().filter(|epoch| epoch.end.is_none_or(|end| end.get_lsn() >= archived.get_lsn()));
+    epochs.map(|epoch| (epoch, epoch.start.select_later(archived))).collect()
+}
+
+impl LogClient {
+    /// Returns the first successful reply from the replicas of `epoch`.
+    async fn ask_replicas<T>(&self, branch: BranchId, epoch: &Epoch, request: ReplicaRequest) -> Result<T>
+    where
+        T: DeserializeOwned + Send + 'static,
+    {
+        let (mut indexes, mut calls) = (self.0.pool.rank_replicas(epoch).into_iter(), FuturesUnordered::new());
+        loop {
+            if let Some(index) = indexes.next() {
+                let request = Request::Replica(ReplicaAddress::new(branch, epoch, index), request.clone());
+                calls.push(self.0.pool.start_call(&epoch.replicas[index].node, request));
+            }
+            if let Ok(Some(result)) = tokio::time::timeout(HEDGE_DELAY, calls.next()).await
+                && (result.is_ok() || calls.len() + indexes.len() == 0)
+            {
+                return result;
+            }
+        }
+    }
+
+    async fn search_once(&self, branch: BranchId, target: Target) -> Result<SearchResult> {
+        let (log, archive) = self.load_records(branch).await?;
+        let segment_size = SegmentSize::new(log.wal_segment_bytes)?;
+        if let Some(archive) = archive.as_ref().filter(|archive| target.is_before(&archive.end.position)) {
+            return self.open_archive(branch).find_cursor(archive, segment_size, target).await.map(SearchResult::Found);
+        }
+        let archived = archive.map(|archive| archive.end).unwrap_or_default();
+        let mut head = log.get_closed_cursor().select_later(archived);
+        for (epoch, start) in list_unarchived_epochs(&log, archived) {
+            if target.is_before(&start.position) {
+                return Ok(SearchResult::Found(start));
+            }
+            let search_replicas = async |end: Option<Lsn>| {
+                let request = ReplicaRequest::FindCursor(Scan { start, end, segment_size }, target);
+                self.ask_replicas::<Option<LogCursor>>(branch, epoch, request).await
+            };
+            let end = match epoch.end {
+                Some(end) => end,
+                None => {
+                    // One replica can answer for an older target, even when there is no quorum to find the head.
+                    if let Ok(Some(cursor)) = search_replicas(None).await {
+                        return Ok(SearchResult::Found(cursor));
+                    }
+                    head = self.find_head(&log).await?;
+                    head
+                }
+            };
+            if target.is_before(&end.position) {
+                let cursor = search_replicas(Some(end.get_lsn())).await?;
+                let build_error = || Error::corruption(format!("epoch {} has no record past {target:?}", epoch.number));
+                return cursor.map(SearchResult::Found).ok_or_else(build_error);
+            }
+        }
+        Ok(SearchResult::NotReached { head, time_floor: log.time_floor, is_closed: log.get_open_epoch().is_none() })
+    }
+
+    async fn search_log(&self, branch: BranchId, target: Target) -> Result<SearchResult> {
+        let mut backoff = Backoff::new();
+        loop {
+            match self.search_once(branch, target).await {
+                Ok(result) => return Ok(result),
+                Err(error) => backoff.absorb_error(error).await?,
+            }
+        }
+    }
+
+    /// Returns the end of the last commit or abort whose commit time is at most `time`, or else the log's start.
+    ///
+    /// Returns `None` while `time` is not closed, which means that such a commit could still arrive. A time barrier or
+    /// [`Self::close_time`] closes it. A closed time always resolves to the same position.
+    pub async fn resolve_time(&self, branch: BranchId, time: Timestamp) -> Result<Option<LogPosition>> {
+        Ok(match self.search_log(branch, Target::Time(time)).await? {
+            SearchResult::Found(cursor) => Some(cursor.last_completion),
+            SearchResult::NotReached { head, time_floor, is_closed } => {
+                (is_closed && (time <= time_floor || time < head.position.commit_time)).then_some(head.last_completion)
+            }
+        })
+    }
+
+    /// Returns the last record boundary at or before `lsn`, which must lie between the log's start and its head.
+    pub async fn resolve_lsn(&self, branch: BranchId, lsn: Lsn) -> Result<LogPosition> {
+        match self.search_log(branch, Target::Lsn(lsn)).await? {
+            SearchResult::NotReached { head, .. } if lsn > head.get_lsn() => {
+                Err(Error::refused(format!("LSN {lsn} is after the end of the branch's log, {}", head.get_lsn())))
+            }
+            SearchResult::Found(cursor) | SearchResult::NotReached { head: cursor, .. } if lsn >= cursor.get_lsn() => {
+                Ok(cursor.position)
+            }
+            _ => Err(Error::refused(format!("LSN {lsn} is before the start of the branch's own log"))),
+        }
+    }
+
+    async fn find_commits_once(&self, branch: BranchId, xid: Xid) -> Result<Vec<CommitLocation>> {
+        let (log, archive) = self.load_records(branch).await?;
+        let segment_size = SegmentSize::new(log.wal_segment_bytes)?;
+        let search_archive = async {
+            match &archive {
+                Some(archive) => self.open_archive(branch).find_commits(archive, segment_size, xid).await,
+                None => Ok(Vec::new()),
+            }
+        };
+        let search_replicas = async {
+            let mut locations = Vec::new();
+            let archived = archive.as_ref().map(|archive| archive.end).unwrap_or_default();
+            for (epoch, start) in list_unarchived_epochs(&log, archived) {
+                let end = match epoch.end {
+                    Some(end) => end.get_lsn(),
+                    None => self.find_head(&log).await?.get_lsn(),
+                };
+                if end > start.get_lsn() {
+                    let request = ReplicaRequest::FindCommits(Scan { start, end: Some(end), segment_size }, xid);
+                    locations.extend(self.ask_replicas::<Vec<CommitLocation>>(branch, epoch, request).await?);
+                }
+            }
+            Ok(locations)
+        };
+        let (archived, unarchived) = tokio::try_join!(search_archive, search_replicas)?;
+        Ok([archived, unarchived].concat())
+    }
+
+    /// Returns the commits of a transaction or subtransaction, oldest first. An XID recurs after each wraparound.
+    pub async fn find_commits(&self, branch: BranchId, xid: Xid) -> Result<Vec<CommitLocation>> {
+        let mut backoff = Backoff::new();
+        loop {
+            match self.find_commits_once(branch, xid).await {
+                Ok(locations) => return Ok(locations),
+                Err(error) => backoff.absorb_error(error).await?,
+            }
+        }
+    }
+}

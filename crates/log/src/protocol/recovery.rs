@@ -1,0 +1,111 @@
+//! Finding the end of an epoch without its writer.
+
+use branchline_metadata::records::{Epoch, EpochReplica, LogCursor};
+use branchline_types::{Error, Lsn, Result};
+
+use super::QUORUM_SIZE;
+use super::messages::ReplicaStatus;
+use crate::clock::BootTime;
+
+/// The statuses of an open epoch's replicas. If all came from sealed replicas, it decides how to close the epoch.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Survey {
+    replicas: Vec<EpochReplica>,
+    statuses: Vec<Option<ReplicaStatus>>,
+    /// The later of the epoch's start and the archive's end. The log is durable up to it.
+    base: LogCursor,
+    /// On the local clock, no replica that answered has granted a lease beyond this time.
+    lease_expiry: BootTime,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum RecoveryStep {
+    /// Copy chunks from the one that holds `from`, and record the target's new status. Both are replica indexes.
+    CopyChunks { source: usize, target: usize, from: Lsn },
+    /// Wait for `lease_expiry`, then record `end` in etcd if the epoch is still open.
+    RecordEnd { end: LogCursor, lease_expiry: BootTime },
+}
+
+impl Survey {
+    pub fn new(epoch: &Epoch, archived: LogCursor) -> Self {
+        let (replicas, base) = (epoch.replicas.clone(), epoch.start.select_later(archived));
+        Self { statuses: vec![None; replicas.len()], replicas, base, lease_expiry: BootTime::ZERO }
+    }
+
+    pub fn get_base_lsn(&self) -> Lsn {
+        self.base.get_lsn()
+    }
+
+    pub fn get_lease_expiry(&self) -> BootTime {
+        self.lease_expiry
+    }
+
+    pub fn record_status(&mut self, replica_index: usize, status: ReplicaStatus, now: BootTime) {
+        self.lease_expiry = self.lease_expiry.max(now + status.remaining_lease);
+        self.statuses[replica_index] = Some(status);
+    }
+
+    fn iterate_statuses(&self) -> impl Iterator<Item = (usize, &ReplicaStatus)> {
+        self.statuses.iter().enumerate().filter_map(|(index, status)| Some((index, status.as_ref()?)))
+    }
+
+    /// Succeeds if the replicas that answered hold every acknowledged commit, given that at most one disk is faulty.
+    ///
+    /// A commit is on two replicas. Any two include one of them, which suffices if neither can have lost anything. A
+    /// restarted server may have an old disk, so then both holders must be among the answers.
+    pub fn check_quorum(&self) -> Result<()> {
+        let (mut answer_count, mut intact_count, mut faulty_count) = (0, 0, 0);
+        for (index, status) in self.iterate_statuses() {
+            let expected = self.replicas[index].identity;
+            answer_count += 1;
+            intact_count += usize::from(status.identity == expected && !status.is_damaged);
+            faulty_count += usize::from(status.identity.disk != expected.disk || status.is_damaged);
+        }
+        if intact_count >= QUORUM_SIZE || (answer_count == self.replicas.len() && faulty_count < QUORUM_SIZE) {
+            return Ok(());
+        }
+        let states: Vec<_> = (0..self.replicas.len()).map(|index| self.describe_replica(index)).collect();
+        Err(Error::unavailable(format!(
+            "no safe quorum of log servers ({}): it needs two that have not restarted, or all with at most one lost disk",
+            states.join(", ")
+        )))
+    }
+
+    fn describe_replica(&self, index: usize) -> String {
+        let EpochReplica { node, identity } = &self.replicas[index];
+        let state = match &self.statuses[index] {
+            None => "did not answer",
+            Some(status) if status.identity.disk != identity.disk => "has a new disk",
+            Some(status) if status.is_damaged => "has a failed disk",
+            Some(status) if status.identity.process != identity.process => "restarted",
+            Some(_) => "is intact",
+        };
+        format!("{node} {state}")
+    }
+
+    /// Returns the last whole record on any replica. Readers may use it only once it is committed or recorded.
+    pub fn get_longest_cursor(&self) -> LogCursor {
+        self.iterate_statuses().fold(self.base, |longest, (_, status)| longest.select_later(status.cursor))
+    }
+
+    /// Returns the greatest LSN that is known to be committed.
+    pub fn get_commit_lsn(&self) -> Lsn {
+        self.iterate_statuses().map(|(_, status)| status.commit_lsn).fold(self.get_base_lsn(), Lsn::max)
+    }
+
+    /// Requires that `check_quorum` succeeded, unless an operator accepts the loss of commits.
+    pub fn plan_recovery(&self) -> RecoveryStep {
+        let end = self.get_longest_cursor();
+        let mut ranked: Vec<_> = self.iterate_statuses().collect();
+        ranked.sort_by_key(|(_, status)| std::cmp::Reverse((status.durable_lsn >= end.get_lsn(), !status.is_damaged)));
+        let is_holder = |status: &ReplicaStatus| status.durable_lsn >= end.get_lsn() && !status.is_damaged;
+        let holder_count = ranked.iter().filter(|(_, status)| is_holder(status)).count();
+        let targets = ranked.iter().filter(|(_, status)| !status.is_damaged && !is_holder(status));
+        match targets.max_by_key(|(_, status)| status.durable_lsn) {
+            Some(&(target, status)) if holder_count < QUORUM_SIZE => {
+                RecoveryStep::CopyChunks { source: ranked[0].0, target, from: status.durable_lsn }
+            }
+            _ => RecoveryStep::RecordEnd { end, lease_expiry: self.lease_expiry },
+        }
+    }
+}

@@ -1,0 +1,154 @@
+//! The writer's view of one epoch's replicas.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use branchline_metadata::records::Epoch;
+use branchline_types::{BranchId, Lsn, NodeName, Timestamp};
+
+use super::messages::{Acknowledgement, Append, Chunk, EpochKey, LeaseRequest, ReplicaAddress};
+use super::{LEASE_DURATION, QUORUM_SIZE, REPLICA_COUNT};
+use crate::clock::BootTime;
+
+/// An idle writer renews its lease at this interval.
+const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(500);
+/// A replica is unhealthy once the last message that it acknowledged is this old.
+const RESPONSE_TIMEOUT: Duration = Duration::from_millis(1500);
+/// Bounds the bytes that are sent to one replica and not acknowledged.
+const MAX_IN_FLIGHT_BYTES: u64 = 8 << 20;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ReplicaState {
+    Connected,
+    Disconnected,
+    /// Final: the server restarted, refused an append, or needs chunks that the writer no longer has.
+    Failed,
+}
+
+#[derive(Clone, Debug)]
+pub struct Progress {
+    pub node: NodeName,
+    pub address: ReplicaAddress,
+    pub state: ReplicaState,
+    pub acknowledged_lsn: Lsn,
+    /// At least `acknowledged_lsn`. It falls back to it when the connection breaks.
+    sent_lsn: Lsn,
+    announced_lsn: Lsn,
+    next_heartbeat: BootTime,
+    healthy_until: BootTime,
+    lease_expiry: BootTime,
+    /// The server's last wall-clock reading, and the local time of its arrival.
+    clock: Option<(Timestamp, BootTime)>,
+}
+
+/// What [`Progress::emit_messages`] may send.
+pub struct Outbox<'a> {
+    pub chunks: &'a VecDeque<Chunk>,
+    /// Chunks from this LSN are held back.
+    pub sendable_lsn: Lsn,
+    pub commit_lsn: Lsn,
+    pub is_announcement_due: bool,
+}
+
+impl Progress {
+    pub fn is_healthy(&self, now: BootTime) -> bool {
+        self.state == ReplicaState::Connected && now < self.healthy_until
+    }
+
+    pub fn set_state(&mut self, state: ReplicaState) {
+        if self.state != ReplicaState::Failed {
+            self.state = state;
+            (self.sent_lsn, self.announced_lsn) = (self.acknowledged_lsn, Lsn::ZERO);
+            self.next_heartbeat = BootTime::ZERO;
+        }
+    }
+
+    pub fn record_acknowledgement(&mut self, acknowledgement: Acknowledgement, end_lsn: Lsn, now: BootTime) {
+        self.acknowledged_lsn = self.acknowledged_lsn.max(acknowledgement.durable_lsn.min(end_lsn));
+        self.sent_lsn = self.sent_lsn.max(self.acknowledged_lsn);
+        self.lease_expiry = self.lease_expiry.max(acknowledgement.lease_start + LEASE_DURATION);
+        self.healthy_until = self.healthy_until.max(acknowledgement.lease_start + RESPONSE_TIMEOUT);
+        self.clock = Some((acknowledgement.server_time, now));
+    }
+
+    pub fn build_message(&mut self, chunk: Option<Chunk>, commit_lsn: Lsn, lease: LeaseRequest) -> Append {
+        self.announced_lsn = commit_lsn;
+        if let LeaseRequest::Renew(now) = lease {
+            self.next_heartbeat = now + HEARTBEAT_INTERVAL;
+        }
+        Append { address: self.address, chunk, commit_lsn, lease }
+    }
+
+    pub fn emit_messages(&mut self, outbox: &Outbox, now: BootTime, send: &mut impl FnMut(&NodeName, Append)) {
+        let (commit_lsn, renewal) = (outbox.commit_lsn, LeaseRequest::Renew(now));
+        let first_index = outbox.chunks.partition_point(|chunk| chunk.get_end_lsn() <= self.sent_lsn);
+        for chunk in outbox.chunks.range(first_index..) {
+            if chunk.start_lsn >= outbox.sendable_lsn || self.sent_lsn - self.acknowledged_lsn >= MAX_IN_FLIGHT_BYTES {
+                break;
+            }
+            self.sent_lsn = chunk.get_end_lsn();
+            let message = self.build_message(Some(chunk.clone()), commit_lsn, renewal);
+            send(&self.node, message);
+        }
+        let is_heartbeat_due = now >= self.next_heartbeat;
+        let is_caught_up = self.sent_lsn >= commit_lsn;
+        if is_heartbeat_due || (outbox.is_announcement_due && is_caught_up && self.announced_lsn < commit_lsn) {
+            let message =
+                self.build_message(None, commit_lsn, if is_heartbeat_due { renewal } else { LeaseRequest::Keep });
+            send(&self.node, message);
+        }
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct Replication {
+    pub key: EpochKey,
+    pub replicas: Vec<Progress>,
+}
+
+impl Replication {
+    /// Every replica begins as connected.
+    pub fn new(branch: BranchId, epoch: &Epoch, now: BootTime) -> Self {
+        let count = epoch.replicas.len();
+        assert!((QUORUM_SIZE..=REPLICA_COUNT).contains(&count), "epoch has replica_count={count}");
+        let build_progress = |index: usize| Progress {
+            node: epoch.replicas[index].node.clone(),
+            address: ReplicaAddress::new(branch, epoch, index),
+            state: ReplicaState::Connected,
+            acknowledged_lsn: epoch.start.get_lsn(),
+            sent_lsn: epoch.start.get_lsn(),
+            announced_lsn: Lsn::ZERO,
+            next_heartbeat: BootTime::ZERO,
+            healthy_until: now + RESPONSE_TIMEOUT,
+            lease_expiry: BootTime::ZERO,
+            clock: None,
+        };
+        Self { replicas: (0..count).map(build_progress).collect(), key: EpochKey::new(branch, epoch) }
+    }
+
+    /// Returns the greatest value that a quorum of replicas reaches.
+    fn get_quorum_value<T: Copy + Default + Ord>(&self, get_value: impl Fn(&Progress) -> T) -> T {
+        let mut values: [T; REPLICA_COUNT] =
+            std::array::from_fn(|index| self.replicas.get(index).map(&get_value).unwrap_or_default());
+        values.sort_unstable();
+        values[REPLICA_COUNT - QUORUM_SIZE]
+    }
+
+    pub fn get_durable_lsn(&self) -> Lsn {
+        self.get_quorum_value(|replica| replica.acknowledged_lsn)
+    }
+
+    pub fn get_lease_expiry(&self) -> BootTime {
+        self.get_quorum_value(|replica| replica.lease_expiry)
+    }
+
+    /// Returns a lower bound of the wall clocks of a quorum, once a quorum has answered.
+    pub fn estimate_quorum_time(&self, now: BootTime) -> Option<Timestamp> {
+        self.get_quorum_value(|replica| replica.clock.map(|(time, read_at)| time + now.get_duration_since(read_at)))
+    }
+
+    pub fn get_next_heartbeat(&self) -> Option<BootTime> {
+        let connected = self.replicas.iter().filter(|replica| replica.state == ReplicaState::Connected);
+        connected.map(|replica| replica.next_heartbeat).min()
+    }
+}

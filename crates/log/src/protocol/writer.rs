@@ -1,0 +1,275 @@
+//! The writer of a branch's log.
+//!
+//! A writer changes its log servers without a pause. It proposes an epoch that starts at its committed position, and
+//! sends every chunk to both epochs. While the proposal is undecided, a commit or a lease needs a quorum of each, so
+//! it survives whichever epoch a recoverer finds open in etcd.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use branchline_metadata::records::{Epoch, LogCursor, LogServerIdentity};
+use branchline_postgres_format::SegmentSize;
+use branchline_types::{BranchId, Error, ErrorKind, Lsn, NodeName, Result};
+use bytes::Bytes;
+
+use super::MAX_CLOCK_SKEW;
+use super::messages::{Append, AppendReply, Chunk, LeaseRequest};
+use super::replication::{Outbox, Replication};
+pub use super::replication::{Progress, ReplicaState};
+use crate::clock::BootTime;
+use crate::scan::WalScanner;
+
+pub const MAX_CHUNK_BYTES: usize = 256 << 10;
+/// Bounds the committed bytes that the writer keeps for a replica that lags. Beyond it, that replica has failed.
+const MAX_LAG_BYTES: u64 = 64 << 20;
+/// How long a commit's announcement to readers waits for an append that can carry it.
+const ANNOUNCEMENT_DELAY: Duration = Duration::from_millis(1);
+/// How long a stamp may stay ahead of the quorum's clocks before the writer fails. It spans several heartbeats.
+const CLOCK_SKEW_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// What the writer has promised to PostgreSQL.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Promises {
+    pub durable_lsn: Lsn,
+    /// The last whole record below `durable_lsn`.
+    pub commit: LogCursor,
+    /// Zero once the writer has stopped.
+    pub lease_expiry: BootTime,
+}
+
+pub struct WriterState {
+    branch: BranchId,
+    scanner: WalScanner,
+    /// Contiguous up to `end_lsn`, from the committed position or the slowest replica that has not failed.
+    chunks: VecDeque<Chunk>,
+    end_lsn: Lsn,
+    /// Chunks from this LSN wait until the quorum's clocks confirm their stamps.
+    sendable_lsn: Lsn,
+    held_since: Option<BootTime>,
+    /// The last epoch that is known to be recorded in etcd. It is absent until the first proposal is recorded.
+    current: Option<Replication>,
+    proposed: Option<Replication>,
+    /// True once the proposal's etcd transaction may have been sent.
+    is_submitted: bool,
+    promises: Promises,
+    announcement_deadline: Option<BootTime>,
+    failure: Option<Error>,
+}
+
+impl WriterState {
+    pub fn new(branch: BranchId, start: LogCursor, segment_size: SegmentSize) -> Self {
+        let start_lsn = start.get_lsn();
+        Self {
+            branch,
+            scanner: WalScanner::new(start, segment_size),
+            chunks: VecDeque::new(),
+            end_lsn: start_lsn,
+            sendable_lsn: start_lsn,
+            held_since: None,
+            current: None,
+            proposed: None,
+            is_submitted: false,
+            promises: Promises { durable_lsn: start_lsn, commit: start, lease_expiry: BootTime::ZERO },
+            announcement_deadline: None,
+            failure: None,
+        }
+    }
+
+    pub fn get_promises(&self) -> Promises {
+        self.promises
+    }
+
+    pub fn get_failure(&self) -> Option<&Error> {
+        self.failure.as_ref()
+    }
+
+    /// Returns the cursor after the last whole record that was appended.
+    pub fn get_appended_cursor(&self) -> LogCursor {
+        self.scanner.get_cursor()
+    }
+
+    /// Returns the replicas of the recorded epoch.
+    pub fn get_replicas(&self) -> &[Progress] {
+        self.current.as_ref().map_or(&[], |current| &current.replicas)
+    }
+
+    /// True if `node` has a replica, recorded or proposed, that has not failed.
+    pub fn has_replica_on(&self, node: &NodeName) -> bool {
+        let mut replicas = self.iterate_epochs().flat_map(|epoch| &epoch.replicas);
+        replicas.any(|replica| replica.node == *node && replica.state != ReplicaState::Failed)
+    }
+
+    fn iterate_epochs(&self) -> impl Iterator<Item = &Replication> {
+        self.current.iter().chain(&self.proposed)
+    }
+
+    fn iterate_replicas(&mut self) -> impl Iterator<Item = &mut Progress> {
+        self.current.iter_mut().chain(&mut self.proposed).flat_map(|epoch| &mut epoch.replicas)
+    }
+
+    /// Stops for good: no later commit, and no lease.
+    pub fn record_failure(&mut self, error: Error) {
+        self.promises.lease_expiry = BootTime::ZERO;
+        self.failure.get_or_insert(error);
+    }
+
+    pub fn append_wal(&mut self, lsn: Lsn, bytes: &[u8]) -> Result<()> {
+        self.failure.clone().map_or(Ok(()), Err)?;
+        if lsn != self.end_lsn {
+            return Err(Error::invalid_input(format!("append at lsn={lsn}, but the log ends at {}", self.end_lsn)));
+        }
+        for part in bytes.chunks(MAX_CHUNK_BYTES) {
+            if let Err(error) = self.scanner.scan_bytes(part, |_, _, _| Ok(())) {
+                self.record_failure(error.clone());
+                return Err(error);
+            }
+            let (start_lsn, cursor) = (self.end_lsn, self.scanner.get_cursor());
+            self.chunks.push_back(Chunk { start_lsn, cursor, bytes: Bytes::copy_from_slice(part) });
+            self.end_lsn += part.len() as u64;
+        }
+        Ok(())
+    }
+
+    /// Starts to replicate to `epoch`, whose start is the committed position and whose servers are connected.
+    pub fn propose_epoch(&mut self, epoch: &Epoch, now: BootTime) {
+        assert!(self.proposed.is_none(), "branch {} already has a proposed epoch", self.branch);
+        assert_eq!(epoch.start, self.promises.commit);
+        self.proposed = Some(Replication::new(self.branch, epoch, now));
+    }
+
+    /// Returns true if the caller may record the proposed epoch in etcd. It must then learn the outcome.
+    ///
+    /// A replacement first needs a lease from its own quorum. That lease outlasts every lease that rests on the
+    /// current epoch alone, which a recoverer of the replacement would not wait for.
+    pub fn submit_proposal(&mut self) -> bool {
+        let proposed = self.proposed.as_ref().expect("an epoch is proposed");
+        self.is_submitted = self.failure.is_none() && proposed.get_lease_expiry() >= self.promises.lease_expiry;
+        self.is_submitted
+    }
+
+    /// Ends the proposal. `is_recorded` is false only if it was never submitted, or can no longer be recorded.
+    pub fn decide_proposal(&mut self, is_recorded: bool, now: BootTime) {
+        assert!(self.is_submitted || !is_recorded, "branch {} recorded an epoch before submitting it", self.branch);
+        let proposed = self.proposed.take();
+        if is_recorded {
+            self.current = proposed;
+        }
+        self.is_submitted = false;
+        self.advance_promises(now);
+    }
+
+    /// Reports a new connection to `node`, or with `None` a broken one.
+    pub fn handle_connection(&mut self, node: &NodeName, identity: Option<LogServerIdentity>) {
+        for replica in self.iterate_replicas().filter(|replica| replica.node == *node) {
+            replica.set_state(match identity {
+                None => ReplicaState::Disconnected,
+                Some(identity) if identity.process == replica.address.process => ReplicaState::Connected,
+                Some(_) => ReplicaState::Failed,
+            });
+        }
+    }
+
+    pub fn handle_reply(&mut self, node: &NodeName, reply: AppendReply, now: BootTime) {
+        let end_lsn = self.end_lsn;
+        let is_sender = |replica: &&mut Progress| replica.address.epoch == reply.epoch && replica.node == *node;
+        let Some(replica) = self.iterate_replicas().find(is_sender) else { return };
+        match reply.result {
+            Ok(acknowledgement) => replica.record_acknowledgement(acknowledgement, end_lsn, now),
+            Err(error) => {
+                replica.set_state(ReplicaState::Failed);
+                // Servers seal an epoch that etcd shows as closed, which this writer's own proposal may have caused.
+                let is_current = self.current.as_ref().is_some_and(|current| current.key == reply.epoch);
+                if error.kind == ErrorKind::Fenced && !(is_current && self.is_submitted) {
+                    self.record_failure(error);
+                }
+            }
+        }
+        self.advance_promises(now);
+    }
+
+    fn advance_promises(&mut self, now: BootTime) {
+        if self.current.is_none() || self.failure.is_some() {
+            return;
+        }
+        let lease_expiry = self.iterate_epochs().map(Replication::get_lease_expiry).min();
+        self.promises.lease_expiry = self.promises.lease_expiry.max(lease_expiry.unwrap_or_default());
+        let durable_lsn = self.iterate_epochs().map(Replication::get_durable_lsn).min().unwrap_or_default();
+        if durable_lsn > self.promises.durable_lsn {
+            self.promises.durable_lsn = durable_lsn;
+            let durable_count = self.chunks.partition_point(|chunk| chunk.get_end_lsn() <= durable_lsn);
+            if let Some(last_index) = durable_count.checked_sub(1) {
+                self.promises.commit = self.chunks[last_index].cursor;
+            }
+            self.announcement_deadline.get_or_insert(now + ANNOUNCEMENT_DELAY);
+        }
+        self.release_chunks();
+    }
+
+    fn release_chunks(&mut self) {
+        let commit_lsn = self.promises.commit.get_lsn();
+        let mut needed_lsn = commit_lsn;
+        for replica in self.iterate_replicas().filter(|replica| replica.state != ReplicaState::Failed) {
+            if replica.acknowledged_lsn + MAX_LAG_BYTES < commit_lsn {
+                replica.set_state(ReplicaState::Failed);
+            } else {
+                needed_lsn = needed_lsn.min(replica.acknowledged_lsn);
+            }
+        }
+        self.chunks.drain(..self.chunks.partition_point(|chunk| chunk.get_end_lsn() <= needed_lsn));
+    }
+
+    /// Lets chunks go out unless they would move the commit time too far ahead of the quorum's clocks.
+    fn admit_stamps(&mut self, now: BootTime) {
+        let quorum_time = self.iterate_epochs().filter_map(|epoch| epoch.estimate_quorum_time(now)).max();
+        let commit_time = self.promises.commit.position.commit_time;
+        let limit = quorum_time.map_or(commit_time, |time| commit_time.max(time + MAX_CLOCK_SKEW));
+        let held_chunk =
+            self.chunks.get(self.chunks.partition_point(|chunk| chunk.cursor.position.commit_time <= limit));
+        self.sendable_lsn = self.sendable_lsn.max(held_chunk.map_or(self.end_lsn, |chunk| chunk.start_lsn));
+        // Without a lease, the readings of the quorum's clocks are too old to blame the local clock.
+        let (Some(chunk), true) = (held_chunk, now < self.promises.lease_expiry) else {
+            self.held_since = None;
+            return;
+        };
+        if now >= *self.held_since.get_or_insert(now) + CLOCK_SKEW_TIMEOUT {
+            let stamp = chunk.cursor.position.commit_time;
+            self.record_failure(Error::refused(format!(
+                "commit stamp {stamp} is after {limit}: this machine's clock is more than {MAX_CLOCK_SKEW:?} ahead of \
+                 the log servers' clocks"
+            )));
+        }
+    }
+
+    /// Emits what is due. Call it after every other input, and at `get_next_deadline`.
+    pub fn emit_messages(&mut self, now: BootTime, mut send: impl FnMut(&NodeName, Append)) {
+        self.admit_stamps(now);
+        if self.failure.is_some() {
+            return;
+        }
+        let outbox = Outbox {
+            chunks: &self.chunks,
+            sendable_lsn: self.sendable_lsn,
+            commit_lsn: self.promises.commit.get_lsn(),
+            is_announcement_due: self.announcement_deadline.take_if(|deadline| now >= *deadline).is_some(),
+        };
+        let replicas = self.current.iter_mut().chain(&mut self.proposed).flat_map(|epoch| &mut epoch.replicas);
+        for replica in replicas.filter(|replica| replica.state == ReplicaState::Connected) {
+            replica.emit_messages(&outbox, now, &mut send);
+        }
+    }
+
+    pub fn get_next_deadline(&self) -> Option<BootTime> {
+        let heartbeats = self.iterate_epochs().filter_map(Replication::get_next_heartbeat);
+        heartbeats.chain(self.announcement_deadline).min().filter(|_| self.failure.is_none())
+    }
+
+    /// Emits the final announcement. The writer must have stopped, and PostgreSQL must know that its lease is revoked.
+    pub fn emit_release(&mut self, mut send: impl FnMut(&NodeName, Append)) {
+        assert!(self.failure.is_some(), "branch {} released its lease before stopping", self.branch);
+        let commit_lsn = self.promises.commit.get_lsn();
+        for replica in self.current.iter_mut().flat_map(|current| &mut current.replicas) {
+            let message = replica.build_message(None, commit_lsn, LeaseRequest::Release);
+            send(&replica.node, message);
+        }
+    }
+}

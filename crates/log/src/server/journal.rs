@@ -1,0 +1,181 @@
+//! Durable storage of chunks, with one fsync for the appends of all branches.
+//!
+//! The journal has no thread of its own. A caller that finds no flush in progress writes everything that is queued, so
+//! an uncontended append is stored by the thread that read it from its socket.
+
+use std::fs::{self, File};
+use std::io::ErrorKind;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, OnceLock};
+
+use branchline_types::{Error, Result, ResultExt};
+use parking_lot::{Condvar, Mutex, MutexGuard};
+
+use super::segment::{Entry, Location, SEGMENT_BYTES, SEGMENT_HEADER_BYTES, Segment, describe_chunk, sync_directory};
+use crate::protocol::messages::{Chunk, EpochKey};
+use crate::protocol::replica::StoredChunk;
+
+const MIN_SPARE_SEGMENTS: usize = 2;
+const MAX_SPARE_SEGMENTS: usize = 16;
+const IDENTITY_PREFIX: &str = "branchline log disk v1 ";
+
+struct PendingWrite {
+    segment: Arc<Segment>,
+    offset: u64,
+    bytes: Vec<u8>,
+}
+
+#[derive(Default)]
+struct State {
+    /// The segment that takes new entries, and the offset of the next one.
+    active: Option<(Arc<Segment>, u64)>,
+    /// Every segment that was ever active, until it is free.
+    used: Vec<Arc<Segment>>,
+    spares: Vec<Segment>,
+    pending: Vec<PendingWrite>,
+    /// Receives the result of the flush that takes `pending`.
+    pending_result: Arc<OnceLock<Result<()>>>,
+    is_flushing: bool,
+}
+
+pub struct Journal {
+    directory: PathBuf,
+    max_segment_count: usize,
+    disk_identity: u64,
+    state: Mutex<State>,
+    flushed: Condvar,
+    /// Excludes other processes from `directory`.
+    _lock: File,
+}
+
+/// Returns the random number that names this disk, and writes one if the disk is new.
+fn load_disk_identity(directory: &Path) -> Result<u64> {
+    let path = directory.join("identity");
+    match fs::read_to_string(&path) {
+        Ok(text) => text
+            .strip_prefix(IDENTITY_PREFIX)
+            .and_then(|number| u64::from_str_radix(number.trim_end(), 16).ok())
+            .ok_or_else(|| Error::corruption(format!("{} is not \"{IDENTITY_PREFIX}NUMBER\"", path.display()))),
+        Err(error) if error.kind() == ErrorKind::NotFound => {
+            let (identity, temporary_path) = (rand::random::<u64>(), path.with_extension("new"));
+            fs::write(&temporary_path, format!("{IDENTITY_PREFIX}{identity:016x}\n"))?;
+            File::open(&temporary_path)?.sync_all()?;
+            fs::rename(&temporary_path, &path)?;
+            directory.ancestors().take(3).filter(|path| path.is_dir()).try_for_each(sync_directory)?;
+            Ok(identity)
+        }
+        Err(error) => Err(error.into()),
+    }
+}
+
+impl Journal {
+    pub fn open(directory: PathBuf, max_bytes: u64) -> Result<Self> {
+        fs::create_dir_all(&directory)?;
+        let lock = File::open(&directory)?;
+        lock.try_lock().map_err(|error| Error::refused(format!("another log server may be using it: {error}")))?;
+        Ok(Self {
+            disk_identity: load_disk_identity(&directory)?,
+            max_segment_count: max_bytes.div_ceil(SEGMENT_BYTES) as usize,
+            directory,
+            state: Mutex::default(),
+            flushed: Condvar::new(),
+            _lock: lock,
+        })
+    }
+
+    pub fn get_disk_identity(&self) -> u64 {
+        self.disk_identity
+    }
+
+    /// Passes every chunk of earlier processes to `visit`, in no particular order. Call it once, before any append.
+    pub fn replay_segments(&self, mut visit: impl FnMut(EpochKey, StoredChunk<Location>)) -> Result<()> {
+        let mut entries = fs::read_dir(&self.directory)?.collect::<Result<Vec<_>, _>>()?;
+        entries.retain(|entry| entry.path().extension().is_some_and(|extension| extension == "segment"));
+        // Oldest first, so that replicas mostly append to their indexes.
+        entries.sort_by_cached_key(|entry| entry.metadata().and_then(|metadata| metadata.modified()).ok());
+        for path in entries.iter().map(fs::DirEntry::path) {
+            let segment = Segment::replay_file(path.clone(), &mut visit).add_context(|| path.display().to_string())?;
+            self.state.lock().used.push(segment);
+        }
+        Ok(())
+    }
+
+    /// Returns once `chunks` are durable. After an error, any of them may be absent.
+    pub fn store_chunks(&self, chunks: &[(EpochKey, &Chunk)]) -> Result<Vec<StoredChunk<Location>>> {
+        if chunks.is_empty() {
+            return Ok(Vec::new());
+        }
+        let entries: Vec<_> = chunks.iter().map(|(epoch, chunk)| Entry::encode_chunk(epoch, chunk)).collect();
+        let mut state = self.state.lock();
+        let mut stored_chunks = Vec::with_capacity(chunks.len());
+        for (entry, (_, chunk)) in entries.iter().zip(chunks) {
+            stored_chunks.push(describe_chunk(chunk, self.queue_entry(&mut state, entry)?));
+        }
+        let result = state.pending_result.clone();
+        loop {
+            match result.get() {
+                Some(result) => return result.clone().map(|()| stored_chunks),
+                None if state.is_flushing => self.flushed.wait(&mut state),
+                None => self.flush_pending(&mut state),
+            }
+        }
+    }
+
+    fn queue_entry(&self, state: &mut State, entry: &Entry) -> Result<Location> {
+        let length = entry.get_length();
+        state.active.take_if(|(segment, offset)| segment.has_failed() || *offset + u64::from(length) > SEGMENT_BYTES);
+        let (segment, offset) = match state.active.take() {
+            Some(active) => active,
+            None => (self.activate_segment(state)?, SEGMENT_HEADER_BYTES),
+        };
+        if !state.pending.last().is_some_and(|write| Arc::ptr_eq(&write.segment, &segment)) {
+            state.pending.push(PendingWrite { segment: segment.clone(), offset, bytes: Vec::new() });
+        }
+        entry.append_salted(&segment, &mut state.pending.last_mut().expect("a write is pending").bytes);
+        state.active = Some((segment.clone(), offset + u64::from(length)));
+        Ok(Location { segment, offset: offset as u32, length })
+    }
+
+    fn activate_segment(&self, state: &mut State) -> Result<Arc<Segment>> {
+        if state.used.len() >= self.max_segment_count {
+            let limit = self.max_segment_count as u64 * SEGMENT_BYTES;
+            return Err(Error::unavailable(format!(
+                "max_journal_bytes={limit} is used up by WAL that is not archived"
+            )));
+        }
+        let segment = Arc::new(state.spares.pop().map_or_else(|| Segment::create(&self.directory, false), Ok)?);
+        state.used.push(segment.clone());
+        Ok(segment)
+    }
+
+    fn flush_pending(&self, state: &mut MutexGuard<State>) {
+        let (writes, result) = (std::mem::take(&mut state.pending), std::mem::take(&mut state.pending_result));
+        state.is_flushing = true;
+        MutexGuard::unlocked(state, || {
+            // Every write is attempted: one that is skipped would leave a gap in a segment that has not failed.
+            let results = writes.iter().map(|write| write.segment.write_durably(write.offset, &write.bytes));
+            result.get_or_init(|| results.fold(Ok(()), Result::and));
+        });
+        state.is_flushing = false;
+        self.flushed.notify_all();
+    }
+
+    /// Reuses or deletes the segments that no chunk refers to, and preallocates spare ones.
+    pub fn recycle_segments(&self) -> Result<()> {
+        let free_segments: Vec<_> =
+            self.state.lock().used.extract_if(.., |segment| Arc::strong_count(segment) == 1).collect();
+        let get_spare_count = || self.state.lock().spares.len();
+        for mut segment in free_segments.into_iter().filter_map(Arc::into_inner) {
+            if get_spare_count() < MAX_SPARE_SEGMENTS && segment.reset_contents().is_ok() {
+                self.state.lock().spares.push(segment);
+            } else {
+                segment.delete_file()?;
+            }
+        }
+        for _ in get_spare_count()..MIN_SPARE_SEGMENTS {
+            let segment = Segment::create(&self.directory, true)?;
+            self.state.lock().spares.push(segment);
+        }
+        Ok(())
+    }
+}

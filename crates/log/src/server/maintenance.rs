@@ -1,0 +1,187 @@
+//! Background work of a log server: it follows etcd, schedules archiving, and frees what is archived.
+
+use std::collections::{HashMap, VecDeque};
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use branchline_metadata::Versioned;
+use branchline_metadata::records::{Epoch, LogCursor, LogRecord};
+use branchline_types::{BranchId, EpochNumber, Result};
+use tokio::sync::Semaphore;
+use tokio_util::task::AbortOnDropHandle;
+
+use super::archiver::archive_wal;
+use super::store::{Branch, Store};
+use super::{Config, decoded::DecodedWal};
+use crate::clock::BootTime;
+use crate::protocol::messages::{EpochKey, ReplicaAddress};
+use crate::{LogClient, run_blocking};
+
+const TICK_INTERVAL: Duration = Duration::from_millis(100);
+const RETRY_DELAY: Duration = Duration::from_secs(1);
+/// Each further replica of an epoch steps in when the archive has been overdue for this much longer.
+const BACKUP_ARCHIVER_DELAY: Duration = Duration::from_secs(3);
+/// An epoch whose lease expired this long ago is closed, so that its last records are archived.
+const ABANDONED_EPOCH_TIMEOUT: Duration = Duration::from_secs(60);
+/// Bounds the memory of archiving, because each job holds one object.
+const MAX_ARCHIVE_JOBS: usize = 8;
+
+pub async fn maintain_journal(store: &Arc<Store>) -> Infallible {
+    loop {
+        let store = store.clone();
+        let result = run_blocking(move || store.journal.recycle_segments()).await;
+        let result = result.inspect_err(|error| tracing::error!(%error, "cannot prepare journal segments"));
+        tokio::time::sleep(if result.is_ok() { TICK_INTERVAL } else { RETRY_DELAY }).await;
+    }
+}
+
+pub async fn maintain_branches(client: &LogClient, store: &Store, config: Config) -> Infallible {
+    let archive_permits = Arc::new(Semaphore::new(MAX_ARCHIVE_JOBS));
+    let mut maintainers: HashMap<BranchId, Maintainer> = HashMap::new();
+    loop {
+        let now = BootTime::now();
+        let tick_branch = |(id, branch): (BranchId, Arc<Branch>)| {
+            let mut maintainer = maintainers.remove(&id).unwrap_or_else(|| Maintainer {
+                id,
+                branch,
+                client: client.clone(),
+                config: config.clone(),
+                archive_permits: archive_permits.clone(),
+                created_at: now,
+                archived: LogCursor::default(),
+                trim_queue: VecDeque::new(),
+                waiting_since: None,
+                due_since: None,
+                job: None,
+            });
+            maintainer.run_tick(now);
+            (id, maintainer)
+        };
+        maintainers = store.list_branches().into_iter().map(tick_branch).collect();
+        tokio::time::sleep(TICK_INTERVAL).await;
+    }
+}
+
+/// Maintains the replicas of one branch. Its etcd caches may be stale, so it acts only on facts that stay true.
+struct Maintainer {
+    id: BranchId,
+    branch: Arc<Branch>,
+    client: LogClient,
+    config: Config,
+    archive_permits: Arc<Semaphore>,
+    created_at: BootTime,
+    archived: LogCursor,
+    /// Archive ends, each with the time from which it may be trimmed to.
+    trim_queue: VecDeque<(BootTime, LogCursor)>,
+    /// Since when the archive has stayed at its end while later WAL was readable here.
+    waiting_since: Option<BootTime>,
+    due_since: Option<BootTime>,
+    job: Option<AbortOnDropHandle<()>>,
+}
+
+impl Maintainer {
+    fn run_tick(&mut self, now: BootTime) {
+        *self.branch.decoded.lock() = DecodedWal::default();
+        self.job.take_if(|job| job.is_finished());
+        let Some(log) = self.client.get_logs().get_record(&self.id) else {
+            return self.start_job(
+                "discarding a purged branch",
+                discard_if_purged(self.client.clone(), self.id, self.branch.clone()),
+            );
+        };
+        let archived = self.client.get_archived_cursor(self.id);
+        if archived != self.archived {
+            self.trim_queue.push_back((now + Duration::from_millis(self.config.trim_delay_millis), archived));
+            (self.archived, self.waiting_since, self.due_since) = (archived, None, None);
+        }
+        self.release_replicas(&log, now);
+        self.schedule_archiving(&log, now);
+        self.close_abandoned_epoch(&log, now);
+    }
+
+    /// Does nothing while another job of this branch runs.
+    fn start_job(&mut self, description: &'static str, job: impl Future<Output = Result<()>> + Send + 'static) {
+        let branch = self.id;
+        self.job.get_or_insert_with(|| {
+            AbortOnDropHandle::new(tokio::spawn(async move {
+                if let Err(error) = job.await {
+                    tracing::warn!(%branch, %error, "{description} failed");
+                    tokio::time::sleep(RETRY_DELAY).await;
+                }
+            }))
+        });
+    }
+
+    fn release_replicas(&mut self, log: &LogRecord, now: BootTime) {
+        let mut replicas = self.branch.replicas.lock();
+        let first_unclosed = log.get_open_epoch().map_or(log.get_next_number(), |epoch| epoch.number);
+        replicas.seal_epochs(EpochNumber(first_unclosed.0 - 1));
+        while let Some((_, archived)) = self.trim_queue.pop_front_if(|(due_at, _)| now >= *due_at) {
+            replicas.trim_replicas(archived);
+        }
+        if !self.trim_queue.is_empty() {
+            return;
+        }
+        // An epoch with an unused number may yet be recorded. Any other is needed until it is closed and archived.
+        let archived_lsn = self.archived.get_lsn().max(log.start.lsn);
+        let is_unarchived = |epoch: &&Epoch| epoch.end.is_none_or(|end| end.get_lsn() > archived_lsn);
+        let is_needed = |key: &EpochKey| {
+            key.number >= log.get_next_number()
+                || log.epochs.iter().filter(is_unarchived).any(|epoch| EpochKey::new(self.id, epoch) == *key)
+        };
+        replicas.retain_replicas(is_needed);
+    }
+
+    /// Returns this server's replica of `epoch`, and how many replicas act before it. Readers prefer the first replica,
+    /// so background work prefers the last.
+    fn find_local_replica(&self, epoch: &Epoch) -> Option<(ReplicaAddress, u32)> {
+        let index = epoch.replicas.iter().position(|replica| replica.node == self.client.get_context().name)?;
+        Some((ReplicaAddress::new(self.id, epoch, index), (epoch.replicas.len() - 1 - index) as u32))
+    }
+
+    fn schedule_archiving(&mut self, log: &Arc<Versioned<LogRecord>>, now: BootTime) {
+        let archived_lsn = self.archived.get_lsn().max(log.start.lsn);
+        let Some(epoch) = log.find_epoch(archived_lsn) else { return };
+        let Some((address, rank)) = self.find_local_replica(epoch) else { return };
+        let readable_lsn = self.branch.lock_replica(&address).get_readable_lsn(epoch.end.map(|end| end.get_lsn()));
+        if readable_lsn <= archived_lsn {
+            return;
+        }
+        let interval = Duration::from_millis(self.config.archive_interval_millis);
+        // A closed epoch may have lost a replica, and archiving restores its redundancy.
+        let is_due = epoch.end.is_some()
+            || now >= *self.waiting_since.get_or_insert(now) + interval
+            || readable_lsn - archived_lsn >= self.config.archive_object_bytes;
+        if is_due && now >= *self.due_since.get_or_insert(now) + BACKUP_ARCHIVER_DELAY * rank {
+            let (client, branch, log) = (self.client.clone(), self.branch.clone(), log.clone());
+            let permits = self.archive_permits.clone();
+            self.start_job("archiving", async move {
+                let _permit = permits.acquire().await;
+                archive_wal(&client, branch, &log, address, archived_lsn..readable_lsn).await
+            });
+        }
+    }
+
+    fn close_abandoned_epoch(&mut self, log: &Arc<Versioned<LogRecord>>, now: BootTime) {
+        let Some((address, rank)) = log.get_open_epoch().and_then(|epoch| self.find_local_replica(epoch)) else {
+            return;
+        };
+        let lease_expiry = self.branch.lock_replica(&address).get_lease_expiry().max(self.created_at);
+        if now >= lease_expiry + ABANDONED_EPOCH_TIMEOUT + BACKUP_ARCHIVER_DELAY * rank {
+            self.created_at = now;
+            let (client, log) = (self.client.clone(), log.clone());
+            self.start_job("closing an abandoned epoch", async move { client.close_abandoned_epoch(&log).await });
+        }
+    }
+}
+
+async fn discard_if_purged(client: LogClient, id: BranchId, branch: Arc<Branch>) -> Result<()> {
+    // The cache may not have seen a new branch yet.
+    if client.get_context().metadata.get_record::<LogRecord>(&id).await?.is_none() {
+        let mut replicas = branch.replicas.lock();
+        replicas.seal_epochs(EpochNumber(u64::MAX));
+        replicas.retain_replicas(|_| false);
+    }
+    Ok(())
+}

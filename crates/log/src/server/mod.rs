@@ -1,0 +1,57 @@
+//! The log server: it stores appends, serves readers, archives WAL and trims its journal.
+
+mod archiver;
+mod connection;
+mod decoded;
+mod journal;
+mod maintenance;
+mod reads;
+mod segment;
+mod store;
+
+use std::sync::Arc;
+
+use branchline_node::{Listeners, NodeContext};
+use branchline_types::Result;
+use clap::Parser;
+use serde::Deserialize;
+
+use crate::{LogClient, run_blocking};
+
+#[derive(Clone, Debug, Deserialize, Parser)]
+#[serde(default, deny_unknown_fields)]
+#[command(about = None, long_about = None)]
+pub struct Config {
+    /// Appends fail while this many bytes of the journal hold WAL that is not archived.
+    #[arg(long, default_value_t = 16 << 30)]
+    pub max_journal_bytes: u64,
+    /// A branch's WAL is archived once this many bytes of it are waiting.
+    #[arg(long, default_value_t = 32 << 20)]
+    pub archive_object_bytes: u64,
+    /// A branch's WAL is archived once it has waited this many milliseconds.
+    #[arg(long, default_value_t = 30_000)]
+    pub archive_interval_millis: u64,
+    /// Archived WAL stays in the journal this many milliseconds, so that subscribers need no object reads.
+    #[arg(long, default_value_t = 3_000)]
+    pub trim_delay_millis: u64,
+}
+
+impl Default for Config {
+    fn default() -> Self {
+        Self::parse_from(["log-server"])
+    }
+}
+
+/// Returns only on failure. Dropping the future stops the server.
+pub async fn run_service(context: NodeContext, listeners: Listeners, config: Config) -> Result<()> {
+    let client = LogClient::start(&context).await?;
+    let (directory, max_bytes) = (context.data_directory.join("journal"), config.max_journal_bytes);
+    let archives = client.get_archives().clone();
+    let store = Arc::new(run_blocking(move || store::Store::open(directory, max_bytes, archives)).await?);
+    tokio::select! {
+        result = connection::accept_connections(listeners.data, store.clone(), context.cluster_secret.clone()) => result,
+        result = context.serve_control(listeners.control, axum::Router::new()) => result,
+        never = maintenance::maintain_branches(&client, &store, config) => match never {},
+        never = maintenance::maintain_journal(&store) => match never {},
+    }
+}

@@ -1,0 +1,124 @@
+//! The replicas of all branches on one server, backed by its journal.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use branchline_metadata::TableCache;
+use branchline_metadata::records::{ArchiveRecord, LogServerIdentity};
+use branchline_types::{BranchId, Error, Lsn, Result, ResultExt};
+use parking_lot::{Condvar, MappedMutexGuard, Mutex, MutexGuard, RwLock};
+
+use super::decoded::DecodedWal;
+use super::journal::Journal;
+use super::segment::{Location, read_chunks};
+use crate::batch::WalBatch;
+use crate::clock::BootTime;
+use crate::protocol::messages::{Chunk, EpochKey, ReplicaAddress};
+use crate::protocol::replica::{BranchReplicas, Replica, ServerProcess};
+use crate::request::clip_bytes;
+
+pub struct Branch {
+    pub replicas: Mutex<BranchReplicas<Location>>,
+    /// Signalled when more WAL may be readable.
+    pub changed: Condvar,
+    pub decoded: Mutex<DecodedWal>,
+}
+
+impl Branch {
+    pub fn lock_replica(&self, address: &ReplicaAddress) -> MappedMutexGuard<'_, Replica<Location>> {
+        MutexGuard::map(self.replicas.lock(), |replicas| replicas.open_replica(address.epoch, address.base_lsn))
+    }
+
+    /// Reads the contiguous chunks that overlap `range`, as far as the replica has them.
+    pub fn read_chunks(&self, address: &ReplicaAddress, range: Range<Lsn>) -> Result<Vec<Chunk>> {
+        let replica = self.lock_replica(address);
+        let chunks = replica.iterate_chunks(range.start)?.take_while(|chunk| chunk.range.start < range.end);
+        let locations: Vec<_> = chunks.map(|chunk| chunk.location.clone()).collect();
+        drop(replica);
+        read_chunks(&locations).inspect_err(|error| {
+            tracing::error!(branch = %address.epoch.branch, %error, "a journal read failed");
+            self.lock_replica(address).mark_damaged();
+        })
+    }
+
+    /// Reads exactly `range`. The caller checks that it is committed.
+    pub fn read_wal(&self, address: &ReplicaAddress, range: Range<Lsn>) -> Result<WalBatch> {
+        let length = (range.end - range.start) as usize;
+        let mut bytes = Vec::with_capacity(length);
+        for chunk in self.read_chunks(address, range.clone())? {
+            bytes.extend_from_slice(clip_bytes(chunk.start_lsn, &chunk.bytes, &range));
+        }
+        if bytes.len() != length {
+            return Err(Error::not_found(format!(
+                "the replica has {} of the {length} bytes in {range:?}",
+                bytes.len()
+            )));
+        }
+        Ok(WalBatch { start_lsn: range.start, bytes: bytes.into() })
+    }
+}
+
+pub struct Store {
+    pub journal: Journal,
+    process: ServerProcess,
+    archives: TableCache<ArchiveRecord>,
+    /// Entries are never removed, because a seal must last as long as the process.
+    branches: RwLock<BTreeMap<BranchId, Arc<Branch>>>,
+}
+
+impl Store {
+    /// `archives` must have been loaded after the previous process ended, so that it covers all that was trimmed.
+    pub fn open(directory: PathBuf, max_bytes: u64, archives: TableCache<ArchiveRecord>) -> Result<Self> {
+        let context = format!("opening the journal in {}", directory.display());
+        let journal = Journal::open(directory, max_bytes).add_context(|| &context)?;
+        let identity = LogServerIdentity { disk: journal.get_disk_identity(), process: rand::random() };
+        let process = ServerProcess { identity, started_at: BootTime::now() };
+        let store = Self { journal, process, archives, branches: RwLock::default() };
+        let insert_chunk = |epoch: EpochKey, chunk| {
+            store.open_branch(epoch.branch).replicas.lock().open_replica(epoch, Lsn::ZERO).insert_chunk(chunk);
+        };
+        store.journal.replay_segments(insert_chunk).add_context(|| &context)?;
+        Ok(store)
+    }
+
+    pub fn get_identity(&self) -> LogServerIdentity {
+        self.process.identity
+    }
+
+    pub fn open_branch(&self, id: BranchId) -> Arc<Branch> {
+        if let Some(branch) = self.branches.read().get(&id) {
+            return branch.clone();
+        }
+        let archived = self.archives.get_record(&id).map(|archive| archive.end).unwrap_or_default();
+        let replicas = Mutex::new(BranchReplicas::new(self.process, archived));
+        let branch = Arc::new(Branch { replicas, changed: Condvar::new(), decoded: Mutex::default() });
+        self.branches.write().entry(id).or_insert(branch).clone()
+    }
+
+    /// Returns the branches that have a replica here.
+    pub fn list_branches(&self) -> Vec<(BranchId, Arc<Branch>)> {
+        let branches = self.branches.read();
+        let populated = branches.iter().filter(|(_, branch)| branch.replicas.lock().has_replicas());
+        populated.map(|(id, branch)| (*id, branch.clone())).collect()
+    }
+
+    /// Makes chunks of `branch` durable and adds them to their replicas. An error marks those replicas as damaged.
+    pub fn store_chunks(&self, branch: &Branch, chunks: &[(EpochKey, &Chunk)]) -> Result<()> {
+        let result = self.journal.store_chunks(chunks);
+        let mut replicas = branch.replicas.lock();
+        match result {
+            Ok(stored_chunks) => {
+                for ((epoch, _), chunk) in chunks.iter().zip(stored_chunks) {
+                    replicas.open_replica(*epoch, Lsn::ZERO).insert_chunk(chunk);
+                }
+                Ok(())
+            }
+            Err(error) => {
+                chunks.iter().for_each(|(epoch, _)| replicas.open_replica(*epoch, Lsn::ZERO).mark_damaged());
+                Err(error)
+            }
+        }
+    }
+}

@@ -1,0 +1,232 @@
+//! Log servers behind proxies that a test can pause, with metadata and objects in memory.
+
+use std::net::TcpListener;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use branchline_metadata::Metadata;
+use branchline_metadata::records::{ComputeRecord, ComputeSpec, Epoch, LogRecord, NodeRecord, NodeRole};
+use branchline_node::{Listeners, NodeContext};
+use branchline_rpc::RpcClient;
+use branchline_types::{BranchId, ComputeId, DatabaseId, ErrorKind, NodeName, Result, Secret, Timestamp};
+use object_store::memory::InMemory;
+use tempfile::TempDir;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
+use tokio::sync::watch;
+use tokio::task::JoinSet;
+use tokio_util::task::AbortOnDropHandle;
+
+use super::workload::{Observer, SEGMENT_SIZE, START, TestWriter};
+use crate::{Config, LogClient, LogWriter, run_service};
+
+const TEST_TIMEOUT: Duration = Duration::from_secs(60);
+
+pub async fn limit_time<T>(future: impl Future<Output = T>) -> T {
+    tokio::time::timeout(TEST_TIMEOUT, future).await.expect("the operation timed out")
+}
+
+pub async fn wait_until(mut is_done: impl AsyncFnMut() -> bool) {
+    limit_time(async {
+        while !is_done().await {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    })
+    .await;
+}
+
+async fn copy_unless_paused(
+    mut input: OwnedReadHalf,
+    mut output: OwnedWriteHalf,
+    mut is_paused: watch::Receiver<bool>,
+) {
+    let mut buffer = vec![0; 256 << 10];
+    while let Ok(length @ 1..) = input.read(&mut buffer).await
+        && is_paused.wait_for(|is_paused| !is_paused).await.is_ok()
+        && output.write_all(&buffer[..length]).await.is_ok()
+    {}
+}
+
+async fn run_proxy(listener: tokio::net::TcpListener, target: String, is_paused: watch::Receiver<bool>) {
+    let mut copies = JoinSet::new();
+    while let Ok((client, _)) = listener.accept().await
+        && let Ok(server) = tokio::net::TcpStream::connect(&target).await
+    {
+        client.set_nodelay(true).and(server.set_nodelay(true)).unwrap();
+        let ((client_input, client_output), (server_input, server_output)) = (client.into_split(), server.into_split());
+        copies.spawn(copy_unless_paused(client_input, server_output, is_paused.clone()));
+        copies.spawn(copy_unless_paused(server_input, client_output, is_paused.clone()));
+    }
+}
+
+struct Server {
+    is_paused: watch::Sender<bool>,
+    task: AbortOnDropHandle<Result<()>>,
+}
+
+pub struct Cluster {
+    pub context: NodeContext,
+    pub client: LogClient,
+    pub config: Config,
+    servers: Vec<Option<Server>>,
+    directory: TempDir,
+}
+
+pub fn format_server_name(index: usize) -> NodeName {
+    NodeName(format!("log-{index}"))
+}
+
+impl Cluster {
+    pub async fn start(server_count: usize) -> Self {
+        Self::start_with(server_count, Config::default(), Metadata::create_in_memory()).await
+    }
+
+    pub async fn start_with(server_count: usize, config: Config, metadata: Metadata) -> Self {
+        let (directory, cluster_secret) = (TempDir::new().unwrap(), Secret::new("test"));
+        let context = NodeContext {
+            name: "client".into(),
+            role: NodeRole::LogServer,
+            failure_domain: String::new(),
+            control_address: String::new(),
+            data_address: String::new(),
+            data_directory: directory.path().into(),
+            rpc: RpcClient::new(&cluster_secret),
+            cluster_secret,
+            metadata,
+            objects: Arc::new(InMemory::new()),
+            metrics: Arc::default(),
+        };
+        let client = LogClient::start(&context).await.unwrap();
+        let mut cluster = Self { context, client, config, servers: Vec::new(), directory };
+        cluster.servers.resize_with(server_count, || None);
+        for index in 0..server_count {
+            cluster.start_server(index).await;
+        }
+        cluster
+    }
+
+    pub fn get_directory(&self, index: usize) -> PathBuf {
+        self.directory.path().join(format_server_name(index).0)
+    }
+
+    /// Threads of a stopped server can hold its directory for a moment, so this retries.
+    pub async fn start_server(&mut self, index: usize) {
+        let bind_listener = || TcpListener::bind("127.0.0.1:0").unwrap();
+        let name = format_server_name(index);
+        loop {
+            let proxy = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+            let listeners = Listeners { control: bind_listener(), data: bind_listener() };
+            let (address, target) =
+                (proxy.local_addr().unwrap().to_string(), listeners.data.local_addr().unwrap().to_string());
+            let context = NodeContext {
+                name: name.clone(),
+                failure_domain: name.0.clone(),
+                data_address: address.clone(),
+                data_directory: self.get_directory(index),
+                metrics: Arc::default(),
+                ..self.context.clone()
+            };
+            let ((is_paused, receiver), config) = (watch::channel(false), self.config.clone());
+            let mut task = AbortOnDropHandle::new(tokio::spawn(async move {
+                tokio::select! {
+                    result = run_service(context, listeners, config) => result,
+                    () = run_proxy(proxy, target, receiver) => Ok(()),
+                }
+            }));
+            let registration = self
+                .client
+                .get_nodes()
+                .wait_until(|nodes| nodes.get_record(&name).filter(|node| node.data_address == address));
+            tokio::select! {
+                _ = limit_time(registration) => return self.servers[index] = Some(Server { is_paused, task }),
+                result = &mut task => assert_eq!(result.unwrap().unwrap_err().kind, ErrorKind::Refused),
+            }
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+    }
+
+    pub async fn stop_server(&mut self, index: usize) {
+        let server = self.servers[index].take().expect("the server runs");
+        server.task.abort();
+        assert!(server.task.await.is_err(), "the server ended by itself");
+        let journal = std::fs::File::open(self.get_directory(index).join("journal")).unwrap();
+        wait_until(async || journal.try_lock().is_ok()).await;
+    }
+
+    pub async fn restart_server(&mut self, index: usize) {
+        self.stop_server(index).await;
+        self.start_server(index).await;
+    }
+
+    pub async fn erase_server(&mut self, index: usize) {
+        self.stop_server(index).await;
+        std::fs::remove_dir_all(self.get_directory(index)).unwrap();
+        self.start_server(index).await;
+    }
+
+    pub fn set_paused(&self, index: usize, is_paused: bool) {
+        self.servers[index].as_ref().expect("the server runs").is_paused.send_replace(is_paused);
+    }
+
+    pub async fn drain_server(&self, index: usize) {
+        let set_draining = |node: &mut NodeRecord| {
+            node.is_draining = true;
+            Ok(())
+        };
+        self.context.metadata.update_record(&format_server_name(index), set_draining).await.unwrap();
+    }
+
+    pub async fn create_branch(&self) -> BranchId {
+        let branch = BranchId::new(DatabaseId(1), rand::random());
+        let log = LogRecord::new(branch, START, SEGMENT_SIZE.get_byte_count() as u32, Timestamp(0));
+        self.context.metadata.put_record(&log).await.unwrap();
+        branch
+    }
+
+    pub async fn get_log(&self, branch: BranchId) -> LogRecord {
+        self.context.metadata.get_required::<LogRecord>(&branch).await.unwrap().value
+    }
+
+    pub async fn get_open_epoch(&self, branch: BranchId) -> Epoch {
+        self.get_log(branch).await.get_open_epoch().expect("an epoch is open").clone()
+    }
+
+    /// Returns the server indexes of the open epoch's replicas.
+    pub async fn list_members(&self, branch: BranchId) -> Vec<usize> {
+        let find_index =
+            |node: NodeName| (0..self.servers.len()).find(|&index| format_server_name(index) == node).unwrap();
+        self.get_open_epoch(branch).await.replicas.into_iter().map(|replica| find_index(replica.node)).collect()
+    }
+
+    pub async fn assign_compute(&self, branch: BranchId) -> ComputeId {
+        let id = ComputeId(rand::random());
+        let primary = ComputeSpec { id, node: self.context.name.clone(), postgres_directory: None };
+        self.context.metadata.put_record(&ComputeRecord { branch, primary, replacement: None }).await.unwrap();
+        id
+    }
+
+    pub async fn try_open_writer(&self, branch: BranchId) -> Result<TestWriter> {
+        let (compute, observer) = (self.assign_compute(branch).await, Arc::new(Observer::default()));
+        let writer = LogWriter::open(&self.client, branch, compute, observer.clone()).await?;
+        Ok(TestWriter::new(writer, observer))
+    }
+
+    pub async fn open_writer(&self, branch: BranchId) -> TestWriter {
+        limit_time(async {
+            loop {
+                match self.try_open_writer(branch).await {
+                    Ok(writer) => return writer,
+                    Err(error) => assert!(error.is_retryable(), "{error}"),
+                }
+            }
+        })
+        .await
+    }
+
+    /// Checks that the branch's log begins with `expected`.
+    pub async fn verify_wal(&self, branch: BranchId, expected: &[u8]) {
+        let wal = limit_time(self.client.read_wal(branch, START.lsn..START.lsn + expected.len() as u64)).await.unwrap();
+        assert!(wal == expected, "the log differs from the WAL that was committed");
+    }
+}
