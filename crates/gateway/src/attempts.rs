@@ -1,0 +1,91 @@
+//! Waits for a route's server on behalf of a client, with one deadline for all attempts.
+
+use std::time::Duration;
+
+use branchline_types::Error;
+use tokio::time::{Instant, sleep, timeout_at};
+
+use crate::Gateway;
+use crate::directory::{Route, Target};
+use crate::protocol::{SqlError, SqlResult, sqlstate};
+
+const MIN_RETRY_DELAY: Duration = Duration::from_millis(2);
+const MAX_RETRY_DELAY: Duration = Duration::from_millis(250);
+
+pub struct Attempts<'a> {
+    gateway: &'a Gateway,
+    route: &'a Route,
+    deadline: Instant,
+    retry_delay: Duration,
+    last_error: Option<SqlError>,
+}
+
+impl Gateway {
+    pub(crate) fn start_attempts<'a>(&'a self, route: &'a Route) -> Attempts<'a> {
+        let deadline = Instant::now() + self.get_server_timeout();
+        Attempts { gateway: self, route, deadline, retry_delay: MIN_RETRY_DELAY, last_error: None }
+    }
+
+    /// Runs `attempt` for as long as `target` is the route's, because its server may be hung.
+    pub(crate) async fn run_attempt<T>(
+        &self,
+        route: &Route,
+        target: &Target,
+        attempt: impl Future<Output = SqlResult<T>>,
+    ) -> SqlResult<T> {
+        let reason = tokio::select! {
+            biased;
+            result = attempt => return result,
+            () = self.directory.wait_for_other_target(route, Some(target)) => "the route changed",
+            () = sleep(self.get_server_timeout()) => "the server does not answer",
+        };
+        Err(Error::unavailable(reason).into())
+    }
+
+    fn get_server_timeout(&self) -> Duration {
+        Duration::from_secs(self.config.server_timeout_seconds.into())
+    }
+}
+
+impl Attempts<'_> {
+    pub fn record_failure(&mut self, error: SqlError) {
+        self.last_error = Some(error);
+    }
+
+    /// Returns the target to try next. If the branch has no server, it starts one.
+    pub async fn wait_for_target(&mut self) -> SqlResult<Target> {
+        timeout_at(self.deadline, self.find_next_target()).await.unwrap_or_else(|_| {
+            let cause = self.last_error.as_ref().map_or("no controller answered".to_owned(), SqlError::to_string);
+            let message = format!("no server was available within {:?}: {cause}", self.gateway.get_server_timeout());
+            Err(SqlError::create_fatal(sqlstate::CANNOT_CONNECT_NOW, message))
+        })
+    }
+
+    async fn find_next_target(&mut self) -> SqlResult<Target> {
+        let directory = &self.gateway.directory;
+        let mut target = directory.find_target(self.route)?;
+        loop {
+            if self.last_error.is_some() {
+                let delay = sleep(self.retry_delay);
+                self.retry_delay = MAX_RETRY_DELAY.min(self.retry_delay * 2);
+                tokio::select! {
+                    () = delay => {}
+                    () = directory.wait_for_other_target(self.route, target.as_ref()) => {}
+                }
+                target = directory.find_target(self.route)?;
+            }
+            if let Some(target) = target {
+                return Ok(target);
+            }
+            // The watch can show the server before the controller answers.
+            tokio::select! {
+                requested = directory.request_server(self.route) => match requested {
+                    Ok(()) => self.record_failure(Error::unavailable("the branch's server is starting").into()),
+                    Err(error) if error.is_retryable() => self.record_failure(error.into()),
+                    Err(error) => return Err(error.into()),
+                },
+                () = directory.wait_for_other_target(self.route, None) => target = directory.find_target(self.route)?,
+            }
+        }
+    }
+}

@@ -1,0 +1,53 @@
+//! The operator's settings.
+
+use std::num::NonZeroUsize;
+use std::path::PathBuf;
+
+use serde::Deserialize;
+
+#[derive(Clone, Debug, Deserialize, clap::Args)]
+#[group(skip)]
+#[serde(default, deny_unknown_fields)]
+pub struct Config {
+    /// PEM certificate chain for clients' TLS.
+    #[arg(long, value_name = "FILE")]
+    pub client_tls_certificate_file: Option<PathBuf>,
+    /// PEM private key of that certificate.
+    #[arg(long, value_name = "FILE")]
+    pub client_tls_key_file: Option<PathBuf>,
+    /// Accept clients of other machines without TLS. It is off because their queries and results are then readable on
+    /// the network. Turn it on behind a proxy that ends TLS, or on a network that is already encrypted.
+    #[arg(long)]
+    pub allow_plaintext: bool,
+    /// Most client connections at one time.
+    #[arg(long, default_value_t = Self::default().max_connections)]
+    pub max_connections: u32,
+    /// Largest protocol message from a client. Messages stream through, so memory does not depend on it.
+    #[arg(long, default_value_t = Self::default().max_message_bytes)]
+    pub max_message_bytes: usize,
+    /// Time for a client to send its startup packet, and again to authenticate.
+    #[arg(long, default_value_t = Self::default().login_timeout_seconds)]
+    pub login_timeout_seconds: u32,
+    /// Time that a client waits for its branch to have a running server.
+    #[arg(long, default_value_t = Self::default().server_timeout_seconds)]
+    pub server_timeout_seconds: u32,
+    /// Threads that forward messages. The default is one for every 8 cores.
+    #[arg(long, default_value_t = Self::default().forwarding_threads)]
+    pub forwarding_threads: NonZeroUsize,
+}
+
+impl Default for Config {
+    fn default() -> Self {
+        let core_count = std::thread::available_parallelism().unwrap_or(NonZeroUsize::MIN);
+        Self {
+            client_tls_certificate_file: None,
+            client_tls_key_file: None,
+            allow_plaintext: false,
+            max_connections: 10_000,
+            max_message_bytes: 1 << 30,
+            login_timeout_seconds: 15,
+            server_timeout_seconds: 60,
+            forwarding_threads: core_count.div_ceil(NonZeroUsize::new(8).expect("8 is not zero")),
+        }
+    }
+}

@@ -1,0 +1,100 @@
+//! The gateway: a PostgreSQL protocol proxy that gives each branch and endpoint a stable address.
+//!
+//! It authenticates a client with SCRAM, opens one backend for it on the route's server, and forwards messages. When the
+//! route or the server changes, it moves the connection between two transactions. It guarantees that:
+//!
+//! - a transaction runs on one backend;
+//! - a request is sent again only after a server has refused it without executing it;
+//! - settings, the role, prepared statements and `LISTEN` registrations move with the connection, and state that cannot
+//!   move ends the connection with SQLSTATE 57P01.
+//!
+//! A connection passes through `listener`, `startup`, `login` and `session`, which alternates between `relay` and
+//! moving. `directory` finds servers, `state` captures and restores, and `control` serves the calls of a swap.
+//!
+//! ```
+//! use branchline_gateway::RouteName;
+//!
+//! let route = RouteName::Endpoint { database: "shop".into(), endpoint: "reads".into() };
+//! let uri = format!("postgresql://app@127.0.0.1:5432/postgres?{}", route.format_uri_query());
+//! assert!(uri.ends_with("?options=-c%20branchline.endpoint%3Dshop%2Freads"));
+//! ```
+
+mod attempts;
+mod backend;
+mod config;
+mod control;
+mod directory;
+mod listener;
+mod login;
+mod metrics;
+mod peer;
+mod protocol;
+mod registry;
+mod relay;
+mod route;
+mod scram;
+mod session;
+mod sql_text;
+mod startup;
+mod state;
+mod tls;
+mod tracker;
+
+use std::sync::Arc;
+
+use branchline_node::{Listeners, NodeContext};
+use branchline_types::{Error, Result};
+pub use config::Config;
+pub use route::RouteName;
+use tokio::sync::Semaphore;
+
+/// Opening every spare backend at once would take CPU from the server that still carries the traffic.
+const MAX_CONCURRENT_PREPARATIONS: usize = 4;
+
+/// What all connections and control calls share.
+struct Gateway {
+    config: Config,
+    tls: Option<tls::ClientTls>,
+    /// Derives the SCRAM salts of absent roles, which are then the same on every gateway.
+    salt_key: [u8; 32],
+    directory: directory::Directory,
+    registry: registry::Registry,
+    swaps: control::SwapTable,
+    connection_permits: Semaphore,
+    preparation_permits: Semaphore,
+    metrics: metrics::Metrics,
+}
+
+pub async fn run_service(context: NodeContext, listeners: Listeners, config: Config) -> Result<()> {
+    let tls = match (&config.client_tls_certificate_file, &config.client_tls_key_file) {
+        (Some(certificate_file), Some(key_file)) => Some(tls::ClientTls::load(certificate_file, key_file)?),
+        (None, None) if config.allow_plaintext || listeners.data.local_addr()?.ip().is_loopback() => None,
+        _ => {
+            return Err(Error::invalid_input(
+                "the gateway needs client_tls_certificate_file and client_tls_key_file, or neither with a loopback \
+                 address or allow_plaintext",
+            ));
+        }
+    };
+    let directory = directory::Directory::load(&context).await?;
+    let gateway = Arc::new(Gateway {
+        tls,
+        salt_key: blake3::derive_key(
+            "branchline absent role salt v1",
+            context.cluster_secret.expose_value().as_bytes(),
+        ),
+        directory,
+        registry: Default::default(),
+        swaps: Default::default(),
+        connection_permits: Semaphore::new(config.max_connections as usize),
+        preparation_permits: Semaphore::new(MAX_CONCURRENT_PREPARATIONS),
+        metrics: metrics::Metrics::register_in(&mut context.metrics.lock()),
+        config,
+    });
+    let routes = control::build_router(gateway.clone()).into_routes(&context.cluster_secret);
+    tokio::select! {
+        result = context.serve_control(listeners.control, routes) => result,
+        result = gateway.accept_clients(listeners.data) => result,
+        () = gateway.directory.follow_changes(|database| gateway.registry.signal_sessions(database)) => Ok(()),
+    }
+}

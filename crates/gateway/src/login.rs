@@ -1,0 +1,188 @@
+//! Takes a client from its first byte to a session: it finds the server, authenticates, and opens the first backend.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use branchline_types::Error;
+use tokio::net::TcpStream;
+use tokio::time::timeout;
+
+use crate::Gateway;
+use crate::backend::{Backend, Login};
+use crate::directory::{Route, Target};
+use crate::peer::{Peer, configure_socket};
+use crate::protocol::{Fields, Messages, SqlError, SqlResult, authentication, request, response, sqlstate};
+use crate::registry::{SessionHandle, TransactionTimes};
+use crate::relay::Relay;
+use crate::route::{RouteName, StartupParameters};
+use crate::scram::{self, RoleKeys, ServerExchange, Verifier};
+use crate::session::Session;
+use crate::startup::{FirstRequest, Negotiated, Startup, negotiate_stream};
+
+const MAX_AUTHENTICATION_BYTES: usize = 2048;
+const ERROR_DELIVERY_TIMEOUT: Duration = Duration::from_secs(5);
+
+fn get_parameter(parameters: &StartupParameters, name: &str) -> Option<String> {
+    let (_, value) = parameters.iter().find(|(found, _)| found == name.as_bytes())?;
+    Some(String::from_utf8_lossy(value).into_owned())
+}
+
+fn is_replication(parameters: &StartupParameters) -> bool {
+    let is_off = |value: String| value.starts_with(['f', 'n', '0']) || value.starts_with("of");
+    get_parameter(parameters, "replication").is_some_and(|value| !is_off(value.to_lowercase()))
+}
+
+async fn receive_sasl_response(client: &mut Peer) -> SqlResult<Vec<u8>> {
+    match client.receive_message(MAX_AUTHENTICATION_BYTES).await? {
+        (request::SASL_RESPONSE, body) => Ok(body),
+        _ => Err(SqlError::create_protocol_violation("expected a SASL response")),
+    }
+}
+
+impl Gateway {
+    fn get_login_timeout(&self) -> Duration {
+        Duration::from_secs(self.config.login_timeout_seconds.into())
+    }
+
+    pub(crate) async fn serve_socket(self: &Arc<Self>, socket: TcpStream, address: SocketAddr) {
+        let negotiation = async {
+            configure_socket(&socket)?;
+            negotiate_stream(socket, self.tls.as_ref()).await
+        };
+        let Ok(Ok(Negotiated { stream, is_encrypted, request })) = timeout(self.get_login_timeout(), negotiation).await
+        else {
+            return;
+        };
+        let mut relay = Relay::new(Peer::new(stream), self.config.max_message_bytes);
+        let is_private = is_encrypted || address.ip().to_canonical().is_loopback() || self.config.allow_plaintext;
+        let error = match request {
+            Ok(FirstRequest::Cancel { key }) => return self.forward_cancel(&key).await,
+            Ok(FirstRequest::Startup(_)) if !is_private => SqlError::create_fatal(
+                sqlstate::INVALID_AUTHORIZATION,
+                "TLS is required: connect with sslmode=verify-full",
+            ),
+            Ok(FirstRequest::Startup(startup)) => {
+                match self.run_session(&mut relay, address, startup, is_encrypted).await {
+                    Ok(()) => return,
+                    Err(error) => error,
+                }
+            }
+            Err(error) => error,
+        };
+        tracing::debug!(client = %address, %error, "ending a connection");
+        if !relay.is_mid_response {
+            drop(timeout(ERROR_DELIVERY_TIMEOUT, relay.client.close_with_error(&error)).await);
+        }
+    }
+
+    async fn forward_cancel(&self, key: &[u8]) {
+        if let Some(target) = self.registry.find_cancel_target(key).filter(|target| !target.key.is_empty()) {
+            drop(timeout(self.get_login_timeout(), target.send_cancel()).await);
+        }
+    }
+
+    async fn run_session(
+        self: &Arc<Self>,
+        relay: &mut Relay,
+        client_address: SocketAddr,
+        Startup { mut parameters, has_long_cancel_key, negotiation }: Startup,
+        is_encrypted: bool,
+    ) -> SqlResult<()> {
+        let _permit = self.connection_permits.try_acquire().map_err(|_| {
+            self.metrics.refused_connections.inc();
+            let message = format!("the gateway already has max_connections={} clients", self.config.max_connections);
+            SqlError::create_fatal(sqlstate::TOO_MANY_CONNECTIONS, message)
+        })?;
+        relay.client.send_messages(&negotiation).await?;
+        let route_name = RouteName::extract_from(&mut parameters)?;
+        let role = get_parameter(&parameters, "user").filter(|role| !role.is_empty());
+        let role = role.ok_or_else(|| Error::invalid_input("the startup packet names no user"))?;
+        let route = self.directory.resolve_name(&route_name).await?;
+
+        let verifier = self.fetch_verifier(&route, &role).await?;
+        let binding = self.tls.as_ref().filter(|_| is_encrypted).and_then(|tls| tls.channel_binding.as_deref());
+        let authentication =
+            timeout(self.get_login_timeout(), authenticate_client(&mut relay.client, verifier, binding));
+        let timeout_error = |_| SqlError::create_protocol_violation("authentication timed out");
+        let Some((keys, server_final)) = authentication.await.map_err(timeout_error)?? else {
+            self.metrics.authentication_failures.inc();
+            tracing::info!(client = %client_address, role, route = %route_name, "authentication failed");
+            let message = format!("password authentication failed for user {role:?}");
+            return Err(SqlError::create_fatal(sqlstate::INVALID_PASSWORD, message));
+        };
+        let mut messages = Messages::default();
+        messages.put_authentication(authentication::SASL_FINAL, server_final.as_bytes());
+        relay.client.send_messages(messages.put_authentication(authentication::OK, &[])).await?;
+
+        let login = Login { parameters, keys };
+        let mut backend = self.run_with_retries(&route, |target| Backend::open(target, &login)).await?;
+        let handle = Arc::new(SessionHandle {
+            route,
+            client_address,
+            role,
+            application_name: get_parameter(&login.parameters, "application_name").unwrap_or_default(),
+            is_replication: is_replication(&login.parameters),
+            signal: Default::default(),
+            times: TransactionTimes::new(),
+            progress: Default::default(),
+        });
+        // The process ID is the first backend's, so tools can look it up in `pg_stat_activity`.
+        let secret = &rand::random::<[u8; 32]>()[..if has_long_cancel_key { 32 } else { 4 }];
+        let cancel_key = [&backend.cancel_target.get_pid().to_be_bytes(), secret].concat();
+        let mut messages = std::mem::take(&mut backend.undelivered);
+        for (name, value) in &backend.parameters {
+            messages.put_parameter_status(name, value);
+        }
+        messages
+            .put_message(response::BACKEND_KEY_DATA, &[&cancel_key])
+            .put_message(response::READY_FOR_QUERY, &[b"I"]);
+        let _registration = self.registry.register_session(cancel_key, handle.clone());
+        relay.client.send_messages(&messages).await?;
+        relay.start_tracking();
+        Session::new(self, &handle, login, relay).serve_client(backend).await
+    }
+
+    async fn run_with_retries<T, F: Future<Output = SqlResult<T>>>(
+        &self,
+        route: &Route,
+        start_attempt: impl Fn(Target) -> F,
+    ) -> SqlResult<T> {
+        let mut attempts = self.start_attempts(route);
+        loop {
+            let target = attempts.wait_for_target().await?;
+            match self.run_attempt(route, &target, start_attempt(target.clone())).await {
+                Err(error) if error.is_transient() => attempts.record_failure(error),
+                result => return result,
+            }
+        }
+    }
+
+    async fn fetch_verifier(&self, route: &Route, role: &str) -> SqlResult<Verifier> {
+        let fetch = |target: Target| async move { Ok(self.directory.fetch_verifier(target.branch, role).await?) };
+        let verifier = self.run_with_retries(route, fetch).await?;
+        Ok(verifier.and_then(|text| Verifier::parse_text(text.expose_value())).unwrap_or_else(|| {
+            let salt = blake3::keyed_hash(&self.salt_key, format!("{}/{role}", route.get_database()).as_bytes());
+            Verifier::create_unmatchable(&salt.as_bytes()[..16])
+        }))
+    }
+}
+
+/// Returns the keys and the last SCRAM message, or `None` for a wrong password.
+async fn authenticate_client(
+    client: &mut Peer,
+    verifier: Verifier,
+    binding: Option<&[u8]>,
+) -> SqlResult<Option<(RoleKeys, String)>> {
+    let mechanisms = binding.map(|_| scram::MECHANISM_WITH_BINDING).into_iter().chain([scram::MECHANISM, ""]);
+    let mechanisms: String = mechanisms.flat_map(|name| [name, "\0"]).collect();
+    client.send_messages(Messages::default().put_authentication(authentication::SASL, mechanisms.as_bytes())).await?;
+    let initial_response = receive_sasl_response(client).await?;
+    let mut fields = Fields(&initial_response);
+    let (mechanism, length) = (fields.take_string()?, fields.take_u32()?);
+    let (exchange, first) = ServerExchange::start(verifier, binding, mechanism, fields.take_bytes(length as usize)?)?;
+    client
+        .send_messages(Messages::default().put_authentication(authentication::SASL_CONTINUE, first.as_bytes()))
+        .await?;
+    exchange.verify_proof(&receive_sasl_response(client).await?)
+}

@@ -1,0 +1,46 @@
+//! Prometheus metrics. None is updated for each message.
+
+use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::gauge::Gauge;
+use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
+use prometheus_client::registry::{Metric, Registry};
+
+pub struct Metrics {
+    pub open_connections: Gauge,
+    pub accepted_connections: Counter,
+    pub refused_connections: Counter,
+    pub authentication_failures: Counter,
+    pub move_seconds: Histogram,
+    pub failed_moves: Counter,
+    pub resent_batches: Counter,
+    pub expired_holds: Counter,
+}
+
+fn register_metric<M: Metric + Clone>(registry: &mut Registry, name: &str, help: &str, metric: M) -> M {
+    registry.register(format!("branchline_gateway_{name}"), help, metric.clone());
+    metric
+}
+
+impl Metrics {
+    pub fn register_in(registry: &mut Registry) -> Self {
+        let mut register_counter = |name, help| register_metric(registry, name, help, Counter::default());
+        Self {
+            accepted_connections: register_counter("accepted_connections", "Client connections accepted"),
+            refused_connections: register_counter("refused_connections", "Client connections over max_connections"),
+            authentication_failures: register_counter(
+                "authentication_failures",
+                "Logins with a wrong role or password",
+            ),
+            failed_moves: register_counter("failed_moves", "Connections ended because they could not move"),
+            resent_batches: register_counter("resent_batches", "Requests sent again after a stale route was refused"),
+            expired_holds: register_counter("expired_holds", "Holds that ended without a call from their swap"),
+            open_connections: register_metric(registry, "open_connections", "Client connections", Gauge::default()),
+            move_seconds: register_metric(
+                registry,
+                "move_seconds",
+                "Time to attach a connection to its new backend",
+                Histogram::new(exponential_buckets(0.000_1, 4.0, 9)),
+            ),
+        }
+    }
+}

@@ -1,0 +1,249 @@
+//! A socket with the buffer of the bytes that it has received.
+//!
+//! Forwarding writes to the other socket straight from this buffer, so a message is neither copied nor allocated.
+
+use std::future::poll_fn;
+use std::io;
+use std::pin::Pin;
+use std::task::{Context, Poll, ready};
+use std::time::Duration;
+
+use socket2::{SockRef, TcpKeepalive};
+use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf};
+use tokio::net::TcpStream;
+
+use crate::protocol::{HEADER_BYTES, Messages, SqlError, SqlResult, response, sqlstate};
+
+const INITIAL_BUFFER_BYTES: usize = 8 << 10;
+const MAX_BUFFER_BYTES: usize = 128 << 10;
+/// A longer body is inspected only this far, and the rest streams through.
+const MAX_INSPECTED_BYTES: usize = 64 << 10;
+const KEEPALIVE_IDLE_TIME: Duration = Duration::from_secs(30);
+const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(5);
+
+pub trait Stream: AsyncRead + AsyncWrite + Unpin + Send + Sync {}
+
+impl<T: AsyncRead + AsyncWrite + Unpin + Send + Sync> Stream for T {}
+
+pub fn configure_socket(socket: &TcpStream) -> io::Result<()> {
+    socket.set_nodelay(true)?;
+    let keepalive = TcpKeepalive::new().with_time(KEEPALIVE_IDLE_TIME).with_interval(KEEPALIVE_INTERVAL);
+    SockRef::from(socket).set_tcp_keepalive(&keepalive)
+}
+
+/// The start of a received message.
+#[derive(Clone, Copy)]
+pub struct MessageView<'a> {
+    pub tag: u8,
+    /// The first `MAX_INSPECTED_BYTES` of the body.
+    pub body: &'a [u8],
+    /// Includes the header.
+    pub size: usize,
+}
+
+impl MessageView<'_> {
+    pub fn is_whole(&self) -> bool {
+        HEADER_BYTES + self.body.len() == self.size
+    }
+}
+
+/// Positions are offsets in the received stream, and `base <= forwarded <= min(accepted, received)`.
+pub struct Peer {
+    stream: Box<dyn Stream>,
+    buffer: Vec<u8>,
+    /// The position of `buffer[0]`.
+    base: u64,
+    /// Earlier bytes were written to the other peer, or consumed by the gateway.
+    forwarded: u64,
+    /// The end of the last message that may be forwarded. It exceeds `received` while a long message streams through.
+    accepted: u64,
+    received: u64,
+    /// A TLS stream can hold written bytes until it is flushed.
+    is_flush_pending: bool,
+}
+
+impl Peer {
+    pub fn new(stream: Box<dyn Stream>) -> Self {
+        let buffer = vec![0; INITIAL_BUFFER_BYTES];
+        Self { stream, buffer, base: 0, forwarded: 0, accepted: 0, received: 0, is_flush_pending: false }
+    }
+
+    fn get_bytes(&self, start: u64, end: u64) -> &[u8] {
+        &self.buffer[(start - self.base) as usize..(end - self.base) as usize]
+    }
+
+    pub fn get_accepted_position(&self) -> u64 {
+        self.accepted
+    }
+
+    pub fn get_forwarded_position(&self) -> u64 {
+        self.forwarded
+    }
+
+    pub fn is_forwarded(&self) -> bool {
+        self.forwarded == self.accepted
+    }
+
+    pub fn has_unaccepted_bytes(&self) -> bool {
+        self.received > self.accepted
+    }
+
+    /// Returns the forwarded bytes from `position` on, if the buffer still holds them.
+    pub fn get_retained_bytes(&self, position: u64) -> Option<&[u8]> {
+        (position >= self.base).then(|| self.get_bytes(position, self.forwarded))
+    }
+
+    /// Makes the messages from `position` on unread again.
+    pub fn rewind_to(&mut self, position: u64) {
+        assert!(position >= self.base, "position {position} precedes the buffer at {}", self.base);
+        self.accepted = position;
+        self.forwarded = self.forwarded.min(position);
+    }
+
+    /// Returns the first message that is not accepted, once its inspected part has arrived.
+    #[inline]
+    pub fn peek_message(&self) -> SqlResult<Option<MessageView<'_>>> {
+        if self.has_unaccepted_bytes() { split_message(self.get_bytes(self.accepted, self.received)) } else { Ok(None) }
+    }
+
+    pub fn accept_message(&mut self, size: usize) {
+        self.accepted += size as u64;
+    }
+
+    /// Frees the end of the buffer. Bytes from `retained_position` on stay for as long as they fit.
+    fn reclaim_space(&mut self, retained_position: u64) {
+        let is_full = |peer: &Self| (peer.received - peer.base) as usize == peer.buffer.len();
+        let kept_position = retained_position.clamp(self.base, self.forwarded);
+        if kept_position == self.received && !is_full(self) {
+            self.base = self.received;
+        } else if is_full(self) {
+            let can_grow = self.buffer.len() < MAX_BUFFER_BYTES;
+            let new_base = if kept_position > self.base || can_grow { kept_position } else { self.forwarded };
+            self.buffer.copy_within((new_base - self.base) as usize.., 0);
+            if can_grow && (self.base == new_base || new_base == self.received) {
+                self.buffer.resize(self.buffer.len() * 2, 0);
+            }
+            self.base = new_base;
+        }
+    }
+
+    /// Reads once. With a full buffer it is pending without a wakeup, and the caller must forward bytes first.
+    #[inline]
+    pub fn poll_receive(&mut self, context: &mut Context<'_>, retained_position: u64) -> Poll<io::Result<()>> {
+        self.reclaim_space(retained_position);
+        let mut space = ReadBuf::new(&mut self.buffer[(self.received - self.base) as usize..]);
+        if space.remaining() == 0 {
+            return Poll::Pending;
+        }
+        ready!(Pin::new(&mut self.stream).poll_read(context, &mut space))?;
+        if space.filled().is_empty() {
+            return Poll::Ready(Err(io::Error::new(io::ErrorKind::UnexpectedEof, "the connection was closed")));
+        }
+        self.received += space.filled().len() as u64;
+        Poll::Ready(Ok(()))
+    }
+
+    /// Writes the accepted bytes that have arrived to `destination`.
+    #[inline]
+    pub fn poll_forward(&mut self, context: &mut Context<'_>, destination: &mut Peer) -> Poll<io::Result<()>> {
+        let end = self.accepted.min(self.received);
+        while self.forwarded < end {
+            let bytes = self.get_bytes(self.forwarded, end);
+            self.forwarded += ready!(Pin::new(&mut destination.stream).poll_write(context, bytes))? as u64;
+            destination.is_flush_pending = true;
+        }
+        if destination.is_flush_pending {
+            ready!(Pin::new(&mut destination.stream).poll_flush(context))?;
+            destination.is_flush_pending = false;
+        }
+        Poll::Ready(Ok(()))
+    }
+
+    pub async fn receive_bytes(&mut self) -> io::Result<()> {
+        poll_fn(|context| self.poll_receive(context, u64::MAX)).await
+    }
+
+    /// Consumes one message, and returns its tag and body. Every accepted message must have been forwarded.
+    pub async fn receive_message(&mut self, max_bytes: usize) -> SqlResult<(u8, Vec<u8>)> {
+        assert!(self.is_forwarded(), "forwarded={} is not accepted={}", self.forwarded, self.accepted);
+        let (tag, size) = loop {
+            match split_header(self.get_bytes(self.accepted, self.received))? {
+                Some(header) => break header,
+                None => self.receive_bytes().await?,
+            }
+        };
+        if size > max_bytes {
+            let message = format!("a message of {size} bytes exceeds the limit of {max_bytes}");
+            return Err(SqlError::create_fatal(sqlstate::PROGRAM_LIMIT_EXCEEDED, message));
+        }
+        self.forwarded += HEADER_BYTES as u64;
+        self.accept_message(size);
+        let mut body = Vec::new();
+        loop {
+            let end = self.accepted.min(self.received);
+            body.extend(self.get_bytes(self.forwarded, end));
+            self.forwarded = end;
+            if self.is_forwarded() {
+                return Ok((tag, body));
+            }
+            self.receive_bytes().await?;
+        }
+    }
+
+    pub async fn send_messages(&mut self, messages: &Messages) -> io::Result<()> {
+        self.stream.write_all(&messages.0).await?;
+        self.stream.flush().await
+    }
+
+    /// Ends the sending direction only.
+    pub async fn shut_down_writes(&mut self) -> io::Result<()> {
+        self.stream.shutdown().await
+    }
+
+    /// Reads until the peer closes, because closing a socket with unread input resets it, which can discard the error.
+    pub async fn close_with_error(&mut self, error: &SqlError) -> io::Result<()> {
+        self.send_messages(Messages::default().put_message(response::ERROR, &[&error.0])).await?;
+        self.shut_down_writes().await?;
+        tokio::io::copy(&mut self.stream, &mut tokio::io::sink()).await.map(drop)
+    }
+
+    /// Writes `messages` while it consumes one message at a time, so that neither side waits on a full socket buffer.
+    /// `sent_bytes` is the progress of the write across calls.
+    pub async fn exchange_message(
+        &mut self,
+        messages: &Messages,
+        sent_bytes: &mut usize,
+        max_bytes: usize,
+    ) -> SqlResult<(u8, Vec<u8>)> {
+        poll_fn(|context| {
+            while *sent_bytes < messages.0.len() {
+                match Pin::new(&mut self.stream).poll_write(context, &messages.0[*sent_bytes..])? {
+                    Poll::Ready(count) => *sent_bytes += count,
+                    Poll::Pending if self.peek_message()?.is_some() => return Poll::Ready(Ok(())),
+                    Poll::Pending => ready!(self.poll_receive(context, u64::MAX))?,
+                }
+            }
+            Pin::new(&mut self.stream).poll_flush(context).map_err(SqlError::from)
+        })
+        .await?;
+        self.receive_message(max_bytes).await
+    }
+}
+
+/// Returns a message's tag and size.
+#[inline]
+fn split_header(bytes: &[u8]) -> SqlResult<Option<(u8, usize)>> {
+    let Some(&[tag, length @ ..]) = bytes.first_chunk::<HEADER_BYTES>() else { return Ok(None) };
+    match i32::from_be_bytes(length) {
+        length @ 4.. => Ok(Some((tag, length as usize + 1))),
+        length => Err(SqlError::create_protocol_violation(format!("message length {length} is invalid"))),
+    }
+}
+
+/// Returns the message at the start of `bytes`, if they hold its inspected part.
+#[inline]
+pub fn split_message(bytes: &[u8]) -> SqlResult<Option<MessageView<'_>>> {
+    let Some((tag, size)) = split_header(bytes)? else { return Ok(None) };
+    let body = bytes.get(HEADER_BYTES..size.min(HEADER_BYTES + MAX_INSPECTED_BYTES));
+    Ok(body.map(|body| MessageView { tag, body, size }))
+}

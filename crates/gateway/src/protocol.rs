@@ -1,0 +1,241 @@
+//! Encoding and decoding of PostgreSQL protocol messages.
+//!
+//! Text stays in bytes, because it is in the session's client encoding.
+
+use std::fmt::{self, Display};
+
+use branchline_types::{Error, ErrorKind};
+
+/// A tag byte and a big-endian `u32` length that counts itself.
+pub const HEADER_BYTES: usize = 5;
+pub const PROTOCOL_MAJOR_VERSION: u32 = 3;
+pub const CANCEL_REQUEST_CODE: u32 = 80_877_102;
+
+/// Tags of messages that clients send.
+pub mod request {
+    pub const BIND: u8 = b'B';
+    pub const CLOSE: u8 = b'C';
+    pub const COPY_DATA: u8 = b'd';
+    pub const COPY_DONE: u8 = b'c';
+    pub const COPY_FAIL: u8 = b'f';
+    pub const DESCRIBE: u8 = b'D';
+    pub const EXECUTE: u8 = b'E';
+    pub const FLUSH: u8 = b'H';
+    pub const FUNCTION_CALL: u8 = b'F';
+    pub const PARSE: u8 = b'P';
+    pub const QUERY: u8 = b'Q';
+    pub const SASL_RESPONSE: u8 = b'p';
+    pub const SYNC: u8 = b'S';
+    pub const TERMINATE: u8 = b'X';
+}
+
+/// Tags of messages that servers send.
+pub mod response {
+    pub const AUTHENTICATION: u8 = b'R';
+    pub const BACKEND_KEY_DATA: u8 = b'K';
+    pub const BIND_COMPLETE: u8 = b'2';
+    pub const CLOSE_COMPLETE: u8 = b'3';
+    pub const COMMAND_COMPLETE: u8 = b'C';
+    pub const COPY_IN: u8 = b'G';
+    pub const DATA_ROW: u8 = b'D';
+    pub const EMPTY_QUERY: u8 = b'I';
+    pub const ERROR: u8 = b'E';
+    pub const NEGOTIATE_PROTOCOL_VERSION: u8 = b'v';
+    pub const NO_DATA: u8 = b'n';
+    pub const NOTICE: u8 = b'N';
+    pub const NOTIFICATION: u8 = b'A';
+    pub const PARAMETER_DESCRIPTION: u8 = b't';
+    pub const PARAMETER_STATUS: u8 = b'S';
+    pub const PARSE_COMPLETE: u8 = b'1';
+    pub const PORTAL_SUSPENDED: u8 = b's';
+    pub const READY_FOR_QUERY: u8 = b'Z';
+    pub const ROW_DESCRIPTION: u8 = b'T';
+
+    /// Tells whether a backend can send this message for a request that it has not executed.
+    pub fn precedes_execution(tag: u8) -> bool {
+        let descriptions = [PARAMETER_DESCRIPTION, ROW_DESCRIPTION, NO_DATA];
+        let asynchronous = [NOTICE, NOTIFICATION, PARAMETER_STATUS];
+        [descriptions, asynchronous, [PARSE_COMPLETE, BIND_COMPLETE, CLOSE_COMPLETE]].as_flattened().contains(&tag)
+    }
+}
+
+/// Codes of the `AUTHENTICATION` message.
+pub mod authentication {
+    pub const OK: u32 = 0;
+    pub const SASL: u32 = 10;
+    pub const SASL_CONTINUE: u32 = 11;
+    pub const SASL_FINAL: u32 = 12;
+}
+
+pub mod sqlstate {
+    pub const ADMIN_SHUTDOWN: &str = "57P01";
+    pub const CANNOT_CONNECT_NOW: &str = "57P03";
+    pub const CONNECTION_FAILURE: &str = "08006";
+    pub const CRASH_SHUTDOWN: &str = "57P02";
+    pub const FEATURE_NOT_SUPPORTED: &str = "0A000";
+    pub const INVALID_AUTHORIZATION: &str = "28000";
+    pub const INVALID_CATALOG_NAME: &str = "3D000";
+    pub const INVALID_PASSWORD: &str = "28P01";
+    pub const PROTOCOL_VIOLATION: &str = "08P01";
+    pub const PROGRAM_LIMIT_EXCEEDED: &str = "54000";
+    /// The shim refused to start a transaction, because the backend's route version is superseded.
+    pub const STALE_ROUTE: &str = "BL001";
+    pub const TOO_MANY_CONNECTIONS: &str = "53300";
+    pub const TRANSACTION_RESOLUTION_UNKNOWN: &str = "08007";
+    pub const UNDEFINED_PREPARED_STATEMENT: &str = "26000";
+    pub const WARNING: &str = "01000";
+}
+
+pub type SqlResult<T> = Result<T, SqlError>;
+
+/// The body of an `ErrorResponse` or a `NoticeResponse`.
+#[derive(Clone, Debug)]
+pub struct SqlError(pub Vec<u8>);
+
+impl SqlError {
+    pub fn new(severity: &str, code: &str, message: impl Display) -> Self {
+        let message = message.to_string().replace('\0', " ");
+        Self(format!("S{severity}\0V{severity}\0C{code}\0M{message}\0\0").into_bytes())
+    }
+
+    pub fn create_fatal(code: &str, message: impl Display) -> Self {
+        Self::new("FATAL", code, message)
+    }
+
+    pub fn create_protocol_violation(message: impl Display) -> Self {
+        Self::create_fatal(sqlstate::PROTOCOL_VIOLATION, message)
+    }
+
+    pub fn has_code(&self, code: &str) -> bool {
+        has_error_code(&self.0, code)
+    }
+
+    /// Tells whether the error is about the server's availability, so that another attempt can succeed.
+    pub fn is_transient(&self) -> bool {
+        use sqlstate::*;
+        let codes = [CONNECTION_FAILURE, ADMIN_SHUTDOWN, CRASH_SHUTDOWN, CANNOT_CONNECT_NOW, STALE_ROUTE];
+        codes.into_iter().any(|code| self.has_code(code))
+    }
+}
+
+impl Display for SqlError {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(&String::from_utf8_lossy(find_error_field(&self.0, b'M')))
+    }
+}
+
+impl From<std::io::Error> for SqlError {
+    fn from(error: std::io::Error) -> Self {
+        Self::create_fatal(sqlstate::CONNECTION_FAILURE, error)
+    }
+}
+
+impl From<Error> for SqlError {
+    fn from(error: Error) -> Self {
+        let code = match error.kind {
+            ErrorKind::Unavailable => sqlstate::CANNOT_CONNECT_NOW,
+            ErrorKind::NotFound => sqlstate::INVALID_CATALOG_NAME,
+            _ => sqlstate::INVALID_AUTHORIZATION,
+        };
+        Self::create_fatal(code, error)
+    }
+}
+
+/// Returns an empty value if the field is absent.
+fn find_error_field(body: &[u8], field_type: u8) -> &[u8] {
+    body.split(|&byte| byte == 0).find_map(|field| field.strip_prefix(&[field_type])).unwrap_or_default()
+}
+
+pub fn has_error_code(body: &[u8], code: &str) -> bool {
+    find_error_field(body, b'C') == code.as_bytes()
+}
+
+pub fn is_fatal_error(body: &[u8]) -> bool {
+    matches!(find_error_field(body, b'V'), b"FATAL" | b"PANIC")
+}
+
+/// Reads the fields of a message body in order.
+pub struct Fields<'a>(pub &'a [u8]);
+
+impl<'a> Fields<'a> {
+    pub fn take_bytes(&mut self, count: usize) -> SqlResult<&'a [u8]> {
+        self.0.split_off(..count).ok_or_else(|| SqlError::create_protocol_violation("a message is truncated"))
+    }
+
+    pub fn take_u16(&mut self) -> SqlResult<u16> {
+        Ok(u16::from_be_bytes(self.take_bytes(2)?.try_into().expect("the length is 2")))
+    }
+
+    pub fn take_u32(&mut self) -> SqlResult<u32> {
+        Ok(u32::from_be_bytes(self.take_bytes(4)?.try_into().expect("the length is 4")))
+    }
+
+    /// Takes a NUL-terminated string, and returns it without the terminator.
+    pub fn take_string(&mut self) -> SqlResult<&'a [u8]> {
+        let length = self.0.iter().position(|&byte| byte == 0).unwrap_or(self.0.len());
+        Ok(&self.take_bytes(length + 1)?[..length])
+    }
+}
+
+/// Returns the columns of a `DataRow`. A null is empty.
+pub fn decode_row(body: &[u8]) -> SqlResult<Vec<&[u8]>> {
+    let mut fields = Fields(body);
+    let column_count = fields.take_u16()?;
+    let decode_column = |_| match fields.take_u32()? {
+        u32::MAX => Ok(&[][..]),
+        length => fields.take_bytes(length as usize),
+    };
+    (0..column_count).map(decode_column).collect()
+}
+
+/// Encoded messages, ready to send.
+#[derive(Default)]
+pub struct Messages(pub Vec<u8>);
+
+impl Messages {
+    /// Appends a packet without a tag, which only a connection's first packets are.
+    pub fn put_packet(&mut self, parts: &[&[u8]]) -> &mut Self {
+        let length = 4 + parts.iter().map(|part| part.len()).sum::<usize>();
+        self.0.extend((length as u32).to_be_bytes());
+        parts.iter().for_each(|part| self.0.extend(*part));
+        self
+    }
+
+    pub fn put_message(&mut self, tag: u8, parts: &[&[u8]]) -> &mut Self {
+        self.0.push(tag);
+        self.put_packet(parts)
+    }
+
+    pub fn put_authentication(&mut self, code: u32, data: &[u8]) -> &mut Self {
+        self.put_message(response::AUTHENTICATION, &[&code.to_be_bytes(), data])
+    }
+
+    pub fn put_parameter_status(&mut self, name: &[u8], value: &[u8]) -> &mut Self {
+        self.put_message(response::PARAMETER_STATUS, &[name, b"\0", value, b"\0"])
+    }
+
+    pub fn put_parse(&mut self, name: &[u8], text: &[u8], parameter_types: &[u32]) -> &mut Self {
+        let count = (parameter_types.len() as u16).to_be_bytes();
+        let types: Vec<u8> = parameter_types.iter().flat_map(|oid| oid.to_be_bytes()).collect();
+        self.put_message(request::PARSE, &[name, b"\0", text, b"\0", &count, &types])
+    }
+
+    /// Binds text `parameters` to a statement in the unnamed portal, and executes it.
+    pub fn put_execution(&mut self, statement: &[u8], parameters: &[&[u8]]) -> &mut Self {
+        let mut values = (parameters.len() as u16).to_be_bytes().to_vec();
+        for parameter in parameters {
+            values.extend((parameter.len() as u32).to_be_bytes());
+            values.extend(*parameter);
+        }
+        self.put_message(request::BIND, &[b"\0", statement, b"\0", &[0; 2], &values, &[0; 2]]);
+        self.put_message(request::EXECUTE, &[b"\0", &[0; 4]])
+    }
+
+    pub fn put_close(&mut self, statement: &[u8]) -> &mut Self {
+        self.put_message(request::CLOSE, &[b"S", statement, b"\0"])
+    }
+
+    pub fn put_sync(&mut self) -> &mut Self {
+        self.put_message(request::SYNC, &[])
+    }
+}

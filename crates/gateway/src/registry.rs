@@ -1,0 +1,195 @@
+//! The open sessions, and what each shares with control calls and cancel requests.
+
+use std::collections::HashMap;
+use std::future::poll_fn;
+use std::net::SocketAddr;
+use std::pin::pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use branchline_rpc::calls::gateway::ConnectionReport;
+use branchline_types::DatabaseId;
+use futures::task::AtomicWaker;
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+use tokio::time::{Instant, timeout_at};
+
+use crate::backend::CancelTarget;
+use crate::directory::{Route, Target};
+
+/// Tells one session to read its target and its swap state again. Unlike a channel, it costs a poll no lock.
+#[derive(Default)]
+pub struct Signal {
+    is_raised: AtomicBool,
+    waker: AtomicWaker,
+}
+
+impl Signal {
+    pub fn raise_signal(&self) {
+        self.is_raised.store(true, Ordering::SeqCst);
+        self.waker.wake();
+    }
+
+    pub fn poll_signal(&self, context: &mut Context<'_>) -> Poll<()> {
+        self.waker.register(context.waker());
+        let is_raised = self.is_raised.load(Ordering::SeqCst) && self.is_raised.swap(false, Ordering::SeqCst);
+        if is_raised { Poll::Ready(()) } else { Poll::Pending }
+    }
+
+    pub async fn wait_until(&self, is_done: impl Fn() -> bool) {
+        while !is_done() {
+            poll_fn(|context| self.poll_signal(context)).await;
+        }
+    }
+}
+
+/// The durations of a session's transactions, in microseconds. Only the session writes them.
+pub struct TransactionTimes {
+    origin: Instant,
+    /// The open transaction's start since `origin`, or zero.
+    started_at: AtomicU64,
+    /// Newest first.
+    recent_durations: [AtomicU64; 4],
+}
+
+impl TransactionTimes {
+    pub fn new() -> Self {
+        Self { origin: Instant::now(), started_at: AtomicU64::new(0), recent_durations: Default::default() }
+    }
+
+    fn read_clock(&self) -> u64 {
+        self.origin.elapsed().as_micros() as u64 + 1
+    }
+
+    pub fn record_activity(&self) {
+        if self.started_at.load(Ordering::Relaxed) == 0 {
+            self.started_at.store(self.read_clock(), Ordering::Relaxed);
+        }
+    }
+
+    pub fn record_end(&self) {
+        if let Some(duration) = self.get_open_duration() {
+            self.started_at.store(0, Ordering::Relaxed);
+            let mut newer = duration.as_micros() as u64;
+            for slot in &self.recent_durations {
+                let older = slot.load(Ordering::Relaxed);
+                slot.store(std::mem::replace(&mut newer, older), Ordering::Relaxed);
+            }
+        }
+    }
+
+    pub fn get_open_duration(&self) -> Option<Duration> {
+        let started_at = Some(self.started_at.load(Ordering::Relaxed)).filter(|&time| time != 0)?;
+        Some(Duration::from_micros(self.read_clock().saturating_sub(started_at)))
+    }
+
+    /// Returns the second longest recent duration. One stall of the server must not mark every connection as slow.
+    pub fn get_usual_duration(&self) -> Duration {
+        let mut durations = self.recent_durations.each_ref().map(|slot| slot.load(Ordering::Relaxed));
+        durations.sort_unstable();
+        Duration::from_micros(durations[durations.len() - 2])
+    }
+}
+
+#[derive(Clone, Default)]
+pub struct Progress {
+    /// `None` while the session is between servers. It reads the swap state again after it sets a target.
+    pub target: Option<Target>,
+    pub cancel_target: CancelTarget,
+    /// The session has done what this generation of its branch's swap state asks.
+    pub completed_generation: u64,
+    /// The number of running tasks that prepare the session's next backend.
+    pub preparation_count: usize,
+    pub is_listening: bool,
+    pub obstacle: Option<String>,
+}
+
+pub struct SessionHandle {
+    pub route: Route,
+    pub client_address: SocketAddr,
+    pub role: String,
+    pub application_name: String,
+    /// A replication connection streams without a transaction boundary, so it is neither held nor moved.
+    pub is_replication: bool,
+    pub signal: Signal,
+    pub times: TransactionTimes,
+    pub progress: Mutex<Progress>,
+}
+
+impl SessionHandle {
+    pub fn build_report(&self, reason: String) -> ConnectionReport {
+        ConnectionReport {
+            client_address: self.client_address.to_string(),
+            role: self.role.clone(),
+            application_name: self.application_name.clone(),
+            backend_pid: self.progress.lock().cancel_target.get_pid(),
+            reason,
+        }
+    }
+}
+
+#[derive(Default)]
+pub struct Registry {
+    /// By the client's cancel key.
+    sessions: Mutex<HashMap<Vec<u8>, Arc<SessionHandle>>>,
+    progress_changed: Notify,
+}
+
+impl Registry {
+    /// The session is listed until the result is dropped.
+    pub fn register_session(&self, cancel_key: Vec<u8>, handle: Arc<SessionHandle>) -> Registration<'_> {
+        self.sessions.lock().insert(cancel_key.clone(), handle.clone());
+        Registration { registry: self, cancel_key, handle }
+    }
+
+    pub fn find_cancel_target(&self, cancel_key: &[u8]) -> Option<CancelTarget> {
+        self.sessions.lock().get(cancel_key).map(|handle| handle.progress.lock().cancel_target.clone())
+    }
+
+    pub fn list_sessions(&self, database: DatabaseId) -> Vec<Arc<SessionHandle>> {
+        self.sessions.lock().values().filter(|handle| handle.route.get_database() == database).cloned().collect()
+    }
+
+    pub fn signal_sessions(&self, database: DatabaseId) {
+        self.list_sessions(database).iter().for_each(|handle| handle.signal.raise_signal());
+    }
+
+    pub fn update_progress(&self, handle: &SessionHandle, update: impl FnOnce(&mut Progress)) {
+        update(&mut handle.progress.lock());
+        self.progress_changed.notify_waiters();
+    }
+
+    /// Waits until each of the database's sessions has once been not pending, and returns the others at `deadline`.
+    pub async fn wait_for_sessions(
+        &self,
+        database: DatabaseId,
+        deadline: Instant,
+        is_pending: impl Fn(&SessionHandle, &Progress) -> bool,
+    ) -> Vec<Arc<SessionHandle>> {
+        let mut sessions = self.list_sessions(database);
+        loop {
+            let changed = pin!(self.progress_changed.notified());
+            sessions.retain(|handle| is_pending(handle, &handle.progress.lock()));
+            if sessions.is_empty() || Instant::now() >= deadline {
+                return sessions;
+            }
+            drop(timeout_at(deadline, changed).await);
+        }
+    }
+}
+
+pub struct Registration<'a> {
+    registry: &'a Registry,
+    cancel_key: Vec<u8>,
+    handle: Arc<SessionHandle>,
+}
+
+impl Drop for Registration<'_> {
+    fn drop(&mut self) {
+        self.registry.sessions.lock().remove(&self.cancel_key);
+        self.registry
+            .update_progress(&self.handle, |progress| (progress.target, progress.is_listening) = (None, false));
+    }
+}

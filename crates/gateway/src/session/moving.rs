@@ -1,0 +1,147 @@
+//! Moves a connection that is between transactions to its route's current server.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::time::{Instant, timeout};
+
+use super::{Departure, Session};
+use crate::backend::Backend;
+use crate::directory::Target;
+use crate::protocol::{Messages, SqlError, SqlResult, request, response, sqlstate};
+
+const NOTIFICATION_DRAIN_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// A backend with the session's state, and the names of the prepared statements that it lacks.
+type Arrival = (Backend, Vec<String>);
+
+impl Session<'_> {
+    /// Returns the backend to use next, or `None` if the client has left.
+    pub(super) async fn move_connection(&mut self, mut departure: Departure) -> SqlResult<Option<Backend>> {
+        if departure.backend.is_none() {
+            self.check_movable(&departure, None)?;
+        }
+        // A branch without a server is started only for a connection that needs it.
+        let (directory, route) = (&self.gateway.directory, &self.handle.route);
+        let mut unreachable_target = None;
+        loop {
+            let is_needed = self.relay.client.has_unaccepted_bytes() || self.state.is_listening();
+            let find_target =
+                || directory.find_target(route).map(|target| target.filter(|t| Some(t) != unreachable_target.as_ref()));
+            if is_needed {
+                if self.relay.client.peek_message()?.is_some_and(|message| message.tag == request::TERMINATE) {
+                    return Ok(None);
+                }
+                let mut attempts = self.gateway.start_attempts(route);
+                loop {
+                    let target = attempts.wait_for_target().await.map_err(|error| self.build_move_error(error))?;
+                    match self.try_target(&mut departure, &target).await? {
+                        Ok(backend) => return Ok(Some(backend)),
+                        Err(error) => attempts.record_failure(error),
+                    }
+                }
+            }
+            if let Some(target) = find_target()? {
+                match self.try_target(&mut departure, &target).await? {
+                    Ok(backend) => return Ok(Some(backend)),
+                    Err(_) => unreachable_target = Some(target),
+                }
+                continue;
+            }
+            tokio::select! {
+                () = self.handle.signal.wait_until(|| !matches!(find_target(), Ok(None))) => {}
+                received = self.relay.client.receive_bytes() => if received.is_err() { return Ok(None) },
+            }
+        }
+    }
+
+    fn check_movable(&self, departure: &Departure, target: Option<&Target>) -> SqlResult<()> {
+        // Only a hold of every connection keeps others from notifying before the registrations are restored.
+        let stays_on_branch = target.is_none_or(|target| target.branch == departure.target.branch);
+        let is_held =
+            departure.backend.is_some() && self.gateway.swaps.get_state(departure.target.branch).is_holding_all();
+        let reason = match &self.state.obstacle {
+            Some(obstacle) => obstacle,
+            None if self.has_uncaptured_state() => "its server was lost before its latest state was read",
+            None if self.state.is_listening() && stays_on_branch && !is_held => "it could miss notifications",
+            None => return Ok(()),
+        };
+        let move_error = self.build_move_error(reason);
+        Err(departure
+            .termination
+            .clone()
+            .filter(|error| error.has_code(sqlstate::ADMIN_SHUTDOWN))
+            .unwrap_or(move_error))
+    }
+
+    /// The inner error is a failure after which another attempt can succeed.
+    async fn try_target(&mut self, departure: &mut Departure, target: &Target) -> SqlResult<SqlResult<Backend>> {
+        if let Some(backend) = departure.backend.take_if(|backend| backend.target == *target) {
+            return Ok(Ok(backend));
+        }
+        self.check_movable(departure, Some(target))?;
+        let started_at = Instant::now();
+        let (gateway, handle) = (self.gateway, self.handle);
+        let arrival = gateway.run_attempt(&handle.route, target, self.open_restored_backend(target)).await;
+        let arrival = match arrival {
+            Ok(arrival) => arrival,
+            Err(error) if error.is_transient() => return Ok(Err(error)),
+            Err(error) => return Err(self.build_move_error(format!("the new server answered: {error}"))),
+        };
+        // A server that still accepts logins ended this one backend on purpose, as `pg_terminate_backend` does.
+        if let Some(termination) = departure.termination.take_if(|_| departure.target.server == target.server) {
+            return Err(termination);
+        }
+        self.check_movable(departure, Some(target))?;
+        let backend = self.complete_move(departure, arrival).await?;
+        gateway.metrics.move_seconds.observe(started_at.elapsed().as_secs_f64());
+        Ok(Ok(backend))
+    }
+
+    async fn open_restored_backend(&mut self, target: &Target) -> SqlResult<Arrival> {
+        for name in self.resent_statement_names.drain(..) {
+            Arc::make_mut(&mut self.state).remove_statement(&name);
+        }
+        let spare = match self.spare.take() {
+            Some(spare) => spare.into_backend(target).await,
+            None => None,
+        };
+        let mut backend = match spare {
+            Some(backend) => backend,
+            None => Backend::open(target.clone(), &self.login).await?,
+        };
+        let lost_names = self.state.restore_on(&mut backend, self.relay.tracker.get_unnamed_statement()).await?;
+        Ok((backend, lost_names))
+    }
+
+    /// Tells the client what differs on the new backend.
+    async fn complete_move(
+        &mut self,
+        departure: &mut Departure,
+        (mut backend, lost_names): Arrival,
+    ) -> SqlResult<Backend> {
+        let mut messages = Messages::default();
+        if let Some(mut previous) = departure.backend.take().filter(|_| self.state.is_listening()) {
+            let drained = timeout(NOTIFICATION_DRAIN_TIMEOUT, previous.drain_notifications()).await;
+            if previous.target.branch == backend.target.branch && !matches!(drained, Ok(Ok(()))) {
+                return Err(self.build_move_error("it could miss notifications"));
+            }
+            messages = previous.undelivered;
+        }
+        messages.0.append(&mut backend.undelivered.0);
+        // A backend that was opened before the promotion reports its end with the next response.
+        for (name, value) in backend.parameters.iter().filter(|(name, _)| *name != b"in_hot_standby") {
+            if departure.parameters.get(name) != Some(value) {
+                messages.put_parameter_status(name, value);
+            }
+        }
+        if !lost_names.is_empty() {
+            let text =
+                format!("the connection moved to a server that cannot reproduce prepared statements {lost_names:?}");
+            messages.put_message(response::NOTICE, &[&SqlError::new("WARNING", sqlstate::WARNING, text).0]);
+            self.relay.has_lost_statements = true;
+        }
+        self.relay.client.send_messages(&messages).await?;
+        Ok(backend)
+    }
+}

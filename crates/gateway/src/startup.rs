@@ -1,0 +1,102 @@
+//! A client's first packets: the negotiation of TLS, then a cancel request or a startup packet.
+
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+
+use crate::peer::Stream;
+use crate::protocol::{
+    CANCEL_REQUEST_CODE, Fields, Messages, PROTOCOL_MAJOR_VERSION, SqlError, SqlResult, response, sqlstate,
+};
+use crate::route::StartupParameters;
+use crate::tls::ClientTls;
+
+const SSL_REQUEST_CODE: u32 = 80_877_103;
+const GSS_REQUEST_CODE: u32 = 80_877_104;
+/// PostgreSQL's own limit.
+const MAX_PACKET_BYTES: u32 = 10_000;
+const TLS_HANDSHAKE_RECORD: u8 = 0x16;
+/// Version 3.2 differs from 3.0 only in allowing a longer cancel key.
+const MAX_MINOR_VERSION: u32 = 2;
+
+pub enum FirstRequest {
+    Cancel { key: Vec<u8> },
+    Startup(Startup),
+}
+
+pub struct Startup {
+    pub parameters: StartupParameters,
+    pub has_long_cancel_key: bool,
+    /// The `NegotiateProtocolVersion`, if the client asked for more than the gateway supports.
+    pub negotiation: Messages,
+}
+
+pub struct Negotiated {
+    pub stream: Box<dyn Stream>,
+    pub is_encrypted: bool,
+    pub request: SqlResult<FirstRequest>,
+}
+
+/// Reads no byte past the packet, so plaintext that follows an `SSLRequest` can never pass for encrypted input.
+async fn read_packet(stream: &mut (impl AsyncRead + Unpin)) -> SqlResult<(u32, Vec<u8>)> {
+    let length = stream.read_u32().await?;
+    if !(8..=MAX_PACKET_BYTES).contains(&length) {
+        return Err(SqlError::create_protocol_violation(
+            "this port speaks the PostgreSQL protocol: invalid startup packet",
+        ));
+    }
+    let mut packet = vec![0; length as usize - 4];
+    stream.read_exact(&mut packet).await?;
+    Ok((Fields(&packet).take_u32()?, packet.split_off(4)))
+}
+
+pub async fn negotiate_stream(mut socket: TcpStream, tls: Option<&ClientTls>) -> std::io::Result<Negotiated> {
+    let mut first_byte = [0];
+    socket.peek(&mut first_byte).await?;
+    let tls = loop {
+        if let Some(tls) = tls.filter(|_| first_byte == [TLS_HANDSHAKE_RECORD]) {
+            break tls;
+        }
+        match (read_packet(&mut socket).await, tls) {
+            (Ok((SSL_REQUEST_CODE, _)), Some(tls)) => {
+                socket.write_all(b"S").await?;
+                break tls;
+            }
+            (Ok((SSL_REQUEST_CODE | GSS_REQUEST_CODE, _)), _) => socket.write_all(b"N").await?,
+            (packet, _) => {
+                let request = packet.and_then(parse_request);
+                return Ok(Negotiated { stream: Box::new(socket), is_encrypted: false, request });
+            }
+        }
+    };
+    let mut stream = tls.acceptor.accept(socket).await?;
+    let request = read_packet(&mut stream).await.and_then(parse_request);
+    Ok(Negotiated { stream: Box::new(stream), is_encrypted: true, request })
+}
+
+fn parse_request((code, body): (u32, Vec<u8>)) -> SqlResult<FirstRequest> {
+    if code == CANCEL_REQUEST_CODE {
+        return Ok(FirstRequest::Cancel { key: body });
+    }
+    let (major, minor) = (code >> 16, code & 0xffff);
+    if major != PROTOCOL_MAJOR_VERSION {
+        let message = format!("unsupported frontend protocol {major}.{minor}: the gateway supports 3.0 to 3.2");
+        return Err(SqlError::create_fatal(sqlstate::FEATURE_NOT_SUPPORTED, message));
+    }
+    let (mut fields, mut parameters, mut unknown_options) = (Fields(&body), Vec::new(), Vec::new());
+    while let name @ [_, ..] = fields.take_string()? {
+        let value = fields.take_string()?;
+        if name.starts_with(b"_pq_.") {
+            unknown_options.push([name, b"\0"].concat());
+        } else {
+            parameters.retain(|(earlier_name, _)| earlier_name != name);
+            parameters.push((name.to_vec(), value.to_vec()));
+        }
+    }
+    let mut negotiation = Messages::default();
+    if minor > MAX_MINOR_VERSION || !unknown_options.is_empty() {
+        let version = (major << 16 | minor.min(MAX_MINOR_VERSION)).to_be_bytes();
+        let count = (unknown_options.len() as u32).to_be_bytes();
+        negotiation.put_message(response::NEGOTIATE_PROTOCOL_VERSION, &[&version, &count, &unknown_options.concat()]);
+    }
+    Ok(FirstRequest::Startup(Startup { parameters, has_long_cancel_key: minor >= MAX_MINOR_VERSION, negotiation }))
+}

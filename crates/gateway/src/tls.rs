@@ -1,0 +1,61 @@
+//! TLS for clients.
+
+use std::path::Path;
+use std::sync::Arc;
+
+use aws_lc_rs::digest;
+use branchline_types::{Error, Result};
+use tokio_rustls::TlsAcceptor;
+use tokio_rustls::rustls::ServerConfig;
+use tokio_rustls::rustls::crypto::aws_lc_rs::default_provider;
+use tokio_rustls::rustls::pki_types::pem::PemObject;
+use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer};
+
+/// The DER bytes that start the OIDs of the RSA and the ECDSA signature algorithms.
+const RSA_OID_PREFIX: [u8; 8] = [0x2a, 0x86, 0x48, 0x86, 0xf7, 0x0d, 0x01, 0x01];
+const ECDSA_OID_PREFIX: [u8; 7] = [0x2a, 0x86, 0x48, 0xce, 0x3d, 0x04, 0x03];
+
+pub struct ClientTls {
+    pub acceptor: TlsAcceptor,
+    /// The `tls-server-end-point` data of RFC 5929. Some signature algorithms, such as Ed25519, define none.
+    pub channel_binding: Option<Vec<u8>>,
+}
+
+impl ClientTls {
+    pub fn load(certificate_file: &Path, key_file: &Path) -> Result<Self> {
+        let build_error = |path: &Path, error| Error::invalid_input(format!("{}: {error}", path.display()));
+        let chain = CertificateDer::pem_file_iter(certificate_file).and_then(Iterator::collect::<Result<Vec<_>, _>>);
+        let chain = chain.map_err(|error| build_error(certificate_file, error.to_string()))?;
+        let key = PrivateKeyDer::from_pem_file(key_file).map_err(|error| build_error(key_file, error.to_string()))?;
+        let channel_binding = chain.first().and_then(|certificate| hash_certificate(certificate));
+        let mut config = ServerConfig::builder_with_provider(Arc::new(default_provider()))
+            .with_safe_default_protocol_versions()
+            .and_then(|builder| builder.with_no_client_auth().with_single_cert(chain, key))
+            .map_err(|error| build_error(certificate_file, error.to_string()))?;
+        config.alpn_protocols = vec![b"postgresql".to_vec()];
+        Ok(Self { acceptor: TlsAcceptor::from(Arc::new(config)), channel_binding })
+    }
+}
+
+/// Returns the content of the first DER element, and the bytes after it.
+fn split_element(bytes: &[u8]) -> Option<(&[u8], &[u8])> {
+    let (&[_tag, first], rest) = bytes.split_first_chunk()?;
+    if first < 0x80 {
+        return rest.split_at_checked(first.into());
+    }
+    let (length, rest) = rest.split_at_checked((first & 0x7f).into())?;
+    rest.split_at_checked(length.iter().fold(0, |length, &byte| length << 8 | usize::from(byte)))
+}
+
+/// Hashes a certificate with the hash function of its signature algorithm, which is its second field.
+fn hash_certificate(certificate: &[u8]) -> Option<Vec<u8>> {
+    let (_, signature_fields) = split_element(split_element(certificate)?.0)?;
+    let (oid, _) = split_element(split_element(signature_fields)?.0)?;
+    let algorithm = match (oid.strip_prefix(&RSA_OID_PREFIX), oid.strip_prefix(&ECDSA_OID_PREFIX)) {
+        (Some([11]), _) | (_, Some([2])) => &digest::SHA256,
+        (Some([12]), _) | (_, Some([3])) => &digest::SHA384,
+        (Some([13]), _) | (_, Some([4])) => &digest::SHA512,
+        _ => return None,
+    };
+    Some(digest::digest(algorithm, certificate).as_ref().to_vec())
+}

@@ -1,0 +1,308 @@
+//! Follows the messages of one connection, without I/O, to know when it is between transactions.
+//!
+//! A *batch* is the requests up to a `Sync`, a `Query` or a `FunctionCall`, which the backend answers with
+//! `ReadyForQuery`. Counting those three is not enough: a backend ignores `Sync` during `COPY FROM STDIN`, and skips
+//! every other message between an error in the extended protocol and the next `Sync`.
+
+use std::collections::VecDeque;
+
+use crate::peer::MessageView;
+use crate::protocol::{request, response};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum PendingRequest {
+    /// A `Parse`, `Bind`, `Describe`, `Execute` or `Close`. Each has one final response.
+    Extended,
+    UnnamedParse,
+    /// A `CopyDone` or `CopyFail` that was sent before its `CopyInResponse` arrived.
+    CopyEnd,
+    /// The last request of a batch, with its end position in the client's stream.
+    Sync(u64),
+    Query(u64),
+}
+
+/// The part of the session state that may differ from its last capture.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum StateChange {
+    #[default]
+    None,
+    PreparedStatements,
+    Any,
+}
+
+#[derive(Default)]
+pub struct RequestTracker {
+    pending: VecDeque<PendingRequest>,
+    /// Requests were sent after the end of the last batch.
+    is_batch_open: bool,
+    is_skipping_to_sync: bool,
+    is_copying_in: bool,
+    /// The status of the last `ReadyForQuery` was not idle.
+    is_in_transaction: bool,
+    /// The oldest pending batch has a response that only its execution can give.
+    has_executed: bool,
+    /// The end of the last answered batch in the client's stream.
+    answered_position: u64,
+    /// The body of the `Parse` that defines the unnamed statement, which PostgreSQL shows in no view. It is empty if
+    /// there is none.
+    unnamed_statement: Vec<u8>,
+    /// The end of that `Parse` in the client's stream.
+    unnamed_statement_position: u64,
+    state_change: StateChange,
+    state_change_count: u64,
+}
+
+impl RequestTracker {
+    /// `position` is where the client's first request starts.
+    pub fn new(position: u64) -> Self {
+        Self { answered_position: position, ..Self::default() }
+    }
+
+    pub fn is_between_batches(&self) -> bool {
+        !(self.is_batch_open || self.is_skipping_to_sync || self.is_copying_in)
+    }
+
+    pub fn has_pending_requests(&self) -> bool {
+        !self.pending.is_empty() || !self.is_between_batches()
+    }
+
+    pub fn is_idle(&self) -> bool {
+        !self.has_pending_requests() && !self.is_in_transaction
+    }
+
+    /// Tells whether a request with `tag` could start a transaction. After a pending batch that is not yet known.
+    pub fn may_start_transaction(&self, tag: u8) -> bool {
+        let is_statement = !matches!(
+            tag,
+            request::COPY_DATA | request::COPY_DONE | request::COPY_FAIL | request::FLUSH | request::TERMINATE
+        );
+        is_statement && self.is_between_batches() && !(self.is_in_transaction && self.pending.is_empty())
+    }
+
+    pub fn get_answered_position(&self) -> u64 {
+        self.answered_position
+    }
+
+    pub fn get_unnamed_statement(&self) -> &[u8] {
+        &self.unnamed_statement
+    }
+
+    pub fn get_state_change(&self) -> StateChange {
+        self.state_change
+    }
+
+    pub fn get_state_change_count(&self) -> u64 {
+        self.state_change_count
+    }
+
+    pub fn record_state_change(&mut self, change: StateChange) {
+        self.state_change = self.state_change.max(change);
+        self.state_change_count += 1;
+    }
+
+    pub fn record_state_capture(&mut self) {
+        self.state_change = StateChange::None;
+    }
+
+    /// Tells whether the pending requests are whole batches that began between transactions and have had no effect.
+    pub fn can_resend_pending(&self) -> bool {
+        self.is_between_batches() && !self.is_in_transaction && !self.has_executed
+    }
+
+    /// Forgets the pending requests, which the caller will send again, and returns the number of their batches.
+    pub fn discard_pending(&mut self) -> usize {
+        if self.unnamed_statement_position > self.answered_position {
+            self.unnamed_statement.clear();
+        }
+        self.pending.drain(..).filter(|request| request.get_batch_end().is_some()).count()
+    }
+
+    /// `end_position` is where the message ends in the client's stream.
+    #[inline]
+    pub fn record_request(&mut self, message: MessageView<'_>, end_position: u64) {
+        let pending = match message.tag {
+            request::SYNC if self.is_copying_in => return,
+            request::SYNC => {
+                self.is_skipping_to_sync = false;
+                PendingRequest::Sync(end_position)
+            }
+            _ if self.is_skipping_to_sync => return,
+            request::BIND | request::DESCRIBE | request::EXECUTE => PendingRequest::Extended,
+            request::QUERY => {
+                self.unnamed_statement.clear();
+                PendingRequest::Query(end_position)
+            }
+            request::FUNCTION_CALL => PendingRequest::Query(end_position),
+            request::PARSE if message.body.first() == Some(&0) => {
+                self.unnamed_statement.clear();
+                if message.is_whole() {
+                    self.unnamed_statement.extend(message.body);
+                    self.unnamed_statement_position = end_position;
+                }
+                PendingRequest::UnnamedParse
+            }
+            request::PARSE | request::CLOSE => {
+                match (message.tag, message.body) {
+                    (request::CLOSE, b"S\0") => self.unnamed_statement.clear(),
+                    (request::CLOSE, [b'P', ..]) => {}
+                    _ => self.record_state_change(StateChange::PreparedStatements),
+                }
+                PendingRequest::Extended
+            }
+            request::COPY_DONE | request::COPY_FAIL => {
+                if !std::mem::take(&mut self.is_copying_in) && !self.pending.is_empty() {
+                    self.pending.push_back(PendingRequest::CopyEnd);
+                }
+                return;
+            }
+            _ => return,
+        };
+        self.is_batch_open = pending.get_batch_end().is_none();
+        self.pending.push_back(pending);
+    }
+
+    #[inline]
+    pub fn record_response(&mut self, message: MessageView<'_>) {
+        use response::*;
+        match message.tag {
+            DATA_ROW => self.has_executed = true,
+            PARSE_COMPLETE | BIND_COMPLETE | CLOSE_COMPLETE | NO_DATA | ROW_DESCRIPTION => self.complete_extended(),
+            COMMAND_COMPLETE | EMPTY_QUERY | PORTAL_SUSPENDED => {
+                self.has_executed = true;
+                self.complete_extended();
+            }
+            READY_FOR_QUERY => {
+                let end_position = std::iter::from_fn(|| self.pending.pop_front()).find_map(|r| r.get_batch_end());
+                self.answered_position = end_position.unwrap_or(self.answered_position);
+                self.is_in_transaction = message.body != b"I";
+                self.has_executed = false;
+                self.remove_unmatched_copy_ends();
+            }
+            ERROR => self.record_error(),
+            COPY_IN => self.start_copy(),
+            tag => self.has_executed |= !precedes_execution(tag),
+        }
+    }
+
+    fn is_answering_extended(&self) -> bool {
+        matches!(self.pending.front(), Some(PendingRequest::Extended | PendingRequest::UnnamedParse))
+    }
+
+    fn complete_extended(&mut self) {
+        if self.is_answering_extended() {
+            self.pending.pop_front();
+            self.remove_unmatched_copy_ends();
+        }
+    }
+
+    fn remove_unmatched_copy_ends(&mut self) {
+        while self.pending.pop_front_if(|request| *request == PendingRequest::CopyEnd).is_some() {}
+    }
+
+    fn record_error(&mut self) {
+        self.is_copying_in = false;
+        self.has_executed = true;
+        if self.is_answering_extended() {
+            while let Some(skipped) = self.pending.pop_front_if(|request| !matches!(request, PendingRequest::Sync(_))) {
+                if skipped == PendingRequest::UnnamedParse {
+                    self.unnamed_statement.clear();
+                }
+            }
+            self.is_skipping_to_sync = self.pending.is_empty();
+        }
+    }
+
+    /// The backend ignores each `Sync` that precedes the end of the data.
+    fn start_copy(&mut self) {
+        self.has_executed = true;
+        let copy_end = self.pending.iter().position(|request| *request == PendingRequest::CopyEnd);
+        self.is_copying_in = copy_end.is_none();
+        let ignored_end = copy_end.map_or(self.pending.len(), |index| index + 1);
+        self.pending.drain(ignored_end.min(1)..ignored_end);
+        self.is_batch_open = self.pending.back().is_some_and(|request| request.get_batch_end().is_none());
+    }
+}
+
+impl PendingRequest {
+    fn get_batch_end(self) -> Option<u64> {
+        match self {
+            Self::Sync(position) | Self::Query(position) => Some(position),
+            _ => None,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Each step is `>` and request tags, or `<` and response tags, where `Z` is idle and `z` is in a transaction.
+    fn run_script(script: &str) -> RequestTracker {
+        let mut tracker = RequestTracker::default();
+        for step in script.split(' ') {
+            for tag in step[1..].bytes() {
+                let (tag, body): (u8, &[u8]) = match tag {
+                    b'Z' => (b'Z', b"I"),
+                    b'z' => (b'Z', b"T"),
+                    _ => (tag, b"\0select\0\0\0"),
+                };
+                let message = MessageView { tag, body, size: body.len() + 5 };
+                if step.starts_with('>') {
+                    tracker.record_request(message, 1)
+                } else {
+                    tracker.record_response(message)
+                }
+            }
+        }
+        tracker
+    }
+
+    #[test]
+    fn connection_is_idle_only_after_the_last_step() {
+        for script in [
+            ">Q <TDCZ",
+            ">Q <Cz >Q <Ez >Q <CZ",
+            ">PBDESPBDES <12TDCZ <12nCZ",
+            ">PBEH <12DC >S <Z",
+            ">PBEH <1E >Q >S <Z",
+            ">PBEQQS <E <Z",
+            ">PBEQ <12C <CZ",
+            ">Q <G >dSdc <CZ",
+            ">Qddc <GCZ",
+            ">QddcQ <EZ <CZ",
+            ">BES <2G >ddc >S <CZ",
+            ">BES <2G >d <E >dc >S <Z",
+            ">BESdfS <2GE <Z",
+        ] {
+            assert!(run_script(script).is_idle(), "{script}");
+            for (index, _) in script.match_indices(' ') {
+                assert!(!run_script(&script[..index]).is_idle(), "{script} is idle after {index} characters");
+            }
+        }
+    }
+
+    #[test]
+    fn only_requests_that_continue_a_transaction_pass_a_hold() {
+        for (script, may_start) in
+            [(">Q <CZ", true), (">Q", true), (">Q <Cz", false), (">Q <Cz >Q", true), (">PB", false), (">Q <G", false)]
+        {
+            assert_eq!(run_script(script).may_start_transaction(request::QUERY), may_start, "{script}");
+        }
+    }
+
+    #[test]
+    fn executed_requests_cannot_be_resent() {
+        for (script, can_resend) in
+            [(">PBES <12", true), (">QQ <CZ", true), (">Q <C", false), (">Q <Cz >Q", false), (">PBE", false)]
+        {
+            assert_eq!(run_script(script).can_resend_pending(), can_resend, "{script}");
+        }
+    }
+
+    #[test]
+    fn unnamed_statement_follows_the_backend() {
+        for (script, exists) in [(">PS <1Z", true), (">PS <EZ", false), (">PSQ <1ZCZ", false), (">PBES <12EZ", true)] {
+            assert_eq!(!run_script(script).get_unnamed_statement().is_empty(), exists, "{script}");
+        }
+    }
+}

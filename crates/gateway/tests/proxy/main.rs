@@ -1,0 +1,6 @@
+//! Runs the gateway in front of stock PostgreSQL servers, with in-memory metadata and a mock agent and controller.
+
+mod connecting;
+mod harness;
+mod moving;
+mod swapping;

@@ -1,0 +1,199 @@
+//! Route changes and lost servers.
+
+use std::cell::Cell;
+
+use branchline_runtime::StopMode;
+use futures::{StreamExt, stream};
+use tokio_postgres::AsyncMessage;
+use tokio_postgres::error::SqlState;
+
+use crate::harness::*;
+
+const IS_CAPTURED: &str = "bool_and(state = 'idle' and query like '/* branchline session state */%') \
+                           from pg_stat_activity where client_addr is not null";
+const IS_SLEEPING: &str = "exists (select from pg_stat_activity where wait_event = 'PgSleep')";
+
+#[tokio::test(flavor = "multi_thread")]
+async fn settings_role_and_prepared_statements_move() {
+    let setup = Setup::start().await;
+    let connection = setup.connect().await;
+    let statement = connection.client.prepare("select $1::int + count(*) from items").await.unwrap();
+    connection
+        .run_sql(
+            "set work_mem = '7MB'; select set_config('search_path', '\"it''s\", public', false); set jit = off; \
+             prepare double(int) as select 2 * $1; insert into items values (1); prepare gone as select; \
+             set log_statement = 'ddl'; set role reader",
+        )
+        .await;
+    setup.route_writes(COPY).await;
+    connection.run_sql("reset jit; deallocate gone; begin; set local work_mem = '9MB'; commit").await;
+    assert_eq!(setup.find_server(&connection).await, 1);
+    assert_eq!(connection.client.query_one(&statement, &[&5]).await.unwrap().get::<_, i64>(0), 5);
+
+    setup.route_writes(MAIN).await;
+    assert_eq!(connection.client.query_one(&statement, &[&5]).await.unwrap().get::<_, i64>(0), 6);
+    for (sql, expected) in [
+        ("show work_mem", "7MB"),
+        ("show search_path", "\"it's\", public"),
+        ("show jit", "on"),
+        ("show log_statement", "ddl"),
+        ("select current_user", "reader"),
+        ("execute double(4)", "8"),
+        ("select count(*) from pg_prepared_statements", "2"),
+        ("show branchline.route_version", "3"),
+    ] {
+        assert_eq!(connection.query_text(sql).await, expected, "{sql}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn open_transaction_finishes_on_its_server() {
+    let setup = Setup::start().await;
+    let connection = setup.connect().await;
+    connection.run_sql("begin; insert into items values (1)").await;
+    setup.route_writes(COPY).await;
+    assert_eq!(setup.find_server(&connection).await, 0);
+    connection.run_sql("commit").await;
+    assert_eq!(setup.find_server(&connection).await, 1);
+    assert_eq!(setup.servers[0].run_sql("select count(*) from items").unwrap(), "1");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn pipelining_client_that_is_never_idle_moves_and_each_request_runs_once() {
+    let setup = Setup::start().await;
+    let connection = setup.connect().await;
+    let insert = connection.client.prepare("insert into items values ($1) returning inet_server_port()").await.unwrap();
+    let (last_port, is_done) = (Cell::new(0), Cell::new(false));
+    let run_insert = async |id: i32| last_port.set(connection.client.query_one(&insert, &[&id]).await.unwrap().get(0));
+    let ids = stream::iter((0..).take_while(|_| !is_done.get()));
+    let change_routes = async {
+        for (index, branch) in [MAIN, COPY].into_iter().enumerate().cycle().take(10) {
+            setup.route_writes(branch).await;
+            while last_port.get() != i32::from(setup.servers[index].get_port()) {
+                tokio::task::yield_now().await;
+            }
+        }
+        is_done.set(true);
+    };
+    let (sent_count, ()) = tokio::join!(ids.map(&run_insert).buffered(16).count(), change_routes);
+    let count_rows = |index: usize| setup.servers[index].run_sql("select count(*) from items").unwrap();
+    assert_eq!(count_rows(0).parse::<usize>().unwrap() + count_rows(1).parse::<usize>().unwrap(), sent_count);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn state_that_cannot_move_ends_the_connection() {
+    let setup = Setup::start().await;
+    let mut unmovable = Vec::new();
+    let movable = setup.connect().await;
+    for (create, remove, reason) in [
+        ("create temp table scratch ()", "drop table scratch", "temporary objects"),
+        ("select pg_advisory_lock_shared(1)", "select pg_advisory_unlock_all()", "advisory locks"),
+        ("declare rows cursor with hold for select 1", "close rows", "held cursors"),
+    ] {
+        let connection = setup.connect().await;
+        connection.run_sql(create).await;
+        unmovable.push((connection, reason));
+        movable.run_sql(create).await;
+        movable.run_sql(remove).await;
+    }
+    setup.route_writes(COPY).await;
+    for (mut connection, reason) in unmovable {
+        connection.assert_ended(reason).await;
+    }
+    assert_eq!(setup.find_server(&movable).await, 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn statement_with_other_result_types_fails_when_it_is_used() {
+    let setup = Setup::start().await;
+    setup.servers[1].run_sql("alter table items alter id type real; insert into items values (1)").unwrap();
+    let mut connection = setup.connect().await;
+    let statement = connection.client.prepare("select id from items").await.unwrap();
+    setup.route_writes(COPY).await;
+    let Ok(AsyncMessage::Notice(warning)) = connection.receive_event().await else { panic!("expected a warning") };
+    assert!(warning.message().contains("cannot reproduce prepared statements"), "{warning}");
+    assert_eq!(setup.find_server(&connection).await, 1);
+    let error = connection.client.query(&statement, &[]).await.unwrap_err();
+    assert_error(&error, &SqlState::ADMIN_SHUTDOWN, "does not exist on the server that it moved to");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn only_idle_connections_with_known_state_survive_their_server() {
+    for mode in [StopMode::Fast, StopMode::Immediate] {
+        let setup = Setup::start().await;
+        let (idle, mut listener) = (setup.connect().await, setup.connect().await);
+        idle.run_sql("set work_mem = '7MB'").await;
+        listener.run_sql("listen events").await;
+        setup.wait_for_sql(0, IS_CAPTURED).await;
+        let (mut in_transaction, busy) = (setup.connect().await, setup.connect().await);
+        in_transaction.run_sql("begin").await;
+        let stop = async {
+            setup.wait_for_sql(0, IS_SLEEPING).await;
+            setup.servers[0].stop_server(mode).unwrap();
+        };
+        let (result, ()) = tokio::join!(busy.client.batch_execute("select pg_sleep(600)"), stop);
+        let is_immediate = matches!(mode, StopMode::Immediate);
+        let code = if is_immediate { SqlState::TRANSACTION_RESOLUTION_UNKNOWN } else { SqlState::ADMIN_SHUTDOWN };
+        assert_error(&result.unwrap_err(), &code, "terminating connection");
+        while in_transaction.receive_event().await.is_ok() {}
+        listener.assert_ended("terminating connection").await;
+
+        let (work_mem, ()) = tokio::join!(idle.query_text("show work_mem"), setup.assign_main(1));
+        assert_eq!((work_mem.as_str(), setup.find_server(&idle).await), ("7MB", 1));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn terminated_backend_ends_its_connection() {
+    let setup = Setup::start().await;
+    let mut connection = setup.connect().await;
+    let pid = connection.query_text("select pg_backend_pid()").await;
+    setup.wait_for_sql(0, IS_CAPTURED).await;
+    setup.servers[0].run_sql(&format!("select pg_terminate_backend({pid})")).unwrap();
+    connection.assert_ended("administrator command").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn request_on_a_replaced_server_that_does_not_answer_has_an_unknown_outcome() {
+    let setup = Setup::start().await;
+    let connection = setup.connect().await;
+    let replace = async {
+        setup.wait_for_sql(0, IS_SLEEPING).await;
+        setup.assign_main(1).await;
+    };
+    let request = connection.client.batch_execute("insert into items values (1); select pg_sleep(600)");
+    let (result, ()) = tokio::join!(request, replace);
+    assert_error(&result.unwrap_err(), &SqlState::TRANSACTION_RESOLUTION_UNKNOWN, "unknown");
+    assert_eq!(setup.servers[1].run_sql("select count(*) from items").unwrap(), "0");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn refused_requests_are_sent_again_only_if_none_was_executed() {
+    let setup = Setup::start().await;
+    let function = "create function check_route() returns int language plpgsql as";
+    let refusal = "$$ begin raise exception using errcode = 'BL001'; end $$";
+    setup.servers[0].run_sql(&format!("{function} {refusal}")).unwrap();
+    setup.servers[1].run_sql(&format!("{function} $$ begin return 7; end $$")).unwrap();
+    let (pipelining, partial) = (setup.connect().await, setup.connect().await);
+    let statement = pipelining.client.prepare("select check_route()").await.unwrap();
+    let change_route = async {
+        setup.wait_for_sql(0, IS_SLEEPING).await;
+        setup.route_writes(COPY).await;
+        setup.servers[0]
+            .run_sql("select pg_cancel_backend(pid) from pg_stat_activity where wait_event = 'PgSleep'")
+            .unwrap();
+    };
+    let error = partial.client.batch_execute("insert into items values (1); commit; select check_route()").await;
+    assert_error(&error.unwrap_err(), &SqlState::ADMIN_SHUTDOWN, "cannot be sent again");
+
+    let client = &pipelining.client;
+    let (_, first, second, ()) = tokio::join!(
+        biased;
+        client.batch_execute("select pg_sleep(600)"),
+        client.query_one(&statement, &[]),
+        client.query_typed_one("select check_route() + 1", &[]),
+        change_route,
+    );
+    assert_eq!((first.unwrap().get::<_, i32>(0), second.unwrap().get::<_, i32>(0)), (7, 8));
+    assert_eq!(setup.servers[1].run_sql("select count(*) from items").unwrap(), "0");
+}
