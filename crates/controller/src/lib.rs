@@ -1,3 +1,81 @@
 //! The HTTP API, placement, healing and cleanup policy.
+//!
+//! A controller keeps no state of its own: every decision is an etcd transaction that requires the revisions it was
+//! based on, so any number of controllers can serve the API at once. One of them, the leader, also runs the background
+//! reconcilers. Leadership only avoids duplicate work; safety never depends on it. No commit or read passes through a
+//! controller.
+//!
+//! A restore shows how the modules fit together: `targets` resolves the time to a log position, `branches` records the
+//! branch and its pin in one transaction, `computes` assigns a server and waits for it, and `endpoints` moves the route
+//! and fences the old one.
 
 pub mod api;
+mod branches;
+mod clock;
+mod computes;
+mod controller;
+mod databases;
+mod endpoints;
+mod http;
+mod names;
+mod nodes;
+mod placement;
+mod reconcile;
+mod records;
+mod request;
+mod restore;
+mod swap;
+mod targets;
+mod views;
+
+use std::path::PathBuf;
+
+use branchline_node::{Listeners, NodeContext};
+use branchline_rpc::RpcRouter;
+use branchline_rpc::calls::controller::EnsureCompute;
+use branchline_types::Result;
+use serde::Deserialize;
+
+use crate::controller::Controller;
+
+#[derive(Clone, Debug, Deserialize, clap::Args)]
+#[serde(default, deny_unknown_fields)]
+pub struct Config {
+    /// File that holds the API token with all permissions
+    #[arg(long, default_value_os_t = Config::default().token_file)]
+    pub token_file: PathBuf,
+    /// How long a node may fail its probes before its work moves elsewhere
+    #[arg(long, default_value_t = Config::default().failure_timeout_millis)]
+    pub failure_timeout_millis: u64,
+    /// How long a test branch's server runs without connections
+    #[arg(long, default_value_t = Config::default().idle_timeout_seconds)]
+    pub idle_timeout_seconds: u64,
+    /// Servers that one compute agent may run; test branches may use 90% of them
+    #[arg(long, default_value_t = Config::default().max_computes_per_agent)]
+    pub max_computes_per_agent: usize,
+}
+
+impl Default for Config {
+    fn default() -> Self {
+        Self {
+            token_file: "/etc/branchline/api-token".into(),
+            failure_timeout_millis: 1500,
+            idle_timeout_seconds: 300,
+            max_computes_per_agent: 250,
+        }
+    }
+}
+
+pub async fn run_service(context: NodeContext, listeners: Listeners, config: Config) -> Result<()> {
+    drop(listeners.data);
+    let controller = Controller::start(context.clone(), config).await?;
+    let calls = RpcRouter::new(controller.clone()).add_handler(|controller, EnsureCompute { branch }| async move {
+        computes::assign_compute(&controller, branch, placement::Priority::TestBranch).await?;
+        Ok(computes::wait_for_compute(&controller, branch).await?.address)
+    });
+    let routes = http::build_routes(controller.clone())?.merge(calls.into_routes(&context.cluster_secret));
+    tokio::select! {
+        result = context.serve_control(listeners.control, routes) => result,
+        never = reconcile::run_reconcilers(controller) => match never {},
+    }
+}

@@ -1,0 +1,178 @@
+//! The life cycle of a branch. A branch is a few small records, so no operation here depends on its size.
+
+use std::time::Duration;
+
+use branchline_metadata::records::*;
+use branchline_metadata::{RecordKey, Transaction, Versioned, pins};
+use branchline_types::{BranchId, Error, Result, Timestamp};
+
+use crate::api::{CreateBranch, MAIN_BRANCH, Target};
+use crate::controller::Controller;
+use crate::request::RequestId;
+use crate::{computes, names, targets};
+
+const MAX_UNDELETE_WINDOW: Duration = Duration::from_secs(86_400);
+const MAX_TTL_SECONDS: u64 = 3650 * 86_400;
+/// Keeps a branch record far below etcd's limit on the size of a request.
+const MAX_ANCESTOR_COUNT: usize = 1000;
+
+async fn reserve_name(
+    controller: &Controller,
+    database: &DatabaseRecord,
+    name: &str,
+    id: BranchId,
+) -> Result<Transaction> {
+    names::validate_name("branch", name)?;
+    let key = (database.id, name.to_owned());
+    if controller.metadata.get_record::<BranchNameRecord>(&key).await?.is_some() {
+        return Err(Error::refused(format!("branch {}/{name} already exists", database.name)));
+    }
+    Ok(Transaction::new().require_absent::<BranchNameRecord>(&key).put_record(&BranchNameRecord { name: key.1, id }))
+}
+
+/// Resolves the target, and returns the transaction that validates the result against cleanup and pins it.
+pub async fn build_creation(
+    controller: &Controller,
+    database: &DatabaseRecord,
+    options: &CreateBranch,
+    owner: Option<String>,
+) -> Result<(Transaction, BranchId)> {
+    if options.ttl_seconds.is_some_and(|ttl| !(1..=MAX_TTL_SECONDS).contains(&ttl)) {
+        return Err(Error::invalid_input(format!("ttl_seconds must be between 1 and {MAX_TTL_SECONDS}")));
+    }
+    let id = BranchId::new(database.id, rand::random());
+    let mut transaction = reserve_name(controller, database, &options.name, id).await?;
+    let source = names::find_branch(controller, database, options.parent.as_deref().unwrap_or(MAIN_BRANCH)).await?;
+    let ancestry = targets::resolve_target(controller, database, &source, options.target).await?;
+    if ancestry.len() > MAX_ANCESTOR_COUNT {
+        return Err(Error::refused(format!("a branch can have at most {MAX_ANCESTOR_COUNT} ancestors")));
+    }
+    let fork = ancestry[0];
+    if !source.ancestry.contains(&fork) {
+        transaction = pins::require_retained(&controller.metadata, transaction, fork.branch, fork.position.lsn).await?;
+    }
+    let now = controller.clock.get_time();
+    let branch = BranchRecord {
+        id,
+        name: options.name.clone(),
+        parent: Some(source.id),
+        parent_time: Some(match options.target {
+            Target::Time(time) => time,
+            _ => fork.position.commit_time,
+        }),
+        ancestry,
+        created_at: now,
+        expires_at: options.ttl_seconds.map(|ttl| now + Duration::from_secs(ttl)),
+        is_protected: false,
+        owner,
+        deleted_at: None,
+    };
+    let log = LogRecord::new(id, fork.position, database.wal_segment_bytes, now);
+    Ok((transaction.require_unchanged(&source).put_record(&branch).put_record(&log), id))
+}
+
+/// The branch keeps its data for the undelete window, and for as long as it has descendants.
+pub async fn build_deletion(
+    controller: &Controller,
+    database: &DatabaseRecord,
+    branch: &Versioned<BranchRecord>,
+) -> Result<Transaction> {
+    let path = format!("{}/{}", database.name, branch.name);
+    if branch.is_protected {
+        return Err(Error::refused(format!(
+            "branch {path} is protected; run `branchline branch unprotect {path}` first"
+        )));
+    }
+    // Routing to a branch rewrites its record, so this list cannot miss a concurrent route change.
+    let endpoints = controller.metadata.list_records::<EndpointRecord>(&database.id).await?;
+    if let Some(endpoint) = endpoints.iter().find(|endpoint| endpoint.branch == branch.id) {
+        return Err(Error::refused(format!(
+            "endpoint {1} points to branch {path}; run `branchline endpoint set {0} {1} --branch NAME` first",
+            database.name, endpoint.name
+        )));
+    }
+    Ok(Transaction::new()
+        .require_unchanged(branch)
+        .put_record(&BranchRecord { deleted_at: Some(controller.clock.get_time()), ..branch.value.clone() })
+        .delete_record::<BranchNameRecord>(&(database.id, branch.name.clone()))
+        .delete_record::<ComputeRecord>(&branch.id))
+}
+
+pub async fn delete_branch(
+    controller: &Controller,
+    request: &RequestId,
+    database: &DatabaseRecord,
+    name: &str,
+) -> Result<()> {
+    let build_transaction = || async {
+        let branch = names::find_branch(controller, database, name).await?;
+        Ok((build_deletion(controller, database, &branch).await?, branch.id))
+    };
+    let branch = request.commit_once(controller, "delete", build_transaction).await?;
+    computes::wait_for_stop(controller, &branch).await;
+    Ok(())
+}
+
+/// Returns `None` for a branch that is not deleted.
+pub fn get_undelete_deadline(database: &DatabaseRecord, branch: &BranchRecord) -> Option<Timestamp> {
+    Some(branch.deleted_at? + MAX_UNDELETE_WINDOW.min(Duration::from_secs(database.retention_seconds)))
+}
+
+/// Restores the most recently deleted branch of this name, without its TTL if that has expired.
+pub async fn undelete_branch(
+    controller: &Controller,
+    request: &RequestId,
+    database: &DatabaseRecord,
+    name: &str,
+) -> Result<BranchId> {
+    let build_transaction = || async {
+        let branches = controller.metadata.list_records::<BranchRecord>(&database.id).await?;
+        let now = controller.clock.get_time();
+        let latest = branches.iter().filter(|branch| branch.name == name).max_by_key(|branch| branch.deleted_at);
+        let build_refusal = || {
+            Error::refused(format!(
+                "no branch {}/{name} was deleted within the shorter of 24 hours and the retention",
+                database.name
+            ))
+        };
+        let branch = latest.ok_or_else(build_refusal)?;
+        let transaction = reserve_name(controller, database, name, branch.id).await?;
+        get_undelete_deadline(database, branch).filter(|deadline| now <= *deadline).ok_or_else(build_refusal)?;
+        let expires_at = branch.expires_at.filter(|expires_at| *expires_at > now);
+        let restored = BranchRecord { deleted_at: None, expires_at, ..branch.value.clone() };
+        Ok((transaction.require_unchanged(branch).put_record(&restored), branch.id))
+    };
+    request.commit_once(controller, "undelete", build_transaction).await
+}
+
+pub async fn set_protection(
+    controller: &Controller,
+    request: &RequestId,
+    database_name: &str,
+    name: &str,
+    is_protected: bool,
+) -> Result<()> {
+    let build_transaction = || async {
+        let database = names::find_database(controller, database_name).await?;
+        let branch = names::find_branch(controller, &database, name).await?;
+        let transaction = Transaction::new()
+            .require_unchanged(&database)
+            .put_record(&database.value)
+            .require_unchanged(&branch)
+            .put_record(&BranchRecord { is_protected, ..branch.value.clone() });
+        Ok((transaction, ()))
+    };
+    request.commit_once(controller, "protect", build_transaction).await
+}
+
+/// Deletes every record that is keyed by a branch under `prefix`.
+pub fn delete_branch_records(transaction: Transaction, prefix: &impl RecordKey) -> Transaction {
+    transaction
+        .delete_records::<BranchRecord>(prefix)
+        .delete_records::<LogRecord>(prefix)
+        .delete_records::<ArchiveRecord>(prefix)
+        .delete_records::<HorizonRecord>(prefix)
+        .delete_records::<ReaderPinRecord>(prefix)
+        .delete_records::<ManifestRecord>(prefix)
+        .delete_records::<ComputeRecord>(prefix)
+}

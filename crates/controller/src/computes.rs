@@ -1,0 +1,128 @@
+//! Assigns PostgreSQL servers to agents, and waits for them.
+
+use std::time::Duration;
+
+use branchline_metadata::records::{ComputeRecord, ComputeSpec, ComputeState};
+use branchline_metadata::{RecordKey, Transaction, Versioned};
+use branchline_rpc::Call;
+use branchline_types::{BranchId, ComputeId, Error, NodeName, Result};
+
+use crate::controller::Controller;
+use crate::names;
+use crate::placement::{self, Priority};
+
+const START_TIMEOUT: Duration = Duration::from_secs(60);
+const STOP_TIMEOUT: Duration = Duration::from_secs(10);
+
+pub struct RunningCompute {
+    pub node: NodeName,
+    pub address: String,
+    pub pid: u32,
+    pub is_warm: bool,
+}
+
+impl RunningCompute {
+    pub fn from_state(spec: &ComputeSpec, state: &ComputeState) -> Option<Self> {
+        let ComputeState::Running { address, pid, is_warm, .. } = state else { return None };
+        Some(Self { node: spec.node.clone(), address: address.clone(), pid: *pid, is_warm: *is_warm })
+    }
+}
+
+/// Places a server for a branch that has none.
+pub fn build_assignment(controller: &Controller, branch: BranchId, priority: Priority) -> Result<ComputeRecord> {
+    let node = placement::choose_compute_agent(controller, priority, None)?;
+    Ok(ComputeRecord {
+        branch,
+        primary: ComputeSpec { id: ComputeId(rand::random()), node, postgres_directory: None },
+        replacement: None,
+    })
+}
+
+/// Does nothing if the branch has a server.
+pub async fn assign_compute(controller: &Controller, branch: BranchId, priority: Priority) -> Result<()> {
+    while controller.metadata.get_record::<ComputeRecord>(&branch).await?.is_none() {
+        let record = names::get_live_branch(controller, branch).await?;
+        let transaction = Transaction::new()
+            .require_unchanged(&record)
+            .require_absent::<ComputeRecord>(&branch)
+            .put_record(&build_assignment(controller, branch, priority)?);
+        controller.metadata.commit_transaction(transaction).await?;
+    }
+    Ok(())
+}
+
+/// Returns the transaction that replaces `current` with a new server, which fences the old one when it starts.
+pub fn build_replacement(controller: &Controller, current: &Versioned<ComputeRecord>) -> Result<Transaction> {
+    let node = placement::choose_compute_agent(controller, Priority::Production, Some(&current.primary.node))?;
+    let primary = ComputeSpec { id: ComputeId(rand::random()), node, ..current.primary.clone() };
+    Ok(Transaction::new().require_unchanged(current).put_record(&ComputeRecord {
+        branch: current.branch,
+        primary,
+        replacement: None,
+    }))
+}
+
+/// Waits until the branch's current server, or one that replaces it, is running and satisfies `is_ready`.
+pub async fn wait_for_state(
+    controller: &Controller,
+    branch: BranchId,
+    timeout: Duration,
+    is_ready: impl Fn(&RunningCompute) -> bool,
+) -> Result<RunningCompute> {
+    let mut last_failure = None;
+    let wait_for_ready = async {
+        loop {
+            let compute = controller.metadata.get_record::<ComputeRecord>(&branch).await?;
+            let compute = compute.ok_or_else(|| Error::unavailable("the server was stopped while it was starting"))?;
+            let became_ready = controller.compute_statuses.wait_until(|statuses| {
+                let status = statuses.get_record(&(branch, compute.primary.id))?;
+                if let ComputeState::Failed { message } = &status.state {
+                    last_failure = Some(message.clone());
+                }
+                RunningCompute::from_state(&compute.primary, &status.state).filter(&is_ready)
+            });
+            // A deletion is not distinguishable from a stale cache, so the record is also reread every second.
+            let was_replaced = controller.computes.wait_until(|computes| {
+                computes.get_record(&branch).filter(|cached| cached.revision > compute.revision)
+            });
+            tokio::select! {
+                running = became_ready => return Ok(running),
+                _ = tokio::time::timeout(Duration::from_secs(1), was_replaced) => {}
+            }
+        }
+    };
+    tokio::time::timeout(timeout, wait_for_ready).await.unwrap_or_else(|_| match last_failure {
+        Some(message) => Err(Error::internal(format!("the server cannot start: {message}"))),
+        None => {
+            Err(Error::unavailable(format!("the server did not start within {timeout:?}; see `branchline node list`")))
+        }
+    })
+}
+
+pub async fn wait_for_compute(controller: &Controller, branch: BranchId) -> Result<RunningCompute> {
+    wait_for_state(controller, branch, START_TIMEOUT, |_| true).await
+}
+
+/// Gives agents time to stop the unassigned servers under `prefix`. An unreachable agent stops its own later.
+pub async fn wait_for_stop(controller: &Controller, prefix: &impl RecordKey) {
+    let is_reachable = |node: &NodeName| controller.nodes.get_record(node).is_some_and(|node| node.is_reachable);
+    let stopped = controller.compute_statuses.wait_until(|statuses| {
+        statuses.list_records(prefix).iter().all(|status| !is_reachable(&status.node)).then_some(())
+    });
+    if tokio::time::timeout(STOP_TIMEOUT, stopped).await.is_err() {
+        tracing::warn!(prefix = prefix.format_path(), "a server did not confirm its stop");
+    }
+}
+
+/// Calls the agent of the branch's server. Returns `None` if the branch has no server.
+pub async fn call_agent<C: Call>(
+    controller: &Controller,
+    branch: BranchId,
+    request: &C,
+    timeout: Duration,
+) -> Result<Option<C::Response>> {
+    match controller.metadata.get_record::<ComputeRecord>(&branch).await? {
+        Some(compute) => controller.call_node(&compute.primary.node, request, timeout).await.map(Some),
+        None => Ok(None),
+    }
+}

@@ -1,0 +1,86 @@
+//! The clients and caches that all operations share.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use branchline_log::LogClient;
+use branchline_metadata::records::{
+    BranchNameRecord, BranchRecord, ComputeRecord, ComputeStatusRecord, DatabaseRecord, EndpointRecord, NodeRecord,
+    ShardMapRecord,
+};
+use branchline_metadata::{Metadata, TableCache};
+use branchline_node::NodeContext;
+use branchline_rpc::Call;
+use branchline_types::{Error, NodeName, Result, ResultExt, Timestamp};
+
+use crate::Config;
+use crate::clock::ClusterClock;
+use crate::records::PurgeRecord;
+
+const RETRY_DELAY: Duration = Duration::from_millis(50);
+
+/// The caches guide placement and reconciliation. Answers to users come from linearizable reads.
+pub struct Controller {
+    pub context: NodeContext,
+    pub config: Config,
+    pub metadata: Metadata,
+    pub log: LogClient,
+    pub clock: ClusterClock,
+    pub nodes: TableCache<NodeRecord>,
+    pub databases: TableCache<DatabaseRecord>,
+    pub branches: TableCache<BranchRecord>,
+    pub endpoints: TableCache<EndpointRecord>,
+    pub computes: TableCache<ComputeRecord>,
+    pub compute_statuses: TableCache<ComputeStatusRecord>,
+    pub shard_maps: TableCache<ShardMapRecord>,
+    pub purges: TableCache<PurgeRecord>,
+    pub branch_names: TableCache<BranchNameRecord>,
+}
+
+impl Controller {
+    pub async fn start(context: NodeContext, config: Config) -> Result<Arc<Self>> {
+        let metadata = context.metadata.clone();
+        let log = LogClient::start(&context).await?;
+        Ok(Arc::new(Self {
+            clock: ClusterClock::default(),
+            nodes: log.get_nodes().clone(),
+            databases: metadata.watch_table().await?,
+            branches: metadata.watch_table().await?,
+            endpoints: metadata.watch_table().await?,
+            computes: metadata.watch_table().await?,
+            compute_statuses: metadata.watch_table().await?,
+            shard_maps: metadata.watch_table().await?,
+            purges: metadata.watch_table().await?,
+            branch_names: metadata.watch_table().await?,
+            context,
+            config,
+            metadata,
+            log,
+        }))
+    }
+
+    /// Returns the time for decisions that destroy data.
+    pub fn get_cleanup_time(&self) -> Result<Timestamp> {
+        let time = self.clock.get_slowest_time(self.nodes.list_records(&()).len());
+        time.ok_or_else(|| Error::unavailable("cleanup needs the clocks of most nodes; see `branchline node list`"))
+    }
+
+    pub async fn call_node<C: Call>(&self, name: &NodeName, request: &C, timeout: Duration) -> Result<C::Response> {
+        let node = self.nodes.get_record(name).ok_or_else(|| Error::unavailable(format!("node {name} is unknown")))?;
+        self.context.rpc.send_call(&node.control_address, request, timeout).await.add_context(|| name)
+    }
+}
+
+/// Repeats `operation` while it returns `Unavailable`. No attempt starts after `timeout`.
+pub async fn retry_until_timeout<T, F: Future<Output = Result<T>>>(
+    timeout: Duration,
+    operation: impl Fn() -> F,
+) -> Result<T> {
+    let start = tokio::time::Instant::now();
+    loop {
+        match operation().await {
+            Err(error) if error.is_retryable() && start.elapsed() < timeout => tokio::time::sleep(RETRY_DELAY).await,
+            result => return result,
+        }
+    }
+}

@@ -1,0 +1,228 @@
+//! Creates, updates and deletes databases.
+
+use std::num::NonZeroU32;
+use std::time::Duration;
+
+use branchline_metadata::records::*;
+use branchline_metadata::{Transaction, Versioned};
+use branchline_rpc::calls::agent::{InitializeBranch, ValidateSettings};
+use branchline_types::{
+    BranchId, DatabaseId, Error, Generation, HashRange, LogPosition, Result, Secret, ShardId, StripeSize, Timestamp,
+};
+
+use crate::api::{CreateDatabase, MAIN_BRANCH, UpdateDatabase};
+use crate::controller::Controller;
+use crate::placement::{self, Candidates, Priority};
+use crate::records::{CreationRecord, PurgeRecord};
+use crate::request::RequestId;
+use crate::{computes, names, targets};
+
+const DEFAULT_RETENTION_SECONDS: u64 = 30 * 86_400;
+const MAX_RETENTION_SECONDS: u64 = 3650 * 86_400;
+const DEFAULT_CACHE_BYTES: u64 = 4 << 30;
+const MIN_CACHE_BYTES: u64 = 4 << 20;
+const MAX_CACHE_BYTES: u64 = 4 << 40;
+const MAX_DEFAULT_SHARD_COUNT: u32 = 8;
+const MAX_SHARD_COUNT: u32 = 256;
+const WAL_SEGMENT_BYTES: u32 = 1 << 20;
+const VALIDATION_TIMEOUT: Duration = Duration::from_secs(30);
+const CREATION_TIMEOUT: Duration = Duration::from_secs(300);
+
+fn check_range(parameter: &str, value: u64, range: std::ops::RangeInclusive<u64>) -> Result<()> {
+    if !range.contains(&value) {
+        return Err(Error::invalid_input(format!(
+            "{parameter}={value} is not between {} and {}",
+            range.start(),
+            range.end()
+        )));
+    }
+    Ok(())
+}
+
+fn validate_database(database: &DatabaseRecord) -> Result<()> {
+    names::validate_name("database", &database.name)?;
+    check_range("retention_seconds", database.retention_seconds, 1..=MAX_RETENTION_SECONDS)?;
+    check_range("cache_bytes", database.cache_bytes, MIN_CACHE_BYTES..=MAX_CACHE_BYTES)
+}
+
+async fn check_name_is_free(controller: &Controller, name: &String) -> Result<()> {
+    match controller.metadata.get_record::<DatabaseNameRecord>(name).await? {
+        Some(_) => Err(Error::refused(format!("database {name} already exists"))),
+        None => Ok(()),
+    }
+}
+
+fn build_shard_map(controller: &Controller, database: DatabaseId, options: &CreateDatabase) -> Result<ShardMapRecord> {
+    let mut candidates = Candidates::load(controller, NodeRole::PageServer);
+    let shard_count = options.shard_count.unwrap_or((candidates.0.len() as u32).clamp(1, MAX_DEFAULT_SHARD_COUNT));
+    check_range("shard_count", shard_count.into(), 1..=MAX_SHARD_COUNT.into())?;
+    let stripe_blocks = NonZeroU32::new(options.stripe_blocks.unwrap_or(StripeSize::DEFAULT.0.get()));
+    let stripe_size = StripeSize(stripe_blocks.ok_or_else(|| Error::invalid_input("stripe_blocks must be positive"))?);
+    let mut shards = Vec::new();
+    for (index, range) in (0..).zip(HashRange::FULL.split_evenly(shard_count)) {
+        let node = candidates.choose_page_server(&shards)?;
+        shards.push(Shard { id: ShardId(index), range, node, generation: Generation(1), split_from: Vec::new() });
+    }
+    Ok(ShardMapRecord { database, stripe_size, shards })
+}
+
+/// A database that has storage but no name yet. Each attempt has new identifiers, so attempts never share data.
+pub struct PendingDatabase {
+    pub database: DatabaseRecord,
+    pub root: BranchId,
+}
+
+pub fn build_database_record(controller: &Controller, options: &CreateDatabase) -> DatabaseRecord {
+    let now = controller.clock.get_time();
+    DatabaseRecord {
+        id: DatabaseId(rand::random()),
+        name: options.name.clone(),
+        created_at: now,
+        is_ready: false,
+        retention_seconds: options.retention_seconds.unwrap_or(DEFAULT_RETENTION_SECONDS),
+        history_start: now,
+        cache_bytes: options.cache_bytes.unwrap_or(DEFAULT_CACHE_BYTES),
+        settings: options.settings.clone(),
+        wal_segment_bytes: WAL_SEGMENT_BYTES,
+        superuser: "postgres".into(),
+        superuser_password: Secret::new(format!("{:032x}", rand::random::<u128>())),
+    }
+}
+
+impl PendingDatabase {
+    pub async fn create(controller: &Controller, database: DatabaseRecord, options: &CreateDatabase) -> Result<Self> {
+        validate_database(&database)?;
+        let shard_map = build_shard_map(controller, database.id, options)?;
+        check_name_is_free(controller, &database.name).await?;
+        let root = BranchRecord {
+            id: BranchId::new(database.id, rand::random()),
+            name: MAIN_BRANCH.into(),
+            parent: None,
+            parent_time: None,
+            ancestry: Vec::new(),
+            created_at: database.created_at,
+            expires_at: None,
+            is_protected: false,
+            owner: None,
+            deleted_at: None,
+        };
+        let creation = CreationRecord { database: database.id, deadline: database.created_at + CREATION_TIMEOUT };
+        let transaction =
+            Transaction::new().put_record(&database).put_record(&shard_map).put_record(&root).put_record(&creation);
+        controller.metadata.commit_transaction(transaction).await?;
+        Ok(Self { database, root: root.id })
+    }
+
+    /// Returns the transaction that makes the database visible, with `start` as its first restorable state.
+    pub async fn build_publication(&self, controller: &Controller, start: LogPosition) -> Result<Transaction> {
+        let (id, name) = (self.database.id, &self.database.name);
+        check_name_is_free(controller, name).await?;
+        let creation = controller.metadata.get_record::<CreationRecord>(&id).await?;
+        let creation =
+            creation.ok_or_else(|| Error::unavailable(format!("the creation of database {name} timed out")))?;
+        let history_start = self.database.history_start.max(start.commit_time);
+        let build_endpoint = |name: &str, is_read_only| EndpointRecord {
+            name: name.into(),
+            branch: self.root,
+            is_read_only,
+            version: 1,
+            unfenced_branches: Vec::new(),
+        };
+        Ok(Transaction::new()
+            .require_unchanged(&creation)
+            .require_absent::<DatabaseNameRecord>(name)
+            .delete_record::<CreationRecord>(&id)
+            .put_record(&DatabaseRecord { is_ready: true, history_start, ..self.database.clone() })
+            .put_record(&DatabaseNameRecord { name: name.clone(), id })
+            .put_record(&BranchNameRecord { name: MAIN_BRANCH.into(), id: self.root })
+            .put_record(&build_endpoint(crate::endpoints::WRITES_ENDPOINT, false))
+            .put_record(&build_endpoint("reads", true))
+            .put_record(&LogRecord::new(self.root, start, self.database.wal_segment_bytes, history_start))
+            .put_record(&computes::build_assignment(controller, self.root, Priority::Production)?))
+    }
+}
+
+pub async fn create_database(controller: &Controller, request: &RequestId, options: &CreateDatabase) -> Result<()> {
+    let build_transaction = || async {
+        let agent = placement::choose_compute_agent(controller, Priority::Production, None)?;
+        let pending = PendingDatabase::create(controller, build_database_record(controller, options), options).await?;
+        let initialize = async {
+            let start =
+                controller.call_node(&agent, &InitializeBranch { branch: pending.root }, CREATION_TIMEOUT).await?;
+            Ok((pending.build_publication(controller, start).await?, pending.root))
+        };
+        let result: Result<_> = initialize.await;
+        if result.is_err() {
+            controller
+                .metadata
+                .commit_transaction(build_deletion(pending.database.id, controller.clock.get_time()))
+                .await?;
+        }
+        result
+    };
+    let root = request.commit_once(controller, "create", build_transaction).await?;
+    computes::wait_for_compute(controller, root).await.map(drop)
+}
+
+pub async fn update_database(
+    controller: &Controller,
+    request: &RequestId,
+    name: &str,
+    changes: &UpdateDatabase,
+) -> Result<()> {
+    let build_transaction = || async {
+        let current = names::find_database(controller, name).await?;
+        let mut database = current.value.clone();
+        // History that left the old window may be gone, so a longer retention does not bring it back.
+        database.history_start = targets::get_oldest_restorable_time(&current, controller.clock.get_time());
+        database.retention_seconds = changes.retention_seconds.unwrap_or(database.retention_seconds);
+        database.cache_bytes = changes.cache_bytes.unwrap_or(database.cache_bytes);
+        for (setting, value) in &changes.settings {
+            match value {
+                Some(value) => database.settings.insert(setting.clone(), value.clone()),
+                None => database.settings.remove(setting),
+            };
+        }
+        validate_database(&database)?;
+        if !changes.settings.is_empty() {
+            let agent = placement::choose_compute_agent(controller, Priority::Production, None)?;
+            controller
+                .call_node(&agent, &ValidateSettings { settings: database.settings.clone() }, VALIDATION_TIMEOUT)
+                .await?;
+        }
+        Ok((Transaction::new().require_unchanged(&current).put_record(&database), ()))
+    };
+    request.commit_once(controller, "update", build_transaction).await
+}
+
+/// Deletes every record of a database but its name, and schedules the deletion of its objects.
+pub fn build_deletion(database: DatabaseId, now: Timestamp) -> Transaction {
+    crate::branches::delete_branch_records(Transaction::new(), &database)
+        .delete_records::<DatabaseRecord>(&database)
+        .delete_records::<CreationRecord>(&database)
+        .delete_records::<BranchNameRecord>(&database)
+        .delete_records::<EndpointRecord>(&database)
+        .delete_records::<ShardMapRecord>(&database)
+        .put_record(&PurgeRecord::new(database, database.get_object_prefix(), now))
+}
+
+pub async fn delete_database(controller: &Controller, request: &RequestId, name: &str) -> Result<DatabaseId> {
+    let build_transaction = || async {
+        // Protecting a branch rewrites the database record, so the list below cannot miss a concurrent protection.
+        let database: Versioned<DatabaseRecord> = names::find_database(controller, name).await?;
+        let branches = controller.metadata.list_records::<BranchRecord>(&database.id).await?;
+        if let Some(branch) = branches.iter().find(|branch| branch.is_protected) {
+            let path = format!("{name}/{}", branch.name);
+            return Err(Error::refused(format!(
+                "branch {path} is protected; run `branchline branch unprotect {path}` first"
+            )));
+        }
+        let transaction = build_deletion(database.id, controller.clock.get_time())
+            .require_unchanged(&database)
+            .delete_record::<DatabaseNameRecord>(&database.name);
+        Ok((transaction, database.id))
+    };
+    let database = request.commit_once(controller, "delete", build_transaction).await?;
+    computes::wait_for_stop(controller, &database).await;
+    Ok(database)
+}

@@ -1,0 +1,133 @@
+//! Routes of branches.
+
+use std::sync::Arc;
+
+use axum::Json;
+use axum::extract::{Path, State};
+use utoipa_axum::router::OpenApiRouter;
+use utoipa_axum::routes;
+
+use super::{ApiResult, Body, Shared};
+use crate::api::*;
+use crate::controller::Controller;
+use crate::names::{find_branch, find_database};
+use crate::request::RequestId;
+use crate::{branches, restore, swap, views};
+
+pub fn build_routes() -> OpenApiRouter<Arc<Controller>> {
+    OpenApiRouter::new()
+        .routes(routes!(list_branches, create_branch))
+        .routes(routes!(show_branch, delete_branch))
+        .routes(routes!(undelete_branch))
+        .routes(routes!(protect_branch))
+        .routes(routes!(unprotect_branch))
+        .routes(routes!(restore_branch))
+        .routes(routes!(swap_compute))
+        .routes(routes!(get_branch_uri))
+}
+
+#[utoipa::path(get, path = "/v1/databases/{database}/branches", responses((status = OK, body = [Branch])))]
+async fn list_branches(State(controller): Shared, Path(database): Path<String>) -> ApiResult<Vec<Branch>> {
+    let database = find_database(&controller, &database).await?;
+    Ok(Json(views::list_branches(&controller, &database, &database.id).await?))
+}
+
+#[utoipa::path(post, path = "/v1/databases/{database}/branches", request_body = CreateBranch, responses((status = OK, body = Branch)))]
+async fn create_branch(
+    State(controller): Shared,
+    request: RequestId,
+    Path(database): Path<String>,
+    Body(options): Body<CreateBranch>,
+) -> ApiResult<Branch> {
+    let database = find_database(&controller, &database).await?;
+    let build_transaction = || branches::build_creation(&controller, &database, &options, None);
+    let branch = request.commit_once(&controller, "create", build_transaction).await?;
+    Ok(Json(views::build_branch(&controller, &database, branch).await?))
+}
+
+#[utoipa::path(get, path = "/v1/databases/{database}/branches/{branch}", responses((status = OK, body = Branch)))]
+async fn show_branch(State(controller): Shared, Path((database, branch)): Path<(String, String)>) -> ApiResult<Branch> {
+    let database = find_database(&controller, &database).await?;
+    let branch = find_branch(&controller, &database, &branch).await?;
+    Ok(Json(views::build_branch(&controller, &database, branch.id).await?))
+}
+
+#[utoipa::path(delete, path = "/v1/databases/{database}/branches/{branch}", responses((status = OK, body = Deleted)))]
+async fn delete_branch(
+    State(controller): Shared,
+    request: RequestId,
+    Path((database, branch)): Path<(String, String)>,
+) -> ApiResult<Deleted> {
+    let database = find_database(&controller, &database).await?;
+    branches::delete_branch(&controller, &request, &database, &branch).await?;
+    Ok(Json(Deleted { name: branch }))
+}
+
+#[utoipa::path(post, path = "/v1/databases/{database}/branches/{branch}/undelete", responses((status = OK, body = Branch)))]
+async fn undelete_branch(
+    State(controller): Shared,
+    request: RequestId,
+    Path((database, branch)): Path<(String, String)>,
+) -> ApiResult<Branch> {
+    let database = find_database(&controller, &database).await?;
+    let branch = branches::undelete_branch(&controller, &request, &database, &branch).await?;
+    Ok(Json(views::build_branch(&controller, &database, branch).await?))
+}
+
+#[utoipa::path(post, path = "/v1/databases/{database}/branches/{branch}/protect", responses((status = OK, body = Branch)))]
+async fn protect_branch(
+    State(controller): Shared,
+    request: RequestId,
+    Path((database, branch)): Path<(String, String)>,
+) -> ApiResult<Branch> {
+    branches::set_protection(&controller, &request, &database, &branch, true).await?;
+    show_branch(State(controller), Path((database, branch))).await
+}
+
+#[utoipa::path(post, path = "/v1/databases/{database}/branches/{branch}/unprotect", responses((status = OK, body = Branch)))]
+async fn unprotect_branch(
+    State(controller): Shared,
+    request: RequestId,
+    Path((database, branch)): Path<(String, String)>,
+) -> ApiResult<Branch> {
+    branches::set_protection(&controller, &request, &database, &branch, false).await?;
+    show_branch(State(controller), Path((database, branch))).await
+}
+
+#[utoipa::path(
+    post, path = "/v1/databases/{database}/branches/{branch}/restore",
+    request_body = RestoreBranch, responses((status = OK, body = Branch))
+)]
+async fn restore_branch(
+    State(controller): Shared,
+    request: RequestId,
+    Path((database, branch)): Path<(String, String)>,
+    Body(options): Body<RestoreBranch>,
+) -> ApiResult<Branch> {
+    let database = find_database(&controller, &database).await?;
+    let branch = restore::restore_branch(&controller, &request, &database, &branch, &options).await?;
+    Ok(Json(views::build_branch(&controller, &database, branch).await?))
+}
+
+#[utoipa::path(
+    post, path = "/v1/databases/{database}/branches/{branch}/swap",
+    request_body = SwapCompute, responses((status = OK, body = Branch))
+)]
+async fn swap_compute(
+    State(controller): Shared,
+    request: RequestId,
+    Path((database, branch)): Path<(String, String)>,
+    Body(options): Body<SwapCompute>,
+) -> ApiResult<Branch> {
+    let database = find_database(&controller, &database).await?;
+    let branch = find_branch(&controller, &database, &branch).await?.id;
+    swap::swap_compute(&controller, &request, branch, &options).await?;
+    Ok(Json(views::build_branch(&controller, &database, branch).await?))
+}
+
+#[utoipa::path(get, path = "/v1/databases/{database}/branches/{branch}/uri", responses((status = OK, body = Uri)))]
+async fn get_branch_uri(State(controller): Shared, Path((database, branch)): Path<(String, String)>) -> ApiResult<Uri> {
+    let record = find_database(&controller, &database).await?;
+    find_branch(&controller, &record, &branch).await?;
+    Ok(Json(views::build_gateway_uri(&controller, &record, &format!("branch%3D{database}%2F{branch}"))?))
+}

@@ -1,0 +1,112 @@
+//! Routes of databases and endpoints.
+
+use std::sync::Arc;
+
+use axum::Json;
+use axum::extract::{Path, State};
+use branchline_metadata::records::{DatabaseRecord, EndpointRecord};
+use futures::future::try_join_all;
+use utoipa_axum::router::OpenApiRouter;
+use utoipa_axum::routes;
+
+use super::{ApiResult, Body, Shared};
+use crate::api::*;
+use crate::controller::Controller;
+use crate::names::find_database;
+use crate::reconcile::cleanup;
+use crate::request::RequestId;
+use crate::{databases, endpoints, views};
+
+pub fn build_routes() -> OpenApiRouter<Arc<Controller>> {
+    OpenApiRouter::new()
+        .routes(routes!(list_databases, create_database))
+        .routes(routes!(show_database, update_database, delete_database))
+        .routes(routes!(collect_garbage))
+        .routes(routes!(list_endpoints))
+        .routes(routes!(set_endpoint))
+        .routes(routes!(get_endpoint_uri))
+}
+
+#[utoipa::path(get, path = "/v1/databases", responses((status = OK, body = [DatabaseSummary])))]
+async fn list_databases(State(controller): Shared) -> ApiResult<Vec<DatabaseSummary>> {
+    let mut records = controller.metadata.list_records::<DatabaseRecord>(&()).await?;
+    records.retain(|database| database.is_ready);
+    records.sort_by(|left, right| left.name.cmp(&right.name));
+    Ok(Json(try_join_all(records.iter().map(|database| views::build_database_summary(&controller, database))).await?))
+}
+
+#[utoipa::path(post, path = "/v1/databases", request_body = CreateDatabase, responses((status = OK, body = Database)))]
+async fn create_database(
+    State(controller): Shared,
+    request: RequestId,
+    Body(options): Body<CreateDatabase>,
+) -> ApiResult<Database> {
+    databases::create_database(&controller, &request, &options).await?;
+    show_database(State(controller), Path(options.name)).await
+}
+
+#[utoipa::path(get, path = "/v1/databases/{database}", responses((status = OK, body = Database)))]
+async fn show_database(State(controller): Shared, Path(database): Path<String>) -> ApiResult<Database> {
+    let database = find_database(&controller, &database).await?;
+    Ok(Json(views::build_database(&controller, &database).await?))
+}
+
+#[utoipa::path(patch, path = "/v1/databases/{database}", request_body = UpdateDatabase, responses((status = OK, body = Database)))]
+async fn update_database(
+    State(controller): Shared,
+    request: RequestId,
+    Path(database): Path<String>,
+    Body(changes): Body<UpdateDatabase>,
+) -> ApiResult<Database> {
+    databases::update_database(&controller, &request, &database, &changes).await?;
+    show_database(State(controller), Path(database)).await
+}
+
+#[utoipa::path(delete, path = "/v1/databases/{database}", responses((status = OK, body = Deleted)))]
+async fn delete_database(
+    State(controller): Shared,
+    request: RequestId,
+    Path(database): Path<String>,
+) -> ApiResult<Deleted> {
+    databases::delete_database(&controller, &request, &database).await?;
+    Ok(Json(Deleted { name: database }))
+}
+
+#[utoipa::path(post, path = "/v1/databases/{database}/gc", responses((status = OK, body = Database)))]
+async fn collect_garbage(State(controller): Shared, Path(database): Path<String>) -> ApiResult<Database> {
+    cleanup::collect_garbage(&controller, &find_database(&controller, &database).await?).await?;
+    show_database(State(controller), Path(database)).await
+}
+
+#[utoipa::path(get, path = "/v1/databases/{database}/endpoints", responses((status = OK, body = [Endpoint])))]
+async fn list_endpoints(State(controller): Shared, Path(database): Path<String>) -> ApiResult<Vec<Endpoint>> {
+    let database = find_database(&controller, &database).await?;
+    let records = controller.metadata.list_records::<EndpointRecord>(&database.id).await?;
+    Ok(Json(try_join_all(records.iter().map(|endpoint| views::build_endpoint(&controller, endpoint))).await?))
+}
+
+#[utoipa::path(
+    put, path = "/v1/databases/{database}/endpoints/{endpoint}",
+    request_body = SetEndpoint, responses((status = OK, body = Endpoint))
+)]
+async fn set_endpoint(
+    State(controller): Shared,
+    request: RequestId,
+    Path((database, endpoint)): Path<(String, String)>,
+    Body(options): Body<SetEndpoint>,
+) -> ApiResult<Endpoint> {
+    let database = find_database(&controller, &database).await?;
+    endpoints::set_endpoint(&controller, &request, &database, &endpoint, &options.branch).await?;
+    let endpoint = endpoints::find_endpoint(&controller, &database, &endpoint).await?;
+    Ok(Json(views::build_endpoint(&controller, &endpoint).await?))
+}
+
+#[utoipa::path(get, path = "/v1/databases/{database}/endpoints/{endpoint}/uri", responses((status = OK, body = Uri)))]
+async fn get_endpoint_uri(
+    State(controller): Shared,
+    Path((database, endpoint)): Path<(String, String)>,
+) -> ApiResult<Uri> {
+    let record = find_database(&controller, &database).await?;
+    endpoints::find_endpoint(&controller, &record, &endpoint).await?;
+    Ok(Json(views::build_gateway_uri(&controller, &record, &format!("endpoint%3D{database}%2F{endpoint}"))?))
+}

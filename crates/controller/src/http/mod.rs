@@ -1,0 +1,121 @@
+//! Routes, authentication and error mapping. Handlers only translate between HTTP and the operations.
+
+mod branches;
+mod databases;
+mod nodes;
+
+use std::sync::Arc;
+
+use axum::extract::rejection::JsonRejection;
+use axum::extract::{FromRequest, FromRequestParts, Request, State};
+use axum::http::header::AUTHORIZATION;
+use axum::http::request::Parts;
+use axum::http::{Method, StatusCode};
+use axum::middleware::{self, Next};
+use axum::response::{IntoResponse, Response};
+use axum::routing::get;
+use axum::{Json, Router};
+use branchline_types::{Error, ErrorKind, Result, ResultExt};
+use utoipa::OpenApi;
+use utoipa_axum::router::OpenApiRouter;
+
+use crate::api::{ErrorBody, IDEMPOTENCY_KEY_HEADER};
+use crate::controller::Controller;
+use crate::request::RequestId;
+
+const MIN_TOKEN_BYTES: usize = 16;
+
+type Shared = State<Arc<Controller>>;
+type ApiResult<T> = Result<Json<T>, ApiError>;
+
+#[derive(OpenApi)]
+#[openapi(info(title = "Branchline"), components(schemas(ErrorBody)))]
+struct ApiDocument;
+
+pub fn build_routes(controller: Arc<Controller>) -> Result<Router> {
+    let token_file = &controller.config.token_file;
+    let token = std::fs::read_to_string(token_file).add_context(|| format!("token_file {}", token_file.display()))?;
+    if token.trim().len() < MIN_TOKEN_BYTES {
+        return Err(Error::invalid_input(format!(
+            "token_file {} holds fewer than {MIN_TOKEN_BYTES} bytes",
+            token_file.display()
+        )));
+    }
+    let (routes, document) = OpenApiRouter::with_openapi(ApiDocument::openapi())
+        .merge(databases::build_routes())
+        .merge(branches::build_routes())
+        .merge(nodes::build_routes())
+        .split_for_parts();
+    Ok(routes
+        .layer(middleware::from_fn_with_state(blake3::hash(token.trim().as_bytes()), serve_request))
+        .route("/v1/openapi.json", get(|| async { Json(document) }))
+        .with_state(controller))
+}
+
+async fn serve_request(
+    State(token_hash): State<blake3::Hash>,
+    request: Request,
+    next: Next,
+) -> Result<Response, ApiError> {
+    let header = request.headers().get(AUTHORIZATION).and_then(|value| value.to_str().ok());
+    let token = header.and_then(|value| value.strip_prefix("Bearer ")).unwrap_or_default();
+    // `blake3::Hash` compares in constant time.
+    if blake3::hash(token.as_bytes()) != token_hash {
+        return Err(
+            Error::unauthorized("the API token is missing or wrong; check --token-file or BRANCHLINE_TOKEN").into()
+        );
+    }
+    let (method, path) = (request.method().clone(), request.uri().path().to_owned());
+    // A separate task finishes the operation even if the client disconnects.
+    let operation = tokio::spawn(async move {
+        let response = next.run(request).await;
+        if method != Method::GET {
+            tracing::info!(%method, path, status = response.status().as_u16(), "served an API request");
+        }
+        response
+    });
+    Ok(operation.await.map_err(Error::internal)?)
+}
+
+struct ApiError(Error);
+
+impl From<Error> for ApiError {
+    fn from(error: Error) -> Self {
+        Self(error)
+    }
+}
+
+impl From<JsonRejection> for ApiError {
+    fn from(rejection: JsonRejection) -> Self {
+        Self(Error::invalid_input(rejection.body_text()))
+    }
+}
+
+impl IntoResponse for ApiError {
+    fn into_response(self) -> Response {
+        let status = match self.0.kind {
+            ErrorKind::InvalidInput => StatusCode::BAD_REQUEST,
+            ErrorKind::Unauthorized => StatusCode::UNAUTHORIZED,
+            ErrorKind::NotFound => StatusCode::NOT_FOUND,
+            ErrorKind::Refused | ErrorKind::Fenced => StatusCode::CONFLICT,
+            ErrorKind::Unavailable => StatusCode::SERVICE_UNAVAILABLE,
+            ErrorKind::Corruption | ErrorKind::Internal => StatusCode::INTERNAL_SERVER_ERROR,
+        };
+        (status, Json(ErrorBody { error: self.0 })).into_response()
+    }
+}
+
+/// A JSON request body whose rejection has the API's error format.
+#[derive(FromRequest)]
+#[from_request(via(Json), rejection(ApiError))]
+struct Body<T>(T);
+
+impl<S: Sync> FromRequestParts<S> for RequestId {
+    type Rejection = std::convert::Infallible;
+
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, Self::Rejection> {
+        let Some(key) = parts.headers.get(IDEMPOTENCY_KEY_HEADER) else { return Ok(Self::generate()) };
+        let identity = [parts.method.as_str().as_bytes(), parts.uri.path().as_bytes(), key.as_bytes()].join(&b' ');
+        Ok(Self(blake3::hash(&identity).to_hex().to_string()))
+    }
+}

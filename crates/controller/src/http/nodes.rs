@@ -1,0 +1,47 @@
+//! Routes of nodes.
+
+use std::sync::Arc;
+
+use axum::Json;
+use axum::extract::{Path, State};
+use branchline_metadata::records::NodeRecord;
+use utoipa_axum::router::OpenApiRouter;
+use utoipa_axum::routes;
+
+use super::{ApiResult, Shared};
+use crate::api::{Deleted, Node};
+use crate::controller::Controller;
+use crate::request::RequestId;
+use crate::{nodes, views};
+
+pub fn build_routes() -> OpenApiRouter<Arc<Controller>> {
+    OpenApiRouter::new()
+        .routes(routes!(list_nodes))
+        .routes(routes!(drain_node))
+        .routes(routes!(undrain_node))
+        .routes(routes!(remove_node))
+}
+
+#[utoipa::path(get, path = "/v1/nodes", responses((status = OK, body = [Node])))]
+async fn list_nodes(State(controller): Shared) -> ApiResult<Vec<Node>> {
+    let nodes = controller.metadata.list_records::<NodeRecord>(&()).await?;
+    Ok(Json(views::build_nodes(&controller, &nodes)))
+}
+
+#[utoipa::path(post, path = "/v1/nodes/{node}/drain", responses((status = OK, body = Node)))]
+async fn drain_node(State(controller): Shared, request: RequestId, Path(node): Path<String>) -> ApiResult<Node> {
+    let node = nodes::drain_node(&controller, &request, &node).await?;
+    Ok(Json(views::build_nodes(&controller, &[node]).remove(0)))
+}
+
+#[utoipa::path(post, path = "/v1/nodes/{node}/undrain", responses((status = OK, body = Node)))]
+async fn undrain_node(State(controller): Shared, request: RequestId, Path(node): Path<String>) -> ApiResult<Node> {
+    let node = nodes::undrain_node(&controller, &request, &node).await?;
+    Ok(Json(views::build_nodes(&controller, &[node]).remove(0)))
+}
+
+#[utoipa::path(delete, path = "/v1/nodes/{node}", responses((status = OK, body = Deleted)))]
+async fn remove_node(State(controller): Shared, request: RequestId, Path(node): Path<String>) -> ApiResult<Deleted> {
+    nodes::remove_node(&controller, &request, &node).await?;
+    Ok(Json(Deleted { name: node }))
+}

@@ -1,0 +1,54 @@
+//! Validation and look-up of the names that users choose.
+
+use branchline_metadata::Versioned;
+use branchline_metadata::records::{BranchNameRecord, BranchRecord, DatabaseNameRecord, DatabaseRecord};
+use branchline_types::{BranchId, Error, Result};
+
+use crate::controller::Controller;
+
+const MAX_NAME_BYTES: usize = 63;
+
+/// Valid names need no escaping in URIs, paths, metadata keys or PostgreSQL startup options.
+pub fn validate_name(kind: &str, name: &str) -> Result<()> {
+    let has_valid_start = name.starts_with(|character: char| character.is_ascii_alphanumeric());
+    let has_valid_bytes = name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-_.".contains(&byte));
+    if has_valid_start && has_valid_bytes && name.len() <= MAX_NAME_BYTES {
+        return Ok(());
+    }
+    Err(Error::invalid_input(format!(
+        "{kind} name {name:?} is invalid: use 1 to {MAX_NAME_BYTES} ASCII letters, digits, '-', '_' or '.', \
+         starting with a letter or digit"
+    )))
+}
+
+pub async fn find_database(controller: &Controller, name: &str) -> Result<Versioned<DatabaseRecord>> {
+    validate_name("database", name)?;
+    let database = match controller.metadata.get_record::<DatabaseNameRecord>(&name.to_owned()).await? {
+        Some(record) => controller.metadata.get_record(&record.id).await?,
+        None => None,
+    };
+    database.ok_or_else(|| Error::not_found(format!("database {name} does not exist; see `branchline database list`")))
+}
+
+/// Returns a branch that is not deleted.
+pub async fn find_branch(
+    controller: &Controller,
+    database: &DatabaseRecord,
+    name: &str,
+) -> Result<Versioned<BranchRecord>> {
+    validate_name("branch", name)?;
+    let branch = match controller.metadata.get_record::<BranchNameRecord>(&(database.id, name.to_owned())).await? {
+        Some(record) => controller.metadata.get_record::<BranchRecord>(&record.id).await?,
+        None => None,
+    };
+    branch.filter(|branch| branch.deleted_at.is_none()).ok_or_else(|| {
+        Error::not_found(format!("branch {0}/{name} does not exist; see `branchline branch list {0}`", database.name))
+    })
+}
+
+pub async fn get_live_branch(controller: &Controller, id: BranchId) -> Result<Versioned<BranchRecord>> {
+    let branch = controller.metadata.get_record::<BranchRecord>(&id).await?;
+    branch
+        .filter(|branch| branch.deleted_at.is_none())
+        .ok_or_else(|| Error::not_found(format!("branch {id} was deleted")))
+}

@@ -1,0 +1,66 @@
+//! Drains and removes nodes. The reconcilers and the log writers move the work.
+
+use std::time::Duration;
+
+use branchline_metadata::records::{NodeRecord, NodeRole};
+use branchline_metadata::{Transaction, Versioned};
+use branchline_types::{Error, NodeName, Result};
+
+use crate::controller::{Controller, retry_until_timeout};
+use crate::placement::{self, Candidates};
+use crate::request::RequestId;
+
+const DRAIN_TIMEOUT: Duration = Duration::from_secs(60);
+const LOG_REPLICA_COUNT: usize = 3;
+
+pub async fn find_node(controller: &Controller, name: &str) -> Result<Versioned<NodeRecord>> {
+    let node = controller.metadata.get_record(&NodeName::from(name)).await?;
+    node.ok_or_else(|| Error::not_found(format!("node {name} does not exist; see `branchline node list`")))
+}
+
+/// Returns the node once it has no work.
+pub async fn drain_node(controller: &Controller, request: &RequestId, name: &str) -> Result<Versioned<NodeRecord>> {
+    let build_transaction = || async {
+        let node = find_node(controller, name).await?;
+        let Candidates(candidates) = Candidates::load(controller, node.role);
+        let peer_count = candidates.iter().filter(|(peer, _)| *peer != node.name).count();
+        let required_count = if node.role == NodeRole::LogServer { LOG_REPLICA_COUNT } else { 1 };
+        if peer_count < required_count {
+            return Err(Error::refused(format!(
+                "draining {name} needs {required_count} other reachable {} nodes, but the cluster has {peer_count}; add one first",
+                node.role
+            )));
+        }
+        let draining = NodeRecord { is_draining: true, ..node.value.clone() };
+        Ok((Transaction::new().require_unchanged(&node).put_record(&draining), ()))
+    };
+    request.commit_once(controller, "drain", build_transaction).await?;
+    let check_empty = || async {
+        let node = find_node(controller, name).await?;
+        match placement::count_assignments(controller, node.role).get(&node.name) {
+            None => Ok(node),
+            Some(count) => Err(Error::unavailable(format!("node {name} is still draining, with {count} assignments"))),
+        }
+    };
+    retry_until_timeout(DRAIN_TIMEOUT, check_empty).await
+}
+
+/// Returns a drained node to service.
+pub async fn undrain_node(controller: &Controller, request: &RequestId, name: &str) -> Result<Versioned<NodeRecord>> {
+    let build_transaction = || async {
+        let node = find_node(controller, name).await?;
+        let active = NodeRecord { is_draining: false, ..node.value.clone() };
+        Ok((Transaction::new().require_unchanged(&node).put_record(&active), ()))
+    };
+    request.commit_once(controller, "undrain", build_transaction).await?;
+    find_node(controller, name).await
+}
+
+/// Drains the node and forgets it. If its process starts again, it joins as a new node.
+pub async fn remove_node(controller: &Controller, request: &RequestId, name: &str) -> Result<()> {
+    let build_transaction = || async {
+        let node = drain_node(controller, request, name).await?;
+        Ok((Transaction::new().require_unchanged(&node).delete_record::<NodeRecord>(&node.name), ()))
+    };
+    request.commit_once(controller, "remove", build_transaction).await
+}

@@ -1,0 +1,126 @@
+//! Advances each branch's horizon to the start of retention, and deletes the archived WAL that nothing needs.
+//!
+//! Retention is per database, so an ancestor's own horizon also keeps what its descendants' windows need.
+
+use std::collections::{BTreeSet, HashMap};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use branchline_log::MAX_CLOCK_SKEW;
+use branchline_metadata::records::*;
+use branchline_metadata::{Versioned, pins};
+use branchline_rpc::calls::page_server::CleanUpDatabase;
+use branchline_types::{DatabaseId, Lsn, Result, Timestamp};
+use futures::future::try_join_all;
+use futures::{StreamExt, TryStreamExt};
+
+use super::{StepRunner, expiry};
+use crate::controller::Controller;
+use crate::targets::{self, SilentWriter};
+
+/// Background cleanup leaves a branch alone until this much WAL is above its horizon.
+const MIN_ADVANCE_BYTES: u64 = 1 << 20;
+/// Horizons advance this many times per retention period, and trail it by one such step.
+const STEPS_PER_RETENTION: u32 = 50;
+const MAX_STEP: Duration = Duration::from_secs(600);
+const MAX_CONCURRENT_STEPS: usize = 8;
+const PAGE_SERVER_TIMEOUT: Duration = Duration::from_secs(3600);
+
+fn get_step(database: &DatabaseRecord) -> Duration {
+    (Duration::from_secs(database.retention_seconds) / STEPS_PER_RETENTION).min(MAX_STEP)
+}
+
+pub struct CleanupReconciler {
+    controller: Arc<Controller>,
+    steps: StepRunner<DatabaseId>,
+    last_step_times: HashMap<DatabaseId, Instant>,
+}
+
+impl CleanupReconciler {
+    pub fn new(controller: Arc<Controller>) -> Self {
+        let steps = StepRunner::new(&controller, "advancing horizons", MAX_CONCURRENT_STEPS);
+        Self { controller, steps, last_step_times: HashMap::new() }
+    }
+
+    pub fn start_steps(&mut self) {
+        let Ok(now) = self.controller.get_cleanup_time() else { return };
+        self.last_step_times.retain(|database, _| self.controller.databases.get_record(database).is_some());
+        for database in self.controller.databases.list_records(&()).into_iter().filter(|database| database.is_ready) {
+            if self.last_step_times.get(&database.id).is_none_or(|time| time.elapsed() > get_step(&database)) {
+                self.last_step_times.insert(database.id, Instant::now());
+                self.steps.start_step(database.id, |controller| async move {
+                    advance_horizons(&controller, &database, now, MIN_ADVANCE_BYTES).await?;
+                    delete_archived_wal(&controller, database.id).await
+                });
+            }
+        }
+    }
+}
+
+/// Flushes, compacts and deletes all that retention allows.
+pub async fn collect_garbage(controller: &Controller, database: &Versioned<DatabaseRecord>) -> Result<()> {
+    let now = controller.get_cleanup_time()?;
+    expiry::expire_branches(controller, database.id, now).await?;
+    advance_horizons(controller, database, now, 1).await?;
+    let shard_map = controller.metadata.get_required::<ShardMapRecord>(&database.id).await?;
+    let page_servers: BTreeSet<_> = shard_map.shards.iter().map(|shard| &shard.node).collect();
+    let request = CleanUpDatabase { database: database.id };
+    try_join_all(page_servers.into_iter().map(|node| controller.call_node(node, &request, PAGE_SERVER_TIMEOUT)))
+        .await?;
+    delete_archived_wal(controller, database.id).await?;
+    expiry::sweep_purged(controller, &database.id, now).await
+}
+
+async fn advance_horizons(
+    controller: &Controller,
+    database: &Versioned<DatabaseRecord>,
+    now: Timestamp,
+    min_bytes: u64,
+) -> Result<()> {
+    let time = now - Duration::from_secs(database.retention_seconds) - get_step(database) - MAX_CLOCK_SKEW;
+    let horizons = controller.metadata.list_records::<HorizonRecord>(&database.id).await?;
+    let horizon_lsns: HashMap<_, _> = horizons.iter().map(|horizon| (horizon.branch, horizon.lsn)).collect();
+    let logs = controller.metadata.list_records::<LogRecord>(&database.id).await?;
+    let advance_horizon = |log: Versioned<LogRecord>| {
+        let current_lsn = horizon_lsns.get(&log.branch).copied().unwrap_or(log.start.lsn);
+        async move {
+            if time < log.start.commit_time {
+                return Ok(());
+            }
+            let head = match log.get_open_epoch() {
+                Some(_) => controller.log.get_head(log.branch).await?,
+                None => log.get_closed_end(),
+            };
+            if head.lsn < current_lsn + min_bytes {
+                return Ok(());
+            }
+            let lsn = targets::close_and_resolve_time(controller, log.branch, time, SilentWriter::Keep).await?.lsn;
+            let horizon = HorizonRecord { branch: log.branch, lsn, time };
+            if let Some(transaction) = pins::build_horizon_advance(&controller.metadata, &horizon).await? {
+                // The retention may have been lengthened since `time` was computed.
+                controller.metadata.commit_transaction(transaction.require_unchanged(database)).await?;
+            }
+            Ok(())
+        }
+    };
+    futures::stream::iter(logs).map(Ok).try_for_each_concurrent(MAX_CONCURRENT_STEPS, advance_horizon).await
+}
+
+/// WAL stays while a restore target, a reader, or a shard that must ingest it again can need it.
+async fn delete_archived_wal(controller: &Controller, database: DatabaseId) -> Result<()> {
+    let limits = pins::load_cleanup_limits(&controller.metadata, database).await?;
+    let shard_map = controller.metadata.get_required::<ShardMapRecord>(&database).await?;
+    let manifests = controller.metadata.list_records::<ManifestRecord>(&database).await?;
+    let durable_lsns: HashMap<_, _> =
+        manifests.iter().map(|manifest| ((manifest.branch, manifest.shard), manifest.durable_lsn)).collect();
+    for (branch, limit) in limits {
+        let get_durable_lsn = |shard: &Shard| durable_lsns.get(&(branch, shard.id)).copied().unwrap_or(Lsn::ZERO);
+        // The commit record that ends at the horizon is the answer for the oldest restorable time, so it stays.
+        let horizon = Lsn(limit.horizon.0.saturating_sub(1));
+        controller
+            .log
+            .delete_wal_below(branch, shard_map.shards.iter().map(get_durable_lsn).fold(horizon, Lsn::min))
+            .await?;
+    }
+    Ok(())
+}

@@ -1,0 +1,162 @@
+//! Deletes what has outlived its deadline: branches, abandoned databases, objects and request records.
+
+use std::collections::HashSet;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use branchline_metadata::records::{BranchRecord, ComputeStatusRecord, DatabaseRecord};
+use branchline_metadata::{Record, RecordKey, Transaction, Versioned};
+use branchline_types::{BranchId, DatabaseId, Error, Result, Timestamp};
+use futures::{StreamExt, TryStreamExt};
+
+use super::StepRunner;
+use crate::controller::Controller;
+use crate::records::{CreationRecord, PurgeRecord, RequestRecord};
+use crate::{branches, databases};
+
+/// A retry of an API request must arrive within this time.
+const REQUEST_LIFETIME: Duration = Duration::from_secs(86_400);
+const RECORD_SCAN_INTERVAL: Duration = Duration::from_secs(60);
+const MIN_SWEEP_INTERVAL: Duration = Duration::from_secs(10);
+/// The last sweep of a purged prefix is the first one after this time.
+const PURGE_LIFETIME: Duration = Duration::from_secs(86_400);
+const MAX_CONCURRENT_STEPS: usize = 8;
+
+pub struct ExpiryReconciler {
+    controller: Arc<Controller>,
+    branch_expiries: StepRunner<DatabaseId>,
+    sweeps: StepRunner<String>,
+    record_scans: StepRunner<()>,
+    last_record_scan_at: Instant,
+}
+
+impl ExpiryReconciler {
+    pub fn new(controller: Arc<Controller>) -> Self {
+        Self {
+            branch_expiries: StepRunner::new(&controller, "expiring branches", MAX_CONCURRENT_STEPS),
+            sweeps: StepRunner::new(&controller, "deleting purged objects", MAX_CONCURRENT_STEPS),
+            record_scans: StepRunner::new(&controller, "expiring records", 1),
+            last_record_scan_at: Instant::now(),
+            controller,
+        }
+    }
+
+    pub fn start_steps(&mut self) {
+        let Ok(now) = self.controller.get_cleanup_time() else { return };
+        for database in self.controller.databases.list_records(&()) {
+            let branches = self.controller.branches.list_records(&database.id);
+            let endpoints = self.controller.endpoints.list_records(&database.id);
+            let is_routed = |branch: &BranchRecord| endpoints.iter().any(|endpoint| endpoint.branch == branch.id);
+            let has_expired = branches.iter().any(|branch| is_expired(branch, now) && !is_routed(branch));
+            if has_expired || !list_purgeable(&database, branches.iter().map(|branch| &branch.value), now).is_empty() {
+                self.branch_expiries.start_step(database.id, |controller| async move {
+                    expire_branches(&controller, database.id, now).await
+                });
+            }
+        }
+        for purge in self.controller.purges.list_records(&()).into_iter().filter(|purge| purge.next_sweep_at <= now) {
+            self.sweeps.start_step(purge.object_prefix.clone(), |controller| async move {
+                sweep_prefix(&controller, &purge, now).await
+            });
+        }
+        if self.last_record_scan_at.elapsed() > RECORD_SCAN_INTERVAL {
+            self.last_record_scan_at = Instant::now();
+            self.record_scans.start_step((), |controller| async move { expire_records(&controller, now).await });
+        }
+    }
+}
+
+fn is_expired(branch: &BranchRecord, now: Timestamp) -> bool {
+    branch.deleted_at.is_none() && !branch.is_protected && branch.expires_at.is_some_and(|expires_at| expires_at <= now)
+}
+
+/// `branches` is one snapshot of all of the database's branches. A deleted branch without descendants in it cannot gain
+/// one, because a new branch copies its ancestry from a source that is not deleted.
+fn list_purgeable<'a>(
+    database: &DatabaseRecord,
+    branches: impl Iterator<Item = &'a BranchRecord> + Clone,
+    now: Timestamp,
+) -> HashSet<BranchId> {
+    let is_past_undelete =
+        |branch: &&BranchRecord| branches::get_undelete_deadline(database, branch).is_some_and(|end| end < now);
+    let mut purgeable: HashSet<_> = branches.clone().filter(is_past_undelete).map(|branch| branch.id).collect();
+    // The nearest ancestor's own record protects the older ones.
+    for fork in branches.filter_map(|branch| branch.ancestry.first()) {
+        purgeable.remove(&fork.branch);
+    }
+    purgeable
+}
+
+/// Deletes the branches whose TTL has expired, and purges the deleted ones that nothing needs.
+pub async fn expire_branches(controller: &Controller, database: DatabaseId, now: Timestamp) -> Result<()> {
+    let metadata = &controller.metadata;
+    loop {
+        let Some(database) = metadata.get_record::<DatabaseRecord>(&database).await? else { return Ok(()) };
+        let branches = metadata.list_records::<BranchRecord>(&database.id).await?;
+        let purgeable = list_purgeable(&database, branches.iter().map(|branch| &branch.value), now);
+        for branch in &branches {
+            if purgeable.contains(&branch.id) {
+                let purge = PurgeRecord::new(database.id, branch.id.get_object_prefix(), now);
+                let transaction =
+                    Transaction::new().require_unchanged(&database).require_unchanged(branch).put_record(&purge);
+                metadata.commit_transaction(branches::delete_branch_records(transaction, &branch.id)).await?;
+            } else if is_expired(branch, now) {
+                match branches::build_deletion(controller, &database, branch).await {
+                    Ok(transaction) => drop(metadata.commit_transaction(transaction).await?),
+                    Err(error) if error.is_retryable() => return Err(error),
+                    Err(error) => tracing::debug!(%error, "an expired branch stays"),
+                }
+            }
+        }
+        // Purging a branch can release its parent.
+        if purgeable.is_empty() {
+            return Ok(());
+        }
+    }
+}
+
+async fn sweep_prefix(controller: &Controller, purge: &PurgeRecord, now: Timestamp) -> Result<()> {
+    let objects = &controller.context.objects;
+    let paths = objects.list(Some(&purge.object_prefix.as_str().into())).map_ok(|object| object.location).boxed();
+    objects.delete_stream(paths).try_for_each(|_| async { Ok(()) }).await.map_err(Error::unavailable)?;
+    let age = now.get_duration_since(purge.created_at);
+    let transaction = if age > PURGE_LIFETIME {
+        Transaction::new().delete_record::<PurgeRecord>(&purge.get_key())
+    } else {
+        Transaction::new()
+            .put_record(&PurgeRecord { next_sweep_at: now + (4 * age).max(MIN_SWEEP_INTERVAL), ..purge.clone() })
+    };
+    controller.metadata.commit_transaction(transaction).await.map(drop)
+}
+
+/// Deletes the objects of every purged branch under `prefix` now.
+pub async fn sweep_purged(controller: &Controller, prefix: &impl RecordKey, now: Timestamp) -> Result<()> {
+    let purges = controller.metadata.list_records::<PurgeRecord>(prefix).await?;
+    let sweep = |purge: Versioned<PurgeRecord>| async move { sweep_prefix(controller, &purge, now).await };
+    futures::stream::iter(purges).map(Ok).try_for_each_concurrent(MAX_CONCURRENT_STEPS, sweep).await
+}
+
+async fn expire_records(controller: &Controller, now: Timestamp) -> Result<()> {
+    let metadata = &controller.metadata;
+    for creation in
+        metadata.list_records::<CreationRecord>(&()).await?.iter().filter(|creation| creation.deadline < now)
+    {
+        metadata
+            .commit_transaction(databases::build_deletion(creation.database, now).require_unchanged(creation))
+            .await?;
+    }
+    for request in metadata.list_records::<RequestRecord>(&()).await? {
+        if request.created_at + REQUEST_LIFETIME < now {
+            metadata.commit_transaction(Transaction::new().delete_record::<RequestRecord>(&request.key)).await?;
+        }
+    }
+    // A removed agent cannot delete its own records.
+    for status in controller.compute_statuses.list_records(&()) {
+        if controller.nodes.get_record(&status.node).is_none() {
+            metadata
+                .commit_transaction(Transaction::new().delete_record::<ComputeStatusRecord>(&status.get_key()))
+                .await?;
+        }
+    }
+    Ok(())
+}

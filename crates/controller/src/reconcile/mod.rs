@@ -1,0 +1,94 @@
+//! Background work that drives the cluster towards its records. Every step can be repeated or abandoned.
+
+pub mod cleanup;
+mod computes;
+mod expiry;
+mod leader;
+mod probes;
+mod shards;
+
+use std::collections::HashSet;
+use std::convert::Infallible;
+use std::fmt::Debug;
+use std::hash::Hash;
+use std::sync::Arc;
+use std::time::Duration;
+
+use branchline_types::Result;
+use parking_lot::Mutex;
+use tokio::sync::Semaphore;
+
+use self::leader::Leadership;
+use crate::controller::Controller;
+
+const FAST_INTERVAL: Duration = Duration::from_millis(100);
+const SLOW_INTERVAL: Duration = Duration::from_secs(1);
+const FAILURE_DELAY: Duration = Duration::from_secs(1);
+
+pub async fn run_reconcilers(controller: Arc<Controller>) -> Infallible {
+    let leadership = Leadership::default();
+    let mut compute_reconciler = computes::ComputeReconciler::new(controller.clone());
+    let mut shard_reconciler = shards::ShardReconciler::new(controller.clone());
+    let mut expiry_reconciler = expiry::ExpiryReconciler::new(controller.clone());
+    let mut cleanup_reconciler = cleanup::CleanupReconciler::new(controller.clone());
+    let heal_cluster = || {
+        compute_reconciler.start_steps();
+        shard_reconciler.start_steps();
+    };
+    let reclaim_storage = || {
+        expiry_reconciler.start_steps();
+        cleanup_reconciler.start_steps();
+    };
+    tokio::select! {
+        never = leadership.run_election(&controller) => never,
+        never = probes::run_probes(&controller, &leadership) => never,
+        never = repeat_as_leader(&leadership, FAST_INTERVAL, heal_cluster) => never,
+        never = repeat_as_leader(&leadership, SLOW_INTERVAL, reclaim_storage) => never,
+    }
+}
+
+async fn repeat_as_leader(leadership: &Leadership, interval: Duration, mut start_steps: impl FnMut()) -> Infallible {
+    loop {
+        tokio::time::sleep(interval).await;
+        if leadership.is_leader() {
+            start_steps();
+        }
+    }
+}
+
+/// Runs steps in the background, at most one for each key, so that a stuck step delays no other key.
+struct StepRunner<K> {
+    controller: Arc<Controller>,
+    description: &'static str,
+    active_keys: Arc<Mutex<HashSet<K>>>,
+    permits: Arc<Semaphore>,
+}
+
+impl<K: Clone + Debug + Eq + Hash + Send + 'static> StepRunner<K> {
+    fn new(controller: &Arc<Controller>, description: &'static str, max_concurrency: usize) -> Self {
+        let permits = Arc::new(Semaphore::new(max_concurrency));
+        Self { controller: controller.clone(), description, active_keys: Arc::default(), permits }
+    }
+
+    /// Does nothing while the previous step for `key` is queued or running.
+    fn start_step<F>(&self, key: K, build_step: impl FnOnce(Arc<Controller>) -> F)
+    where
+        F: Future<Output = Result<()>> + Send + 'static,
+    {
+        if !self.active_keys.lock().insert(key.clone()) {
+            return;
+        }
+        let step = build_step(self.controller.clone());
+        let (description, active_keys, permits) = (self.description, self.active_keys.clone(), self.permits.clone());
+        tokio::spawn(async move {
+            let permit = permits.acquire().await;
+            let result = step.await;
+            drop(permit);
+            if let Err(error) = result {
+                tracing::warn!(?key, %error, "{description} failed, and will be retried");
+                tokio::time::sleep(FAILURE_DELAY).await;
+            }
+            active_keys.lock().remove(&key);
+        });
+    }
+}

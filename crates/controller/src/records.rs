@@ -1,0 +1,47 @@
+//! Records that only controllers read.
+
+use branchline_metadata::define_record;
+use branchline_types::{DatabaseId, NodeName, Timestamp};
+use serde::{Deserialize, Serialize};
+
+/// Proves that one step of an API request took effect.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RequestRecord {
+    pub key: String,
+    pub created_at: Timestamp,
+    pub outcome: serde_json::Value,
+}
+define_record!(RequestRecord, "requests", String, |request| request.key.clone());
+
+/// The leader rewrites this record regularly. Another controller takes it once its revision stops changing.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LeaderRecord {
+    pub controller: NodeName,
+}
+define_record!(LeaderRecord, "leader", (), |_leader| ());
+
+/// Exists while a database is not ready. After `deadline`, its creator counts as dead and the database is deleted.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CreationRecord {
+    pub database: DatabaseId,
+    pub deadline: Timestamp,
+}
+define_record!(CreationRecord, "creations", DatabaseId, |creation| creation.database);
+
+/// Authorizes the deletion of all objects under a prefix. A missing branch record alone never does, so an empty or
+/// restored etcd cannot destroy data.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PurgeRecord {
+    pub database: DatabaseId,
+    pub object_prefix: String,
+    pub created_at: Timestamp,
+    /// A paused node can finish an upload late, so the prefix is swept repeatedly, at increasing intervals.
+    pub next_sweep_at: Timestamp,
+}
+define_record!(PurgeRecord, "purges", (DatabaseId, String), |purge| (purge.database, purge.object_prefix.clone()));
+
+impl PurgeRecord {
+    pub fn new(database: DatabaseId, object_prefix: String, now: Timestamp) -> Self {
+        Self { database, object_prefix, created_at: now, next_sweep_at: now }
+    }
+}

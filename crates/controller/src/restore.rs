@@ -1,0 +1,50 @@
+//! The main job: branch at a target, start and warm a server, and move traffic to it.
+
+use std::time::Duration;
+
+use branchline_metadata::records::{BranchRecord, DatabaseRecord};
+use branchline_types::{BranchId, Result};
+
+use crate::api::{CreateBranch, RestoreBranch};
+use crate::controller::Controller;
+use crate::placement::Priority;
+use crate::request::RequestId;
+use crate::{branches, computes, endpoints};
+
+/// After this time, correct answers from a cold server are better than wrong ones from a warm server.
+const MAX_WARMING_WAIT: Duration = Duration::from_secs(3);
+
+pub async fn restore_branch(
+    controller: &Controller,
+    request: &RequestId,
+    database: &DatabaseRecord,
+    source_name: &str,
+    options: &RestoreBranch,
+) -> Result<BranchId> {
+    for endpoint in &options.endpoints {
+        endpoints::find_endpoint(controller, database, endpoint).await?;
+    }
+    let build_transaction = || async {
+        let name = options.name.clone().unwrap_or_else(|| generate_name(controller));
+        let creation =
+            CreateBranch { name, parent: Some(source_name.into()), target: options.target, ttl_seconds: None };
+        let (transaction, branch) = branches::build_creation(controller, database, &creation, None).await?;
+        Ok((transaction.put_record(&computes::build_assignment(controller, branch, Priority::Production)?), branch))
+    };
+    let branch = request.commit_once(controller, "create", build_transaction).await?;
+    computes::wait_for_compute(controller, branch).await?;
+    if computes::wait_for_state(controller, branch, MAX_WARMING_WAIT, |compute| compute.is_warm).await.is_err() {
+        tracing::info!(%branch, "completing a restore while its server is still warming");
+    }
+    let name = controller.metadata.get_required::<BranchRecord>(&branch).await?.value.name;
+    for endpoint in &options.endpoints {
+        endpoints::set_endpoint(controller, request, database, endpoint, &name).await?;
+    }
+    Ok(branch)
+}
+
+/// Returns a name such as `restore-20270106-140307-123`, which ends with milliseconds.
+fn generate_name(controller: &Controller) -> String {
+    let digits: String = controller.clock.get_time().to_string().chars().filter(char::is_ascii_digit).collect();
+    format!("restore-{}-{}-{}", &digits[..8], &digits[8..14], &digits[14..17])
+}

@@ -1,0 +1,167 @@
+//! Resolves a time, an LSN or an XID to an exact position in a branch's history.
+//!
+//! A branch's history is its own log, preceded by each ancestor's log up to the fork point. LSNs and commit times are
+//! both monotonic along it.
+
+use std::time::Duration;
+
+use branchline_log::MAX_CLOCK_SKEW;
+use branchline_metadata::records::{BranchRecord, DatabaseRecord};
+use branchline_rpc::calls::agent::WriteTimeBarrier;
+use branchline_types::{BranchId, Error, ErrorKind, ForkPoint, LogPosition, Lsn, Result, Timestamp};
+
+use crate::api::Target;
+use crate::computes;
+use crate::controller::{Controller, retry_until_timeout};
+
+/// A writer that appends no barrier within this time is fenced, because a restore must not depend on it.
+const BARRIER_TIMEOUT: Duration = Duration::from_secs(5);
+const LOG_TIMEOUT: Duration = Duration::from_secs(30);
+/// A target this little ahead of the controller's clock was read from another node's clock, and is awaited.
+const MAX_FUTURE_WAIT: Duration = MAX_CLOCK_SKEW.checked_div(4).unwrap();
+
+pub fn get_oldest_restorable_time(database: &DatabaseRecord, now: Timestamp) -> Timestamp {
+    database.history_start.max(now - Duration::from_secs(database.retention_seconds))
+}
+
+/// Returns the ancestry of a new branch of `source` at `target`.
+pub async fn resolve_target(
+    controller: &Controller,
+    database: &DatabaseRecord,
+    source: &BranchRecord,
+    target: Target,
+) -> Result<Vec<ForkPoint>> {
+    let now = controller.clock.get_time();
+    let history = History { controller, source, oldest_time: get_oldest_restorable_time(database, now), now };
+    let resolve = || async {
+        match target {
+            Target::Head => Ok(history.build_ancestry(0, controller.log.get_head(source.id).await?)),
+            Target::Time(time) => history.resolve_retained_time(time).await,
+            Target::Lsn(lsn) => history.resolve_lsn(lsn).await,
+            Target::BeforeXid(xid) => history.resolve_xid(xid).await,
+        }
+    };
+    retry_until_timeout(LOG_TIMEOUT, resolve).await
+}
+
+/// What to do about a writer that does not append a barrier.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum SilentWriter {
+    Fence,
+    /// Return an error instead.
+    Keep,
+}
+
+/// Resolves `time` in one branch's own log, after making sure that no commit at or before it can still arrive.
+pub async fn close_and_resolve_time(
+    controller: &Controller,
+    branch: BranchId,
+    time: Timestamp,
+    silent_writer: SilentWriter,
+) -> Result<LogPosition> {
+    if let Some(position) = controller.log.resolve_time(branch, time).await? {
+        return Ok(position);
+    }
+    let barrier = WriteTimeBarrier { branch, time };
+    let write_barrier = || computes::call_agent(controller, branch, &barrier, BARRIER_TIMEOUT);
+    match retry_until_timeout(BARRIER_TIMEOUT, write_barrier).await {
+        Ok(Some(())) => {}
+        Err(error) if silent_writer == SilentWriter::Keep => return Err(error),
+        Ok(None) | Err(_) => controller.log.close_time(branch, time).await?,
+    }
+    let position = controller.log.resolve_time(branch, time).await?;
+    position.ok_or_else(|| Error::unavailable(format!("the log can still receive commits at or before {time}")))
+}
+
+/// Depth 0 is the source's own log, and depth `n` is the log of `source.ancestry[n - 1]`.
+struct History<'a> {
+    controller: &'a Controller,
+    source: &'a BranchRecord,
+    oldest_time: Timestamp,
+    now: Timestamp,
+}
+
+impl History<'_> {
+    fn get_branch(&self, depth: usize) -> BranchId {
+        depth.checked_sub(1).map_or(self.source.id, |index| self.source.ancestry[index].branch)
+    }
+
+    /// Returns the depth of the first log whose start is not after the target.
+    fn find_depth(&self, is_after_target: impl Fn(&LogPosition) -> bool) -> usize {
+        self.source.ancestry.iter().take_while(|fork| is_after_target(&fork.position)).count()
+    }
+
+    fn build_ancestry(&self, depth: usize, position: LogPosition) -> Vec<ForkPoint> {
+        let older_forks = &self.source.ancestry[depth..];
+        // A log that contributes no record is left out, so branches of unused branches add no depth.
+        let has_records = older_forks.first().is_none_or(|start| start.position.lsn < position.lsn);
+        let fork = has_records.then_some(ForkPoint { branch: self.get_branch(depth), position });
+        fork.into_iter().chain(older_forks.iter().copied()).collect()
+    }
+
+    fn build_refusal(&self, reason: String) -> Error {
+        Error::refused(format!("{reason}; the restorable range is {} to {}", self.oldest_time, self.now))
+    }
+
+    async fn resolve_time(&self, time: Timestamp) -> Result<Vec<ForkPoint>> {
+        let depth = self.find_depth(|start| start.commit_time > time);
+        Ok(self.build_ancestry(
+            depth,
+            close_and_resolve_time(self.controller, self.get_branch(depth), time, SilentWriter::Fence).await?,
+        ))
+    }
+
+    async fn resolve_retained_time(&self, time: Timestamp) -> Result<Vec<ForkPoint>> {
+        if time < self.oldest_time {
+            return Err(self.build_refusal(format!("{time} is older than the retained history")));
+        }
+        if time > self.now + MAX_FUTURE_WAIT {
+            return Err(self.build_refusal(format!("{time} is in the future")));
+        }
+        if time > self.now {
+            tokio::time::sleep(time.get_duration_since(self.now)).await;
+        }
+        self.resolve_time(time).await
+    }
+
+    async fn resolve_lsn(&self, lsn: Lsn) -> Result<Vec<ForkPoint>> {
+        let depth = self.find_depth(|start| start.lsn > lsn);
+        let position = match self.controller.log.resolve_lsn(self.get_branch(depth), lsn).await {
+            Err(error) if error.kind == ErrorKind::Refused => return Err(self.build_refusal(error.message)),
+            result => result?,
+        };
+        if position.commit_time <= self.oldest_time {
+            let oldest_lsn = self.resolve_time(self.oldest_time).await?[0].position.lsn;
+            if position.lsn < oldest_lsn {
+                return Err(self.build_refusal(format!("LSN {lsn} is older than the oldest retained LSN {oldest_lsn}")));
+            }
+        }
+        Ok(self.build_ancestry(depth, position))
+    }
+
+    async fn resolve_xid(&self, xid: u64) -> Result<Vec<ForkPoint>> {
+        let mut candidates = Vec::new();
+        for depth in 0..=self.find_depth(|start| start.commit_time > self.oldest_time) {
+            let end_lsn = depth.checked_sub(1).map_or(Lsn::MAX, |index| self.source.ancestry[index].position.lsn);
+            // WAL records hold only the low 32 bits of an XID.
+            let commits = self.controller.log.find_commits(self.get_branch(depth), xid as u32).await?.into_iter();
+            let visible_commits =
+                commits.filter(|commit| commit.end.lsn <= end_lsn && commit.end.commit_time > self.oldest_time);
+            candidates.extend(visible_commits.map(|commit| (depth, commit)));
+        }
+        match &candidates[..] {
+            [] => Err(self.build_refusal(format!("transaction {xid} has no commit in the retained history"))),
+            [(depth, commit)] => Ok(self.build_ancestry(*depth, commit.before)),
+            _ => {
+                let choices: Vec<_> = candidates
+                    .iter()
+                    .map(|(_, commit)| format!("--at-lsn {} (commit at {})", commit.before.lsn, commit.end.commit_time))
+                    .collect();
+                Err(Error::refused(format!(
+                    "XID {xid} is ambiguous after wraparound; use one of {}",
+                    choices.join(", ")
+                )))
+            }
+        }
+    }
+}

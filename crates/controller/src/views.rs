@@ -1,0 +1,149 @@
+//! Builds API responses from records.
+
+use std::collections::HashMap;
+use std::time::Duration;
+
+use branchline_metadata::records::*;
+use branchline_metadata::{RecordKey, Versioned};
+use branchline_rpc::calls::page_server::GetLogicalSize;
+use branchline_types::{BranchId, Error, Result};
+use futures::TryStreamExt;
+
+use crate::computes::RunningCompute;
+use crate::controller::{Controller, retry_until_timeout};
+use crate::placement::{self, Candidates};
+use crate::{api, endpoints, targets};
+
+const SIZE_TIMEOUT: Duration = Duration::from_secs(30);
+
+fn format_uri(database: &DatabaseRecord, hosts: &str) -> String {
+    let encode = |text| percent_encoding::utf8_percent_encode(text, percent_encoding::NON_ALPHANUMERIC);
+    let (user, password) = (encode(&database.superuser), encode(database.superuser_password.expose_value()));
+    format!("postgresql://{user}:{password}@{hosts}/postgres")
+}
+
+/// Lists every gateway that is not draining, so that libpq fails over between them.
+pub fn build_gateway_uri(controller: &Controller, database: &DatabaseRecord, route: &str) -> Result<api::Uri> {
+    let nodes = controller.nodes.list_records(&());
+    let gateways = nodes.iter().filter(|node| node.role == NodeRole::Gateway && !node.is_draining);
+    let hosts = gateways.map(|gateway| gateway.data_address.as_str()).collect::<Vec<_>>().join(",");
+    if hosts.is_empty() {
+        return Err(Error::unavailable("the cluster has no gateway; start one with `branchline serve gateway`"));
+    }
+    Ok(api::Uri { uri: format!("{}?options=-c%20branchline.{route}", format_uri(database, &hosts)) })
+}
+
+pub async fn build_database_summary(
+    controller: &Controller,
+    database: &DatabaseRecord,
+) -> Result<api::DatabaseSummary> {
+    let (shard_map, branch_names) = tokio::try_join!(
+        controller.metadata.get_record::<ShardMapRecord>(&database.id),
+        controller.metadata.list_records::<BranchNameRecord>(&database.id),
+    )?;
+    Ok(api::DatabaseSummary {
+        name: database.name.clone(),
+        created_at: database.created_at,
+        retention_seconds: database.retention_seconds,
+        oldest_restorable_time: targets::get_oldest_restorable_time(database, controller.clock.get_time()),
+        shard_count: shard_map.map_or(0, |map| map.shards.len() as u32),
+        branch_count: branch_names.len(),
+        cache_bytes: database.cache_bytes,
+        settings: database.settings.clone(),
+    })
+}
+
+pub async fn build_database(controller: &Controller, database: &DatabaseRecord) -> Result<api::Database> {
+    let branch = endpoints::find_endpoint(controller, database, endpoints::WRITES_ENDPOINT).await?.branch;
+    let get_logical_size = || async {
+        let page_server = Candidates::load(controller, NodeRole::PageServer).choose_page_server(&[])?;
+        controller.call_node(&page_server, &GetLogicalSize { branch }, SIZE_TIMEOUT).await
+    };
+    let objects = controller.context.objects.list(Some(&database.id.get_object_prefix().into()));
+    let (logical_bytes, storage_bytes) = tokio::try_join!(
+        retry_until_timeout(SIZE_TIMEOUT, get_logical_size),
+        objects.map_err(Error::unavailable).try_fold(0, |total, object| async move { Ok(total + object.size) }),
+    )?;
+    // The oldest restorable time is computed last, so that it is as fresh as possible.
+    Ok(api::Database { summary: build_database_summary(controller, database).await?, logical_bytes, storage_bytes })
+}
+
+/// Builds the branches under `prefix` that are not deleted, oldest first.
+pub async fn list_branches(
+    controller: &Controller,
+    database: &DatabaseRecord,
+    prefix: &impl RecordKey,
+) -> Result<Vec<api::Branch>> {
+    let metadata = &controller.metadata;
+    let (mut branches, endpoints, computes, statuses) = tokio::try_join!(
+        metadata.list_records::<BranchRecord>(prefix),
+        metadata.list_records::<EndpointRecord>(&database.id),
+        metadata.list_records::<ComputeRecord>(prefix),
+        metadata.list_records::<ComputeStatusRecord>(prefix),
+    )?;
+    branches.sort_by_key(|branch| branch.created_at);
+    let specs: HashMap<_, _> = computes.iter().map(|compute| (compute.primary.id, &compute.primary)).collect();
+    let find_running = |status: &Versioned<ComputeStatusRecord>| {
+        Some((status.branch, RunningCompute::from_state(specs.get(&status.id)?, &status.state)?))
+    };
+    let running_computes: HashMap<_, _> = statuses.iter().filter_map(find_running).collect();
+    let listed_names: HashMap<_, _> = branches.iter().map(|branch| (branch.id, branch.name.clone())).collect();
+    let mut views = Vec::new();
+    for branch in branches.iter().filter(|branch| branch.deleted_at.is_none()) {
+        // A purged parent contributed no WAL, so the nearest ancestor is the true parent.
+        let mut parent = None;
+        for id in branch.parent.into_iter().chain(branch.ancestry.first().map(|fork| fork.branch)) {
+            parent = parent.or_else(|| listed_names.get(&id).cloned());
+            if parent.is_none() {
+                parent = metadata.get_record::<BranchRecord>(&id).await?.map(|record| record.value.name);
+            }
+        }
+        views.push(api::Branch {
+            name: branch.name.clone(),
+            database: database.name.clone(),
+            parent,
+            parent_lsn: branch.ancestry.first().map(|fork| fork.position.lsn),
+            parent_time: branch.parent_time,
+            created_at: branch.created_at,
+            expires_at: branch.expires_at,
+            protected: branch.is_protected,
+            endpoints: endpoints.iter().filter(|e| e.branch == branch.id).map(|e| e.name.clone()).collect(),
+            compute: running_computes.get(&branch.id).map(|compute| api::Compute {
+                node: compute.node.to_string(),
+                pid: compute.pid,
+                direct_uri: format_uri(database, &compute.address),
+            }),
+        });
+    }
+    Ok(views)
+}
+
+pub async fn build_branch(controller: &Controller, database: &DatabaseRecord, branch: BranchId) -> Result<api::Branch> {
+    list_branches(controller, database, &branch)
+        .await?
+        .pop()
+        .ok_or_else(|| Error::not_found("the branch was deleted meanwhile"))
+}
+
+pub async fn build_endpoint(controller: &Controller, endpoint: &EndpointRecord) -> Result<api::Endpoint> {
+    let branch = controller.metadata.get_required::<BranchRecord>(&endpoint.branch).await?;
+    Ok(api::Endpoint { name: endpoint.name.clone(), branch: branch.value.name, read_only: endpoint.is_read_only })
+}
+
+pub fn build_nodes(controller: &Controller, nodes: &[Versioned<NodeRecord>]) -> Vec<api::Node> {
+    let mut counts_by_role = HashMap::new();
+    let build_node = |node: &Versioned<NodeRecord>| {
+        let counts =
+            counts_by_role.entry(node.role).or_insert_with(|| placement::count_assignments(controller, node.role));
+        api::Node {
+            name: node.name.to_string(),
+            role: node.role.to_string(),
+            address: node.control_address.clone(),
+            failure_domain: node.failure_domain.clone(),
+            reachable: node.is_reachable,
+            draining: node.is_draining,
+            assignment_count: counts.get(&node.name).copied().unwrap_or(0),
+        }
+    };
+    nodes.iter().map(build_node).collect()
+}
