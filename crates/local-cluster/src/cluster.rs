@@ -275,10 +275,13 @@ impl LocalCluster {
 }
 
 async fn retry_until_timeout(operation: impl AsyncFn() -> Result<()>) -> Result<()> {
-    let deadline = Instant::now() + START_TIMEOUT;
+    let start_time = Instant::now();
     loop {
         match operation().await {
-            Err(error) if error.is_retryable() && Instant::now() < deadline => tokio::time::sleep(POLL_INTERVAL).await,
+            Err(error) if error.is_retryable() && start_time.elapsed() < START_TIMEOUT => {
+                // A slow start is noticed at most a tenth of its duration late.
+                tokio::time::sleep(POLL_INTERVAL.max(start_time.elapsed() / 10)).await;
+            }
             result => return result,
         }
     }

@@ -1,0 +1,190 @@
+//! `branchline branch`.
+
+use std::collections::{HashMap, HashSet};
+
+use branchline_controller::api::{Branch, CreateBranch, Deleted, MAIN_BRANCH, Target};
+use branchline_types::{Error, Lsn, Result, Timestamp};
+use reqwest::Method;
+
+use super::Session;
+use crate::output::{format_fields, format_list, format_optional, format_table, show_spinner};
+use crate::values::{BranchName, parse_name, parse_seconds, parse_time, strip_database};
+
+#[derive(clap::Subcommand)]
+pub enum BranchCommand {
+    /// Create a branch without copying data; its server starts at the first connection
+    Create {
+        #[arg(value_name = "DATABASE/NAME", value_parser = parse_new_branch)]
+        name: BranchName,
+        /// Parent branch [default: main]
+        #[arg(long, value_name = "BRANCH")]
+        from: Option<String>,
+        #[command(flatten)]
+        target: TargetArguments,
+        /// Delete the branch after this time
+        #[arg(long, value_name = "DURATION", value_parser = parse_seconds)]
+        ttl: Option<u64>,
+    },
+    /// List a database's branches as a tree
+    List {
+        #[arg(value_parser = parse_name)]
+        database: String,
+    },
+    /// Show a branch and its server
+    Show { branch: BranchName },
+    /// Delete a branch; its descendants stay whole
+    Delete { branch: BranchName },
+    /// Bring back a branch that was deleted within 24 hours and within the retention
+    Undelete { branch: BranchName },
+    /// Refuse deletion and expiry of a branch
+    Protect { branch: BranchName },
+    /// Allow deletion and expiry of a branch again
+    Unprotect { branch: BranchName },
+}
+
+#[derive(clap::Args)]
+#[group(id = "target", multiple = false)]
+pub struct TargetArguments {
+    /// Include exactly the transactions that committed at or before this time, such as '90s ago'
+    #[arg(long, value_name = "TIME", value_parser = parse_time)]
+    at: Option<Timestamp>,
+    /// Include exactly the WAL records that end at or before this position, such as 0/1A2B3C8
+    #[arg(long, value_name = "LSN")]
+    at_lsn: Option<Lsn>,
+    /// Include everything before the commit of this transaction
+    #[arg(long, value_name = "XID")]
+    before_xid: Option<u64>,
+}
+
+impl TargetArguments {
+    pub fn get_target(&self) -> Target {
+        let target = self.at.map(Target::Time).or(self.at_lsn.map(Target::Lsn));
+        target.or(self.before_xid.map(Target::BeforeXid)).unwrap_or_default()
+    }
+}
+
+pub fn format_target(target: Target) -> String {
+    match target {
+        Target::Head => "at its latest commit".to_owned(),
+        Target::Time(time) => format!("at {time}"),
+        Target::Lsn(lsn) => format!("at LSN {lsn}"),
+        Target::BeforeXid(xid) => format!("before the commit of XID {xid}"),
+    }
+}
+
+fn parse_new_branch(text: &str) -> Result<BranchName> {
+    if text.contains('/') {
+        text.parse()
+    } else {
+        Err(Error::invalid_input(format!("expected DATABASE/NAME, such as shop/{text}")))
+    }
+}
+
+impl BranchCommand {
+    pub async fn run_command(self, session: &Session) -> Result<()> {
+        let (client, output) = (session.location.create_api_client()?, session.output);
+        let apply_action = async |branch: BranchName, action: &str| {
+            output.print_result(&client.run_action(&branch.build_path(&[action])).await?, format_branch)
+        };
+        match self {
+            Self::Create { name, from, target, ttl } => {
+                // A database's name alone means its branch `main`.
+                let from = from.filter(|from| *from != name.database);
+                let parent = strip_database(&name.database, from.as_deref().unwrap_or(MAIN_BRANCH))?;
+                let target = target.get_target();
+                let origin = format!("{name} from {}/{parent} {}", name.database, format_target(target));
+                let request = CreateBranch { name: name.branch, parent: Some(parent), target, ttl_seconds: ttl };
+                let path = ["databases", &name.database, "branches"];
+                let branch =
+                    show_spinner(format!("Creating {origin}"), client.send_body(Method::POST, &path, &request)).await?;
+                output.print_result(&branch, |branch| format!("Created {origin}.\n\n{}", format_branch(branch)))
+            }
+            Self::List { database } => {
+                let branches: Vec<Branch> = client.get_resource(&["databases", &database, "branches"]).await?;
+                output.print_result(&branches, |branches| format_tree(branches))
+            }
+            Self::Show { branch } => {
+                output.print_result(&client.get_resource(&branch.build_path(&[])).await?, format_branch)
+            }
+            Self::Delete { branch } => {
+                let deleted: Deleted = client.delete_resource(&branch.build_path(&[])).await?;
+                output.print_result(&deleted, |_| {
+                    format!("Deleted {branch}. Undo it with `branchline branch undelete {branch}`.")
+                })
+            }
+            Self::Undelete { branch } => apply_action(branch, "undelete").await,
+            Self::Protect { branch } => apply_action(branch, "protect").await,
+            Self::Unprotect { branch } => apply_action(branch, "unprotect").await,
+        }
+    }
+}
+
+pub fn format_branch(branch: &Branch) -> String {
+    format_fields([
+        ("Branch", format!("{}/{}", branch.database, branch.name)),
+        ("Parent", format_optional(branch.parent.as_ref())),
+        ("Parent time", format_optional(branch.parent_time)),
+        ("Parent LSN", format_optional(branch.parent_lsn)),
+        ("Created", branch.created_at.to_string()),
+        ("Expires", format_optional(branch.expires_at)),
+        ("Protected", if branch.protected { "yes" } else { "no" }.to_owned()),
+        ("Endpoints", format_list(&branch.endpoints)),
+        ("Server", format_server(branch)),
+    ])
+}
+
+fn format_server(branch: &Branch) -> String {
+    branch.compute.as_ref().map_or("stopped".to_owned(), |compute| format!("{}, PID {}", compute.node, compute.pid))
+}
+
+/// `branches` is oldest first. A branch whose parent was deleted is a root, even if a later branch reuses the name.
+fn format_tree(branches: &[Branch]) -> String {
+    let mut children = HashMap::<Option<&str>, Vec<&Branch>>::new();
+    let mut older_names = HashSet::new();
+    for branch in branches {
+        children
+            .entry(branch.parent.as_deref().filter(|parent| older_names.contains(parent)))
+            .or_default()
+            .push(branch);
+        older_names.insert(branch.name.as_str());
+    }
+    // Each entry has the prefix of the branch's own row, and the indentation of its descendants.
+    let roots = children.remove(&None).unwrap_or_default();
+    let mut stack: Vec<_> = roots.into_iter().rev().map(|branch| (branch, String::new(), String::new())).collect();
+    let mut rows = Vec::new();
+    while let Some((branch, prefix, indentation)) = stack.pop() {
+        rows.push([
+            prefix + &branch.name,
+            format_optional(branch.parent_time),
+            format_list(&branch.endpoints),
+            format_server(branch),
+            if branch.protected { "protected".to_owned() } else { format_optional(branch.expires_at) },
+        ]);
+        for (index, child) in children.remove(&Some(&branch.name)).unwrap_or_default().into_iter().rev().enumerate() {
+            let (connector, continuation) = if index == 0 { ("└─ ", "   ") } else { ("├─ ", "│  ") };
+            stack.push((child, indentation.clone() + connector, indentation.clone() + continuation));
+        }
+    }
+    format_table(["BRANCH", "PARENT TIME", "ENDPOINTS", "SERVER", "EXPIRES"], rows)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn tree_nests_children_and_keeps_those_of_deleted_parents() {
+        let branches =
+            [("main", None), ("a", Some("main")), ("orphan", Some("b")), ("b", Some("main")), ("a1", Some("a"))];
+        let branches = branches.map(|(name, parent)| {
+            let fields = serde_json::json!({
+                "name": name, "database": "shop", "parent": parent, "created_at": "2027-01-06T00:00:00Z",
+                "protected": false, "endpoints": [],
+            });
+            serde_json::from_value(fields).unwrap()
+        });
+        let tree = format_tree(&branches);
+        let names: Vec<&str> = tree.lines().skip(1).map(|line| line.split_once(" -").unwrap().0.trim_end()).collect();
+        assert_eq!(names, ["main", "├─ a", "│  └─ a1", "└─ b", "orphan"]);
+    }
+}

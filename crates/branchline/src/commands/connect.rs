@@ -1,0 +1,88 @@
+//! `branchline uri` and `branchline psql`.
+
+use std::ffi::OsString;
+use std::os::unix::process::CommandExt;
+use std::process::Command;
+
+use branchline_controller::api::{MAIN_BRANCH, Uri};
+use branchline_types::{Error, Result};
+use percent_encoding::percent_decode_str;
+use reqwest::Url;
+
+use super::Session;
+use crate::output::start_spinner;
+use crate::values::{BranchName, parse_name};
+
+#[derive(clap::Args)]
+pub struct Destination {
+    /// DATABASE/BRANCH, or DATABASE for its branch main or with --endpoint
+    branch: BranchName,
+    /// Connect through this endpoint, such as writes or reads, wherever it points
+    #[arg(long, value_name = "NAME", value_parser = parse_name)]
+    endpoint: Option<String>,
+}
+
+impl Destination {
+    async fn fetch_uri(&self, session: &Session) -> Result<Uri> {
+        let path = match &self.endpoint {
+            None => self.branch.build_path(&["uri"]),
+            Some(endpoint) if self.branch.branch == MAIN_BRANCH => {
+                vec!["databases", &self.branch.database, "endpoints", endpoint, "uri"]
+            }
+            Some(_) => {
+                return Err(Error::invalid_input(format!(
+                    "--endpoint takes a database, not the branch {}",
+                    self.branch
+                )));
+            }
+        };
+        session.location.create_api_client()?.get_resource(&path).await
+    }
+
+    pub async fn print_uri(self, session: &Session) -> Result<()> {
+        session.output.print_result(&self.fetch_uri(session).await?, |uri| uri.uri.clone())
+    }
+}
+
+#[derive(clap::Args)]
+pub struct PsqlArguments {
+    #[command(flatten)]
+    destination: Destination,
+    /// Arguments for psql, such as: -c 'SELECT 1'
+    #[arg(last = true)]
+    psql_arguments: Vec<OsString>,
+}
+
+impl PsqlArguments {
+    /// Replaces this process with psql, as the invoking user.
+    pub async fn run_command(self, session: &Session) -> Result<()> {
+        let uri = self.destination.fetch_uri(session).await?.uri;
+        let spinner = start_spinner("Installing psql if it is missing");
+        let program = branchline_runtime::install_postgres()?.get_program_path("psql");
+        drop(spinner);
+        let mut command = Command::new(&program);
+        set_connection_variables(&mut command, &uri)?;
+        Err(Error::from(command.args(self.psql_arguments).exec()).add_context(program.display()))
+    }
+}
+
+/// Passes `uri` in libpq's environment variables. As an argument it would show the password to other users, and the
+/// argument `-d NAME` would discard it.
+pub fn set_connection_variables(command: &mut Command, uri: &str) -> Result<()> {
+    let url = Url::parse(uri).map_err(|error| Error::invalid_input(format!("malformed connection URI: {error}")))?;
+    let decode = |text| percent_decode_str(text).decode_utf8_lossy().into_owned();
+    // These would take precedence over the host.
+    command.env_remove("PGSERVICE").env_remove("PGHOSTADDR").envs([
+        ("PGHOST", url.host_str().unwrap_or_default().trim_matches(['[', ']']).to_owned()),
+        ("PGPORT", url.port().unwrap_or(5432).to_string()),
+        ("PGUSER", decode(url.username())),
+        ("PGPASSWORD", decode(url.password().unwrap_or_default())),
+        ("PGDATABASE", decode(url.path().trim_start_matches('/'))),
+    ]);
+    for (name, value) in url.query_pairs() {
+        let inherited_options = std::env::var("PGOPTIONS").ok().filter(|_| name == "options");
+        let value = inherited_options.map_or_else(|| value.to_string(), |options| format!("{options} {value}"));
+        command.env(format!("PG{}", name.to_uppercase().replace('_', "")), value);
+    }
+    Ok(())
+}

@@ -1,0 +1,152 @@
+//! `branchline database` and `branchline gc`.
+
+use branchline_controller::api::{CreateDatabase, Database, DatabaseSummary, Deleted, UpdateDatabase};
+use branchline_types::Result;
+use reqwest::Method;
+
+use super::Session;
+use crate::output::{format_fields, format_list, format_table, show_spinner};
+use crate::values::{format_seconds, format_size, parse_name, parse_seconds, parse_setting, parse_size};
+
+#[derive(clap::Subcommand)]
+pub enum DatabaseCommand {
+    /// Create a database with the branch main and the endpoints writes and reads
+    Create(CreateArguments),
+    /// List the databases
+    List,
+    /// Show a database's settings, restorable range and size
+    Show {
+        #[arg(value_parser = parse_name)]
+        name: String,
+    },
+    /// Change a database; the cache size and settings apply to servers that start later, as in a swap
+    #[command(group = clap::ArgGroup::new("change").required(true).multiple(true).args(["retention", "cache_size", "settings", "unset"]))]
+    Update {
+        #[arg(value_parser = parse_name)]
+        name: String,
+        #[command(flatten)]
+        options: MutableOptions,
+        /// PostgreSQL setting to remove
+        #[arg(long, value_name = "SETTING")]
+        unset: Vec<String>,
+    },
+    /// Delete a database with all its branches and history
+    Delete {
+        #[arg(value_parser = parse_name)]
+        name: String,
+    },
+}
+
+#[derive(clap::Args)]
+pub struct MutableOptions {
+    /// How far back a restore can go; a new database's default is 30d
+    #[arg(long, value_name = "DURATION", value_parser = parse_seconds)]
+    retention: Option<u64>,
+    /// Bound on the sum of each server's shared buffers and local page cache
+    #[arg(long, value_name = "SIZE", value_parser = parse_size)]
+    cache_size: Option<u64>,
+    /// PostgreSQL setting of every server; repeat the flag for several
+    #[arg(long = "set", value_name = "SETTING=VALUE", value_parser = parse_setting)]
+    settings: Vec<(String, String)>,
+}
+
+#[derive(clap::Args)]
+pub struct CreateArguments {
+    #[arg(value_parser = parse_name)]
+    name: String,
+    #[command(flatten)]
+    options: MutableOptions,
+    /// Number of shards [default: the number of page servers, up to 8]
+    #[arg(long, value_name = "N")]
+    shards: Option<u32>,
+    /// Consecutive 8 kB blocks that go to one shard
+    #[arg(long, value_name = "N")]
+    stripe_blocks: Option<u32>,
+}
+
+impl CreateArguments {
+    pub fn build_request(self) -> CreateDatabase {
+        CreateDatabase {
+            name: self.name,
+            retention_seconds: self.options.retention,
+            shard_count: self.shards,
+            stripe_blocks: self.stripe_blocks,
+            cache_bytes: self.options.cache_size,
+            settings: self.options.settings.into_iter().collect(),
+        }
+    }
+}
+
+impl DatabaseCommand {
+    pub async fn run_command(self, session: &Session) -> Result<()> {
+        let (client, output) = (session.location.create_api_client()?, session.output);
+        match self {
+            Self::Create(arguments) => {
+                let request = arguments.build_request();
+                let name = &request.name;
+                let creation = client.send_body(Method::POST, &["databases"], &request);
+                let database: Database = show_spinner(format!("Creating {name}"), creation).await?;
+                output.print_result(&database, |_| format!("Created {name}. Connect with `branchline psql {name}`."))
+            }
+            Self::List => {
+                let databases: Vec<DatabaseSummary> = client.get_resource(&["databases"]).await?;
+                let header = ["NAME", "BRANCHES", "SHARDS", "RETENTION", "RESTORABLE FROM"];
+                output.print_result(&databases, |databases| format_table(header, databases.iter().map(format_row)))
+            }
+            Self::Show { name } => {
+                output.print_result(&client.get_resource(&["databases", &name]).await?, format_database)
+            }
+            Self::Update { name, options, unset } => {
+                let removals = unset.into_iter().map(|setting| (setting, None));
+                let changes = options.settings.into_iter().map(|(setting, value)| (setting, Some(value)));
+                let request = UpdateDatabase {
+                    retention_seconds: options.retention,
+                    cache_bytes: options.cache_size,
+                    settings: removals.chain(changes).collect(),
+                };
+                output.print_result(
+                    &client.send_body(Method::PATCH, &["databases", &name], &request).await?,
+                    format_database,
+                )
+            }
+            Self::Delete { name } => {
+                let deleted: Deleted =
+                    show_spinner(format!("Deleting {name}"), client.delete_resource(&["databases", &name])).await?;
+                output.print_result(&deleted, |_| format!("Deleted {name}."))
+            }
+        }
+    }
+}
+
+pub async fn collect_garbage(session: &Session, name: &str) -> Result<()> {
+    let client = session.location.create_api_client()?;
+    let database =
+        show_spinner(format!("Collecting garbage in {name}"), client.run_action(&["databases", name, "gc"])).await?;
+    session.output.print_result(&database, format_database)
+}
+
+fn format_row(database: &DatabaseSummary) -> [String; 5] {
+    [
+        database.name.clone(),
+        database.branch_count.to_string(),
+        database.shard_count.to_string(),
+        format_seconds(database.retention_seconds),
+        database.oldest_restorable_time.to_string(),
+    ]
+}
+
+fn format_database(database: &Database) -> String {
+    let summary = &database.summary;
+    format_fields([
+        ("Database", summary.name.clone()),
+        ("Created", summary.created_at.to_string()),
+        ("Retention", format_seconds(summary.retention_seconds)),
+        ("Restorable from", summary.oldest_restorable_time.to_string()),
+        ("Logical size", format_size(database.logical_bytes)),
+        ("Storage size", format_size(database.storage_bytes)),
+        ("Branches", summary.branch_count.to_string()),
+        ("Shards", summary.shard_count.to_string()),
+        ("Cache size", format_size(summary.cache_bytes)),
+        ("Settings", format_list(summary.settings.iter().map(|(name, value)| format!("{name}={value}")))),
+    ])
+}

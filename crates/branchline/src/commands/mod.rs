@@ -1,0 +1,84 @@
+//! The commands, one module for each group.
+
+mod branch;
+mod cluster;
+mod connect;
+mod database;
+mod endpoint;
+mod node;
+mod restore;
+mod swap;
+
+use branchline_types::{Error, Result};
+use clap::CommandFactory;
+
+use crate::api_client::ClusterLocation;
+use crate::output::Output;
+use crate::serve::ServeCommand;
+use crate::values::parse_name;
+
+/// The global options.
+pub struct Session {
+    pub location: ClusterLocation,
+    pub output: Output,
+}
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Start, stop and inspect a cluster on this machine
+    #[command(subcommand)]
+    Cluster(cluster::ClusterCommand),
+    /// Run one node of a cluster in the foreground
+    #[command(subcommand)]
+    Serve(Box<ServeCommand>),
+    /// List, drain and remove nodes
+    #[command(subcommand)]
+    Node(node::NodeCommand),
+    /// Create, inspect and delete databases
+    #[command(subcommand)]
+    Database(database::DatabaseCommand),
+    /// Create, inspect and delete branches
+    #[command(subcommand)]
+    Branch(branch::BranchCommand),
+    /// Print the connection URI of a branch or an endpoint, with superuser credentials
+    Uri(connect::Destination),
+    /// Connect to a branch or an endpoint with psql
+    Psql(connect::PsqlArguments),
+    /// List endpoints and point them to branches
+    #[command(subcommand)]
+    Endpoint(endpoint::EndpointCommand),
+    /// Create a branch at an earlier moment, warm its server and route endpoints to it
+    Restore(restore::RestoreArguments),
+    /// Replace a branch's server, even one that is dead or hung
+    Swap(swap::SwapArguments),
+    /// Flush, compact and delete all that retention allows
+    Gc {
+        #[arg(value_parser = parse_name)]
+        database: String,
+    },
+    /// Print a shell's completion script
+    Completions { shell: clap_complete::Shell },
+}
+
+impl Command {
+    pub async fn run_command(self, session: &Session) -> Result<()> {
+        match self {
+            Self::Cluster(command) => command.run_command(session).await,
+            Self::Serve(command) => command.run_command().await,
+            Self::Node(command) => command.run_command(session).await,
+            Self::Database(command) => command.run_command(session).await,
+            Self::Branch(command) => command.run_command(session).await,
+            Self::Uri(destination) => destination.print_uri(session).await,
+            Self::Psql(arguments) => arguments.run_command(session).await,
+            Self::Endpoint(command) => command.run_command(session).await,
+            Self::Restore(arguments) => arguments.run_command(session).await,
+            Self::Swap(arguments) => arguments.run_command(session).await,
+            Self::Gc { database } => database::collect_garbage(session, &database).await,
+            Self::Completions { shell } => {
+                let mut script = Vec::new();
+                clap_complete::generate(shell, &mut crate::Arguments::command(), "branchline", &mut script);
+                session.output.print_result(&String::from_utf8(script).map_err(Error::internal)?, String::clone)
+            }
+        }
+    }
+}

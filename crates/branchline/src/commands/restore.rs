@@ -1,0 +1,42 @@
+//! `branchline restore`.
+
+use std::time::Instant;
+
+use branchline_controller::api::RestoreBranch;
+use branchline_types::Result;
+use reqwest::Method;
+
+use super::Session;
+use super::branch::{TargetArguments, format_branch, format_target};
+use crate::output::show_spinner;
+use crate::values::{BranchName, parse_name, strip_database};
+
+#[derive(clap::Args)]
+#[command(mut_group("target", |group| group.required(true)))]
+pub struct RestoreArguments {
+    /// Branch whose history holds the target; it is left unchanged
+    branch: BranchName,
+    #[command(flatten)]
+    target: TargetArguments,
+    /// Name of the new branch [default: restore- and the current time]
+    #[arg(long)]
+    name: Option<String>,
+    /// Endpoint to point to the new branch, such as reads; repeat the flag for several
+    #[arg(long, value_name = "ENDPOINT", value_delimiter = ',', value_parser = parse_name)]
+    route: Vec<String>,
+}
+
+impl RestoreArguments {
+    pub async fn run_command(self, session: &Session) -> Result<()> {
+        let client = session.location.create_api_client()?;
+        let name = self.name.map(|name| strip_database(&self.branch.database, &name)).transpose()?;
+        let request = RestoreBranch { target: self.target.get_target(), name, endpoints: self.route };
+        let origin = format!("{} {}", self.branch, format_target(request.target));
+        let (path, start_time) = (self.branch.build_path(&["restore"]), Instant::now());
+        let branch =
+            show_spinner(format!("Restoring {origin}"), client.send_body(Method::POST, &path, &request)).await?;
+        session.output.print_result(&branch, |branch| {
+            format!("Restored {origin} in {:.2} s.\n\n{}", start_time.elapsed().as_secs_f64(), format_branch(branch))
+        })
+    }
+}

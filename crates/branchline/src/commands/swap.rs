@@ -1,0 +1,123 @@
+//! `branchline swap`.
+
+use std::cell::RefCell;
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
+
+use branchline_controller::api::{Branch, DatabaseSummary, SwapCompute};
+use branchline_types::{Error, Result, Timestamp};
+use futures::{StreamExt, TryStreamExt, stream};
+use reqwest::Method;
+
+use super::Session;
+use super::branch::format_branch;
+use crate::api_client::ApiClient;
+use crate::output::{show_spinner, start_progress_bar};
+use crate::values::{BranchName, parse_duration, parse_name, parse_time};
+
+const MAX_CONCURRENT_LISTINGS: usize = 16;
+
+#[derive(clap::Args)]
+pub struct SwapArguments {
+    #[arg(required_unless_present = "all", conflicts_with_all = ["all", "concurrency", "started_before"])]
+    branch: Option<BranchName>,
+    /// Swap every running server, and stop at the first failure
+    #[arg(long)]
+    all: bool,
+    /// Compute agent of the new server [default: chosen by the controller]
+    #[arg(long, value_name = "NODE", value_parser = parse_name)]
+    to: Option<String>,
+    /// Stock PostgreSQL 18 installation for the new server, on its compute agent's machine
+    #[arg(long, value_name = "DIRECTORY")]
+    postgres: Option<PathBuf>,
+    /// Give up, with nothing changed, if long transactions block the swap for this long
+    #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
+    timeout: Option<Duration>,
+    /// Abort the transactions that block the swap, and discard unlogged tables' rows if they cannot move
+    #[arg(long)]
+    force: bool,
+    /// With --all: how many swaps run at once
+    #[arg(long, value_name = "N", default_value_t = 4, value_parser = clap::value_parser!(u16).range(1..))]
+    concurrency: u16,
+    /// With --all: skip servers that started at or after this time, to resume an earlier run
+    #[arg(long, value_name = "TIME", value_parser = parse_time)]
+    started_before: Option<Timestamp>,
+}
+
+impl SwapArguments {
+    pub async fn run_command(self, session: &Session) -> Result<()> {
+        let client = session.location.create_api_client()?;
+        let request = SwapCompute {
+            node: self.to.clone(),
+            postgres_directory: self.postgres.as_ref().map(std::path::absolute).transpose()?,
+            timeout_millis: self.timeout.map(|timeout| timeout.as_millis() as u64),
+            force: self.force,
+        };
+        let Some(name) = &self.branch else { return self.swap_all_servers(session, &client, &request).await };
+        let start_time = Instant::now();
+        let branch =
+            show_spinner(format!("Swapping the server of {name}"), swap_server(&client, name, &request)).await?;
+        session.output.print_result(&branch, |branch| {
+            format!(
+                "Swapped the server of {name} in {:.2} s.\n\n{}",
+                start_time.elapsed().as_secs_f64(),
+                format_branch(branch)
+            )
+        })
+    }
+
+    async fn swap_all_servers(&self, session: &Session, client: &ApiClient, request: &SwapCompute) -> Result<()> {
+        let (started_before, start_time) = (self.started_before.unwrap_or_else(Timestamp::now), Instant::now());
+        let names = list_running_branches(client, started_before).await?;
+        let resume_hint = format!("To resume, repeat the command with --started-before {started_before}");
+        session.output.print_note(&format!("Swapping {} servers. {resume_hint}", names.len()));
+        let progress = start_progress_bar("", names.len() as u64);
+        let (swapped_branches, first_error) = (RefCell::new(Vec::new()), RefCell::new(None::<Error>));
+        // After a failure no further swap begins, and those in progress finish.
+        let swap_unless_failed = async |name: &BranchName| {
+            if first_error.borrow().is_none() {
+                progress.set_message(name.to_string());
+                match swap_server(client, name, request).await {
+                    Ok(branch) => swapped_branches.borrow_mut().push(branch),
+                    Err(error) => _ = first_error.borrow_mut().get_or_insert(error.add_context(name)),
+                }
+                progress.inc(1);
+            }
+        };
+        // The first swap runs alone, so that a bad --postgres reaches only one server.
+        let (first_names, other_names) = names.split_at(names.len().min(1));
+        for group in [first_names, other_names] {
+            stream::iter(group).for_each_concurrent(usize::from(self.concurrency), &swap_unless_failed).await;
+        }
+        drop(progress);
+        let swapped_branches = swapped_branches.into_inner();
+        match first_error.into_inner() {
+            Some(error) if swapped_branches.is_empty() => Err(error),
+            // Exit codes 2 and 3 would claim that nothing changed.
+            Some(error) => Err(Error::unavailable(format!(
+                "stopped after {} of {} servers: {error}. {resume_hint}",
+                swapped_branches.len(),
+                names.len()
+            ))),
+            None => session.output.print_result(&swapped_branches, |branches| {
+                format!("Swapped {} servers in {:.1} s.", branches.len(), start_time.elapsed().as_secs_f64())
+            }),
+        }
+    }
+}
+
+async fn swap_server(client: &ApiClient, name: &BranchName, request: &SwapCompute) -> Result<Branch> {
+    client.send_body(Method::POST, &name.build_path(&["swap"]), request).await
+}
+
+async fn list_running_branches(client: &ApiClient, started_before: Timestamp) -> Result<Vec<BranchName>> {
+    let databases: Vec<DatabaseSummary> = client.get_resource(&["databases"]).await?;
+    let branches: Vec<Branch> = stream::iter(&databases)
+        .map(async |database| client.get_resource::<Vec<Branch>>(&["databases", &database.name, "branches"]).await)
+        .buffered(MAX_CONCURRENT_LISTINGS)
+        .try_concat()
+        .await?;
+    let is_pending = |branch: &Branch| branch.compute.is_some() && branch.created_at < started_before;
+    let get_name = |branch: Branch| BranchName { database: branch.database, branch: branch.name };
+    Ok(branches.into_iter().filter(is_pending).map(get_name).collect())
+}

@@ -1,0 +1,76 @@
+//! The `branchline` command: every node of a cluster, and the client of its API.
+
+mod api_client;
+mod commands;
+mod output;
+mod serve;
+mod values;
+
+use std::process::ExitCode;
+
+use branchline_controller::api::ErrorBody;
+use branchline_types::{Error, ErrorKind};
+use clap::Parser;
+
+use crate::api_client::ClusterLocation;
+use crate::commands::{Command, Session};
+use crate::output::Output;
+
+const CONVENTIONS_HELP: &str = "\
+BRANCH is DATABASE/BRANCH, or DATABASE for its branch main.
+TIME is like 2027-01-06T14:03:07Z, '2027-01-06 14:03:07.123 UTC' or '90s ago'.
+DURATION is like 6s, 2h or 30d. SIZE is like 32MB or 8GB.
+Exit codes: 0 success, 1 failure, 2 wrong usage, 3 refused with nothing changed.";
+
+/// PostgreSQL on versioned shared storage: restore to any moment, and swap servers under load
+#[derive(Parser)]
+#[command(name = "branchline", version, after_help = CONVENTIONS_HELP)]
+struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+    #[command(flatten)]
+    location: ClusterLocation,
+    /// Print one JSON value on standard output, also for an error
+    #[arg(long, global = true, help_heading = "Global options")]
+    json: bool,
+}
+
+#[tokio::main]
+async fn main() -> ExitCode {
+    let arguments = match Arguments::try_parse() {
+        Ok(arguments) => arguments,
+        Err(error) if error.use_stderr() && is_json_requested() => {
+            let message = error.to_string();
+            return report_error(Output::Json, Error::invalid_input(message.trim_start_matches("error: ").trim_end()));
+        }
+        Err(error) => error.exit(),
+    };
+    let output = if arguments.json { Output::Json } else { Output::Text };
+    match arguments.command.run_command(&Session { location: arguments.location, output }).await {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => report_error(output, error),
+    }
+}
+
+/// For arguments that do not parse.
+fn is_json_requested() -> bool {
+    std::env::args_os().take_while(|argument| argument != "--").any(|argument| argument == "--json")
+}
+
+fn report_error(output: Output, error: Error) -> ExitCode {
+    let exit_code = match error.kind {
+        ErrorKind::InvalidInput => 2,
+        ErrorKind::Refused => 3,
+        _ => 1,
+    };
+    match output {
+        Output::Json => drop(output.print_result(&ErrorBody { error }, |_| String::new())),
+        Output::Text => eprintln!("error: {error}"),
+    }
+    ExitCode::from(exit_code)
+}
+
+#[test]
+fn argument_definitions_are_consistent() {
+    <Arguments as clap::CommandFactory>::command().debug_assert();
+}

@@ -1,0 +1,189 @@
+//! Runs one node in the foreground.
+
+mod config;
+
+use std::fs::File;
+use std::io::IsTerminal;
+use std::net::{IpAddr, Ipv4Addr, SocketAddr, TcpListener};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use branchline_metadata::Metadata;
+use branchline_metadata::records::{NodeRecord, NodeRole};
+use branchline_node::{Listeners, NodeContext};
+use branchline_rpc::RpcClient;
+use branchline_types::{Error, NodeName, Result, ResultExt};
+pub use config::{OptionalSections, parse_value};
+use parking_lot::Mutex;
+use prometheus_client::registry::Registry;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tokio::net::TcpSocket;
+use tracing_subscriber::EnvFilter;
+
+use self::config::{ConfigFile, NodeConfig, Overrides};
+use crate::values::parse_name;
+
+const ETCD_RETRY_INTERVAL: Duration = Duration::from_millis(250);
+/// All clients of a lost gateway or server reconnect at once.
+const LISTEN_BACKLOG: u32 = 4096;
+
+#[derive(clap::Subcommand)]
+pub enum ServeCommand {
+    /// Store replicas of the write-ahead logs, and archive them
+    LogServer(ServeArguments<branchline_log::Config>),
+    /// Accept PostgreSQL clients and route them to servers
+    Gateway(ServeArguments<branchline_gateway::Config>),
+}
+
+impl ServeCommand {
+    pub async fn run_command(self) -> Result<()> {
+        match self {
+            Self::LogServer(arguments) => {
+                arguments.run_node(NodeRole::LogServer, |file| file.log_server, branchline_log::run_service).await
+            }
+            Self::Gateway(arguments) => {
+                arguments.run_node(NodeRole::Gateway, |file| file.gateway, branchline_gateway::run_service).await
+            }
+        }
+    }
+}
+
+#[derive(clap::Args)]
+pub struct ServeArguments<C: clap::Args> {
+    /// Configuration file with the cluster's secret, etcd and object store; each flag below overrides an entry of it
+    #[arg(long, value_name = "FILE", default_value = "/etc/branchline/branchline.toml")]
+    config: PathBuf,
+    #[command(flatten)]
+    node: Overrides<NodeConfig>,
+    #[command(flatten)]
+    service: Overrides<C>,
+}
+
+impl<C: clap::Args> ServeArguments<C> {
+    async fn run_node(
+        self,
+        role: NodeRole,
+        select_section: fn(OptionalSections) -> C,
+        run_service: impl AsyncFnOnce(NodeContext, Listeners, C) -> Result<()>,
+    ) -> Result<()> {
+        let ConfigFile { cluster_secret, etcd, object_store, sections } = ConfigFile::read_file(&self.config)?;
+        let node = self.node.apply_to(sections.node.clone())?;
+        let service_config = self.service.apply_to(select_section(sections))?;
+        let name = parse_name(&node.name.ok_or_else(|| Error::invalid_input("the node needs a name: pass --name"))?)?;
+        let listen_address = node.listen_address.unwrap_or(Ipv4Addr::LOCALHOST.into());
+        let host = select_advertised_host(listen_address, node.advertise_host)?;
+        configure_process(node.json_logs)?;
+
+        let data_directory = node.data_directory.unwrap_or_else(|| Path::new("/var/lib/branchline").join(&name));
+        let _lock = lock_data_directory(&data_directory)?;
+        let mut metrics = Registry::with_prefix("branchline");
+        let objects = branchline_objects::open_object_store(&object_store, &mut metrics)?;
+        let metadata = Metadata::connect_to_etcd(etcd)?;
+        // Until it can serve, the node refuses connections instead of leaving them unanswered.
+        wait_for_etcd(&metadata, &NodeName(name.clone())).await?;
+        let (default_control_port, default_data_port) = get_default_ports(role);
+        let listeners = Listeners {
+            control: bind_listener((listen_address, node.control_port.unwrap_or(default_control_port)).into())?,
+            data: bind_listener((listen_address, node.data_port.unwrap_or(default_data_port)).into())?,
+        };
+        let context = NodeContext {
+            role,
+            failure_domain: node.failure_domain.unwrap_or_else(|| name.clone()),
+            name: NodeName(name),
+            control_address: format!("{host}:{}", listeners.control.local_addr()?.port()),
+            data_address: format!("{host}:{}", listeners.data.local_addr()?.port()),
+            data_directory: data_directory.canonicalize()?,
+            rpc: RpcClient::new(&cluster_secret),
+            cluster_secret,
+            metadata,
+            objects,
+            metrics: Arc::new(Mutex::new(metrics)),
+        };
+        tracing::info!(name = %context.name, %role, address = context.control_address, "starting");
+        run_service(context, listeners, service_config).await
+    }
+}
+
+/// Returns the control and data ports. They differ between roles, so that one machine can run a node of each.
+fn get_default_ports(role: NodeRole) -> (u16, u16) {
+    match role {
+        NodeRole::Controller => (7400, 7401),
+        NodeRole::LogServer => (7410, 7411),
+        NodeRole::PageServer => (7420, 7421),
+        NodeRole::ComputeAgent => (7430, 7431),
+        NodeRole::Gateway => (7440, 6432),
+    }
+}
+
+/// Returns a host that can be followed by `:PORT`.
+fn select_advertised_host(listen_address: IpAddr, advertise_host: Option<String>) -> Result<String> {
+    let host = advertise_host.unwrap_or_else(|| listen_address.to_string());
+    match host.parse::<IpAddr>() {
+        Ok(address) if address.is_unspecified() => {
+            Err(Error::invalid_input(format!("other nodes cannot connect to {address}: pass --advertise-host")))
+        }
+        Ok(IpAddr::V6(address)) => Ok(format!("[{address}]")),
+        _ => Ok(host),
+    }
+}
+
+fn configure_process(has_json_logs: bool) -> Result<()> {
+    let filter = EnvFilter::try_from_env("BRANCHLINE_LOG").unwrap_or_else(|_| EnvFilter::new("info"));
+    let logger = tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr);
+    let logger = logger.with_ansi(std::io::stderr().is_terminal());
+    if has_json_logs {
+        logger.json().init()
+    } else {
+        logger.init()
+    }
+
+    // A panic is a violated invariant. The cluster heals a dead node, but not one that has lost a task and looks healthy.
+    let print_panic = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        print_panic(panic);
+        std::process::abort();
+    }));
+
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    Ok(setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }).map_err(std::io::Error::from)?)
+}
+
+/// The lock lasts until the result is dropped.
+fn lock_data_directory(path: &Path) -> Result<File> {
+    let directory = std::fs::create_dir_all(path).and_then(|()| File::open(path));
+    let directory = directory.add_context(|| format!("data directory {}", path.display()))?;
+    match directory.try_lock() {
+        Ok(()) => Ok(directory),
+        Err(error) => {
+            Err(Error::refused(format!("another node may be using the data directory {}: {error}", path.display())))
+        }
+    }
+}
+
+async fn wait_for_etcd(metadata: &Metadata, name: &NodeName) -> Result<()> {
+    let mut is_reported = false;
+    loop {
+        match metadata.get_record::<NodeRecord>(name).await {
+            Err(error) if error.is_retryable() => {
+                if !std::mem::replace(&mut is_reported, true) {
+                    tracing::warn!(%error, "waiting for etcd");
+                }
+                tokio::time::sleep(ETCD_RETRY_INTERVAL).await;
+            }
+            result => return result.map(drop),
+        }
+    }
+}
+
+fn bind_listener(address: SocketAddr) -> Result<TcpListener> {
+    let open_listener = || -> std::io::Result<TcpListener> {
+        let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+        socket.set_reuseaddr(true)?;
+        socket.bind(address)?;
+        let listener = socket.listen(LISTEN_BACKLOG)?.into_std()?;
+        listener.set_nonblocking(false)?;
+        Ok(listener)
+    };
+    open_listener().add_context(|| format!("cannot listen on {address}"))
+}

@@ -1,0 +1,4 @@
+//! Tests that drive the `branchline` binary and real clusters. They share one executable, which links once and bounds
+//! the number of clusters that run at a time.
+
+mod harness;
