@@ -1,0 +1,143 @@
+//! The shards that this node serves, kept equal to the shard maps in etcd.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use branchline_metadata::records::ShardMapRecord;
+use branchline_metadata::{Change, Revision, Versioned};
+use branchline_node::NodeContext;
+use branchline_types::{DatabaseId, Error, ErrorKind, Result};
+use futures::{StreamExt, TryStreamExt};
+use tokio::sync::watch;
+
+use crate::Node;
+use crate::shard::AttachedShard;
+
+const MAX_CONCURRENT_MAP_UPDATES: usize = 32;
+const WATCH_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// Fences this node's previous process, which may still have an upload or a deletion in progress.
+pub async fn take_new_generations(context: &NodeContext) -> Result<()> {
+    let maps = context.metadata.list_records::<ShardMapRecord>(&()).await?;
+    let own_maps = maps.into_iter().filter(|map| map.shards.iter().any(|shard| shard.node == context.name));
+    let update_map = |map: Versioned<ShardMapRecord>| async move {
+        let advance_generations = |map: &mut ShardMapRecord| {
+            let own_shards = map.shards.iter_mut().filter(|shard| shard.node == context.name);
+            own_shards.for_each(|shard| shard.assign_to(context.name.clone()));
+            Ok(())
+        };
+        match context.metadata.update_record(&map.database, advance_generations).await {
+            Err(error) if error.kind != ErrorKind::NotFound => Err(error),
+            _ => Ok(()),
+        }
+    };
+    futures::stream::iter(own_maps).map(Ok).try_for_each_concurrent(MAX_CONCURRENT_MAP_UPDATES, update_map).await
+}
+
+struct AttachedDatabase {
+    /// Of the shard map.
+    revision: Revision,
+    shards: Arc<[Arc<AttachedShard>]>,
+}
+
+pub struct Attachments {
+    pub node: Arc<Node>,
+    /// Only `follow_metadata` writes it.
+    databases: watch::Sender<HashMap<DatabaseId, AttachedDatabase>>,
+}
+
+impl Attachments {
+    pub fn new(node: Arc<Node>) -> Self {
+        Self { node, databases: watch::Sender::default() }
+    }
+
+    /// The result may be older than a map that a client has seen.
+    pub fn get_shards(&self, database: DatabaseId) -> Arc<[Arc<AttachedShard>]> {
+        self.databases.borrow().get(&database).map(|attached| attached.shards.clone()).unwrap_or_default()
+    }
+
+    /// The result reflects every change of the shard map before the call.
+    pub async fn load_shards(&self, database: DatabaseId) -> Result<Arc<[Arc<AttachedShard>]>> {
+        let map = self.node.context.metadata.get_required::<ShardMapRecord>(&database).await?;
+        let mut databases = self.databases.subscribe();
+        let is_current = |databases: &HashMap<_, AttachedDatabase>| {
+            databases.get(&database).is_some_and(|attached| attached.revision >= map.revision)
+        };
+        if tokio::time::timeout(WATCH_TIMEOUT, databases.wait_for(is_current)).await.is_err() {
+            return Err(Error::unavailable(format!(
+                "the shard map of database {database} did not arrive within {WATCH_TIMEOUT:?}"
+            )));
+        }
+        Ok(self.get_shards(database))
+    }
+
+    /// Returns `Fenced` if this node holds no shard that `is_selected` accepts. Only then does it query etcd.
+    pub async fn find_shard(
+        &self,
+        database: DatabaseId,
+        is_selected: impl Fn(&AttachedShard) -> bool,
+    ) -> Result<Arc<AttachedShard>> {
+        let select_shard = |shards: Arc<[Arc<AttachedShard>]>| shards.iter().find(|shard| is_selected(shard)).cloned();
+        if let Some(shard) = select_shard(self.get_shards(database)) {
+            return Ok(shard);
+        }
+        select_shard(self.load_shards(database).await?).ok_or_else(|| {
+            Error::fenced(format!(
+                "{} does not hold the requested shard of database {database}",
+                self.node.context.name
+            ))
+        })
+    }
+
+    fn apply_map(&self, map: &Versioned<ShardMapRecord>) {
+        let old_shards = self.get_shards(map.database);
+        let own_shards = map.shards.iter().filter(|shard| shard.node == self.node.context.name);
+        let shards: Arc<[_]> = own_shards
+            .map(|shard| match old_shards.iter().find(|old| old.get_record() == shard) {
+                Some(old) => old.clone(),
+                None => AttachedShard::attach(self.node.clone(), map, shard),
+            })
+            .collect();
+        let attached = AttachedDatabase { revision: map.revision, shards };
+        self.databases.send_modify(|databases| drop(databases.insert(map.database, attached)));
+        old_shards.iter().filter(|old| !map.shards.contains(old.get_record())).for_each(|old| old.detach());
+    }
+
+    fn detach_database(&self, database: DatabaseId) {
+        self.get_shards(database).iter().for_each(|shard| shard.detach());
+        self.databases.send_modify(|databases| drop(databases.remove(&database)));
+    }
+
+    /// Dropping the future detaches every shard.
+    pub async fn follow_metadata(&self) {
+        let _guard = DetachOnDrop(self);
+        let mut maps = self.node.shard_maps.subscribe_changes();
+        let mut logs = self.node.log.get_logs().subscribe_changes();
+        let mut branches = self.node.branches.subscribe_changes();
+        loop {
+            tokio::select! {
+                Some(change) = maps.recv() => match change {
+                    Change::Put(map) => self.apply_map(&map),
+                    Change::Delete(map) => self.detach_database(map.database),
+                },
+                Some(change) = logs.recv() => if let Change::Put(log) = change {
+                    self.get_shards(log.branch.get_database()).iter().for_each(|shard| shard.ensure_ingest(&log));
+                },
+                Some(change) = branches.recv() => if let Change::Delete(branch) = change {
+                    self.get_shards(branch.id.get_database()).iter().for_each(|shard| shard.discard_branch(branch.id));
+                },
+                else => return,
+            }
+        }
+    }
+}
+
+struct DetachOnDrop<'a>(&'a Attachments);
+
+impl Drop for DetachOnDrop<'_> {
+    fn drop(&mut self) {
+        let databases = self.0.databases.send_replace(HashMap::new());
+        databases.values().flat_map(|attached| attached.shards.iter()).for_each(|shard| shard.detach());
+    }
+}

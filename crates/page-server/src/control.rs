@@ -1,0 +1,77 @@
+//! Handlers of the control calls.
+
+use std::sync::Arc;
+
+use axum::Router;
+use branchline_metadata::records::{LogRecord, ShardMapRecord};
+use branchline_page_protocol::{ShardRoute, ShardRoutes, fetch_start_state};
+use branchline_page_store::CleanupEffort;
+use branchline_rpc::RpcRouter;
+use branchline_rpc::calls::page_server::{
+    CleanUpDatabase, FlushDatabase, GetIngestStatus, GetLogicalSize, IngestStatus,
+};
+use branchline_types::{BranchId, DatabaseId, Error, PAGE_SIZE, Result};
+use futures::future::try_join_all;
+
+use crate::attachment::Attachments;
+use crate::maintenance::visit_branches;
+
+pub fn build_routes(attachments: Arc<Attachments>) -> Router {
+    let cluster_secret = attachments.node.context.cluster_secret.clone();
+    RpcRouter::new(attachments)
+        .add_handler(|attachments, GetLogicalSize { branch }| get_logical_size(attachments, branch))
+        .add_handler(|attachments, GetIngestStatus { branch }| get_ingest_status(attachments, branch))
+        .add_handler(|attachments, FlushDatabase { database }| flush_database(attachments, database))
+        .add_handler(|attachments, CleanUpDatabase { database }| clean_up_database(attachments, database))
+        .into_routes(&cluster_secret)
+}
+
+async fn get_logical_size(attachments: Arc<Attachments>, branch: BranchId) -> Result<u64> {
+    let node = &attachments.node;
+    let map = node.context.metadata.get_required::<ShardMapRecord>(&branch.get_database()).await?;
+    let routes = map.shards.iter().map(|shard| match node.log.get_nodes().get_record(&shard.node) {
+        Some(owner) => Ok(ShardRoute { range: shard.range, address: owner.data_address.clone() }),
+        None => Err(Error::unavailable(format!("page server {} is not registered", shard.node))),
+    });
+    let routes = ShardRoutes { stripe_size: map.stripe_size, shards: routes.collect::<Result<_>>()? };
+    let (credential, lsn) = (node.context.issue_node_credential(), node.log.get_head(branch).await?.lsn);
+    let state = tokio::task::spawn_blocking(move || fetch_start_state(&routes, &credential, branch, lsn));
+    let state = state.await.map_err(Error::internal)??;
+    let forks = state.directories.iter().flat_map(|listing| &listing.forks);
+    Ok(forks.map(|fork| u64::from(fork.block_count) * PAGE_SIZE as u64).sum())
+}
+
+/// Writers poll this, so it makes no request to etcd for an open branch.
+async fn get_ingest_status(attachments: Arc<Attachments>, id: BranchId) -> Result<Vec<IngestStatus>> {
+    try_join_all(attachments.get_shards(id.get_database()).iter().map(|shard| async move {
+        let branch = shard.open_branch(id).await?;
+        Ok(IngestStatus {
+            shard: shard.get_record().id,
+            ingested_lsn: branch.store.get_last_lsn(),
+            durable_lsn: branch.store.get_durable_lsn(),
+            error: shard.ingest.get_failure(id),
+        })
+    }))
+    .await
+}
+
+async fn flush_database(attachments: Arc<Attachments>, database: DatabaseId) -> Result<()> {
+    let (node, shards) = (&attachments.node, &attachments.load_shards(database).await?);
+    let logs = node.context.metadata.list_records::<LogRecord>(&database).await?;
+    let written_logs =
+        logs.iter().filter(|log| log.get_open_epoch().is_some() || log.get_closed_end().lsn > log.start.lsn);
+    visit_branches(written_logs.map(|log| log.branch).collect(), |branch| async move {
+        let head = node.log.get_head(branch).await?;
+        try_join_all(shards.iter().map(|shard| shard.run_while_attached(shard.flush_branch(branch, head.lsn))))
+            .await
+            .map(drop)
+    })
+    .await
+}
+
+async fn clean_up_database(attachments: Arc<Attachments>, database: DatabaseId) -> Result<()> {
+    flush_database(attachments.clone(), database).await?;
+    let shards = attachments.get_shards(database);
+    try_join_all(shards.iter().map(|shard| shard.run_while_attached(shard.clean_history(CleanupEffort::Full)))).await?;
+    try_join_all(shards.iter().map(|shard| shard.run_while_attached(shard.remove_orphans()))).await.map(drop)
+}

@@ -1,0 +1,131 @@
+//! Turning one shard's records of one branch into page store writes.
+//!
+//! The result is a deterministic function of the records, so ingest can resume from any published manifest, on any
+//! server, and a record takes effect whole or not at all.
+
+mod cluster;
+mod database_drop;
+pub mod import;
+mod relations;
+mod slru;
+pub mod task;
+
+use branchline_log::ShardRecord;
+use branchline_page_store::{Branch, WriteBatch};
+use branchline_postgres_format::{Event, Record, RecordHeader, SegmentSize};
+use branchline_redo::RecordSplitter;
+use branchline_types::{Lsn, PAGE_SIZE, Result, ResultExt, ShardFilter};
+
+use self::cluster::ClusterIngester;
+use crate::state::document::VersionedDocument;
+use crate::state::relations::Relations;
+
+/// The only writer of a branch in a shard. Its documents reflect exactly the records up to `last_lsn`.
+pub struct Ingester {
+    branch: Branch,
+    filter: ShardFilter,
+    /// The changes between the branch's last LSN and `last_lsn`.
+    batch: WriteBatch,
+    last_lsn: Lsn,
+    splitter: RecordSplitter,
+    relations: VersionedDocument<Relations>,
+    /// Present on the first shard.
+    cluster: Option<ClusterIngester>,
+}
+
+/// Returns the end LSN of the record before the one at `start_lsn`. A page header may lie between them.
+fn find_previous_end(start_lsn: Lsn, segment_size: SegmentSize) -> Lsn {
+    let page_start = Lsn(start_lsn.0 - start_lsn.0 % PAGE_SIZE as u64);
+    if segment_size.skip_page_header(page_start) == start_lsn { page_start } else { start_lsn }
+}
+
+impl Ingester {
+    /// Resumes at the branch's last LSN, which its ancestors must have reached.
+    pub async fn load(branch: Branch, filter: ShardFilter) -> Result<Self> {
+        let last_lsn = branch.get_last_lsn();
+        let load_cluster = async {
+            match filter.is_first_shard() {
+                true => ClusterIngester::load(&branch, last_lsn).await.map(Some),
+                false => Ok(None),
+            }
+        };
+        let (relations, cluster) = tokio::try_join!(VersionedDocument::load(&branch, last_lsn), load_cluster)?;
+        let (batch, splitter) = Default::default();
+        Ok(Self { branch, filter, batch, last_lsn, splitter, relations, cluster })
+    }
+
+    pub fn get_last_lsn(&self) -> Lsn {
+        self.last_lsn
+    }
+
+    /// Makes the branch readable up to `end_lsn`. `records` holds all of this shard's records up to there.
+    ///
+    /// If a record fails, the branch becomes readable up to the one before it.
+    pub async fn ingest_records(
+        mut self,
+        records: &[ShardRecord<'_>],
+        end_lsn: Lsn,
+        segment_size: SegmentSize,
+    ) -> Result<Self> {
+        self.branch.wait_for_capacity().await?;
+        if let Err(error) = self.apply_records(records).await {
+            // The batch and the documents may hold a part of the failed record, so start again from the stored state.
+            let count_records = |lsn| records.partition_point(|record| record.end_lsn <= lsn);
+            let failed_index = count_records(self.last_lsn);
+            let mut ingester = Self::load(self.branch, self.filter).await?;
+            if let Some(good_records) = records.get(count_records(ingester.last_lsn)..failed_index) {
+                ingester.apply_records(good_records).await?;
+                ingester.last_lsn = find_previous_end(records[failed_index].start_lsn, segment_size);
+                ingester.write_batch()?;
+            }
+            return Err(error);
+        }
+        self.last_lsn = end_lsn;
+        self.write_batch()?;
+        Ok(self)
+    }
+
+    fn write_batch(&mut self) -> Result<()> {
+        self.branch.write_batch(&self.batch, self.last_lsn)?;
+        self.batch.clear();
+        Ok(())
+    }
+
+    async fn apply_records(&mut self, records: &[ShardRecord<'_>]) -> Result<()> {
+        for record in records {
+            self.apply_record(record).await.add_context(|| format!("WAL record at {}", record.start_lsn))?;
+            self.relations.write_changes(&mut self.batch, record.end_lsn);
+            if let Some(cluster) = &mut self.cluster {
+                cluster.write_changes(&mut self.batch, record.end_lsn);
+            }
+            self.last_lsn = record.end_lsn;
+        }
+        Ok(())
+    }
+
+    async fn apply_record(&mut self, record: &ShardRecord<'_>) -> Result<()> {
+        if record.is_header_only {
+            if let Some(cluster) = &mut self.cluster {
+                cluster.observe_xid(RecordHeader::parse(record.bytes)?.xid);
+            }
+            return Ok(());
+        }
+        let record = Record::parse(record.bytes, record.start_lsn, record.end_lsn)?;
+        let event = record.decode_event()?;
+        // These rare steps read stored pages. Boxing keeps the future of the common path small.
+        match event {
+            Event::CreateDatabase { directory, copy_from: Some(source) } => {
+                return Box::pin(self.copy_directory(source, directory, record.end_lsn)).await;
+            }
+            Event::Checkpoint { is_shutdown: true, .. } => Box::pin(self.cancel_drops(record.end_lsn)).await?,
+            _ if database_drop::is_database_row_update(&record) => Box::pin(self.track_invalidation(&record)).await?,
+            _ => {}
+        }
+        self.apply_page_changes(&record)?;
+        self.apply_relation_event(&record, &event);
+        match &mut self.cluster {
+            Some(cluster) => cluster.apply_event(&record, event, &mut self.batch),
+            None => Ok(()),
+        }
+    }
+}

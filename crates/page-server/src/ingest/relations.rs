@@ -1,0 +1,146 @@
+//! Changes of relation pages, fork sizes and database directories. Every shard applies them to its own pages.
+
+use branchline_page_store::ValueKind;
+use branchline_postgres_format::{DatabaseDirectory, Event, Record, Truncation};
+use branchline_redo::ChangeKind;
+use branchline_types::{Error, Fork, Key, Lsn, RelationFork, RelationId, Result};
+
+use super::Ingester;
+use crate::keys::{FILES_KEY, RELATIONS_KEY, get_directory_range, get_fork_range};
+use crate::state::relations::RelationChange;
+
+const COPY_BATCH_PAGES: usize = 2048;
+
+impl Ingester {
+    pub(super) fn apply_page_changes(&mut self, record: &Record) -> Result<()> {
+        let Self { splitter, filter, relations, batch, .. } = self;
+        splitter.split_record(
+            record,
+            |key| filter.contains_page(key),
+            |change| {
+                let key = change.key;
+                let (Some(file), Some(min_block_count)) = (key.get_relation_fork(), key.block.checked_add(1)) else {
+                    return Err(Error::corruption(format!("{key:?} is not a valid page")));
+                };
+                if relations.get_size(file).is_none_or(|block_count| block_count < min_block_count) {
+                    if !change.extends_fork {
+                        return Ok(());
+                    }
+                    relations.record_change(RelationChange::SetSize(file, min_block_count));
+                }
+                let kind = match change.kind {
+                    ChangeKind::Image => ValueKind::Image,
+                    ChangeKind::InitializingDelta => ValueKind::InitializingDelta,
+                    ChangeKind::Delta => ValueKind::Delta,
+                };
+                batch.put_value(key, record.end_lsn, kind, change.bytes);
+                Ok(())
+            },
+        )
+    }
+
+    pub(super) fn apply_relation_event(&mut self, record: &Record, event: &Event) {
+        let lsn = record.end_lsn;
+        match *event {
+            Event::CreateFork(file) if self.relations.get_size(file).is_none() => {
+                self.relations.record_change(RelationChange::SetSize(file, 0));
+            }
+            Event::TruncateRelation(ref truncation) => self.truncate_relation(truncation, lsn),
+            Event::Completion(ref completion) => {
+                completion.dropped_relations.iter().for_each(|relation| self.drop_relation(relation, lsn));
+                self.finish_drops(completion.xid, lsn);
+            }
+            Event::CreateDatabase { directory, copy_from: None } => {
+                if self.relations.has_directory(directory) {
+                    self.drop_directory(directory, lsn);
+                }
+                self.relations.record_change(RelationChange::CreateDirectory { directory, copy_from: None });
+            }
+            Event::DropDatabase { database, tablespaces } => {
+                for tablespace in tablespaces {
+                    self.begin_drop(DatabaseDirectory { tablespace, database }, record.header.xid, lsn);
+                }
+            }
+            Event::DropTablespace(tablespace) => {
+                let directories = self.relations.iterate_directories();
+                let directories: Vec<_> = directories.filter(|directory| directory.tablespace == tablespace).collect();
+                directories.into_iter().for_each(|directory| self.drop_directory(directory, lsn));
+            }
+            _ => {}
+        }
+    }
+
+    fn truncate_relation(&mut self, truncation: &Truncation, lsn: Lsn) {
+        for fork in Fork::ALL {
+            let file = RelationFork { relation: truncation.relation, fork };
+            let Some(block_limit) = truncation.get_block_limit(fork) else { continue };
+            let is_shortened = self.relations.get_size(file).is_some_and(|block_count| block_count > block_limit);
+            if is_shortened {
+                self.batch.delete_range(get_fork_range(file, block_limit), lsn);
+            }
+            // The main fork now has exactly this size, but the limit of another fork is only an upper bound.
+            if is_shortened || fork == Fork::Main {
+                self.relations.record_change(RelationChange::SetSize(file, block_limit));
+            }
+        }
+    }
+
+    fn drop_relation(&mut self, relation: RelationId, lsn: Lsn) {
+        for file in Fork::ALL.map(|fork| RelationFork { relation, fork }) {
+            let Some(block_count) = self.relations.get_size(file) else { continue };
+            if block_count > 0 {
+                self.batch.delete_range(get_fork_range(file, 0), lsn);
+            }
+            self.relations.record_change(RelationChange::DropFork(file));
+        }
+    }
+
+    pub(super) fn drop_directory(&mut self, directory: DatabaseDirectory, lsn: Lsn) {
+        self.batch.delete_range(get_directory_range(directory), lsn);
+        self.relations.record_change(RelationChange::DropDirectory(directory));
+        if let Some(cluster) = &mut self.cluster {
+            cluster.drop_directory(directory);
+        }
+    }
+
+    /// Applies a whole `CREATE DATABASE` record of the file copy strategy, in bounded memory. The stripe hash omits the
+    /// directory, so each copy belongs to the shard of its source.
+    pub(super) async fn copy_directory(
+        &mut self,
+        source: DatabaseDirectory,
+        target: DatabaseDirectory,
+        lsn: Lsn,
+    ) -> Result<()> {
+        self.write_batch()?;
+        let load = self.branch.begin_bulk_load(lsn);
+        if self.relations.has_directory(target) {
+            load.delete_range(get_directory_range(target));
+        }
+        let mut writer = load.create_writer();
+        let mut source_keys = self.relations.iterate_pages(source).filter(|key| self.filter.contains_page(key));
+        loop {
+            let keys: Vec<_> = source_keys.by_ref().take(COPY_BATCH_PAGES).collect();
+            if keys.is_empty() {
+                break;
+            }
+            for (key, page) in keys.iter().zip(self.branch.read_values(&keys, self.last_lsn).await?) {
+                if let Some(page) = page {
+                    writer
+                        .put_image(
+                            Key { tablespace: target.tablespace, database: target.database, ..*key },
+                            &page.bytes,
+                        )
+                        .await?;
+                }
+            }
+        }
+        drop(source_keys);
+        self.relations.record_change(RelationChange::CreateDirectory { directory: target, copy_from: Some(source) });
+        writer.put_image(RELATIONS_KEY, &self.relations.take_snapshot()).await?;
+        if let Some(cluster) = &mut self.cluster {
+            writer.put_image(FILES_KEY, &cluster.copy_directory(source, target)).await?;
+        }
+        writer.finish_writing().await?;
+        load.commit_load().await
+    }
+}

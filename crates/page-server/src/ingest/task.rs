@@ -1,0 +1,158 @@
+//! Running one ingest task for each branch whose log may hold WAL that the shard lacks.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use branchline_metadata::records::LogRecord;
+use branchline_page_store::ManifestRegistry;
+use branchline_postgres_format::SegmentSize;
+use branchline_types::{BranchId, Error, Lsn, Result};
+use parking_lot::Mutex;
+use prometheus_client::metrics::gauge::Gauge;
+use tokio::sync::watch;
+use tokio_util::sync::CancellationToken;
+
+use super::Ingester;
+use crate::shard::{AttachedShard, OpenBranch};
+
+/// A task outlives its log's last epoch by about this long, so that a restart or a swap finds it subscribed.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
+const RETRY_DELAY: Duration = Duration::from_millis(200);
+/// After an error that a retry is unlikely to fix.
+const FAILURE_RETRY_DELAY: Duration = Duration::from_secs(5);
+
+struct Failure {
+    /// The branch is readable up to here.
+    lsn: Lsn,
+    error: Error,
+    stopped_ingests: Gauge,
+}
+
+impl Drop for Failure {
+    fn drop(&mut self) {
+        self.stopped_ingests.dec();
+    }
+}
+
+#[derive(Default)]
+pub struct IngestTasks {
+    tasks: Mutex<HashMap<BranchId, CancellationToken>>,
+    failures: watch::Sender<HashMap<BranchId, Failure>>,
+}
+
+impl IngestTasks {
+    pub fn stop_task(&self, branch: BranchId) {
+        if let Some(task) = self.tasks.lock().remove(&branch) {
+            task.cancel();
+        }
+        self.clear_failure(branch);
+    }
+
+    fn clear_failure(&self, branch: BranchId) {
+        self.failures.send_if_modified(|failures| failures.remove(&branch).is_some());
+    }
+
+    pub fn get_failure(&self, branch: BranchId) -> Option<Error> {
+        self.failures.borrow().get(&branch).map(|failure| failure.error.clone())
+    }
+
+    /// Waits until the ingest of `branch` or of an ancestor has stopped before the WAL that a read at `lsn` needs.
+    pub async fn wait_for_failure(&self, branch: &OpenBranch, lsn: Lsn) -> Error {
+        let mut failures = self.failures.subscribe();
+        loop {
+            let ancestors = branch.ancestry.iter().map(|fork| (fork.branch, lsn.min(fork.position.lsn)));
+            for (id, required_lsn) in ancestors.chain([(branch.id, lsn)]) {
+                if let Some(failure) = failures.borrow().get(&id).filter(|failure| failure.lsn < required_lsn) {
+                    return failure.error.clone();
+                }
+            }
+            failures.changed().await.expect("self owns the sender");
+        }
+    }
+}
+
+/// True if the log has no writer and no WAL after `lsn`.
+fn is_log_consumed(log: &LogRecord, lsn: Lsn) -> bool {
+    log.get_open_epoch().is_none() && log.get_closed_end().lsn <= lsn.max(log.start.lsn)
+}
+
+impl AttachedShard {
+    /// Call it after every change of a `LogRecord`. A branch that never had a writer costs nothing.
+    pub fn ensure_ingest(self: &Arc<Self>, log: &LogRecord) {
+        if is_log_consumed(log, Lsn::ZERO) {
+            return;
+        }
+        self.ingest.tasks.lock().entry(log.branch).or_insert_with(|| {
+            let lifetime = self.lifetime.child_token();
+            tokio::spawn(
+                lifetime.clone().run_until_cancelled_owned(self.clone().run_ingest(log.branch, log.wal_segment_bytes)),
+            );
+            lifetime
+        });
+    }
+
+    /// Unregisters the task if it has nothing to do. The lock orders this check with `ensure_ingest`.
+    fn try_finish_task(&self, branch: BranchId, lsn: Lsn) -> bool {
+        let mut tasks = self.ingest.tasks.lock();
+        let is_finished = self.node.log.get_logs().get_record(&branch).is_none_or(|log| is_log_consumed(&log, lsn));
+        if is_finished {
+            tasks.remove(&branch);
+            self.ingest.clear_failure(branch);
+        }
+        is_finished
+    }
+
+    async fn run_ingest(self: Arc<Self>, branch: BranchId, wal_segment_bytes: u32) {
+        while let Err(error) = self.ingest_until_idle(branch, wal_segment_bytes).await {
+            let shard = self.get_record().id;
+            if error.is_retryable() {
+                tracing::warn!(%branch, %shard, %error, "restarting ingest");
+                tokio::time::sleep(RETRY_DELAY).await;
+                continue;
+            }
+            let lsn = self.get_open_branch(branch).map_or(Lsn::ZERO, |branch| branch.store.get_last_lsn());
+            let error = error.add_context(format!("shard {shard} stopped ingesting branch {branch} at {lsn}"));
+            if self.ingest.get_failure(branch).as_ref() != Some(&error) {
+                tracing::error!(%error, "ingest failed");
+            }
+            let stopped_ingests = self.node.metrics.stopped_ingests.clone();
+            stopped_ingests.inc();
+            self.ingest
+                .failures
+                .send_modify(|failures| drop(failures.insert(branch, Failure { lsn, error, stopped_ingests })));
+            tokio::time::sleep(FAILURE_RETRY_DELAY).await;
+        }
+    }
+
+    async fn ingest_until_idle(&self, id: BranchId, wal_segment_bytes: u32) -> Result<()> {
+        let segment_size = SegmentSize::new(wal_segment_bytes)?;
+        // A stopped branch whose manifest covers its log is not even opened.
+        let last_lsn = match self.get_open_branch(id) {
+            Some(branch) => branch.store.get_last_lsn(),
+            None => self.registry.load_manifest(id).await?.map_or(Lsn::ZERO, |manifest| manifest.durable_lsn),
+        };
+        if self.try_finish_task(id, last_lsn) {
+            return Ok(());
+        }
+        let branch = self.open_branch(id).await?;
+        let mut subscription = self.node.log.subscribe_records(id, branch.store.get_last_lsn(), self.filter);
+        self.wait_for_lsn(&branch, branch.store.get_last_lsn()).await?;
+        let mut ingester = Ingester::load(branch.store.clone(), self.filter).await?;
+        let mut is_first_batch = true;
+        loop {
+            let start_lsn = ingester.get_last_lsn();
+            let batch = match tokio::time::timeout(IDLE_TIMEOUT, subscription.receive_batch()).await {
+                Ok(batch) => batch?,
+                Err(_) if self.try_finish_task(id, start_lsn) => return Ok(()),
+                Err(_) => continue,
+            };
+            let records: Vec<_> = batch.iterate_records().collect();
+            ingester = ingester.ingest_records(&records, batch.end_lsn, segment_size).await?;
+            self.node.metrics.ingested_wal_bytes.inc_by(batch.end_lsn - start_lsn);
+            if std::mem::take(&mut is_first_batch) {
+                self.ingest.clear_failure(id);
+            }
+        }
+    }
+}

@@ -1,0 +1,61 @@
+//! The page server turns each branch's log into page versions, and serves pages and start states at any retained LSN.
+//!
+//! - A read returns the state after a whole number of committed WAL records, and waits for the ones that it needs.
+//! - A record that cannot be applied stops only its own branch. Readers that need it receive the error.
+//! - Memory and disk are caches. A server that loses a shard can no longer publish or delete its layers.
+//!
+//! For example, a compute logs a heap insert and later evicts the page. `attachment` has opened the shard that etcd
+//! assigns to this node, and `ingest` receives the record from the log and stores it as a delta of the page.
+//! `serve` receives the compute's read, waits until the branch has reached the record, and lets the page store apply the
+//! page's deltas with the redo functions that `keys` selects.
+
+mod attachment;
+mod control;
+mod ingest;
+mod keys;
+mod maintenance;
+mod metrics;
+mod registry;
+mod serve;
+mod shard;
+mod state;
+
+use std::sync::Arc;
+
+use branchline_log::LogClient;
+use branchline_metadata::TableCache;
+use branchline_metadata::records::{BranchRecord, ShardMapRecord};
+use branchline_node::{Listeners, NodeContext};
+pub use branchline_page_store::Config;
+use branchline_page_store::PageStore;
+use branchline_types::Result;
+
+use crate::attachment::Attachments;
+use crate::metrics::Metrics;
+
+/// What all shards of a node share.
+struct Node {
+    context: NodeContext,
+    store: PageStore,
+    log: LogClient,
+    branches: TableCache<BranchRecord>,
+    shard_maps: TableCache<ShardMapRecord>,
+    metrics: Metrics,
+}
+
+/// Returns only on failure.
+pub async fn run_service(context: NodeContext, listeners: Listeners, config: Config) -> Result<()> {
+    attachment::take_new_generations(&context).await?;
+    let store = PageStore::open(config, &context.data_directory.join("cache"), context.objects.clone())?;
+    store.register_metrics(&mut context.metrics.lock());
+    let metrics = Metrics::register(&mut context.metrics.lock());
+    let (log, branches, shard_maps) =
+        tokio::try_join!(LogClient::start(&context), context.metadata.watch_table(), context.metadata.watch_table())?;
+    let node = Arc::new(Node { context: context.clone(), store, log, branches, shard_maps, metrics });
+    let attachments = Arc::new(Attachments::new(node));
+    tokio::select! {
+        () = attachments.follow_metadata() => unreachable!("the node owns the metadata caches"),
+        result = serve::accept_connections(attachments.clone(), listeners.data) => result,
+        result = context.serve_control(listeners.control, control::build_routes(attachments.clone())) => result,
+    }
+}

@@ -1,0 +1,89 @@
+//! Flushing and cleanup of a shard. The page store compacts by itself.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use branchline_metadata::pins::load_cleanup_limits;
+use branchline_metadata::records::ManifestRecord;
+use branchline_page_store::CleanupEffort;
+use branchline_types::{BranchId, ErrorKind, Lsn, Result, ResultExt};
+use futures::StreamExt;
+use tokio::time::Instant;
+
+use crate::shard::AttachedShard;
+
+const CLEANUP_INTERVAL: Duration = Duration::from_secs(15);
+/// Orphans come only from crashes, moves and splits, and finding them lists all objects.
+const ORPHAN_SCAN_INTERVAL: Duration = Duration::from_secs(3600);
+const MAX_CONCURRENT_BRANCHES: usize = 8;
+
+pub async fn run_maintenance(shard: Arc<AttachedShard>) {
+    let mut next_orphan_scan = Instant::now();
+    loop {
+        tokio::time::sleep(CLEANUP_INTERVAL).await;
+        let mut result = shard.clean_history(CleanupEffort::Economical).await;
+        if result.is_ok() && next_orphan_scan <= Instant::now() {
+            result =
+                shard.remove_orphans().await.inspect(|()| next_orphan_scan = Instant::now() + ORPHAN_SCAN_INTERVAL);
+        }
+        if let Err(error) = result {
+            shard.node.metrics.failed_cleanups.inc();
+            tracing::warn!(database = %shard.registry.database, shard = %shard.get_record().id, %error, "cleanup failed");
+        }
+    }
+}
+
+/// Visits every branch even if one fails, and returns the first error. A branch that is purged meanwhile is no error.
+pub async fn visit_branches<F: Future<Output = Result<()>>>(
+    branches: Vec<BranchId>,
+    visit_branch: impl Fn(BranchId) -> F,
+) -> Result<()> {
+    let visits = futures::stream::iter(branches).map(|id| {
+        let visit = visit_branch(id);
+        async move { visit.await.add_context(|| format!("branch {id}")) }
+    });
+    let results: Vec<_> = visits.buffer_unordered(MAX_CONCURRENT_BRANCHES).collect().await;
+    results
+        .into_iter()
+        .find(|result| result.as_ref().is_err_and(|error| error.kind != ErrorKind::NotFound))
+        .unwrap_or(Ok(()))
+}
+
+impl AttachedShard {
+    /// Returns once the branch's manifest covers `lsn`.
+    pub async fn flush_branch(&self, id: BranchId, lsn: Lsn) -> Result<()> {
+        let branch = self.open_branch(id).await?;
+        self.wait_for_lsn(&branch, lsn).await?;
+        branch.store.flush_changes().await
+    }
+
+    /// A branch without a manifest has nothing to clean up, and stays closed.
+    async fn list_stored_branches(&self) -> Result<Vec<BranchId>> {
+        let manifests = self.node.context.metadata.list_records::<ManifestRecord>(&self.registry.database).await?;
+        let mut branches: Vec<_> = manifests.iter().map(|manifest| manifest.branch).collect();
+        branches.dedup();
+        Ok(branches)
+    }
+
+    pub async fn clean_history(&self, effort: CleanupEffort) -> Result<()> {
+        let limits: BTreeMap<_, _> = load_cleanup_limits(&self.node.context.metadata, self.registry.database).await?;
+        let limits = &limits;
+        visit_branches(self.list_stored_branches().await?, |id| async move {
+            let limit = limits.get(&id).cloned().unwrap_or_default();
+            let branch = self.open_branch(id).await?;
+            // Reads and a resumed ingest use the last LSN, which falls back to the durable one after a move.
+            let horizon = limit.horizon.min(branch.store.get_durable_lsn());
+            let pins: Vec<_> = limit.pins.range(..horizon).copied().collect();
+            branch.store.clean_history(horizon, &pins, effort).await
+        })
+        .await
+    }
+
+    pub async fn remove_orphans(&self) -> Result<()> {
+        visit_branches(self.list_stored_branches().await?, |id| async move {
+            self.open_branch(id).await?.store.remove_orphans().await.map(drop)
+        })
+        .await
+    }
+}

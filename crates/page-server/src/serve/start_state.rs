@@ -1,0 +1,82 @@
+//! Assembling a shard's part of the start state from its documents.
+
+use branchline_page_protocol::{ClusterState, ShardStartState, ShardTarget, SmallFile};
+use branchline_page_store::Branch;
+use branchline_postgres_format::{
+    CONTROL_FILE_PATH, DEFAULT_TABLESPACE, DatabaseDirectory, GLOBAL_TABLESPACE, Slru, Xid,
+};
+use branchline_types::{Lsn, Result, ShardFilter};
+
+use crate::attachment::Attachments;
+use crate::state::document::{Document, VersionedDocument};
+use crate::state::files::{Files, FilesChange};
+use crate::state::relations::Relations;
+use crate::state::slru_patch::get_entries_per_page;
+use crate::state::transactions::{ORIGINS_PATH, Transactions, encode_origins};
+
+pub async fn read_start_state(attachments: &Attachments, target: ShardTarget) -> Result<ShardStartState> {
+    let shard =
+        attachments.find_shard(target.branch.get_database(), |shard| shard.filter.range == target.range).await?;
+    shard
+        .run_while_attached(async {
+            let branch = shard.open_branch(target.branch).await?;
+            shard.wait_for_lsn(&branch, target.lsn).await?;
+            load_start_state(&branch.store, &shard.filter, target.lsn).await
+        })
+        .await
+}
+
+pub async fn load_start_state(branch: &Branch, filter: &ShardFilter, lsn: Lsn) -> Result<ShardStartState> {
+    let load_cluster = async {
+        if !filter.is_first_shard() {
+            return Ok(None);
+        }
+        let (transactions, files) = tokio::try_join!(
+            VersionedDocument::<Transactions>::load(branch, lsn),
+            VersionedDocument::<Files>::load(branch, lsn)
+        )?;
+        build_cluster_state(&transactions, files.into_document()).map(Some)
+    };
+    let (relations, cluster) = tokio::try_join!(VersionedDocument::<Relations>::load(branch, lsn), load_cluster)?;
+    Ok(ShardStartState {
+        directories: relations.list_forks(),
+        cluster,
+        has_interrupted_drop: !relations.invalidations.is_empty(),
+    })
+}
+
+fn build_cluster_state(transactions: &Transactions, mut files: Files) -> Result<ClusterState> {
+    let counters = transactions.counters;
+    let mut control = files.parse_control_file()?;
+    control.checkpoint = counters;
+    control.checkpoint.oldest_active_xid = transactions.running.get_oldest().unwrap_or(counters.next_xid) as Xid;
+    files.contents.remove(CONTROL_FILE_PATH);
+
+    // A start reads the pages of the next entries, which the WAL may not have created yet.
+    for (slru, next_entry) in [
+        (Slru::Xact, counters.next_xid as Xid),
+        (Slru::MultixactOffsets, counters.next_multixact),
+        (Slru::MultixactMembers, counters.next_multixact_offset),
+    ] {
+        files.apply_change(FilesChange::AddSlruPage(slru, next_entry / get_entries_per_page(slru)));
+    }
+    if !transactions.origins.is_empty() {
+        files.contents.insert(ORIGINS_PATH.to_owned(), encode_origins(&transactions.origins));
+    }
+    // `pg_basebackup` requires the file. It names no parent, because a server's local WAL, including the records that
+    // a start fabricates before the start LSN, is all on the current timeline.
+    if counters.timeline > 1 {
+        files.contents.insert(format!("pg_wal/{:08X}.history", counters.timeline), b"# no earlier timeline\n".to_vec());
+    }
+    let tablespaces = files.tablespaces.iter().filter(|&&oid| oid != DEFAULT_TABLESPACE && oid != GLOBAL_TABLESPACE);
+    let format_parent =
+        |&tablespace| Some(DatabaseDirectory { tablespace, database: 1 }.to_string().rsplit_once('/')?.0.to_owned());
+    Ok(ClusterState {
+        control,
+        running_xids: transactions.running.get_ranges().to_vec(),
+        standby_locks: transactions.iterate_locks().collect(),
+        slru_segments: files.iterate_slru_segments().collect(),
+        tablespace_directories: tablespaces.filter_map(format_parent).collect(),
+        files: files.contents.into_iter().map(|(path, contents)| SmallFile { path, contents }).collect(),
+    })
+}

@@ -1,0 +1,120 @@
+//! Database directories and fork sizes, as one shard sees them.
+
+use std::collections::BTreeMap;
+
+use branchline_page_protocol::{DirectoryListing, ForkSize};
+use branchline_postgres_format::{DatabaseDirectory, Oid, Xid};
+use branchline_types::{Fork, Key, RelationFork, RelationId};
+use serde::{Deserialize, Serialize};
+
+use super::document::Document;
+use crate::keys::RELATIONS_KEY;
+
+/// Where `DROP DATABASE` marked a `pg_database` row as invalid, and the value that the mark replaced.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Invalidation {
+    pub page: Key,
+    pub offset_number: u16,
+    pub connection_limit: i32,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct Relations {
+    /// Block counts by relation number and fork. A count exceeds every block number that this shard stores, and the
+    /// maximum over all shards is the fork's size.
+    directories: BTreeMap<DatabaseDirectory, BTreeMap<(u32, Fork), u32>>,
+    /// Directories that are removed when the transaction ends.
+    pub pending_drops: BTreeMap<DatabaseDirectory, Xid>,
+    /// Held by the shard that stores the page, until the database is removed or made valid again.
+    pub invalidations: BTreeMap<Oid, Invalidation>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum RelationChange {
+    SetSize(RelationFork, u32),
+    DropFork(RelationFork),
+    /// Replaces any existing directory.
+    CreateDirectory {
+        directory: DatabaseDirectory,
+        copy_from: Option<DatabaseDirectory>,
+    },
+    DropDirectory(DatabaseDirectory),
+    DeferDrop(DatabaseDirectory, Xid),
+    Invalidate(Oid, Invalidation),
+    ForgetInvalidation(Oid),
+    CancelDrops,
+}
+
+fn get_directory(RelationId { tablespace, database, .. }: RelationId) -> DatabaseDirectory {
+    DatabaseDirectory { tablespace, database }
+}
+
+impl Document for Relations {
+    const KEY: Key = RELATIONS_KEY;
+    type Change = RelationChange;
+
+    fn apply_change(&mut self, change: RelationChange) {
+        match change {
+            RelationChange::SetSize(RelationFork { relation, fork }, block_count) => {
+                self.directories
+                    .entry(get_directory(relation))
+                    .or_default()
+                    .insert((relation.number, fork), block_count);
+            }
+            RelationChange::DropFork(RelationFork { relation, fork }) => {
+                if let Some(forks) = self.directories.get_mut(&get_directory(relation)) {
+                    forks.remove(&(relation.number, fork));
+                }
+            }
+            RelationChange::CreateDirectory { directory, copy_from } => {
+                let forks = copy_from.and_then(|source| self.directories.get(&source)).cloned().unwrap_or_default();
+                self.directories.insert(directory, forks);
+                self.pending_drops.remove(&directory);
+            }
+            RelationChange::DropDirectory(directory) => {
+                self.directories.remove(&directory);
+                self.pending_drops.remove(&directory);
+            }
+            RelationChange::DeferDrop(directory, xid) => _ = self.pending_drops.insert(directory, xid),
+            RelationChange::Invalidate(database, invalidation) => {
+                self.invalidations.insert(database, invalidation);
+            }
+            RelationChange::ForgetInvalidation(database) => _ = self.invalidations.remove(&database),
+            RelationChange::CancelDrops => {
+                self.pending_drops.clear();
+                self.invalidations.clear();
+            }
+        }
+    }
+}
+
+impl Relations {
+    pub fn get_size(&self, RelationFork { relation, fork }: RelationFork) -> Option<u32> {
+        self.directories.get(&get_directory(relation))?.get(&(relation.number, fork)).copied()
+    }
+
+    pub fn has_directory(&self, directory: DatabaseDirectory) -> bool {
+        self.directories.contains_key(&directory)
+    }
+
+    pub fn iterate_directories(&self) -> impl Iterator<Item = DatabaseDirectory> {
+        self.directories.keys().copied()
+    }
+
+    /// Covers every page of `directory` that this shard stores.
+    pub fn iterate_pages(&self, directory: DatabaseDirectory) -> impl Iterator<Item = Key> + Send {
+        let DatabaseDirectory { tablespace, database } = directory;
+        self.directories.get(&directory).into_iter().flatten().flat_map(move |(&(number, fork), &block_count)| {
+            let file = RelationFork { relation: RelationId { tablespace, database, number }, fork };
+            (0..block_count).map(move |block| Key::for_page(file, block))
+        })
+    }
+
+    pub fn list_forks(&self) -> Vec<DirectoryListing> {
+        let convert_size = |(&(relation, fork), &block_count)| ForkSize { relation, fork, block_count };
+        self.directories
+            .iter()
+            .map(|(&directory, forks)| DirectoryListing { directory, forks: forks.iter().map(convert_size).collect() })
+            .collect()
+    }
+}
