@@ -49,6 +49,8 @@ pub struct OptionalSections {
     pub node: NodeConfig,
     pub log_server: branchline_log::Config,
     pub gateway: branchline_gateway::Config,
+    pub controller: branchline_controller::Config,
+    pub page_server: branchline_page_server::Config,
 }
 
 pub struct ConfigFile {

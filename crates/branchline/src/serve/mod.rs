@@ -34,6 +34,10 @@ pub enum ServeCommand {
     LogServer(ServeArguments<branchline_log::Config>),
     /// Accept PostgreSQL clients and route them to servers
     Gateway(ServeArguments<branchline_gateway::Config>),
+    /// Serve the HTTP API, place work on nodes and heal failures
+    Controller(ServeArguments<branchline_controller::Config>),
+    /// Turn the logs into page versions, and serve them
+    PageServer(ServeArguments<branchline_page_server::Config>),
 }
 
 impl ServeCommand {
@@ -44,6 +48,16 @@ impl ServeCommand {
             }
             Self::Gateway(arguments) => {
                 arguments.run_node(NodeRole::Gateway, |file| file.gateway, branchline_gateway::run_service).await
+            }
+            Self::Controller(arguments) => {
+                arguments
+                    .run_node(NodeRole::Controller, |file| file.controller, branchline_controller::run_service)
+                    .await
+            }
+            Self::PageServer(arguments) => {
+                arguments
+                    .run_node(NodeRole::PageServer, |file| file.page_server, branchline_page_server::run_service)
+                    .await
             }
         }
     }

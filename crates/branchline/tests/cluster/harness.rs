@@ -5,15 +5,21 @@
 
 #![allow(dead_code)]
 
+use std::collections::BTreeSet;
 use std::ffi::OsStr;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
-use std::sync::LazyLock;
+use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant};
 
 use branchline_local_cluster::{LocalCluster, NodeStatus, Process, ProcessState, Role, list_process_tree};
+use branchline_metadata::Metadata;
+use branchline_objects::{LatencyProfile, ObjectStoreConfig};
 use branchline_runtime::CleanupGuard;
+use branchline_types::{BranchId, DatabaseId};
+use futures::TryStreamExt;
+use object_store::{ObjectMeta, ObjectStore};
 pub use rustix::process::Signal;
 use serde_json::Value;
 use tokio::process::Command;
@@ -212,6 +218,41 @@ impl TestCluster {
             sum += samples.map(|line| line.rsplit(' ').next().unwrap().parse::<f64>().unwrap()).sum::<f64>();
         }
         sum
+    }
+
+    pub fn read_api_token(&self) -> String {
+        fs::read_to_string(self.directory.join("api-token")).unwrap()
+    }
+
+    /// Connects to the cluster's etcd, for inspection.
+    pub fn open_metadata(&self) -> Metadata {
+        Metadata::connect_to_etcd(self.read_config_section("etcd")).unwrap()
+    }
+
+    /// Connects to the cluster's S3 server, without the added latency.
+    pub fn open_object_store(&self) -> Arc<dyn ObjectStore> {
+        let config =
+            ObjectStoreConfig { added_latency: LatencyProfile::None, ..self.read_config_section("object_store") };
+        branchline_objects::open_object_store(&config, &mut Default::default()).unwrap()
+    }
+
+    pub async fn list_objects(&self) -> Vec<ObjectMeta> {
+        self.open_object_store().list(None).try_collect().await.unwrap()
+    }
+
+    /// Returns the `BranchId::get_object_prefix` of each branch that has an object.
+    pub async fn list_stored_branches(&self) -> BTreeSet<String> {
+        let segment_count = BranchId::new(DatabaseId(1), 1).get_object_prefix().split('/').count();
+        let get_prefix = |object: &ObjectMeta| {
+            let segments: Vec<&str> = object.location.as_ref().split('/').collect();
+            (segments.len() > segment_count).then(|| segments[..segment_count].join("/"))
+        };
+        self.list_objects().await.iter().filter_map(get_prefix).collect()
+    }
+
+    fn read_config_section<T: serde::de::DeserializeOwned>(&self, section: &str) -> T {
+        let config: toml::Table = fs::read_to_string(self.directory.join("branchline.toml")).unwrap().parse().unwrap();
+        config[section].clone().try_into().unwrap()
     }
 
     /// Returns the name and text of the nodes' and the PostgreSQL servers' logs.
