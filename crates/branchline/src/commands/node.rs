@@ -16,6 +16,11 @@ pub enum NodeCommand {
         #[arg(value_parser = parse_name)]
         name: String,
     },
+    /// Give a drained node work again
+    Undrain {
+        #[arg(value_parser = parse_name)]
+        name: String,
+    },
     /// Remove a drained node from the cluster
     Remove {
         #[arg(value_parser = parse_name)]
@@ -36,6 +41,10 @@ impl NodeCommand {
                 let node: Node =
                     show_spinner(format!("Draining {name}"), client.run_action(&["nodes", &name, "drain"])).await?;
                 session.output.print_result(&node, |_| format!("Drained {name}. It can be stopped or removed."))
+            }
+            Self::Undrain { name } => {
+                let node: Node = client.run_action(&["nodes", &name, "undrain"]).await?;
+                session.output.print_result(&node, |_| format!("{name} takes work again."))
             }
             Self::Remove { name } => {
                 let deleted: Deleted =

@@ -34,7 +34,11 @@ const POLL_INTERVAL: Duration = Duration::from_millis(20);
 const CORES_PER_CLUSTER: usize = 4;
 const REPORTED_LOG_LINE_COUNT: usize = 8;
 /// Arguments of every `cluster up`, which keep a cluster small.
-const DEFAULT_SETTINGS: &[&str] = &[];
+const DEFAULT_SETTINGS: &[&str] = &[
+    "--set=page_server.memory_layer_limit_mb=64",
+    "--set=page_server.memory_cache_mb=128",
+    "--set=page_server.disk_cache_mb=256",
+];
 
 static CLUSTER_PERMITS: LazyLock<Semaphore> = LazyLock::new(|| {
     Semaphore::new(std::thread::available_parallelism().map_or(1, |cores| cores.get().div_ceil(CORES_PER_CLUSTER)))
