@@ -22,7 +22,7 @@ fn replay_on_standby(recording: &Recording, record_lsn: Lsn) -> Result<RelationS
     // No session ever connects, because reading a catalog would set hint bits. Promotion makes shutdown write all pages.
     let settings = [
         ("hot_standby", "off"),
-        ("wal_level", "logical"),
+        ("max_logical_replication_workers", "0"),
         ("restore_command", &restore_command),
         ("recovery_target_lsn", &record_lsn.to_string()),
         ("recovery_target_action", "promote"),
