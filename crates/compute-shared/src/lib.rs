@@ -30,6 +30,7 @@ mod pages;
 mod placeholder;
 mod routing;
 mod server;
+mod settings;
 mod sync;
 mod wal;
 
@@ -40,10 +41,13 @@ pub use pages::{Backend, BufferedPage, PageLoader, PageReader, Statistics};
 pub use placeholder::{FileClass, classify_new_file, load_slru_file, mark_relation_logged, resolve_file_class};
 pub use routing::Routing;
 pub use server::{ServerConfig, SharedServer};
+pub use settings::ENFORCED_SETTINGS;
 
 /// The name of a server's shared directory, which is a sibling of its data directory.
 pub const SHARED_DIRECTORY_NAME: &str = "shim";
 /// The environment variable that tells the shim which inherited descriptor is the shared memory.
 pub const MEMORY_DESCRIPTOR_VARIABLE: &str = "BRANCHLINE_MEMORY_DESCRIPTOR";
+/// Makes a running server write `pg_stat/pgstat.stat`. It requires a superuser.
+pub const WRITE_STATISTICS_SQL: &str = "SET branchline.run_task = write_statistics";
 /// Records the contents of `shared_buffers` for [`SharedServer::list_hot_pages`]. It requires a superuser.
 pub const LIST_BUFFERS_SQL: &str = "SET branchline.run_task = list_buffers";

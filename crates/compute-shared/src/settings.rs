@@ -1,0 +1,22 @@
+//! PostgreSQL settings on which the shim's guarantees depend.
+
+/// These go on the command line, which overrides every configuration file. The shim refuses to start without them.
+pub const ENFORCED_SETTINGS: &[(&str, &str)] = &[
+    // A WAL flush waits for the quorum in `fdatasync`.
+    ("fsync", "on"),
+    ("wal_sync_method", "fdatasync"),
+    // The alternatives bypass libc, or hand each read to another process.
+    ("io_method", "sync"),
+    ("file_copy_method", "copy"),
+    ("debug_io_direct", ""),
+    // After a crash, local state can be ahead of the log, so the agent starts again from the log.
+    ("restart_after_crash", "off"),
+    // Page versions are atomic, and redo assumes that hints are not logged.
+    ("full_page_writes", "off"),
+    ("wal_log_hints", "off"),
+    // The summarizer needs WAL from before this server's start.
+    ("summarize_wal", "off"),
+    // The data directory is disposable, so preparing and syncing its files only costs time.
+    ("wal_init_zero", "off"),
+    ("recovery_init_sync_method", "syncfs"),
+];

@@ -1,0 +1,72 @@
+//! Embeds the shim, and prepares a stock `postgres` command to run with it.
+//!
+//! A build that passes [`check_imports`] reaches file contents only through functions that the shim replaces. A
+//! command from [`configure_command`] either starts with the shim and its settings, or fails.
+//!
+//! ```no_run
+//! # fn start(server: &branchline_compute_shared::SharedServer) -> branchline_types::Result<()> {
+//! let program = std::path::Path::new("/usr/lib/postgresql/18/bin/postgres");
+//! branchline_shim_launcher::check_imports(program)?;
+//! let mut command = std::process::Command::new(program);
+//! command.current_dir("server/data").args(["-D", "."]);
+//! branchline_shim_launcher::configure_command(&mut command, server)?;
+//! command.spawn()?;
+//! # Ok(()) }
+//! ```
+
+mod imports;
+
+use std::fs;
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::PermissionsExt;
+use std::os::unix::process::CommandExt;
+use std::process::Command;
+
+pub use branchline_compute_shared::ENFORCED_SETTINGS;
+use branchline_compute_shared::{MEMORY_DESCRIPTOR_VARIABLE, SHARED_DIRECTORY_NAME, SharedServer};
+use branchline_types::{Result, ResultExt};
+pub use imports::check_imports;
+use rustix::io::{FdFlags, fcntl_setfd};
+
+static LIBRARY: &[u8] = include_bytes!(env!("SHIM_LIBRARY_PATH"));
+const LIBRARY_NAME: &str = "libbranchline_shim.so";
+
+/// Makes `command` load the shim, and appends the enforced settings to its arguments.
+///
+/// `command` must execute `postgres` itself, because no other program can load the shim. Its working directory must be
+/// the data directory, whose sibling is the server's shared directory.
+pub fn configure_command(command: &mut Command, server: &SharedServer) -> Result<()> {
+    let library_path = server.get_directory().join(LIBRARY_NAME);
+    // A server that ran in this directory before may still have the old file mapped.
+    if !library_path.exists() {
+        fs::write(&library_path, LIBRARY)
+            .and_then(|()| fs::set_permissions(&library_path, fs::Permissions::from_mode(0o555)))
+            .add_context(|| format!("writing {}", library_path.display()))?;
+    }
+    // A relative path needs no access to the ancestors, and has none of the spaces and colons that split `LD_PRELOAD`.
+    command.env("LD_PRELOAD", format!("../{SHARED_DIRECTORY_NAME}/{LIBRARY_NAME}"));
+    for (name, value) in ENFORCED_SETTINGS {
+        command.arg("-c").arg(format!("{name}={value}"));
+    }
+    let memory = server.get_memory_descriptor().try_clone_to_owned().add_context(|| "duplicating the shared memory")?;
+    command.env(MEMORY_DESCRIPTOR_VARIABLE, memory.as_raw_fd().to_string());
+    #[allow(unsafe_code)]
+    // SAFETY: the closure makes one system call, and does not allocate.
+    unsafe {
+        command.pre_exec(move || Ok(fcntl_setfd(&memory, FdFlags::empty())?));
+    }
+    Ok(())
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct CacheSizes {
+    pub shared_buffer_bytes: u64,
+    pub page_cache_bytes: u64,
+}
+
+/// Divides a server's cache budget. Most of it goes to the page cache, which the agent can fill and which also holds
+/// most of the pages in `shared_buffers`.
+pub fn split_cache_bytes(cache_bytes: u64) -> CacheSizes {
+    let shared_buffer_bytes = cache_bytes / 4;
+    CacheSizes { shared_buffer_bytes, page_cache_bytes: cache_bytes - shared_buffer_bytes }
+}

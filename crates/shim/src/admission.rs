@@ -1,0 +1,185 @@
+//! Decides whether a client may run a request on this server: the lease, the route version and read-only endpoints.
+//!
+//! A gateway describes a connection's route in startup settings, which cannot change later. A direct connection has
+//! none of them.
+
+#![allow(unsafe_code)]
+
+use std::ffi::{c_char, c_int, c_void};
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::{Mutex, OnceLock};
+use std::time::Duration;
+
+use crate::errors::{ADMIN_SHUTDOWN, READ_ONLY_SQL_TRANSACTION, STALE_ROUTE, raise_error, take_io_error};
+use crate::postgres::{borrow_text, define_setting, finish_setting_check, read_global, sys};
+use crate::restrictions;
+use crate::startup::get_server;
+
+/// Long enough for the writer to replace failed log servers.
+const LEASE_TIMEOUT: Duration = Duration::from_secs(10);
+/// Starts the query with which a gateway reads a session's state in order to move it away from a stale route.
+const SESSION_STATE_MARKER: &[u8] = b"/* branchline session state */";
+
+static ENDPOINT: Mutex<String> = Mutex::new(String::new());
+static ROUTE_VERSION: AtomicU64 = AtomicU64::new(0);
+static IS_READ_ONLY: AtomicBool = AtomicBool::new(false);
+/// The current transaction has passed the route check.
+static IS_ADMITTED: AtomicBool = AtomicBool::new(false);
+static NEXT_HOOKS: OnceLock<(sys::ExecutorStart_hook_type, sys::ProcessUtility_hook_type)> = OnceLock::new();
+
+/// Defines a startup setting. `$parse` maps its text to `Result<T, String>`, and `$store` receives the `T`.
+macro_rules! define_route_setting {
+    ($name:literal, $description:literal, $parse:expr, $store:expr) => {{
+        unsafe extern "C" fn check_value(value: *mut *mut c_char, _: *mut *mut c_void, _: sys::GucSource) -> bool {
+            // SAFETY: PostgreSQL passes a pointer to the new value.
+            let text = String::from_utf8_lossy(unsafe { borrow_text(*value) });
+            text.is_empty() || finish_setting_check($parse(&*text).map(drop))
+        }
+        unsafe extern "C" fn assign_value(value: *const c_char, _: *mut c_void) {
+            // SAFETY: PostgreSQL passes the new value.
+            if let Ok(value) = $parse(&*String::from_utf8_lossy(unsafe { borrow_text(value) })) {
+                $store(value);
+            }
+        }
+        define_setting($name, $description, sys::PGC_BACKEND, 0, (Some(check_value), Some(assign_value)));
+    }};
+}
+
+fn check_branch_id(text: &str) -> Result<(), String> {
+    let branch = get_server().get_routing().map_err(|error| error.message)?.branch;
+    if text == branch.to_string() { Ok(()) } else { Err(format!("this server runs branch {branch}, not {text}")) }
+}
+
+fn parse_switch(text: &str) -> Result<bool, String> {
+    matches!(text, "on" | "off").then_some(text == "on").ok_or_else(|| format!("{text:?} is not \"on\" or \"off\""))
+}
+
+pub fn install_hooks() {
+    define_route_setting!(c"branchline.branch_id", c"The branch that the gateway expects.", check_branch_id, |()| ());
+    define_route_setting!(
+        c"branchline.endpoint",
+        c"The endpoint through which the client connected.",
+        |text: &str| Ok::<_, String>(text.to_owned()),
+        |name| *ENDPOINT.lock().expect("a panic aborts") = name
+    );
+    define_route_setting!(
+        c"branchline.route_version",
+        c"The version of the endpoint's route.",
+        |text: &str| text.parse::<u64>().map_err(|_| format!("{text:?} is not a route version")),
+        |version| ROUTE_VERSION.store(version, Relaxed)
+    );
+    define_route_setting!(c"branchline.read_only", c"Whether the endpoint refuses writes.", parse_switch, |value| {
+        IS_READ_ONLY.store(value, Relaxed)
+    });
+    NEXT_HOOKS.get_or_init(|| (read_global!(ExecutorStart_hook), read_global!(ProcessUtility_hook)));
+    // SAFETY: the postmaster has one thread.
+    unsafe {
+        sys::ExecutorStart_hook = Some(start_executor);
+        sys::ProcessUtility_hook = Some(process_utility);
+    }
+}
+
+/// Runs after bytes were received on `socket`. A lease that is valid after a request arrives proves that no successor
+/// had acknowledged a commit when the request was sent. Checking here, and not in a hook, also covers parse errors and
+/// fast-path calls.
+pub fn check_lease(socket: c_int) {
+    let port = read_global!(MyProcPort);
+    // SAFETY: the port lives as long as the process.
+    if port.is_null() || unsafe { sys::Port::sock.read_value(port) } != socket {
+        return;
+    }
+    if let Err(error) = get_server().wait_for_lease(LEASE_TIMEOUT, || read_global!(ProcDiePending) != 0) {
+        raise_error(sys::FATAL, ADMIN_SHUTDOWN, format!("terminating connection because {error}"));
+    }
+}
+
+/// Parallel workers inherit the settings, but their leader has already been admitted.
+fn is_serving_client() -> bool {
+    [sys::B_BACKEND, sys::B_WAL_SENDER].contains(&read_global!(MyBackendType))
+}
+
+fn describe_stale_route() -> Option<String> {
+    // SAFETY: it only reads a variable. A failed transaction must be able to roll back.
+    if IS_ADMITTED.load(Relaxed) || !is_serving_client() || unsafe { sys::IsAbortedTransactionBlockState() } {
+        return None;
+    }
+    let (endpoint, version) = (ENDPOINT.lock().expect("a panic aborts"), ROUTE_VERSION.load(Relaxed));
+    let is_current = || get_server().get_routing().is_ok_and(|routing| routing.is_route_current(&endpoint, version));
+    (!endpoint.is_empty() && !is_current())
+        .then(|| format!("endpoint \"{endpoint}\" has moved since route version {version}"))
+}
+
+fn is_reading_session_state() -> bool {
+    // SAFETY: the text lives as long as the statement.
+    unsafe { borrow_text(read_global!(debug_query_string)) }.starts_with(SESSION_STATE_MARKER)
+}
+
+/// Returns the message for a request that must go to another server.
+pub fn explain_stale_route() -> Option<String> {
+    describe_stale_route().filter(|_| !is_reading_session_state())
+}
+
+fn force_read_only() {
+    // SAFETY: this is the variable of `transaction_read_only`, which each transaction initializes.
+    unsafe { sys::XactReadOnly = true };
+}
+
+fn admit_statement() {
+    take_io_error();
+    match describe_stale_route() {
+        // SAFETY: it only reads a variable.
+        None => IS_ADMITTED.store(!unsafe { sys::IsAbortedTransactionBlockState() }, Relaxed),
+        Some(_) if is_reading_session_state() => force_read_only(),
+        Some(message) => raise_error(sys::ERROR, STALE_ROUTE, message),
+    }
+    // PostgreSQL then refuses writes by itself, also after BEGIN READ WRITE.
+    if is_read_only() {
+        force_read_only();
+    }
+}
+
+pub fn is_read_only() -> bool {
+    IS_READ_ONLY.load(Relaxed)
+}
+
+/// Stops what a read-only transaction can still write, such as statistics or a large object through the fast path.
+pub fn check_transaction_may_write() {
+    if is_read_only() {
+        let message = "cannot commit a transaction that has written through a read-only endpoint";
+        raise_error(sys::ERROR, READ_ONLY_SQL_TRANSACTION, message.to_owned());
+    }
+}
+
+pub fn finish_transaction() {
+    // A statement that commits internally, such as CALL, has had effects, so it cannot move to another server.
+    if read_global!(ActivePortal).is_null() {
+        IS_ADMITTED.store(false, Relaxed);
+    }
+}
+
+unsafe extern "C" fn start_executor(query: *mut sys::QueryDesc, flags: c_int) {
+    admit_statement();
+    let next_hook = NEXT_HOOKS.get().and_then(|hooks| hooks.0).unwrap_or(sys::standard_ExecutorStart);
+    // SAFETY: the arguments are PostgreSQL's.
+    unsafe { next_hook(query, flags) }
+}
+
+unsafe extern "C" fn process_utility(
+    statement: *mut sys::PlannedStmt,
+    text: *const c_char,
+    is_tree_read_only: bool,
+    context: sys::ProcessUtilityContext,
+    parameters: *mut sys::ParamListInfoData,
+    environment: *mut sys::QueryEnvironment,
+    destination: *mut sys::DestReceiver,
+    completion: *mut sys::QueryCompletion,
+) {
+    admit_statement();
+    let next_hook = NEXT_HOOKS.get().and_then(|hooks| hooks.1).unwrap_or(sys::standard_ProcessUtility);
+    // SAFETY: the arguments are PostgreSQL's.
+    unsafe {
+        restrictions::check_utility_statement(sys::PlannedStmt::utilityStmt.read_value(statement));
+        next_hook(statement, text, is_tree_read_only, context, parameters, environment, destination, completion);
+    }
+}

@@ -1,0 +1,103 @@
+//! Errors that the shim raises, and the causes of the I/O errors that it returns.
+
+#![allow(unsafe_code)]
+
+use std::ffi::c_int;
+use std::panic::Location;
+use std::sync::{Mutex, OnceLock};
+
+use branchline_types::Error;
+
+use crate::admission;
+use crate::postgres::sys::{self, ErrorData};
+use crate::postgres::{allocate_text, read_global};
+
+#[derive(Clone, Copy)]
+pub struct SqlState(c_int);
+
+impl SqlState {
+    const fn new(text: &[u8; 5]) -> Self {
+        let (mut code, mut index) = (0, 0);
+        while index < text.len() {
+            code |= ((text[index] - b'0') as c_int) << (6 * index);
+            index += 1;
+        }
+        Self(code)
+    }
+}
+
+pub const ADMIN_SHUTDOWN: SqlState = SqlState::new(b"57P01");
+pub const CANT_CHANGE_RUNTIME_PARAM: SqlState = SqlState::new(b"55P02");
+pub const FEATURE_NOT_SUPPORTED: SqlState = SqlState::new(b"0A000");
+pub const IO_ERROR: SqlState = SqlState::new(b"58030");
+pub const QUERY_CANCELED: SqlState = SqlState::new(b"57014");
+pub const READ_ONLY_SQL_TRANSACTION: SqlState = SqlState::new(b"25006");
+/// Branchline's own code. A gateway that receives it sends the request to the endpoint's new server.
+pub const STALE_ROUTE: SqlState = SqlState::new(b"BL001");
+
+/// Why the last intercepted call failed. PostgreSQL itself sees only an `errno`.
+static IO_ERROR_CAUSE: Mutex<Option<String>> = Mutex::new(None);
+static NEXT_LOG_HOOK: OnceLock<sys::emit_log_hook_type> = OnceLock::new();
+
+#[track_caller]
+fn report_message(level: c_int, state: SqlState, message: String) {
+    let location = Location::caller();
+    // SAFETY: this is the sequence of `ereport`. The message is copied and dropped before `errfinish` can jump.
+    unsafe {
+        if sys::errstart(level, std::ptr::null()) {
+            sys::errcode(state.0);
+            sys::errmsg_internal(c"%.*s".as_ptr(), message.len() as c_int, message.as_ptr());
+            drop(message);
+            sys::errfinish(location.file_as_c_str().as_ptr(), location.line() as c_int, c"branchline".as_ptr());
+        }
+    }
+}
+
+/// `level` is `ERROR` or higher.
+#[track_caller]
+pub fn raise_error(level: c_int, state: SqlState, message: String) -> ! {
+    report_message(level, state, message);
+    unreachable!("PostgreSQL returned from a report with level={level}")
+}
+
+/// Logs `error`, and keeps it as the detail of the error that PostgreSQL is about to raise.
+pub fn record_io_error(error: &Error) {
+    report_message(sys::LOG_SERVER_ONLY, IO_ERROR, format!("storage error: {error}"));
+    *IO_ERROR_CAUSE.lock().expect("a panic aborts") = Some(error.message.clone());
+}
+
+pub fn take_io_error() -> Option<String> {
+    IO_ERROR_CAUSE.lock().expect("a panic aborts").take()
+}
+
+pub fn install_hook() {
+    NEXT_LOG_HOOK.get_or_init(|| read_global!(emit_log_hook));
+    // SAFETY: the postmaster has one thread.
+    unsafe { sys::emit_log_hook = Some(amend_report) };
+}
+
+/// Runs before a report goes to the log and to the client.
+unsafe extern "C" fn amend_report(report: *mut ErrorData) {
+    // SAFETY: PostgreSQL passes its current report, and has switched to the memory context of the report's strings.
+    unsafe {
+        let level = ErrorData::elevel.read_value(report);
+        if level >= sys::ERROR
+            && let Some(cause) = take_io_error()
+        {
+            ErrorData::detail.write_value(report, allocate_text(&cause));
+            if level == sys::ERROR && read_global!(QueryCancelPending) != 0 {
+                ErrorData::sqlerrcode.write_value(report, QUERY_CANCELED.0);
+            }
+        }
+        // Parse analysis precedes every hook, and fails on this branch for a table that the new branch has.
+        if level == sys::ERROR
+            && let Some(message) = admission::explain_stale_route()
+        {
+            ErrorData::sqlerrcode.write_value(report, STALE_ROUTE.0);
+            ErrorData::message.write_value(report, allocate_text(&message));
+        }
+        if let Some(Some(next_hook)) = NEXT_LOG_HOOK.get() {
+            next_hook(report);
+        }
+    }
+}

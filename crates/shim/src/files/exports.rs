@@ -1,0 +1,264 @@
+//! The symbols that replace libc's. Each has libc's contract, which is also its safety requirement.
+//!
+//! `branchline-shim-launcher` refuses a PostgreSQL build that imports any other function that reaches file contents.
+
+#![allow(unsafe_code)]
+
+use std::ffi::{CStr, c_char, c_int, c_long, c_uint, c_void};
+use std::io::{IoSlice, IoSliceMut};
+use std::os::fd::{BorrowedFd, IntoRawFd};
+use std::{ptr, slice};
+
+use libc::{AT_FDCWD, iovec, off_t, syscall};
+use rustix::fs::{self, Mode, OFlags, SeekFrom};
+use rustix::io::Errno;
+
+use super::descriptors::{Descriptor, get_descriptor, remove_descriptor};
+use super::paths::{self, DataPath};
+use super::{CallResult, wal};
+use crate::admission::check_lease;
+use crate::postgres::{borrow_text, read_global};
+use crate::startup::{find_server, get_server};
+
+/// Exports each body under each of its names. A body evaluates to a system call's result.
+macro_rules! export_functions {
+    ($(fn [$($name:ident),+] $parameters:tt -> $output:ty $body:block)*) => {$($(
+        #[unsafe(no_mangle)]
+        unsafe extern "C" fn $name $parameters -> $output {
+            // SAFETY: the caller follows libc's contract, so its pointers and descriptors are valid during the call.
+            let result: c_long = unsafe { $body };
+            result as $output
+        }
+    )+)*};
+}
+
+fn convert_result(result: CallResult<usize>) -> c_long {
+    result.map(|value| value as c_long).unwrap_or_else(|error| {
+        let errno = error.into_errno().raw_os_error();
+        // SAFETY: the location belongs to this thread.
+        unsafe { *libc::__errno_location() = errno };
+        -1
+    })
+}
+
+/// Makes the system call unless its preparation failed.
+fn continue_call(preparation: CallResult<()>, call: impl FnOnce() -> c_long) -> c_long {
+    preparation.map_or_else(|error| convert_result(Err(error)), |()| call())
+}
+
+/// `posix_fallocate` and `posix_fadvise` return the error number.
+fn convert_to_errno(result: c_long) -> c_long {
+    if result == 0 { 0 } else { std::io::Error::last_os_error().raw_os_error().unwrap_or(libc::EIO).into() }
+}
+
+unsafe fn parse_data_path<'a>(path: *const c_char) -> Option<DataPath<'a>> {
+    find_server().filter(|_| !path.is_null())?;
+    // SAFETY: both are C strings, and `DataDir` is set before the postmaster attaches.
+    unsafe { DataPath::parse(CStr::from_ptr(path), borrow_text(read_global!(DataDir))) }
+}
+
+/// Runs a positioned transfer at the file's cursor.
+fn transfer_at_cursor(file: BorrowedFd, transfer: impl FnOnce(u64) -> CallResult<usize>) -> CallResult<usize> {
+    let byte_count = transfer(fs::tell(file)?)?;
+    fs::seek(file, SeekFrom::Current(byte_count as i64))?;
+    Ok(byte_count)
+}
+
+/// A WAL write that the shim cannot capture must not succeed.
+fn refuse_wal_write() -> c_long {
+    convert_result(Err(Errno::OPNOTSUPP.into()))
+}
+
+unsafe fn sync_file(descriptor: c_int, call_number: c_long) -> c_long {
+    match get_descriptor(descriptor) {
+        Some(Descriptor::Wal(_)) => convert_result(get_server().wait_for_quorum().map(|()| 0).map_err(Into::into)),
+        Some(_) => 0,
+        // SAFETY: the call takes no pointer.
+        None => unsafe { syscall(call_number, descriptor) },
+    }
+}
+
+export_functions! {
+    // `open` is variadic, and the supported ABIs pass its mode like a third parameter.
+    fn [open, open64] (path: *const c_char, flags: c_int, mode: c_uint) -> c_int {
+        match parse_data_path(path) {
+            Some(path) => {
+                let file = paths::open_file(path, OFlags::from_bits_retain(flags as u32), Mode::from_raw_mode(mode));
+                convert_result(file.map(|file| file.into_raw_fd() as usize))
+            }
+            None => {
+                let descriptor = syscall(libc::SYS_openat, AT_FDCWD, path, flags, mode);
+                remove_descriptor(descriptor as c_int);
+                descriptor
+            }
+        }
+    }
+
+    fn [close] (descriptor: c_int) -> c_int {
+        remove_descriptor(descriptor);
+        syscall(libc::SYS_close, descriptor)
+    }
+
+    fn [read] (descriptor: c_int, buffer: *mut c_void, count: usize) -> isize {
+        match get_descriptor(descriptor) {
+            Some(Descriptor::Relation(relation)) => {
+                let file = BorrowedFd::borrow_raw(descriptor);
+                let buffers = &mut [IoSliceMut::new(slice::from_raw_parts_mut(buffer.cast(), count))];
+                convert_result(transfer_at_cursor(file, |offset| relation.read_pages(file, buffers, offset)))
+            }
+            _ => syscall(libc::SYS_read, descriptor, buffer, count),
+        }
+    }
+
+    fn [__read_chk] (descriptor: c_int, buffer: *mut c_void, count: usize, capacity: usize) -> isize {
+        assert!(count <= capacity, "count={count} exceeds the buffer's capacity={capacity}");
+        read(descriptor, buffer, count) as c_long
+    }
+
+    fn [pread, pread64] (descriptor: c_int, buffer: *mut c_void, count: usize, offset: off_t) -> isize {
+        match get_descriptor(descriptor) {
+            Some(Descriptor::Relation(_)) => preadv(descriptor, &iovec { iov_base: buffer, iov_len: count }, 1, offset) as c_long,
+            _ => syscall(libc::SYS_pread64, descriptor, buffer, count, offset),
+        }
+    }
+
+    fn [__pread_chk, __pread64_chk] (descriptor: c_int, buffer: *mut c_void, count: usize, offset: off_t, capacity: usize) -> isize {
+        assert!(count <= capacity, "count={count} exceeds the buffer's capacity={capacity}");
+        pread(descriptor, buffer, count, offset) as c_long
+    }
+
+    fn [preadv, preadv64] (descriptor: c_int, vectors: *const iovec, count: c_int, offset: off_t) -> isize {
+        match get_descriptor(descriptor) {
+            Some(Descriptor::Relation(relation)) => {
+                let borrow_buffer = |vector: &iovec| IoSliceMut::new(slice::from_raw_parts_mut(vector.iov_base.cast(), vector.iov_len));
+                let mut buffers: Vec<_> = slice::from_raw_parts(vectors, count as usize).iter().map(borrow_buffer).collect();
+                convert_result(relation.read_pages(BorrowedFd::borrow_raw(descriptor), &mut buffers, offset as u64))
+            }
+            _ => syscall(libc::SYS_preadv, descriptor, vectors, count, offset, 0),
+        }
+    }
+
+    fn [write] (descriptor: c_int, buffer: *const c_void, count: usize) -> isize {
+        match get_descriptor(descriptor) {
+            Some(Descriptor::Relation(relation)) => {
+                let file = BorrowedFd::borrow_raw(descriptor);
+                let buffers = &[IoSlice::new(slice::from_raw_parts(buffer.cast(), count))];
+                convert_result(transfer_at_cursor(file, |offset| relation.write_pages(file, buffers, offset, true)))
+            }
+            Some(Descriptor::Wal(_)) => refuse_wal_write(),
+            _ => syscall(libc::SYS_write, descriptor, buffer, count),
+        }
+    }
+
+    fn [pwrite, pwrite64] (descriptor: c_int, buffer: *const c_void, count: usize, offset: off_t) -> isize {
+        let write_locally = || syscall(libc::SYS_pwrite64, descriptor, buffer, count, offset);
+        match get_descriptor(descriptor) {
+            Some(Descriptor::Relation(_)) => {
+                pwritev(descriptor, &iovec { iov_base: buffer.cast_mut(), iov_len: count }, 1, offset) as c_long
+            }
+            // The local write comes second, so that it overlaps the round trip to the log servers.
+            Some(Descriptor::Wal(segment_lsn)) => {
+                let capture = wal::capture_write(segment_lsn + offset as u64, buffer.cast(), count);
+                continue_call(capture.map_err(Into::into), write_locally)
+            }
+            _ => write_locally(),
+        }
+    }
+
+    fn [pwritev, pwritev64] (descriptor: c_int, vectors: *const iovec, count: c_int, offset: off_t) -> isize {
+        match get_descriptor(descriptor) {
+            Some(Descriptor::Relation(relation)) => {
+                // `IoSlice` has the layout of `iovec`.
+                let buffers = slice::from_raw_parts(vectors.cast::<IoSlice>(), count as usize);
+                convert_result(relation.write_pages(BorrowedFd::borrow_raw(descriptor), buffers, offset as u64, false))
+            }
+            Some(Descriptor::Wal(_)) => refuse_wal_write(),
+            _ => syscall(libc::SYS_pwritev, descriptor, vectors, count, offset, 0),
+        }
+    }
+
+    fn [posix_fallocate, posix_fallocate64] (descriptor: c_int, offset: off_t, length: off_t) -> c_int {
+        convert_to_errno(match get_descriptor(descriptor) {
+            Some(Descriptor::Relation(relation)) => {
+                let result = relation.allocate_pages(BorrowedFd::borrow_raw(descriptor), offset as u64, length as u64);
+                convert_result(result.map(|()| 0))
+            }
+            _ => syscall(libc::SYS_fallocate, descriptor, 0, offset, length),
+        })
+    }
+
+    fn [posix_fadvise, posix_fadvise64] (descriptor: c_int, offset: off_t, length: off_t, advice: c_int) -> c_int {
+        convert_to_errno(match get_descriptor(descriptor) {
+            Some(Descriptor::Relation(relation)) if advice == libc::POSIX_FADV_WILLNEED => {
+                let result = relation.prefetch_pages(BorrowedFd::borrow_raw(descriptor), offset as u64, length as u64);
+                convert_result(result.map(|()| 0))
+            }
+            // Dropping a WAL segment from the kernel's cache would start its writeback while commits wait.
+            Some(Descriptor::Wal(_)) => 0,
+            _ => syscall(libc::SYS_fadvise64, descriptor, offset, length, advice),
+        })
+    }
+
+    fn [ftruncate, ftruncate64] (descriptor: c_int, length: off_t) -> c_int {
+        match get_descriptor(descriptor) {
+            Some(Descriptor::Relation(relation)) => {
+                convert_result(relation.truncate_file(BorrowedFd::borrow_raw(descriptor), length as u64).map(|()| 0))
+            }
+            _ => syscall(libc::SYS_ftruncate, descriptor, length),
+        }
+    }
+
+    fn [truncate, truncate64] (path: *const c_char, length: off_t) -> c_int {
+        let preparation = parse_data_path(path).map_or(Ok(()), |path| paths::discard_contents(path, length as u64));
+        continue_call(preparation, || syscall(libc::SYS_truncate, path, length))
+    }
+
+    fn [unlink] (path: *const c_char) -> c_int {
+        let preparation = parse_data_path(path).map_or(Ok(()), |path| paths::discard_contents(path, 0));
+        continue_call(preparation, || syscall(libc::SYS_unlinkat, AT_FDCWD, path, 0))
+    }
+
+    fn [rename] (source: *const c_char, target: *const c_char) -> c_int {
+        let data_paths = parse_data_path(source).zip(parse_data_path(target));
+        let preparation = data_paths.map_or(Ok(()), |(source, target)| paths::log_replacement(source, target));
+        continue_call(preparation, || syscall(libc::SYS_renameat2, AT_FDCWD, source, AT_FDCWD, target, 0))
+    }
+
+    fn [lstat, lstat64] (path: *const c_char, status: *mut libc::stat) -> c_int {
+        let result = syscall(libc::SYS_newfstatat, AT_FDCWD, path, status, libc::AT_SYMLINK_NOFOLLOW);
+        if result == 0 && parse_data_path(path).is_some() {
+            (*status).st_mode = paths::disguise_mode((*status).st_mode);
+        }
+        result
+    }
+
+    // Builds for glibc before 2.33 call this for `lstat`.
+    fn [__lxstat, __lxstat64] (_version: c_int, path: *const c_char, status: *mut libc::stat) -> c_int {
+        lstat(path, status).into()
+    }
+
+    fn [fsync] (descriptor: c_int) -> c_int {
+        sync_file(descriptor, libc::SYS_fsync)
+    }
+
+    fn [fdatasync] (descriptor: c_int) -> c_int {
+        sync_file(descriptor, libc::SYS_fdatasync)
+    }
+
+    fn [syncfs] (descriptor: c_int) -> c_int {
+        sync_file(descriptor, libc::SYS_syncfs)
+    }
+
+    fn [sync_file_range] (descriptor: c_int, offset: off_t, length: off_t, flags: c_uint) -> c_int {
+        if get_descriptor(descriptor).is_some() { 0 } else { syscall(libc::SYS_sync_file_range, descriptor, offset, length, flags) }
+    }
+
+    fn [recv] (socket: c_int, buffer: *mut c_void, count: usize, flags: c_int) -> isize {
+        let no_address = ptr::null_mut::<c_void>();
+        let result = syscall(libc::SYS_recvfrom, socket, buffer, count, flags, no_address, no_address);
+        if result > 0 {
+            check_lease(socket);
+        }
+        result
+    }
+}

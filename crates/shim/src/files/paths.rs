@@ -1,0 +1,121 @@
+//! Calls that name a file by its path.
+
+use std::ffi::CStr;
+use std::os::fd::{AsRawFd, OwnedFd};
+
+use branchline_compute_shared::{Backend, FileClass, classify_new_file, load_slru_file};
+use branchline_page_protocol::{encode_file_change, parse_slru_path};
+use branchline_postgres_format::RelationPath;
+use branchline_types::{Error, ResultExt};
+use rustix::fs::{self, Mode, OFlags};
+use rustix::io::Errno;
+
+use super::descriptors::{Descriptor, get_copy_source, set_copy_source, set_descriptor};
+use super::relation::{RelationFile, discard_tail};
+use super::{CallResult, use_page_reader};
+use crate::postgres::{CurrentProcess, is_in_recovery, log_noop_record, read_global, sys};
+use crate::startup::get_server;
+
+/// `ALTER SYSTEM` replaces this file without WAL.
+const AUTO_CONFIGURATION_PATH: &str = "postgresql.auto.conf";
+
+/// A path inside the data directory.
+#[derive(Clone, Copy)]
+pub struct DataPath<'a> {
+    original: &'a CStr,
+    relative: &'a str,
+}
+
+impl<'a> DataPath<'a> {
+    pub fn parse(original: &'a CStr, data_directory: &[u8]) -> Option<Self> {
+        let path = original.to_bytes();
+        let path = path.strip_prefix(data_directory).and_then(|rest| rest.strip_prefix(b"/")).unwrap_or(path);
+        let relative = str::from_utf8(path).ok()?.trim_start_matches("./");
+        (!relative.starts_with('/') && !relative.starts_with("../")).then_some(Self { original, relative })
+    }
+
+    fn parse_relation(self) -> Option<RelationPath> {
+        RelationPath::parse(self.relative.as_bytes())
+    }
+}
+
+pub fn open_file(path: DataPath, flags: OFlags, mode: Mode) -> CallResult<OwnedFd> {
+    if let Some(relation_path) = path.parse_relation() {
+        return open_relation_file(path.original, relation_path, flags);
+    }
+    if let Some((slru, number)) = parse_slru_path(path.relative) {
+        // An error in a critical section, such as a commit's status update, would stop the server.
+        let is_cancelled = || read_global!(CritSectionCount) == 0 && CurrentProcess.is_cancelled();
+        load_slru_file(slru, number, |segment| {
+            use_page_reader(|reader| reader.read_slru_segment(segment, is_cancelled))
+        })?;
+    }
+    let file = fs::open(path.original, flags, mode)?;
+    let segment =
+        path.relative.strip_prefix("pg_wal/").and_then(|name| get_server().get_segment_size().parse_file_name(name));
+    // A standby's receiver writes WAL that is in the log already.
+    let descriptor = match segment {
+        Some((_, lsn)) if !is_read_only(flags) && read_global!(MyBackendType) != sys::B_WAL_RECEIVER => {
+            Descriptor::Wal(lsn)
+        }
+        _ => Descriptor::Disposable,
+    };
+    set_descriptor(file.as_raw_fd(), descriptor);
+    Ok(file)
+}
+
+fn is_read_only(flags: OFlags) -> bool {
+    flags & OFlags::RWMODE == OFlags::RDONLY
+}
+
+fn open_relation_file(original_path: &CStr, path: RelationPath, flags: OFlags) -> CallResult<OwnedFd> {
+    let class = match fs::stat(original_path) {
+        Err(Errno::NOENT) if flags.contains(OFlags::CREATE) => {
+            let class = classify_new_file(path, get_copy_source(), is_in_recovery(), &CurrentProcess)?;
+            // Storage may hold an earlier relation with this number, up to the record that dropped it.
+            get_server().discard_pages(path, 0..0, &CurrentProcess)?;
+            class
+        }
+        status => FileClass::from_mode(status?.st_mode),
+    };
+    let mode = Mode::from_raw_mode(class.get_mode());
+    let (file, descriptor) = match class {
+        FileClass::Local => (fs::open(original_path, flags, mode)?, Descriptor::Disposable),
+        _ if flags.contains(OFlags::TRUNC) => return Err(Errno::OPNOTSUPP.into()),
+        _ => {
+            let file = fs::open(original_path, flags.difference(OFlags::RWMODE) | OFlags::WRONLY, mode)?;
+            (file, Descriptor::Relation(RelationFile::new(path)))
+        }
+    };
+    set_descriptor(file.as_raw_fd(), descriptor);
+    if is_read_only(flags) {
+        set_copy_source(file.as_raw_fd(), path);
+    }
+    Ok(file)
+}
+
+/// Prepares for the truncation or removal of `path`.
+pub fn discard_contents(path: DataPath, new_size: u64) -> CallResult<()> {
+    match path.parse_relation() {
+        Some(relation_path) => discard_tail(relation_path, &fs::stat(path.original)?, new_size),
+        None => Ok(()),
+    }
+}
+
+/// Prepares for the replacement of `target`, by versioning the new contents in the WAL if later servers need them.
+pub fn log_replacement(source: DataPath, target: DataPath) -> CallResult<()> {
+    if target.relative == AUTO_CONFIGURATION_PATH {
+        if is_in_recovery() {
+            return Err(Error::refused("a standby cannot change its configuration").into());
+        }
+        let contents = std::fs::read(source.relative).add_context(|| source.relative)?;
+        log_noop_record(&encode_file_change(target.relative, Some(&contents))?);
+    }
+    Ok(())
+}
+
+/// Returns the mode that a base backup should give its copy of a file.
+pub fn disguise_mode(mode: u32) -> u32 {
+    let is_placeholder = fs::FileType::from_raw_mode(mode).is_file() && FileClass::from_mode(mode) != FileClass::Local;
+    if is_placeholder { mode & !0o777 | FileClass::Local.get_mode() } else { mode }
+}

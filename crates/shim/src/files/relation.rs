@@ -1,0 +1,175 @@
+//! Calls on the descriptor of a placeholder. The placeholder has the file's size, and the pages are elsewhere.
+
+use std::io::{IoSlice, IoSliceMut};
+use std::ops::Range;
+use std::os::fd::{AsRawFd, BorrowedFd};
+
+use branchline_compute_shared::{FileClass, resolve_file_class};
+use branchline_postgres_format::{BLOCKS_PER_SEGMENT_FILE, Page, PageHeader, RelationPath};
+use branchline_types::{Error, Fork, Key, PAGE_SIZE};
+use rustix::fs::{self, FallocateFlags, Mode, OFlags, Stat};
+
+use super::descriptors::{Descriptor, set_descriptor};
+use super::{CallResult, use_page_reader};
+use crate::postgres::{CurrentProcess, log_page_image};
+use crate::startup::get_server;
+
+const PAGE_BYTES: u64 = PAGE_SIZE as u64;
+const SEGMENT_BYTES: u64 = BLOCKS_PER_SEGMENT_FILE as u64 * PAGE_BYTES;
+/// A scan does not read the pages that are in `shared_buffers`, so it leaves gaps.
+const MAX_SEQUENTIAL_GAP: u32 = 32;
+
+/// PostgreSQL leaves sequential readahead to the kernel, and so to the shim. Blocks count from the segment's start.
+#[derive(Clone, Copy, Default)]
+struct Readahead {
+    next_block: u32,
+    /// The blocks that the current sequential run has read.
+    run_length: u32,
+    prefetched_end: u32,
+}
+
+impl Readahead {
+    /// Records a read, and returns the blocks to prefetch: as many as the run had read before, up to `max_distance`.
+    fn advance_past(&mut self, blocks: Range<u32>, max_distance: u32) -> Range<u32> {
+        if !(self.next_block..=self.next_block + MAX_SEQUENTIAL_GAP).contains(&blocks.start) {
+            *self = Self::default();
+        }
+        let distance = self.run_length.min(max_distance);
+        let start = self.prefetched_end.max(blocks.end);
+        self.next_block = blocks.end;
+        self.run_length += blocks.len() as u32;
+        // Waiting until a quarter of the distance is consumed keeps requests large.
+        if self.run_length < 4 || start + distance / 4 > blocks.end + distance {
+            return 0..0;
+        }
+        self.prefetched_end = blocks.end + distance;
+        start..self.prefetched_end
+    }
+}
+
+#[derive(Clone, Copy)]
+pub struct RelationFile {
+    path: RelationPath,
+    readahead: Readahead,
+}
+
+/// Returns the blocks of a byte range in a segment file.
+fn convert_to_blocks(offset: u64, byte_count: u64) -> CallResult<Range<u32>> {
+    let end = offset.saturating_add(byte_count);
+    if !offset.is_multiple_of(PAGE_BYTES) || !byte_count.is_multiple_of(PAGE_BYTES) || end > SEGMENT_BYTES {
+        let message = format!("offset={offset} and byte_count={byte_count} are not whole pages of a relation segment");
+        return Err(Error::invalid_input(message).into());
+    }
+    Ok((offset / PAGE_BYTES) as u32..(end / PAGE_BYTES) as u32)
+}
+
+fn count_blocks(status: &Stat) -> u32 {
+    (status.st_size as u64 / PAGE_BYTES) as u32
+}
+
+/// Forgets the pages of a file that is about to shrink to `new_size`.
+pub fn discard_tail(path: RelationPath, status: &Stat, new_size: u64) -> CallResult<()> {
+    let kept_count = convert_to_blocks(0, new_size)?.end;
+    if FileClass::from_mode(status.st_mode) != FileClass::Local && kept_count < count_blocks(status) {
+        let first_block = path.segment * BLOCKS_PER_SEGMENT_FILE;
+        let blocks = first_block + kept_count..first_block.saturating_add(count_blocks(status));
+        get_server().discard_pages(path, blocks, &CurrentProcess)?;
+    }
+    Ok(())
+}
+
+impl RelationFile {
+    pub fn new(path: RelationPath) -> Self {
+        Self { path, readahead: Readahead::default() }
+    }
+
+    fn get_key(&self, block: u32) -> Key {
+        Key::for_page(self.path.file, self.path.segment * BLOCKS_PER_SEGMENT_FILE + block)
+    }
+
+    /// Returns the file's block count, or `None` if it has turned out to be an ordinary file. `needs_class` tells
+    /// whether the access depends on the difference.
+    fn inspect_file(&self, file: BorrowedFd, needs_class: impl FnOnce(u32) -> bool) -> CallResult<Option<u32>> {
+        let status = fs::fstat(file)?;
+        let class = match FileClass::from_mode(status.st_mode) {
+            FileClass::Undecided if needs_class(count_blocks(&status)) => {
+                resolve_file_class(self.path.file.relation, &CurrentProcess)?
+            }
+            class => class,
+        };
+        Ok((class != FileClass::Local).then(|| count_blocks(&status)))
+    }
+
+    pub fn read_pages(mut self, file: BorrowedFd, buffers: &mut [IoSliceMut], offset: u64) -> CallResult<usize> {
+        let Some(block_count) = self.inspect_file(file, |block_count| block_count > 0)? else {
+            // PostgreSQL's descriptor is write-only, as the file was a placeholder when it was opened.
+            let readable_file = fs::open(self.path.to_string(), OFlags::RDONLY | OFlags::CLOEXEC, Mode::empty())?;
+            return Ok(rustix::io::preadv(readable_file, buffers, offset)?);
+        };
+        let mut pages: Vec<&mut Page> = Vec::new();
+        for buffer in buffers {
+            convert_to_blocks(0, buffer.len() as u64)?;
+            pages.extend(buffer.as_chunks_mut().0);
+        }
+        let first_block = convert_to_blocks(offset, 0)?.start;
+        pages.truncate(block_count.saturating_sub(first_block) as usize);
+        if pages.is_empty() {
+            return Ok(0);
+        }
+        let blocks = first_block..first_block + pages.len() as u32;
+        use_page_reader(|reader| {
+            reader.read_pages(self.get_key(first_block), &mut pages, &CurrentProcess)?;
+            let next_blocks = self.readahead.advance_past(blocks, reader.get_prefetch_limit());
+            let next_blocks = next_blocks.start..next_blocks.end.min(block_count);
+            reader.prefetch_pages(next_blocks.map(|block| self.get_key(block)), &CurrentProcess);
+            set_descriptor(file.as_raw_fd(), Descriptor::Relation(self));
+            Ok(pages.len() * PAGE_SIZE)
+        })
+    }
+
+    pub fn prefetch_pages(self, file: BorrowedFd, offset: u64, byte_count: u64) -> CallResult<()> {
+        let blocks = convert_to_blocks(offset, byte_count)?;
+        if let Some(block_count) = self.inspect_file(file, |_| false)? {
+            let keys = (blocks.start..blocks.end.min(block_count)).map(|block| self.get_key(block));
+            use_page_reader(|reader| reader.prefetch_pages(keys, &CurrentProcess));
+        }
+        Ok(())
+    }
+
+    /// `is_copy` is set for the copy of a database directory, which one record logs as a whole afterwards.
+    pub fn write_pages(self, file: BorrowedFd, buffers: &[IoSlice], offset: u64, is_copy: bool) -> CallResult<usize> {
+        buffers.iter().try_for_each(|buffer| convert_to_blocks(0, buffer.len() as u64).map(drop))?;
+        let pages: Vec<&Page> = buffers.iter().flat_map(|buffer| buffer.as_chunks().0).collect();
+        let Some(block_count) = self.inspect_file(file, |_| pages.iter().any(|page| !page.is_new()))? else {
+            return Ok(rustix::io::pwritev(file, buffers, offset)?);
+        };
+        let blocks = convert_to_blocks(offset, pages.len() as u64 * PAGE_BYTES)?;
+        for (key, page) in blocks.clone().map(|block| self.get_key(block)).zip(&pages) {
+            // PostgreSQL does not log the free-space map. Without it, the next server would not reuse free space.
+            if self.path.file.fork == Fork::FreeSpaceMap && !page.is_new() && !is_copy {
+                log_page_image(&key, page);
+            }
+            get_server().write_page(&key, page, &CurrentProcess)?;
+        }
+        // Only the holder of the relation's extension lock gets here, so the file cannot have grown meanwhile.
+        if blocks.end > block_count {
+            fs::ftruncate(file, u64::from(blocks.end) * PAGE_BYTES)?;
+        }
+        Ok(pages.len() * PAGE_SIZE)
+    }
+
+    pub fn allocate_pages(self, file: BorrowedFd, offset: u64, byte_count: u64) -> CallResult<()> {
+        let Some(block_count) = self.inspect_file(file, |_| false)? else {
+            return Ok(fs::fallocate(file, FallocateFlags::empty(), offset, byte_count)?);
+        };
+        let blocks = convert_to_blocks(offset, byte_count)?;
+        let first_new_block = blocks.start.max(block_count);
+        let zero_pages = vec![IoSlice::new(&[0; PAGE_SIZE]); (first_new_block..blocks.end).len()];
+        self.write_pages(file, &zero_pages, u64::from(first_new_block) * PAGE_BYTES, false).map(drop)
+    }
+
+    pub fn truncate_file(self, file: BorrowedFd, new_size: u64) -> CallResult<()> {
+        discard_tail(self.path, &fs::fstat(file)?, new_size)?;
+        Ok(fs::ftruncate(file, new_size)?)
+    }
+}

@@ -1,0 +1,25 @@
+//! The library that attaches an unmodified PostgreSQL 18 to Branchline's storage.
+//!
+//! `LD_PRELOAD` loads it, so that [`files`] can replace libc's file functions. It then installs the hooks of an
+//! extension by itself, so one half cannot be active without the other, and `shared_preload_libraries` stays the
+//! user's. The storage logic is in `branchline-compute-shared`.
+//!
+//! - No commit is acknowledged or visible before a quorum of log servers has it, whatever the settings or signals.
+//! - A client's request is served only if the writer's lease was valid after the request arrived.
+//! - An I/O path that the shim does not intercept fails; it never reads zeros.
+//!
+//! ```text
+//! SELECT -> preadv("base/5/16384") -> page cache -> page server
+//! COMMIT -> pwrite("pg_wal/...") -> WAL ring -> agent -> log servers; fdatasync returns on their acknowledgement
+//! ```
+//!
+//! PostgreSQL raises errors with `longjmp`, so no value with a destructor may be live across a call that can raise one.
+
+mod admission;
+mod commit;
+mod errors;
+mod files;
+mod postgres;
+mod restrictions;
+mod startup;
+mod tasks;

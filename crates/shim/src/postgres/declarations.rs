@@ -1,0 +1,165 @@
+// Everything that the shim uses from PostgreSQL. tests/headers.rs checks each item against the server's headers.
+// A structure lists only the fields that the shim uses, with their offsets.
+
+declare_postgres_interface! {
+    integers {
+        BackendType = c_uint; BlockNumber = u32; CommandTag = c_uint; Datum = usize; ForkNumber = c_int;
+        GucContext = c_uint; GucSource = c_uint; ProcessUtilityContext = c_uint; RmgrId = u8; TimeLineID = u32;
+        TransactionId = u32; XLogRecPtr = u64; XactEvent = c_uint;
+    }
+
+    constants {
+        B_BACKEND: BackendType = 1;
+        B_WAL_SENDER: BackendType = 6;
+        B_WAL_RECEIVER: BackendType = 14;
+        BM_VALID: u32 = 1 << 24;
+        BM_PERMANENT: u32 = 1 << 31;
+        BUF_USAGECOUNT_MASK: u32 = 15 << 18;
+        BUF_USAGECOUNT_SHIFT: u32 = 18;
+        BUFFERDESC_PAD_TO_SIZE: usize = 64;
+        LWLOCK_PADDED_SIZE: usize = 128;
+        LOG_SERVER_ONLY: c_int = 16;
+        ERROR: c_int = 21;
+        FATAL: c_int = 22;
+        PANIC: c_int = 23;
+        GUC_NO_SHOW_ALL: c_int = 4;
+        GUC_DISALLOW_IN_FILE: c_int = 0x100;
+        PGC_BACKEND: GucContext = 4;
+        PGC_SUSET: GucContext = 5;
+        PGC_S_ARGV: GucSource = 4;
+        PGC_S_SESSION: GucSource = 13;
+        RM_XLOG_ID: RmgrId = 0;
+        RM_MIN_CUSTOM_ID: usize = 128;
+        RM_MAX_CUSTOM_ID: usize = 255;
+        SUBXIDS_IN_ARRAY: c_uint = 0;
+        SYNCHRONOUS_COMMIT_OFF: c_int = 0;
+        XACT_EVENT_COMMIT: XactEvent = 0;
+        XACT_EVENT_ABORT: XactEvent = 2;
+        XACT_EVENT_PREPARE: XactEvent = 4;
+        XACT_EVENT_PRE_COMMIT: XactEvent = 5;
+        XACT_EVENT_PRE_PREPARE: XactEvent = 7;
+        XLOG_NOOP: u8 = 0x20;
+    }
+
+    expressions {
+        XID_GEN_LOCK_INDEX = 3 => "(LWLockPadded *) XidGenLock - MainLWLockArray";
+        PROC_ARRAY_LOCK_INDEX = 4 => "(LWLockPadded *) ProcArrayLock - MainLWLockArray";
+        BUFFER_TAG_OFFSET = 0 => "offsetof(BufferDesc, tag)";
+        BUFFER_STATE_OFFSET = 24 => "offsetof(BufferDesc, state.value)";
+        RMGR_DATA_SIZE = 64 => "sizeof(RmgrData)";
+    }
+
+    structures {
+        AlterSystemStmt { setstmt: *mut VariableSetStmt = 8 }
+        BufferDescPadded {}
+        BufferTag { spcOid: u32 = 0, dbOid: u32 = 4, relNumber: u32 = 8, forkNum: ForkNumber = 12, blockNum: u32 = 16 }
+        CreateTableSpaceStmt { location: *mut c_char = 24 }
+        DestReceiver {}
+        ErrorData { elevel: c_int = 0, sqlerrcode: c_int = 48, message: *mut c_char = 56, detail: *mut c_char = 64 }
+        LWLock {}
+        LWLockPadded {}
+        Node {}
+        ParamListInfoData {}
+        PlannedStmt { utilityStmt: *mut Node = 144 }
+        Port { sock: c_int = 0 }
+        PortalData {}
+        QueryCompletion {}
+        QueryDesc {}
+        QueryEnvironment {}
+        RelFileLocator {}
+        RmgrData { rm_name: *const c_char = 0 }
+        RunningTransactionsData {
+            xcnt: c_int = 0, subxcnt: c_int = 4, subxid_status: c_uint = 8, nextXid: TransactionId = 12,
+            oldestRunningXid: TransactionId = 16, xids: *mut TransactionId = 32
+        }
+        VariableSetStmt { name: *mut c_char = 8 }
+        config_generic { reset_source: GucSource = 48 }
+    }
+
+    callbacks {
+        fn ExecutorStart_hook_type(query: *mut QueryDesc, flags: c_int);
+        fn GucStringCheckHook(value: *mut *mut c_char, extra: *mut *mut c_void, source: GucSource) -> bool;
+        fn GucStringAssignHook(value: *const c_char, extra: *mut c_void);
+        fn GucShowHook() -> *const c_char;
+        fn ProcessUtility_hook_type(
+            statement: *mut PlannedStmt, text: *const c_char, is_tree_read_only: bool, context: ProcessUtilityContext,
+            parameters: *mut ParamListInfoData, environment: *mut QueryEnvironment, destination: *mut DestReceiver,
+            completion: *mut QueryCompletion
+        );
+        fn XactCallback(event: XactEvent, argument: *mut c_void);
+        fn emit_log_hook_type(error: *mut ErrorData);
+        fn shmem_request_hook_type();
+    }
+
+    variables {
+        ActivePortal: *mut PortalData;
+        BufferDescriptors: *mut BufferDescPadded;
+        CritSectionCount: u32;
+        DataDir: *mut c_char;
+        ExecutorStart_hook: ExecutorStart_hook_type;
+        ExitOnAnyError: bool;
+        GUC_check_errmsg_string: *mut c_char;
+        MainLWLockArray: *mut LWLockPadded;
+        MyBackendType: BackendType;
+        MyProcPort: *mut Port;
+        NBuffers: c_int;
+        ProcDiePending: c_int;
+        ProcessUtility_hook: ProcessUtility_hook_type;
+        QueryCancelPending: c_int;
+        XactLastCommitEnd: XLogRecPtr;
+        XactLastRecEnd: XLogRecPtr;
+        XactReadOnly: bool;
+        debug_query_string: *const c_char;
+        emit_log_hook: emit_log_hook_type;
+        shmem_request_hook: shmem_request_hook_type;
+        synchronous_commit: c_int;
+    }
+
+    arrays {
+        RmgrTable: RmgrData;
+    }
+
+    functions {
+        fn CreateCommandTag(statement: *mut Node) -> CommandTag;
+        fn DefineCustomStringVariable(
+            name: *const c_char, description: *const c_char, details: *const c_char, value: *mut *mut c_char,
+            default_value: *const c_char, context: GucContext, flags: c_int, check_hook: GucStringCheckHook,
+            assign_hook: GucStringAssignHook, show_hook: GucShowHook
+        );
+        fn ForceSyncCommit();
+        fn GetCommandTagName(tag: CommandTag) -> *const c_char;
+        fn GetConfigOption(name: *const c_char, is_missing_allowed: bool, is_restricted: bool) -> *const c_char;
+        fn GetCurrentReplayRecPtr(timeline: *mut TimeLineID) -> XLogRecPtr;
+        fn GetRunningTransactionData() -> *mut RunningTransactionsData;
+        fn GetTopTransactionIdIfAny() -> TransactionId;
+        fn GetXLogInsertRecPtr() -> XLogRecPtr;
+        fn IsAbortedTransactionBlockState() -> bool;
+        fn LWLockRelease(lock: *mut LWLock);
+        fn RecoveryInProgress() -> bool;
+        fn RegisterXactCallback(callback: XactCallback, argument: *mut c_void);
+        fn XLogBeginInsert();
+        fn XLogFlush(lsn: XLogRecPtr);
+        fn XLogInsert(resource_manager: RmgrId, info: u8) -> XLogRecPtr;
+        fn XLogRegisterData(data: *const c_void, length: u32);
+        fn errcode(code: c_int) -> c_int;
+        fn errfinish(file: *const c_char, line: c_int, function: *const c_char);
+        fn errstart(level: c_int, domain: *const c_char) -> bool;
+        fn find_option(name: *const c_char, should_create: bool, is_missing_allowed: bool, level: c_int) -> *mut config_generic;
+        fn log_newpage(
+            relation: *mut RelFileLocator, fork: ForkNumber, block: BlockNumber, page: *mut c_char, is_standard: bool
+        ) -> XLogRecPtr;
+        fn pgstat_before_server_shutdown(exit_code: c_int, argument: Datum);
+        fn pnstrdup(text: *const c_char, length: usize) -> *mut c_char;
+        fn standard_ExecutorStart(query: *mut QueryDesc, flags: c_int);
+        fn standard_ProcessUtility(
+            statement: *mut PlannedStmt, text: *const c_char, is_tree_read_only: bool, context: ProcessUtilityContext,
+            parameters: *mut ParamListInfoData, environment: *mut QueryEnvironment, destination: *mut DestReceiver,
+            completion: *mut QueryCompletion
+        );
+        fn superuser() -> bool;
+    }
+
+    variadic_functions {
+        fn errmsg_internal(format: *const c_char) -> c_int;
+    }
+}

@@ -1,0 +1,155 @@
+//! Safe wrappers for the state of the calling PostgreSQL process, which has one thread.
+
+#![allow(unsafe_code)]
+
+mod running;
+pub mod sys;
+
+use std::ffi::{CStr, CString, c_char, c_int};
+use std::ptr;
+
+use branchline_compute_shared::Backend;
+use branchline_postgres_format::{Page, Xid};
+use branchline_types::{Key, Lsn, PAGE_SIZE};
+
+use crate::startup::get_server;
+
+/// Reads a PostgreSQL global variable, which a signal handler may change.
+macro_rules! read_global {
+    ($name:ident) => {{
+        #[allow(unsafe_code, unused_unsafe)]
+        // SAFETY: the variable has its declared type, and is initialized when the program is loaded.
+        let value = unsafe { (&raw const $crate::postgres::sys::$name).read_volatile() };
+        value
+    }};
+}
+pub(crate) use read_global;
+
+/// Returns the empty string for a null pointer.
+///
+/// # Safety
+/// `text` is null, or a C string that outlives the result.
+pub unsafe fn borrow_text<'a>(text: *const c_char) -> &'a [u8] {
+    // SAFETY: the caller guarantees it.
+    if text.is_null() { b"" } else { unsafe { CStr::from_ptr(text) }.to_bytes() }
+}
+
+/// Returns a copy in the current memory context.
+pub fn allocate_text(text: &str) -> *mut c_char {
+    // SAFETY: the length is the buffer's.
+    unsafe { sys::pnstrdup(text.as_ptr().cast(), text.len()) }
+}
+
+pub fn get_setting(name: &str) -> String {
+    let name = CString::new(name).expect("a setting's name has no NUL");
+    // SAFETY: the result is null or a C string, which is copied before any other call.
+    String::from_utf8_lossy(unsafe { borrow_text(sys::GetConfigOption(name.as_ptr(), true, false)) }).into_owned()
+}
+
+/// Defines a text setting whose default is empty. PostgreSQL calls the hooks with its own copy of the value.
+pub fn define_setting(
+    name: &'static CStr,
+    description: &'static CStr,
+    context: sys::GucContext,
+    flags: c_int,
+    hooks: (sys::GucStringCheckHook, sys::GucStringAssignHook),
+) {
+    let (name, description, value) = (name.as_ptr(), description.as_ptr(), Box::into_raw(Box::new(ptr::null_mut())));
+    let (details, flags) = (ptr::null(), flags | sys::GUC_DISALLOW_IN_FILE);
+    // SAFETY: all pointers live as long as the process.
+    unsafe {
+        sys::DefineCustomStringVariable(
+            name,
+            description,
+            details,
+            value,
+            c"".as_ptr(),
+            context,
+            flags,
+            hooks.0,
+            hooks.1,
+            None,
+        );
+    }
+}
+
+/// Returns a check hook's result, and passes the message of a refusal to PostgreSQL.
+pub fn finish_setting_check(result: Result<(), String>) -> bool {
+    let Err(message) = result else { return true };
+    // SAFETY: PostgreSQL reads the variable right after the hook returns.
+    unsafe { sys::GUC_check_errmsg_string = allocate_text(&message) };
+    false
+}
+
+pub fn is_in_recovery() -> bool {
+    // SAFETY: relation files, the only reason to ask, are opened after shared memory exists.
+    unsafe { sys::RecoveryInProgress() }
+}
+
+pub fn has_transaction_id() -> bool {
+    // SAFETY: it only reads a variable.
+    unsafe { sys::GetTopTransactionIdIfAny() != 0 }
+}
+
+/// Logs an image of `page`, unless the process cannot write WAL now.
+pub fn log_page_image(key: &Key, page: &Page) {
+    #[repr(align(8))]
+    struct AlignedPage(Page);
+
+    // The checkpointer sets `ExitOnAnyError` for the shutdown checkpoint, during which any other record is a PANIC.
+    // WAL senders can still be running then.
+    let can_be_shutting_down = read_global!(ExitOnAnyError) || read_global!(MyBackendType) == sys::B_WAL_SENDER;
+    if can_be_shutting_down || read_global!(CritSectionCount) > 0 || is_in_recovery() {
+        return;
+    }
+    let (mut relation, mut copy) = ([key.tablespace, key.database, key.relation], AlignedPage(*page));
+    // SAFETY: a `RelFileLocator` is these three OIDs. Records are assembled in critical sections, or after all buffers
+    // were read, so none is in progress while a buffer is written.
+    unsafe {
+        sys::log_newpage(relation.as_mut_ptr().cast(), key.fork.into(), key.block, copy.0.as_mut_ptr().cast(), false)
+    };
+}
+
+/// Logs a record that stock PostgreSQL ignores, and returns once it is committed.
+pub fn log_noop_record(main_data: &[u8]) {
+    // SAFETY: the caller is a primary's backend, and `main_data` outlives the insertion.
+    unsafe {
+        sys::XLogBeginInsert();
+        sys::XLogRegisterData(main_data.as_ptr().cast(), main_data.len() as u32);
+        sys::XLogFlush(sys::XLogInsert(sys::RM_XLOG_ID, sys::XLOG_NOOP));
+    }
+}
+
+pub struct CurrentProcess;
+
+impl Backend for CurrentProcess {
+    fn get_wal_position(&self) -> Lsn {
+        if is_in_recovery() {
+            // SAFETY: the timeline is optional.
+            return Lsn(unsafe { sys::GetCurrentReplayRecPtr(ptr::null_mut()) });
+        }
+        // SAFETY: shared memory exists.
+        let next_record_lsn = Lsn(unsafe { sys::GetXLogInsertRecPtr() });
+        // The position after a page header is not the end of a record, and cannot be flushed.
+        let page_lsn = Lsn(next_record_lsn.0 - next_record_lsn.0 % PAGE_SIZE as u64);
+        if get_server().get_segment_size().skip_page_header(page_lsn) == next_record_lsn {
+            page_lsn
+        } else {
+            next_record_lsn
+        }
+    }
+
+    fn flush_wal(&self, lsn: Lsn) {
+        // SAFETY: a process that accesses a relation holds no WAL lock.
+        unsafe { sys::XLogFlush(lsn.0) }
+    }
+
+    fn is_xid_running(&self, xid: Xid) -> bool {
+        // A standby's pages are redo output already.
+        !is_in_recovery() && running::is_xid_running(xid)
+    }
+
+    fn is_cancelled(&self) -> bool {
+        read_global!(QueryCancelPending) != 0 || read_global!(ProcDiePending) != 0
+    }
+}

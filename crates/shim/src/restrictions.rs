@@ -1,0 +1,72 @@
+//! Utility statements that stock PostgreSQL accepts and that cannot take effect here.
+
+#![allow(unsafe_code)]
+
+use std::ffi::OsStr;
+use std::os::unix::ffi::OsStrExt;
+use std::path::Path;
+
+use crate::admission::is_read_only;
+use crate::errors::{CANT_CHANGE_RUNTIME_PARAM, FEATURE_NOT_SUPPORTED, READ_ONLY_SQL_TRANSACTION, raise_error};
+use crate::postgres::{borrow_text, sys};
+
+/// Commands that write although PostgreSQL allows them in a read-only transaction.
+const WRITING_COMMANDS: &[&str] = &[
+    "ALTER SYSTEM",
+    "ANALYZE",
+    "CLUSTER",
+    "COMMIT PREPARED",
+    "NOTIFY",
+    "PREPARE TRANSACTION",
+    "REINDEX",
+    "ROLLBACK PREPARED",
+    "VACUUM",
+];
+
+/// # Safety
+/// `statement` is the parse tree of a utility statement.
+pub unsafe fn check_utility_statement(statement: *mut sys::Node) {
+    // SAFETY: the command's name is static, and tells the type of the node.
+    unsafe {
+        let command =
+            str::from_utf8(borrow_text(sys::GetCommandTagName(sys::CreateCommandTag(statement)))).unwrap_or("");
+        if is_read_only() && WRITING_COMMANDS.contains(&command) {
+            let message = format!("cannot execute {command} through a read-only endpoint");
+            raise_error(sys::ERROR, READ_ONLY_SQL_TRANSACTION, message);
+        }
+        match command {
+            "CREATE TABLESPACE" if sys::superuser() => {
+                check_tablespace_location(borrow_text(
+                    sys::CreateTableSpaceStmt::location.read_value(statement.cast()),
+                ));
+            }
+            "ALTER SYSTEM" => check_system_setting(sys::AlterSystemStmt::setstmt.read_value(statement.cast())),
+            _ => {}
+        }
+    }
+}
+
+/// PostgreSQL itself refuses a location that is relative or does not exist.
+fn check_tablespace_location(location: &[u8]) {
+    let location = Path::new(OsStr::from_bytes(location));
+    if location.is_absolute() && location.exists() {
+        let message = format!(
+            "tablespace location \"{}\" is outside Branchline's storage; set allow_in_place_tablespaces and use LOCATION ''",
+            location.display()
+        );
+        raise_error(sys::ERROR, FEATURE_NOT_SUPPORTED, message);
+    }
+}
+
+/// The command line overrides `postgresql.auto.conf`, so the statement would succeed and change nothing.
+unsafe fn check_system_setting(statement: *mut sys::VariableSetStmt) {
+    // SAFETY: the name is null for RESET ALL, and otherwise lives as long as the statement.
+    unsafe {
+        let name = sys::VariableSetStmt::name.read_value(statement);
+        let setting = if name.is_null() { return } else { sys::find_option(name, false, true, sys::ERROR) };
+        if !setting.is_null() && sys::config_generic::reset_source.read_value(setting) == sys::PGC_S_ARGV {
+            let message = format!("parameter \"{}\" is managed by Branchline", borrow_text(name).escape_ascii());
+            raise_error(sys::ERROR, CANT_CHANGE_RUNTIME_PARAM, message);
+        }
+    }
+}

@@ -1,0 +1,98 @@
+//! Attachment of the postmaster to its agent. Every other process inherits the result through `fork`.
+
+#![allow(unsafe_code)]
+
+use std::env;
+use std::os::fd::{FromRawFd, OwnedFd};
+use std::path::Path;
+use std::sync::OnceLock;
+
+use branchline_compute_shared::{ENFORCED_SETTINGS, MEMORY_DESCRIPTOR_VARIABLE, SHARED_DIRECTORY_NAME, SharedServer};
+use branchline_types::{Error, PAGE_SIZE, Result};
+use rustix::io::{FdFlags, fcntl_setfd};
+
+use crate::errors::{FEATURE_NOT_SUPPORTED, raise_error};
+use crate::postgres::{borrow_text, get_setting, sys};
+use crate::{admission, commit, errors, tasks};
+
+static SERVER: OnceLock<SharedServer> = OnceLock::new();
+
+/// Returns `None` until the postmaster has read its configuration.
+pub fn find_server() -> Option<&'static SharedServer> {
+    SERVER.get()
+}
+
+pub fn get_server() -> &'static SharedServer {
+    find_server().expect("the postmaster attaches before it installs hooks or tracks files")
+}
+
+#[used]
+#[unsafe(link_section = ".init_array")]
+static CONSTRUCTOR: extern "C" fn() = initialize_library;
+
+extern "C" fn initialize_library() {
+    // SAFETY: `main` has not started, so there is one thread, and no other library has set the hook.
+    unsafe {
+        // A program that PostgreSQL runs, such as the shell of COPY PROGRAM, could not load this library.
+        env::remove_var("LD_PRELOAD");
+        sys::shmem_request_hook = Some(attach_postmaster);
+    }
+}
+
+/// Runs after `shared_preload_libraries` are loaded, so the shim's hooks come before theirs.
+extern "C" fn attach_postmaster() {
+    if let Err(error) = check_configuration().and_then(|()| open_server()) {
+        raise_error(sys::FATAL, FEATURE_NOT_SUPPORTED, format!("Branchline cannot run this server: {error}"));
+    }
+    errors::install_hook();
+    admission::install_hooks();
+    commit::install_callback();
+    tasks::define_task_setting();
+}
+
+fn open_server() -> Result<()> {
+    let number = env::var(MEMORY_DESCRIPTOR_VARIABLE).ok().and_then(|text| text.parse::<u16>().ok());
+    let number = number.ok_or_else(|| Error::invalid_input(format!("{MEMORY_DESCRIPTOR_VARIABLE} is not set")))?;
+    // SAFETY: the agent passed this descriptor to the shim alone.
+    let descriptor = unsafe { OwnedFd::from_raw_fd(number.into()) };
+    fcntl_setfd(&descriptor, FdFlags::CLOEXEC).map_err(std::io::Error::from)?;
+    let server = SharedServer::open(&Path::new("..").join(SHARED_DIRECTORY_NAME), descriptor)?;
+    SERVER.set(server).map_err(|_| Error::internal("the postmaster attached twice"))
+}
+
+fn check_configuration() -> Result<()> {
+    let version = get_setting("server_version_num");
+    if !version.starts_with("18") {
+        return Err(Error::refused(format!("server_version_num is {version}, expected a PostgreSQL 18 release")));
+    }
+    let segment_blocks = branchline_postgres_format::BLOCKS_PER_SEGMENT_FILE.to_string();
+    let page_size = PAGE_SIZE.to_string();
+    let format_settings = [
+        ("block_size", &*page_size),
+        ("wal_block_size", &page_size),
+        ("segment_size", &segment_blocks),
+        ("data_checksums", "off"),
+    ];
+    for (name, expected) in ENFORCED_SETTINGS.iter().chain(&format_settings) {
+        let value = get_setting(name);
+        if value != *expected {
+            return Err(Error::refused(format!("{name} is {value:?}, expected {expected:?}")));
+        }
+    }
+    if get_setting("wal_level") == "minimal" {
+        return Err(Error::refused("wal_level is \"minimal\", which leaves changes out of the WAL"));
+    }
+    for id in sys::RM_MIN_CUSTOM_ID..=sys::RM_MAX_CUSTOM_ID {
+        // SAFETY: the table has an entry for each ID, whose name is null or static.
+        let name = unsafe {
+            borrow_text(
+                sys::RmgrData::rm_name.read_value((&raw const sys::RmgrTable).byte_add(id * sys::RMGR_DATA_SIZE)),
+            )
+        };
+        if !name.is_empty() {
+            let name = name.escape_ascii();
+            return Err(Error::refused(format!("page servers cannot replay the custom resource manager \"{name}\"")));
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,106 @@
+//! Checks the shim's declarations against PostgreSQL's headers, by compiling them as C assertions.
+
+use std::ffi::{c_int, c_uint};
+use std::fs;
+use std::process::Command;
+
+use branchline_runtime::{install_postgres, run_command};
+
+const HEADERS: &str = "postgres.h access/xact.h access/xlog.h access/xlog_internal.h access/xloginsert.h \
+    access/xlogrecovery.h catalog/pg_control.h executor/executor.h libpq/libpq-be.h miscadmin.h pgstat.h \
+    storage/buf_internals.h storage/ipc.h storage/procarray.h tcop/pquery.h tcop/utility.h utils/guc_tables.h";
+
+/// Translates a Rust type such as `*mut *const c_char`. The empty string stands for no return type.
+fn translate_type(rust_type: &str) -> String {
+    let rust_type = rust_type.trim();
+    if let Some(pointer) = rust_type.strip_prefix('*') {
+        let (qualifier, target) = pointer.trim().split_once(char::is_whitespace).expect("a pointer has a target");
+        return format!("{} {} *", translate_type(target), qualifier.replace("mut", ""));
+    }
+    let c_type = match rust_type {
+        "" | "c_void" => "void",
+        "c_char" => "char",
+        "c_int" => "int",
+        "c_uint" => "unsigned int",
+        "u8" => "uint8",
+        "u32" => "uint32",
+        "u64" => "uint64",
+        "usize" => "size_t",
+        "config_generic" => "struct config_generic",
+        name => name,
+    };
+    c_type.to_owned()
+}
+
+fn compare_types(expression: &str, c_type: &str) -> String {
+    format!("__builtin_types_compatible_p(__typeof__({expression}), {c_type})")
+}
+
+fn translate_signature(output: &str, inputs: &[&str]) -> String {
+    let inputs: Vec<_> = inputs.iter().map(|input| translate_type(input)).collect();
+    format!("{} (*)({})", translate_type(output), if inputs.is_empty() { "void".to_owned() } else { inputs.join(", ") })
+}
+
+macro_rules! declare_postgres_interface {
+    (
+        integers { $($integer:ident = $representation:ty;)* }
+        constants { $($constant:ident: $constant_type:ty = $value:expr;)* }
+        expressions { $($expression:ident = $result:literal => $source:literal;)* }
+        structures { $($structure:ident { $($field:ident: $field_type:ty = $offset:literal),* })* }
+        callbacks { $(fn $callback:ident($($input:ident: $input_type:ty),*) $(-> $output:ty)?;)* }
+        variables { $($variable:ident: $variable_type:ty;)* }
+        arrays { $($array:ident: $element:ty;)* }
+        functions { $(fn $function:ident($($parameter:ident: $parameter_type:ty),*) $(-> $return_type:ty)?;)* }
+        variadic_functions { $(fn $variadic:ident($format:ident: $format_type:ty) -> $variadic_type:ty;)* }
+    ) => {
+        /// Returns C expressions that are true if the declarations are right.
+        fn list_conditions() -> Vec<String> {
+            let locate_field = |structure, field| format!("(({} *) 0)->{field}", translate_type(structure));
+            let compare_function = |name, output, inputs| compare_types(name, &translate_signature(output, inputs));
+            vec![
+                $(format!("sizeof({}) == {}", stringify!($integer), size_of::<$representation>()),)*
+                $(format!("{} == {}", stringify!($constant), { let value: u64 = $value; value }),)*
+                $(format!("({}) == {}", $source, $result),)*
+                $($(
+                    format!("offsetof({}, {}) == {}", translate_type(stringify!($structure)), stringify!($field), $offset),
+                    compare_types(&locate_field(stringify!($structure), stringify!($field)), &translate_type(stringify!($field_type))),
+                )*)*
+                $(compare_function(stringify!($callback), stringify!($($output)?), &[$(stringify!($input_type)),*]),)*
+                $(compare_types(stringify!($variable), &translate_type(stringify!($variable_type))),)*
+                $(compare_types(concat!(stringify!($array), "[0]"), stringify!($element)),)*
+                $(compare_function(
+                    concat!("&", stringify!($function)), stringify!($($return_type)?), &[$(stringify!($parameter_type)),*]
+                ),)*
+                $(compare_function(
+                    concat!("&", stringify!($variadic)), stringify!($variadic_type), &[stringify!($format_type), "..."]
+                ),)*
+            ]
+        }
+    };
+}
+
+include!("../src/postgres/declarations.rs");
+
+#[test]
+fn declarations_match_the_server_headers() {
+    let include_directory = install_postgres().unwrap().get_prefix().join("include");
+    let directory = tempfile::tempdir().unwrap();
+    // The pinned build was configured with a glibc that still had this header.
+    fs::write(directory.path().join("xlocale.h"), "#include <locale.h>\n").unwrap();
+    let includes: String = HEADERS.split_whitespace().map(|header| format!("#include \"{header}\"\n")).collect();
+    // Some conditions are constant only after optimization, so a false one calls a function that must not be called.
+    let format_check = |(index, condition): (usize, &String)| {
+        format!(
+            "extern void fail_{index}(void) __attribute__((error({condition:?})));\nif (!({condition})) fail_{index}();\n"
+        )
+    };
+    let checks: Vec<_> = list_conditions().iter().enumerate().map(format_check).collect();
+    let functions = checks.iter().enumerate().map(|(index, check)| format!("void check_{index}(void) {{\n{check}}}\n"));
+    fs::write(directory.path().join("check.c"), includes + &functions.collect::<String>()).unwrap();
+    let mut compiler = Command::new("cc");
+    compiler.current_dir(&directory).args(["-O2", "-D_GNU_SOURCE", "-c", "check.c", "-I."]);
+    compiler.arg("-I").arg(include_directory.join("server")).arg("-I").arg(&include_directory);
+    if let Err(error) = run_command(&mut compiler) {
+        panic!("{error}");
+    }
+}
