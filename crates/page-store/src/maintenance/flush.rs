@@ -13,8 +13,9 @@ pub(super) async fn run_flushes(branch: Arc<BranchState>) -> Result<()> {
     loop {
         branch.wait_for_view(|view| view.get_last_lsn() > view.get_flushed_lsn()).await?;
         let frozen = branch.wait_for_view(|view| !view.frozen_layers.is_empty());
-        if tokio::time::timeout(branch.get_tuning().memory_layer_age, frozen).await.is_err() {
-            branch.freeze_active_layer();
+        match tokio::time::timeout(branch.get_tuning().memory_layer_age, frozen).await {
+            Ok(result) => result?,
+            Err(_) => branch.freeze_active_layer(),
         }
         let Some(layer) = branch.view.load().frozen_layers.first().cloned() else { continue };
         retry_operation(&branch, "flush", || flush_layer(&branch, &layer)).await?;
