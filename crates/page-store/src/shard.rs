@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use branchline_types::{BranchId, Error, ForkPoint, Generation, Lsn, Result, ShardId};
+use branchline_types::{BranchId, Error, ErrorKind, ForkPoint, Generation, Lsn, Result, ResultExt, ShardId};
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
@@ -29,6 +29,30 @@ pub(crate) struct ShardContext {
 impl ShardContext {
     pub fn generate_object_name(&self, kind: ObjectKind) -> ObjectName {
         ObjectName { id: rand::random(), shard: self.id, generation: self.generation, kind }
+    }
+
+    /// Lists the manifests of all shards. Fails with `Fenced` if they show that this owner was superseded.
+    pub async fn list_manifests(&self, branch: BranchId) -> Result<Vec<(ShardId, Option<ManifestPointer>)>> {
+        let manifests = self.registry.list_manifests(branch).await?;
+        let is_superseded = match manifests.iter().find(|(shard, _)| *shard == self.id) {
+            None => true,
+            Some((_, pointer)) => (pointer.as_ref().map(ManifestPointer::parse_object_name).transpose()?)
+                .is_some_and(|name| name.shard == self.id && name.generation > self.generation),
+        };
+        if is_superseded {
+            return Err(Error::fenced(format!("generation {} of shard {} is superseded", self.generation, self.id)));
+        }
+        Ok(manifests)
+    }
+
+    /// A successor deletes objects that this owner still names. Only a current owner may report that as corruption.
+    pub async fn confirm_corruption<T>(&self, branch: BranchId, result: Result<T>) -> Result<T> {
+        if let Err(error) = &result
+            && error.kind == ErrorKind::Corruption
+        {
+            self.list_manifests(branch).await.add_context(|| error)?;
+        }
+        result
     }
 
     pub async fn read_manifest(&self, branch: BranchId, pointer: &ManifestPointer) -> Result<Manifest> {

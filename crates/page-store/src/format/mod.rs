@@ -16,4 +16,6 @@ pub(crate) mod index;
 pub(crate) mod manifest;
 pub(crate) mod object_name;
 pub(crate) mod section;
+#[cfg(test)]
+mod tests;
 mod varint;

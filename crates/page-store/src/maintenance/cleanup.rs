@@ -36,7 +36,7 @@ impl Branch {
         });
         let view = branch.view.load_full();
         if let Some(oldest) = view.runs.first().filter(|run| run.descriptor.start_lsn < view.retention.horizon) {
-            oldest.load_directory(branch.get_storage()).await?;
+            branch.shard.confirm_corruption(branch.id, oldest.load_directory(branch.get_storage()).await).await?;
         }
         drop(view);
         if let Some(merge) = branch.wait_for_value(&branch.state_changed, || reserve_fold(branch, effort)).await? {

@@ -19,6 +19,7 @@ const MAX_SHORT_MERGE_TIER: u8 = 2;
 
 pub(super) async fn run_compactions(branch: Arc<BranchState>) -> Result<()> {
     loop {
+        branch.check_running()?;
         let merge = branch.wait_for_value(&branch.state_changed, || reserve_compaction(&branch)).await?;
         start_task(
             &branch,
@@ -63,7 +64,8 @@ impl ReservedMerge {
 
         let new_objects = NewObjects::new(branch);
         let (inputs, tier, retention) = (self.inputs.clone(), self.output_tier, branch.view.load().retention.clone());
-        let output = run_job(&new_objects, move |job| merge_runs(job, &inputs, tier, &retention)).await?;
+        let result = run_job(&new_objects, move |job| merge_runs(job, &inputs, tier, &retention)).await;
+        let output = branch.shard.confirm_corruption(branch.id, result).await?;
         let output_objects = output.list_objects(&node.storage).await?;
         let kept_names: HashSet<_> = output_objects.iter().map(|object| object.name).collect();
         let mut objects = Vec::new();

@@ -22,7 +22,7 @@ impl Branch {
         let (branch, shard) = (&self.state, &self.state.shard);
         let mut names = branch.get_storage().list_objects(branch.id).await?;
         names.retain(|name| name.shard != shard.id || name.generation <= shard.generation);
-        let used_names = collect_used_names(branch).await?;
+        let used_names = shard.confirm_corruption(branch.id, collect_used_names(branch).await).await?;
         names.retain(|name| !used_names.contains(name));
 
         let (mut orphans, foreign_names): (Vec<_>, Vec<_>) = names.into_iter().partition(|name| name.shard == shard.id);
@@ -61,10 +61,7 @@ async fn select_retired_orphans(branch: &BranchState, mut names: Vec<ObjectName>
     if names.is_empty() {
         return Ok(names);
     }
-    let manifests = branch.shard.registry.list_manifests(branch.id).await?;
-    if !manifests.iter().any(|(shard, _)| *shard == branch.shard.id) {
-        return Err(Error::fenced(format!("shard {} is no longer in the shard map", branch.shard.id)));
-    }
+    let manifests = branch.shard.list_manifests(branch.id).await?;
     names.retain(|name| !manifests.iter().any(|(shard, _)| *shard == name.shard));
     for pointer in manifests.iter().filter_map(|(_, pointer)| pointer.as_ref()) {
         if names.is_empty() {

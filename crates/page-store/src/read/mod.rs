@@ -3,6 +3,7 @@
 
 mod attempt;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use branchline_types::{Key, Lsn, Result};
@@ -83,13 +84,16 @@ impl Fetches {
         let directories = try_join_all(runs.iter().map(|run| run.load_directory(storage)));
         let results =
             futures::join!(directories, self.indexes.fetch_missing(storage), self.blocks.fetch_missing(storage));
+        let mut result = results.0.and(results.1).and(results.2);
         // After a split, the other half deletes a shared layer once no manifest names it, without knowing of this read.
         let is_current = |run| state.iterate_lineage().any(|state| state.view.load().find_run(run).is_some());
-        results
-            .0
-            .and(results.1)
-            .and(results.2)
-            .or_else(|error| if runs.iter().all(is_current) { Err(error) } else { Ok(()) })
+        if result.is_ok() || !runs.iter().all(is_current) {
+            return Ok(());
+        }
+        for branch in BTreeSet::from_iter(runs.iter().map(|run| run.branch)) {
+            result = state.shard.confirm_corruption(branch, result).await;
+        }
+        result
     }
 }
 

@@ -9,7 +9,7 @@ use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::Job;
-use super::job::convert_join_error;
+use super::job::{convert_join_error, retry_request};
 use crate::format::block::Block;
 use crate::format::history::History;
 use crate::format::index::Index;
@@ -31,8 +31,8 @@ impl Source {
         let (reader, extent) = (storage.clone(), extent.clone());
         let task = storage.runtime.spawn(async move {
             match self {
-                Self::Nearest => reader.read_transient_extent(&extent).await,
-                Self::ObjectStore => reader.read_stored_extent(&extent).await,
+                Self::Nearest => retry_request(|| reader.read_transient_extent(&extent)).await,
+                Self::ObjectStore => retry_request(|| reader.read_stored_extent(&extent)).await,
             }
         });
         async { task.await.map_err(convert_join_error)? }

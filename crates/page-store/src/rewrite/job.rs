@@ -1,6 +1,7 @@
 //! Runs CPU-heavy work on a blocking thread, so that it never delays the runtime's reads.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use branchline_types::{Error, Result};
 use tokio::task::JoinError;
@@ -8,6 +9,8 @@ use tokio_util::sync::CancellationToken;
 
 use crate::maintenance::NewObjects;
 use crate::state::BranchState;
+
+const REQUEST_RETRY_DELAYS: [Duration; 2] = [Duration::from_millis(10), Duration::from_millis(200)];
 
 pub(crate) struct Job {
     pub branch: Arc<BranchState>,
@@ -21,6 +24,17 @@ impl Job {
         let result = self.branch.get_storage().runtime.block_on(self.cancellation.run_until_cancelled(future));
         result.unwrap_or_else(|| Err(self.branch.build_stopped_error()))
     }
+}
+
+/// Repeats one request of a job, so that a transient failure does not discard hours of work.
+pub(super) async fn retry_request<T, F: Future<Output = Result<T>>>(mut request: impl FnMut() -> F) -> Result<T> {
+    for delay in REQUEST_RETRY_DELAYS {
+        match request().await {
+            Err(error) if error.is_retryable() => tokio::time::sleep(delay).await,
+            result => return result,
+        }
+    }
+    request().await
 }
 
 pub(super) fn convert_join_error(error: JoinError) -> Error {

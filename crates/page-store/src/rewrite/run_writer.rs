@@ -8,7 +8,7 @@ use bytes::Bytes;
 use tokio::task::JoinHandle;
 
 use super::Job;
-use super::job::convert_join_error;
+use super::job::{convert_join_error, retry_request};
 use crate::deletions::DeletionSet;
 use crate::format::block::BlockBuilder;
 use crate::format::directory::{Directory, Layer, Partition};
@@ -228,7 +228,7 @@ impl<'a> RunWriter<'a> {
     fn start_upload(&mut self, object: StoredObject, bytes: Bytes) -> Result<()> {
         self.wait_for_uploads(MAX_CONCURRENT_UPLOADS - 1)?;
         let objects = self.job.objects.clone();
-        let upload = async move { objects.upload_object(object, bytes).await };
+        let upload = async move { retry_request(|| objects.upload_object(object, bytes.clone())).await };
         self.uploads.push_back(self.job.branch.get_storage().runtime.spawn(upload));
         Ok(())
     }

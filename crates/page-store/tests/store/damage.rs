@@ -1,0 +1,81 @@
+//! Damaged objects and deltas.
+
+use branchline_page_store::ValueKind::{Delta, Image};
+use branchline_page_store::{CleanupEffort, Config, WriteBatch};
+use branchline_types::{ErrorKind, Lsn, PAGE_SIZE};
+use object_store::ObjectStoreExt;
+use object_store::path::Path;
+
+use crate::support::*;
+
+#[derive(Clone, Copy, Debug)]
+enum Damage {
+    FlippedBit,
+    Truncation,
+    Deletion,
+    /// The object holds the intact contents of another.
+    Misdirection,
+}
+
+async fn damage_object(cluster: &Cluster, path: &Path, other_path: &Path, damage: Damage) {
+    let source = if matches!(damage, Damage::Misdirection) { other_path } else { path };
+    let mut bytes = cluster.objects.get(source).await.unwrap().bytes().await.unwrap().to_vec();
+    let middle = bytes.len() / 2;
+    match damage {
+        Damage::FlippedBit => bytes[middle] ^= 1,
+        Damage::Truncation => bytes.truncate(middle),
+        Damage::Deletion => return cluster.objects.delete(path).await.unwrap(),
+        Damage::Misdirection => {}
+    }
+    cluster.objects.put(path, bytes.into()).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_damaged_run_is_never_served_and_is_rebuilt_from_the_last_good_state() {
+    let damages = [Damage::FlippedBit, Damage::Truncation, Damage::Deletion, Damage::Misdirection];
+    for (extension, damage) in
+        ["layer", "run"].into_iter().flat_map(|extension| damages.map(|damage| (extension, damage)))
+    {
+        let (cluster, config) = (Cluster::default(), Config::default());
+        let (_node, root) = cluster.start_root(&config).await;
+        let good_lsn = flush_blocks(&root, 0..200, Image, 1000).await;
+        let good_object = cluster.list_objects(ROOT, extension).await.remove(0);
+        flush_blocks(&root, 0..200, Delta, 1000).await;
+        let object =
+            cluster.list_objects(ROOT, extension).await.into_iter().find(|object| *object != good_object).unwrap();
+        let lsn = flush_blocks(&root, 0..200, Delta, 10).await;
+        let expected = read_blocks(&root, 0..200, lsn).await;
+        damage_object(&cluster, &object.location, &good_object.location, damage).await;
+
+        let (_node, root) = cluster.start_root(&config).await;
+        let error = read_blocks(&root, 0..200, lsn).await.unwrap_err();
+        assert_eq!(error.kind, ErrorKind::Corruption, "{damage:?} of a {extension}: {error}");
+        assert!(error.message.contains(object.location.as_ref()), "{error}");
+        assert_eq!(root.clean_history(lsn, &[], CleanupEffort::Full).await.unwrap_err().kind, ErrorKind::Corruption);
+
+        assert_eq!(root.discard_corrupt_layers(good_lsn + 1).await.unwrap_err().kind, ErrorKind::Corruption);
+        assert_eq!(root.get_last_lsn(), lsn, "nothing is discarded without the WAL to replace it");
+        assert_eq!(root.discard_corrupt_layers(good_lsn).await, Ok(Some(good_lsn)));
+        assert_eq!(root.get_durable_lsn(), good_lsn);
+        write_blocks(&root, 0..200, Delta, 1000);
+        flush_blocks(&root, 0..200, Delta, 10).await;
+        root.remove_orphans().await.unwrap();
+        assert_eq!(cluster.count_layer_bytes(ROOT).await, root.get_statistics().stored_bytes);
+        let (_node, root) = cluster.start_root(&config).await;
+        assert_eq!(read_blocks(&root, 0..200, lsn).await, expected);
+    }
+}
+
+#[tokio::test]
+async fn a_malformed_delta_fails_only_the_reads_that_need_it() {
+    let (_node, root) = Cluster::default().start_root(&Config::default()).await;
+    let mut batch = WriteBatch::default();
+    batch.put_value(build_key(1, 0), Lsn(1), Delta, MALFORMED_DELTA);
+    root.write_batch(&batch, Lsn(1)).unwrap();
+    let lsn = (0..40).map(|_| write_blocks(&root, 0..2, Delta, 1000)).max().unwrap();
+    root.clean_history(lsn, &[], CleanupEffort::Full).await.unwrap();
+    assert_eq!(read_blocks(&root, 0..1, lsn).await.unwrap_err().kind, ErrorKind::Corruption);
+    read_blocks(&root, 1..2, lsn).await.unwrap();
+    let lsn = flush_blocks(&root, 0..1, Image, PAGE_SIZE).await;
+    read_blocks(&root, 0..2, lsn).await.unwrap();
+}
