@@ -74,7 +74,7 @@ pub use batch::WriteBatch;
 pub use branch::{Branch, BranchStatistics};
 pub use bulk_load::{BulkLoad, BulkWriter};
 pub use config::{Config, Tuning};
-pub use maintenance::CleanupEffort;
+pub use maintenance::{CleanupEffort, Damage};
 pub use metrics::Metrics;
 pub use registry::{ManifestPointer, ManifestRegistry};
 pub use shard::Shard;

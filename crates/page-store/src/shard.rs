@@ -2,6 +2,7 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 
 use branchline_types::{BranchId, Error, ErrorKind, ForkPoint, Generation, Lsn, Result, ResultExt, ShardId};
 use futures::FutureExt;
@@ -24,6 +25,8 @@ pub(crate) struct ShardContext {
     pub registry: Arc<dyn ManifestRegistry>,
     pub materializer: Arc<dyn Materializer>,
     pub cancellation: CancellationToken,
+    /// How often a repair has lowered the last LSN of a branch.
+    pub rewind_count: AtomicU64,
 }
 
 impl ShardContext {
@@ -78,10 +81,18 @@ impl Shard {
         registry: Arc<dyn ManifestRegistry>,
         materializer: Arc<dyn Materializer>,
     ) -> Self {
-        let cancellation = CancellationToken::new();
+        let (cancellation, rewind_count) = (CancellationToken::new(), AtomicU64::new(0));
         Self {
             _cancel_on_drop: Arc::new(cancellation.clone().drop_guard()),
-            context: Arc::new(ShardContext { node, id, generation, registry, materializer, cancellation }),
+            context: Arc::new(ShardContext {
+                node,
+                id,
+                generation,
+                registry,
+                materializer,
+                cancellation,
+                rewind_count,
+            }),
             branches: Arc::default(),
         }
     }

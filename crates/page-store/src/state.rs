@@ -1,6 +1,6 @@
 //! The state of one open branch that its writer, readers and background tasks share.
 
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, OnceLock};
 
 use arc_swap::ArcSwap;
@@ -31,8 +31,8 @@ pub(crate) struct BranchState {
     /// Held to write to the active memory layer, or to replace it. It is taken before `ledger`.
     pub writer_lock: Mutex<()>,
     pub ledger: Mutex<ObjectLedger>,
-    /// Set once every ancestor has reached its fork point.
-    pub are_ancestors_complete: AtomicBool,
+    /// The shard's `rewind_count` when every ancestor was last seen at its fork point, or else `u64::MAX`.
+    pub ancestors_complete_at: AtomicU64,
     /// Notified whenever the last LSN advances.
     pub lsn_advanced: Notify,
     /// Notified when the view or the ledger changes, and when the active layer leaves its start LSN.
@@ -70,7 +70,7 @@ impl BranchState {
             view: ArcSwap::from_pointee(view),
             writer_lock: Mutex::new(()),
             ledger: Mutex::new(ObjectLedger::new(pointer)),
-            are_ancestors_complete: AtomicBool::new(false),
+            ancestors_complete_at: AtomicU64::new(u64::MAX),
             lsn_advanced: Notify::new(),
             state_changed: Notify::new(),
             failure: OnceLock::new(),

@@ -23,6 +23,7 @@ use branchline_types::{ErrorKind, Result};
 pub use self::cleanup::CleanupEffort;
 pub(crate) use self::compaction::MAX_TIER;
 pub(crate) use self::ledger::{NewObjects, ObjectLedger};
+pub use self::repair::Damage;
 use crate::state::BranchState;
 
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(10);

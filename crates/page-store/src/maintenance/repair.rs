@@ -1,6 +1,7 @@
 //! Finds damaged runs, and takes the branch back to the last state before them.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use branchline_types::{Error, ErrorKind, Lsn, Result};
 
@@ -8,33 +9,67 @@ use super::NewObjects;
 use crate::Branch;
 use crate::rewrite::{Job, RunCursor, Source, run_job};
 use crate::run::Run;
-use crate::state::BranchState;
+
+/// A run with an object that is missing or fails verification.
+pub struct Damage {
+    run: Arc<Run>,
+    pub error: Error,
+}
 
 impl Branch {
-    /// Verifies all of the branch's layers in the object store. If one is damaged or missing, it discards every change
-    /// from the start of that layer's run, publishes that state, and returns the LSN from which to ingest again.
-    ///
-    /// Stop ingest first. `first_wal_lsn` is the earliest LSN from which the branch's WAL can be ingested. If the
-    /// damage is before it, the call fails with `Corruption` and discards nothing.
-    pub async fn discard_corrupt_layers(&self, first_wal_lsn: Lsn) -> Result<Option<Lsn>> {
+    /// Reads all of the branch's own layers from the object store, and returns the oldest damage. Ingest can continue.
+    pub async fn find_damage(&self) -> Result<Option<Damage>> {
         let branch = &self.state;
-        let mut verified_runs = Vec::new();
+        let mut verified_lsn = Lsn::ZERO;
+        let end_lsn = branch.view.load().get_flushed_lsn();
         // Compaction continues meanwhile, so each step takes the oldest unverified run of the current view.
-        loop {
-            let is_unverified = |run: &&Arc<Run>| !verified_runs.contains(&run.descriptor.directory);
-            let Some(run) = branch.view.load().runs.iter().find(is_unverified).cloned() else { return Ok(None) };
+        while verified_lsn < end_lsn {
+            let is_unverified = |run: &&Arc<Run>| run.descriptor.end_lsn > verified_lsn;
+            let Some(run) = branch.view.load().runs.iter().find(is_unverified).cloned() else { break };
             let input = run.clone();
-            match run_job(&NewObjects::new(branch), move |job| verify_run(job, &input)).await {
-                Ok(()) => verified_runs.push(run.descriptor.directory),
-                Err(error) if error.kind == ErrorKind::Corruption => {
-                    if let Some(lsn) = discard_from_run(branch, &run, first_wal_lsn, error)? {
-                        branch.wait_for_publication().await?;
-                        return Ok(Some(lsn));
-                    }
-                }
+            let result = run_job(&NewObjects::new(branch), move |job| verify_run(job, &input)).await;
+            match branch.shard.confirm_corruption(branch.id, result).await {
+                Ok(()) => verified_lsn = run.descriptor.end_lsn,
+                Err(error) if error.kind == ErrorKind::Corruption => return Ok(Some(Damage { run, error })),
                 Err(error) => return Err(error),
             }
         }
+        Ok(None)
+    }
+
+    /// Discards every change from the start of the damaged run, publishes that state, and returns the LSN from which to
+    /// ingest again. Returns `None` if a merge has replaced the run since; call `find_damage` again then.
+    ///
+    /// Stop ingest first. `first_wal_lsn` is the earliest LSN from which the branch's WAL can be ingested. If the run
+    /// starts before it, the call fails with `Corruption` and discards nothing.
+    pub async fn discard_damage(&self, damage: Damage, first_wal_lsn: Lsn) -> Result<Option<Lsn>> {
+        let (branch, Damage { run, error }) = (&self.state, damage);
+        let lsn = run.descriptor.start_lsn;
+        if lsn == Lsn::ZERO || lsn < first_wal_lsn {
+            return Err(error.add_context(format_args!(
+                "cannot rebuild branch {} in shard {} from LSN {lsn}, because its WAL starts at {first_wal_lsn}",
+                branch.id, branch.shard.id
+            )));
+        }
+        let is_discarded = {
+            let _writer = branch.writer_lock.lock();
+            // The discarded objects become orphans once this view is published.
+            branch.update_view(|view, _| {
+                let Some(run_index) = view.find_run(&run) else { return false };
+                view.runs.truncate(run_index);
+                view.frozen_layers.clear();
+                view.active_layer = branch.create_memory_layer(lsn);
+                Arc::make_mut(&mut view.retention).lower_horizon(lsn);
+                view.manifest_number += 1;
+                true
+            })
+        };
+        if !is_discarded {
+            return Ok(None);
+        }
+        branch.shard.rewind_count.fetch_add(1, Ordering::AcqRel);
+        tracing::error!(branch = %branch.id, shard = %branch.shard.id, %error, "discarded the changes after LSN {lsn}");
+        branch.wait_for_publication().await.map(|()| Some(lsn))
     }
 }
 
@@ -47,26 +82,4 @@ fn verify_run(job: &Job, run: &Run) -> Result<()> {
         cursor.advance_cursor()?;
     }
     Ok(())
-}
-
-/// Returns `None` if `run` is no longer in the view. The discarded objects become orphans once this is published.
-fn discard_from_run(branch: &BranchState, run: &Arc<Run>, first_wal_lsn: Lsn, damage: Error) -> Result<Option<Lsn>> {
-    let lsn = run.descriptor.start_lsn;
-    let _writer = branch.writer_lock.lock();
-    branch.update_view(|view, _| {
-        let Some(run_index) = view.find_run(run) else { return Ok(None) };
-        if lsn == Lsn::ZERO || lsn < first_wal_lsn {
-            return Err(damage.add_context(format_args!(
-                "cannot rebuild branch {} in shard {} from LSN {lsn}, because its WAL starts at {first_wal_lsn}",
-                branch.id, branch.shard.id
-            )));
-        }
-        tracing::error!(branch = %branch.id, shard = %branch.shard.id, %damage, "discarding the changes after LSN {lsn}");
-        view.runs.truncate(run_index);
-        view.frozen_layers.clear();
-        view.active_layer = branch.create_memory_layer(lsn);
-        Arc::make_mut(&mut view.retention).lower_horizon(lsn);
-        view.manifest_number += 1;
-        Ok(Some(lsn))
-    })
 }

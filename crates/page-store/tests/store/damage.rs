@@ -2,7 +2,7 @@
 
 use branchline_page_store::ValueKind::{Delta, Image};
 use branchline_page_store::{CleanupEffort, Config, WriteBatch};
-use branchline_types::{ErrorKind, Lsn, PAGE_SIZE};
+use branchline_types::{BranchId, ErrorKind, Lsn, PAGE_SIZE};
 use object_store::ObjectStoreExt;
 use object_store::path::Path;
 
@@ -47,15 +47,22 @@ async fn a_damaged_run_is_never_served_and_is_rebuilt_from_the_last_good_state()
         let expected = read_blocks(&root, 0..200, lsn).await;
         damage_object(&cluster, &object.location, &good_object.location, damage).await;
 
-        let (_node, root) = cluster.start_root(&config).await;
+        let (node, root) = cluster.start_root(&config).await;
         let error = read_blocks(&root, 0..200, lsn).await.unwrap_err();
         assert_eq!(error.kind, ErrorKind::Corruption, "{damage:?} of a {extension}: {error}");
         assert!(error.message.contains(object.location.as_ref()), "{error}");
         assert_eq!(root.clean_history(lsn, &[], CleanupEffort::Full).await.unwrap_err().kind, ErrorKind::Corruption);
 
-        assert_eq!(root.discard_corrupt_layers(good_lsn + 1).await.unwrap_err().kind, ErrorKind::Corruption);
+        let find_damage = async || root.find_damage().await.unwrap().unwrap();
+        assert_eq!(
+            root.discard_damage(find_damage().await, good_lsn + 1).await.unwrap_err().kind,
+            ErrorKind::Corruption
+        );
         assert_eq!(root.get_last_lsn(), lsn, "nothing is discarded without the WAL to replace it");
-        assert_eq!(root.discard_corrupt_layers(good_lsn).await, Ok(Some(good_lsn)));
+        let child = node.shard.open_branch(BranchId::new(DATABASE, 1), &[build_fork_point(ROOT, lsn)]).await.unwrap();
+        assert!(child.has_reached_lsn(lsn));
+        assert_eq!(root.discard_damage(find_damage().await, good_lsn).await, Ok(Some(good_lsn)));
+        assert!(!child.has_reached_lsn(lsn));
         assert_eq!(root.get_durable_lsn(), good_lsn);
         write_blocks(&root, 0..200, Delta, 1000);
         flush_blocks(&root, 0..200, Delta, 10).await;

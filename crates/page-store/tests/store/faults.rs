@@ -54,7 +54,7 @@ async fn a_stale_owner_deletes_nothing_that_its_successor_needs() {
     assert_eq!(cluster.count_layer_bytes(ROOT).await, root.get_statistics().stored_bytes);
     let (_node, root) = cluster.start_root(&config).await;
     assert_eq!(read_blocks(&root, 0..10, lsn).await, expected);
-    assert_eq!(root.discard_corrupt_layers(Lsn::ZERO).await, Ok(None));
+    assert!(root.find_damage().await.unwrap().is_none());
 }
 
 #[tokio::test]

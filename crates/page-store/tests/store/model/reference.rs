@@ -8,11 +8,13 @@ use branchline_types::{BranchId, ForkPoint, Key, Lsn, ShardFilter};
 
 use crate::support::HashingMaterializer;
 
+/// `None` deletes the key.
+type Change = Option<(ValueKind, Vec<u8>)>;
+
 #[derive(Clone, Default)]
 pub struct LogRecord {
     pub deleted_range: Option<RangeInclusive<Key>>,
-    /// `None` deletes the key.
-    pub changes: Vec<(Key, Option<(ValueKind, Vec<u8>)>)>,
+    pub changes: Vec<(Key, Change)>,
     /// Set only if all changes are images of distinct keys.
     pub is_bulk_load: bool,
 }
