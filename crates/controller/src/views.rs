@@ -3,6 +3,7 @@
 use std::collections::HashMap;
 use std::time::Duration;
 
+use branchline_gateway::RouteName;
 use branchline_metadata::records::*;
 use branchline_metadata::{RecordKey, Versioned};
 use branchline_rpc::calls::page_server::GetLogicalSize;
@@ -23,14 +24,14 @@ fn format_uri(database: &DatabaseRecord, hosts: &str) -> String {
 }
 
 /// Lists every gateway that is not draining, so that libpq fails over between them.
-pub fn build_gateway_uri(controller: &Controller, database: &DatabaseRecord, route: &str) -> Result<api::Uri> {
+pub fn build_gateway_uri(controller: &Controller, database: &DatabaseRecord, route: &RouteName) -> Result<api::Uri> {
     let nodes = controller.nodes.list_records(&());
     let gateways = nodes.iter().filter(|node| node.role == NodeRole::Gateway && !node.is_draining);
     let hosts = gateways.map(|gateway| gateway.data_address.as_str()).collect::<Vec<_>>().join(",");
     if hosts.is_empty() {
         return Err(Error::unavailable("the cluster has no gateway; start one with `branchline serve gateway`"));
     }
-    Ok(api::Uri { uri: format!("{}?options=-c%20branchline.{route}", format_uri(database, &hosts)) })
+    Ok(api::Uri { uri: format!("{}?{}", format_uri(database, &hosts), route.format_uri_query()) })
 }
 
 pub async fn build_database_summary(

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use axum::Json;
 use axum::extract::{Path, State};
+use branchline_gateway::RouteName;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
@@ -129,5 +130,5 @@ async fn swap_compute(
 async fn get_branch_uri(State(controller): Shared, Path((database, branch)): Path<(String, String)>) -> ApiResult<Uri> {
     let record = find_database(&controller, &database).await?;
     find_branch(&controller, &record, &branch).await?;
-    Ok(Json(views::build_gateway_uri(&controller, &record, &format!("branch%3D{database}%2F{branch}"))?))
+    Ok(Json(views::build_gateway_uri(&controller, &record, &RouteName::Branch { database, branch })?))
 }

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use axum::Json;
 use axum::extract::{Path, State};
+use branchline_gateway::RouteName;
 use branchline_metadata::records::{DatabaseRecord, EndpointRecord};
 use futures::future::try_join_all;
 use utoipa_axum::router::OpenApiRouter;
@@ -108,5 +109,5 @@ async fn get_endpoint_uri(
 ) -> ApiResult<Uri> {
     let record = find_database(&controller, &database).await?;
     endpoints::find_endpoint(&controller, &record, &endpoint).await?;
-    Ok(Json(views::build_gateway_uri(&controller, &record, &format!("endpoint%3D{database}%2F{endpoint}"))?))
+    Ok(Json(views::build_gateway_uri(&controller, &record, &RouteName::Endpoint { database, endpoint })?))
 }
