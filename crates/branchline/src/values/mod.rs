@@ -1,9 +1,8 @@
 //! Parses and formats the values that users type.
 
 mod names;
-mod quantities;
 mod time;
 
+pub use branchline_types::{format_seconds, format_size, parse_duration, parse_seconds, parse_size};
 pub use names::{BranchName, parse_name, parse_setting, strip_database};
-pub use quantities::{format_seconds, format_size, parse_duration, parse_seconds, parse_size};
 pub use time::parse_time;

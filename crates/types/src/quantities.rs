@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
-use branchline_types::{Error, Result};
 use jiff::SpanRelativeTo;
 use jiff::fmt::friendly::SpanParser;
+
+use crate::{Error, Result};
 
 /// Each is 1024 times the one before, as in PostgreSQL.
 const SIZE_UNITS: [&str; 6] = ["B", "kB", "MB", "GB", "TB", "PB"];

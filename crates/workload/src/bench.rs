@@ -1,0 +1,268 @@
+//! The `bench` commands.
+
+use std::fmt::{self, Display};
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+use branchline_runtime::StockServer;
+use branchline_types::{Error, Result, ResultExt, Timestamp, parse_duration, parse_size};
+use indicatif::ProgressBar;
+use serde::Serialize;
+use serde_json::json;
+
+use crate::orders::Dataset;
+use crate::{Counters, History, Summary, Traffic, TrafficConfig, connect_client, load_orders, verify_orders};
+
+const HISTORY_FILE_HEADER: &[u8] = b"branchline order history v1\n";
+const PROGRESS_STEPS: u64 = 100;
+/// Stock PostgreSQL keeps its defaults for durability. These spare it small buffers and frequent checkpoints.
+const STOCK_SETTINGS: [(&str, &str); 3] =
+    [("shared_buffers", "1GB"), ("max_wal_size", "8GB"), ("max_connections", "500")];
+
+#[derive(clap::Subcommand)]
+pub enum BenchCommand {
+    /// Create and fill the tables of the order workload.
+    Load {
+        #[command(flatten)]
+        server: ServerArguments,
+        /// Size of the tables and their indexes.
+        #[arg(long, default_value = "1GB", value_parser = parse_size)]
+        size: u64,
+    },
+    /// Run the order workload, check every answer, and report throughput and latency.
+    Run(RunArguments),
+    /// Check a database, such as a restored branch, against the history file of a run.
+    Verify {
+        #[command(flatten)]
+        server: ServerArguments,
+        #[arg(long, value_name = "FILE")]
+        history_file: PathBuf,
+        /// The time that the database should reflect, in RFC 3339. The default is the end of the run.
+        #[arg(long, value_name = "TIME")]
+        at: Option<Timestamp>,
+    },
+}
+
+#[derive(clap::Args)]
+pub struct ServerArguments {
+    /// URI of any PostgreSQL server. The environment variable keeps its password out of the process list.
+    #[arg(long, env = "BRANCHLINE_BENCH_URI", hide_env_values = true)]
+    uri: String,
+}
+
+#[derive(clap::Args)]
+pub struct RunArguments {
+    #[command(flatten)]
+    server: ServerArguments,
+    /// URI for the readers. The default is --uri.
+    #[arg(long, env = "BRANCHLINE_BENCH_READ_URI", hide_env_values = true)]
+    read_uri: Option<String>,
+    #[command(flatten)]
+    traffic: TrafficConfig,
+    /// Traffic before the measurement.
+    #[arg(long, default_value = "3s", value_parser = parse_duration)]
+    warmup: Duration,
+    /// Length of the measurement. With --event, this is the control, and the run continues as long after the event.
+    #[arg(long, default_value = "20s", value_parser = parse_duration)]
+    duration: Duration,
+    /// Shell command that runs under load, such as a swap or a restore.
+    #[arg(long, value_name = "COMMAND")]
+    event: Option<String>,
+    /// Number of runs on each server.
+    #[arg(long, default_value_t = 1)]
+    repeat: u32,
+    /// Alternate with this server, which is already loaded and gets no event.
+    #[arg(long, env = "BRANCHLINE_BENCH_BASELINE_URI", hide_env_values = true, conflicts_with = "stock")]
+    baseline_uri: Option<String>,
+    /// Alternate with a temporary stock PostgreSQL server that is loaded to the same size.
+    #[arg(long)]
+    stock: bool,
+    /// A setting of that stock server.
+    #[arg(long, value_name = "SETTING=VALUE", requires = "stock")]
+    stock_set: Vec<String>,
+    /// Save the last run on --uri for `bench verify`.
+    #[arg(long, value_name = "FILE")]
+    history_file: Option<PathBuf>,
+}
+
+#[derive(Serialize)]
+struct WindowReport {
+    writes: Option<Summary>,
+    reads: Option<Summary>,
+}
+
+#[derive(Serialize)]
+struct EventReport {
+    started_at: Timestamp,
+    duration_seconds: f64,
+    time_to_full_speed_seconds: Option<f64>,
+    /// From the event's start to the end of the run.
+    #[serde(flatten)]
+    window: WindowReport,
+    /// From the event's end to the end of the run.
+    after: WindowReport,
+}
+
+#[derive(Serialize)]
+struct RunReport {
+    server: &'static str,
+    control: WindowReport,
+    event: Option<EventReport>,
+    counters: Counters,
+    first_failure: Option<String>,
+    verified_order_count: usize,
+}
+
+impl WindowReport {
+    fn new(history: &History, window: Range<Timestamp>) -> Self {
+        let writes = (history.config.writer_count > 0).then(|| history.summarize_writes(window.clone()));
+        Self { writes, reads: (history.config.reader_count > 0).then(|| history.summarize_reads(window)) }
+    }
+
+    fn format_lines(&self, name: &str, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.writes.iter().try_for_each(|summary| writeln!(formatter, "  {name:7} writes {summary}"))?;
+        self.reads.iter().try_for_each(|summary| writeln!(formatter, "  {name:7} reads  {summary}"))
+    }
+}
+
+impl Display for RunReport {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        writeln!(formatter, "{}", self.server)?;
+        self.control.format_lines("control", formatter)?;
+        if let Some(event) = &self.event {
+            event.window.format_lines("event", formatter)?;
+            event.after.format_lines("after", formatter)?;
+            writeln!(
+                formatter,
+                "  the event started at {} and took {:.2} s",
+                event.started_at, event.duration_seconds
+            )?;
+            match event.time_to_full_speed_seconds {
+                Some(seconds) => writeln!(formatter, "  reads were at full speed {seconds:.2} s after its start")?,
+                None if event.window.reads.is_some() => writeln!(formatter, "  reads did not regain full speed")?,
+                None => {}
+            }
+        }
+        self.first_failure.iter().try_for_each(|message| writeln!(formatter, "  first failure: {message}"))?;
+        let (order_count, Counters { error_count, disconnect_count, .. }) = (self.verified_order_count, self.counters);
+        write!(formatter, "  {order_count} orders verified, {error_count} errors, {disconnect_count} disconnects")
+    }
+}
+
+/// Prints the result to standard output. A wrong answer or a failed verification is an error.
+pub async fn run_bench(command: BenchCommand, is_json: bool) -> Result<()> {
+    let (value, text) = match command {
+        BenchCommand::Load { server, size } => {
+            let started_at = Instant::now();
+            load_with_progress(&server.uri, size).await?;
+            let seconds = started_at.elapsed().as_secs_f64();
+            let order_count = Dataset::from_size(size).get_loaded_order_count();
+            let text = format!("Loaded {order_count} orders in {seconds:.1} s.");
+            (json!({"order_count": order_count, "duration_seconds": seconds}), Some(text))
+        }
+        BenchCommand::Run(arguments) => (json!({"runs": run_alternately(&arguments, is_json).await?}), None),
+        BenchCommand::Verify { server, history_file, at } => {
+            let verification = verify_orders(&server.uri, &read_history(&history_file)?, at).await?;
+            let (present, required, forbidden) =
+                (verification.order_ids.len(), verification.required_count, verification.forbidden_count);
+            let text =
+                format!("All {required} required orders are whole, and all {forbidden} forbidden ones are absent.");
+            (json!({"present_count": present, "required_count": required, "forbidden_count": forbidden}), Some(text))
+        }
+    };
+    if let Some(output) = if is_json { Some(value.to_string()) } else { text } {
+        println!("{output}");
+    }
+    Ok(())
+}
+
+async fn load_with_progress(uri: &str, size_bytes: u64) -> Result<()> {
+    let bar = ProgressBar::new(PROGRESS_STEPS);
+    load_orders(uri, size_bytes, move |fraction| bar.set_position((fraction * PROGRESS_STEPS as f64) as u64)).await
+}
+
+fn write_history(path: &Path, history: &History) -> Result<()> {
+    let bytes = postcard::to_extend(history, HISTORY_FILE_HEADER.to_vec()).map_err(Error::internal)?;
+    std::fs::write(path, bytes).add_context(|| path.display())
+}
+
+fn read_history(path: &Path) -> Result<History> {
+    let bytes = std::fs::read(path).add_context(|| path.display())?;
+    let history = bytes.strip_prefix(HISTORY_FILE_HEADER).and_then(|body| postcard::from_bytes(body).ok());
+    history.ok_or_else(|| Error::invalid_input(format!("{} is not a history file of this release", path.display())))
+}
+
+async fn start_stock_server(arguments: &RunArguments) -> Result<StockServer> {
+    let mut settings = STOCK_SETTINGS.to_vec();
+    for setting in &arguments.stock_set {
+        let build_error = || Error::invalid_input(format!("--stock-set {setting:?} is not SETTING=VALUE"));
+        settings.push(setting.split_once('=').ok_or_else(build_error)?);
+    }
+    let dataset = Dataset::read_from(&connect_client(&arguments.server.uri).await?).await?;
+    let server = StockServer::start_new(&settings)?;
+    load_with_progress(&server.get_uri(), dataset.get_size_bytes()).await?;
+    server.run_sql("CHECKPOINT")?;
+    Ok(server)
+}
+
+async fn run_alternately(arguments: &RunArguments, is_json: bool) -> Result<Vec<RunReport>> {
+    let stock_server = if arguments.stock { Some(start_stock_server(arguments).await?) } else { None };
+    let baseline_uri = stock_server.as_ref().map(StockServer::get_uri).or(arguments.baseline_uri.clone());
+    let mut reports = Vec::new();
+    for _ in 0..arguments.repeat {
+        for baseline_uri in [None].into_iter().chain(baseline_uri.as_deref().map(Some)) {
+            let report = run_once(arguments, baseline_uri).await?;
+            if !is_json {
+                println!("{report}");
+            }
+            reports.push(report);
+        }
+    }
+    Ok(reports)
+}
+
+/// Its output goes to standard error, so that standard output holds only the report.
+async fn run_event(command: &str) -> Result<Range<Timestamp>> {
+    let started_at = Timestamp::now();
+    let status = tokio::process::Command::new("sh").args(["-c", command]).stdout(std::io::stderr()).status().await?;
+    let build_error = || Error::invalid_input(format!("the --event command failed with {status}"));
+    status.success().then(|| started_at..Timestamp::now()).ok_or_else(build_error)
+}
+
+async fn run_once(arguments: &RunArguments, baseline_uri: Option<&str>) -> Result<RunReport> {
+    let write_uri = baseline_uri.unwrap_or(&arguments.server.uri);
+    let read_uri = baseline_uri.or(arguments.read_uri.as_deref()).unwrap_or(write_uri);
+    let traffic = Traffic::start(write_uri, read_uri, &arguments.traffic).await?;
+    tokio::time::sleep(arguments.warmup).await;
+    let control_start = Timestamp::now();
+    tokio::time::sleep(arguments.duration).await;
+    let control = control_start..Timestamp::now();
+    let mut event = None;
+    if let Some(command) = arguments.event.as_deref().filter(|_| baseline_uri.is_none()) {
+        event = Some(run_event(command).await?);
+        tokio::time::sleep(arguments.duration).await;
+    }
+    let history = traffic.stop().await;
+    if let Some(path) = arguments.history_file.as_deref().filter(|_| baseline_uri.is_none()) {
+        write_history(path, &history)?;
+    }
+    history.check_answers()?;
+    let build_event_report = |event: Range<Timestamp>| EventReport {
+        started_at: event.start,
+        duration_seconds: event.end.get_duration_since(event.start).as_secs_f64(),
+        window: WindowReport::new(&history, event.start..history.stopped_at),
+        after: WindowReport::new(&history, event.end..history.stopped_at),
+        time_to_full_speed_seconds: history
+            .measure_time_to_full_speed(control.clone(), event)
+            .map(|time| time.as_secs_f64()),
+    };
+    Ok(RunReport {
+        server: if baseline_uri.is_some() { "baseline" } else { "target" },
+        event: event.map(build_event_report),
+        control: WindowReport::new(&history, control),
+        counters: history.counters,
+        first_failure: history.failures.first().map(|failure| failure.message.clone()),
+        verified_order_count: verify_orders(write_uri, &history, None).await?.order_ids.len(),
+    })
+}

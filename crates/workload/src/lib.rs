@@ -1,0 +1,52 @@
+//! The order workload: a benchmark that checks every answer, for Branchline and for any other PostgreSQL server.
+//!
+//! Each write transaction inserts an order with two lines and a shipment, and updates one stock row. Every value is a
+//! function of the order's ID, so readers and the verifier know the right answer without storing it. Writers are open
+//! loop: transactions are due at a fixed rate, whether or not the server keeps up.
+//!
+//! ```no_run
+//! # use branchline_workload::*;
+//! # async fn run_example(uri: &str) -> branchline_types::Result<()> {
+//! load_orders(uri, 100 << 20, |_fraction| {}).await?;
+//! let traffic = Traffic::start(uri, uri, &TrafficConfig::default()).await?;
+//! tokio::time::sleep(std::time::Duration::from_secs(10)).await;
+//! let history = traffic.stop().await;
+//! println!("{}", history.summarize_writes(history.started_at..history.stopped_at));
+//! verify_orders(uri, &history, None).await?;
+//! # Ok(()) }
+//! ```
+
+mod bench;
+mod clients;
+mod connection;
+mod history;
+mod load;
+mod orders;
+mod statistics;
+mod traffic;
+mod verify;
+
+pub use bench::{BenchCommand, run_bench};
+use branchline_types::{Error, Result};
+pub use history::{Counters, Failure, FailureKind, History, Outcome, ReadRecord, WriteRecord};
+pub use load::load_orders;
+pub use statistics::Summary;
+pub use traffic::{ClientMode, Traffic, TrafficConfig};
+pub use verify::{Verification, verify_orders};
+
+fn convert_error(error: tokio_postgres::Error) -> Error {
+    match std::error::Error::source(&error) {
+        Some(cause) => Error::unavailable(format!("{error}: {cause}")),
+        None => Error::unavailable(error),
+    }
+}
+
+fn parse_uri(uri: &str) -> Result<tokio_postgres::Config> {
+    uri.parse().map_err(|error| Error::invalid_input(convert_error(error)))
+}
+
+async fn connect_client(uri: &str) -> Result<tokio_postgres::Client> {
+    let (client, connection) = parse_uri(uri)?.connect(tokio_postgres::NoTls).await.map_err(convert_error)?;
+    tokio::spawn(connection);
+    Ok(client)
+}

@@ -1,0 +1,180 @@
+//! Throughput and latency of a window of a history.
+
+use std::fmt::{self, Display};
+use std::ops::Range;
+use std::time::Duration;
+
+use branchline_types::Timestamp;
+use serde::Serialize;
+
+use crate::{History, Outcome, ReadRecord};
+
+const SECOND: Duration = Duration::from_secs(1);
+const FULL_SPEED_RATE_SHARE: f64 = 0.9;
+const FULL_SPEED_P99_FACTOR: f64 = 2.0;
+const FULL_SPEED_RESOLUTION: Duration = Duration::from_millis(1);
+
+/// Describes the commits or the reads that completed in a window.
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct Summary {
+    pub count: u64,
+    /// Per second.
+    pub rate: f64,
+    /// The least count in any sliding second.
+    pub worst_second_count: u64,
+    /// Relative to the offered rate, or to `rate` in a closed loop.
+    pub worst_second_ratio: f64,
+    /// The longest time without a completion.
+    pub longest_pause_ms: f64,
+    /// From sending `COMMIT` or the query until its answer. A pipelined transaction is sent with its `COMMIT`.
+    pub p50_ms: f64,
+    pub p99_ms: f64,
+    /// From the scheduled start until the answer, so it includes the wait for a free connection.
+    pub scheduled_p99_ms: f64,
+}
+
+impl Display for Summary {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { rate, longest_pause_ms, p50_ms, p99_ms, scheduled_p99_ms, .. } = self;
+        let worst_percent = 100.0 * self.worst_second_ratio;
+        write!(
+            formatter,
+            "{rate:.0}/s, worst second {worst_percent:.1}%, longest pause {longest_pause_ms:.1} ms, p50 {p50_ms:.2} ms, \
+             p99 {p99_ms:.2} ms ({scheduled_p99_ms:.2} ms with queueing)"
+        )
+    }
+}
+
+fn measure_milliseconds(start: Timestamp, end: Timestamp) -> f64 {
+    end.get_duration_since(start).as_secs_f64() * 1000.0
+}
+
+fn select_percentile(values: impl Iterator<Item = f64>, percent: usize) -> f64 {
+    let mut values: Vec<f64> = values.collect();
+    match (values.len() * percent).div_ceil(100).checked_sub(1) {
+        Some(index) => *values.select_nth_unstable_by(index, f64::total_cmp).1,
+        None => 0.0,
+    }
+}
+
+/// `samples` are in order of completion.
+fn find_indexes(samples: &[ReadRecord], window: &Range<Timestamp>) -> Range<usize> {
+    let count_before = |time| samples.partition_point(|sample| sample.finished_at < time);
+    count_before(window.start)..count_before(window.end.max(window.start))
+}
+
+fn summarize_samples(samples: &[ReadRecord], window: Range<Timestamp>, offered_rate: u32) -> Summary {
+    let samples = &samples[find_indexes(samples, &window)];
+    let times = || samples.iter().map(|sample| sample.finished_at);
+    let rate = 1000.0 * samples.len() as f64 / measure_milliseconds(window.start, window.end).max(f64::MIN_POSITIVE);
+    // A sliding count falls only just after a completion.
+    let starts = [window.start].into_iter().chain(times().map(|time| time + Duration::from_micros(1)));
+    let seconds = starts.map(|start| start..start + SECOND).take_while(|second| second.end <= window.end);
+    let worst_second_count = seconds.map(|second| find_indexes(samples, &second).len()).min().unwrap_or(rate as usize);
+    let pauses = [window.start].into_iter().chain(times()).zip(times().chain([window.end]));
+    let latencies = || samples.iter().map(|sample| measure_milliseconds(sample.sent_at, sample.finished_at));
+    let scheduled_latencies =
+        samples.iter().map(|sample| measure_milliseconds(sample.scheduled_at, sample.finished_at));
+    Summary {
+        count: samples.len() as u64,
+        rate,
+        worst_second_count: worst_second_count as u64,
+        worst_second_ratio: worst_second_count as f64
+            / if offered_rate > 0 { offered_rate.into() } else { rate.max(1.0) },
+        longest_pause_ms: pauses.map(|(start, end)| measure_milliseconds(start, end)).fold(0.0, f64::max),
+        p50_ms: select_percentile(latencies(), 50),
+        p99_ms: select_percentile(latencies(), 99),
+        scheduled_p99_ms: select_percentile(scheduled_latencies, 99),
+    }
+}
+
+impl History {
+    /// Summarizes the acknowledged commits. A window without an event is the control for one with it.
+    pub fn summarize_writes(&self, window: Range<Timestamp>) -> Summary {
+        let commits = self.writes.iter().filter(|write| write.outcome == Outcome::Committed);
+        let samples = commits.map(|write| ReadRecord {
+            scheduled_at: write.scheduled_at,
+            sent_at: write.commit_sent_at,
+            finished_at: write.finished_at,
+        });
+        summarize_samples(&samples.collect::<Vec<_>>(), window, self.config.write_rate)
+    }
+
+    pub fn summarize_reads(&self, window: Range<Timestamp>) -> Summary {
+        summarize_samples(&self.reads, window, self.config.read_rate)
+    }
+
+    /// Returns the time from `event.start` to the first instant from `event.end` on that starts a second of reads with
+    /// 90% of the `baseline` window's rate and at most twice its p99, or `None` if the history has no such second.
+    pub fn measure_time_to_full_speed(&self, baseline: Range<Timestamp>, event: Range<Timestamp>) -> Option<Duration> {
+        let baseline = Some(self.summarize_reads(baseline)).filter(|baseline| baseline.count > 0)?;
+        let mut slow_counts = vec![0];
+        for read in &self.reads {
+            let is_slow =
+                measure_milliseconds(read.sent_at, read.finished_at) > FULL_SPEED_P99_FACTOR * baseline.p99_ms;
+            slow_counts.push(slow_counts[slow_counts.len() - 1] + usize::from(is_slow));
+        }
+        let is_at_full_speed = |start: &Timestamp| {
+            let indexes = find_indexes(&self.reads, &(*start..*start + SECOND));
+            let slow_count = slow_counts[indexes.end] - slow_counts[indexes.start];
+            indexes.len() as f64 >= FULL_SPEED_RATE_SHARE * baseline.rate && slow_count * 100 <= indexes.len()
+        };
+        let starts = std::iter::successors(Some(event.end), |start| Some(*start + FULL_SPEED_RESOLUTION));
+        let start = starts.take_while(|start| *start + SECOND <= self.stopped_at).find(is_at_full_speed)?;
+        Some(start.get_duration_since(event.start))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::TrafficConfig;
+
+    fn build_window(milliseconds: Range<i64>) -> Range<Timestamp> {
+        Timestamp(milliseconds.start * 1000)..Timestamp(milliseconds.end * 1000)
+    }
+
+    /// One read ends in each millisecond of 10 s for which `get_latency` returns microseconds.
+    fn build_history(get_latency: impl Fn(i64) -> Option<i64>) -> History {
+        let build_read = |millisecond: i64| {
+            let sent_at = Timestamp(millisecond * 1000 - get_latency(millisecond)?);
+            Some(ReadRecord { scheduled_at: sent_at, sent_at, finished_at: Timestamp(millisecond * 1000) })
+        };
+        History {
+            config: TrafficConfig { read_rate: 1000, ..Default::default() },
+            order_ids: 0..0,
+            started_at: Timestamp(0),
+            stopped_at: Timestamp(10_000_000),
+            writes: Vec::new(),
+            reads: (0..10_000).filter_map(build_read).collect(),
+            failures: Vec::new(),
+            counters: Default::default(),
+        }
+    }
+
+    #[test]
+    fn worst_second_includes_a_pause_that_spans_two_calendar_seconds() {
+        let history = build_history(|millisecond| (!(4_960..5_040).contains(&millisecond)).then_some(500));
+        let [control, event] = [0..4_000, 4_000..8_000].map(|window| history.summarize_reads(build_window(window)));
+        assert_eq!((control.worst_second_ratio, control.longest_pause_ms, control.p99_ms), (1.0, 1.0, 0.5));
+        assert_eq!((event.worst_second_ratio, event.longest_pause_ms), (0.92, 81.0));
+        assert_eq!(history.summarize_reads(build_window(9_500..12_000)).worst_second_count, 0);
+    }
+
+    #[test]
+    fn full_speed_needs_both_the_rate_and_the_latency() {
+        let measure_time = |history: History| {
+            history
+                .measure_time_to_full_speed(build_window(0..2_000), build_window(3_000..3_500))
+                .map(|d| d.as_millis())
+        };
+        assert_eq!(measure_time(build_history(|_| Some(500))), Some(500));
+        assert_eq!(measure_time(build_history(|time| (!(3_000..5_000).contains(&time)).then_some(500))), Some(1_900));
+        let slow_window = 3_000..6_000;
+        assert_eq!(
+            measure_time(build_history(|time| Some(500 + 600 * slow_window.contains(&time) as i64))),
+            Some(2_990)
+        );
+        assert_eq!(measure_time(build_history(|time| (time < 3_000).then_some(500))), None);
+    }
+}

@@ -1,0 +1,115 @@
+//! Compares a database with what the clients were told.
+
+use std::collections::{HashMap, HashSet};
+use std::pin::pin;
+
+use branchline_types::{Error, Result, Timestamp};
+use futures::TryStreamExt;
+use tokio_postgres::types::{FromSql, Type};
+use tokio_postgres::{Client, Row};
+
+use crate::orders::{Dataset, FIRST_WRITTEN_ORDER_ID, Order, Value};
+use crate::{History, Outcome, connect_client, convert_error};
+
+const MAX_REPORTED_VIOLATIONS: usize = 5;
+/// The order, its two lines and its shipment.
+const ROWS_PER_ORDER: usize = 4;
+
+/// The loaded orders do not count in the stock, and every written order does.
+const FIND_WRONG_STOCK_SQL: &str = "
+    SELECT item_id FROM (SELECT item_id, shipped_quantity FROM stock WHERE shipped_quantity <> 0) AS shipped
+    FULL JOIN (SELECT item_id, sum(quantity) FROM order_lines WHERE order_id >= $1 AND line_number = 1 GROUP BY 1)
+        AS ordered USING (item_id)
+    WHERE shipped_quantity IS DISTINCT FROM sum";
+
+#[derive(Debug)]
+pub struct Verification {
+    /// The history's orders that the database holds.
+    pub order_ids: HashSet<i64>,
+    /// Orders that had to be present.
+    pub required_count: u64,
+    /// Orders that had to be absent.
+    pub forbidden_count: u64,
+}
+
+impl<'a> FromSql<'a> for Value<'a> {
+    fn from_sql(column_type: &Type, raw: &'a [u8]) -> Result<Self, Box<dyn std::error::Error + Sync + Send>> {
+        Ok(if *column_type == Type::INT8 { Self::Integer(i64::from_sql(column_type, raw)?) } else { Self::Bytes(raw) })
+    }
+
+    fn from_sql_null(_: &Type) -> Result<Self, Box<dyn std::error::Error + Sync + Send>> {
+        Ok(Self::Null)
+    }
+
+    fn accepts(_: &Type) -> bool {
+        true
+    }
+}
+
+/// Returns the index of `row` among the order's rows, if it is one of them.
+fn match_row(order: &Order, row: &Row) -> Option<usize> {
+    let [first_line, second_line] = order.get_line_rows();
+    let is_equal =
+        |expected: &&[Value<'_>]| (0..row.len()).map(|index| row.get::<_, Value>(index)).eq(expected.iter().copied());
+    [&order.get_order_row()[..], &first_line, &second_line, &order.get_shipment_row()].iter().position(is_equal)
+}
+
+/// Returns how often each order has each of its rows. A row with a wrong value adds a violation.
+async fn count_rows(
+    client: &Client,
+    dataset: Dataset,
+    history: &History,
+    violations: &mut Vec<String>,
+) -> Result<HashMap<i64, [u32; ROWS_PER_ORDER]>, tokio_postgres::Error> {
+    let mut row_counts = HashMap::new();
+    for (table, id_column) in
+        [(Order::ORDER_COLUMNS, "id"), (Order::LINE_COLUMNS, "order_id"), (Order::SHIPMENT_COLUMNS, "order_id")]
+    {
+        let (table, columns) = table.trim_end_matches(')').split_once(" (").expect("a table and its columns");
+        let query = format!("SELECT {columns} FROM {table} WHERE {id_column} >= $1 AND {id_column} < $2");
+        let mut rows = pin!(client.query_raw(&query, [history.order_ids.start, history.order_ids.end]).await?);
+        while let Some(row) = rows.try_next().await? {
+            let order = dataset.build_order(row.try_get(0)?);
+            match match_row(&order, &row) {
+                Some(index) => row_counts.entry(order.id).or_insert([0; ROWS_PER_ORDER])[index] += 1,
+                None => violations.push(format!("order {} has a wrong row in {table}", order.id)),
+            }
+        }
+    }
+    Ok(row_counts)
+}
+
+/// Checks in one snapshot that `uri` holds every order acknowledged by `time`, none whose `COMMIT` was sent after it,
+/// none that aborted, and no partial one. `None` is the end of the history. A violation is a `Corruption` error.
+pub async fn verify_orders(uri: &str, history: &History, time: Option<Timestamp>) -> Result<Verification> {
+    let (client, mut violations) = (connect_client(uri).await?, Vec::new());
+    client.batch_execute("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY").await.map_err(convert_error)?;
+    let dataset = Dataset::read_from(&client).await?;
+    let mut row_counts = count_rows(&client, dataset, history, &mut violations).await.map_err(convert_error)?;
+    let mut verification = Verification { order_ids: HashSet::new(), required_count: 0, forbidden_count: 0 };
+    let time = time.unwrap_or(Timestamp(i64::MAX));
+    for write in &history.writes {
+        let is_required = write.outcome == Outcome::Committed && write.finished_at <= time;
+        let is_forbidden = write.outcome == Outcome::Aborted || write.commit_sent_at > time;
+        verification.required_count += u64::from(is_required);
+        verification.forbidden_count += u64::from(is_forbidden);
+        match row_counts.remove(&write.order_id) {
+            None if is_required => violations.push(format!("an acknowledged order is missing: {write:?}")),
+            None => {}
+            Some(_) if is_forbidden => violations.push(format!("a later or aborted order is present: {write:?}")),
+            Some([1, 1, 1, 1]) => drop(verification.order_ids.insert(write.order_id)),
+            Some(counts) => violations.push(format!("an order is partial, with row counts {counts:?}: {write:?}")),
+        }
+    }
+    violations.extend(row_counts.keys().map(|id| format!("order {id} is present and was never sent")));
+    let wrong_items = client.query(FIND_WRONG_STOCK_SQL, &[&FIRST_WRITTEN_ORDER_ID]).await.map_err(convert_error)?;
+    let describe_item = |row: &Row| format!("the stock of item {} differs from its order lines", row.get::<_, i64>(0));
+    violations.extend(wrong_items.iter().map(describe_item));
+    match violations.len() {
+        0 => Ok(verification),
+        count => {
+            violations.truncate(MAX_REPORTED_VIOLATIONS);
+            Err(Error::corruption(format!("verification found {count} violations:\n{}", violations.join("\n"))))
+        }
+    }
+}

@@ -1,0 +1,95 @@
+//! Runs the workload on stock PostgreSQL, and shows that its checks catch each kind of violation.
+
+use std::time::Duration;
+
+use branchline_runtime::{StockServer, StopMode};
+use branchline_types::{ErrorKind, Timestamp};
+use branchline_workload::*;
+
+async fn start_loaded_server() -> StockServer {
+    let server = StockServer::start_new(&[("fsync", "off")]).unwrap();
+    load_orders(&server.get_uri(), 20 << 20, |_| {}).await.unwrap();
+    server
+}
+
+async fn start_traffic(server: &StockServer, mode: ClientMode) -> Traffic {
+    let (write_rate, read_rate, check_freshness) = (1000, 1000, true);
+    let (writer_count, long_writer_count, reader_count) = (4, 1, 2);
+    let config =
+        TrafficConfig { write_rate, writer_count, mode, long_writer_count, read_rate, reader_count, check_freshness };
+    Traffic::start(&server.get_uri(), &server.get_uri(), &config).await.unwrap()
+}
+
+async fn wait_for_counters(traffic: &Traffic, is_reached: impl Fn(Counters) -> bool) {
+    let poll = async {
+        while !is_reached(traffic.get_counters()) {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(60), poll).await.unwrap();
+}
+
+async fn wait_for_progress(traffic: &Traffic) {
+    let start = traffic.get_counters();
+    wait_for_counters(traffic, |now| now.commit_count > start.commit_count + 200 && now.read_count > start.read_count)
+        .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn load_reaches_its_size_and_refuses_existing_tables() {
+    let server = start_loaded_server().await;
+    let size_sql = "select sum(pg_total_relation_size(relid)) / 2^20 from pg_stat_user_tables";
+    let megabytes: f64 = server.run_sql(size_sql).unwrap().parse().unwrap();
+    assert!((18.0..24.0).contains(&megabytes), "{megabytes}");
+    assert_eq!(load_orders(&server.get_uri(), 0, |_| {}).await.unwrap_err().kind, ErrorKind::Refused);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn clients_reconnect_after_a_restart_and_record_their_transaction_ids() {
+    let server = start_loaded_server().await;
+    for mode in [ClientMode::Pipelined, ClientMode::Statement] {
+        let traffic = start_traffic(&server, mode).await;
+        wait_for_progress(&traffic).await;
+        server.stop_server(StopMode::Immediate).unwrap();
+        server.start_server(&[("fsync", "off")]).unwrap();
+        wait_for_progress(&traffic).await;
+        let history = traffic.stop().await;
+        history.check_answers().unwrap();
+        assert!(history.counters.disconnect_count > 0);
+        let verification = verify_orders(&server.get_uri(), &history, None).await.unwrap();
+        assert_eq!(verification.required_count, history.counters.commit_count);
+        let write = history.writes[0];
+        let xid = server.run_sql(&format!("select xmin from orders where id = {}", write.order_id)).unwrap();
+        assert_eq!(write.xid, xid.parse().ok());
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn every_kind_of_violation_is_found() {
+    let server = start_loaded_server().await;
+    let traffic = start_traffic(&server, ClientMode::Pipelined).await;
+    wait_for_progress(&traffic).await;
+    let middle = Timestamp::now();
+    wait_for_progress(&traffic).await;
+    let history = traffic.stop().await;
+    let find_violations = async |time| verify_orders(&server.get_uri(), &history, time).await.unwrap_err().message;
+    assert!(find_violations(Some(middle)).await.contains("a later or aborted order is present"));
+
+    let id = history.writes[0].order_id;
+    for (sql, expected) in [
+        ("update stock set shipped_quantity = -1 where item_id = 7".to_owned(), "the stock of item 7 differs"),
+        (format!("update shipments set label = '' where order_id = {id}"), "a wrong row in shipments"),
+        (format!("delete from shipments where order_id = {id}"), "is partial"),
+        (format!("delete from orders where id = {id}; delete from order_lines where order_id = {id}"), "is missing"),
+    ] {
+        server.run_sql(&sql).unwrap();
+        let violations = find_violations(None).await;
+        assert!(violations.contains(expected), "{violations}");
+    }
+
+    server.run_sql("update stock set price_cents = 0").unwrap();
+    let traffic = start_traffic(&server, ClientMode::Pipelined).await;
+    wait_for_counters(&traffic, |counters| counters.wrong_answer_count > 100).await;
+    let history = traffic.stop().await;
+    assert!(history.check_answers().is_err() && history.counters.read_count == 0);
+}
