@@ -1,8 +1,10 @@
 //! Calls that compute agents serve. A call for a branch that the agent does not run returns `Unavailable`.
 
 use std::collections::BTreeMap;
+use std::path::PathBuf;
+use std::time::Duration;
 
-use branchline_types::{BranchId, LogPosition, Secret, Timestamp};
+use branchline_types::{BranchId, ComputeId, LogPosition, Secret, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use crate::define_call;
@@ -45,3 +47,85 @@ pub struct FenceRoute {
     pub min_version: u64,
 }
 define_call!(FenceRoute => ());
+
+/// Stops a compute that its branch's record no longer names, and waits briefly for it to give up the log. Returns true
+/// once it has, or if the agent does not run it. A clean shutdown that is in progress continues.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct StopCompute {
+    pub compute: ComputeId,
+}
+define_call!(StopCompute => bool);
+
+// A swap sends the following calls in this order.
+
+/// Returns an error unless `directory` holds a PostgreSQL build that the shim and the page servers' redo support.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct CheckInstallation {
+    pub directory: PathBuf,
+}
+define_call!(CheckInstallation => ());
+
+/// Tells whether the compute is a running primary whose postmaster responds.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ProbePrimary {
+    pub compute: ComputeId,
+}
+define_call!(ProbePrimary => bool);
+
+/// Returns `Refused` if the primary holds data that a replacement would not have.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct CheckLocalData {
+    pub compute: ComputeId,
+}
+define_call!(CheckLocalData => ());
+
+/// Makes the primary publish what its replacement starts from: hot set, statistics and free space maps.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct PublishServerState {
+    pub compute: ComputeId,
+}
+define_call!(PublishServerState => ());
+
+/// Waits briefly for a replacement to catch up, and reports its progress. An error other than `Unavailable` is final.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct GetStandbyStatus {
+    pub compute: ComputeId,
+}
+define_call!(GetStandbyStatus => StandbyStatus);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct StandbyStatus {
+    pub address: String,
+    pub pid: u32,
+    pub warming: WarmingProgress,
+    pub lag_bytes: u64,
+    /// How long replay took to reach the log's head during this call, or `None` if it did not.
+    pub catch_up_time: Option<Duration>,
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct WarmingProgress {
+    pub loaded_page_count: usize,
+    pub total_page_count: usize,
+    pub is_complete: bool,
+}
+
+/// The log crate's proof that a writer has stopped at a position.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct EncodedHandover(pub serde_json::Value);
+
+/// Ends the primary's writing for good. If `replacement` does not become the primary, the server restarts.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ReleaseWriter {
+    pub compute: ComputeId,
+    pub replacement: ComputeId,
+}
+define_call!(ReleaseWriter => EncodedHandover);
+
+/// Makes a replacement the primary, in the transaction that opens its epoch. Returns once it accepts writes.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct PromoteStandby {
+    pub compute: ComputeId,
+    pub handover: EncodedHandover,
+}
+define_call!(PromoteStandby => ());

@@ -1,0 +1,134 @@
+//! The agent's own SQL sessions, as the bootstrap superuser on the server's Unix socket.
+
+use std::fs::File;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use branchline_types::{Error, Result, Secret};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::UnixStream;
+use tokio::sync::Mutex;
+use tokio_postgres::error::SqlState;
+use tokio_postgres::types::Type;
+use tokio_postgres::{Client, NoTls};
+
+use crate::directory::get_socket_path;
+
+/// DROP DATABASE and CREATE DATABASE wait 5 s for other sessions of a database to end, so ours must be shorter.
+const SESSION_LIFETIME: Duration = Duration::from_secs(2);
+/// Users can drop either database, so each is tried in turn.
+const DATABASE_NAMES: [&str; 2] = ["postgres", "template1"];
+/// Overrides what users may have set for the server, the database or the role.
+const SESSION_OPTIONS: &str = "-c search_path=pg_catalog -c role=none -c statement_timeout=0 -c lock_timeout=0 \
+    -c transaction_timeout=0 -c idle_session_timeout=0 -c idle_in_transaction_session_timeout=0 \
+    -c default_transaction_read_only=off -c default_transaction_isolation=read\\ committed -c event_triggers=off \
+    -c log_statement=none -c log_min_duration_statement=-1";
+
+const APPLICATION_NAME: &str = "branchline agent";
+const SSL_REQUEST: [u8; 8] = [0, 0, 0, 8, 0x04, 0xD2, 0x16, 0x2F];
+
+pub fn convert_sql_error(error: tokio_postgres::Error) -> Error {
+    match error.as_db_error() {
+        Some(server_error) => Error::unavailable(format!("PostgreSQL refused the agent's request: {server_error}")),
+        None => Error::unavailable(format!("the agent's connection to PostgreSQL failed: {error}")),
+    }
+}
+
+pub struct AdminSessions {
+    socket_directory: File,
+    port: u16,
+    superuser: String,
+    shared_session: Mutex<Weak<Client>>,
+    /// A gateway has authenticated a client since the last `has_been_idle`.
+    has_new_client: AtomicBool,
+}
+
+impl AdminSessions {
+    pub fn new(socket_directory: File, port: u16, superuser: String) -> Self {
+        Self { socket_directory, port, superuser, shared_session: Mutex::default(), has_new_client: AtomicBool::new(false) }
+    }
+
+    async fn open_socket(&self) -> Result<UnixStream> {
+        Ok(UnixStream::connect(get_socket_path(&self.socket_directory, self.port)).await?)
+    }
+
+    /// Has the postmaster fork a backend that answers before it touches any lock or page. It has no timeout.
+    pub async fn probe_postmaster(&self) -> Result<()> {
+        let mut socket = self.open_socket().await?;
+        socket.write_all(&SSL_REQUEST).await?;
+        Ok(socket.read_u8().await.map(drop)?)
+    }
+
+    /// Opens a new session. Returns `None` if the database does not exist or allows no connections.
+    async fn connect_to_database(&self, database: &str) -> Result<Option<Client>> {
+        let mut config = tokio_postgres::Config::new();
+        config.user(&self.superuser).dbname(database).application_name(APPLICATION_NAME).options(SESSION_OPTIONS);
+        let absence_codes = [SqlState::UNDEFINED_DATABASE, SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE];
+        match config.connect_raw(self.open_socket().await?, NoTls).await {
+            Ok((client, connection)) => {
+                tokio::spawn(connection);
+                Ok(Some(client))
+            }
+            Err(error) if error.code().is_some_and(|code| absence_codes.contains(code)) => Ok(None),
+            Err(error) => Err(convert_sql_error(error)),
+        }
+    }
+
+    pub async fn open_session(&self) -> Result<Client> {
+        for database in DATABASE_NAMES {
+            if let Some(session) = self.connect_to_database(database).await? {
+                return Ok(session);
+            }
+        }
+        Err(Error::unavailable(format!("none of the databases {DATABASE_NAMES:?} accepts connections")))
+    }
+
+    /// Returns a session that concurrent callers share, so each request must be a whole, short transaction.
+    async fn get_shared_session(&self) -> Result<Arc<Client>> {
+        let mut shared_session = self.shared_session.lock().await;
+        if let Some(session) = shared_session.upgrade().filter(|session| !session.is_closed()) {
+            return Ok(session);
+        }
+        let session = Arc::new(self.open_session().await?);
+        *shared_session = Arc::downgrade(&session);
+        let retained = session.clone();
+        tokio::spawn(async move {
+            tokio::time::sleep(SESSION_LIFETIME).await;
+            drop(retained);
+        });
+        Ok(session)
+    }
+
+    /// Uses a session of its own, so that slow statements do not delay clients' authentication.
+    pub async fn execute_statements(&self, statements: &str) -> Result<()> {
+        self.open_session().await?.batch_execute(statements).await.map_err(convert_sql_error)
+    }
+
+    /// Tells whether no client is connected, and none has connected through a gateway since the last call.
+    pub async fn has_been_idle(&self) -> Result<bool> {
+        if self.has_new_client.swap(false, Ordering::Relaxed) {
+            return Ok(false);
+        }
+        let query = "SELECT FROM pg_stat_get_activity(NULL) WHERE client_addr IS NOT NULL LIMIT 1";
+        Ok(self.get_shared_session().await?.query_typed(query, &[]).await.map_err(convert_sql_error)?.is_empty())
+    }
+
+    /// Returns `None` for an absent role, and for one without a current SCRAM verifier.
+    pub async fn get_role_verifier(&self, role: &str) -> Result<Option<Secret>> {
+        self.has_new_client.store(true, Ordering::Relaxed);
+        let query = "SELECT rolpassword FROM pg_authid WHERE rolname = $1 \
+            AND starts_with(rolpassword, 'SCRAM-SHA-256$') AND coalesce(rolvaliduntil >= now(), true)";
+        let session = self.get_shared_session().await?;
+        let rows = session.query_typed(query, &[(&role, Type::NAME)]).await.map_err(convert_sql_error)?;
+        Ok(rows.first().map(|row| Secret::new(row.get::<_, String>(0))))
+    }
+
+    /// Inserts an abort record with the current time into the WAL, and returns once the log has committed it.
+    pub async fn write_abort_record(&self) -> Result<()> {
+        // PostgreSQL does not flush abort records. A flushed logical message is the shortest record that follows one.
+        let statements = "BEGIN; SELECT pg_current_xact_id(); ROLLBACK; \
+            SELECT pg_logical_emit_message(false, 'branchline.barrier', '', true)";
+        self.get_shared_session().await?.batch_execute(statements).await.map_err(convert_sql_error)
+    }
+}

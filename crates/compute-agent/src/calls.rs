@@ -1,0 +1,66 @@
+//! Handlers of the control calls.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::Router;
+use branchline_rpc::RpcRouter;
+use branchline_rpc::calls::agent::*;
+use branchline_types::Error;
+use tokio::time::timeout;
+
+use crate::agent::Agent;
+use crate::compute::{Assignment, STOP_POLL_INTERVAL, StandbyRequest};
+use crate::{initialize, settings};
+
+const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
+
+pub fn build_routes(agent: &Arc<Agent>) -> Router {
+    RpcRouter::new(agent.clone())
+        .add_handler(|agent, InitializeBranch { branch }| async move {
+            initialize::initialize_branch(&agent, branch).await
+        })
+        .add_handler(|agent, ValidateSettings { settings }| async move {
+            settings::validate_settings(&agent, &settings).await
+        })
+        .add_handler(|agent, WriteTimeBarrier { branch, time }| async move {
+            agent.get_primary(branch).await?.write_time_barrier(time).await
+        })
+        .add_handler(|agent, GetRoleVerifier { branch, role }| async move {
+            agent.get_primary(branch).await?.server.admin.get_role_verifier(&role).await
+        })
+        .add_handler(|agent, FenceRoute { branch, endpoint, min_version }| async move {
+            agent.get_primary(branch).await?.server.shared.set_min_route_version(&endpoint, min_version)
+        })
+        .add_handler(|agent, StopCompute { compute }| async move {
+            let Ok(compute) = agent.find_compute(compute) else { return Ok(true) };
+            compute.set_assignment(Assignment::Superseded);
+            Ok(timeout(STOP_POLL_INTERVAL, compute.wait_until_stopped()).await.is_ok())
+        })
+        .add_handler(|agent, CheckInstallation { directory }| async move {
+            agent.open_installation(&directory).await.map(drop)
+        })
+        .add_handler(|agent, ProbePrimary { compute }| async move {
+            let Ok(primary) = agent.find_compute(compute).and_then(|compute| compute.get_primary()) else { return Ok(false) };
+            Ok(timeout(PROBE_TIMEOUT, primary.server.admin.probe_postmaster()).await == Ok(Ok(())))
+        })
+        .add_handler(|agent, CheckLocalData { compute }| async move {
+            agent.find_compute(compute)?.get_primary()?.check_local_data().await
+        })
+        .add_handler(|agent, PublishServerState { compute }| async move {
+            let compute = agent.find_compute(compute)?;
+            compute.get_primary()?.publish_state(&agent, compute.branch).await
+        })
+        .add_handler(|agent, GetStandbyStatus { compute }| async move {
+            agent.find_compute(compute)?.call_standby(StandbyRequest::GetStatus).await
+        })
+        .add_handler(|agent, ReleaseWriter { compute, replacement }| async move {
+            let handover = agent.find_compute(compute)?.release_writer(replacement).await?;
+            Ok(EncodedHandover(serde_json::to_value(handover).expect("a handover serializes as JSON")))
+        })
+        .add_handler(|agent, PromoteStandby { compute, handover }| async move {
+            let handover = serde_json::from_value(handover.0).map_err(Error::invalid_input)?;
+            agent.find_compute(compute)?.call_standby(|reply| StandbyRequest::Promote(handover, reply)).await
+        })
+        .into_routes(&agent.context.cluster_secret)
+}

@@ -1,0 +1,248 @@
+//! Supervision of one assignment: a sequence of PostgreSQL servers, until the assignment ends.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use branchline_log::Handover;
+use branchline_metadata::records::{ComputeRecord, ComputeSpec, ComputeState, ComputeStatusRecord};
+use branchline_rpc::calls::agent::{StandbyStatus, StopCompute};
+use branchline_types::{BranchId, ComputeId, Error, Result};
+use tokio::sync::{mpsc, oneshot, watch};
+use tokio::time::{sleep, timeout};
+
+use crate::agent::Agent;
+use crate::monitor::monitor_primary;
+use crate::primary::Primary;
+use crate::standby::Standby;
+use crate::status::StatusPublisher;
+
+const MIN_RETRY_DELAY: Duration = Duration::from_millis(50);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(5);
+/// A server that crashes sooner than this after its start is restarted with a growing delay.
+const MIN_STABLE_UPTIME: Duration = Duration::from_secs(5);
+const STATUS_DELETION_TIMEOUT: Duration = Duration::from_secs(5);
+/// How long `StopCompute` waits. A predecessor's agent that takes twice as long to reply counts as failed.
+pub const STOP_POLL_INTERVAL: Duration = Duration::from_millis(150);
+/// How long a released server waits for its replacement to become the primary, before it restarts.
+const HANDOVER_TIMEOUT: Duration = Duration::from_secs(5);
+/// How long a replaced server's backends stay open, so that gateways move their clients before they see them close.
+const REPLACED_SERVER_LIFETIME: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Assignment {
+    Primary { replacement: Option<ComputeId> },
+    Standby,
+    /// Final. No successor is waiting, so the server shuts down cleanly.
+    Stopped,
+    /// Final. Another compute is the primary, so the server gives up the log at once.
+    Superseded,
+}
+
+impl Assignment {
+    pub fn from_record(record: Option<&ComputeRecord>, id: ComputeId) -> Self {
+        let Some(record) = record else { return Self::Stopped };
+        match record.replacement.as_ref().map(|replacement| replacement.spec.id) {
+            replacement if record.primary.id == id => Self::Primary { replacement },
+            replacement if replacement == Some(id) => Self::Standby,
+            _ => Self::Superseded,
+        }
+    }
+
+    fn is_final(self) -> bool {
+        matches!(self, Self::Stopped | Self::Superseded)
+    }
+}
+
+/// The supervisor owns the standby, and serves these in turn.
+pub enum StandbyRequest {
+    GetStatus(oneshot::Sender<Result<StandbyStatus>>),
+    Promote(Handover, oneshot::Sender<Result<()>>),
+}
+
+pub struct Compute {
+    pub branch: BranchId,
+    pub spec: ComputeSpec,
+    assignment: watch::Sender<Assignment>,
+    /// Set while the server accepts clients.
+    primary: watch::Sender<Option<Arc<Primary>>>,
+    standby_requests: mpsc::Sender<StandbyRequest>,
+    /// The replacement to which the current primary has released the log.
+    released_to: watch::Sender<Option<ComputeId>>,
+    has_stopped: watch::Sender<bool>,
+}
+
+impl Compute {
+    /// The receiver is for `supervise_servers`.
+    pub fn new(branch: BranchId, spec: ComputeSpec, assignment: Assignment) -> (Self, mpsc::Receiver<StandbyRequest>) {
+        let (standby_requests, receiver) = mpsc::channel(1);
+        let (primary, released_to, has_stopped) = Default::default();
+        let assignment = watch::Sender::new(assignment);
+        (Self { branch, spec, assignment, primary, standby_requests, released_to, has_stopped }, receiver)
+    }
+
+    pub fn set_assignment(&self, assignment: Assignment) {
+        self.assignment
+            .send_if_modified(|current| !current.is_final() && std::mem::replace(current, assignment) != assignment);
+    }
+
+    async fn wait_for_assignment(&self, is_expected: impl Fn(Assignment) -> bool) -> Assignment {
+        *self.assignment.subscribe().wait_for(|current| is_expected(*current)).await.expect("self is the sender")
+    }
+
+    pub fn get_primary(&self) -> Result<Arc<Primary>> {
+        self.primary.borrow().clone().ok_or_else(|| Error::unavailable("the server is not running"))
+    }
+
+    pub async fn wait_for_primary(&self) -> Arc<Primary> {
+        let mut primary = self.primary.subscribe();
+        let primary = primary.wait_for(Option::is_some).await.expect("self is the sender");
+        primary.clone().expect("the predicate held")
+    }
+
+    /// Returns once the compute has given up the log, or has failed to.
+    pub async fn wait_until_stopped(&self) {
+        self.has_stopped.subscribe().wait_for(|has_stopped| *has_stopped).await.expect("self is the sender");
+    }
+
+    pub async fn call_standby<T>(&self, build_request: impl FnOnce(oneshot::Sender<Result<T>>) -> StandbyRequest) -> Result<T> {
+        let (reply, result) = oneshot::channel();
+        self.standby_requests.send(build_request(reply)).await.ok();
+        result.await.map_err(|_| Error::fenced(format!("compute {} is not a standby", self.spec.id)))?
+    }
+
+    pub async fn release_writer(&self, replacement: ComputeId) -> Result<Handover> {
+        let primary = self.get_primary()?;
+        if *self.assignment.borrow() != (Assignment::Primary { replacement: Some(replacement) }) {
+            return Err(Error::fenced(format!("compute {replacement} is not the replacement of this server")));
+        }
+        self.released_to.send_replace(Some(replacement));
+        primary.writer.release_log().await
+    }
+
+    pub async fn supervise_servers(&self, agent: &Agent, standby_requests: mpsc::Receiver<StandbyRequest>) {
+        let (branch, id, node) = (self.branch, self.spec.id, self.spec.node.clone());
+        let initial_status = ComputeStatusRecord { branch, id, node, state: ComputeState::Starting, idle_since: None };
+        let status = StatusPublisher::start(agent.context.metadata.clone(), initial_status);
+        if let Some(primary) = self.run_standby(agent, standby_requests).await {
+            self.run_primary(agent, primary, &status).await;
+        }
+        let (mut retry_delay, mut is_retry) = (Duration::ZERO, false);
+        loop {
+            let start_time = Instant::now();
+            let start = async {
+                if !retry_delay.is_zero() {
+                    sleep(retry_delay).await;
+                }
+                self.wait_for_assignment(|assignment| assignment != Assignment::Standby).await;
+                self.stop_predecessors(agent).await?;
+                Primary::start(agent, self, is_retry).await
+            };
+            let started = tokio::select! {
+                biased;
+                _ = self.wait_for_assignment(Assignment::is_final) => break,
+                started = start => started,
+            };
+            is_retry = started.is_err();
+            match started {
+                Ok(primary) => {
+                    agent.metrics.start_seconds.observe(start_time.elapsed().saturating_sub(retry_delay).as_secs_f64());
+                    self.run_primary(agent, primary, &status).await;
+                }
+                Err(error) => {
+                    agent.metrics.server_failures.inc();
+                    tracing::warn!(%error, "the server failed to start");
+                    status.set_state(ComputeState::Failed { message: error.message });
+                }
+            }
+            let was_stable = start_time.elapsed() > retry_delay + MIN_STABLE_UPTIME;
+            retry_delay =
+                if was_stable { Duration::ZERO } else { (retry_delay * 2).clamp(MIN_RETRY_DELAY, MAX_RETRY_DELAY) };
+        }
+        self.has_stopped.send_replace(true);
+        timeout(STATUS_DELETION_TIMEOUT, status.delete_status()).await.ok();
+    }
+
+    /// Lets the branch's previous servers give up the log. Taking over at once is safe too, but it waits out their lease
+    /// and interrupts a clean shutdown, which loses unlogged tables.
+    async fn stop_predecessors(&self, agent: &Agent) -> Result<()> {
+        let metadata = &agent.context.metadata;
+        for status in metadata.list_records::<ComputeStatusRecord>(&self.branch).await? {
+            let node = agent.routes.nodes.get_record(&status.node);
+            let Some(node) = node.filter(|node| node.is_reachable && status.id != self.spec.id) else { continue };
+            // A compute was assigned before it had a status, and is never assigned again once a record omits it.
+            let record = metadata.get_record::<ComputeRecord>(&self.branch).await?;
+            if Assignment::from_record(record.as_deref(), status.id) == Assignment::Superseded {
+                let (rpc, request) = (&agent.context.rpc, StopCompute { compute: status.id });
+                while rpc.send_call(&node.control_address, &request, STOP_POLL_INTERVAL * 2).await == Ok(false) {}
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the promoted server, or `None` once this compute is not a standby. A failed standby is not restarted,
+    /// because gateways have prepared backends on it: its error ends the swap.
+    async fn run_standby(&self, agent: &Agent, mut requests: mpsc::Receiver<StandbyRequest>) -> Option<Primary> {
+        let wait_for_end = || self.wait_for_assignment(|assignment| assignment != Assignment::Standby);
+        let mut standby = tokio::select! {
+            biased;
+            _ = wait_for_end() => return None,
+            started = Standby::start(agent, self) => started,
+        };
+        loop {
+            let wait_for_failure = async {
+                match &standby {
+                    Ok(standby) => standby.wait_for_failure().await,
+                    Err(_) => std::future::pending().await,
+                }
+            };
+            let request = tokio::select! {
+                _ = wait_for_end() => return None,
+                error = wait_for_failure => Err(error),
+                Some(request) = requests.recv() => Ok(request),
+            };
+            let convert_failure = |error: &Error| Error::internal(format!("the replacement server failed: {error}"));
+            match (request, &standby) {
+                (Err(error), _) => standby = Err(error),
+                (Ok(StandbyRequest::GetStatus(reply)), Ok(standby)) => drop(reply.send(standby.measure_status(agent, self).await)),
+                (Ok(StandbyRequest::GetStatus(reply)), Err(error)) => drop(reply.send(Err(convert_failure(error)))),
+                (Ok(StandbyRequest::Promote(handover, reply)), _) => {
+                    let result = async { standby?.promote_server(agent, self, handover).await }.await;
+                    reply.send(result.as_ref().map(drop).map_err(convert_failure)).ok();
+                    return result.ok();
+                }
+            }
+        }
+    }
+
+    /// Returns once the server has stopped, for any reason.
+    async fn run_primary(&self, agent: &Agent, primary: Primary, status: &StatusPublisher) {
+        let (primary, mut released_to) = (Arc::new(primary), self.released_to.subscribe());
+        tracing::info!(address = primary.server.address, pid = primary.server.postmaster.get_pid(), "the server is running");
+        self.primary.send_replace(Some(primary.clone()));
+        let mut is_clean_stop = false;
+        tokio::select! {
+            biased;
+            _ = released_to.wait_for(Option::is_some) => {}
+            assignment = self.wait_for_assignment(Assignment::is_final) => is_clean_stop = assignment == Assignment::Stopped,
+            error = monitor_primary(agent, self.branch, &primary, status) => {
+                tracing::warn!(%error, "the server failed");
+                agent.metrics.server_failures.inc();
+            }
+        }
+        self.primary.send_replace(None);
+        if let replacement @ Some(_) = self.released_to.send_replace(None) {
+            let wait_for_outcome = self.wait_for_assignment(|current| current != Assignment::Primary { replacement });
+            if timeout(HANDOVER_TIMEOUT, wait_for_outcome).await == Ok(Assignment::Superseded) {
+                self.has_stopped.send_replace(true);
+                sleep(REPLACED_SERVER_LIFETIME).await;
+                return primary.server.postmaster.terminate_processes().await;
+            }
+        }
+        status.set_state(ComputeState::Starting);
+        status.set_idle_since(None);
+        if is_clean_stop && let Err(error) = primary.shut_down_cleanly(agent, self.branch).await {
+            tracing::warn!(%error, "the server did not shut down cleanly");
+        }
+        primary.stop_server().await;
+    }
+}

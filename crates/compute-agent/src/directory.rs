@@ -1,0 +1,199 @@
+//! A server's local files.
+//!
+//! ```text
+//! SERVER/data    PostgreSQL's data directory
+//! SERVER/shim    shared memory, page cache and the shim library
+//! SERVER/socket  the Unix socket, which only the agent and the PostgreSQL user can reach
+//! ```
+
+use std::fs::{DirBuilder, File};
+use std::io::{ErrorKind, Read, Write};
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::{DirBuilderExt, FileExt};
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use branchline_compute_shared::SHARED_DIRECTORY_NAME;
+use branchline_page_protocol::ClusterState;
+use branchline_postgres_format::{CONTROL_FILE_PATH, ControlFile, RelationPath, SparseFile};
+use branchline_runtime::{run_command, transfer_to_postgres_user};
+use branchline_types::{Lsn, Result, ResultExt};
+use rustix::fs::{Mode, OFlags, ResolveFlags, openat2};
+use walkdir::WalkDir;
+
+use crate::postmaster::confine_command;
+
+/// The socket directory, relative to the data directory.
+pub const SOCKET_DIRECTORY: &str = "../socket";
+
+/// Directories that PostgreSQL expects `initdb` to have made.
+const DATA_SUBDIRECTORIES: [&str; 20] = [
+    "base",
+    "global",
+    "pg_commit_ts",
+    "pg_dynshmem",
+    "pg_logical/mappings",
+    "pg_logical/snapshots",
+    "pg_multixact/members",
+    "pg_multixact/offsets",
+    "pg_notify",
+    "pg_replslot",
+    "pg_serial",
+    "pg_snapshots",
+    "pg_stat",
+    "pg_stat_tmp",
+    "pg_subtrans",
+    "pg_tblspc",
+    "pg_twophase",
+    "pg_wal/archive_status",
+    "pg_wal/summaries",
+    "pg_xact",
+];
+
+/// Leaves `path` as an empty directory.
+pub fn reset_directory(path: &Path) -> Result<()> {
+    match std::fs::remove_dir_all(path) {
+        Err(error) if error.kind() != ErrorKind::NotFound => Err(error),
+        _ => create_private_directory(path),
+    }
+    .add_context(|| format!("resetting {}", path.display()))
+}
+
+fn create_private_directory(path: &Path) -> std::io::Result<()> {
+    DirBuilder::new().recursive(true).mode(0o700).create(path)
+}
+
+/// Returns the address of the socket for `port`. It leads through the open directory, whose path may exceed `sun_path`.
+pub fn get_socket_path(socket_directory: &File, port: u16) -> String {
+    format!("/proc/self/fd/{}/.s.PGSQL.{port}", socket_directory.as_raw_fd())
+}
+
+/// Returns the path, relative to the data directory, of the current timeline's segment that contains `lsn`.
+pub fn format_segment_path(control: &ControlFile, lsn: Lsn) -> String {
+    format!("pg_wal/{}", control.segment_size.format_file_name(control.checkpoint.timeline, lsn))
+}
+
+/// Deleted in the background on drop.
+pub struct ServerDirectory {
+    path: PathBuf,
+    handle: File,
+}
+
+impl ServerDirectory {
+    /// Creates a new directory under `parent`, with an empty data directory.
+    pub fn create(parent: &Path) -> Result<Self> {
+        let path = tempfile::Builder::new().prefix("server-").tempdir_in(parent)?.keep();
+        let directory = Self { handle: File::open(&path)?, path };
+        create_private_directory(&directory.get_data_path())?;
+        create_private_directory(&directory.get_data_path().join(SOCKET_DIRECTORY))?;
+        Ok(directory)
+    }
+
+    pub fn get_data_path(&self) -> PathBuf {
+        self.path.join("data")
+    }
+
+    pub fn get_shared_path(&self) -> PathBuf {
+        self.path.join(SHARED_DIRECTORY_NAME)
+    }
+
+    pub fn transfer_ownership(&self) -> Result<()> {
+        transfer_to_postgres_user(&self.path)
+    }
+
+    /// Follows no symbolic link: the agent may be root, and the PostgreSQL user can replace any file here.
+    fn open_path(&self, relative_path: &str, flags: OFlags) -> Result<File> {
+        let mode = if flags.contains(OFlags::CREATE) { Mode::RUSR | Mode::WUSR } else { Mode::empty() };
+        let (flags, resolution) = (flags | OFlags::CLOEXEC, ResolveFlags::BENEATH | ResolveFlags::NO_SYMLINKS);
+        let file = openat2(&self.handle, format!("data/{relative_path}"), flags, mode, resolution);
+        file.map(File::from).map_err(std::io::Error::from).add_context(|| format!("opening {relative_path}"))
+    }
+
+    pub fn open_socket_directory(&self) -> Result<File> {
+        self.open_path(SOCKET_DIRECTORY, OFlags::DIRECTORY)
+    }
+
+    /// Like the functions below, it takes a path relative to the data directory.
+    pub fn open_file(&self, relative_path: &str) -> Result<File> {
+        self.open_path(relative_path, OFlags::RDONLY)
+    }
+
+    pub fn read_file(&self, relative_path: &str) -> Result<Vec<u8>> {
+        let mut contents = Vec::new();
+        self.open_file(relative_path)?.read_to_end(&mut contents)?;
+        Ok(contents)
+    }
+
+    pub fn read_control_file(&self) -> Result<ControlFile> {
+        ControlFile::parse(&self.read_file(CONTROL_FILE_PATH)?)
+    }
+
+    /// Returns a stopped server's WAL from `start_lsn` to the end of its last consecutive segment.
+    pub fn read_wal(&self, control: &ControlFile, start_lsn: Lsn) -> Result<Vec<u8>> {
+        let first_segment_lsn = control.segment_size.get_segment_start(start_lsn);
+        let mut wal = self.read_file(&format_segment_path(control, start_lsn))?;
+        while let Ok(mut segment) = self.open_file(&format_segment_path(control, first_segment_lsn + wal.len() as u64)) {
+            segment.read_to_end(&mut wal)?;
+        }
+        Ok(wal.split_off((start_lsn - first_segment_lsn) as usize))
+    }
+
+    /// Runs one of PostgreSQL's programs to completion in the data directory, without the shim.
+    pub fn run_program(&self, mut command: Command) -> Result<()> {
+        self.transfer_ownership()?;
+        confine_command(&mut command, &self.get_data_path())?;
+        run_command(&mut command).map(drop)
+    }
+
+    /// An existing file is truncated, and keeps its owner.
+    pub fn create_file(&self, relative_path: &str) -> Result<File> {
+        self.open_path(relative_path, OFlags::WRONLY | OFlags::CREATE | OFlags::TRUNC)
+    }
+
+    pub fn write_file(&self, relative_path: &str, contents: &[u8]) -> Result<()> {
+        Ok(self.create_file(relative_path)?.write_all(contents)?)
+    }
+
+    /// Writes everything but relation files, SLRU segments and the configuration.
+    pub fn write_start_files(&self, state: &ClusterState, start_files: &[SparseFile]) -> Result<()> {
+        let parents = state.files.iter().filter_map(|file| Some(file.path.rsplit_once('/')?.0));
+        for subdirectory in DATA_SUBDIRECTORIES.into_iter().chain(parents).chain(state.tablespace_directories.iter().map(String::as_str)) {
+            create_private_directory(&self.get_data_path().join(subdirectory))?;
+        }
+        state.files.iter().try_for_each(|file| self.write_file(&file.path, &file.contents))?;
+        for start_file in start_files {
+            let file = self.create_file(&start_file.path)?;
+            file.set_len(start_file.length)?;
+            start_file.extents.iter().try_for_each(|(offset, bytes)| file.write_all_at(bytes, *offset))?;
+        }
+        Ok(())
+    }
+
+    /// Omits temporary relations, and files that a running server deletes during the listing.
+    pub fn list_relation_files(&self) -> Result<Vec<RelationPath>> {
+        let (data_path, mut paths) = (self.get_data_path(), Vec::new());
+        for entry in WalkDir::new(&data_path) {
+            match entry.map_err(std::io::Error::from) {
+                Ok(entry) => {
+                    let relative_path = entry.path().strip_prefix(&data_path).expect("the walk starts there");
+                    paths.extend(RelationPath::parse(relative_path.as_os_str().as_encoded_bytes()));
+                }
+                Err(error) if error.kind() == ErrorKind::NotFound => {}
+                Err(error) => return Err(error.into()),
+            }
+        }
+        Ok(paths)
+    }
+}
+
+impl Drop for ServerDirectory {
+    fn drop(&mut self) {
+        let path = std::mem::take(&mut self.path);
+        tokio::task::spawn_blocking(move || {
+            // The agent's next start deletes whatever remains.
+            if let Err(error) = std::fs::remove_dir_all(&path) {
+                tracing::warn!(path = %path.display(), %error, "a server's directory was not deleted");
+            }
+        });
+    }
+}

@@ -1,0 +1,82 @@
+//! Loads a hot set into a new server's page cache.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Instant;
+
+use branchline_compute_shared::SharedServer;
+use branchline_node::NodeContext;
+use branchline_rpc::calls::agent::WarmingProgress;
+use branchline_types::{BranchId, Lsn, Result};
+use tokio::sync::watch;
+use tokio_util::task::AbortOnDropHandle;
+use tracing::Instrument;
+
+use super::catalog::load_hot_set;
+use crate::agent::Agent;
+use crate::run_blocking;
+
+/// Each thread keeps requests in flight to all shards.
+const LOADER_THREAD_COUNT: usize = 4;
+const CHUNK_PAGE_COUNT: usize = 2048;
+
+/// Its threads end when the shared server is closed.
+pub struct Warmer {
+    progress: watch::Sender<WarmingProgress>,
+    _task: AbortOnDropHandle<()>,
+}
+
+impl Warmer {
+    pub fn start(agent: &Agent, branch: BranchId, lsn: Lsn, server: Arc<SharedServer>, is_compressed: bool) -> Self {
+        let progress = watch::Sender::new(WarmingProgress::default());
+        let (task_progress, context, warmed_pages) = (progress.clone(), agent.context.clone(), agent.metrics.warmed_pages.clone());
+        let task = async move {
+            let start_time = Instant::now();
+            // A cold cache is slow but correct.
+            match warm_cache(&context, branch, lsn, server, is_compressed, &task_progress).await {
+                Ok(page_count) => {
+                    tracing::info!(page_count, time = ?start_time.elapsed(), "warmed the page cache");
+                    warmed_pages.inc_by(page_count as u64);
+                }
+                Err(error) => tracing::warn!(%error, "the page cache was not warmed"),
+            }
+            task_progress.send_modify(|progress| progress.is_complete = true);
+        };
+        Self { progress, _task: AbortOnDropHandle::new(tokio::spawn(task.in_current_span())) }
+    }
+
+    pub fn get_progress(&self) -> WarmingProgress {
+        *self.progress.borrow()
+    }
+
+    pub async fn wait_until_complete(&self) {
+        self.progress.subscribe().wait_for(|progress| progress.is_complete).await.expect("self is the sender");
+    }
+}
+
+async fn warm_cache(
+    context: &NodeContext,
+    branch: BranchId,
+    lsn: Lsn,
+    server: Arc<SharedServer>,
+    is_compressed: bool,
+    progress: &watch::Sender<WarmingProgress>,
+) -> Result<usize> {
+    let mut keys = load_hot_set(context, branch, lsn).await?;
+    keys.truncate(server.get_statistics().capacity_pages as usize);
+    progress.send_modify(|progress| progress.total_page_count = keys.len());
+    let (keys, next_chunk_index) = (Arc::new(keys), Arc::new(AtomicUsize::new(0)));
+    let loaders = (0..LOADER_THREAD_COUNT).map(|_| {
+        let (server, keys, next_chunk_index, progress) = (server.clone(), keys.clone(), next_chunk_index.clone(), progress.clone());
+        run_blocking(move || {
+            let mut loader = server.create_page_loader(is_compressed);
+            while let Some(chunk) = keys.chunks(CHUNK_PAGE_COUNT).nth(next_chunk_index.fetch_add(1, Ordering::Relaxed)) {
+                loader.load_pages(chunk)?;
+                progress.send_modify(|progress| progress.loaded_page_count += chunk.len());
+            }
+            Ok(())
+        })
+    });
+    futures::future::try_join_all(loaders).await?;
+    Ok(keys.len())
+}

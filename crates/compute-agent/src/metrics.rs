@@ -1,0 +1,30 @@
+//! Prometheus metrics, summed over a host's servers.
+
+use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
+use prometheus_client::registry::Registry;
+
+pub struct Metrics {
+    pub start_seconds: Histogram,
+    pub server_failures: Counter,
+    pub published_hot_pages: Counter,
+    pub warmed_pages: Counter,
+}
+
+impl Metrics {
+    pub fn register(registry: &mut Registry) -> Self {
+        let start_seconds = Histogram::new(exponential_buckets(0.025, 2.0, 10));
+        registry.register("branchline_server_start_seconds", "Time to start a primary", start_seconds.clone());
+        let mut register_counter = |name, help| {
+            let counter = Counter::default();
+            registry.register(name, help, counter.clone());
+            counter
+        };
+        Self {
+            start_seconds,
+            server_failures: register_counter("branchline_server_failures", "Crashes and failed starts of primaries"),
+            published_hot_pages: register_counter("branchline_published_hot_pages", "Pages in published hot sets"),
+            warmed_pages: register_counter("branchline_warmed_pages", "Pages loaded from hot sets"),
+        }
+    }
+}

@@ -1,0 +1,77 @@
+//! Background observation of a running primary.
+
+use std::time::Duration;
+
+use branchline_metadata::records::{ComputeState, DatabaseRecord};
+use branchline_types::{BranchId, Error, Timestamp};
+use rustix::process::Signal;
+use tokio::time::{sleep, timeout};
+
+use crate::agent::Agent;
+use crate::primary::Primary;
+use crate::server::Server;
+use crate::status::StatusPublisher;
+use crate::{hot_set, settings};
+
+const PROBE_INTERVAL: Duration = Duration::from_secs(5);
+/// A postmaster only forks, so a loaded host or slow storage does not delay it this long.
+const HANG_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// Publishes the server's state and hot sets, and applies setting changes. It returns when the server fails.
+pub async fn monitor_primary(agent: &Agent, branch: BranchId, primary: &Primary, status: &StatusPublisher) -> Error {
+    let server = &primary.server;
+    let run_tasks = async {
+        tokio::join!(
+            report_state(server, status),
+            report_idleness(server, status),
+            follow_settings(agent, branch, server),
+            hot_set::publish_hot_sets(agent, branch, primary),
+        );
+        std::future::pending().await
+    };
+    tokio::select! {
+        error = primary.wait_for_failure() => error,
+        error = wait_for_hang(server) => error,
+        error = run_tasks => error,
+    }
+}
+
+async fn report_state(server: &Server, status: &StatusPublisher) {
+    let (address, pid) = (&server.address, server.postmaster.get_pid());
+    let is_warm = server.warmer.get_progress().is_complete;
+    status.set_state(ComputeState::Running { address: address.clone(), pid, is_warm });
+    server.warmer.wait_until_complete().await;
+    status.set_state(ComputeState::Running { address: address.clone(), pid, is_warm: true });
+}
+
+async fn report_idleness(server: &Server, status: &StatusPublisher) {
+    let mut idle_since = None;
+    loop {
+        sleep(PROBE_INTERVAL).await;
+        let is_idle = server.admin.has_been_idle().await.unwrap_or(false);
+        idle_since = is_idle.then(|| idle_since.unwrap_or_else(Timestamp::now));
+        status.set_idle_since(idle_since);
+    }
+}
+
+async fn wait_for_hang(server: &Server) -> Error {
+    loop {
+        sleep(PROBE_INTERVAL).await;
+        if timeout(HANG_TIMEOUT, server.admin.probe_postmaster()).await.is_err() {
+            return Error::unavailable(format!("the postmaster did not answer a connection in {HANG_TIMEOUT:?}"));
+        }
+    }
+}
+
+/// A setting that needs a restart takes effect at the next start or swap.
+async fn follow_settings(agent: &Agent, branch: BranchId, server: &Server) {
+    let mut current = server.user_settings.clone();
+    loop {
+        let get_changed = |record: &DatabaseRecord| (record.settings != current).then(|| record.settings.clone());
+        current = agent.databases.wait_until(|cache| get_changed(&*cache.get_record(&branch.get_database())?)).await;
+        match settings::write_settings(&server.directory, &current) {
+            Ok(()) => server.postmaster.send_signal(Signal::HUP),
+            Err(error) => tracing::warn!(%error, "the database's new settings were not applied"),
+        }
+    }
+}

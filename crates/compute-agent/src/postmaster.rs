@@ -1,0 +1,183 @@
+//! The PostgreSQL process tree of one server.
+
+use std::collections::VecDeque;
+use std::fs::File;
+use std::os::fd::OwnedFd;
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::process::{Command, ExitStatus, Stdio};
+use std::sync::Arc;
+use std::time::Duration;
+
+use branchline_types::{Error, Result, ResultExt};
+use parking_lot::Mutex;
+use rustix::process::{Pid, PidfdFlags, Signal, pidfd_open, pidfd_send_signal};
+use tokio::io::{AsyncBufReadExt, AsyncReadExt, BufReader};
+use tokio::net::unix::pipe;
+use tokio::sync::{oneshot, watch};
+use tokio::time::{sleep, timeout};
+use tracing::Instrument;
+
+/// The data directory as PostgreSQL's programs name it. The real path can be longer than a socket address, or lead
+/// through a directory that the PostgreSQL user may not search.
+pub const DATA_DIRECTORY_ALIAS: &str = "/proc/self/cwd";
+
+const READINESS_POLL_INTERVAL: Duration = Duration::from_millis(1);
+/// Zero-based index of the status line in `postmaster.pid`.
+const STATUS_LINE_INDEX: usize = 7;
+const IMMEDIATE_SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(1);
+const LOG_DRAIN_TIMEOUT: Duration = Duration::from_millis(200);
+const MAX_LOG_LINE_BYTES: u64 = 16 << 10;
+const RETAINED_LOG_LINE_COUNT: usize = 5;
+
+/// Makes `directory` the command's working directory without resolving its path as the PostgreSQL user, and makes the
+/// process receive SIGQUIT, which is PostgreSQL's immediate shutdown, when the spawning thread ends.
+pub fn confine_command(command: &mut Command, directory: &Path) -> Result<()> {
+    let directory = File::open(directory).add_context(|| format!("opening {}", directory.display()))?;
+    let agent_pid = rustix::process::getpid();
+    // The standard library runs this after setuid, which would clear the parent-death signal.
+    let prepare_process = move || {
+        rustix::process::fchdir(&directory)?;
+        rustix::process::set_parent_process_death_signal(Some(Signal::QUIT))?;
+        if rustix::process::getppid() == Some(agent_pid) { Ok(()) } else { Err(rustix::io::Errno::SRCH.into()) }
+    };
+    // SAFETY: the closure makes only async-signal-safe system calls, and does not allocate.
+    #[allow(unsafe_code)]
+    unsafe {
+        command.pre_exec(prepare_process)
+    };
+    Ok(())
+}
+
+/// Dropping it starts an immediate shutdown.
+pub struct Postmaster {
+    pid: Pid,
+    /// Unlike `pid`, it cannot come to name another process.
+    process: OwnedFd,
+    data_directory: PathBuf,
+    exit_status: watch::Receiver<Option<ExitStatus>>,
+    recent_log_lines: Arc<Mutex<VecDeque<String>>>,
+    is_log_closed: watch::Receiver<bool>,
+}
+
+impl Postmaster {
+    /// Runs `command` in `data_directory`, and copies its standard error to the agent's log.
+    pub async fn spawn(mut command: Command, data_directory: &Path) -> Result<Self> {
+        confine_command(&mut command, data_directory)?;
+        let (log_reader, log_writer) = std::io::pipe()?;
+        command.stdin(Stdio::null()).stdout(Stdio::null()).stderr(log_writer);
+
+        let (spawn_sender, spawn_receiver) = oneshot::channel();
+        let (exit_sender, exit_status) = watch::channel(None);
+        // The parent-death signal follows the spawning thread, so that thread lives as long as the process.
+        std::thread::Builder::new().name("postmaster".into()).spawn(move || {
+            let spawned = command.spawn().and_then(|child| {
+                let process = pidfd_open(Pid::from_child(&child), PidfdFlags::empty())?;
+                Ok((child, process))
+            });
+            drop(command);
+            match spawned {
+                Ok((mut child, process)) => {
+                    if let Err(Ok((_, process))) = spawn_sender.send(Ok((Pid::from_child(&child), process))) {
+                        pidfd_send_signal(process, Signal::QUIT).ok();
+                    }
+                    exit_sender.send_replace(Some(child.wait().expect("only this thread waits for the child")));
+                }
+                Err(error) => drop(spawn_sender.send(Err(error))),
+            }
+        })?;
+        let spawned = spawn_receiver.await.expect("the thread always replies");
+        let (pid, process) = spawned.add_context(|| "starting postgres")?;
+
+        let recent_log_lines = Arc::default();
+        let (closed_sender, is_log_closed) = watch::channel(false);
+        let forwarder = forward_log(pipe::Receiver::from_owned_fd(log_reader.into())?, Arc::clone(&recent_log_lines));
+        tokio::spawn(async move { closed_sender.send_replace(forwarder.await.is_ok()) }.in_current_span());
+        Ok(Self { pid, process, data_directory: data_directory.into(), exit_status, recent_log_lines, is_log_closed })
+    }
+
+    pub fn get_pid(&self) -> u32 {
+        self.pid.as_raw_pid().unsigned_abs()
+    }
+
+    /// Does nothing after the postmaster's exit.
+    pub fn send_signal(&self, signal: Signal) {
+        pidfd_send_signal(&self.process, signal).ok();
+    }
+
+    /// Returns once the server accepts connections, as a primary or as a hot standby. It has no timeout.
+    pub async fn wait_until_ready(&self) -> Result<()> {
+        let path = self.data_directory.join("postmaster.pid");
+        let is_ready = |text: String| text.lines().nth(STATUS_LINE_INDEX).is_some_and(|line| line.trim() == "ready");
+        let poll_status = async {
+            while !std::fs::read_to_string(&path).is_ok_and(is_ready) {
+                sleep(READINESS_POLL_INTERVAL).await;
+            }
+        };
+        tokio::select! {
+            () = poll_status => Ok(()),
+            error = self.wait_for_failure() => Err(error),
+        }
+    }
+
+    pub async fn wait_for_exit(&self) -> ExitStatus {
+        let mut exit_status = self.exit_status.clone();
+        let status = exit_status.wait_for(Option::is_some).await.expect("the thread publishes the status");
+        status.expect("the predicate held")
+    }
+
+    /// Waits for the postmaster's exit, and describes it with the end of its log.
+    pub async fn wait_for_failure(&self) -> Error {
+        let status = self.wait_for_exit().await;
+        timeout(LOG_DRAIN_TIMEOUT, self.is_log_closed.clone().changed()).await.ok();
+        let log = Vec::from(self.recent_log_lines.lock().clone()).join("\n");
+        Error::unavailable(format!("PostgreSQL exited ({status}):\n{log}"))
+    }
+
+    /// Ends every process of the server without a checkpoint, including stopped ones.
+    pub async fn terminate_processes(&self) {
+        self.send_signal(Signal::QUIT);
+        if timeout(IMMEDIATE_SHUTDOWN_TIMEOUT, self.wait_for_exit()).await.is_ok() {
+            return;
+        }
+        // Each child is a session leader, so no process group covers them. While the postmaster is stopped it neither
+        // forks nor reaps, so the listed process IDs stay valid.
+        self.send_signal(Signal::STOP);
+        for child in list_child_processes(self.get_pid()) {
+            rustix::process::kill_process(child, Signal::KILL).ok();
+        }
+        self.send_signal(Signal::KILL);
+        self.wait_for_exit().await;
+    }
+}
+
+impl Drop for Postmaster {
+    fn drop(&mut self) {
+        self.send_signal(Signal::QUIT);
+    }
+}
+
+fn list_child_processes(parent_pid: u32) -> impl Iterator<Item = Pid> {
+    std::fs::read_dir("/proc").into_iter().flatten().flatten().filter_map(move |entry| {
+        let pid = Pid::from_raw(entry.file_name().to_str()?.parse().ok()?)?;
+        let status = std::fs::read_to_string(entry.path().join("status")).ok()?;
+        let parent = status.lines().find_map(|line| line.strip_prefix("PPid:"))?;
+        (parent.trim().parse() == Ok(parent_pid)).then_some(pid)
+    })
+}
+
+async fn forward_log(source: pipe::Receiver, recent_lines: Arc<Mutex<VecDeque<String>>>) -> std::io::Result<()> {
+    let mut reader = BufReader::new(source);
+    let mut bytes = Vec::new();
+    while (&mut reader).take(MAX_LOG_LINE_BYTES).read_until(b'\n', &mut bytes).await? > 0 {
+        let line = String::from_utf8_lossy(bytes.trim_ascii_end()).into_owned();
+        bytes.clear();
+        tracing::info!(target: "postgres", "{line}");
+        let mut recent_lines = recent_lines.lock();
+        if recent_lines.len() == RETAINED_LOG_LINE_COUNT {
+            recent_lines.pop_front();
+        }
+        recent_lines.push_back(line);
+    }
+    Ok(())
+}

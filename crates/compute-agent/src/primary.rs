@@ -1,0 +1,197 @@
+//! A read-write server: PostgreSQL together with the branch's log writer.
+
+use std::time::Duration;
+
+use branchline_metadata::records::EndpointRecord;
+use branchline_compute_shared::WRITE_STATISTICS_SQL;
+use branchline_page_protocol::{MAX_SMALL_FILE_BYTES, encode_file_change};
+use branchline_postgres_format::{ControlFile, ResourceManager, WalEncoder, build_primary_start};
+use branchline_types::{BranchId, Error, LogPosition, Result, Timestamp};
+use rustix::process::Signal;
+use tokio::time::{sleep, timeout};
+
+use crate::agent::Agent;
+use crate::compute::Compute;
+use crate::server::{PreparedServer, Server};
+use crate::unlogged::{SNAPSHOT_PATH, Snapshot, list_unlogged_files};
+use crate::writer::WalWriter;
+use crate::{hot_set, run_blocking, settings};
+
+const STATISTICS_PATH: &str = "pg_stat/pgstat.stat";
+const XLOG_NOOP: u8 = 0x20;
+const FAST_SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(20);
+/// A barrier waits at most this long for the local clock to pass its time.
+const MAX_BARRIER_DELAY: Duration = branchline_log::MAX_CLOCK_SKEW.saturating_mul(2);
+
+pub struct Primary {
+    pub server: Server,
+    pub writer: WalWriter,
+}
+
+impl Primary {
+    /// Takes over the log and starts PostgreSQL at its end, with no recovery.
+    ///
+    /// If `is_retry`, the previous start failed, and the database's settings override `ALTER SYSTEM`. Nothing else
+    /// could correct a value that prevents the start.
+    pub async fn start(agent: &Agent, compute: &Compute, is_retry: bool) -> Result<Self> {
+        let writer = WalWriter::open(agent, compute).await?;
+        let started = tokio::select! {
+            started = start_server(agent, compute, &writer, is_retry) => started,
+            error = writer.wait_for_failure() => Err(error),
+        };
+        match started {
+            Ok(server) => Ok(Self { server, writer }),
+            Err(error) => {
+                writer.close_epoch().await;
+                Err(error)
+            }
+        }
+    }
+
+    pub async fn wait_for_failure(&self) -> Error {
+        tokio::select! {
+            biased;
+            error = self.writer.wait_for_failure() => error,
+            error = self.server.postmaster.wait_for_failure() => error,
+        }
+    }
+
+    /// Returns once the committed log holds a stamp after `time`.
+    pub async fn write_time_barrier(&self, time: Timestamp) -> Result<()> {
+        while self.writer.get_committed_position().commit_time <= time {
+            let now = Timestamp::now();
+            match time.get_duration_since(now) {
+                _ if now > time => self.server.admin.write_abort_record().await?,
+                delay if delay <= MAX_BARRIER_DELAY => sleep(delay).await,
+                _ => return Err(Error::refused(format!("time {time} is in the future: the server's clock reads {now}"))),
+            }
+        }
+        Ok(())
+    }
+
+    /// Refuses a swap that would empty unlogged relations.
+    pub async fn check_local_data(&self) -> Result<()> {
+        let directory = self.server.directory.clone();
+        match run_blocking(move || list_unlogged_files(&directory)).await?.first() {
+            None => Ok(()),
+            Some(path) => Err(Error::refused(format!(
+                "a swap would empty the unlogged relations, such as the one in {path}; make them logged or drop them \
+                 (pg_class.relpersistence = 'u'), or use --force"
+            ))),
+        }
+    }
+
+    /// Publishes the state that WAL normally omits, for a replacement to start from.
+    pub async fn publish_state(&self, agent: &Agent, branch: BranchId) -> Result<()> {
+        // The shim logs free space maps when a checkpoint writes them.
+        let statements = format!("CHECKPOINT; {WRITE_STATISTICS_SQL}");
+        let publish_hot_set = async {
+            if let Err(error) = hot_set::publish_hot_set(agent, branch, self).await {
+                tracing::warn!(%error, "the replacement will load an older hot set");
+            }
+        };
+        tokio::join!(self.server.admin.execute_statements(&statements), publish_hot_set).0
+    }
+
+    /// Ends the sessions, writes a shutdown checkpoint, and saves what stock PostgreSQL keeps across a clean restart.
+    pub async fn shut_down_cleanly(&self, agent: &Agent, branch: BranchId) -> Result<()> {
+        let (postmaster, directory) = (&self.server.postmaster, &self.server.directory);
+        postmaster.send_signal(Signal::INT);
+        tokio::select! {
+            status = timeout(FAST_SHUTDOWN_TIMEOUT, postmaster.wait_for_exit()) => match status {
+                Ok(status) if status.success() => {}
+                Ok(_) => return Err(postmaster.wait_for_failure().await),
+                Err(_) => return Err(Error::unavailable(format!("fast shutdown took over {FAST_SHUTDOWN_TIMEOUT:?}"))),
+            },
+            error = self.writer.wait_for_failure() => return Err(error),
+        }
+        self.writer.detach_server().await;
+        let control = directory.read_control_file()?;
+        let shutdown = self.writer.get_committed_position();
+        if control.checkpoint_lsn != shutdown.last_record_lsn {
+            return Err(Error::unavailable(format!("the log ends at {}, not with the shutdown checkpoint", shutdown.lsn)));
+        }
+        let statistics = directory.read_file(STATISTICS_PATH)?;
+        let mut position = shutdown;
+        if statistics.len() <= MAX_SMALL_FILE_BYTES {
+            position = append_file(&self.writer, &control, position, STATISTICS_PATH, &statistics)?;
+        }
+        // A deleted database's objects are purged at once, and an upload would outlive them.
+        if agent.databases.get_record(&branch.get_database()).is_some_and(|database| database.is_ready)
+            && let Some(snapshot) = Snapshot::upload_files(&agent.context, branch, shutdown.lsn, directory).await?
+        {
+            append_file(&self.writer, &control, position, SNAPSHOT_PATH, &snapshot.encode_after(position.lsn))?;
+        }
+        Ok(())
+    }
+
+    /// Closes the epoch and ends PostgreSQL, whatever its state.
+    pub async fn stop_server(&self) {
+        tokio::join!(self.server.postmaster.terminate_processes(), self.writer.close_epoch());
+    }
+}
+
+/// Appends a new version of a small file at `position`, and returns the position after it.
+fn append_file(
+    writer: &WalWriter,
+    control: &ControlFile,
+    position: LogPosition,
+    path: &str,
+    contents: &[u8],
+) -> Result<LogPosition> {
+    let mut encoder = WalEncoder::new(control.get_wal_identity(), position);
+    let end = encoder.append_record(ResourceManager::XLOG, XLOG_NOOP, 0, &encode_file_change(path, Some(contents))?);
+    writer.append_wal(position.lsn, &encoder.take_bytes())?;
+    Ok(end)
+}
+
+async fn start_server(agent: &Agent, compute: &Compute, writer: &WalWriter, is_retry: bool) -> Result<Server> {
+    let position = writer.get_start();
+    let mut state = agent.fetch_start_state(compute.branch, position.lsn).await?;
+    let snapshot = Snapshot::take_from(&mut state, compute.branch, position)?;
+    if is_retry && let Some(database) = agent.databases.get_record(&compute.branch.get_database()) {
+        for file in state.cluster.files.iter_mut().filter(|file| file.path == settings::AUTO_CONFIGURATION_PATH) {
+            file.contents = settings::remove_assignments(&file.contents, &database.settings);
+        }
+    }
+    let control = state.cluster.control.clone();
+    let start = build_primary_start(&control, position)?;
+    writer.append_wal(position.lsn, &start.wal)?;
+    let start_postgres = async {
+        // Storage revalidates a database whose DROP did not commit when it ingests the checkpoint.
+        let read_lsn = if state.has_interrupted_drop { start.end.lsn } else { position.lsn };
+        let prepared = PreparedServer::create(agent, compute, state, start.files, read_lsn).await?;
+        if let Some(snapshot) = &snapshot {
+            snapshot.download_files(&agent.context, &prepared.directory).await?;
+        }
+        writer.attach_server(&prepared.shared, start.end).await?;
+        tokio::try_join!(prepared.start_postgres(agent, &[]), list_endpoints(agent, compute))
+    };
+    let (server, endpoints) = match (start_postgres.await, snapshot) {
+        (Ok(started), Some(snapshot)) => {
+            tokio::spawn(snapshot.delete_objects(agent.context.clone()));
+            started
+        }
+        (Err(error), Some(snapshot)) => {
+            // No client has connected, so the snapshot is still current.
+            writer.detach_server().await;
+            let end = std::cmp::max_by_key(start.end, writer.get_committed_position(), |end| end.lsn);
+            append_file(writer, &control, end, SNAPSHOT_PATH, &snapshot.encode_after(end.lsn)).ok();
+            return Err(error);
+        }
+        (result, None) => result?,
+    };
+    server.set_route_versions(&endpoints)?;
+    // Stock recovery knows nothing of the epoch's time floor, so the WAL needs a stamp after it before any commit.
+    // PostgreSQL refuses the XID close to wraparound, and that server must still start in order to be vacuumed.
+    if let Err(error) = server.admin.write_abort_record().await {
+        tracing::warn!(%error, "the time floor was not written to the WAL");
+    }
+    Ok(server)
+}
+
+/// Call it after opening the epoch: a route change that this read misses sends `FenceRoute` or fences the epoch.
+pub async fn list_endpoints(agent: &Agent, compute: &Compute) -> Result<Vec<EndpointRecord>> {
+    let endpoints = agent.context.metadata.list_records::<EndpointRecord>(&compute.branch.get_database()).await?;
+    Ok(endpoints.into_iter().map(|endpoint| endpoint.value).collect())
+}

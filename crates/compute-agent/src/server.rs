@@ -1,0 +1,160 @@
+//! One PostgreSQL server with its disposable directory, whether primary or standby.
+
+use std::net::TcpListener;
+use std::sync::Arc;
+
+use branchline_compute_shared::{ServerConfig, SharedServer};
+use branchline_metadata::records::{DatabaseRecord, EndpointRecord};
+use branchline_page_protocol::{ShardRoutes, StartState};
+use branchline_postgres_format::SparseFile;
+use branchline_runtime::PostgresInstallation;
+use branchline_shim_launcher::{configure_command, split_cache_bytes};
+use branchline_types::{Lsn, Result};
+use branchline_wire::{Credential, Scope};
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::admin::AdminSessions;
+use crate::agent::Agent;
+use crate::compute::Compute;
+use crate::directory::ServerDirectory;
+use crate::hot_set::Warmer;
+use crate::settings::Settings;
+use crate::postmaster::{DATA_DIRECTORY_ALIAS, Postmaster};
+use crate::routes::RouteTable;
+use crate::{run_blocking, settings};
+
+fn get_host(address: &str) -> &str {
+    address.rsplit_once(':').map_or(address, |(host, _)| host)
+}
+
+/// A complete directory and shared memory, before PostgreSQL runs.
+pub struct PreparedServer {
+    pub shared: Arc<SharedServer>,
+    pub directory: Arc<ServerDirectory>,
+    /// Pages are compressed on their way from another host.
+    pub has_remote_shards: bool,
+    warmer: Warmer,
+    database: DatabaseRecord,
+    installation: PostgresInstallation,
+    route_follower: RouteFollower,
+}
+
+/// Keeps a server's shard addresses current. Dropping it fails the reads that wait for a page server.
+struct RouteFollower {
+    shared: Arc<SharedServer>,
+    _task: AbortOnDropHandle<()>,
+}
+
+impl RouteFollower {
+    fn start(table: RouteTable, database: &DatabaseRecord, mut routes: ShardRoutes, shared: Arc<SharedServer>) -> Self {
+        let (database, server) = (database.id, shared.clone());
+        let task = tokio::spawn(async move {
+            loop {
+                routes = table.wait_for_routes(database, Some(&routes)).await;
+                if let Err(error) = server.set_shard_routes(routes.clone()) {
+                    tracing::error!(%database, %error, "the server did not accept new shard addresses");
+                }
+            }
+        });
+        Self { shared, _task: AbortOnDropHandle::new(task) }
+    }
+}
+
+impl Drop for RouteFollower {
+    fn drop(&mut self) {
+        self.shared.close();
+    }
+}
+
+impl PreparedServer {
+    /// `start_files` are the control file and the WAL to start from. No page is read at an LSN below `read_lsn`.
+    pub async fn create(
+        agent: &Agent,
+        compute: &Compute,
+        state: StartState,
+        start_files: Vec<SparseFile>,
+        read_lsn: Lsn,
+    ) -> Result<Self> {
+        let branch = compute.branch;
+        let database = agent.databases.wait_until(|cache| cache.get_record(&branch.get_database())).await.value.clone();
+        let installation = match &compute.spec.postgres_directory {
+            Some(path) => agent.open_installation(path).await?,
+            None => agent.default_installation.clone(),
+        };
+        let routes = agent.routes.wait_for_routes(database.id, None).await;
+        let config = ServerConfig {
+            branch,
+            credential: Credential::issue(&agent.context.cluster_secret, Scope::Branch(branch)),
+            routes: routes.clone(),
+            start_lsn: read_lsn,
+            segment_size: state.cluster.control.segment_size,
+            page_cache_bytes: split_cache_bytes(database.cache_bytes).page_cache_bytes,
+        };
+        let directory = Arc::new(agent.create_server_directory()?);
+        let shared = Arc::new(SharedServer::create(&directory.get_shared_path(), config)?);
+        let own_host = get_host(&agent.context.data_address);
+        let has_remote_shards = routes.shards.iter().any(|shard| get_host(&shard.address) != own_host);
+        let warmer = Warmer::start(agent, branch, read_lsn, shared.clone(), has_remote_shards);
+        let route_follower = RouteFollower::start(agent.routes.clone(), &database, routes, shared.clone());
+        let prepared = Self { shared, directory, has_remote_shards, warmer, database, installation, route_follower };
+        let (shared, directory) = (prepared.shared.clone(), prepared.directory.clone());
+        let user_settings = prepared.database.settings.clone();
+        run_blocking(move || {
+            shared.create_placeholders(&directory.get_data_path(), &state)?;
+            directory.write_start_files(&state.cluster, &start_files)?;
+            settings::write_configuration(&directory, &user_settings)
+        })
+        .await?;
+        Ok(prepared)
+    }
+
+    /// Returns once PostgreSQL accepts connections. Users cannot override `extra_settings`.
+    pub async fn start_postgres(self, agent: &Agent, extra_settings: &[(&str, &str)]) -> Result<Server> {
+        let Self { shared, directory, warmer, database, installation, route_follower, .. } = self;
+        // Another process can take the port before PostgreSQL binds it. The start then fails, and is retried.
+        let port = TcpListener::bind((agent.listen_address, 0))?.local_addr()?.port();
+        let shared_buffer_bytes = split_cache_bytes(database.cache_bytes).shared_buffer_bytes;
+        let mut command = installation.build_command("postgres");
+        command.args(["-D", DATA_DIRECTORY_ALIAS]);
+        settings::add_managed_settings(&mut command, agent.listen_address, port, shared_buffer_bytes, extra_settings);
+        let (server_directory, shared_server) = (directory.clone(), shared.clone());
+        let command = run_blocking(move || {
+            configure_command(&mut command, &shared_server)?;
+            server_directory.transfer_ownership()?;
+            Ok(command)
+        })
+        .await?;
+        let postmaster = Postmaster::spawn(command, &directory.get_data_path()).await?;
+        postmaster.wait_until_ready().await?;
+        Ok(Server {
+            address: format!("{}:{port}", get_host(&agent.context.data_address)),
+            admin: AdminSessions::new(directory.open_socket_directory()?, port, database.superuser),
+            user_settings: database.settings,
+            warmer,
+            postmaster,
+            shared,
+            directory,
+            _route_follower: route_follower,
+        })
+    }
+}
+
+/// Dropping it ends PostgreSQL and deletes the directory.
+pub struct Server {
+    /// `HOST:PORT` for clients and gateways.
+    pub address: String,
+    pub admin: AdminSessions,
+    /// The database's settings at the start.
+    pub user_settings: Settings,
+    pub warmer: Warmer,
+    pub postmaster: Postmaster,
+    pub shared: Arc<SharedServer>,
+    pub directory: Arc<ServerDirectory>,
+    _route_follower: RouteFollower,
+}
+
+impl Server {
+    pub fn set_route_versions(&self, endpoints: &[EndpointRecord]) -> Result<()> {
+        endpoints.iter().try_for_each(|endpoint| self.shared.set_min_route_version(&endpoint.name, endpoint.version))
+    }
+}

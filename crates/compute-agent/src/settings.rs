@@ -1,0 +1,185 @@
+//! PostgreSQL's configuration. From lowest to highest priority: Branchline's defaults, the database's settings,
+//! `ALTER SYSTEM`, and the managed settings, which go on the command line.
+
+use std::collections::BTreeMap;
+use std::net::IpAddr;
+use std::process::Command;
+
+use branchline_shim_launcher::ENFORCED_SETTINGS;
+use branchline_types::{Error, PAGE_SIZE, Result};
+
+use crate::agent::Agent;
+use crate::directory::{SOCKET_DIRECTORY, ServerDirectory};
+use crate::postmaster::DATA_DIRECTORY_ALIAS;
+use crate::run_blocking;
+
+pub type Settings = BTreeMap<String, String>;
+
+/// The file that `ALTER SYSTEM` writes.
+pub const AUTO_CONFIGURATION_PATH: &str = "postgresql.auto.conf";
+
+const DEFAULT_SETTINGS: [(&str, &str); 12] = [
+    ("max_connections", "400"),
+    ("max_prepared_transactions", "50"),
+    // The automatic size is at most one WAL segment.
+    ("wal_buffers", "4MB"),
+    // Reads are network round trips, which a deep queue overlaps.
+    ("effective_io_concurrency", "64"),
+    ("maintenance_io_concurrency", "64"),
+    // The segments then go with the directory. After a crash nothing would delete them from /dev/shm.
+    ("dynamic_shared_memory_type", "mmap"),
+    ("timezone", "UTC"),
+    ("log_timezone", "UTC"),
+    ("default_text_search_config", "pg_catalog.english"),
+    // The agent's log adds the time and the branch.
+    ("log_line_prefix", "[%p] "),
+    ("log_checkpoints", "off"),
+    ("checkpoint_warning", "0"),
+];
+
+/// Names that the agent sets or that would detach a server from it, besides the shim's `ENFORCED_SETTINGS`.
+const RESERVED_NAMES: [&str; 18] = [
+    "config_file",
+    "data_directory",
+    "external_pid_file",
+    "hba_file",
+    "hot_standby",
+    "ident_file",
+    "include",
+    "include_dir",
+    "include_if_exists",
+    "listen_addresses",
+    "port",
+    "primary_conninfo",
+    "primary_slot_name",
+    "recovery_min_apply_delay",
+    "restore_command",
+    "shared_buffers",
+    "ssl",
+    "unix_socket_directories",
+];
+const RESERVED_PREFIXES: [&str; 2] = ["branchline.", "recovery_target"];
+
+/// The socket directory is private, so trusting it admits only the agent and PostgreSQL's own operating-system user.
+const HBA_RULES: &str = "local all all trust\nhost all all all scram-sha-256\nhost replication all all scram-sha-256\n";
+
+fn check_setting(name: &str, value: &str) -> Result<()> {
+    let is_identifier = |part: &str| {
+        part.starts_with(|first: char| first.is_ascii_alphabetic() || first == '_')
+            && part.chars().all(|character| character.is_ascii_alphanumeric() || character == '_')
+    };
+    let key = name.to_ascii_lowercase();
+    let reason = if !name.split('.').all(is_identifier) {
+        "is not a valid name"
+    } else if value.contains('\0') {
+        "has a NUL character in its value"
+    } else if key == "shared_buffers" {
+        "follows from the database's cache size"
+    } else if key == "wal_level" && value.eq_ignore_ascii_case("minimal") {
+        "must be replica or logical, because storage is built from the WAL"
+    } else if RESERVED_NAMES.contains(&&*key)
+        || RESERVED_PREFIXES.iter().any(|prefix| key.starts_with(prefix))
+        || ENFORCED_SETTINGS.iter().any(|(enforced_name, _)| *enforced_name == key)
+    {
+        "is managed by Branchline"
+    } else {
+        return Ok(());
+    };
+    Err(Error::invalid_input(format!("setting {name:?} {reason}")))
+}
+
+fn format_setting(name: &str, value: &str) -> String {
+    let value = value.replace('\\', r"\\").replace('\'', "''").replace('\n', r"\n").replace('\r', r"\r");
+    format!("{name} = '{value}'\n")
+}
+
+fn format_configuration(user_settings: &Settings) -> Result<String> {
+    user_settings.iter().try_for_each(|(name, value)| check_setting(name, value))?;
+    let user_settings = user_settings.iter().map(|(name, value)| (name.as_str(), value.as_str()));
+    Ok(DEFAULT_SETTINGS.into_iter().chain(user_settings).map(|(name, value)| format_setting(name, value)).collect())
+}
+
+pub fn write_settings(directory: &ServerDirectory, user_settings: &Settings) -> Result<()> {
+    directory.write_file("postgresql.conf", format_configuration(user_settings)?.as_bytes())
+}
+
+pub fn write_configuration(directory: &ServerDirectory, user_settings: &Settings) -> Result<()> {
+    write_settings(directory, user_settings)?;
+    directory.write_file("pg_hba.conf", HBA_RULES.as_bytes())?;
+    directory.write_file("pg_ident.conf", b"")?;
+    // The file must belong to the PostgreSQL user even if a standby's feed is the first to fill it.
+    if !directory.get_data_path().join(AUTO_CONFIGURATION_PATH).exists() {
+        directory.write_file(AUTO_CONFIGURATION_PATH, b"")?;
+    }
+    Ok(())
+}
+
+/// Returns the lines of a file written by `ALTER SYSTEM` that assign none of `settings`.
+pub fn remove_assignments(contents: &[u8], settings: &Settings) -> Vec<u8> {
+    let is_kept = |line: &&[u8]| {
+        let name = line.split(|byte| *byte == b' ').next().unwrap_or_default();
+        !settings.keys().any(|removed_name| removed_name.as_bytes().eq_ignore_ascii_case(name))
+    };
+    contents.split_inclusive(|byte| *byte == b'\n').filter(is_kept).flatten().copied().collect()
+}
+
+pub fn add_managed_settings(
+    command: &mut Command,
+    listen_address: IpAddr,
+    port: u16,
+    shared_buffer_bytes: u64,
+    extra_settings: &[(&str, &str)],
+) {
+    let settings = [
+        ("listen_addresses", &*listen_address.to_string()),
+        ("port", &port.to_string()),
+        ("unix_socket_directories", SOCKET_DIRECTORY),
+        ("shared_buffers", &(shared_buffer_bytes / PAGE_SIZE as u64).to_string()),
+    ]
+    .iter()
+    .chain(extra_settings)
+    .map(|(name, value)| format!("--{name}={value}"))
+    .collect::<Vec<_>>();
+    command.args(settings);
+}
+
+/// Has PostgreSQL parse the configuration, without starting a server.
+pub async fn validate_settings(agent: &Agent, user_settings: &Settings) -> Result<()> {
+    if user_settings.is_empty() {
+        return Ok(());
+    }
+    let directory = agent.create_server_directory()?;
+    write_settings(&directory, user_settings)?;
+    let mut command = agent.default_installation.build_command("postgres");
+    command.args(["-C", "port", "-D", DATA_DIRECTORY_ALIAS]);
+    let result = run_blocking(move || directory.run_program(command)).await;
+    result.map_err(|error| Error::invalid_input(format!("invalid settings: {error}")))
+}
+
+#[cfg(test)]
+mod tests {
+    use branchline_runtime::{StockServer, run_command};
+
+    use super::*;
+
+    #[test]
+    fn values_reach_postgres_as_text() {
+        let value = "it's \\' # not a comment\nfsync = off\r\n\\n 😀";
+        let server = StockServer::start_new(&[]).unwrap();
+        let configuration = format_configuration(&[("custom.text".into(), value.into())].into()).unwrap();
+        std::fs::write(server.get_data_directory().join("postgresql.conf"), configuration).unwrap();
+        let mut command = server.get_installation().build_command("postgres");
+        let output = run_command(command.args(["-C", "custom.text", "-D"]).arg(server.get_data_directory())).unwrap();
+        assert_eq!(output, format!("{value}\n"));
+    }
+
+    #[test]
+    fn malformed_and_managed_settings_are_refused() {
+        for name in ["", "a b", "a\nfsync", "a..b", "1a", "include", "FSYNC", "Port", "branchline.read_only"] {
+            assert!(check_setting(name, "1").is_err(), "{name:?} was accepted");
+        }
+        assert!(check_setting("wal_level", "Minimal").is_err());
+        assert!(check_setting("work_mem", "1\0").is_err());
+        assert_eq!(check_setting("pg_stat_statements.max", "100"), Ok(()));
+    }
+}

@@ -1,0 +1,170 @@
+//! Streams the committed log to a hot standby, after loading the pages that its replay will read.
+//!
+//! PostgreSQL replays in one process, which a page server's round trip for every miss would slow below the primary's
+//! rate. The feed loads all of a batch's pages in parallel instead. A batch holds whatever arrived while the previous
+//! one was loading, so the cost per record falls as the lag grows.
+
+use std::collections::HashSet;
+use std::os::unix::fs::FileExt;
+use std::sync::Arc;
+
+use branchline_compute_shared::SharedServer;
+use branchline_log::{Subscription, WalBatch};
+use branchline_page_protocol::decode_file_change;
+use branchline_postgres_format::{ControlFile, Record, ResourceManager, WalDecoder};
+use branchline_types::{Error, Key, LogPosition, Lsn, Result};
+use futures::FutureExt;
+use tokio::net::UnixListener;
+use tokio::runtime::Handle;
+use tokio::sync::watch;
+use tokio_util::sync::{CancellationToken, DropGuard};
+use tokio_util::task::AbortOnDropHandle;
+
+use super::replication::{SystemDescription, WalSender, accept_walreceiver};
+use crate::directory::{ServerDirectory, format_segment_path, get_socket_path};
+use crate::settings::AUTO_CONFIGURATION_PATH;
+
+/// Names the feed's socket, beside the server's own.
+pub const FEED_PORT: u16 = 1;
+const MAX_BATCH_BYTES: usize = 2 << 20;
+/// Bounds the WAL that is sent but not replayed, so that its pages are not evicted before their use.
+const MAX_UNREPLAYED_BYTES: u64 = 16 << 20;
+const MAX_RECENT_KEY_COUNT: usize = 1 << 14;
+
+#[derive(Clone, Debug, Default)]
+pub struct FeedProgress {
+    pub replay_lsn: Lsn,
+    /// `ALTER SYSTEM` ran on the primary after the standby's start.
+    pub has_new_configuration: bool,
+    pub failure: Option<Error>,
+}
+
+pub struct FeedSource {
+    pub subscription: Subscription<WalBatch>,
+    pub control: ControlFile,
+    pub start: LogPosition,
+    pub shared: Arc<SharedServer>,
+    pub directory: Arc<ServerDirectory>,
+    pub is_compressed: bool,
+}
+
+/// Dropping it stops the feed.
+pub struct WalFeed {
+    progress: watch::Sender<FeedProgress>,
+    _stop_guard: DropGuard,
+}
+
+impl WalFeed {
+    /// Listens for the standby's walreceiver. The feed serves one connection.
+    pub fn start(source: FeedSource) -> Result<Self> {
+        let listener = UnixListener::bind(get_socket_path(&source.directory.open_socket_directory()?, FEED_PORT))?;
+        let progress = watch::Sender::new(FeedProgress { replay_lsn: source.start.lsn, ..Default::default() });
+        let (stop, runtime, feed_progress) = (CancellationToken::new(), Handle::current(), progress.clone());
+        let stop_guard = stop.clone().drop_guard();
+        // Page loads block, so the feed has its own thread.
+        std::thread::Builder::new().name("standby-feed".into()).spawn(move || {
+            if let Some(Err(error)) = runtime.block_on(stop.run_until_cancelled(run_feed(source, listener, &feed_progress))) {
+                report_failure(&feed_progress, error);
+            }
+        })?;
+        Ok(Self { progress, _stop_guard: stop_guard })
+    }
+
+    pub fn get_progress(&self) -> FeedProgress {
+        self.progress.borrow().clone()
+    }
+
+    /// It has no timeout.
+    pub async fn wait_for_replay(&self, lsn: Lsn) -> Result<()> {
+        wait_for_replay(&self.progress, lsn).await
+    }
+}
+
+fn report_failure(progress: &watch::Sender<FeedProgress>, error: Error) {
+    progress.send_modify(|progress| {
+ progress.failure.get_or_insert(error.add_context("streaming WAL to the standby"));
+ });
+}
+
+async fn wait_for_replay(progress: &watch::Sender<FeedProgress>, lsn: Lsn) -> Result<()> {
+    let mut progress = progress.subscribe();
+    let progress = progress.wait_for(|progress| progress.replay_lsn >= lsn || progress.failure.is_some()).await;
+    let progress = progress.expect("the caller holds the sender");
+    progress.failure.clone().filter(|_| progress.replay_lsn < lsn).map_or(Ok(()), Err)
+}
+
+async fn run_feed(mut source: FeedSource, listener: UnixListener, progress: &watch::Sender<FeedProgress>) -> Result<()> {
+    let (system_identifier, timeline) = (source.control.system_identifier, source.control.checkpoint.timeline);
+    let system = SystemDescription { system_identifier, timeline, head_lsn: source.start.lsn };
+    let (requested_lsn, mut sender, mut replies) = accept_walreceiver(listener.accept().await?.0, &system).await?;
+    let reply_progress = progress.clone();
+    let _reply_reader = AbortOnDropHandle::new(tokio::spawn(async move {
+        loop {
+            match replies.receive_replay_lsn().await {
+                Ok(lsn) => reply_progress.send_modify(|progress| progress.replay_lsn = progress.replay_lsn.max(lsn)),
+                Err(error) => return report_failure(&reply_progress, error),
+            }
+        }
+    }));
+    send_segment_prefix(&source, requested_lsn, &mut sender).await?;
+
+    let mut loader = source.shared.create_page_loader(source.is_compressed);
+    let mut decoder = WalDecoder::resume_at(source.start, source.control.segment_size);
+    let (mut recent_keys, mut keys, mut wal) = (HashSet::new(), Vec::new(), Vec::new());
+    loop {
+        let start_lsn = decoder.get_input_lsn();
+        wait_for_replay(progress, Lsn(start_lsn.0.saturating_sub(MAX_UNREPLAYED_BYTES))).await?;
+        wal.clear();
+        wal.extend_from_slice(&source.subscription.receive_batch().await?.bytes);
+        while wal.len() < MAX_BATCH_BYTES
+            && let Some(batch) = source.subscription.receive_batch().now_or_never()
+        {
+            wal.extend_from_slice(&batch?.bytes);
+        }
+        keys.clear();
+        if recent_keys.len() > MAX_RECENT_KEY_COUNT {
+            recent_keys.clear();
+        }
+        let mut input = &wal[..];
+        while let Some(record) = decoder.decode_record(&mut input)? {
+            apply_configuration_change(&record, &source.directory, progress)?;
+            for block in record.iterate_blocks() {
+                let key = Key::for_page(block.file, block.block);
+                if recent_keys.insert(key) && !block.will_initialize && block.image.is_none() {
+                    keys.push(key);
+                }
+            }
+        }
+        loader.load_pages(&keys)?;
+        sender.send_wal(start_lsn, &wal).await?;
+    }
+}
+
+/// A walreceiver starts at the beginning of a segment. It gets the fabricated bytes back, up to the standby's start.
+async fn send_segment_prefix(source: &FeedSource, requested_lsn: Lsn, sender: &mut WalSender) -> Result<()> {
+    let (segment_size, start_lsn) = (source.control.segment_size, source.start.lsn);
+    if requested_lsn != segment_size.get_segment_start(start_lsn) {
+        return Err(Error::internal(format!("the standby started at {start_lsn} but requested {requested_lsn}")));
+    }
+    let mut prefix = vec![0; (start_lsn - requested_lsn) as usize];
+    if !prefix.is_empty() {
+        source.directory.open_file(&format_segment_path(&source.control, start_lsn))?.read_exact_at(&mut prefix, 0)?;
+    }
+    sender.send_wal(requested_lsn, &prefix).await
+}
+
+/// PostgreSQL's replay ignores the records that version small files.
+fn apply_configuration_change(
+    record: &Record,
+    directory: &ServerDirectory,
+    progress: &watch::Sender<FeedProgress>,
+) -> Result<()> {
+    if record.header.resource_manager == ResourceManager::XLOG
+        && let Some(change) = decode_file_change(record.main_data)?
+        && change.path == AUTO_CONFIGURATION_PATH
+    {
+        directory.write_file(change.path, change.contents.map_or(&[], |contents| contents.0))?;
+        progress.send_modify(|progress| progress.has_new_configuration = true);
+    }
+    Ok(())
+}

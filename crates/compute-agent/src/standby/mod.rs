@@ -1,0 +1,186 @@
+//! A swap's replacement server: a hot standby that follows the log until it is promoted or abandoned.
+
+mod feed;
+mod replication;
+
+use std::time::{Duration, Instant};
+
+use branchline_log::Handover;
+use branchline_metadata::records::{ComputeRecord, ReaderPinRecord};
+use branchline_metadata::{Transaction, pins};
+use branchline_postgres_format::{ServerParameters, build_standby_start};
+use branchline_rpc::calls::agent::StandbyStatus;
+use branchline_types::{Error, Lsn, Result};
+use rustix::process::Signal;
+use tokio::time::timeout;
+
+use self::feed::{FEED_PORT, FeedSource, WalFeed};
+use crate::admin::convert_sql_error;
+use crate::agent::Agent;
+use crate::compute::Compute;
+use crate::directory::SOCKET_DIRECTORY;
+use crate::postmaster::DATA_DIRECTORY_ALIAS;
+use crate::primary::{Primary, list_endpoints};
+use crate::server::{PreparedServer, Server};
+use crate::writer::PreparedWalWriter;
+
+const CATCH_UP_TIMEOUT: Duration = Duration::from_millis(200);
+const PROMOTION_TIMEOUT: Duration = Duration::from_secs(10);
+
+const STANDBY_SETTINGS: [(&str, &str); 9] = [
+    ("hot_standby", "on"),
+    ("primary_slot_name", ""),
+    ("recovery_min_apply_delay", "0"),
+    ("recovery_target_timeline", "current"),
+    // The feed loads pages ahead of replay, in larger batches.
+    ("recovery_prefetch", "off"),
+    // Only gateways' preparation of backends runs here, and it must not delay replay.
+    ("max_standby_streaming_delay", "100ms"),
+    // The feed sends no keepalives.
+    ("wal_receiver_timeout", "0"),
+    ("wal_receiver_status_interval", "10s"),
+    ("wal_receiver_create_temp_slot", "off"),
+];
+
+pub struct Standby {
+    server: Server,
+    feed: WalFeed,
+    writer: PreparedWalWriter,
+    /// Opened in advance, to observe the promotion.
+    session: tokio_postgres::Client,
+}
+
+impl Standby {
+    /// Starts at the log's current head. Warming continues in the background.
+    pub async fn start(agent: &Agent, compute: &Compute) -> Result<Self> {
+        let start = agent.log.get_head(compute.branch).await?;
+        pin_start_lsn(agent, compute, start.lsn).await?;
+        let mut state = agent.fetch_start_state(compute.branch, start.lsn).await?;
+        let cluster = &mut state.cluster;
+        // A standby refuses limits below those in its control file, but a swap is how a lowered limit takes effect. If
+        // the primary really exceeds one, the standby fails and the swap is abandoned.
+        cluster.control.parameters = ServerParameters {
+            max_connections: 0,
+            max_worker_processes: 0,
+            max_wal_senders: 0,
+            max_prepared_transactions: 0,
+            max_locks_per_transaction: 0,
+            ..cluster.control.parameters
+        };
+        let control = cluster.control.clone();
+        let files = build_standby_start(&control, start, &cluster.list_running_xids()?, &cluster.standby_locks)?;
+
+        let prepared = PreparedServer::create(agent, compute, state, files, start.lsn).await?;
+        let feed = WalFeed::start(FeedSource {
+            subscription: agent.log.subscribe_wal(compute.branch, start.lsn),
+            control,
+            start,
+            shared: prepared.shared.clone(),
+            directory: prepared.directory.clone(),
+            is_compressed: prepared.has_remote_shards,
+        })?;
+        let source = format!("host={DATA_DIRECTORY_ALIAS}/{SOCKET_DIRECTORY} port={FEED_PORT} user=standby");
+        let settings = [&STANDBY_SETTINGS[..], &[("primary_conninfo", &source)]].concat();
+        let server = prepared.start_postgres(agent, &settings).await?;
+        let (writer, session) = tokio::try_join!(PreparedWalWriter::connect(agent, compute), server.admin.open_session())?;
+        Ok(Self { server, feed, writer, session })
+    }
+
+    pub async fn wait_for_failure(&self) -> Error {
+        let wait_for_feed = async {
+            let result = self.feed.wait_for_replay(Lsn::MAX).await;
+            // PostgreSQL's exit also ends the feed, and its log is the better explanation.
+            tokio::time::sleep(CATCH_UP_TIMEOUT).await;
+            result.expect_err("replay never reaches the maximum LSN")
+        };
+        tokio::select! {
+            error = self.server.postmaster.wait_for_failure() => error,
+            error = wait_for_feed => error,
+        }
+    }
+
+    pub async fn measure_status(&self, agent: &Agent, compute: &Compute) -> Result<StandbyStatus> {
+        let head_lsn = agent.log.get_head(compute.branch).await?.lsn;
+        let start_time = Instant::now();
+        let replay = timeout(CATCH_UP_TIMEOUT, self.feed.wait_for_replay(head_lsn)).await;
+        Ok(StandbyStatus {
+            address: self.server.address.clone(),
+            pid: self.server.postmaster.get_pid(),
+            warming: self.server.warmer.get_progress(),
+            lag_bytes: head_lsn.0.saturating_sub(self.feed.get_progress().replay_lsn.0),
+            catch_up_time: matches!(replay, Ok(Ok(()))).then(|| start_time.elapsed()),
+        })
+    }
+
+    /// Takes over the log at the handover's end, which commits the swap, and makes PostgreSQL a primary there.
+    pub async fn promote_server(self, agent: &Agent, compute: &Compute, handover: Handover) -> Result<Primary> {
+        let Self { server, feed, writer, session } = self;
+        let (start_time, end) = (Instant::now(), handover.get_end());
+        let open_epoch = async {
+            let writer = writer.accept_handover(handover, build_authority(agent, compute)?).await?;
+            Ok::<_, Error>((writer, start_time.elapsed()))
+        };
+        // PostgreSQL prepares its new timeline meanwhile. Its first WAL write waits for `attach_server`.
+        let request_promotion = async {
+            feed.wait_for_replay(end.lsn).await?;
+            let progress = feed.get_progress();
+            if progress.replay_lsn != end.lsn {
+                return Err(Error::fenced(format!("replay is at {}, past the end {}", progress.replay_lsn, end.lsn)));
+            }
+            if progress.has_new_configuration {
+                server.postmaster.send_signal(Signal::HUP);
+            }
+            server.directory.write_file("promote", b"")?;
+            server.postmaster.send_signal(Signal::USR1);
+            Ok(start_time.elapsed())
+        };
+        let (opened, requested) = tokio::join!(open_epoch, run_with_timeout(request_promotion));
+        let (writer, epoch_time) = opened?;
+        let finish_promotion = async {
+            let replay_time = requested?;
+            writer.attach_server(&server.shared, end).await?;
+            let (endpoints, ()) = tokio::try_join!(list_endpoints(agent, compute), wait_for_end_of_recovery(&session))?;
+            tracing::info!(?epoch_time, ?replay_time, total_time = ?start_time.elapsed(), "promoted the standby");
+            server.set_route_versions(&endpoints)
+        };
+        if let Err(error) = run_with_timeout(finish_promotion).await {
+            writer.close_epoch().await;
+            return Err(error);
+        }
+        Ok(Primary { server, writer })
+    }
+}
+
+async fn run_with_timeout<T>(step: impl Future<Output = Result<T>>) -> Result<T> {
+    let build_error = |_| Error::unavailable(format!("the promotion took over {PROMOTION_TIMEOUT:?}"));
+    timeout(PROMOTION_TIMEOUT, step).await.map_err(build_error)?
+}
+
+/// `pg_promote` would poll only every 100 ms. Here the query's own round trip is the interval.
+async fn wait_for_end_of_recovery(session: &tokio_postgres::Client) -> Result<()> {
+    while session.query_typed("SELECT pg_is_in_recovery()", &[]).await.map_err(convert_sql_error)?[0].get(0) {}
+    Ok(())
+}
+
+/// Keeps cleanup from passing the LSNs that the standby reads at. A controller deletes an abandoned standby's pin.
+async fn pin_start_lsn(agent: &Agent, compute: &Compute, lsn: Lsn) -> Result<()> {
+    let (metadata, pin) = (&agent.context.metadata, ReaderPinRecord { branch: compute.branch, holder: compute.spec.id, lsn });
+    loop {
+        let transaction = pins::require_retained(metadata, Transaction::new().put_record(&pin), pin.branch, lsn).await?;
+        if metadata.commit_transaction(transaction).await?.is_some() {
+            return Ok(());
+        }
+        metadata.get_required::<ComputeRecord>(&pin.branch).await?;
+    }
+}
+
+/// Returns the transaction that makes this compute the primary. It fails if the cached record is not current.
+fn build_authority(agent: &Agent, compute: &Compute) -> Result<Transaction> {
+    let is_replacement = |record: &ComputeRecord| record.replacement.as_ref().is_some_and(|new| new.spec == compute.spec);
+    let record = agent.assignments.get_record(&compute.branch).filter(|record| is_replacement(record));
+    let record = record.ok_or_else(|| Error::fenced("the swap was abandoned"))?;
+    Ok(Transaction::new()
+        .require_unchanged(&*record)
+        .put_record(&ComputeRecord { branch: compute.branch, primary: compute.spec.clone(), replacement: None })
+        .delete_record::<ReaderPinRecord>(&(compute.branch, compute.spec.id)))
+}

@@ -1,0 +1,121 @@
+//! The sending side of PostgreSQL's physical replication protocol, as far as one walreceiver needs it.
+
+use branchline_types::{Error, Lsn, Result, Timestamp};
+use bytes::{Buf, BufMut};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt, BufReader};
+use tokio::net::UnixStream;
+use tokio::net::unix::{OwnedReadHalf, OwnedWriteHalf};
+
+const MAX_RECEIVED_MESSAGE_BYTES: u32 = 16 << 10;
+/// A walreceiver holds each message in memory, and wakes replay only between messages.
+const MAX_WAL_MESSAGE_BYTES: usize = 128 << 10;
+const TEXT_TYPE_OID: u32 = 25;
+
+/// What the walreceiver checks against its own control file.
+pub struct SystemDescription {
+    pub system_identifier: u64,
+    pub timeline: u32,
+    pub head_lsn: Lsn,
+}
+
+fn append_message(output: &mut Vec<u8>, tag: u8, parts: &[&[u8]]) {
+    output.put_u8(tag);
+    output.put_u32(4 + parts.iter().map(|part| part.len() as u32).sum::<u32>());
+    parts.iter().for_each(|part| output.put_slice(part));
+}
+
+fn append_single_row(output: &mut Vec<u8>, columns: &[(&str, String)]) {
+    let (mut description, mut row) = (Vec::new(), Vec::new());
+    for (name, value) in columns {
+        description.put_slice(name.as_bytes());
+        // The name's terminator, and no table or column.
+        description.put_bytes(0, 7);
+        description.put_u32(TEXT_TYPE_OID);
+        // Variable length and no modifier, then the text format.
+        description.put_bytes(0xFF, 6);
+        description.put_u16(0);
+        row.put_u32(value.len() as u32);
+        row.put_slice(value.as_bytes());
+    }
+    let column_count = (columns.len() as u16).to_be_bytes();
+    append_message(output, b'T', &[&column_count, &description]);
+    append_message(output, b'D', &[&column_count, &row]);
+    append_message(output, b'C', &[b"SELECT 1\0"]);
+}
+
+async fn read_message_body(reader: &mut (impl AsyncRead + Unpin)) -> Result<Vec<u8>> {
+    let length = reader.read_u32().await?;
+    if !(4..=MAX_RECEIVED_MESSAGE_BYTES).contains(&length) {
+        return Err(Error::invalid_input(format!("the walreceiver sent a message with length={length}")));
+    }
+    let mut body = vec![0; length as usize - 4];
+    reader.read_exact(&mut body).await?;
+    Ok(body)
+}
+
+/// Answers a walreceiver's commands up to `START_REPLICATION`, and returns the LSN that it requested.
+pub async fn accept_walreceiver(socket: UnixStream, system: &SystemDescription) -> Result<(Lsn, WalSender, ReplyReader)> {
+    let (reader, mut writer) = socket.into_split();
+    let mut reader = BufReader::new(reader);
+    read_message_body(&mut reader).await?;
+    let mut output = Vec::new();
+    append_message(&mut output, b'R', &[&[0; 4]]);
+    append_message(&mut output, b'S', &[b"server_version\0", b"18\0"]);
+    loop {
+        append_message(&mut output, b'Z', &[b"I"]);
+        writer.write_all(&std::mem::take(&mut output)).await?;
+        let (tag, body) = (reader.read_u8().await?, read_message_body(&mut reader).await?);
+        let command = String::from_utf8_lossy(&body);
+        match command.split([' ', '\0']).collect::<Vec<_>>()[..] {
+            ["IDENTIFY_SYSTEM", ..] if tag == b'Q' => {
+                let columns = [
+                    ("systemid", system.system_identifier.to_string()),
+                    ("timeline", system.timeline.to_string()),
+                    ("xlogpos", system.head_lsn.to_string()),
+                    ("dbname", String::new()),
+                ];
+                append_single_row(&mut output, &columns);
+            }
+            ["START_REPLICATION", lsn, ..] if tag == b'Q' => {
+                append_message(&mut output, b'W', &[&[0; 3]]);
+                writer.write_all(&output).await?;
+                return Ok((lsn.parse()?, WalSender { writer, output }, ReplyReader(reader)));
+            }
+            _ => return Err(Error::invalid_input(format!("the walreceiver sent the unexpected command {command:?}"))),
+        }
+    }
+}
+
+pub struct WalSender {
+    writer: OwnedWriteHalf,
+    output: Vec<u8>,
+}
+
+impl WalSender {
+    pub async fn send_wal(&mut self, mut lsn: Lsn, bytes: &[u8]) -> Result<()> {
+        let (end, now) = ((lsn + bytes.len() as u64).0.to_be_bytes(), Timestamp::now().0.to_be_bytes());
+        self.output.clear();
+        for chunk in bytes.chunks(MAX_WAL_MESSAGE_BYTES) {
+            append_message(&mut self.output, b'd', &[b"w", &lsn.0.to_be_bytes(), &end, &now, chunk]);
+            lsn += chunk.len() as u64;
+        }
+        Ok(self.writer.write_all(&self.output).await?)
+    }
+}
+
+pub struct ReplyReader(BufReader<OwnedReadHalf>);
+
+impl ReplyReader {
+    /// Returns the next reported replay LSN. A standby reports after each flush, and whenever replay runs out of WAL.
+    pub async fn receive_replay_lsn(&mut self) -> Result<Lsn> {
+        loop {
+            let (tag, body) = (self.0.read_u8().await?, read_message_body(&mut self.0).await?);
+            // The written and flushed LSNs come first.
+            if let (b'd', [b'r', positions @ ..]) = (tag, &body[..])
+                && let Some(mut replayed) = positions.get(16..24)
+            {
+                return Ok(Lsn(replayed.get_u64()));
+            }
+        }
+    }
+}

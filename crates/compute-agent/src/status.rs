@@ -1,0 +1,58 @@
+//! Publication of a compute's status. It runs apart from supervision, which must continue while etcd is unreachable.
+
+use std::time::Duration;
+
+use branchline_metadata::records::{BranchRecord, ComputeState, ComputeStatusRecord};
+use branchline_metadata::{Metadata, Record, Transaction};
+use branchline_types::Timestamp;
+use tokio::sync::watch;
+use tokio::task::JoinHandle;
+
+const RETRY_DELAY: Duration = Duration::from_millis(200);
+
+/// Writes the latest status to etcd, and skips those that were superseded meanwhile.
+pub struct StatusPublisher {
+    status: watch::Sender<ComputeStatusRecord>,
+    task: JoinHandle<()>,
+}
+
+impl StatusPublisher {
+    pub fn start(metadata: Metadata, initial_status: ComputeStatusRecord) -> Self {
+        let (status, receiver) = watch::channel(initial_status);
+        Self { status, task: tokio::spawn(publish_statuses(metadata, receiver)) }
+    }
+
+    pub fn set_state(&self, state: ComputeState) {
+        self.status.send_if_modified(|status| std::mem::replace(&mut status.state, state) != status.state);
+    }
+
+    pub fn set_idle_since(&self, idle_since: Option<Timestamp>) {
+        self.status.send_if_modified(|status| std::mem::replace(&mut status.idle_since, idle_since) != idle_since);
+    }
+
+    /// Returns once the record is deleted. The deletion continues if the caller stops waiting.
+    pub async fn delete_status(self) {
+        drop(self.status);
+        self.task.await.expect("the publisher does not panic");
+    }
+}
+
+async fn publish_statuses(metadata: Metadata, mut receiver: watch::Receiver<ComputeStatusRecord>) {
+    loop {
+        let is_stopped = receiver.has_changed().is_err();
+        let status = receiver.borrow_and_update().clone();
+        let transaction = if is_stopped {
+            Transaction::new().delete_record::<ComputeStatusRecord>(&status.get_key())
+        } else {
+            Transaction::new().require_present::<BranchRecord>(&status.branch).put_record(&status)
+        };
+        match metadata.commit_transaction(transaction).await {
+            Ok(_) if is_stopped => return,
+            Ok(_) => drop(receiver.changed().await),
+            Err(error) => {
+                tracing::debug!(branch = %status.branch, %error, "retrying the publication of a compute status");
+                tokio::time::sleep(RETRY_DELAY).await;
+            }
+        }
+    }
+}

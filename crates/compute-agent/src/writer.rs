@@ -1,0 +1,176 @@
+//! The path between the shim's WAL ring and the log writer.
+//!
+//! One thread sends WAL from the ring to the log servers. The log writer's thread stores commits and lease renewals
+//! directly in the shared memory, so a commit does not involve the async runtime.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use branchline_compute_shared::SharedServer;
+use branchline_log::{Handover, LogWriter, PreparedWriter, WriterObserver};
+use branchline_metadata::Transaction;
+use branchline_types::{Error, LogPosition, Lsn, Result};
+use parking_lot::Mutex;
+use tokio::sync::watch;
+use tokio::time::timeout;
+use tokio_util::task::TaskTracker;
+
+use crate::agent::Agent;
+use crate::compute::Compute;
+
+/// After this, the epoch is left open for the next writer to recover.
+const CLOSE_TIMEOUT: Duration = Duration::from_secs(5);
+
+#[derive(Default)]
+struct Progress {
+    /// Absent until the start LSN is known and the server's memory exists.
+    server: Option<Arc<SharedServer>>,
+    committed_position: LogPosition,
+    lease_expiry_nanos: u64,
+}
+
+#[derive(Default)]
+struct Observer {
+    progress: Mutex<Progress>,
+    /// Announces commits only until a server is attached.
+    initial_commit_lsn: watch::Sender<Lsn>,
+    failure: watch::Sender<Option<Error>>,
+}
+
+impl WriterObserver for Observer {
+    fn report_commit(&self, durable_lsn: Lsn, position: LogPosition) {
+        let mut progress = self.progress.lock();
+        progress.committed_position = position;
+        match &progress.server {
+            Some(server) => server.set_committed_lsn(durable_lsn),
+            None => drop(self.initial_commit_lsn.send_replace(durable_lsn)),
+        }
+    }
+
+    fn report_lease(&self, expiry_nanos: u64) {
+        let mut progress = self.progress.lock();
+        progress.lease_expiry_nanos = expiry_nanos;
+        if let Some(server) = &progress.server {
+            server.set_lease_expiry(expiry_nanos);
+        }
+    }
+
+    fn report_failure(&self, error: Error) {
+        self.failure.send_if_modified(|failure| failure.is_none() && failure.replace(error).is_none());
+    }
+}
+
+/// Connections to log servers, opened before a swap's pause.
+pub struct PreparedWalWriter {
+    /// The mutex only makes it `Sync`.
+    log_writer: Mutex<PreparedWriter>,
+    observer: Arc<Observer>,
+}
+
+impl PreparedWalWriter {
+    pub async fn connect(agent: &Agent, compute: &Compute) -> Result<Self> {
+        let observer = Arc::new(Observer::default());
+        let log_writer = LogWriter::prepare(&agent.log, compute.branch, compute.spec.id, observer.clone()).await?;
+        Ok(Self { log_writer: Mutex::new(log_writer), observer })
+    }
+
+    /// Opens the next epoch in one transaction with `authority`.
+    pub async fn accept_handover(self, handover: Handover, authority: Transaction) -> Result<WalWriter> {
+        Ok(WalWriter::new(self.log_writer.into_inner().accept_handover(handover, authority).await?, self.observer))
+    }
+}
+
+pub struct WalWriter {
+    log_writer: Arc<LogWriter>,
+    observer: Arc<Observer>,
+    forwarder: TaskTracker,
+}
+
+impl WalWriter {
+    pub async fn open(agent: &Agent, compute: &Compute) -> Result<Self> {
+        let observer = Arc::new(Observer::default());
+        let log_writer = LogWriter::open(&agent.log, compute.branch, compute.spec.id, observer.clone()).await?;
+        Ok(Self::new(log_writer, observer))
+    }
+
+    fn new(log_writer: LogWriter, observer: Arc<Observer>) -> Self {
+        observer.progress.lock().committed_position = log_writer.get_start();
+        observer.initial_commit_lsn.send_replace(log_writer.get_start().lsn);
+        Self { log_writer: Arc::new(log_writer), observer, forwarder: TaskTracker::new() }
+    }
+
+    pub fn get_start(&self) -> LogPosition {
+        self.log_writer.get_start()
+    }
+
+    pub fn get_committed_position(&self) -> LogPosition {
+        self.observer.progress.lock().committed_position
+    }
+
+    /// Appends the agent's own records. PostgreSQL must not be writing.
+    pub fn append_wal(&self, lsn: Lsn, bytes: &[u8]) -> Result<()> {
+        self.log_writer.append_wal(lsn, bytes)
+    }
+
+    /// Waits until the log is committed up to `position`, and lets `server` continue it from there.
+    pub async fn attach_server(&self, server: &Arc<SharedServer>, position: LogPosition) -> Result<()> {
+        let mut commit_lsn = self.observer.initial_commit_lsn.subscribe();
+        commit_lsn.wait_for(|lsn| *lsn >= position.lsn).await.expect("self owns the sender");
+        {
+            let mut progress = self.observer.progress.lock();
+            server.set_lease_expiry(progress.lease_expiry_nanos);
+            server.begin_writing(position);
+            progress.server = Some(server.clone());
+        }
+        let (server, log_writer, observer) = (server.clone(), self.log_writer.clone(), self.observer.clone());
+        let token = self.forwarder.token();
+        std::thread::Builder::new().name("wal-forwarder".into()).spawn(move || {
+            if let Err(error) = server.forward_wal(|lsn, bytes| log_writer.append_wal(lsn, bytes)) {
+                observer.report_failure(error);
+            }
+            drop(token);
+        })?;
+        Ok(())
+    }
+
+    pub async fn wait_for_failure(&self) -> Error {
+        let mut failure = self.observer.failure.subscribe();
+        let failure = failure.wait_for(Option::is_some).await.expect("self owns the sender");
+        failure.clone().expect("the predicate held").add_context("the log writer failed")
+    }
+
+    fn close_server(&self) {
+        if let Some(server) = &self.observer.progress.lock().server {
+            server.close();
+        }
+    }
+
+    /// Makes the server's further writes fail, and returns once all of its WAL was appended.
+    pub async fn detach_server(&self) {
+        self.close_server();
+        self.forwarder.close();
+        self.forwarder.wait().await;
+    }
+
+    /// Stops writing and revokes the lease. The server's backends stay alive, but none can commit or answer again.
+    pub async fn release_log(&self) -> Result<Handover> {
+        self.log_writer.release().await
+    }
+
+    /// Records the epoch's end, so that the next writer needs no recovery and waits for no lease.
+    pub async fn close_epoch(&self) {
+        self.detach_server().await;
+        let result = timeout(CLOSE_TIMEOUT, self.log_writer.close()).await;
+        match result.unwrap_or_else(|_| Err(Error::unavailable(format!("no result in {CLOSE_TIMEOUT:?}")))) {
+            Ok(end) => tracing::info!(end_lsn = %end.lsn, "closed the epoch"),
+            Err(error) => tracing::warn!(%error, "the epoch was not closed"),
+        }
+    }
+}
+
+impl Drop for WalWriter {
+    /// Ends the forwarding thread, which would otherwise keep the log writer and its lease alive.
+    fn drop(&mut self) {
+        self.close_server();
+    }
+}
