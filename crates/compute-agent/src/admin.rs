@@ -46,7 +46,13 @@ pub struct AdminSessions {
 
 impl AdminSessions {
     pub fn new(socket_directory: File, port: u16, superuser: String) -> Self {
-        Self { socket_directory, port, superuser, shared_session: Mutex::default(), has_new_client: AtomicBool::new(false) }
+        Self {
+            socket_directory,
+            port,
+            superuser,
+            shared_session: Mutex::default(),
+            has_new_client: AtomicBool::new(false),
+        }
     }
 
     async fn open_socket(&self) -> Result<UnixStream> {

@@ -10,9 +10,9 @@ use branchline_log::LogClient;
 use branchline_metadata::records::{ComputeRecord, ComputeSpec, ComputeStatusRecord, DatabaseRecord};
 use branchline_metadata::{Change, Record, TableCache, Transaction};
 use branchline_node::NodeContext;
+use branchline_page_protocol::{StartState, fetch_start_state};
 use branchline_runtime::{PostgresInstallation, install_postgres};
 use branchline_types::{BranchId, ComputeId, Error, Lsn, Result, ResultExt};
-use branchline_page_protocol::{StartState, fetch_start_state};
 use parking_lot::Mutex;
 use tokio_util::task::TaskTracker;
 use tracing::Instrument;
@@ -128,7 +128,8 @@ impl Agent {
         let replacement = record.replacement.as_ref().map(|replacement| &replacement.spec);
         let new_specs: Vec<_> = std::iter::once(&record.primary).chain(replacement).filter(is_new).collect();
         for spec in new_specs {
-            let (compute, requests) = Compute::new(branch, spec.clone(), Assignment::from_record(Some(record), spec.id));
+            let (compute, requests) =
+                Compute::new(branch, spec.clone(), Assignment::from_record(Some(record), spec.id));
             let compute = Arc::new(compute);
             computes.insert(spec.id, compute.clone());
             let agent = self.clone();
@@ -155,7 +156,8 @@ impl Agent {
     pub async fn get_primary(&self, branch: BranchId) -> Result<Arc<Primary>> {
         let computes: Vec<_> =
             self.computes.lock().values().filter(|compute| compute.branch == branch).cloned().collect();
-        let build_error = || Error::unavailable(format!("node {} runs no server of branch {branch}", self.context.name));
+        let build_error =
+            || Error::unavailable(format!("node {} runs no server of branch {branch}", self.context.name));
         if computes.is_empty() {
             return Err(build_error());
         }

@@ -17,9 +17,9 @@ const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub fn build_routes(agent: &Arc<Agent>) -> Router {
     RpcRouter::new(agent.clone())
-        .add_handler(|agent, InitializeBranch { branch }| async move {
-            initialize::initialize_branch(&agent, branch).await
-        })
+        .add_handler(
+            |agent, InitializeBranch { branch }| async move { initialize::initialize_branch(&agent, branch).await },
+        )
         .add_handler(|agent, ValidateSettings { settings }| async move {
             settings::validate_settings(&agent, &settings).await
         })
@@ -41,7 +41,9 @@ pub fn build_routes(agent: &Arc<Agent>) -> Router {
             agent.open_installation(&directory).await.map(drop)
         })
         .add_handler(|agent, ProbePrimary { compute }| async move {
-            let Ok(primary) = agent.find_compute(compute).and_then(|compute| compute.get_primary()) else { return Ok(false) };
+            let Ok(primary) = agent.find_compute(compute).and_then(|compute| compute.get_primary()) else {
+                return Ok(false);
+            };
             Ok(timeout(PROBE_TIMEOUT, primary.server.admin.probe_postmaster()).await == Ok(Ok(())))
         })
         .add_handler(|agent, CheckLocalData { compute }| async move {

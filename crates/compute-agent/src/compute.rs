@@ -30,7 +30,9 @@ const REPLACED_SERVER_LIFETIME: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Assignment {
-    Primary { replacement: Option<ComputeId> },
+    Primary {
+        replacement: Option<ComputeId>,
+    },
     Standby,
     /// Final. No successor is waiting, so the server shuts down cleanly.
     Stopped,
@@ -104,7 +106,10 @@ impl Compute {
         self.has_stopped.subscribe().wait_for(|has_stopped| *has_stopped).await.expect("self is the sender");
     }
 
-    pub async fn call_standby<T>(&self, build_request: impl FnOnce(oneshot::Sender<Result<T>>) -> StandbyRequest) -> Result<T> {
+    pub async fn call_standby<T>(
+        &self,
+        build_request: impl FnOnce(oneshot::Sender<Result<T>>) -> StandbyRequest,
+    ) -> Result<T> {
         let (reply, result) = oneshot::channel();
         self.standby_requests.send(build_request(reply)).await.ok();
         result.await.map_err(|_| Error::fenced(format!("compute {} is not a standby", self.spec.id)))?
@@ -203,7 +208,9 @@ impl Compute {
             let convert_failure = |error: &Error| Error::internal(format!("the replacement server failed: {error}"));
             match (request, &standby) {
                 (Err(error), _) => standby = Err(error),
-                (Ok(StandbyRequest::GetStatus(reply)), Ok(standby)) => drop(reply.send(standby.measure_status(agent, self).await)),
+                (Ok(StandbyRequest::GetStatus(reply)), Ok(standby)) => {
+                    drop(reply.send(standby.measure_status(agent, self).await))
+                }
                 (Ok(StandbyRequest::GetStatus(reply)), Err(error)) => drop(reply.send(Err(convert_failure(error)))),
                 (Ok(StandbyRequest::Promote(handover, reply)), _) => {
                     let result = async { standby?.promote_server(agent, self, handover).await }.await;
@@ -217,7 +224,11 @@ impl Compute {
     /// Returns once the server has stopped, for any reason.
     async fn run_primary(&self, agent: &Agent, primary: Primary, status: &StatusPublisher) {
         let (primary, mut released_to) = (Arc::new(primary), self.released_to.subscribe());
-        tracing::info!(address = primary.server.address, pid = primary.server.postmaster.get_pid(), "the server is running");
+        tracing::info!(
+            address = primary.server.address,
+            pid = primary.server.postmaster.get_pid(),
+            "the server is running"
+        );
         self.primary.send_replace(Some(primary.clone()));
         let mut is_clean_stop = false;
         tokio::select! {

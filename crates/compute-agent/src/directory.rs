@@ -132,7 +132,8 @@ impl ServerDirectory {
     pub fn read_wal(&self, control: &ControlFile, start_lsn: Lsn) -> Result<Vec<u8>> {
         let first_segment_lsn = control.segment_size.get_segment_start(start_lsn);
         let mut wal = self.read_file(&format_segment_path(control, start_lsn))?;
-        while let Ok(mut segment) = self.open_file(&format_segment_path(control, first_segment_lsn + wal.len() as u64)) {
+        while let Ok(mut segment) = self.open_file(&format_segment_path(control, first_segment_lsn + wal.len() as u64))
+        {
             segment.read_to_end(&mut wal)?;
         }
         Ok(wal.split_off((start_lsn - first_segment_lsn) as usize))
@@ -157,7 +158,11 @@ impl ServerDirectory {
     /// Writes everything but relation files, SLRU segments and the configuration.
     pub fn write_start_files(&self, state: &ClusterState, start_files: &[SparseFile]) -> Result<()> {
         let parents = state.files.iter().filter_map(|file| Some(file.path.rsplit_once('/')?.0));
-        for subdirectory in DATA_SUBDIRECTORIES.into_iter().chain(parents).chain(state.tablespace_directories.iter().map(String::as_str)) {
+        for subdirectory in DATA_SUBDIRECTORIES
+            .into_iter()
+            .chain(parents)
+            .chain(state.tablespace_directories.iter().map(String::as_str))
+        {
             create_private_directory(&self.get_data_path().join(subdirectory))?;
         }
         state.files.iter().try_for_each(|file| self.write_file(&file.path, &file.contents))?;

@@ -9,8 +9,8 @@ use branchline_runtime::PostgresInstallation;
 use branchline_types::{BranchId, Error, LogPosition, Result, Timestamp};
 
 use crate::agent::Agent;
-use crate::postmaster::DATA_DIRECTORY_ALIAS;
 use crate::directory::ServerDirectory;
+use crate::postmaster::DATA_DIRECTORY_ALIAS;
 use crate::{run_blocking, settings};
 
 const PASSWORD_PATH: &str = "../password";
@@ -38,7 +38,8 @@ pub async fn initialize_branch(agent: &Agent, branch: BranchId) -> Result<LogPos
     .await?;
 
     let credential = agent.context.issue_node_credential();
-    let import = move |routes: &_| import_data_directory(routes, &credential, branch, position.lsn, &directory.get_data_path());
+    let import =
+        move |routes: &_| import_data_directory(routes, &credential, branch, position.lsn, &directory.get_data_path());
     agent.routes.call_page_servers(branch.get_database(), import).await?;
     Ok(position)
 }

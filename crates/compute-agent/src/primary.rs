@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use branchline_metadata::records::EndpointRecord;
 use branchline_compute_shared::WRITE_STATISTICS_SQL;
+use branchline_metadata::records::EndpointRecord;
 use branchline_page_protocol::{MAX_SMALL_FILE_BYTES, encode_file_change};
 use branchline_postgres_format::{ControlFile, ResourceManager, WalEncoder, build_primary_start};
 use branchline_types::{BranchId, Error, LogPosition, Result, Timestamp};
@@ -63,7 +63,11 @@ impl Primary {
             match time.get_duration_since(now) {
                 _ if now > time => self.server.admin.write_abort_record().await?,
                 delay if delay <= MAX_BARRIER_DELAY => sleep(delay).await,
-                _ => return Err(Error::refused(format!("time {time} is in the future: the server's clock reads {now}"))),
+                _ => {
+                    return Err(Error::refused(format!(
+                        "time {time} is in the future: the server's clock reads {now}"
+                    )));
+                }
             }
         }
         Ok(())
@@ -109,7 +113,10 @@ impl Primary {
         let control = directory.read_control_file()?;
         let shutdown = self.writer.get_committed_position();
         if control.checkpoint_lsn != shutdown.last_record_lsn {
-            return Err(Error::unavailable(format!("the log ends at {}, not with the shutdown checkpoint", shutdown.lsn)));
+            return Err(Error::unavailable(format!(
+                "the log ends at {}, not with the shutdown checkpoint",
+                shutdown.lsn
+            )));
         }
         let statistics = directory.read_file(STATISTICS_PATH)?;
         let mut position = shutdown;

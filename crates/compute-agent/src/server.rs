@@ -18,9 +18,9 @@ use crate::agent::Agent;
 use crate::compute::Compute;
 use crate::directory::ServerDirectory;
 use crate::hot_set::Warmer;
-use crate::settings::Settings;
 use crate::postmaster::{DATA_DIRECTORY_ALIAS, Postmaster};
 use crate::routes::RouteTable;
+use crate::settings::Settings;
 use crate::{run_blocking, settings};
 
 fn get_host(address: &str) -> &str {

@@ -11,9 +11,9 @@ use branchline_page_protocol::StartState;
 use branchline_postgres_format::RelationPath;
 use branchline_types::{BranchId, Error, Fork, LogPosition, Lsn, Result};
 use futures::{StreamExt, TryStreamExt};
+use object_store::ObjectStoreExt;
 use object_store::buffered::BufWriter;
 use object_store::path::Path;
-use object_store::ObjectStoreExt;
 use serde::{Deserialize, Serialize};
 use tokio::io::AsyncWriteExt;
 
@@ -88,7 +88,8 @@ impl Snapshot {
     pub async fn download_files(&self, context: &NodeContext, directory: &ServerDirectory) -> Result<()> {
         let download_file = |file: String| async move {
             let object = context.objects.get(&self.get_object_path(&file)).await.map_err(Error::unavailable)?;
-            let (mut chunks, mut output) = (object.into_stream(), tokio::fs::File::from_std(directory.create_file(&file)?));
+            let (mut chunks, mut output) =
+                (object.into_stream(), tokio::fs::File::from_std(directory.create_file(&file)?));
             while let Some(chunk) = chunks.try_next().await.map_err(Error::unavailable)? {
                 output.write_all(&chunk).await?;
             }

@@ -51,6 +51,7 @@ pub struct OptionalSections {
     pub gateway: branchline_gateway::Config,
     pub controller: branchline_controller::Config,
     pub page_server: branchline_page_server::Config,
+    pub compute_agent: branchline_compute_agent::Config,
 }
 
 pub struct ConfigFile {

@@ -38,6 +38,8 @@ pub enum ServeCommand {
     Controller(ServeArguments<branchline_controller::Config>),
     /// Turn the logs into page versions, and serve them
     PageServer(ServeArguments<branchline_page_server::Config>),
+    /// Run PostgreSQL servers
+    ComputeAgent(ServeArguments<branchline_compute_agent::Config>),
 }
 
 impl ServeCommand {
@@ -57,6 +59,11 @@ impl ServeCommand {
             Self::PageServer(arguments) => {
                 arguments
                     .run_node(NodeRole::PageServer, |file| file.page_server, branchline_page_server::run_service)
+                    .await
+            }
+            Self::ComputeAgent(arguments) => {
+                arguments
+                    .run_node(NodeRole::ComputeAgent, |file| file.compute_agent, branchline_compute_agent::run_service)
                     .await
             }
         }

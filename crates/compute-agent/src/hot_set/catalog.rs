@@ -89,7 +89,10 @@ fn select_obsolete_entries(entries: &[Entry], horizon: Lsn) -> Vec<Entry> {
         buckets.insert((width_exponent, entry.publication_time >> width_exponent))
     };
     let entries = older.iter().enumerate();
-    entries.filter(|(index, entry)| *index < first_needed_index || !is_first_of_bucket(entry)).map(|(_, entry)| *entry).collect()
+    entries
+        .filter(|(index, entry)| *index < first_needed_index || !is_first_of_bucket(entry))
+        .map(|(_, entry)| *entry)
+        .collect()
 }
 
 #[cfg(test)]

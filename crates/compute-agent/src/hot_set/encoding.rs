@@ -19,7 +19,8 @@ pub fn encode_hot_set(mut keys: Vec<Key>) -> Result<Vec<u8>> {
     for tier in keys.chunks_mut(TIER_PAGE_COUNT) {
         tier.sort_unstable();
         for run in tier.chunk_by(|left, right| left.get_relation_fork() == right.get_relation_fork()) {
-            let differences = run.iter().scan(0, |previous, key| Some(key.block - std::mem::replace(previous, key.block)));
+            let differences =
+                run.iter().scan(0, |previous, key| Some(key.block - std::mem::replace(previous, key.block)));
             runs.extend(run[0].get_relation_fork().map(|file| (file, differences.collect())));
         }
     }

@@ -29,7 +29,8 @@ pub struct Warmer {
 impl Warmer {
     pub fn start(agent: &Agent, branch: BranchId, lsn: Lsn, server: Arc<SharedServer>, is_compressed: bool) -> Self {
         let progress = watch::Sender::new(WarmingProgress::default());
-        let (task_progress, context, warmed_pages) = (progress.clone(), agent.context.clone(), agent.metrics.warmed_pages.clone());
+        let (task_progress, context, warmed_pages) =
+            (progress.clone(), agent.context.clone(), agent.metrics.warmed_pages.clone());
         let task = async move {
             let start_time = Instant::now();
             // A cold cache is slow but correct.
@@ -67,10 +68,12 @@ async fn warm_cache(
     progress.send_modify(|progress| progress.total_page_count = keys.len());
     let (keys, next_chunk_index) = (Arc::new(keys), Arc::new(AtomicUsize::new(0)));
     let loaders = (0..LOADER_THREAD_COUNT).map(|_| {
-        let (server, keys, next_chunk_index, progress) = (server.clone(), keys.clone(), next_chunk_index.clone(), progress.clone());
+        let (server, keys, next_chunk_index, progress) =
+            (server.clone(), keys.clone(), next_chunk_index.clone(), progress.clone());
         run_blocking(move || {
             let mut loader = server.create_page_loader(is_compressed);
-            while let Some(chunk) = keys.chunks(CHUNK_PAGE_COUNT).nth(next_chunk_index.fetch_add(1, Ordering::Relaxed)) {
+            while let Some(chunk) = keys.chunks(CHUNK_PAGE_COUNT).nth(next_chunk_index.fetch_add(1, Ordering::Relaxed))
+            {
                 loader.load_pages(chunk)?;
                 progress.send_modify(|progress| progress.loaded_page_count += chunk.len());
             }

@@ -63,7 +63,9 @@ impl WalFeed {
         let stop_guard = stop.clone().drop_guard();
         // Page loads block, so the feed has its own thread.
         std::thread::Builder::new().name("standby-feed".into()).spawn(move || {
-            if let Some(Err(error)) = runtime.block_on(stop.run_until_cancelled(run_feed(source, listener, &feed_progress))) {
+            if let Some(Err(error)) =
+                runtime.block_on(stop.run_until_cancelled(run_feed(source, listener, &feed_progress)))
+            {
                 report_failure(&feed_progress, error);
             }
         })?;
@@ -82,8 +84,8 @@ impl WalFeed {
 
 fn report_failure(progress: &watch::Sender<FeedProgress>, error: Error) {
     progress.send_modify(|progress| {
- progress.failure.get_or_insert(error.add_context("streaming WAL to the standby"));
- });
+        progress.failure.get_or_insert(error.add_context("streaming WAL to the standby"));
+    });
 }
 
 async fn wait_for_replay(progress: &watch::Sender<FeedProgress>, lsn: Lsn) -> Result<()> {
@@ -93,7 +95,11 @@ async fn wait_for_replay(progress: &watch::Sender<FeedProgress>, lsn: Lsn) -> Re
     progress.failure.clone().filter(|_| progress.replay_lsn < lsn).map_or(Ok(()), Err)
 }
 
-async fn run_feed(mut source: FeedSource, listener: UnixListener, progress: &watch::Sender<FeedProgress>) -> Result<()> {
+async fn run_feed(
+    mut source: FeedSource,
+    listener: UnixListener,
+    progress: &watch::Sender<FeedProgress>,
+) -> Result<()> {
     let (system_identifier, timeline) = (source.control.system_identifier, source.control.checkpoint.timeline);
     let system = SystemDescription { system_identifier, timeline, head_lsn: source.start.lsn };
     let (requested_lsn, mut sender, mut replies) = accept_walreceiver(listener.accept().await?.0, &system).await?;

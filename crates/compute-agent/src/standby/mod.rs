@@ -82,7 +82,8 @@ impl Standby {
         let source = format!("host={DATA_DIRECTORY_ALIAS}/{SOCKET_DIRECTORY} port={FEED_PORT} user=standby");
         let settings = [&STANDBY_SETTINGS[..], &[("primary_conninfo", &source)]].concat();
         let server = prepared.start_postgres(agent, &settings).await?;
-        let (writer, session) = tokio::try_join!(PreparedWalWriter::connect(agent, compute), server.admin.open_session())?;
+        let (writer, session) =
+            tokio::try_join!(PreparedWalWriter::connect(agent, compute), server.admin.open_session())?;
         Ok(Self { server, feed, writer, session })
     }
 
@@ -164,9 +165,11 @@ async fn wait_for_end_of_recovery(session: &tokio_postgres::Client) -> Result<()
 
 /// Keeps cleanup from passing the LSNs that the standby reads at. A controller deletes an abandoned standby's pin.
 async fn pin_start_lsn(agent: &Agent, compute: &Compute, lsn: Lsn) -> Result<()> {
-    let (metadata, pin) = (&agent.context.metadata, ReaderPinRecord { branch: compute.branch, holder: compute.spec.id, lsn });
+    let (metadata, pin) =
+        (&agent.context.metadata, ReaderPinRecord { branch: compute.branch, holder: compute.spec.id, lsn });
     loop {
-        let transaction = pins::require_retained(metadata, Transaction::new().put_record(&pin), pin.branch, lsn).await?;
+        let transaction =
+            pins::require_retained(metadata, Transaction::new().put_record(&pin), pin.branch, lsn).await?;
         if metadata.commit_transaction(transaction).await?.is_some() {
             return Ok(());
         }
@@ -176,7 +179,8 @@ async fn pin_start_lsn(agent: &Agent, compute: &Compute, lsn: Lsn) -> Result<()>
 
 /// Returns the transaction that makes this compute the primary. It fails if the cached record is not current.
 fn build_authority(agent: &Agent, compute: &Compute) -> Result<Transaction> {
-    let is_replacement = |record: &ComputeRecord| record.replacement.as_ref().is_some_and(|new| new.spec == compute.spec);
+    let is_replacement =
+        |record: &ComputeRecord| record.replacement.as_ref().is_some_and(|new| new.spec == compute.spec);
     let record = agent.assignments.get_record(&compute.branch).filter(|record| is_replacement(record));
     let record = record.ok_or_else(|| Error::fenced("the swap was abandoned"))?;
     Ok(Transaction::new()

@@ -54,7 +54,10 @@ async fn read_message_body(reader: &mut (impl AsyncRead + Unpin)) -> Result<Vec<
 }
 
 /// Answers a walreceiver's commands up to `START_REPLICATION`, and returns the LSN that it requested.
-pub async fn accept_walreceiver(socket: UnixStream, system: &SystemDescription) -> Result<(Lsn, WalSender, ReplyReader)> {
+pub async fn accept_walreceiver(
+    socket: UnixStream,
+    system: &SystemDescription,
+) -> Result<(Lsn, WalSender, ReplyReader)> {
     let (reader, mut writer) = socket.into_split();
     let mut reader = BufReader::new(reader);
     read_message_body(&mut reader).await?;
