@@ -47,9 +47,13 @@ impl Packed for LinePointer {
 
     #[inline]
     fn unpack(bytes: &[u8]) -> Self {
-        use LinePointerState::{Dead, Normal, Redirect, Unused};
         let bits = u32::unpack(bytes);
-        let state = [Unused, Normal, Redirect, Dead][(bits >> 15 & 3) as usize];
+        let state = match bits >> 15 & 3 {
+            0 => LinePointerState::Unused,
+            1 => LinePointerState::Normal,
+            2 => LinePointerState::Redirect,
+            _ => LinePointerState::Dead,
+        };
         Self { offset: bits as u16 & 0x7FFF, state, length: (bits >> 17) as u16 }
     }
 

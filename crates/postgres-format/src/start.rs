@@ -6,7 +6,7 @@
 use branchline_types::{Error, LogPosition, Lsn, PAGE_SIZE, Result};
 
 use crate::event::RunningTransactionsHeader;
-use crate::wal::{standby_opcode, xlog_opcode};
+use crate::wal::{MAX_RECORD_LENGTH, standby_opcode, xlog_opcode};
 use crate::{CONTROL_FILE_PATH, CheckPoint, ClusterState, ControlFile, FIRST_NORMAL_XID, Packed, RECORD_HEADER_SIZE};
 use crate::{RecordBuilder, ResourceManager, SegmentSize, StandbyLock, WalEncoder, WalIdentity, Xid};
 use crate::{align_to_eight, ensure_valid};
@@ -78,6 +78,7 @@ pub fn build_standby_start(
     records[0] = encode_online_checkpoint(checkpoint);
     // A stand-in for the last real record, which the next real record links to.
     let last_record_length = convert_to_record_offset(position.lsn, segment_size) - last_record_offset;
+    ensure_valid!(last_record_length <= MAX_RECORD_LENGTH as u64, "the last record of {position:?} is too long");
     records.push(RecordBuilder::build_noop(last_record_length as usize));
 
     let mut encoder = WalEncoder::new(

@@ -30,6 +30,7 @@ fn measure_step(name: &str, item_count: usize, byte_count: usize, mut run: impl 
 }
 
 /// A page's initial version, and the deltas that follow it.
+#[derive(Clone)]
 struct PageHistory {
     base: Box<Page>,
     deltas: Vec<(Lsn, Vec<u8>)>,
@@ -56,7 +57,8 @@ fn collect_histories(recording: &Recording) -> Result<BTreeMap<Key, PageHistory>
         )?;
         relations.apply_record(record)
     })?;
-    Ok(histories)
+    // Cloning allocates each page's deltas next to each other, as a page read finds them.
+    Ok(histories.clone())
 }
 
 fn measure_workload(name: &str, run: impl FnOnce(&StockServer) -> Result<()>) -> Result<()> {

@@ -18,7 +18,7 @@
 
 use branchline_postgres_format::{BlockReference, ByteReader, Packed, PackedArray, Page, PageHeader, Record};
 use branchline_postgres_format::{ResourceManager, Xid, build_corruption_error, define_layout, ensure_valid};
-use branchline_types::{Key, Lsn, Result, ResultExt};
+use branchline_types::{Key, Lsn, Result};
 
 use crate::field::read_at;
 use crate::record_type::{BlockRole, RecordType, find_record_type};
@@ -144,7 +144,8 @@ pub fn apply_delta(page: &mut Page, key: &Key, end_lsn: Lsn, delta: &[u8]) -> Re
         Some(visibility_map::FIRST_TAG..) => visibility_map::apply_map_delta(page, end_lsn, delta),
         _ => apply_record_delta(page, key.block, end_lsn, delta),
     };
-    result.add_context(|| format!("redo of {} ending at {end_lsn} on {key:?}", describe_delta(delta)))
+    result
+        .map_err(|error| error.add_context(format!("redo of {} ending at {end_lsn} on {key:?}", describe_delta(delta))))
 }
 
 #[inline]

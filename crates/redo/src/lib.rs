@@ -47,6 +47,8 @@ mod route;
 mod sequence;
 mod spgist;
 mod split;
+#[cfg(test)]
+mod tests;
 mod visibility_map;
 
 pub use check::{ConsistencyChecker, RelationSet, SELF_TEST_SQL, check_self_test_wal, compare_pages};

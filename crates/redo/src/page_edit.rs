@@ -3,6 +3,8 @@
 //! Items end up at the same byte offsets as in PostgreSQL, so that pages can be compared with stock ones. Unlike
 //! PostgreSQL, every operation zeroes the space that it frees, so that page images compress well.
 
+use std::ops::Range;
+
 use branchline_postgres_format::{LINE_POINTER_SIZE, LinePointer, LinePointerState, PAGE_HEADER_SIZE};
 use branchline_postgres_format::{Packed, Page, PageHeader, align_to_eight, ensure_valid};
 use branchline_types::{PAGE_SIZE, Result};
@@ -202,7 +204,13 @@ pub fn compact_items(page: &mut Page) -> Result<()> {
     let (lower, upper, special) = get_boundaries(page)?;
     let original = *page;
     let (header, storage) = page.split_at_mut(lower);
-    let mut new_upper = special;
+    // Items that are already adjacent and in order move together. `run` is their old range, and moves to `new_upper`.
+    let (mut run, mut new_upper) = (special..special, special);
+    let mut move_run = |run: Range<usize>, target: usize| {
+        if run.start != target {
+            storage[target - lower..][..run.len()].copy_from_slice(&original[run]);
+        }
+    };
     for slot in header[PAGE_HEADER_SIZE..].chunks_exact_mut(LINE_POINTER_SIZE) {
         let line_pointer = LinePointer::unpack(slot);
         if line_pointer.length == 0 {
@@ -211,14 +219,17 @@ pub fn compact_items(page: &mut Page) -> Result<()> {
         let (offset, size) = (usize::from(line_pointer.offset), align_to_eight(line_pointer.length.into()));
         ensure_valid!(
             upper <= offset && offset + size <= special && upper + size <= new_upper,
-            "{line_pointer:?} has no valid storage between upper={upper} and special={special}"
+            "item at offset={offset} of size={size} has no valid storage between upper={upper} and special={special}"
         );
-        new_upper -= size;
-        if new_upper != offset {
-            storage[new_upper - lower..][..size].copy_from_slice(&original[offset..][..size]);
-            LinePointer { offset: new_upper as u16, ..line_pointer }.pack(slot);
+        if offset + size != run.start {
+            move_run(run.clone(), new_upper);
+            run.end = offset + size;
         }
+        run.start = offset;
+        new_upper -= size;
+        LinePointer { offset: new_upper as u16, ..line_pointer }.pack(slot);
     }
+    move_run(run, new_upper);
     page[upper..new_upper].fill(0);
     page.set_upper(new_upper);
     Ok(())

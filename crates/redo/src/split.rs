@@ -3,7 +3,7 @@
 use branchline_postgres_format::{
     BlockImage, BlockReference, Event, Page, Record, build_corruption_error, ensure_valid,
 };
-use branchline_types::{Key, PAGE_SIZE, Result, ResultExt};
+use branchline_types::{Key, PAGE_SIZE, Result};
 
 use crate::delta::{decode_delta, encode_delta};
 use crate::heap;
@@ -57,12 +57,12 @@ impl RecordSplitter {
         let manager = record.header.resource_manager;
         let map_change = match find_record_type(manager, record.header.info) {
             Some(record_type) => {
-                let map_change = heap::find_map_change(record).add_context(|| record)?;
+                let map_change = heap::find_map_change(record).map_err(|error| error.add_context(record))?;
                 for reference in record.iterate_blocks() {
                     if is_selected(&get_key(&reference)) {
                         let change = self.build_change(record, record_type, &reference, map_change.as_ref());
                         change
-                            .add_context(|| format!("block ID {} of {record}", reference.id))?
+                            .map_err(|error| error.add_context(format_args!("block ID {} of {record}", reference.id)))?
                             .map_or(Ok(()), &mut emit)?;
                     }
                 }

@@ -39,3 +39,21 @@ impl Truncation {
         self.heap_block_count.div_ceil(FREE_SPACE_SLOTS_PER_PAGE) + preceding_inner_page_count
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn map_limits_follow_the_heap_block_count() {
+        let relation = RelationId { tablespace: 1663, database: 5, number: 16384 };
+        let second_subtree = FREE_SPACE_SLOTS_PER_PAGE * FREE_SPACE_SLOTS_PER_PAGE;
+        let cases =
+            [(0, 2, 0), (1, 3, 1), (4069, 3, 1), (4070, 4, 1), (32_673, 11, 2), (second_subtree + 1, 4073, 507)];
+        for (heap_block_count, free_space_limit, visibility_limit) in cases {
+            let truncation = Truncation { relation, heap_block_count, fork_flags: 0x7 };
+            let expected = [Some(heap_block_count), Some(free_space_limit), Some(visibility_limit), None];
+            assert_eq!(Fork::ALL.map(|fork| truncation.get_block_limit(fork)), expected);
+        }
+    }
+}

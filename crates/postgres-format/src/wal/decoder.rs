@@ -4,11 +4,9 @@ use branchline_types::{LogPosition, Lsn, PAGE_SIZE, Result, ResultExt};
 
 use super::record::compute_record_crc;
 use super::segment::{LONG_HEADER_SIZE, PageStart, get_page_offset, parse_page_header};
-use super::{RECORD_HEADER_SIZE, Record, RecordHeader, SegmentSize};
+use super::{MAX_RECORD_LENGTH, RECORD_HEADER_SIZE, Record, RecordHeader, SegmentSize};
 use crate::{Packed, align_to_eight, ensure_valid};
 
-/// PostgreSQL's `XLogRecordMaxSize`.
-const MAX_RECORD_LENGTH: usize = 1020 << 20;
 /// The reassembly buffer is shrunk to this size after a larger record.
 const MAX_IDLE_BUFFER_BYTES: usize = 1 << 20;
 

@@ -7,13 +7,15 @@
 
 use std::fmt::{self, Display};
 
-use branchline_types::{Lsn, Result, ResultExt, Timestamp};
+use branchline_types::{Lsn, RelationId, Result, Timestamp};
 
 use super::block::{BlockHeader, BlockReference, MAX_BLOCK_ID};
 use super::{ResourceManager, xact_opcode, xlog_opcode};
 use crate::{ByteReader, Packed, Xid, compute_crc32c, define_layout, ensure_valid};
 
 pub const RECORD_HEADER_SIZE: usize = 24;
+/// PostgreSQL's `XLogRecordMaxSize`.
+pub(crate) const MAX_RECORD_LENGTH: usize = 1020 << 20;
 const CRC_OFFSET: usize = 20;
 
 pub(super) const SHORT_MAIN_DATA_ID: u8 = 255;
@@ -62,7 +64,8 @@ pub(super) fn compute_record_crc(record: &[u8]) -> u32 {
     // XOR-ing a finished CRC into the next four bytes continues it. Two one-shot calls avoid a streaming digest's setup.
     let mut header = [0; CRC_OFFSET];
     header.copy_from_slice(&record[..CRC_OFFSET]);
-    (u32::unpack(&header) ^ compute_crc32c(&record[RECORD_HEADER_SIZE..])).pack(&mut header);
+    // The CRC reads eight bytes at a time, and would stall on a narrower store.
+    (u64::unpack(record) ^ u64::from(compute_crc32c(&record[RECORD_HEADER_SIZE..]))).pack(&mut header);
     compute_crc32c(&header)
 }
 
@@ -87,12 +90,14 @@ pub struct Record<'a> {
 
 impl<'a> Record<'a> {
     /// Validates the structure, but not the CRC, which [`WalDecoder`](super::WalDecoder) checks.
-    #[inline]
+    #[inline(always)]
     pub fn parse(bytes: &'a [u8], start_lsn: Lsn, end_lsn: Lsn) -> Result<Self> {
-        Self::parse_sections(bytes, start_lsn, end_lsn).add_context(|| format!("WAL record ending at {end_lsn}"))
+        // `ResultExt::add_context` is not inlined, and would copy the record.
+        Self::parse_sections(bytes, start_lsn, end_lsn)
+            .map_err(|error| error.add_context(format_args!("WAL record ending at {end_lsn}")))
     }
 
-    #[inline]
+    #[inline(always)]
     fn parse_sections(bytes: &'a [u8], start_lsn: Lsn, end_lsn: Lsn) -> Result<Self> {
         let mut reader = ByteReader::new(bytes);
         let header: RecordHeader = reader.read_value()?;
@@ -141,14 +146,12 @@ impl<'a> Record<'a> {
     /// Yields the block references in ascending order of ID.
     #[inline]
     pub fn iterate_blocks(&self) -> impl Iterator<Item = BlockReference<'a>> + use<'a> {
-        let mut headers = ByteReader::new(&self.bytes[RECORD_HEADER_SIZE..]);
-        let mut payloads = ByteReader::new(&self.bytes[self.payload_offset as usize..]);
-        let mut relation = None;
-        let mut read_block = move || {
-            let id = headers.read_value()?;
-            BlockHeader::read_from(&mut headers, id, &mut relation)?.read_payload(&mut payloads)
-        };
-        (0..self.block_count).map(move |_| read_block().expect("Record::parse validated the block references"))
+        BlockIterator {
+            remaining_count: self.block_count,
+            headers: ByteReader::new(&self.bytes[RECORD_HEADER_SIZE..]),
+            payloads: ByteReader::new(&self.bytes[self.payload_offset as usize..]),
+            relation: None,
+        }
     }
 
     /// Returns the stamp of a COMMIT, ABORT, COMMIT PREPARED or ABORT PREPARED record.
@@ -158,6 +161,27 @@ impl<'a> Record<'a> {
         let is_completion = self.header.resource_manager == ResourceManager::XACT
             && matches!(self.header.get_opcode(), COMMIT | ABORT | COMMIT_PREPARED | ABORT_PREPARED);
         self.main_data.get(..Timestamp::SIZE).filter(|_| is_completion).map(Timestamp::unpack)
+    }
+}
+
+struct BlockIterator<'a> {
+    remaining_count: u8,
+    headers: ByteReader<'a>,
+    payloads: ByteReader<'a>,
+    relation: Option<RelationId>,
+}
+
+impl<'a> Iterator for BlockIterator<'a> {
+    type Item = BlockReference<'a>;
+
+    /// Inlining keeps the reference in registers, and drops the fields that the caller does not use.
+    #[inline(always)]
+    fn next(&mut self) -> Option<Self::Item> {
+        const VALIDATED: &str = "Record::parse validated the block references";
+        self.remaining_count = self.remaining_count.checked_sub(1)?;
+        let id = self.headers.read_value().expect(VALIDATED);
+        let header = BlockHeader::read_from(&mut self.headers, id, &mut self.relation).expect(VALIDATED);
+        Some(header.read_payload(&mut self.payloads).expect(VALIDATED))
     }
 }
 

@@ -4,4 +4,5 @@ mod external;
 mod fuzz;
 mod images;
 mod recording;
+mod routing;
 mod standby;
