@@ -4,12 +4,14 @@ mod branch;
 mod cluster;
 mod connect;
 mod database;
+mod demo;
 mod endpoint;
 mod node;
 mod restore;
 mod swap;
 
 use branchline_types::{Error, Result};
+use branchline_workload::{BenchCommand, run_bench};
 use clap::CommandFactory;
 
 use crate::api_client::ClusterLocation;
@@ -25,6 +27,8 @@ pub struct Session {
 
 #[derive(clap::Subcommand)]
 pub enum Command {
+    /// Run load, traffic, a mistake, a restore and a swap on a temporary cluster, and verify the result
+    Demo(demo::DemoArguments),
     /// Start, stop and inspect a cluster on this machine
     #[command(subcommand)]
     Cluster(cluster::ClusterCommand),
@@ -56,6 +60,9 @@ pub enum Command {
         #[arg(value_parser = parse_name)]
         database: String,
     },
+    /// Run the order workload against any PostgreSQL server
+    #[command(subcommand)]
+    Bench(BenchCommand),
     /// Print a shell's completion script
     Completions { shell: clap_complete::Shell },
 }
@@ -63,6 +70,7 @@ pub enum Command {
 impl Command {
     pub async fn run_command(self, session: &Session) -> Result<()> {
         match self {
+            Self::Demo(arguments) => arguments.run_command(session).await,
             Self::Cluster(command) => command.run_command(session).await,
             Self::Serve(command) => command.run_command().await,
             Self::Node(command) => command.run_command(session).await,
@@ -74,6 +82,7 @@ impl Command {
             Self::Restore(arguments) => arguments.run_command(session).await,
             Self::Swap(arguments) => arguments.run_command(session).await,
             Self::Gc { database } => database::collect_garbage(session, &database).await,
+            Self::Bench(command) => run_bench(command, session.output == Output::Json).await,
             Self::Completions { shell } => {
                 let mut script = Vec::new();
                 clap_complete::generate(shell, &mut crate::Arguments::command(), "branchline", &mut script);
