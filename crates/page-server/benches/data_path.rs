@@ -1,0 +1,114 @@
+//! Ingest rate and cost of cached reads for one shard, on WAL from stock PostgreSQL.
+//!
+//! Run `cargo bench -p branchline-page-server`. The log servers and the page server share this process, and CPU time is
+//! that of the page server's threads. Objects are in memory.
+
+#[allow(dead_code)]
+#[path = "../tests/storage/harness.rs"]
+mod harness;
+#[allow(dead_code)]
+#[path = "../tests/storage/server.rs"]
+mod server;
+
+use std::fs;
+use std::time::{Duration, Instant};
+
+use branchline_page_protocol::{PageConnection, ReadRequest};
+use branchline_rpc::calls::page_server::FlushDatabase;
+use branchline_runtime::run_command;
+use branchline_types::{Key, Lsn};
+
+use crate::harness::{DATABASE, ROOT, Storage};
+use crate::server::{Server, initialize_postgres, list_paged_files};
+
+const PAGE_SERVER: &str = "pages-0";
+const REPETITION_COUNT: usize = 3;
+const TRANSACTION_COUNT: usize = 200_000;
+const READ_DURATION: Duration = Duration::from_secs(1);
+
+/// Sums over the live threads with this name.
+fn get_cpu_time(thread_name: &str) -> Duration {
+    let threads = fs::read_dir("/proc/self/task").unwrap().map(|entry| entry.unwrap().path());
+    let read_nanos = |thread: std::path::PathBuf| {
+        fs::read_to_string(thread.join("comm")).ok().filter(|name| name.trim() == thread_name)?;
+        fs::read_to_string(thread.join("schedstat")).ok()?.split(' ').next()?.parse::<u64>().ok()
+    };
+    Duration::from_nanos(threads.filter_map(read_nanos).sum())
+}
+
+/// Logs a workload while the page server is down, then times how long a new server takes to ingest and flush it.
+fn measure_ingest(storage: &Storage, server: &mut Server, name: &str, pgbench_arguments: &[&str]) {
+    storage.stop_node(PAGE_SERVER);
+    let start_lsn = server.writer.position.lsn;
+    run_command(server.postgres.build_client_command("pgbench").args(pgbench_arguments)).unwrap();
+    let record_count = server.log_sql("").len();
+    let (end_lsn, start_time) = (server.writer.position.lsn, Instant::now());
+    storage.start_page_server(PAGE_SERVER);
+    storage.fetch_state(ROOT, end_lsn).unwrap();
+    let readable_seconds = start_time.elapsed().as_secs_f64();
+    storage.broadcast_call(&FlushDatabase { database: DATABASE });
+    let (durable_seconds, megabytes) = (start_time.elapsed().as_secs_f64(), (end_lsn - start_lsn) as f64 / 1e6);
+    println!(
+        "ingest {name}: {megabytes:.0} MB, {record_count} records; readable at {:.0} MB/s, flushed at {:.0} MB/s; {:.2} s of CPU",
+        megabytes / readable_seconds,
+        megabytes / durable_seconds,
+        get_cpu_time(PAGE_SERVER).as_secs_f64()
+    );
+}
+
+/// One client reads batches of `keys`, and waits for each reply.
+fn measure_reads(storage: &Storage, name: &str, keys: &[Key], batch_size: usize, is_compressed: bool) {
+    let mut connection =
+        PageConnection::connect(&storage.get_routes().shards[0].address, &storage.issue_credential(ROOT)).unwrap();
+    let mut read_batch = |keys: &[Key]| {
+        let request = ReadRequest {
+            branch: ROOT,
+            lsn: Lsn::MAX,
+            not_modified_since: Lsn::ZERO,
+            keys: keys.to_vec(),
+            is_compressed,
+        };
+        connection.send_read(request).unwrap();
+        connection.receive_pages(|_| ()).unwrap();
+    };
+    keys.chunks(256).for_each(&mut read_batch);
+    let (start_cpu_time, start_time, mut latencies) = (get_cpu_time("page-reads"), Instant::now(), Vec::new());
+    while start_time.elapsed() < READ_DURATION {
+        // A large prime stride visits the keys in a cache-unfriendly order.
+        let (first_index, request_time) = (latencies.len() * 7919 % (keys.len() - batch_size + 1), Instant::now());
+        read_batch(&keys[first_index..first_index + batch_size]);
+        latencies.push(request_time.elapsed());
+    }
+    let cpu_time = get_cpu_time("page-reads").saturating_sub(start_cpu_time) / (latencies.len() * batch_size) as u32;
+    latencies.sort();
+    let [median, p99] = [50, 99].map(|percentile| latencies[latencies.len() * percentile / 100]);
+    println!(
+        "read {name}, {batch_size} per request: {cpu_time:.1?} of CPU per page; request p50 {median:.1?}, p99 {p99:.1?}"
+    );
+    drop(connection);
+    harness::wait_until("the connection's thread has ended", || get_cpu_time("page-reads").is_zero().then_some(()));
+}
+
+fn main() {
+    let storage = Storage::start_with_config(1, Default::default());
+    let mut server = Server::start_root(&storage, initialize_postgres());
+    let transactions_per_client = (TRANSACTION_COUNT / 8).to_string();
+    for _ in 0..REPETITION_COUNT {
+        measure_ingest(&storage, &mut server, "bulk load", &["--initialize", "--scale=20", "--quiet"]);
+        measure_ingest(
+            &storage,
+            &mut server,
+            "tpcb-like",
+            &["-c8", "-j4", "-Mprepared", "-t", &transactions_per_client],
+        );
+        let files = list_paged_files(&storage.fetch_state(ROOT, server.writer.position.lsn).unwrap());
+        let list_keys = |table: &str| {
+            let path = server.run_sql(&format!("SELECT pg_relation_filepath('{table}')"));
+            &files.iter().find(|(file_path, _)| *file_path == path).unwrap().1
+        };
+        measure_reads(&storage, "accounts", list_keys("pgbench_accounts"), 1, false);
+        measure_reads(&storage, "accounts", list_keys("pgbench_accounts"), 16, false);
+        measure_reads(&storage, "accounts, compressed", list_keys("pgbench_accounts"), 256, true);
+        measure_reads(&storage, "hottest page", &list_keys("pgbench_branches")[..1], 1, false);
+    }
+}

@@ -1,0 +1,100 @@
+//! Restarts, moves, splits and cleanup keep every retained version.
+
+use branchline_metadata::records::HorizonRecord;
+use branchline_rpc::calls::page_server::{CleanUpDatabase, FlushDatabase};
+use branchline_types::*;
+use futures::TryStreamExt;
+
+use crate::harness::{DATABASE, ROOT, Storage};
+use crate::reads::{ImageWriter, read_markers};
+
+const BLOCK_COUNT: u32 = 40;
+
+/// What each (branch, LSN) must read.
+#[derive(Default)]
+struct History(Vec<(BranchId, Lsn, u8)>);
+
+impl History {
+    fn write_version(&mut self, writer: &mut ImageWriter, branch: BranchId) -> LogPosition {
+        let marker = self.0.len() as u8 + 1;
+        let position = writer.commit_images(0..BLOCK_COUNT, marker);
+        self.0.push((branch, position.lsn, marker));
+        position
+    }
+
+    fn check_versions(&self, storage: &Storage) {
+        for &(branch, lsn, marker) in &self.0 {
+            assert_eq!(
+                read_markers(storage, branch, lsn, BLOCK_COUNT),
+                Ok(vec![marker; BLOCK_COUNT as usize]),
+                "{branch} at {lsn}"
+            );
+            storage.fetch_state(branch, lsn).unwrap();
+        }
+    }
+}
+
+fn count_layer_bytes(storage: &Storage) -> u64 {
+    let objects: Vec<_> = storage.runtime.block_on(storage.context.objects.list(None).try_collect()).unwrap();
+    objects.iter().filter(|object| object.location.as_ref().contains("/layers/")).map(|object| object.size).sum()
+}
+
+#[test]
+fn restarted_server_ingests_a_chain_of_stopped_ancestors() {
+    let (storage, mut history) = (Storage::start(2), History::default());
+    let (mut writer, mut branch) = (ImageWriter::start_root(&storage), ROOT);
+    for _ in 0..3 {
+        let position = history.write_version(&mut writer, branch);
+        writer.writer.close_log();
+        branch = storage.create_branch(branch, position);
+        history.0.push((branch, position.lsn, history.0.len() as u8));
+        writer = ImageWriter::open(&storage, branch);
+    }
+    ["pages-0", "pages-1"].iter().for_each(|name| storage.start_page_server(name));
+    history.0.reverse();
+    history.check_versions(&storage);
+}
+
+#[test]
+fn moved_and_split_shards_keep_history_and_branches() {
+    let (storage, mut history) = (Storage::start(1), History::default());
+    let mut parent = ImageWriter::start_root(&storage);
+    let child = storage.create_branch(ROOT, history.write_version(&mut parent, ROOT));
+    let mut child_writer = ImageWriter::open(&storage, child);
+    storage.start_page_server("pages-1");
+    for round in 0..6 {
+        history.write_version(&mut parent, ROOT);
+        if round % 3 == 0 {
+            storage.broadcast_call(&FlushDatabase { database: DATABASE });
+        }
+        history.write_version(&mut child_writer, child);
+        let node = NodeName(format!("pages-{}", (round + 1) % 2));
+        storage.update_shard_map(|map| match round % 2 {
+            0 => map.split_shard(round / 2 % map.shards.len(), node.clone()),
+            _ => map.shards.iter_mut().step_by(2).for_each(|shard| shard.assign_to(node.clone())),
+        });
+        history.check_versions(&storage);
+    }
+    storage.broadcast_call(&CleanUpDatabase { database: DATABASE });
+    ["pages-0", "pages-1"].iter().for_each(|name| storage.start_page_server(name));
+    history.check_versions(&storage);
+}
+
+#[test]
+fn cleanup_keeps_the_horizon_and_fork_points_and_refuses_other_reads() {
+    let (storage, mut history) = (Storage::start(2), History::default());
+    let mut writer = ImageWriter::start_root(&storage);
+    let positions: Vec<_> = (0..30).map(|_| history.write_version(&mut writer, ROOT)).collect();
+    let child = storage.create_branch(ROOT, positions[3]);
+    storage.broadcast_call(&CleanUpDatabase { database: DATABASE });
+    let full_bytes = count_layer_bytes(&storage);
+
+    storage.put_record(&HorizonRecord { branch: ROOT, lsn: positions[27].lsn, time: Timestamp(0) });
+    storage.broadcast_call(&CleanUpDatabase { database: DATABASE });
+    assert!(count_layer_bytes(&storage) < full_bytes);
+    ["pages-0", "pages-1"].iter().for_each(|name| storage.start_page_server(name));
+    history.0.drain(..27);
+    history.0.push((child, positions[3].lsn, 4));
+    history.check_versions(&storage);
+    assert_eq!(read_markers(&storage, ROOT, positions[10].lsn, BLOCK_COUNT).unwrap_err().kind, ErrorKind::Refused);
+}

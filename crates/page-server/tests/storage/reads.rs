@@ -1,0 +1,159 @@
+//! The read protocol, with hand-made WAL.
+
+use branchline_page_protocol::{PageConnection, ReadRequest, import_data_directory};
+use branchline_postgres_format::{Page, RecordBuilder, ResourceManager, WalEncoder};
+use branchline_rpc::calls::page_server::GetIngestStatus;
+use branchline_types::*;
+
+use crate::harness::{ROOT, Storage, Writer};
+use crate::server::{import_postgres, initialize_postgres};
+
+const TABLE: RelationFork =
+    RelationFork { relation: RelationId { tablespace: 1663, database: 5, number: 90_000 }, fork: Fork::Main };
+const FULL_PAGE_IMAGE_OPCODE: u8 = 0xB0;
+/// Of the byte that tells page versions apart.
+const MARKER_OFFSET: usize = 4096;
+
+/// Writes page images of one table.
+pub struct ImageWriter {
+    pub writer: Writer,
+    pub encoder: WalEncoder,
+}
+
+impl ImageWriter {
+    pub fn start_root(storage: &Storage) -> Self {
+        import_postgres(storage, &initialize_postgres());
+        Self::open(storage, ROOT)
+    }
+
+    pub fn open(storage: &Storage, branch: BranchId) -> Self {
+        let writer = storage.open_writer(branch);
+        let identity = storage.fetch_state(branch, writer.position.lsn).unwrap().cluster.control.get_wal_identity();
+        Self { encoder: WalEncoder::new(identity, writer.position), writer }
+    }
+
+    pub fn append_images(&mut self, blocks: std::ops::Range<u32>, marker: u8) -> LogPosition {
+        let mut page: Page = [0; PAGE_SIZE];
+        page[MARKER_OFFSET] = marker;
+        for block in blocks {
+            let record = RecordBuilder::new(ResourceManager::XLOG, FULL_PAGE_IMAGE_OPCODE, 0)
+                .add_image(TABLE, block, &page)
+                .build(&[]);
+            self.encoder.append_encoded_record(record);
+        }
+        self.encoder.get_position()
+    }
+
+    pub fn commit_images(&mut self, blocks: std::ops::Range<u32>, marker: u8) -> LogPosition {
+        self.append_images(blocks, marker);
+        self.writer.commit_wal(&self.encoder.take_bytes())
+    }
+}
+
+pub fn read_markers(storage: &Storage, branch: BranchId, lsn: Lsn, block_count: u32) -> Result<Vec<u8>> {
+    let keys: Vec<_> = (0..block_count).map(|block| Key::for_page(TABLE, block)).collect();
+    Ok(storage.read_pages(branch, lsn, &keys)?.values().map(|page| page[MARKER_OFFSET]).collect())
+}
+
+fn build_request(branch: BranchId, not_modified_since: Lsn, lsn: Lsn, block: u32) -> ReadRequest {
+    ReadRequest {
+        branch,
+        lsn,
+        not_modified_since,
+        keys: vec![Key::for_page(TABLE, block)],
+        is_compressed: block % 2 == 1,
+    }
+}
+
+fn connect_to_first_shard(storage: &Storage) -> PageConnection {
+    PageConnection::connect(&storage.get_routes().shards[0].address, &storage.issue_credential(ROOT)).unwrap()
+}
+
+fn receive_marker(connection: &mut PageConnection) -> Result<Option<u8>> {
+    let mut marker = None;
+    connection.receive_pages(|page| marker = page.contents.map(|contents| contents[MARKER_OFFSET]))?;
+    Ok(marker)
+}
+
+#[test]
+fn pipelined_reads_wait_for_ingest_and_stay_in_order() {
+    let storage = Storage::start(1);
+    let mut writer = ImageWriter::start_root(&storage);
+    let first_lsn = writer.commit_images(0..2, 1).lsn;
+    let second_lsn = writer.append_images(0..1, 2).lsn;
+    let mut connection = connect_to_first_shard(&storage);
+    let reads = [
+        (second_lsn, Lsn::MAX, 0, Some(2)),
+        (first_lsn, first_lsn, 0, Some(1)),
+        (first_lsn, Lsn::MAX, 1, Some(1)),
+        (first_lsn, Lsn(second_lsn.0 - 1), 0, Some(1)),
+        (second_lsn, second_lsn, 5, None),
+    ];
+    for (not_modified_since, lsn, block, _) in reads {
+        connection.send_read(build_request(ROOT, not_modified_since, lsn, block)).unwrap();
+    }
+    writer.commit_images(0..0, 0);
+    for (.., expected) in reads {
+        assert_eq!(receive_marker(&mut connection), Ok(expected));
+    }
+}
+
+#[test]
+fn invalid_request_gets_an_error_and_the_connection_survives() {
+    let storage = Storage::start(2);
+    let position = ImageWriter::start_root(&storage).commit_images(0..20, 1);
+    let (lsn, child, routes) = (position.lsn, storage.create_branch(ROOT, position), storage.get_routes());
+    let find_block = |shard| (0..).find(|&block| routes.find_shard(&Key::for_page(TABLE, block)) == shard).unwrap();
+    let valid_request = build_request(ROOT, lsn, lsn, find_block(0));
+    let document_key = Key { kind: KeyKind(4), ..valid_request.keys[0] };
+    let mut connection = connect_to_first_shard(&storage);
+    for (request, expected) in [
+        (ReadRequest { branch: child, ..valid_request.clone() }, Err(ErrorKind::Unauthorized)),
+        (ReadRequest { lsn: Lsn(8), ..valid_request.clone() }, Err(ErrorKind::InvalidInput)),
+        (ReadRequest { keys: vec![document_key], ..valid_request.clone() }, Err(ErrorKind::InvalidInput)),
+        (ReadRequest { keys: vec![valid_request.keys[0]; 257], ..valid_request.clone() }, Err(ErrorKind::InvalidInput)),
+        (build_request(ROOT, lsn, lsn, find_block(1)), Err(ErrorKind::Fenced)),
+        (valid_request.clone(), Ok(Some(1))),
+    ] {
+        connection.send_read(request).unwrap();
+        assert_eq!(receive_marker(&mut connection).map_err(|error| error.kind), expected);
+    }
+}
+
+#[test]
+fn import_needs_a_node_credential_an_empty_branch_and_a_control_file() {
+    let (storage, empty_directory) = (Storage::start(1), tempfile::tempdir().unwrap());
+    let import = |credential| {
+        import_data_directory(&storage.get_routes(), &credential, ROOT, Lsn(1 << 30), empty_directory.path())
+            .unwrap_err()
+            .kind
+    };
+    assert_eq!(import(storage.issue_credential(ROOT)), ErrorKind::Unauthorized);
+    assert_eq!(import(storage.context.issue_node_credential()), ErrorKind::InvalidInput);
+    import_postgres(&storage, &initialize_postgres());
+    assert_eq!(import(storage.context.issue_node_credential()), ErrorKind::Refused);
+}
+
+#[test]
+fn bad_record_stops_only_the_reads_that_need_it() {
+    let storage = Storage::start(2);
+    let mut parent = ImageWriter::start_root(&storage);
+    let child = storage.create_branch(ROOT, parent.commit_images(0..8, 1));
+    let mut writer = ImageWriter::open(&storage, child);
+    let good_position = writer.append_images(0..8, 2);
+    writer.encoder.append_record(ResourceManager::XLOG, 0xC0, 0, &[]);
+    let bad_position = writer.commit_images(0..8, 3);
+
+    let [early_grandchild, late_grandchild] =
+        [good_position, bad_position].map(|position| storage.create_branch(child, position));
+    for branch in [child, late_grandchild] {
+        let error = read_markers(&storage, branch, bad_position.lsn, 8).unwrap_err();
+        assert!(error.message.contains(&format!("stopped ingesting branch {child}")), "{error}");
+        assert!(error.message.contains(&format!("WAL record at {}", good_position.lsn)), "{error}");
+    }
+    assert!(storage.send_call("pages-0", &GetIngestStatus { branch: child }).unwrap()[0].error.is_some());
+    let last_lsn = storage.send_call("pages-1", &GetIngestStatus { branch: child }).unwrap()[0].ingested_lsn;
+    assert!(last_lsn <= good_position.lsn);
+    assert_eq!(read_markers(&storage, early_grandchild, good_position.lsn, 8), Ok(vec![2; 8]));
+    assert_eq!(read_markers(&storage, ROOT, parent.commit_images(0..8, 4).lsn, 8), Ok(vec![4; 8]));
+}
