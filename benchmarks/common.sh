@@ -1,0 +1,36 @@
+# shellcheck shell=bash
+# Starts a temporary cluster for a benchmark script. BRANCHLINE selects the binary, so one script can time any commit.
+set -euo pipefail
+
+BRANCHLINE=$(realpath "${BRANCHLINE:-target/release/branchline}")
+BRANCHLINE_CLUSTER_DIR=$(mktemp -d)
+export BRANCHLINE BRANCHLINE_CLUSTER_DIR
+trap '"$BRANCHLINE" cluster down --destroy &>/dev/null' EXIT
+
+# Arguments are those of `cluster up`.
+start_cluster() {
+  "$BRANCHLINE" cluster up "$@" &>/dev/null
+}
+
+# Arguments are the name, the size, and then those of `database create`.
+load_database() {
+  "$BRANCHLINE" database create "$1" "${@:3}" &>/dev/null
+  "$BRANCHLINE" bench load --uri "$("$BRANCHLINE" uri "$1")" --size "$2" >/dev/null
+}
+
+# Arguments are the database, and then those of `bench run`.
+run_orders() {
+  BRANCHLINE_BENCH_URI=$("$BRANCHLINE" uri "$1" --endpoint writes) \
+    BRANCHLINE_BENCH_READ_URI=$("$BRANCHLINE" uri "$1" --endpoint reads) "$BRANCHLINE" bench run "${@:2}"
+}
+
+# Creates $2 branches of database $1, and prints percentiles of the whole command's time.
+time_branch_creation() {
+  local index start_time
+  for ((index = 0; index < $2; index++)); do
+    start_time=${EPOCHREALTIME/./}
+    "$BRANCHLINE" branch create "$1/timed-$start_time" &>/dev/null
+    echo $((${EPOCHREALTIME/./} - start_time))
+  done | sort -n | awk -v name="$1" '{ ms[NR] = $1 / 1000 }
+    END { printf "branch create on %s: p50 %.1f ms, p99 %.1f ms\n", name, ms[int(NR / 2)], ms[int(NR * 0.99)] }'
+}
