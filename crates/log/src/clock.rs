@@ -1,8 +1,9 @@
-//! The clock of leases and timeouts.
+//! The clocks of leases, timeouts and commit stamps.
 
 use std::ops::Add;
 use std::time::Duration;
 
+use branchline_types::Timestamp;
 use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
 
@@ -29,5 +30,30 @@ impl Add<Duration> for BootTime {
 
     fn add(self, duration: Duration) -> Self {
         Self(self.0.saturating_add(u64::try_from(duration.as_nanos()).unwrap_or(u64::MAX)))
+    }
+}
+
+/// Some machine's wall clock, as the time that it would show at the local `BootTime::ZERO`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct WallClock(Timestamp);
+
+impl WallClock {
+    /// Reads the boot clock first, so that a pause between the readings never makes the wall clock seem behind.
+    pub fn read_local() -> Self {
+        let now = BootTime::now();
+        Self::from_reading(Timestamp::now(), now)
+    }
+
+    pub fn from_reading(time: Timestamp, read_at: BootTime) -> Self {
+        Self(time - Duration::from_nanos(read_at.0))
+    }
+
+    pub fn get_time(self, now: BootTime) -> Timestamp {
+        self.0 + Duration::from_nanos(now.0)
+    }
+
+    /// Returns zero unless `self` is behind `other`.
+    pub fn get_lag_behind(self, other: Self) -> Duration {
+        other.0.get_duration_since(self.0)
     }
 }

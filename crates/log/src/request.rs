@@ -24,9 +24,7 @@ pub enum Request {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum ReplicaRequest {
     /// Returns `ReplicaStatus`.
-    GetStatus,
-    /// Returns `ReplicaStatus`.
-    Seal,
+    GetStatus { should_seal: bool },
     /// Returns `Vec<Chunk>`, committed or not. Only a recoverer may use them.
     ReadChunks { from: Lsn },
     /// Returns `ReplicaStatus` after the fsync.

@@ -6,14 +6,17 @@ use std::time::Duration;
 
 use branchline_metadata::TableCache;
 use branchline_metadata::records::{Epoch, NodeRecord};
-use branchline_types::{Error, NodeName, Result, ResultExt};
+use branchline_types::{Error, Lsn, NodeName, Result, ResultExt};
 use branchline_wire::Credential;
 use branchline_wire::asynchronous::Connection;
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use tokio::time::Instant;
 
-use crate::request::Request;
+use crate::clock::BootTime;
+use crate::protocol::messages::{Chunk, ReplicaAddress, ReplicaStatus};
+use crate::protocol::recoverer::Network;
+use crate::request::{ReplicaRequest, Request};
 
 /// It exceeds the time for which a server holds a request for new WAL.
 const CALL_TIMEOUT: Duration = Duration::from_secs(5);
@@ -101,5 +104,33 @@ impl ServerPool {
         let (pool, node) = (self.clone(), node.clone());
         let task = tokio::spawn(async move { pool.send_call(&node, request).await });
         async { task.await.map_err(Error::unavailable).flatten() }
+    }
+}
+
+impl Network for ServerPool {
+    fn get_time(&self) -> BootTime {
+        BootTime::now()
+    }
+
+    fn get_status(
+        &self,
+        node: &NodeName,
+        address: ReplicaAddress,
+        should_seal: bool,
+    ) -> impl Future<Output = Result<ReplicaStatus>> {
+        self.start_call(node, Request::Replica(address, ReplicaRequest::GetStatus { should_seal }))
+    }
+
+    async fn read_chunks(&self, node: &NodeName, address: ReplicaAddress, from: Lsn) -> Result<Vec<Chunk>> {
+        self.send_call(node, Request::Replica(address, ReplicaRequest::ReadChunks { from })).await
+    }
+
+    async fn write_chunks(
+        &self,
+        node: &NodeName,
+        address: ReplicaAddress,
+        chunks: Vec<Chunk>,
+    ) -> Result<ReplicaStatus> {
+        self.send_call(node, Request::Replica(address, ReplicaRequest::WriteChunks(chunks))).await
     }
 }

@@ -11,6 +11,7 @@ use serde::de::DeserializeOwned;
 
 use super::{Backoff, LogClient};
 use crate::protocol::messages::ReplicaAddress;
+use crate::protocol::recovery::is_time_closed;
 use crate::request::{ReplicaRequest, Request, Scan};
 use crate::scan::{CommitLocation, Target};
 
@@ -20,8 +21,8 @@ const HEDGE_DELAY: Duration = Duration::from_millis(100);
 enum SearchResult {
     /// The last cursor that is not past the target. The log is past the target after it.
     Found(LogCursor),
-    /// No record up to this head is past the target. `is_closed` means that no epoch is open.
-    NotReached { head: LogCursor, time_floor: Timestamp, is_closed: bool },
+    /// No record up to this head is past the target.
+    NotReached { head: LogCursor, log: LogRecord },
 }
 
 /// Returns the epochs that the archive does not cover, each with the cursor where its unarchived part starts.
@@ -83,7 +84,7 @@ impl LogClient {
                 return cursor.map(SearchResult::Found).ok_or_else(build_error);
             }
         }
-        Ok(SearchResult::NotReached { head, time_floor: log.time_floor, is_closed: log.get_open_epoch().is_none() })
+        Ok(SearchResult::NotReached { head, log: log.value })
     }
 
     async fn search_log(&self, branch: BranchId, target: Target) -> Result<SearchResult> {
@@ -103,9 +104,7 @@ impl LogClient {
     pub async fn resolve_time(&self, branch: BranchId, time: Timestamp) -> Result<Option<LogPosition>> {
         Ok(match self.search_log(branch, Target::Time(time)).await? {
             SearchResult::Found(cursor) => Some(cursor.last_completion),
-            SearchResult::NotReached { head, time_floor, is_closed } => {
-                (is_closed && (time <= time_floor || time < head.position.commit_time)).then_some(head.last_completion)
-            }
+            SearchResult::NotReached { head, log } => is_time_closed(&log, &head, time).then_some(head.last_completion),
         })
     }
 

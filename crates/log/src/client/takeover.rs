@@ -1,93 +1,25 @@
-//! Drives `protocol::recovery`: closes epochs without their writers, and finds the head of a log.
-
-use std::time::Duration;
+//! Closes epochs without their writers, and finds the head of a log.
 
 use branchline_metadata::records::{Epoch, LogCursor, LogRecord, ManifestRecord};
 use branchline_metadata::{Transaction, Versioned};
-use branchline_types::{BranchId, Error, LogPosition, Lsn, Result, ResultExt, Timestamp};
-use futures::stream::FuturesUnordered;
-use futures::{FutureExt, StreamExt};
+use branchline_types::{BranchId, Error, LogPosition, Result, ResultExt, Timestamp};
 
+use super::pool::ServerPool;
 use super::{Backoff, LogClient};
 use crate::clock::BootTime;
-use crate::protocol::messages::{Chunk, ReplicaAddress};
-use crate::protocol::recovery::{RecoveryStep, Survey};
+use crate::protocol::recoverer::Recoverer;
 use crate::protocol::{GRANTED_LEASE_DURATION, MAX_CLOCK_SKEW};
-use crate::request::{ReplicaRequest, Request};
-
-/// Whether an epoch may be closed without the replicas that prove its end.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Safety {
-    RequireQuorum,
-    AcceptLoss,
-}
-
-async fn sleep_until(time: BootTime) {
-    while let remaining = time.get_duration_since(BootTime::now())
-        && remaining > Duration::ZERO
-    {
-        tokio::time::sleep(remaining).await;
-    }
-}
-
-fn build_request(branch: BranchId, epoch: &Epoch, index: usize, base_lsn: Lsn, request: ReplicaRequest) -> Request {
-    Request::Replica(ReplicaAddress { base_lsn, ..ReplicaAddress::new(branch, epoch, index) }, request)
-}
 
 impl LogClient {
-    /// Sends `request` to every replica, and returns once a safe quorum has answered or every call has ended.
-    async fn survey_replicas(&self, branch: BranchId, epoch: &Epoch, request: ReplicaRequest) -> Survey {
-        let mut survey = Survey::new(epoch, self.get_archived_cursor(branch));
-        let start_call = |index: usize| {
-            let request = build_request(branch, epoch, index, epoch.start.get_lsn(), request.clone());
-            self.0.pool.start_call(&epoch.replicas[index].node, request).map(move |result| (index, result))
-        };
-        let mut calls: FuturesUnordered<_> = (0..epoch.replicas.len()).map(start_call).collect();
-        while survey.check_quorum().is_err()
-            && let Some((index, result)) = calls.next().await
-        {
-            match result {
-                Ok(status) => survey.record_status(index, status, BootTime::now()),
-                Err(error) => tracing::debug!(%branch, %error, "a replica did not report its status"),
-            }
-        }
-        survey
-    }
-
-    /// Seals `epoch`, makes its longest replica durable on a quorum, and waits out its lease. Returns its end.
-    async fn recover_epoch(&self, branch: BranchId, epoch: &Epoch, safety: Safety) -> Result<LogCursor> {
-        let sealed_at = BootTime::now();
-        let mut survey = self.survey_replicas(branch, epoch, ReplicaRequest::Seal).await;
-        match (survey.check_quorum(), safety) {
-            (Ok(()), _) => {}
-            (Err(error), Safety::RequireQuorum) => return Err(error),
-            (Err(_), Safety::AcceptLoss) => sleep_until(sealed_at + GRANTED_LEASE_DURATION).await,
-        }
-        loop {
-            let (source, target, from) = match survey.plan_recovery() {
-                RecoveryStep::CopyChunks { source, target, from } => (source, target, from),
-                RecoveryStep::RecordEnd { end, lease_expiry } => {
-                    sleep_until(lease_expiry).await;
-                    return Ok(end);
-                }
-            };
-            let base_lsn = survey.get_base_lsn();
-            let read = build_request(branch, epoch, source, base_lsn, ReplicaRequest::ReadChunks { from });
-            let chunks: Vec<Chunk> = self.0.pool.send_call(&epoch.replicas[source].node, read).await?;
-            if chunks.is_empty() {
-                return Err(Error::unavailable(format!("{} has no WAL at {from}", epoch.replicas[source].node)));
-            }
-            let write = build_request(branch, epoch, target, base_lsn, ReplicaRequest::WriteChunks(chunks));
-            let status = self.0.pool.send_call(&epoch.replicas[target].node, write).await?;
-            survey.record_status(target, status, BootTime::now());
-        }
+    fn create_recoverer<'a>(&'a self, branch: BranchId, epoch: &'a Epoch) -> Recoverer<'a, ServerPool> {
+        Recoverer { network: &self.0.pool, branch, epoch, archived: self.get_archived_cursor(branch) }
     }
 
     /// Returns `log` with its open epoch, if any, recovered and closed. The caller records it by compare-and-swap.
     pub(crate) async fn recover_log(&self, log: &LogRecord) -> Result<LogRecord> {
         let mut recovered = log.clone();
         if let Some(epoch) = log.get_open_epoch() {
-            let end = self.recover_epoch(log.branch, epoch, Safety::RequireQuorum).await;
+            let end = self.create_recoverer(log.branch, epoch).recover_epoch().await;
             recovered.close_epoch(
                 end.add_context(|| format!("recovering epoch {} of branch {}", epoch.number, log.branch))?,
             );
@@ -152,8 +84,12 @@ impl LogClient {
         let (log, archive) = self.load_records(branch).await?;
         let mut closed = log.value.clone();
         if let Some(epoch) = log.get_open_epoch() {
-            let end = self.recover_epoch(branch, epoch, Safety::AcceptLoss).await?;
-            let end = end.select_later(archive.map(|archive| archive.end).unwrap_or_default());
+            let archived = archive.map(|archive| archive.end).unwrap_or_default();
+            let recoverer = Recoverer { archived, ..self.create_recoverer(branch, epoch) };
+            let survey = recoverer.survey_replicas(true).await;
+            // The replicas that did not answer may have granted a lease until now.
+            tokio::time::sleep(GRANTED_LEASE_DURATION).await;
+            let end = recoverer.finish_recovery(survey).await?;
             let manifests = self.get_metadata().list_records::<ManifestRecord>(&branch).await?;
             if let Some(manifest) = manifests.iter().find(|manifest| manifest.durable_lsn > end.get_lsn()) {
                 return Err(Error::refused(format!(
@@ -172,7 +108,7 @@ impl LogClient {
     /// Closes the open epoch of `log` if a safe quorum confirms that its lease has expired.
     pub(crate) async fn close_abandoned_epoch(&self, log: &Versioned<LogRecord>) -> Result<()> {
         let Some(epoch) = log.get_open_epoch() else { return Ok(()) };
-        let survey = self.survey_replicas(log.branch, epoch, ReplicaRequest::GetStatus).await;
+        let survey = self.create_recoverer(log.branch, epoch).survey_replicas(false).await;
         survey.check_quorum()?;
         if survey.get_lease_expiry() > BootTime::now() {
             return Ok(());
@@ -194,15 +130,27 @@ impl LogClient {
         }
     }
 
-    /// `log` must have been read linearizably.
-    pub(super) async fn find_head(&self, log: &Versioned<LogRecord>) -> Result<LogCursor> {
+    /// `log` must have been read linearizably, after the commits that the head must cover.
+    pub(crate) async fn find_head(&self, log: &Versioned<LogRecord>) -> Result<LogCursor> {
         let Some(epoch) = log.get_open_epoch() else { return Ok(log.get_closed_cursor()) };
+        // It keeps its view of the archive, because a later view can cover bytes that replaced this epoch's tail.
+        let recoverer = self.create_recoverer(log.branch, epoch);
         let (mut backoff, mut head) = (Backoff::new(), None);
         loop {
-            let survey = self.survey_replicas(log.branch, epoch, ReplicaRequest::GetStatus).await;
+            let survey = recoverer.survey_replicas(false).await;
             survey.check_quorum()?;
             // The longest replica covers every acknowledged commit, but its tail counts only once it is committed.
+            let is_first_survey = head.is_none();
             let head = *head.get_or_insert(survey.get_longest_cursor());
+            // Once an epoch is replaced, its servers drop the commits beyond its end, which the next epoch holds.
+            if is_first_survey
+                && self.get_metadata().get_required::<LogRecord>(&log.branch).await?.revision != log.revision
+            {
+                return Err(Error::unavailable(format!(
+                    "epoch {} was closed during the search for its head",
+                    epoch.number
+                )));
+            }
             if survey.get_commit_lsn() >= head.get_lsn() {
                 return Ok(head);
             }

@@ -79,6 +79,8 @@ pub struct Acknowledgement {
     pub durable_lsn: Lsn,
     pub lease_start: BootTime,
     pub server_time: Timestamp,
+    /// The server has seen the epoch in etcd. A writer that cannot reach etcd learns the fate of its proposal from it.
+    pub is_recorded: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -91,8 +93,8 @@ pub struct AppendReply {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct ReplicaStatus {
     pub identity: LogServerIdentity,
-    /// A write or a read of this copy failed, so it may lack bytes that it acknowledged.
-    pub is_damaged: bool,
+    /// A read of this copy failed, so it may lack bytes that it acknowledged.
+    pub has_lost_chunks: bool,
     /// Every byte of the epoch below this LSN is archived or fsynced here.
     pub durable_lsn: Lsn,
     /// After the last whole record below `durable_lsn`. Its LSN is zero if the replica knows of none.

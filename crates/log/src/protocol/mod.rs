@@ -5,7 +5,9 @@
 //! string into immutable chunks, and labels each with the cursor after its last whole record. Replicas therefore
 //! recover, compare and index their copies without decoding WAL.
 
+pub mod clock_guard;
 pub mod messages;
+pub mod recoverer;
 pub mod recovery;
 pub mod replica;
 mod replication;
@@ -20,5 +22,5 @@ pub const QUORUM_SIZE: usize = 2;
 pub const LEASE_DURATION: Duration = Duration::from_secs(2);
 /// How long a replica honors a lease. The excess allows for clocks whose rates differ by 1%.
 pub const GRANTED_LEASE_DURATION: Duration = Duration::from_millis(2020);
-/// No stamp enters the log while it is further than this ahead of the clocks of a quorum.
+/// No commit enters the log from a clock that differs by more than this from the clocks of a quorum.
 pub const MAX_CLOCK_SKEW: Duration = Duration::from_secs(1);

@@ -1,7 +1,7 @@
 //! Finding the end of an epoch without its writer.
 
-use branchline_metadata::records::{Epoch, EpochReplica, LogCursor};
-use branchline_types::{Error, Lsn, Result};
+use branchline_metadata::records::{Epoch, EpochReplica, LogCursor, LogRecord};
+use branchline_types::{Error, Lsn, Result, Timestamp};
 
 use super::QUORUM_SIZE;
 use super::messages::ReplicaStatus;
@@ -42,7 +42,8 @@ impl Survey {
 
     pub fn record_status(&mut self, replica_index: usize, status: ReplicaStatus, now: BootTime) {
         self.lease_expiry = self.lease_expiry.max(now + status.remaining_lease);
-        self.statuses[replica_index] = Some(status);
+        self.statuses[replica_index] =
+            Some(ReplicaStatus { durable_lsn: status.durable_lsn.max(self.get_base_lsn()), ..status });
     }
 
     fn iterate_statuses(&self) -> impl Iterator<Item = (usize, &ReplicaStatus)> {
@@ -58,8 +59,8 @@ impl Survey {
         for (index, status) in self.iterate_statuses() {
             let expected = self.replicas[index].identity;
             answer_count += 1;
-            intact_count += usize::from(status.identity == expected && !status.is_damaged);
-            faulty_count += usize::from(status.identity.disk != expected.disk || status.is_damaged);
+            intact_count += usize::from(status.identity == expected && !status.has_lost_chunks);
+            faulty_count += usize::from(status.identity.disk != expected.disk || status.has_lost_chunks);
         }
         if intact_count >= QUORUM_SIZE || (answer_count == self.replicas.len() && faulty_count < QUORUM_SIZE) {
             return Ok(());
@@ -76,7 +77,7 @@ impl Survey {
         let state = match &self.statuses[index] {
             None => "did not answer",
             Some(status) if status.identity.disk != identity.disk => "has a new disk",
-            Some(status) if status.is_damaged => "has a failed disk",
+            Some(status) if status.has_lost_chunks => "has corrupt WAL",
             Some(status) if status.identity.process != identity.process => "restarted",
             Some(_) => "is intact",
         };
@@ -96,16 +97,19 @@ impl Survey {
     /// Requires that `check_quorum` succeeded, unless an operator accepts the loss of commits.
     pub fn plan_recovery(&self) -> RecoveryStep {
         let end = self.get_longest_cursor();
-        let mut ranked: Vec<_> = self.iterate_statuses().collect();
-        ranked.sort_by_key(|(_, status)| std::cmp::Reverse((status.durable_lsn >= end.get_lsn(), !status.is_damaged)));
-        let is_holder = |status: &ReplicaStatus| status.durable_lsn >= end.get_lsn() && !status.is_damaged;
-        let holder_count = ranked.iter().filter(|(_, status)| is_holder(status)).count();
-        let targets = ranked.iter().filter(|(_, status)| !status.is_damaged && !is_holder(status));
-        match targets.max_by_key(|(_, status)| status.durable_lsn) {
-            Some(&(target, status)) if holder_count < QUORUM_SIZE => {
-                RecoveryStep::CopyChunks { source: ranked[0].0, target, from: status.durable_lsn }
+        let mut ranked: Vec<_> = self.iterate_statuses().map(|(index, status)| (index, status.durable_lsn)).collect();
+        ranked.sort_by_key(|&(_, durable_lsn)| std::cmp::Reverse(durable_lsn));
+        match ranked[..] {
+            [(source, _), (target, from), ..] if from < end.get_lsn() => {
+                RecoveryStep::CopyChunks { source, target, from }
             }
             _ => RecoveryStep::RecordEnd { end, lease_expiry: self.lease_expiry },
         }
     }
+}
+
+/// True if every commit after the committed cursor `head` of `log` will have a commit time after `time`.
+pub fn is_time_closed(log: &LogRecord, head: &LogCursor, time: Timestamp) -> bool {
+    // An open epoch's start includes the floor, so `head` does too.
+    time < head.position.commit_time || (log.get_open_epoch().is_none() && time <= log.time_floor)
 }

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
-use branchline_metadata::records::{LogCursor, LogServerIdentity};
+use branchline_metadata::records::{LogCursor, LogRecord, LogServerIdentity};
 use branchline_types::{EpochNumber, Error, Lsn, Result, Timestamp};
 
 use super::GRANTED_LEASE_DURATION;
@@ -33,7 +33,8 @@ pub struct Replica<L> {
     cursor: LogCursor,
     commit_lsn: Lsn,
     lease_expiry: BootTime,
-    is_damaged: bool,
+    has_failed_write: bool,
+    has_lost_chunks: bool,
 }
 
 impl<L> Replica<L> {
@@ -45,7 +46,8 @@ impl<L> Replica<L> {
             cursor: archived,
             commit_lsn: Lsn::ZERO,
             lease_expiry: BootTime::ZERO,
-            is_damaged: false,
+            has_failed_write: false,
+            has_lost_chunks: false,
         }
     }
 
@@ -82,9 +84,9 @@ impl<L> Replica<L> {
         }
     }
 
-    /// Stops acknowledging, after a failed write or read.
-    pub fn mark_damaged(&mut self) {
-        self.is_damaged = true;
+    /// Stops acknowledging to the writer. What the replica acknowledged before is still there.
+    pub fn record_failed_write(&mut self) {
+        self.has_failed_write = true;
     }
 
     /// Returns the record boundary up to which this copy serves readers. `recorded_end` is the epoch's end in etcd.
@@ -126,6 +128,8 @@ pub struct BranchReplicas<L> {
     process: ServerProcess,
     /// Writers of this epoch and of all earlier ones are refused. It outlives their replicas.
     sealed_through: EpochNumber,
+    /// The last epoch that the server saw open in etcd.
+    recorded_epoch: Option<EpochKey>,
     /// At least every archive end that the server ever trimmed to, including before a restart.
     archived: LogCursor,
     replicas: BTreeMap<EpochKey, Replica<L>>,
@@ -133,7 +137,7 @@ pub struct BranchReplicas<L> {
 
 impl<L> BranchReplicas<L> {
     pub fn new(process: ServerProcess, archived: LogCursor) -> Self {
-        Self { process, sealed_through: EpochNumber(0), archived, replicas: BTreeMap::new() }
+        Self { process, sealed_through: EpochNumber(0), recorded_epoch: None, archived, replicas: BTreeMap::new() }
     }
 
     /// Creates the replica if it is absent.
@@ -147,8 +151,31 @@ impl<L> BranchReplicas<L> {
         !self.replicas.is_empty()
     }
 
-    pub fn retain_replicas(&mut self, is_needed: impl Fn(&EpochKey) -> bool) {
-        self.replicas.retain(|epoch, _| is_needed(epoch));
+    /// Seals the epochs that `log` shows as closed, and drops those that nobody can need. `log` may be stale.
+    pub fn follow_log(&mut self, log: &LogRecord) {
+        let first_unclosed = log.get_open_epoch().map_or(log.get_next_number(), |epoch| epoch.number);
+        self.seal_epochs(EpochNumber(first_unclosed.0 - 1));
+        self.recorded_epoch = log.get_open_epoch().map(|epoch| EpochKey::new(log.branch, epoch));
+        let trimmed_lsn = self.archived.get_lsn().max(log.start.lsn);
+        self.replicas.retain(|key, _| match log.epochs.iter().find(|epoch| epoch.number >= key.number) {
+            None => true,
+            Some(later) if later.number > key.number => later.start.get_lsn() > trimmed_lsn,
+            Some(epoch) => epoch.nonce == key.nonce && epoch.end.is_none_or(|end| end.get_lsn() > trimmed_lsn),
+        });
+    }
+
+    /// Forgets a branch that no longer exists, and refuses its writers.
+    pub fn discard_branch(&mut self) {
+        self.seal_epochs(EpochNumber(u64::MAX));
+        self.replicas.clear();
+    }
+
+    /// Removes the unreadable chunk that holds `lsn`. The replica then ends before it, until a recoverer fills the gap.
+    pub fn discard_chunk(&mut self, epoch: EpochKey, lsn: Lsn) {
+        let Some(replica) = self.replicas.get_mut(&epoch) else { return };
+        replica.chunks.retain(|chunk| !chunk.range.contains(&lsn));
+        (replica.durable_lsn, replica.cursor, replica.has_lost_chunks) = (replica.base_lsn, self.archived, true);
+        replica.advance_durable_lsn();
     }
 
     /// Releases the chunks that the archive covers.
@@ -173,7 +200,7 @@ impl<L> BranchReplicas<L> {
             return Err(Error::refused(format!("the log server restarted after epoch {number} began")));
         }
         let replica = self.open_replica(address.epoch, address.base_lsn);
-        if replica.is_damaged {
+        if replica.has_failed_write || replica.has_lost_chunks {
             return Err(Error::refused(format!("the log server's disk failed during epoch {number}")));
         }
         Ok(replica)
@@ -198,10 +225,12 @@ impl<L> BranchReplicas<L> {
     /// Second half of an append. It checks the seal again, because a recoverer may have come during the fsync.
     pub fn acknowledge_append(&mut self, append: &Append, server_time: Timestamp) -> Option<AppendReply> {
         let LeaseRequest::Renew(lease_start) = append.lease else { return None };
+        let is_recorded = self.recorded_epoch == Some(append.address.epoch);
         let result = self.check_writer(&append.address).map(|replica| Acknowledgement {
             durable_lsn: replica.durable_lsn,
             lease_start,
             server_time,
+            is_recorded,
         });
         Some(AppendReply { epoch: append.address.epoch, result })
     }
@@ -214,7 +243,7 @@ impl<L> BranchReplicas<L> {
         let lease_expiry = if has_restarted { started_at + GRANTED_LEASE_DURATION } else { replica.lease_expiry };
         ReplicaStatus {
             identity,
-            is_damaged: replica.is_damaged,
+            has_lost_chunks: replica.has_lost_chunks,
             durable_lsn: replica.durable_lsn,
             cursor: replica.cursor,
             commit_lsn: replica.commit_lsn,

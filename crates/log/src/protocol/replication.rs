@@ -4,11 +4,11 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use branchline_metadata::records::Epoch;
-use branchline_types::{BranchId, Lsn, NodeName, Timestamp};
+use branchline_types::{BranchId, Lsn, NodeName};
 
 use super::messages::{Acknowledgement, Append, Chunk, EpochKey, LeaseRequest, ReplicaAddress};
 use super::{LEASE_DURATION, QUORUM_SIZE, REPLICA_COUNT};
-use crate::clock::BootTime;
+use crate::clock::{BootTime, WallClock};
 
 /// An idle writer renews its lease at this interval.
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(500);
@@ -37,8 +37,8 @@ pub struct Progress {
     next_heartbeat: BootTime,
     healthy_until: BootTime,
     lease_expiry: BootTime,
-    /// The server's last wall-clock reading, and the local time of its arrival.
-    clock: Option<(Timestamp, BootTime)>,
+    /// It lags the server's clock by the delay of the last acknowledgement.
+    clock: Option<WallClock>,
 }
 
 /// What [`Progress::emit_messages`] may send.
@@ -68,7 +68,7 @@ impl Progress {
         self.sent_lsn = self.sent_lsn.max(self.acknowledged_lsn);
         self.lease_expiry = self.lease_expiry.max(acknowledgement.lease_start + LEASE_DURATION);
         self.healthy_until = self.healthy_until.max(acknowledgement.lease_start + RESPONSE_TIMEOUT);
-        self.clock = Some((acknowledgement.server_time, now));
+        self.clock = Some(WallClock::from_reading(acknowledgement.server_time, now));
     }
 
     pub fn build_message(&mut self, chunk: Option<Chunk>, commit_lsn: Lsn, lease: LeaseRequest) -> Append {
@@ -142,9 +142,9 @@ impl Replication {
         self.get_quorum_value(|replica| replica.lease_expiry)
     }
 
-    /// Returns a lower bound of the wall clocks of a quorum, once a quorum has answered.
-    pub fn estimate_quorum_time(&self, now: BootTime) -> Option<Timestamp> {
-        self.get_quorum_value(|replica| replica.clock.map(|(time, read_at)| time + now.get_duration_since(read_at)))
+    /// Returns the median of three clocks, or the earlier of two.
+    pub fn get_quorum_clock(&self) -> Option<WallClock> {
+        self.get_quorum_value(|replica| replica.clock)
     }
 
     pub fn get_next_heartbeat(&self) -> Option<BootTime> {

@@ -12,11 +12,11 @@ use branchline_postgres_format::SegmentSize;
 use branchline_types::{BranchId, Error, ErrorKind, Lsn, NodeName, Result};
 use bytes::Bytes;
 
-use super::MAX_CLOCK_SKEW;
+use super::clock_guard::ClockGuard;
 use super::messages::{Append, AppendReply, Chunk, LeaseRequest};
 use super::replication::{Outbox, Replication};
 pub use super::replication::{Progress, ReplicaState};
-use crate::clock::BootTime;
+use crate::clock::{BootTime, WallClock};
 use crate::scan::WalScanner;
 
 pub const MAX_CHUNK_BYTES: usize = 256 << 10;
@@ -24,8 +24,6 @@ pub const MAX_CHUNK_BYTES: usize = 256 << 10;
 const MAX_LAG_BYTES: u64 = 64 << 20;
 /// How long a commit's announcement to readers waits for an append that can carry it.
 const ANNOUNCEMENT_DELAY: Duration = Duration::from_millis(1);
-/// How long a stamp may stay ahead of the quorum's clocks before the writer fails. It spans several heartbeats.
-const CLOCK_SKEW_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// What the writer has promised to PostgreSQL.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -43,9 +41,7 @@ pub struct WriterState {
     /// Contiguous up to `end_lsn`, from the committed position or the slowest replica that has not failed.
     chunks: VecDeque<Chunk>,
     end_lsn: Lsn,
-    /// Chunks from this LSN wait until the quorum's clocks confirm their stamps.
-    sendable_lsn: Lsn,
-    held_since: Option<BootTime>,
+    clock_guard: ClockGuard,
     /// The last epoch that is known to be recorded in etcd. It is absent until the first proposal is recorded.
     current: Option<Replication>,
     proposed: Option<Replication>,
@@ -64,8 +60,7 @@ impl WriterState {
             scanner: WalScanner::new(start, segment_size),
             chunks: VecDeque::new(),
             end_lsn: start_lsn,
-            sendable_lsn: start_lsn,
-            held_since: None,
+            clock_guard: ClockGuard::new(start_lsn),
             current: None,
             proposed: None,
             is_submitted: false,
@@ -113,17 +108,20 @@ impl WriterState {
         self.failure.get_or_insert(error);
     }
 
-    pub fn append_wal(&mut self, lsn: Lsn, bytes: &[u8]) -> Result<()> {
+    /// `clock` is the wall clock that stamped the commits in `bytes`.
+    pub fn append_wal(&mut self, lsn: Lsn, bytes: &[u8], clock: WallClock) -> Result<()> {
         self.failure.clone().map_or(Ok(()), Err)?;
         if lsn != self.end_lsn {
             return Err(Error::invalid_input(format!("append at lsn={lsn}, but the log ends at {}", self.end_lsn)));
         }
         for part in bytes.chunks(MAX_CHUNK_BYTES) {
+            let before = self.scanner.get_cursor();
             if let Err(error) = self.scanner.scan_bytes(part, |_, _, _| Ok(())) {
                 self.record_failure(error.clone());
                 return Err(error);
             }
             let (start_lsn, cursor) = (self.end_lsn, self.scanner.get_cursor());
+            self.clock_guard.record_chunk(start_lsn, &before, &cursor, clock);
             self.chunks.push_back(Chunk { start_lsn, cursor, bytes: Bytes::copy_from_slice(part) });
             self.end_lsn += part.len() as u64;
         }
@@ -147,12 +145,12 @@ impl WriterState {
         self.is_submitted
     }
 
-    /// Ends the proposal. `is_recorded` is false only if it was never submitted, or can no longer be recorded.
+    /// Ends the proposal, unless a server's reply has done so. `is_recorded` is false only if the proposal was never
+    /// submitted, or if the writer stops.
     pub fn decide_proposal(&mut self, is_recorded: bool, now: BootTime) {
-        assert!(self.is_submitted || !is_recorded, "branch {} recorded an epoch before submitting it", self.branch);
-        let proposed = self.proposed.take();
-        if is_recorded {
-            self.current = proposed;
+        if let Some(proposed) = self.proposed.take().filter(|_| is_recorded) {
+            assert!(self.is_submitted, "branch {} recorded an epoch before submitting it", self.branch);
+            self.current = Some(proposed);
         }
         self.is_submitted = false;
         self.advance_promises(now);
@@ -174,7 +172,12 @@ impl WriterState {
         let is_sender = |replica: &&mut Progress| replica.address.epoch == reply.epoch && replica.node == *node;
         let Some(replica) = self.iterate_replicas().find(is_sender) else { return };
         match reply.result {
-            Ok(acknowledgement) => replica.record_acknowledgement(acknowledgement, end_lsn, now),
+            Ok(acknowledgement) => {
+                replica.record_acknowledgement(acknowledgement, end_lsn, now);
+                if acknowledgement.is_recorded && self.proposed.as_ref().is_some_and(|epoch| epoch.key == reply.epoch) {
+                    self.decide_proposal(true, now);
+                }
+            }
             Err(error) => {
                 replica.set_state(ReplicaState::Failed);
                 // Servers seal an epoch that etcd shows as closed, which this writer's own proposal may have caused.
@@ -218,37 +221,24 @@ impl WriterState {
         self.chunks.drain(..self.chunks.partition_point(|chunk| chunk.get_end_lsn() <= needed_lsn));
     }
 
-    /// Lets chunks go out unless they would move the commit time too far ahead of the quorum's clocks.
-    fn admit_stamps(&mut self, now: BootTime) {
-        let quorum_time = self.iterate_epochs().filter_map(|epoch| epoch.estimate_quorum_time(now)).max();
-        let commit_time = self.promises.commit.position.commit_time;
-        let limit = quorum_time.map_or(commit_time, |time| commit_time.max(time + MAX_CLOCK_SKEW));
-        let held_chunk =
-            self.chunks.get(self.chunks.partition_point(|chunk| chunk.cursor.position.commit_time <= limit));
-        self.sendable_lsn = self.sendable_lsn.max(held_chunk.map_or(self.end_lsn, |chunk| chunk.start_lsn));
-        // Without a lease, the readings of the quorum's clocks are too old to blame the local clock.
-        let (Some(chunk), true) = (held_chunk, now < self.promises.lease_expiry) else {
-            self.held_since = None;
-            return;
-        };
-        if now >= *self.held_since.get_or_insert(now) + CLOCK_SKEW_TIMEOUT {
-            let stamp = chunk.cursor.position.commit_time;
-            self.record_failure(Error::refused(format!(
-                "commit stamp {stamp} is after {limit}: this machine's clock is more than {MAX_CLOCK_SKEW:?} ahead of \
-                 the log servers' clocks"
-            )));
-        }
+    /// Returns the wall clock of a quorum of log servers, once one has answered.
+    pub fn get_quorum_clock(&self) -> Option<WallClock> {
+        self.iterate_epochs().find_map(Replication::get_quorum_clock)
     }
 
     /// Emits what is due. Call it after every other input, and at `get_next_deadline`.
     pub fn emit_messages(&mut self, now: BootTime, mut send: impl FnMut(&NodeName, Append)) {
-        self.admit_stamps(now);
+        // Without a lease, the readings of the quorum's clocks are too old to blame the local clock.
+        let has_lease = now < self.promises.lease_expiry;
+        if let Err(error) = self.clock_guard.admit_chunks(self.end_lsn, self.get_quorum_clock(), has_lease, now) {
+            self.record_failure(error);
+        }
         if self.failure.is_some() {
             return;
         }
         let outbox = Outbox {
             chunks: &self.chunks,
-            sendable_lsn: self.sendable_lsn,
+            sendable_lsn: self.clock_guard.get_sendable_lsn(),
             commit_lsn: self.promises.commit.get_lsn(),
             is_announcement_due: self.announcement_deadline.take_if(|deadline| now >= *deadline).is_some(),
         };

@@ -6,8 +6,8 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use branchline_metadata::Transaction;
 use branchline_metadata::records::{ArchiveRecord, LogRecord};
+use branchline_metadata::{Transaction, Versioned};
 use branchline_postgres_format::SegmentSize;
 use branchline_types::{Lsn, Result};
 
@@ -28,9 +28,12 @@ pub async fn archive_wal(
     address: ReplicaAddress,
     range: Range<Lsn>,
 ) -> Result<()> {
-    let (metadata, archive) = (&client.get_context().metadata, client.open_archive(log.branch));
-    let previous = metadata.get_record::<ArchiveRecord>(&log.branch).await?;
-    if previous.as_ref().map_or(log.start.lsn, |previous| previous.end.get_lsn()) != range.start {
+    let (metadata, archive) = (client.get_metadata(), client.open_archive(log.branch));
+    let get_archived_lsn = |record: &Option<Versioned<ArchiveRecord>>| {
+        record.as_ref().map_or(log.start.lsn, |record| record.end.get_lsn())
+    };
+    let mut previous = metadata.get_record::<ArchiveRecord>(&log.branch).await?;
+    if get_archived_lsn(&previous) != range.start {
         return Ok(());
     }
     let epoch = log.find_epoch(range.start).expect("the range is in an epoch");
@@ -53,14 +56,21 @@ pub async fn archive_wal(
     })
     .await?;
     archive.put_object(&object).await?;
-    let deleted_below = previous.as_ref().map_or(Lsn::ZERO, |previous| previous.deleted_below);
-    let record = ArchiveRecord { branch: log.branch, end: object.end, root: object.root, deleted_below };
-    let transaction = Transaction::new()
-        .require_present::<LogRecord>(&log.branch)
-        .require_current(&log.branch, previous.as_ref())
-        .put_record(&record);
-    if metadata.commit_transaction(transaction).await?.is_none() {
-        archive.delete_object(&record.root).await?;
+    // A deletion of old WAL changes the record too, and does not invalidate the object.
+    while get_archived_lsn(&previous) == range.start {
+        let deleted_below = previous.as_ref().map_or(Lsn::ZERO, |previous| previous.deleted_below);
+        let record = ArchiveRecord { branch: log.branch, end: object.end, root: object.root.clone(), deleted_below };
+        let transaction = Transaction::new()
+            .require_present::<LogRecord>(&log.branch)
+            .require_current(&log.branch, previous.as_ref())
+            .put_record(&record);
+        if metadata.commit_transaction(transaction).await?.is_some() {
+            return Ok(());
+        }
+        previous = metadata.get_record(&log.branch).await?;
+        if previous.is_none() {
+            break;
+        }
     }
-    Ok(())
+    archive.delete_object(&object.root).await
 }

@@ -9,6 +9,7 @@ use branchline_wire::Scope;
 use branchline_wire::blocking::Connection;
 use parking_lot::Mutex;
 
+use super::journal::Origin;
 use super::reads::serve_replica_request;
 use super::store::Store;
 use crate::clock::BootTime;
@@ -127,7 +128,7 @@ fn serve_appends(mut connection: Connection, store: &Store) -> Result<()> {
             let chunks: Vec<_> =
                 admitted.filter_map(|append| Some((append.address.epoch, append.chunk.as_ref()?))).collect();
             drop(replicas);
-            if let Err(error) = store.store_chunks(&branch, &chunks) {
+            if let Err(error) = store.store_chunks(&branch, &chunks, Origin::Writer) {
                 tracing::error!(branch = %id, %error, "a journal write failed");
             }
             // The last renewal in each epoch acknowledges the earlier ones too.

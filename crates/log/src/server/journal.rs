@@ -19,6 +19,13 @@ const MIN_SPARE_SEGMENTS: usize = 2;
 const MAX_SPARE_SEGMENTS: usize = 16;
 const IDENTITY_PREFIX: &str = "branchline log disk v1 ";
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Origin {
+    Writer,
+    /// May exceed the size limit, because an open epoch's tail cannot be archived until it is recovered.
+    Recoverer,
+}
+
 struct PendingWrite {
     segment: Arc<Segment>,
     offset: u64,
@@ -75,7 +82,7 @@ impl Journal {
         lock.try_lock().map_err(|error| Error::refused(format!("another log server may be using it: {error}")))?;
         Ok(Self {
             disk_identity: load_disk_identity(&directory)?,
-            max_segment_count: max_bytes.div_ceil(SEGMENT_BYTES) as usize,
+            max_segment_count: max_bytes.div_ceil(SEGMENT_BYTES).max(1) as usize,
             directory,
             state: Mutex::default(),
             flushed: Condvar::new(),
@@ -101,12 +108,18 @@ impl Journal {
     }
 
     /// Returns once `chunks` are durable. After an error, any of them may be absent.
-    pub fn store_chunks(&self, chunks: &[(EpochKey, &Chunk)]) -> Result<Vec<StoredChunk<Location>>> {
+    pub fn store_chunks(&self, chunks: &[(EpochKey, &Chunk)], origin: Origin) -> Result<Vec<StoredChunk<Location>>> {
         if chunks.is_empty() {
             return Ok(Vec::new());
         }
         let entries: Vec<_> = chunks.iter().map(|(epoch, chunk)| Entry::encode_chunk(epoch, chunk)).collect();
         let mut state = self.state.lock();
+        if origin == Origin::Writer && state.used.len() > self.max_segment_count {
+            let limit = self.max_segment_count as u64 * SEGMENT_BYTES;
+            return Err(Error::unavailable(format!(
+                "max_journal_bytes={limit} is used up by WAL that is not archived"
+            )));
+        }
         let mut stored_chunks = Vec::with_capacity(chunks.len());
         for (entry, (_, chunk)) in entries.iter().zip(chunks) {
             stored_chunks.push(describe_chunk(chunk, self.queue_entry(&mut state, entry)?));
@@ -137,12 +150,6 @@ impl Journal {
     }
 
     fn activate_segment(&self, state: &mut State) -> Result<Arc<Segment>> {
-        if state.used.len() >= self.max_segment_count {
-            let limit = self.max_segment_count as u64 * SEGMENT_BYTES;
-            return Err(Error::unavailable(format!(
-                "max_journal_bytes={limit} is used up by WAL that is not archived"
-            )));
-        }
         let segment = Arc::new(state.spares.pop().map_or_else(|| Segment::create(&self.directory, false), Ok)?);
         state.used.push(segment.clone());
         Ok(segment)

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use branchline_metadata::Versioned;
 use branchline_metadata::records::{Epoch, LogCursor, LogRecord};
-use branchline_types::{BranchId, EpochNumber, Result};
+use branchline_types::{BranchId, Result};
 use tokio::sync::Semaphore;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -15,7 +15,7 @@ use super::archiver::archive_wal;
 use super::store::{Branch, Store};
 use super::{Config, decoded::DecodedWal};
 use crate::clock::BootTime;
-use crate::protocol::messages::{EpochKey, ReplicaAddress};
+use crate::protocol::messages::ReplicaAddress;
 use crate::{LogClient, run_blocking};
 
 const TICK_INTERVAL: Duration = Duration::from_millis(100);
@@ -48,7 +48,7 @@ pub async fn maintain_branches(client: &LogClient, store: &Store, config: Config
                 client: client.clone(),
                 config: config.clone(),
                 archive_permits: archive_permits.clone(),
-                created_at: now,
+                checked_at: now,
                 archived: LogCursor::default(),
                 trim_queue: VecDeque::new(),
                 waiting_since: None,
@@ -70,7 +70,8 @@ struct Maintainer {
     client: LogClient,
     config: Config,
     archive_permits: Arc<Semaphore>,
-    created_at: BootTime,
+    /// When the open epoch was last checked for abandonment.
+    checked_at: BootTime,
     archived: LogCursor,
     /// Archive ends, each with the time from which it may be trimmed to.
     trim_queue: VecDeque<(BootTime, LogCursor)>,
@@ -115,22 +116,10 @@ impl Maintainer {
 
     fn release_replicas(&mut self, log: &LogRecord, now: BootTime) {
         let mut replicas = self.branch.replicas.lock();
-        let first_unclosed = log.get_open_epoch().map_or(log.get_next_number(), |epoch| epoch.number);
-        replicas.seal_epochs(EpochNumber(first_unclosed.0 - 1));
         while let Some((_, archived)) = self.trim_queue.pop_front_if(|(due_at, _)| now >= *due_at) {
             replicas.trim_replicas(archived);
         }
-        if !self.trim_queue.is_empty() {
-            return;
-        }
-        // An epoch with an unused number may yet be recorded. Any other is needed until it is closed and archived.
-        let archived_lsn = self.archived.get_lsn().max(log.start.lsn);
-        let is_unarchived = |epoch: &&Epoch| epoch.end.is_none_or(|end| end.get_lsn() > archived_lsn);
-        let is_needed = |key: &EpochKey| {
-            key.number >= log.get_next_number()
-                || log.epochs.iter().filter(is_unarchived).any(|epoch| EpochKey::new(self.id, epoch) == *key)
-        };
-        replicas.retain_replicas(is_needed);
+        replicas.follow_log(log);
     }
 
     /// Returns this server's replica of `epoch`, and how many replicas act before it. Readers prefer the first replica,
@@ -167,9 +156,9 @@ impl Maintainer {
         let Some((address, rank)) = log.get_open_epoch().and_then(|epoch| self.find_local_replica(epoch)) else {
             return;
         };
-        let lease_expiry = self.branch.lock_replica(&address).get_lease_expiry().max(self.created_at);
+        let lease_expiry = self.branch.lock_replica(&address).get_lease_expiry().max(self.checked_at);
         if now >= lease_expiry + ABANDONED_EPOCH_TIMEOUT + BACKUP_ARCHIVER_DELAY * rank {
-            self.created_at = now;
+            self.checked_at = now;
             let (client, log) = (self.client.clone(), log.clone());
             self.start_job("closing an abandoned epoch", async move { client.close_abandoned_epoch(&log).await });
         }
@@ -179,9 +168,7 @@ impl Maintainer {
 async fn discard_if_purged(client: LogClient, id: BranchId, branch: Arc<Branch>) -> Result<()> {
     // The cache may not have seen a new branch yet.
     if client.get_context().metadata.get_record::<LogRecord>(&id).await?.is_none() {
-        let mut replicas = branch.replicas.lock();
-        replicas.seal_epochs(EpochNumber(u64::MAX));
-        replicas.retain_replicas(|_| false);
+        branch.replicas.lock().discard_branch();
     }
     Ok(())
 }

@@ -8,6 +8,8 @@ mod maintenance;
 mod reads;
 mod segment;
 mod store;
+#[cfg(test)]
+mod tests;
 
 use std::sync::Arc;
 

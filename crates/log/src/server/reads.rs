@@ -10,6 +10,7 @@ use branchline_wire::blocking::FrameWriter;
 use bytes::Bytes;
 
 use super::connection::check_chunk;
+use super::journal::Origin;
 use super::store::{Branch, Store};
 use crate::batch::RecordBatch;
 use crate::clock::BootTime;
@@ -34,9 +35,10 @@ pub fn serve_replica_request(
     let branch = store.open_branch(address.epoch.branch);
     let reader = ReplicaReader { branch: &branch, address };
     match request {
-        ReplicaRequest::GetStatus => writer.queue_message(&reader.get_status()),
-        ReplicaRequest::Seal => {
-            branch.replicas.lock().seal_epochs(address.epoch.number);
+        ReplicaRequest::GetStatus { should_seal } => {
+            if should_seal {
+                branch.replicas.lock().seal_epochs(address.epoch.number);
+            }
             writer.queue_message(&reader.get_status());
         }
         ReplicaRequest::ReadChunks { from } => {
@@ -54,7 +56,8 @@ pub fn serve_replica_request(
 
 fn write_chunks(store: &Store, reader: &ReplicaReader, chunks: &[Chunk]) -> Result<()> {
     chunks.iter().try_for_each(check_chunk)?;
-    store.store_chunks(reader.branch, &chunks.iter().map(|chunk| (reader.address.epoch, chunk)).collect::<Vec<_>>())
+    let chunks: Vec<_> = chunks.iter().map(|chunk| (reader.address.epoch, chunk)).collect();
+    store.store_chunks(reader.branch, &chunks, Origin::Recoverer)
 }
 
 fn limit_range(from: Lsn, end: Lsn) -> Range<Lsn> {

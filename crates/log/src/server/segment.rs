@@ -167,12 +167,12 @@ pub fn describe_chunk(chunk: &Chunk, location: Location) -> StoredChunk<Location
     StoredChunk { range: chunk.start_lsn..chunk.get_end_lsn(), cursor: chunk.cursor, location }
 }
 
-/// Reads each run of adjacent entries with one system call.
-pub fn read_chunks(locations: &[Location]) -> Result<Vec<Chunk>> {
+/// Appends the chunks at `locations` to `chunks`, up to the first that is unreadable. It reads each run of adjacent
+/// entries with one system call.
+pub fn read_chunks(locations: &[Location], chunks: &mut Vec<Chunk>) -> Result<()> {
     let are_adjacent = |left: &Location, right: &Location| {
         Arc::ptr_eq(&left.segment, &right.segment) && left.offset + left.length == right.offset
     };
-    let mut chunks = Vec::with_capacity(locations.len());
     for run in locations.chunk_by(are_adjacent) {
         let Location { segment, offset, .. } = &run[0];
         let mut buffer = vec![0; run.iter().map(|location| location.length as usize).sum()];
@@ -185,5 +185,13 @@ pub fn read_chunks(locations: &[Location]) -> Result<Vec<Chunk>> {
             chunks.push(entry.add_context(|| describe_read(location.offset))?.1);
         }
     }
-    Ok(chunks)
+    Ok(())
+}
+
+#[cfg(test)]
+impl Segment {
+    /// Makes the next write fail, as a failed fsync of an earlier one does.
+    pub fn simulate_failure(&self) {
+        self.has_failed.store(true, Ordering::Relaxed);
+    }
 }

@@ -11,7 +11,7 @@ use branchline_types::{BranchId, Error, Lsn, Result, ResultExt};
 use parking_lot::{Condvar, MappedMutexGuard, Mutex, MutexGuard, RwLock};
 
 use super::decoded::DecodedWal;
-use super::journal::Journal;
+use super::journal::{Journal, Origin};
 use super::segment::{Location, read_chunks};
 use crate::batch::WalBatch;
 use crate::clock::BootTime;
@@ -35,12 +35,15 @@ impl Branch {
     pub fn read_chunks(&self, address: &ReplicaAddress, range: Range<Lsn>) -> Result<Vec<Chunk>> {
         let replica = self.lock_replica(address);
         let chunks = replica.iterate_chunks(range.start)?.take_while(|chunk| chunk.range.start < range.end);
-        let locations: Vec<_> = chunks.map(|chunk| chunk.location.clone()).collect();
+        let (lsns, locations): (Vec<_>, Vec<_>) =
+            chunks.map(|chunk| (chunk.range.start, chunk.location.clone())).unzip();
         drop(replica);
-        read_chunks(&locations).inspect_err(|error| {
+        let mut chunks = Vec::with_capacity(locations.len());
+        read_chunks(&locations, &mut chunks).inspect_err(|error| {
             tracing::error!(branch = %address.epoch.branch, %error, "a journal read failed");
-            self.lock_replica(address).mark_damaged();
-        })
+            self.replicas.lock().discard_chunk(address.epoch, lsns[chunks.len()]);
+        })?;
+        Ok(chunks)
     }
 
     /// Reads exactly `range`. The caller checks that it is committed.
@@ -104,9 +107,9 @@ impl Store {
         populated.map(|(id, branch)| (*id, branch.clone())).collect()
     }
 
-    /// Makes chunks of `branch` durable and adds them to their replicas. An error marks those replicas as damaged.
-    pub fn store_chunks(&self, branch: &Branch, chunks: &[(EpochKey, &Chunk)]) -> Result<()> {
-        let result = self.journal.store_chunks(chunks);
+    /// Makes chunks of `branch` durable and adds them to their replicas. After an error, those refuse their writers.
+    pub fn store_chunks(&self, branch: &Branch, chunks: &[(EpochKey, &Chunk)], origin: Origin) -> Result<()> {
+        let result = self.journal.store_chunks(chunks, origin);
         let mut replicas = branch.replicas.lock();
         match result {
             Ok(stored_chunks) => {
@@ -116,7 +119,7 @@ impl Store {
                 Ok(())
             }
             Err(error) => {
-                chunks.iter().for_each(|(epoch, _)| replicas.open_replica(*epoch, Lsn::ZERO).mark_damaged());
+                chunks.iter().for_each(|(epoch, _)| replicas.open_replica(*epoch, Lsn::ZERO).record_failed_write());
                 Err(error)
             }
         }

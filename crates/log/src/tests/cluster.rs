@@ -10,7 +10,10 @@ use branchline_metadata::records::{ComputeRecord, ComputeSpec, Epoch, LogRecord,
 use branchline_node::{Listeners, NodeContext};
 use branchline_rpc::RpcClient;
 use branchline_types::{BranchId, ComputeId, DatabaseId, ErrorKind, NodeName, Result, Secret, Timestamp};
+use branchline_wire::Credential;
+use branchline_wire::asynchronous::Connection;
 use object_store::memory::InMemory;
+use object_store::throttle::{ThrottleConfig, ThrottledStore};
 use tempfile::TempDir;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
@@ -18,7 +21,10 @@ use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio_util::task::AbortOnDropHandle;
 
+use super::etcd::FaultyStore;
 use super::workload::{Observer, SEGMENT_SIZE, START, TestWriter};
+use crate::protocol::messages::{ReplicaAddress, ReplicaStatus};
+use crate::request::{ReplicaRequest, Request};
 use crate::{Config, LogClient, LogWriter, run_service};
 
 const TEST_TIMEOUT: Duration = Duration::from_secs(60);
@@ -68,9 +74,16 @@ struct Server {
 pub struct Cluster {
     pub context: NodeContext,
     pub client: LogClient,
-    pub config: Config,
+    config: Config,
+    pub etcd: Arc<FaultyStore>,
+    pub objects: Arc<ThrottledStore<InMemory>>,
     servers: Vec<Option<Server>>,
     directory: TempDir,
+}
+
+/// Archives and trims as early as possible.
+pub fn build_eager_config() -> Config {
+    Config { archive_interval_millis: 0, trim_delay_millis: 0, ..Config::default() }
 }
 
 pub fn format_server_name(index: usize) -> NodeName {
@@ -79,10 +92,14 @@ pub fn format_server_name(index: usize) -> NodeName {
 
 impl Cluster {
     pub async fn start(server_count: usize) -> Self {
-        Self::start_with(server_count, Config::default(), Metadata::create_in_memory()).await
+        Self::start_with(server_count, Config::default()).await
     }
 
-    pub async fn start_with(server_count: usize, config: Config, metadata: Metadata) -> Self {
+    pub async fn start_with(server_count: usize, config: Config) -> Self {
+        let (etcd, objects) = (
+            Arc::new(FaultyStore::default()),
+            Arc::new(ThrottledStore::new(InMemory::new(), ThrottleConfig::default())),
+        );
         let (directory, cluster_secret) = (TempDir::new().unwrap(), Secret::new("test"));
         let context = NodeContext {
             name: "client".into(),
@@ -93,12 +110,12 @@ impl Cluster {
             data_directory: directory.path().into(),
             rpc: RpcClient::new(&cluster_secret),
             cluster_secret,
-            metadata,
-            objects: Arc::new(InMemory::new()),
+            metadata: Metadata::new(etcd.clone()),
+            objects: objects.clone(),
             metrics: Arc::default(),
         };
         let client = LogClient::start(&context).await.unwrap();
-        let mut cluster = Self { context, client, config, servers: Vec::new(), directory };
+        let mut cluster = Self { context, client, config, etcd, objects, servers: Vec::new(), directory };
         cluster.servers.resize_with(server_count, || None);
         for index in 0..server_count {
             cluster.start_server(index).await;
@@ -108,6 +125,14 @@ impl Cluster {
 
     pub fn get_directory(&self, index: usize) -> PathBuf {
         self.directory.path().join(format_server_name(index).0)
+    }
+
+    pub fn list_segments(&self, index: usize) -> Vec<PathBuf> {
+        let entries = std::fs::read_dir(self.get_directory(index).join("journal")).unwrap();
+        entries
+            .map(|entry| entry.unwrap().path())
+            .filter(|path| path.extension().is_some_and(|text| text == "segment"))
+            .collect()
     }
 
     /// Threads of a stopped server can hold its directory for a moment, so this retries.
@@ -197,6 +222,25 @@ impl Cluster {
         let find_index =
             |node: NodeName| (0..self.servers.len()).find(|&index| format_server_name(index) == node).unwrap();
         self.get_open_epoch(branch).await.replicas.into_iter().map(|replica| find_index(replica.node)).collect()
+    }
+
+    /// Asks one server about its replica of the open epoch.
+    pub async fn get_status(&self, branch: BranchId, index: usize, should_seal: bool) -> ReplicaStatus {
+        let (epoch, name) = (self.get_open_epoch(branch).await, format_server_name(index));
+        let replica_index = epoch.replicas.iter().position(|replica| replica.node == name).unwrap();
+        let request = ReplicaRequest::GetStatus { should_seal };
+        let mut connection = self.connect_to_server(index, &self.context.issue_node_credential()).await;
+        connection
+            .writer
+            .send_message(&Request::Replica(ReplicaAddress::new(branch, &epoch, replica_index), request))
+            .await
+            .unwrap();
+        connection.reader.receive_message::<Result<ReplicaStatus>>().await.unwrap().unwrap()
+    }
+
+    pub async fn connect_to_server(&self, index: usize, credential: &Credential) -> Connection {
+        let node = self.client.get_nodes().get_record(&format_server_name(index)).unwrap();
+        Connection::connect(&node.data_address, credential).await.unwrap()
     }
 
     pub async fn assign_compute(&self, branch: BranchId) -> ComputeId {

@@ -1,6 +1,10 @@
 //! Tests of whole log servers, writers and readers in one process, with real sockets and files.
 
 mod cluster;
+mod etcd;
+mod faults;
+mod model;
 mod reading;
+mod simulation;
 mod workload;
 mod writing;

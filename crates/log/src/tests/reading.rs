@@ -2,21 +2,15 @@
 
 use std::time::Duration;
 
-use branchline_metadata::Metadata;
 use branchline_postgres_format::{RecordBuilder, ResourceManager};
 use branchline_types::{
     BranchId, ErrorKind, Fork, HashRange, Key, LogPosition, Lsn, RelationFork, RelationId, ShardFilter, Timestamp,
 };
 use futures::TryStreamExt;
 
-use super::cluster::{Cluster, limit_time, wait_until};
+use super::cluster::{Cluster, build_eager_config, limit_time, wait_until};
 use super::workload::{START, append_filler};
-use crate::{CommitLocation, Config};
-
-/// Archives and trims as early as possible.
-pub fn build_eager_config() -> Config {
-    Config { archive_interval_millis: 0, trim_delay_millis: 0, ..Config::default() }
-}
+use crate::CommitLocation;
 
 /// Waits until the archive reaches `end`, then stops the log servers, so that only the archive can answer.
 async fn leave_only_the_archive(cluster: &mut Cluster, branch: BranchId, end: Lsn) {
@@ -148,7 +142,7 @@ async fn searches_are_exact_in_the_journal_and_in_the_archive() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn deleting_archived_wal_keeps_every_later_target() {
-    let mut cluster = Cluster::start_with(3, build_eager_config(), Metadata::create_in_memory()).await;
+    let mut cluster = Cluster::start_with(3, build_eager_config()).await;
     let history = History::write_log(&cluster).await;
     let (branch, end) = (history.branch, *history.boundaries.last().unwrap());
     leave_only_the_archive(&mut cluster, branch, end.lsn).await;

@@ -22,7 +22,7 @@ use self::supervisor::{Connector, Supervisor, select_replicas};
 use self::transport::{Link, State, Transport};
 use crate::LogClient;
 use crate::client::Backoff;
-use crate::clock::BootTime;
+use crate::clock::{BootTime, WallClock};
 use crate::protocol::writer::WriterState;
 use crate::protocol::{MAX_CLOCK_SKEW, QUORUM_SIZE};
 
@@ -40,7 +40,7 @@ pub trait WriterObserver: Send + Sync + 'static {
     /// The lease is valid until `CLOCK_BOOTTIME` reaches `expiry_nanos`. It can lapse and resume; zero revokes it.
     fn report_lease(&self, expiry_nanos: u64);
 
-    /// The writer was fenced, its clock is too far ahead, or its WAL is malformed. The lease is already revoked.
+    /// The writer was fenced, its clock is wrong, or its WAL is malformed. The lease is already revoked.
     fn report_failure(&self, error: Error);
 }
 
@@ -252,7 +252,7 @@ impl LogWriter {
     /// Sends raw WAL from the calling thread, without blocking. `lsn` is the end of the previous append, and `bytes`
     /// may end inside a record. The caller bounds its uncommitted bytes.
     pub fn append_wal(&self, lsn: Lsn, bytes: &[u8]) -> Result<()> {
-        self.transport.0.append_wal(|protocol| protocol.append_wal(lsn, bytes))
+        self.transport.0.append_wal(|protocol| protocol.append_wal(lsn, bytes, WallClock::read_local()))
     }
 
     async fn wait_for_quorum(&self, description: &str, is_done: impl Fn(&State) -> bool) -> Result<()> {

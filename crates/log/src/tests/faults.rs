@@ -1,0 +1,228 @@
+//! Failed disks, lost seals, outages of etcd and of the object store, wrong clocks and bad input.
+
+use std::os::unix::fs::FileExt;
+use std::time::Duration;
+
+use branchline_metadata::Transaction;
+use branchline_metadata::records::LogRecord;
+use branchline_types::{ErrorKind, Result, ShardFilter, Timestamp};
+use branchline_wire::{Credential, Scope};
+
+use super::cluster::{Cluster, build_eager_config, limit_time, wait_until};
+use super::etcd::Outage;
+use super::workload::START;
+use crate::Config;
+use crate::request::Request;
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_erased_server_does_not_undo_a_seal() {
+    let mut cluster = Cluster::start(3).await;
+    let branch = cluster.create_branch().await;
+    let mut writer = cluster.open_writer(branch).await;
+    let end = writer.commit_transactions(3, 100).await;
+    cluster.set_paused(2, true);
+    cluster.client.fence_branch(branch).await.unwrap();
+    cluster.erase_server(0).await;
+    cluster.restart_server(1).await;
+    cluster.set_paused(2, false);
+    writer.encode_transaction(100);
+    writer.writer.append_wal(end.lsn, &writer.encoder.take_bytes()).ok();
+    let observed = writer.wait_for(|observed| observed.failure.is_some()).await;
+    assert_eq!((observed.commit, observed.failure.unwrap().kind), (end, ErrorKind::Fenced));
+    assert_eq!(cluster.client.get_head(branch).await.unwrap(), end);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn sealing_a_lagging_replica_does_not_make_it_authoritative() {
+    let mut cluster = Cluster::start(3).await;
+    let branch = cluster.create_branch().await;
+    let mut writer = cluster.open_writer(branch).await;
+    writer.commit_transactions(3, 100).await;
+    cluster.stop_server(0).await;
+    let end = writer.commit_transactions(20, 10_000).await;
+    let wal = std::mem::take(&mut writer.wal);
+    drop(writer);
+    cluster.start_server(0).await;
+    assert!(cluster.get_status(branch, 0, true).await.cursor.get_lsn() < end.lsn);
+    cluster.erase_server(1).await;
+    assert_eq!(cluster.open_writer(branch).await.writer.get_start(), end);
+    cluster.verify_wal(branch, &wal).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn takeover_waits_for_the_server_that_an_old_disk_cannot_replace() {
+    let mut cluster = Cluster::start(3).await;
+    let branch = cluster.create_branch().await;
+    let mut writer = cluster.open_writer(branch).await;
+    writer.commit_transactions(3, 100).await;
+    let snapshot: Vec<_> =
+        cluster.list_segments(0).into_iter().map(|path| (std::fs::read(&path).unwrap(), path)).collect();
+    cluster.stop_server(2).await;
+    let end = writer.commit_transactions(3, 100).await;
+    drop(writer);
+    cluster.stop_server(0).await;
+    cluster.list_segments(0).iter().try_for_each(std::fs::remove_file).unwrap();
+    snapshot.iter().try_for_each(|(contents, path)| std::fs::write(path, contents)).unwrap();
+    cluster.stop_server(1).await;
+    cluster.start_server(0).await;
+    cluster.start_server(2).await;
+
+    let error = cluster.try_open_writer(branch).await.err().unwrap();
+    assert!(error.is_retryable() && error.message.contains("log-1 did not answer"), "{error}");
+    cluster.start_server(1).await;
+    assert_eq!(cluster.open_writer(branch).await.writer.get_start(), end);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn two_erased_disks_need_an_operator() {
+    let mut cluster = Cluster::start(3).await;
+    let branch = cluster.create_branch().await;
+    let mut writer = cluster.open_writer(branch).await;
+    let end = writer.commit_transactions(3, 100).await;
+    wait_until(async || cluster.get_status(branch, 2, false).await.durable_lsn == end.lsn).await;
+    let wal = std::mem::take(&mut writer.wal);
+    drop(writer);
+    cluster.erase_server(0).await;
+    cluster.erase_server(1).await;
+
+    let error = cluster.try_open_writer(branch).await.err().unwrap();
+    assert!(error.message.contains("log-0 has a new disk"), "{error}");
+    assert_eq!(cluster.client.force_recovery(branch).await.unwrap(), end);
+    assert_eq!(cluster.open_writer(branch).await.writer.get_start(), end);
+    cluster.verify_wal(branch, &wal).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_corrupt_journal_block_is_never_served() {
+    let cluster = Cluster::start(3).await;
+    let branch = cluster.create_branch().await;
+    let mut writer = cluster.open_writer(branch).await;
+    let end = writer.commit_transactions(10, 10_000).await;
+    let (epoch, index) = (cluster.get_open_epoch(branch).await, cluster.list_members(branch).await[0]);
+    wait_until(async || cluster.get_status(branch, index, false).await.commit_lsn == end.lsn).await;
+    for path in cluster.list_segments(index) {
+        std::fs::File::options().write(true).open(path).unwrap().write_all_at(&[0xFF; 512], 5_000).unwrap();
+    }
+    // Readers ask this server first unless it is slow, so read until it has found the damage and left the epoch.
+    wait_until(async || {
+        cluster.verify_wal(branch, &writer.wal).await;
+        cluster.get_open_epoch(branch).await.number > epoch.number
+            || cluster.get_status(branch, index, false).await.has_lost_chunks
+    })
+    .await;
+    let end = writer.commit_transactions(3, 100).await;
+    assert_eq!(cluster.client.fence_branch(branch).await.unwrap(), end);
+    cluster.verify_wal(branch, &writer.wal).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_full_journal_delays_commits_until_the_archive_catches_up() {
+    let cluster = Cluster::start_with(3, Config { max_journal_bytes: 16 << 20, ..build_eager_config() }).await;
+    let branch = cluster.create_branch().await;
+    let mut writer = cluster.open_writer(branch).await;
+    cluster.objects.config_mut(|config| config.wait_put_per_call = Duration::from_secs(2));
+    writer.commit_transactions(24, 1 << 20).await;
+    cluster.objects.config_mut(|config| config.wait_put_per_call = Duration::ZERO);
+    writer.commit_transactions(16, 1 << 20).await;
+    cluster.verify_wal(branch, &writer.wal).await;
+    for index in 0..3 {
+        assert!(cluster.list_segments(index).len() <= 6, "the journal exceeds its limit and its spare segments");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn commits_continue_while_etcd_cannot_decide_a_replacement() {
+    for outage in [Outage::Total, Outage::LostRequests, Outage::LostReply] {
+        let mut cluster = Cluster::start(4).await;
+        let branch = cluster.create_branch().await;
+        let mut writer = cluster.open_writer(branch).await;
+        let victim = cluster.list_members(branch).await[0];
+        *cluster.etcd.outage.lock() = outage;
+        cluster.stop_server(victim).await;
+        wait_until(async || {
+            writer.commit_transactions(10, 100).await;
+            outage == Outage::Total || *cluster.etcd.failed_transaction_count.lock() >= 10
+        })
+        .await;
+        cluster.verify_wal(branch, &writer.wal).await;
+
+        *cluster.etcd.outage.lock() = Outage::None;
+        wait_until(async || !cluster.list_members(branch).await.contains(&victim)).await;
+        let end = writer.commit_transactions(3, 100).await;
+        assert_eq!(writer.writer.close().await.unwrap(), end);
+        cluster.verify_wal(branch, &writer.wal).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_head_is_never_taken_from_a_replaced_epoch() {
+    let cluster = Cluster::start(4).await;
+    let branch = cluster.create_branch().await;
+    let mut writer = cluster.open_writer(branch).await;
+    writer.commit_transactions(3, 100).await;
+    let log = cluster.context.metadata.get_required::<LogRecord>(&branch).await.unwrap();
+    cluster.drain_server(cluster.list_members(branch).await[0]).await;
+    wait_until(async || cluster.get_log(branch).await != log.value).await;
+    assert!(cluster.client.find_head(&log).await.unwrap_err().is_retryable());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_stamp_from_the_future_never_enters_the_log() {
+    let cluster = Cluster::start(3).await;
+    let branch = cluster.create_branch().await;
+    let mut writer = cluster.open_writer(branch).await;
+    let end = writer.commit_transactions(1, 100).await;
+    writer.encoder.append_completion(9, true, Timestamp::now() + Duration::from_secs(3600));
+    writer.append_encoded();
+    let error = writer.wait_for(|observed| observed.failure.is_some()).await.failure.unwrap();
+    assert!(error.message.contains("ahead of the log servers' clocks"), "{error}");
+    assert_eq!(cluster.open_writer(branch).await.writer.get_start(), end);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn malformed_wal_stops_the_writer_before_it_is_replicated() {
+    let cluster = Cluster::start(3).await;
+    let branch = cluster.create_branch().await;
+    let mut writer = cluster.open_writer(branch).await;
+    let end = writer.commit_transactions(1, 100).await;
+    assert_eq!(writer.writer.append_wal(end.lsn + 8, &[0; 8]).unwrap_err().kind, ErrorKind::InvalidInput);
+    writer.encode_transaction(100);
+    let mut bytes = writer.encoder.take_bytes();
+    bytes[50] ^= 1;
+    assert_eq!(writer.writer.append_wal(end.lsn, &bytes).unwrap_err().kind, ErrorKind::Corruption);
+    writer.wait_for(|observed| observed.failure.is_some()).await;
+    assert_eq!(cluster.open_writer(branch).await.writer.get_start(), end);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_server_refuses_compute_credentials_and_malformed_requests() {
+    let cluster = Cluster::start(3).await;
+    let branch = cluster.create_branch().await;
+    let mut connection =
+        cluster.connect_to_server(0, &Credential::issue(&cluster.context.cluster_secret, Scope::Branch(branch))).await;
+    assert_eq!(
+        connection.reader.receive_message::<Result<()>>().await.unwrap().unwrap_err().kind,
+        ErrorKind::Unauthorized
+    );
+    for is_append in [false, true] {
+        let mut connection = cluster.connect_to_server(0, &cluster.context.issue_node_credential()).await;
+        if is_append {
+            connection.writer.send_message(&Request::StartAppends).await.unwrap();
+            connection.reader.receive_frame().await.unwrap();
+        }
+        connection.writer.send_message(&[0xFFu8; 32]).await.unwrap();
+        assert!(limit_time(connection.reader.receive_frame()).await.is_err());
+    }
+    cluster.open_writer(branch).await.commit_transactions(1, 100).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn purging_a_branch_ends_its_writer_and_its_subscriptions() {
+    let cluster = Cluster::start(3).await;
+    let branch = cluster.create_branch().await;
+    let writer = cluster.open_writer(branch).await;
+    let mut subscription = cluster.client.subscribe_records(branch, START.lsn, ShardFilter::ALL);
+    cluster.context.metadata.commit_transaction(Transaction::new().delete_record::<LogRecord>(&branch)).await.unwrap();
+    assert_eq!(limit_time(subscription.receive_batch()).await.unwrap_err().kind, ErrorKind::NotFound);
+    assert_eq!(writer.wait_for(|observed| observed.failure.is_some()).await.failure.unwrap().kind, ErrorKind::Fenced);
+}
