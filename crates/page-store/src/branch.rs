@@ -74,7 +74,7 @@ impl Branch {
     pub fn get_statistics(&self) -> BranchStatistics {
         let view = self.state.view.load();
         BranchStatistics {
-            stored_bytes: view.runs.iter().map(|run| run.descriptor.byte_count).sum(),
+            stored_bytes: view.get_stored_bytes(),
             memory_bytes: view.get_memory_bytes() as u64,
             run_count: view.runs.len(),
             horizon: view.retention.horizon,

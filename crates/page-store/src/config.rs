@@ -14,7 +14,7 @@ pub struct Config {
     /// Memory for changes that are not yet in the object store, in MB. Ingest waits above it.
     #[arg(long, default_value_t = Self::default().memory_layer_limit_mb)]
     pub memory_layer_limit_mb: u64,
-    /// Memory for cached indexes and blocks, in MB.
+    /// Memory for cached indexes, blocks and pages, in MB.
     #[arg(long, default_value_t = Self::default().memory_cache_mb)]
     pub memory_cache_mb: u64,
     /// Disk space for cached layers, in MB. 0 disables the disk cache.

@@ -58,7 +58,7 @@ impl Branch {
         if layer_bytes >= state.get_tuning().memory_layer_bytes
             || state.shard.node.memory_budget.should_flush_early(layer_bytes)
         {
-            state.freeze_active_layer_while_locked();
+            state.freeze_active_layer();
         } else if last_lsn == layer.start_lsn {
             state.state_changed.notify_waiters();
         }
@@ -89,29 +89,5 @@ fn build_image(state: &Arc<BranchState>, key: &Key, delta: Change<'_>, image: &m
         }
         // Reads of the key report the error. It must not stop the ingest of other keys.
         Err(_) => false,
-    }
-}
-
-impl BranchState {
-    /// The caller holds `writer_lock`.
-    fn freeze_active_layer_while_locked(&self) {
-        self.update_view(|view, _| {
-            let last_lsn = view.get_last_lsn();
-            if last_lsn > view.active_layer.start_lsn {
-                view.frozen_layers.push(std::mem::replace(&mut view.active_layer, self.create_memory_layer(last_lsn)));
-            }
-        });
-    }
-
-    /// Hands the active layer to the flush task, unless its LSN range is empty.
-    pub(crate) fn freeze_active_layer(&self) {
-        let _writer = self.writer_lock.lock();
-        self.freeze_active_layer_while_locked();
-    }
-
-    pub(crate) async fn flush_memory_layers(&self) -> Result<()> {
-        let last_lsn = self.view.load().get_last_lsn();
-        self.freeze_active_layer();
-        self.wait_for_view(|view| view.frozen_layers.first().is_none_or(|layer| layer.start_lsn >= last_lsn)).await
     }
 }

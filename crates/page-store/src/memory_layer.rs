@@ -109,6 +109,11 @@ impl MemoryLayer {
         self.deletions.read()
     }
 
+    pub fn list_keys(&self) -> Vec<Key> {
+        self.stripes.iter().flat_map(|stripe| Vec::from_iter(stripe.read().keys().copied())).collect()
+    }
+
+    /// Only for a frozen layer, because it blocks the writer.
     pub fn lock_stripes(&self) -> Vec<RwLockReadGuard<'_, Stripe>> {
         self.stripes.iter().map(RwLock::read).collect()
     }

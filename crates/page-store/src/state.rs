@@ -13,6 +13,7 @@ use tokio_util::task::TaskTracker;
 use crate::format::manifest::Manifest;
 use crate::maintenance::{self, ObjectLedger};
 use crate::memory_layer::MemoryLayer;
+use crate::read::SummarySlot;
 use crate::retention::Retention;
 use crate::run::Run;
 use crate::shard::ShardContext;
@@ -23,6 +24,7 @@ use crate::{ManifestPointer, Tuning};
 pub(crate) struct BranchState {
     pub shard: Arc<ShardContext>,
     pub id: BranchId,
+    pub summary_slot: SummarySlot,
     pub parent: Option<Arc<BranchState>>,
     /// The fork point, or zero for a root branch. The branch's own changes are after it.
     pub start_lsn: Lsn,
@@ -60,9 +62,11 @@ impl BranchState {
             active_layer: Arc::new(MemoryLayer::new(manifest.durable_lsn, shard.node.memory_budget.clone())),
             retention: Arc::new(manifest.retention),
             manifest_number: 0,
+            cache_id: shard.node.allocate_cache_id(),
         };
         let state = Arc::new(Self {
             cancellation: parent.as_ref().map_or(&shard.cancellation, |parent| &parent.cancellation).child_token(),
+            summary_slot: SummarySlot::default(),
             shard,
             id,
             parent,

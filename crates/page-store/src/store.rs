@@ -2,6 +2,7 @@
 
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use branchline_types::{Error, Generation, Result, ShardId};
 use object_store::ObjectStore;
@@ -25,11 +26,18 @@ pub(crate) struct Node {
     pub storage: Arc<Storage>,
     pub memory_budget: Arc<MemoryBudget>,
     pub cost_sketch: CostSketch,
+    next_cache_id: AtomicU64,
     pub flush_permits: Semaphore,
     /// Merges have two pools, so that hours-long merges cannot starve those of recent runs.
     pub short_merge_permits: Semaphore,
     pub long_merge_permits: Semaphore,
     pub prefetch_permits: Arc<Semaphore>,
+}
+
+impl Node {
+    pub fn allocate_cache_id(&self) -> u64 {
+        self.next_cache_id.fetch_add(1, Ordering::Relaxed)
+    }
 }
 
 /// One node's caches, memory budget and background capacity. Clones share them.
@@ -54,6 +62,7 @@ impl PageStore {
             tuning: config.tuning,
             memory_budget: Arc::new(MemoryBudget::new(memory_limit_bytes)),
             cost_sketch: CostSketch::new(memory_limit_bytes / MEMORY_BYTES_PER_SKETCH_SLOT),
+            next_cache_id: AtomicU64::new(0),
             flush_permits: Semaphore::new(MAX_CONCURRENT_FLUSHES),
             short_merge_permits: Semaphore::new(merge_count),
             long_merge_permits: Semaphore::new(merge_count),

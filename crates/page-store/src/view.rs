@@ -21,6 +21,8 @@ pub(crate) struct View {
     pub retention: Arc<Retention>,
     /// Increases whenever a new manifest is needed.
     pub manifest_number: u64,
+    /// Selects the branch's entries in the value cache. A rewind changes it, so that no entry is after the last LSN.
+    pub cache_id: u64,
 }
 
 impl View {
@@ -36,6 +38,10 @@ impl View {
     /// Oldest first.
     pub fn iterate_memory_layers(&self) -> impl DoubleEndedIterator<Item = &Arc<MemoryLayer>> {
         self.frozen_layers.iter().chain([&self.active_layer])
+    }
+
+    pub fn get_stored_bytes(&self) -> u64 {
+        self.runs.iter().map(|run| run.descriptor.byte_count).sum()
     }
 
     pub fn get_memory_bytes(&self) -> usize {

@@ -13,6 +13,7 @@ use branchline_types::{Error, Lsn, Result};
 
 use super::history::History;
 use super::varint::{read_varint, write_varint};
+use crate::storage::Weighted;
 
 #[derive(Default)]
 pub(crate) struct BlockBuilder {
@@ -58,8 +59,10 @@ impl Block {
         let (previous_lsn, range) = self.entries.get(entry_index)?;
         Some(History { previous_lsn: *previous_lsn, bytes: &self.bytes[range.start as usize..range.end as usize] })
     }
+}
 
-    pub fn get_memory_bytes(&self) -> usize {
+impl Weighted for Block {
+    fn get_memory_bytes(&self) -> usize {
         size_of::<Self>() + self.bytes.capacity() + size_of_val(&*self.entries)
     }
 }

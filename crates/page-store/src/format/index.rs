@@ -10,6 +10,7 @@ use branchline_types::{Error, Key, KeyKind, Lsn, Result};
 use serde::{Deserialize, Serialize};
 
 use super::section::decode_record;
+use crate::storage::Weighted;
 
 fn split_key(key: &Key) -> (u128, u16) {
     let prefix = u128::from(key.kind.0) << 120
@@ -184,8 +185,10 @@ impl Index {
     pub fn get_block_range(&self, block_index: usize) -> Range<u32> {
         self.blocks[block_index].offset..self.blocks.get(block_index + 1).map_or(self.index_offset, |next| next.offset)
     }
+}
 
-    pub fn get_memory_bytes(&self) -> usize {
+impl Weighted for Index {
+    fn get_memory_bytes(&self) -> usize {
         size_of::<Self>()
             + size_of_val(&*self.prefixes)
             + size_of_val(&*self.group_starts)

@@ -1,30 +1,63 @@
-//! Writes frozen memory layers as runs, oldest first.
+//! Writes frozen memory layers as runs. They are written in parallel, and enter the view oldest first.
 
 use std::sync::Arc;
 
 use branchline_types::Result;
 
-use super::{NewObjects, retry_operation};
+use super::{NewObjects, retry_operation, start_task};
 use crate::memory_layer::MemoryLayer;
 use crate::rewrite::{run_job, write_memory_layer};
 use crate::state::BranchState;
+use crate::view::View;
 
-pub(super) async fn run_flushes(branch: Arc<BranchState>) -> Result<()> {
-    loop {
-        branch.wait_for_view(|view| view.get_last_lsn() > view.get_flushed_lsn()).await?;
-        let frozen = branch.wait_for_view(|view| !view.frozen_layers.is_empty());
-        match tokio::time::timeout(branch.get_tuning().memory_layer_age, frozen).await {
-            Ok(result) => result?,
-            Err(_) => branch.freeze_active_layer(),
+impl BranchState {
+    /// Starts the flush of the active layer, unless its LSN range is empty. The caller holds `writer_lock`.
+    pub(crate) fn freeze_active_layer(self: &Arc<Self>) {
+        let layer = self.view.load().active_layer.clone();
+        if layer.get_end_lsn() == layer.start_lsn {
+            return;
         }
-        let Some(layer) = branch.view.load().frozen_layers.first().cloned() else { continue };
-        retry_operation(&branch, "flush", || flush_layer(&branch, &layer)).await?;
-        // Freeing a layer takes tens of milliseconds.
-        branch.get_storage().runtime.spawn_blocking(move || drop(layer));
+        self.update_view(|view, _| {
+            view.frozen_layers.push(layer.clone());
+            view.active_layer = self.create_memory_layer(layer.get_end_lsn());
+        });
+        let branch = self.clone();
+        start_task(self, async move {
+            retry_operation(&branch, "flush", || flush_layer(&branch, &layer)).await?;
+            // Freeing a layer takes tens of milliseconds.
+            branch.get_storage().runtime.spawn_blocking(move || drop(layer));
+            Ok(())
+        });
+    }
+
+    /// Returns when the changes that were written before the call are in runs, which may not be published yet.
+    pub(crate) async fn flush_memory_layers(self: &Arc<Self>) -> Result<()> {
+        let last_lsn = {
+            let _writer = self.writer_lock.lock();
+            self.freeze_active_layer();
+            self.view.load().get_last_lsn()
+        };
+        self.wait_for_view(|view| view.frozen_layers.first().is_none_or(|layer| layer.start_lsn >= last_lsn)).await
+    }
+}
+
+pub(super) async fn run_flush_timer(branch: Arc<BranchState>) -> Result<()> {
+    loop {
+        branch.wait_for_view(|view| view.get_last_lsn() > view.active_layer.start_lsn).await?;
+        let start_lsn = branch.view.load().active_layer.start_lsn;
+        let replacement = branch.wait_for_view(|view| view.active_layer.start_lsn != start_lsn);
+        if let Ok(result) = tokio::time::timeout(branch.get_tuning().memory_layer_age, replacement).await {
+            result?;
+        } else {
+            let _writer = branch.writer_lock.lock();
+            branch.freeze_active_layer();
+        }
     }
 }
 
 async fn flush_layer(branch: &Arc<BranchState>, layer: &Arc<MemoryLayer>) -> Result<()> {
+    // The index is `None` if a repair has discarded the layer.
+    let find_layer = |view: &View| view.frozen_layers.iter().position(|frozen| Arc::ptr_eq(frozen, layer));
     let new_objects = NewObjects::new(branch);
     let (mut run, mut objects) = (None, Vec::new());
     if layer.get_byte_count() > 0 {
@@ -35,9 +68,9 @@ async fn flush_layer(branch: &Arc<BranchState>, layer: &Arc<MemoryLayer>) -> Res
         run = Some(output);
         branch.get_storage().metrics.flushes.inc();
     }
+    branch.wait_for_view(|view| find_layer(view).is_none_or(|layer_index| layer_index == 0)).await?;
     branch.update_view(|view, ledger| {
-        // A repair may have discarded the layer.
-        if view.frozen_layers.first().is_some_and(|first| Arc::ptr_eq(first, layer)) {
+        if find_layer(view).is_some() {
             view.frozen_layers.remove(0);
             view.runs.extend(run);
             view.manifest_number += 1;

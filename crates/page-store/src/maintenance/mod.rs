@@ -32,7 +32,7 @@ const MAX_RETRY_DELAY: Duration = Duration::from_secs(2);
 const MAX_PERSISTENT_RETRY_DELAY: Duration = Duration::from_secs(300);
 
 pub(crate) fn start_tasks(branch: &Arc<BranchState>) {
-    start_task(branch, flush::run_flushes(branch.clone()));
+    start_task(branch, flush::run_flush_timer(branch.clone()));
     start_task(branch, compaction::run_compactions(branch.clone()));
     start_task(branch, publish::run_publications(branch.clone()));
     start_task(branch, publish::run_deletions(branch.clone()));

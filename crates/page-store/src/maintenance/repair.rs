@@ -61,6 +61,7 @@ impl Branch {
                 view.active_layer = branch.create_memory_layer(lsn);
                 Arc::make_mut(&mut view.retention).lower_horizon(lsn);
                 view.manifest_number += 1;
+                view.cache_id = branch.shard.node.allocate_cache_id();
                 true
             })
         };

@@ -5,12 +5,17 @@ use std::sync::Arc;
 
 use branchline_types::{BranchId, Error, Key, Lsn, Result};
 
-use super::{Access, Fetches};
+use super::ancestor_summary::{MIN_SUMMARIZED_DEPTH, start_summary};
+use super::{Access, CachedValue, Fetches};
+use crate::deletions::DeletionSet;
 use crate::format::history::History;
 use crate::run::Run;
 use crate::state::BranchState;
 use crate::view::View;
 use crate::{CachedRead, Version};
+
+/// Replaying this many bytes of deltas costs about as much as caching a page.
+const MIN_CACHED_DELTA_BYTES: usize = 1024;
 
 /// `Break` ends the walk, because older sources cannot affect the value.
 type Step = Result<ControlFlow<()>>;
@@ -30,7 +35,7 @@ enum Progress {
 }
 
 pub(super) struct Attempt<'a> {
-    reader: &'a BranchState,
+    reader: &'a Arc<BranchState>,
     key: &'a Key,
     fetches: &'a mut Fetches,
     value: &'a mut Vec<u8>,
@@ -40,57 +45,146 @@ pub(super) struct Attempt<'a> {
     /// Deltas that wait for their base, as ranges of `delta_bytes`, newest source first.
     pending_deltas: Vec<(Lsn, Range<usize>)>,
     delta_bytes: Vec<u8>,
+    /// Changes before this LSN are already in a cached value.
+    min_lsn: Lsn,
+    /// The reading branch's `View::cache_id`, and its entry in the value cache.
+    own_cache_id: Option<u64>,
+    own_cached_value: Option<Arc<CachedValue>>,
+    visited_block_count: usize,
 }
 
 impl<'a> Attempt<'a> {
-    pub fn new(reader: &'a BranchState, key: &'a Key, fetches: &'a mut Fetches, value: &'a mut Vec<u8>) -> Self {
+    pub fn new(reader: &'a Arc<BranchState>, key: &'a Key, fetches: &'a mut Fetches, value: &'a mut Vec<u8>) -> Self {
         value.clear();
-        let (pending_deltas, delta_bytes) = Default::default();
-        Self { reader, key, fetches, value, progress: Progress::Complete, outcome: None, pending_deltas, delta_bytes }
+        Self {
+            reader,
+            key,
+            fetches,
+            value,
+            progress: Progress::Complete,
+            outcome: None,
+            pending_deltas: Vec::new(),
+            delta_bytes: Vec::new(),
+            min_lsn: Lsn::ZERO,
+            own_cache_id: None,
+            own_cached_value: None,
+            visited_block_count: 0,
+        }
     }
 
-    pub fn read_value(mut self, mut lsn: Lsn, mut access: Access) -> Result<CachedRead> {
+    pub fn read_value(mut self, lsn: Lsn, access: Access) -> Result<CachedRead> {
         let shard = &self.reader.shard;
         if !shard.materializer.is_key_owned(self.key) {
             return Err(Error::fenced(format!("shard {} does not own {:?}", shard.id, self.key)));
         }
-        for state in self.reader.iterate_lineage() {
-            if lsn > state.start_lsn {
-                let view = state.view.load();
-                if access == Access::Client {
-                    check_lsn(state.id, &view, lsn)?;
-                }
-                if self.visit_view(state.id, &view, lsn)?.is_break() {
-                    break;
-                }
-            }
-            (lsn, access) = (lsn.min(state.start_lsn), Access::Client);
+        if self.visit_branch(self.reader, lsn, access)?.is_continue() {
+            self.visit_ancestors(lsn)?;
         }
         if self.progress != Progress::Complete {
             return Ok(CachedRead::NotCached);
         }
-        for (previous_lsn, range) in self.pending_deltas.into_iter().rev() {
-            let deltas = History { previous_lsn, bytes: &self.delta_bytes[range] };
-            deltas.apply_changes(&*self.reader.shard.materializer, self.key, self.value)?;
+        for (previous_lsn, range) in self.pending_deltas.iter().rev() {
+            let deltas = History { previous_lsn: *previous_lsn, bytes: &self.delta_bytes[range.clone()] };
+            deltas.apply_changes(&*shard.materializer, self.key, self.value)?;
+        }
+        if let Some(CachedRead::Found(version)) = self.outcome
+            && access == Access::Client
+            && let Some(cache_id) = self.own_cache_id
+        {
+            self.update_value_cache(cache_id, version, lsn);
         }
         Ok(self.outcome.unwrap_or(CachedRead::Absent))
     }
 
+    fn update_value_cache(&self, cache_id: u64, version: Version, lsn: Lsn) {
+        let is_costly = self.visited_block_count > 1
+            || self.pending_deltas.len() > 1
+            || self.delta_bytes.len() >= MIN_CACHED_DELTA_BYTES;
+        match &self.own_cached_value {
+            Some(cached) if cached.version == version => cached.extend_validity(lsn),
+            Some(cached) if cached.version.lsn > version.lsn => {}
+            _ if is_costly => {
+                let cached = Arc::new(CachedValue::new(version, lsn, self.value));
+                self.reader.get_storage().values.insert((cache_id, *self.key), cached);
+            }
+            _ => {}
+        }
+    }
+
+    fn visit_ancestors(&mut self, lsn: Lsn) -> Result<()> {
+        let reader = self.reader;
+        if let Some(summary) = reader.summary_slot.summary.get().filter(|_| lsn >= reader.start_lsn) {
+            for (ancestor, fork_lsn) in summary.select_ancestors(self.key) {
+                if self.visit_branch(ancestor, *fork_lsn, Access::Client)?.is_break() {
+                    break;
+                }
+            }
+            return Ok(());
+        }
+        for (distance, child) in (1..).zip(reader.iterate_lineage()) {
+            if distance == MIN_SUMMARIZED_DEPTH && child.parent.is_some() {
+                start_summary(reader);
+            }
+            let Some(parent) = &child.parent else { break };
+            if self.visit_branch(parent, lsn.min(child.start_lsn), Access::Client)?.is_break() {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    fn visit_branch(&mut self, branch: &Arc<BranchState>, lsn: Lsn, access: Access) -> Step {
+        if lsn < branch.start_lsn {
+            return stop_if(false);
+        }
+        let view = branch.view.load();
+        if access == Access::Client && lsn > branch.start_lsn {
+            check_lsn(branch.id, &view, lsn)?;
+        }
+        let cached = branch.get_storage().values.get(&(view.cache_id, *self.key));
+        if Arc::ptr_eq(branch, self.reader) {
+            (self.own_cache_id, self.own_cached_value) = (Some(view.cache_id), cached.clone());
+        }
+        let Some(cached) = cached.filter(|cached| cached.version.lsn <= lsn) else {
+            return self.visit_view(branch.id, &view, lsn);
+        };
+        let valid_lsn = cached.get_valid_lsn();
+        if valid_lsn < lsn {
+            // After an LSN that is not retained, cleanup may have dropped a deletion together with what it hid.
+            if valid_lsn > branch.start_lsn && !view.retention.is_retained(valid_lsn) {
+                return self.visit_view(branch.id, &view, lsn);
+            }
+            self.min_lsn = valid_lsn + 1;
+            if self.visit_view(branch.id, &view, lsn)?.is_break() {
+                return stop_if(true);
+            }
+        }
+        self.outcome.get_or_insert(CachedRead::Found(cached.version));
+        self.value.extend_from_slice(&cached.bytes);
+        stop_if(true)
+    }
+
     fn visit_view(&mut self, branch: BranchId, view: &View, lsn: Lsn) -> Step {
         for layer in view.iterate_memory_layers().rev().filter(|layer| layer.start_lsn < lsn) {
-            let deletion_lsn = layer.lock_deletions().find_last_deletion(self.key, lsn);
+            let deletion_lsn = self.find_deletion(&layer.lock_deletions(), lsn);
             let step =
                 layer.visit_history(self.key, lsn, |history| self.visit_history(branch, history, deletion_lsn, lsn));
             if step?.is_break() {
                 return stop_if(true);
             }
         }
-        for run in view.runs.iter().rev().filter(|run| run.descriptor.start_lsn < lsn) {
+        let min_lsn = self.min_lsn;
+        let runs = view.runs.iter().rev().take_while(|run| run.descriptor.end_lsn >= min_lsn);
+        for run in runs.filter(|run| run.descriptor.start_lsn < lsn) {
             if self.visit_run(run, lsn)?.is_break() {
                 return stop_if(true);
             }
         }
         stop_if(false)
+    }
+
+    fn find_deletion(&self, deletions: &DeletionSet, lsn: Lsn) -> Option<Lsn> {
+        deletions.find_last_deletion(self.key, lsn).filter(|&deletion_lsn| deletion_lsn >= self.min_lsn)
     }
 
     fn visit_run(&mut self, run: &Arc<Run>, lsn: Lsn) -> Step {
@@ -99,7 +193,7 @@ impl<'a> Attempt<'a> {
             self.record_miss(run, Progress::MissingIndex);
             return stop_if(false);
         };
-        let deletion_lsn = directory.deletions.find_last_deletion(self.key, lsn);
+        let deletion_lsn = self.find_deletion(&directory.deletions, lsn);
         let Some(partition) = directory.find_partition(self.key, lsn) else { return stop_if(deletion_lsn.is_some()) };
         let Some(index) = self.fetches.indexes.find_section(storage, run.get_index_extent(directory, partition)) else {
             self.record_miss(run, Progress::MissingIndex);
@@ -110,6 +204,7 @@ impl<'a> Attempt<'a> {
             let extent = run.get_extent(directory, partition, location.block_range);
             match self.fetches.blocks.find_section(storage, extent) {
                 Some(block) => {
+                    self.visited_block_count += 1;
                     return self.visit_history(run.branch, block.get_history(location.entry_index), deletion_lsn, lsn);
                 }
                 None => self.record_miss(run, Progress::MissingBlock),
@@ -132,7 +227,7 @@ impl<'a> Attempt<'a> {
         deletion_lsn: Option<Lsn>,
         lsn: Lsn,
     ) -> Step {
-        let Some(chain) = history.and_then(|history| history.select_chain(deletion_lsn.unwrap_or(Lsn::ZERO), lsn))
+        let Some(chain) = history.and_then(|history| history.select_chain(deletion_lsn.unwrap_or(self.min_lsn), lsn))
         else {
             return stop_if(deletion_lsn.is_some());
         };

@@ -1,7 +1,9 @@
 //! The read path. A synchronous [`attempt`] either rebuilds a value from cached data, or names everything that is
 //! missing. The asynchronous reads fetch all of that in one parallel round and try again.
 
+mod ancestor_summary;
 mod attempt;
+mod value_cache;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -10,7 +12,9 @@ use branchline_types::{Key, Lsn, Result};
 use foldhash::HashMap;
 use futures::future::try_join_all;
 
+pub(crate) use self::ancestor_summary::SummarySlot;
 use self::attempt::Attempt;
+pub(crate) use self::value_cache::{CachedValue, ValueKey};
 use crate::format::block::Block;
 use crate::format::index::Index;
 use crate::format::section::SectionAddress;
@@ -99,7 +103,7 @@ impl Fetches {
 
 impl BranchState {
     pub(crate) fn read_cached_value(
-        &self,
+        self: &Arc<Self>,
         key: &Key,
         lsn: Lsn,
         access: Access,
@@ -109,7 +113,12 @@ impl BranchState {
         Attempt::new(self, key, &mut fetches, value).read_value(lsn, access)
     }
 
-    pub(crate) async fn read_values(&self, keys: &[Key], lsn: Lsn, access: Access) -> Result<Vec<Option<Value>>> {
+    pub(crate) async fn read_values(
+        self: &Arc<Self>,
+        keys: &[Key],
+        lsn: Lsn,
+        access: Access,
+    ) -> Result<Vec<Option<Value>>> {
         let mut values = vec![None; keys.len()];
         let mut pending: Vec<_> = (0..keys.len()).collect();
         let mut fetches = Fetches::EMPTY;

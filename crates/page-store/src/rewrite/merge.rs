@@ -111,11 +111,7 @@ impl<'a> Merge<'a> {
                     return Ok(true);
                 }
                 let extent = run.get_index_extent(directory, partition);
-                let index: Arc<Index> = match storage.get_cached_section(&extent) {
-                    Some(index) => index,
-                    None => self.job.block_on(storage.fetch_sections(&[extent]))?.remove(0),
-                };
-                if index.has_key_between(&first, &last) {
+                if self.job.block_on(storage.load_sections::<Index>(vec![extent]))?[0].has_key_between(&first, &last) {
                     return Ok(true);
                 }
             }

@@ -59,6 +59,14 @@ impl Storage {
         Ok(sections)
     }
 
+    /// Returns sections from the caches or the object store, in no particular order.
+    pub async fn load_sections<T: LayerSection>(self: &Arc<Self>, mut extents: Vec<Extent>) -> Result<Vec<Arc<T>>> {
+        let mut sections = Vec::new();
+        extents.retain(|extent| self.get_cached_section(extent).map(|section| sections.push(section)).is_none());
+        sections.extend(self.fetch_sections(&extents).await?);
+        Ok(sections)
+    }
+
     /// Returns the request that covers each chunk of the extents.
     fn start_requests(self: &Arc<Self>, extents: &[Extent]) -> HashMap<ChunkKey, Request> {
         let chunks: BTreeMap<ChunkKey, &Extent> = (extents.iter())

@@ -1,5 +1,6 @@
-//! Bounded caches of decoded sections.
+//! Bounded caches of decoded sections and of values.
 
+use std::hash::Hash;
 use std::sync::Arc;
 
 use branchline_types::{PAGE_SIZE, Result};
@@ -11,11 +12,14 @@ use crate::format::block::Block;
 use crate::format::index::Index;
 use crate::format::section::SectionAddress;
 
+pub(crate) trait Weighted {
+    fn get_memory_bytes(&self) -> usize;
+}
+
 /// A kind of section in a layer.
-pub(crate) trait LayerSection: Sized + Send + Sync + 'static {
+pub(crate) trait LayerSection: Weighted + Sized + Send + Sync + 'static {
     fn decode_contents(address: SectionAddress, contents: Vec<u8>) -> Result<Self>;
-    fn get_weight(&self) -> usize;
-    fn get_cache(storage: &Storage) -> &MemoryCache<Self>;
+    fn get_cache(storage: &Storage) -> &MemoryCache<SectionAddress, Self>;
 }
 
 impl LayerSection for Index {
@@ -23,11 +27,7 @@ impl LayerSection for Index {
         Self::decode_index(&contents, address.offset)
     }
 
-    fn get_weight(&self) -> usize {
-        self.get_memory_bytes()
-    }
-
-    fn get_cache(storage: &Storage) -> &MemoryCache<Self> {
+    fn get_cache(storage: &Storage) -> &MemoryCache<SectionAddress, Self> {
         &storage.indexes
     }
 }
@@ -37,26 +37,22 @@ impl LayerSection for Block {
         Self::decode_block(contents)
     }
 
-    fn get_weight(&self) -> usize {
-        self.get_memory_bytes()
-    }
-
-    fn get_cache(storage: &Storage) -> &MemoryCache<Self> {
+    fn get_cache(storage: &Storage) -> &MemoryCache<SectionAddress, Self> {
         &storage.blocks
     }
 }
 
 #[derive(Clone)]
-pub(crate) struct SectionWeighter;
+pub(crate) struct MemoryWeighter;
 
-impl<T: LayerSection> Weighter<SectionAddress, Arc<T>> for SectionWeighter {
-    fn weight(&self, _: &SectionAddress, section: &Arc<T>) -> u64 {
-        section.get_weight() as u64
+impl<K, T: Weighted> Weighter<K, Arc<T>> for MemoryWeighter {
+    fn weight(&self, _: &K, entry: &Arc<T>) -> u64 {
+        entry.get_memory_bytes() as u64
     }
 }
 
-pub(crate) type MemoryCache<T> = Cache<SectionAddress, Arc<T>, SectionWeighter>;
+pub(crate) type MemoryCache<K, T> = Cache<K, Arc<T>, MemoryWeighter>;
 
-pub(super) fn create_memory_cache<T: LayerSection>(capacity_bytes: u64) -> MemoryCache<T> {
-    Cache::with_weighter((capacity_bytes as usize / (2 * PAGE_SIZE)).max(1), capacity_bytes, SectionWeighter)
+pub(super) fn create_memory_cache<K: Eq + Hash, T: Weighted>(capacity_bytes: u64) -> MemoryCache<K, T> {
+    Cache::with_weighter((capacity_bytes as usize / PAGE_SIZE).max(1), capacity_bytes, MemoryWeighter)
 }

@@ -18,7 +18,7 @@ use tokio::runtime::Handle;
 
 use self::disk_cache::DiskCache;
 use self::fetch::ChunkReads;
-pub(crate) use self::memory_cache::LayerSection;
+pub(crate) use self::memory_cache::{LayerSection, Weighted};
 use self::memory_cache::{MemoryCache, create_memory_cache};
 use crate::Config;
 use crate::config::MEGABYTE;
@@ -27,6 +27,7 @@ use crate::format::index::Index;
 use crate::format::object_name::{ObjectName, get_layer_prefix};
 use crate::format::section::{SectionAddress, append_record, decode_record, decode_section};
 use crate::metrics::Metrics;
+use crate::read::{CachedValue, ValueKey};
 
 /// A byte range of a layer.
 #[derive(Clone, Debug)]
@@ -52,8 +53,9 @@ pub(crate) struct StoredObject {
 pub(crate) struct Storage {
     objects: Arc<dyn ObjectStore>,
     /// Indexes have their own cache, so that no scan of blocks evicts them.
-    indexes: MemoryCache<Index>,
-    blocks: MemoryCache<Block>,
+    indexes: MemoryCache<SectionAddress, Index>,
+    blocks: MemoryCache<SectionAddress, Block>,
+    pub values: MemoryCache<ValueKey, CachedValue>,
     disk_cache: DiskCache,
     chunk_reads: ChunkReads,
     pub runtime: Handle,
@@ -74,7 +76,8 @@ impl Storage {
         Ok(Self {
             objects,
             indexes: create_memory_cache(memory_bytes / 4),
-            blocks: create_memory_cache(memory_bytes - memory_bytes / 4),
+            blocks: create_memory_cache(memory_bytes / 8 * 3),
+            values: create_memory_cache(memory_bytes / 8 * 3),
             disk_cache: DiskCache::create_cache(cache_directory, config.disk_cache_mb.saturating_mul(MEGABYTE))?,
             chunk_reads: ChunkReads::default(),
             runtime: Handle::current(),

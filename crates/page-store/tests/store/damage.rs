@@ -86,3 +86,24 @@ async fn a_malformed_delta_fails_only_the_reads_that_need_it() {
     let lsn = flush_blocks(&root, 0..1, Image, PAGE_SIZE).await;
     read_blocks(&root, 0..2, lsn).await.unwrap();
 }
+
+#[tokio::test]
+async fn values_that_were_cached_before_a_rebuild_do_not_affect_it() {
+    let (cluster, mut config) = (Cluster::default(), Config::default());
+    config.tuning.image_threshold_bytes = 3000;
+    let (_node, root) = cluster.start_root(&config).await;
+    let good_lsn = flush_blocks(&root, 0..1, Image, 10).await;
+    let good_object = cluster.list_objects(ROOT, "layer").await.remove(0);
+    flush_blocks(&root, 0..1, Delta, 2000).await;
+    let lsn = write_blocks(&root, 0..1, Delta, 2000);
+    let expected = read_blocks(&root, 0..1, lsn).await;
+    for object in cluster.list_objects(ROOT, "layer").await.into_iter().filter(|object| *object != good_object) {
+        cluster.objects.delete(&object.location).await.unwrap();
+    }
+    root.discard_damage(root.find_damage().await.unwrap().unwrap(), good_lsn).await.unwrap();
+    // In one memory layer, the second delta is due for an image, which ingest builds from a read at that delta's LSN.
+    write_blocks(&root, 0..1, Delta, 2000);
+    flush_blocks(&root, 0..1, Delta, 2000).await;
+    let (_node, root) = cluster.start_root(&config).await;
+    assert_eq!(read_blocks(&root, 0..1, lsn).await, expected);
+}

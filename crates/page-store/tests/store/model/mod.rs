@@ -150,7 +150,10 @@ impl Model {
     }
 
     async fn run_step(&mut self) -> Result<()> {
-        let branch = *self.live_branches.choose(&mut self.random).unwrap();
+        // Favoring the newest branch builds deep lineages.
+        let candidate_count = if self.random.random() { 1 } else { self.live_branches.len() };
+        let branch =
+            *self.live_branches[self.live_branches.len() - candidate_count..].choose(&mut self.random).unwrap();
         let server_index = self.random.random_range(0..self.servers.len());
         match self.random.random_range(0..100) {
             0..25 => {
@@ -159,11 +162,11 @@ impl Model {
                     self.append_record(branch, is_bulk_load);
                 }
             }
-            25..45 => {
+            25..43 => {
                 let lsn = self.choose_retained_lsn(branch).await?;
                 self.verify_reads(server_index, branch, lsn).await?;
             }
-            45..49 => self.prepare_branch(branch).await?,
+            43..49 => self.prepare_branch(branch).await?,
             49..57 => {
                 let horizon =
                     HorizonRecord { branch, lsn: self.choose_retained_lsn(branch).await?, time: Timestamp(0) };
