@@ -26,6 +26,7 @@ static ROUTE_VERSION: AtomicU64 = AtomicU64::new(0);
 static IS_READ_ONLY: AtomicBool = AtomicBool::new(false);
 /// The current transaction has passed the route check.
 static IS_ADMITTED: AtomicBool = AtomicBool::new(false);
+static HAS_UNCHECKED_INPUT: AtomicBool = AtomicBool::new(false);
 static NEXT_HOOKS: OnceLock<(sys::ExecutorStart_hook_type, sys::ProcessUtility_hook_type)> = OnceLock::new();
 
 /// Defines a startup setting. `$parse` maps its text to `Result<T, String>`, and `$store` receives the `T`.
@@ -89,6 +90,14 @@ pub fn check_lease(socket: c_int) {
     if port.is_null() || unsafe { sys::Port::sock.read_value(port) } != socket {
         return;
     }
+    // Health probes and cancel requests must work without a quorum. A query can arrive with the last handshake message.
+    HAS_UNCHECKED_INPUT.store(read_global!(ClientAuthInProgress), Relaxed);
+    if !read_global!(ClientAuthInProgress) {
+        wait_for_lease();
+    }
+}
+
+fn wait_for_lease() {
     if let Err(error) = get_server().wait_for_lease(LEASE_TIMEOUT, || read_global!(ProcDiePending) != 0) {
         raise_error(sys::FATAL, ADMIN_SHUTDOWN, format!("terminating connection because {error}"));
     }
@@ -127,6 +136,9 @@ fn force_read_only() {
 
 fn admit_statement() {
     take_io_error();
+    if HAS_UNCHECKED_INPUT.swap(false, Relaxed) {
+        wait_for_lease();
+    }
     match describe_stale_route() {
         // SAFETY: it only reads a variable.
         None => IS_ADMITTED.store(!unsafe { sys::IsAbortedTransactionBlockState() }, Relaxed),

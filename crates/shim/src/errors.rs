@@ -36,7 +36,12 @@ pub const READ_ONLY_SQL_TRANSACTION: SqlState = SqlState::new(b"25006");
 pub const STALE_ROUTE: SqlState = SqlState::new(b"BL001");
 
 /// Why the last intercepted call failed. PostgreSQL itself sees only an `errno`.
-static IO_ERROR_CAUSE: Mutex<Option<String>> = Mutex::new(None);
+pub struct IoErrorCause {
+    message: String,
+    was_cancelled: bool,
+}
+
+static IO_ERROR_CAUSE: Mutex<Option<IoErrorCause>> = Mutex::new(None);
 static NEXT_LOG_HOOK: OnceLock<sys::emit_log_hook_type> = OnceLock::new();
 
 #[track_caller]
@@ -63,10 +68,11 @@ pub fn raise_error(level: c_int, state: SqlState, message: String) -> ! {
 /// Logs `error`, and keeps it as the detail of the error that PostgreSQL is about to raise.
 pub fn record_io_error(error: &Error) {
     report_message(sys::LOG_SERVER_ONLY, IO_ERROR, format!("storage error: {error}"));
-    *IO_ERROR_CAUSE.lock().expect("a panic aborts") = Some(error.message.clone());
+    *IO_ERROR_CAUSE.lock().expect("a panic aborts") =
+        Some(IoErrorCause { message: error.message.clone(), was_cancelled: read_global!(QueryCancelPending) != 0 });
 }
 
-pub fn take_io_error() -> Option<String> {
+pub fn take_io_error() -> Option<IoErrorCause> {
     IO_ERROR_CAUSE.lock().expect("a panic aborts").take()
 }
 
@@ -84,8 +90,8 @@ unsafe extern "C" fn amend_report(report: *mut ErrorData) {
         if level >= sys::ERROR
             && let Some(cause) = take_io_error()
         {
-            ErrorData::detail.write_value(report, allocate_text(&cause));
-            if level == sys::ERROR && read_global!(QueryCancelPending) != 0 {
+            ErrorData::detail.write_value(report, allocate_text(&cause.message));
+            if level == sys::ERROR && cause.was_cancelled {
                 ErrorData::sqlerrcode.write_value(report, QUERY_CANCELED.0);
             }
         }

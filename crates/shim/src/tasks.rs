@@ -1,4 +1,4 @@
-//! Work that the agent asks a backend to do, with `SET branchline.run_task = NAME`.
+//! Work that the agent or an operator asks a backend to do, with `SET branchline.run_task = NAME`.
 //!
 //! A setting needs no catalog entry, so it works in every database and on a standby, and appears in no dump.
 
@@ -25,6 +25,7 @@ unsafe extern "C" fn run_task(value: *mut *mut c_char, _: *mut *mut c_void, sour
     // SAFETY: PostgreSQL passes a pointer to the new value.
     finish_setting_check(match unsafe { borrow_text(*value) } {
         b"list_buffers" => get_server().save_buffer_list(&list_buffers()).map_err(|error| error.message),
+        b"evict_pages" => get_server().evict_all_pages().map_err(|error| error.message),
         b"write_statistics" => {
             // SAFETY: it writes the statistics file under the locks of the entries, and leaves them in place.
             unsafe { sys::pgstat_before_server_shutdown(0, 0) };

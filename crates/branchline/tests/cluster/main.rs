@@ -1,11 +1,16 @@
 //! Tests that drive the `branchline` binary and real clusters. They share one executable, which links once and bounds
 //! the number of clusters that run at a time.
 
+mod admission;
+mod base_backup;
 mod branch_life_cycle;
+mod cold_branch;
 mod commit_time;
 mod durability;
+mod eviction;
 mod fencing;
 mod harness;
 mod orders;
+mod postgres_suites;
 mod restore;
 mod retention;

@@ -228,6 +228,11 @@ impl SharedServer {
         self.remove_pages(|key| relation.is_none() || key.get_relation_fork().map(|file| file.relation) == relation)
     }
 
+    /// Empties the page cache, which changes no result.
+    pub fn evict_all_pages(&self) -> Result<()> {
+        self.remove_pages(|_| true)
+    }
+
     /// Raises `ServerConfig::start_lsn` to where PostgreSQL will start, after the cache followed the log up to there.
     pub fn advance_start_lsn(&self, lsn: Lsn) {
         self.get_header().pages.min_lsn.advance_to(lsn);

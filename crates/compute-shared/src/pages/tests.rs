@@ -64,10 +64,6 @@ fn read_page(reader: &mut PageReader, block: u32, backend: &MockBackend) -> Resu
     reader.read_pages(get_key(block), &mut [&mut page], backend).map(|()| page)
 }
 
-fn evict_all_pages(server: &TestServer) {
-    server.remove_pages(|_| true).unwrap();
-}
-
 fn set_faults(server: &TestServer, faults: Vec<Fault>) {
     server.page_server.storage.lock().unwrap().faults = faults;
 }
@@ -92,7 +88,7 @@ fn evicted_page_is_fetched_at_the_wal_position_of_its_write() {
     let (lsn, page) = (backend.insert_record(), build_page(START_LSN, 77));
     server.page_server.add_version(get_key(0), lsn, page);
     server.write_page(&get_key(0), &page, &backend).unwrap();
-    evict_all_pages(&server);
+    server.evict_all_pages().unwrap();
     assert!(read_page(&mut PageReader::new(&server), 0, &backend).unwrap() == page);
     assert_eq!(server.get_committed_lsn(), lsn);
 }
@@ -105,7 +101,7 @@ fn prefetch_that_races_a_write_or_a_truncation_is_discarded() {
     let lsn = backend.insert_record();
     server.page_server.add_version(get_key(0), lsn, build_page(lsn, 77));
     server.write_page(&get_key(0), &build_page(lsn, 77), &backend).unwrap();
-    evict_all_pages(&server);
+    server.evict_all_pages().unwrap();
     assert!(read_page(&mut reader, 0, &backend).unwrap() == build_page(lsn, 77));
 
     reader.prefetch_pages([get_key(1)].into_iter(), &backend);
@@ -139,7 +135,7 @@ fn state_outside_the_wal_survives_eviction() {
         for page in [written_page, redo_page] {
             server.page_server.add_version(get_key(3), backend.insert_record(), redo_page);
             server.write_page(&get_key(3), &page, &backend).unwrap();
-            evict_all_pages(&server);
+            server.evict_all_pages().unwrap();
             assert!(read_page(&mut reader, 3, &backend).unwrap() == page, "{name}");
         }
     }

@@ -94,6 +94,7 @@ declare_postgres_interface! {
     variables {
         ActivePortal: *mut PortalData;
         BufferDescriptors: *mut BufferDescPadded;
+        ClientAuthInProgress: bool;
         CritSectionCount: u32;
         DataDir: *mut c_char;
         ExecutorStart_hook: ExecutorStart_hook_type;

@@ -1,0 +1,180 @@
+//! What a server refuses or delays by itself: undurable commits, stale routes, and statements that cannot take effect.
+
+use branchline_local_cluster::Role;
+use branchline_metadata::records::EndpointRecord;
+use branchline_runtime::create_postgres_temp_directory;
+use tokio_postgres::error::SqlState;
+use tokio_postgres::{Client, NoTls};
+
+use crate::harness::{Signal, TestCluster, connect_to_uri};
+
+async fn expect_error(client: &Client, sql: &str) -> String {
+    let error = client.batch_execute(sql).await.expect_err(sql);
+    client.batch_execute("ROLLBACK").await.unwrap_or_else(|error| panic!("after {sql}: {error:?}"));
+    error.code().unwrap_or_else(|| panic!("{sql}: {error:?}")).code().to_owned()
+}
+
+/// Connects as a gateway would, but without one, which would hide a stale route by moving the connection.
+async fn connect_with_route(cluster: &TestCluster, settings: &[&str]) -> Result<Client, tokio_postgres::Error> {
+    let mut config: tokio_postgres::Config = cluster.get_compute("shop").await.unwrap().direct_uri.parse().unwrap();
+    let options: Vec<_> = settings.iter().map(|setting| format!("-c branchline.{setting}")).collect();
+    let (client, connection) = config.options(options.join(" ")).connect(NoTls).await?;
+    tokio::spawn(connection);
+    Ok(client)
+}
+
+async fn start_with_table() -> TestCluster {
+    let cluster = TestCluster::start().await;
+    cluster.create_database("shop", &[]).await;
+    cluster.run_sql("shop", "CREATE TABLE orders (id serial); INSERT INTO orders DEFAULT VALUES").await;
+    cluster
+}
+
+#[tokio::test]
+async fn no_setting_or_cancel_exposes_a_commit_before_the_quorum_has_it() {
+    let cluster = start_with_table().await;
+    let direct_uri = cluster.get_compute("shop").await.unwrap().direct_uri;
+    let connect = async || connect_to_uri(&direct_uri).await.unwrap();
+    let (writer, observer, monitor) = (connect().await, connect().await, connect().await);
+    let writer_pid: i32 = writer.query_one("SELECT pg_backend_pid()", &[]).await.unwrap().get(0);
+    let signal_two_log_servers = |signal| {
+        for name in &cluster.list_node_names(Role::LogServer)[1..] {
+            cluster.signal_node(name, signal);
+        }
+    };
+    let commits = [
+        "SET synchronous_commit = on; INSERT INTO orders VALUES (2)",
+        "SET synchronous_commit = off; INSERT INTO orders VALUES (3)",
+        "SET synchronous_commit = local; INSERT INTO orders VALUES (4)",
+        "BEGIN; INSERT INTO orders VALUES (5); SET LOCAL synchronous_commit = off; COMMIT",
+    ];
+    for (committed_count, commit) in (1..).zip(commits) {
+        // Without a quorum the lease lapses, and the server reads no more requests. So both sessions send everything
+        // first, and wait in the server until a file appears.
+        let gate_directory = create_postgres_temp_directory().unwrap();
+        let gate_path = gate_directory.path().join("open");
+        let wait_for_gate =
+            build_wait_loop(&format!("pg_stat_file('{}', true) IS DISTINCT FROM NULL", gate_path.display()));
+        let commit_sql = format!("{wait_for_gate}; {commit}");
+        let wait_for_flush = build_wait_loop(&format!(
+            "EXISTS (SELECT FROM pg_stat_activity WHERE pid = {writer_pid} AND wait_event IN ('WalSync', 'WALWrite'))"
+        ));
+        let observer_sql = format!(
+            "{wait_for_gate}; {wait_for_flush}; SELECT pg_cancel_backend({writer_pid}), pg_sleep(0.1);
+            DO $$ BEGIN RAISE '%', (SELECT count(*) FROM orders); END $$"
+        );
+        let observation = async {
+            let error = observer.batch_execute(&observer_sql).await.unwrap_err();
+            signal_two_log_servers(Signal::CONT);
+            error.as_db_error().unwrap().message().to_owned()
+        };
+        let pause_quorum = async {
+            let both_wait = "(SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'PgSleep') = 2";
+            monitor.batch_execute(&build_wait_loop(both_wait)).await.unwrap();
+            signal_two_log_servers(Signal::STOP);
+            std::fs::write(&gate_path, "").unwrap();
+        };
+        let (commit_result, visible_count, ()) =
+            tokio::join!(writer.batch_execute(&commit_sql), observation, pause_quorum);
+        assert_eq!(visible_count, committed_count.to_string(), "{commit}");
+        commit_result.unwrap();
+    }
+}
+
+fn build_wait_loop(condition: &str) -> String {
+    format!(
+        "DO $$ BEGIN WHILE NOT ({condition}) LOOP PERFORM pg_sleep(0.005), pg_stat_clear_snapshot(); END LOOP; END $$"
+    )
+}
+
+#[tokio::test]
+async fn read_only_endpoint_refuses_every_kind_of_write() {
+    let cluster = start_with_table().await;
+    cluster.run_sql("shop", "BEGIN; INSERT INTO orders DEFAULT VALUES; PREPARE TRANSACTION 'order'").await;
+    let client = connect_with_route(&cluster, &["read_only=on"]).await.unwrap();
+    let statements = [
+        "INSERT INTO orders DEFAULT VALUES",
+        "BEGIN READ WRITE; DELETE FROM orders",
+        "BEGIN; SET transaction_read_only = off; UPDATE orders SET id = 0",
+        "SET default_transaction_read_only = off; COMMIT; TRUNCATE orders",
+        "DO $$ BEGIN COMMIT; SET TRANSACTION READ WRITE; DELETE FROM orders; END $$",
+        "SELECT nextval('orders_id_seq')",
+        "SELECT lo_create(0)",
+        "SELECT * FROM orders FOR UPDATE",
+        "SELECT pg_logical_emit_message(true, 'prefix', 'text')",
+        "CREATE TABLE other ()",
+        "COMMIT PREPARED 'order'",
+        "VACUUM FULL orders",
+        "ALTER SYSTEM SET work_mem = '1MB'",
+    ];
+    for sql in statements {
+        assert_eq!(expect_error(&client, sql).await, "25006", "{sql}");
+    }
+    assert_eq!(expect_error(&client, "SET branchline.read_only = off").await, "55P02");
+    assert_eq!(client.query_one("SELECT count(*) FROM orders", &[]).await.unwrap().get::<_, i64>(0), 1);
+}
+
+#[tokio::test]
+async fn stale_route_starts_no_transaction() {
+    let cluster = start_with_table().await;
+    let endpoints = cluster.open_metadata().list_records::<EndpointRecord>(&()).await.unwrap();
+    let version = endpoints.iter().find(|endpoint| endpoint.name == "reads").unwrap().version;
+    let route = ["endpoint=reads", &format!("route_version={version}")];
+    let (idle, busy) =
+        (connect_with_route(&cluster, &route).await.unwrap(), connect_with_route(&cluster, &route).await.unwrap());
+    idle.batch_execute("SELECT 1").await.unwrap();
+    busy.batch_execute("BEGIN").await.unwrap();
+    cluster.run_json(&["branch", "create", "shop/other"]).await;
+    cluster.run_json(&["endpoint", "set", "shop", "reads", "--branch", "other"]).await;
+
+    busy.batch_execute("SELECT * FROM orders; COMMIT").await.unwrap();
+    for (client, sql) in [(&busy, "SELECT 1"), (&idle, "BEGIN"), (&idle, "SELECT * FROM only_on_the_other_branch")] {
+        assert_eq!(client.batch_execute(sql).await.unwrap_err().code(), Some(&SqlState::from_code("BL001")), "{sql}");
+    }
+    idle.batch_execute("/* branchline session state */ SELECT count(*) FROM pg_prepared_statements").await.unwrap();
+    let error = connect_with_route(&cluster, &["branch_id=1-2"]).await.err().unwrap();
+    assert!(error.as_db_error().unwrap().message().starts_with("this server runs branch"), "{error:?}");
+}
+
+#[tokio::test]
+async fn statements_that_cannot_take_effect_fail_clearly() {
+    let cluster = start_with_table().await;
+    let client = cluster.connect_to_branch("shop").await;
+    let outside_tablespace = format!("CREATE TABLESPACE outside LOCATION '{}'", std::env::temp_dir().display());
+    assert_eq!(expect_error(&client, &outside_tablespace).await, "0A000");
+    for setting in ["fsync = off", "wal_sync_method = open_datasync", "io_method = worker", "shared_buffers = '1GB'"] {
+        assert_eq!(expect_error(&client, &format!("ALTER SYSTEM SET {setting}")).await, "55P02");
+    }
+    // This reads through a stream, which the shim does not intercept. It must not return the placeholder's zeros.
+    assert_eq!(expect_error(&client, "SELECT pg_read_binary_file(pg_relation_filepath('orders'))").await, "42501");
+}
+
+#[tokio::test]
+async fn read_waits_for_page_servers_and_can_be_cancelled() {
+    let cluster = TestCluster::start().await;
+    cluster.create_database("shop", &["--cache-size", "16MB", "--shards", "3"]).await;
+    let create_table =
+        "CREATE TABLE orders AS SELECT id, repeat(md5(id::text), 20) AS padding FROM generate_series(1, 60000) AS id";
+    cluster.run_sql("shop", create_table).await;
+    let client = cluster.connect_to_branch("shop").await;
+    let statement =
+        client.prepare("SELECT count(*) FROM orders WHERE padding = repeat(md5(id::text), 20)").await.unwrap();
+    let count_rows = async || client.query_one(&statement, &[]).await.map(|row| row.get::<_, i64>(0));
+    assert_eq!(count_rows().await.unwrap(), 60000);
+
+    // Cancels arrive while prefetches are pending, and their replies must not be taken for other pages.
+    for timeout_ms in [1, 2, 4, 8] {
+        let sql =
+            format!("SET LOCAL statement_timeout = {timeout_ms}; SELECT count(*) FROM orders; SELECT pg_sleep(60)");
+        assert_eq!(client.batch_execute(&sql).await.unwrap_err().code(), Some(&SqlState::QUERY_CANCELED));
+        assert_eq!(count_rows().await.unwrap(), 60000);
+    }
+
+    let page_servers = cluster.list_node_names(Role::PageServer);
+    cluster.kill_nodes(&page_servers).await;
+    let error =
+        client.batch_execute("SET LOCAL statement_timeout = 100; SELECT count(*) FROM orders").await.unwrap_err();
+    assert_eq!(error.code(), Some(&SqlState::QUERY_CANCELED), "{error:?}");
+    let (row_count, ()) = tokio::join!(count_rows(), cluster.start_all_nodes());
+    assert_eq!(row_count.unwrap(), 60000);
+}

@@ -1,0 +1,63 @@
+//! State that the WAL omits survives eviction. Each script prints the same with a 16 MB cache as on stock PostgreSQL,
+//! and leaves a branch that storage can reproduce.
+
+use branchline_runtime::StockServer;
+
+use crate::cold_branch::check_cold_branch;
+use crate::harness::TestCluster;
+
+const PRELUDE: &str = include_str!("prelude.sql");
+
+/// Runs each script in its own branch.
+async fn compare_with_stock(scripts: &[&str]) {
+    let cluster = TestCluster::start().await;
+    let preload = "shared_preload_libraries=pg_stat_statements";
+    cluster.create_database("shop", &["--cache-size", "16MB", "--shards", "3", "--set", preload]).await;
+    cluster.run_sql("shop", PRELUDE).await;
+    for (index, script) in scripts.iter().enumerate() {
+        let stock_script = format!("{PRELUDE}{script}");
+        let stock_run = tokio::task::spawn_blocking(move || {
+            let settings = [preload.split_once('=').unwrap(), ("shared_buffers", "4MB")];
+            StockServer::start_new(&settings).unwrap().run_sql(&stock_script).unwrap()
+        });
+        let branch = format!("shop/script-{index}");
+        cluster.run_json(&["branch", "create", &branch]).await;
+        assert_eq!(cluster.run_sql(&branch, script).await, stock_run.await.unwrap(), "{script}");
+        check_cold_branch(&cluster, &branch, &format!("{branch}-cold"), "postgres").await;
+    }
+}
+
+#[tokio::test]
+async fn command_ids_and_speculative_tokens_survive_eviction() {
+    compare_with_stock(&[include_str!("command_ids.sql"), include_str!("speculative_insertion.sql")]).await;
+}
+
+#[tokio::test]
+async fn vacuum_cycle_ids_and_all_visible_flags_survive_eviction() {
+    compare_with_stock(&[include_str!("btree_cycle_ids.sql"), include_str!("all_visible.sql")]).await;
+}
+
+#[tokio::test]
+async fn index_builds_may_exceed_the_cache() {
+    compare_with_stock(&[include_str!("index_builds.sql")]).await;
+}
+
+#[tokio::test]
+async fn sequences_and_relation_sizes_survive_eviction() {
+    compare_with_stock(&[include_str!("sequences_and_sizes.sql")]).await;
+}
+
+#[tokio::test]
+async fn unlogged_relations_survive_eviction_and_copies() {
+    compare_with_stock(&[include_str!("unlogged_relations.sql"), include_str!("database_copies.sql")]).await;
+}
+
+#[tokio::test]
+async fn transaction_may_write_ten_times_the_cache() {
+    compare_with_stock(&[include_str!("large_transaction.sql")]).await;
+}
+
+#[tokio::test]
+async fn stock_extensions_work_with_a_small_cache() {
+    compare_with_stock(&[include_str!("extensions.sql")]).await;
+}
