@@ -21,6 +21,7 @@ mod calls;
 mod compute;
 mod directory;
 mod hot_set;
+mod import;
 mod initialize;
 mod installation;
 mod metrics;
@@ -74,7 +75,8 @@ pub async fn run_service(context: NodeContext, listeners: Listeners, config: Con
         agent.stop_computes().await;
     };
     tokio::select! {
-        result = context.serve_control(control, calls::build_routes(&agent)) => result,
+        result = context.serve_control(control, calls::build_routes(&agent).merge(import::build_routes(&agent))) => result,
+        Err(error) = import::follow_imports(&agent) => Err(error),
         () = run_computes => Ok(()),
     }
 }

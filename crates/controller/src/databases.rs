@@ -45,7 +45,7 @@ fn validate_database(database: &DatabaseRecord) -> Result<()> {
     check_range("cache_bytes", database.cache_bytes, MIN_CACHE_BYTES..=MAX_CACHE_BYTES)
 }
 
-async fn check_name_is_free(controller: &Controller, name: &String) -> Result<()> {
+pub async fn check_name_is_free(controller: &Controller, name: &String) -> Result<()> {
     match controller.metadata.get_record::<DatabaseNameRecord>(name).await? {
         Some(_) => Err(Error::refused(format!("database {name} already exists"))),
         None => Ok(()),
@@ -136,9 +136,7 @@ impl PendingDatabase {
             .put_record(&DatabaseNameRecord { name: name.clone(), id })
             .put_record(&BranchNameRecord { name: MAIN_BRANCH.into(), id: self.root })
             .put_record(&build_endpoint(crate::endpoints::WRITES_ENDPOINT, false))
-            .put_record(&build_endpoint("reads", true))
-            .put_record(&LogRecord::new(self.root, start, self.database.wal_segment_bytes, history_start))
-            .put_record(&computes::build_assignment(controller, self.root, Priority::Production)?))
+            .put_record(&build_endpoint("reads", true)))
     }
 }
 
@@ -149,7 +147,13 @@ pub async fn create_database(controller: &Controller, request: &RequestId, optio
         let initialize = async {
             let start =
                 controller.call_node(&agent, &InitializeBranch { branch: pending.root }, CREATION_TIMEOUT).await?;
-            Ok((pending.build_publication(controller, start).await?, pending.root))
+            let time_floor = pending.database.history_start.max(start.commit_time);
+            let publication = pending
+                .build_publication(controller, start)
+                .await?
+                .put_record(&LogRecord::new(pending.root, start, pending.database.wal_segment_bytes, time_floor))
+                .put_record(&computes::build_assignment(controller, pending.root, Priority::Production)?);
+            Ok((publication, pending.root))
         };
         let result: Result<_> = initialize.await;
         if result.is_err() {

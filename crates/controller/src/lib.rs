@@ -17,6 +17,7 @@ mod controller;
 mod databases;
 mod endpoints;
 mod http;
+mod imports;
 mod names;
 mod nodes;
 mod placement;

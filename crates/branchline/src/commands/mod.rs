@@ -6,6 +6,7 @@ mod connect;
 mod database;
 mod demo;
 mod endpoint;
+mod import;
 mod node;
 mod restore;
 mod swap;
@@ -38,9 +39,9 @@ pub enum Command {
     /// List, drain and remove nodes
     #[command(subcommand)]
     Node(node::NodeCommand),
-    /// Create, inspect and delete databases
+    /// Create, import, inspect and delete databases
     #[command(subcommand)]
-    Database(database::DatabaseCommand),
+    Database(DatabaseGroup),
     /// Create, inspect and delete branches
     #[command(subcommand)]
     Branch(branch::BranchCommand),
@@ -67,6 +68,14 @@ pub enum Command {
     Completions { shell: clap_complete::Shell },
 }
 
+#[derive(clap::Subcommand)]
+pub enum DatabaseGroup {
+    #[command(flatten)]
+    Manage(database::DatabaseCommand),
+    #[command(flatten)]
+    Import(import::ImportCommand),
+}
+
 impl Command {
     pub async fn run_command(self, session: &Session) -> Result<()> {
         match self {
@@ -74,7 +83,8 @@ impl Command {
             Self::Cluster(command) => command.run_command(session).await,
             Self::Serve(command) => command.run_command().await,
             Self::Node(command) => command.run_command(session).await,
-            Self::Database(command) => command.run_command(session).await,
+            Self::Database(DatabaseGroup::Manage(command)) => command.run_command(session).await,
+            Self::Database(DatabaseGroup::Import(command)) => command.run_command(session).await,
             Self::Branch(command) => command.run_command(session).await,
             Self::Uri(destination) => destination.print_uri(session).await,
             Self::Psql(arguments) => arguments.run_command(session).await,

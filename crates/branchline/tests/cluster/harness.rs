@@ -124,7 +124,11 @@ impl TestCluster {
 
     /// Creates a database with a 64 MB cache unless `arguments` set another size.
     pub async fn create_database(&self, name: &str, arguments: &[&str]) {
-        let cache_size: &[&str] = if arguments.contains(&"--cache-size") { &[] } else { &["--cache-size", "64MB"] };
+        let cache_size: &[&str] = if arguments.iter().any(|argument| argument.starts_with("--cache-size")) {
+            &[]
+        } else {
+            &["--cache-size", "64MB"]
+        };
         self.run_json(&[&["database", "create", name], cache_size, arguments].concat()).await;
     }
 

@@ -10,6 +10,7 @@ mod durability;
 mod eviction;
 mod fencing;
 mod harness;
+mod import;
 mod orders;
 mod postgres_suites;
 mod restore;

@@ -6,11 +6,13 @@
 mod branch;
 mod cluster;
 mod database;
+mod import;
 
 pub use branch::*;
 use branchline_types::Error;
 pub use cluster::*;
 pub use database::*;
+pub use import::*;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 

@@ -2,6 +2,7 @@
 
 mod branches;
 mod databases;
+mod imports;
 mod nodes;
 
 use std::sync::Arc;
@@ -44,6 +45,7 @@ pub fn build_routes(controller: Arc<Controller>) -> Result<Router> {
     let (routes, document) = OpenApiRouter::with_openapi(ApiDocument::openapi())
         .merge(databases::build_routes())
         .merge(branches::build_routes())
+        .merge(imports::build_routes())
         .merge(nodes::build_routes())
         .split_for_parts();
     Ok(routes

@@ -3,6 +3,7 @@
 mod branch;
 mod compute;
 mod database;
+mod import;
 mod log;
 mod node;
 mod shard;
@@ -10,6 +11,7 @@ mod shard;
 pub use branch::*;
 pub use compute::*;
 pub use database::*;
+pub use import::*;
 pub use log::*;
 pub use node::*;
 pub use shard::*;

@@ -1,0 +1,144 @@
+//! `branchline database import`, and the commands that follow it.
+
+use std::time::Duration;
+
+use branchline_controller::api::{CutOver, Database, Deleted, Import, ImportStage, StartImport};
+use branchline_types::{Error, Result, Secret};
+use reqwest::{Method, Url};
+
+use super::Session;
+use super::database::CreateArguments;
+use crate::api_client::ApiClient;
+use crate::output::{Output, format_table, show_spinner, start_progress_bar};
+use crate::values::{format_size, parse_name};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+#[derive(clap::Subcommand)]
+pub enum ImportCommand {
+    /// Copy a running PostgreSQL 18 server, then follow its WAL until `database cutover`
+    Import {
+        #[command(flatten)]
+        database: CreateArguments,
+        /// URI of a superuser on the source, as the compute agents reach it; the password may be in PGPASSWORD
+        #[arg(long, value_name = "URI")]
+        from: String,
+        /// Cut over as soon as the copy is complete
+        #[arg(long)]
+        cutover: bool,
+    },
+    /// Finish an import, with every commit that its source has acknowledged; stop the source's writers first
+    Cutover {
+        #[arg(value_parser = parse_name)]
+        name: String,
+        /// If the source is unreachable, proceed with the WAL received so far
+        #[arg(long)]
+        force: bool,
+    },
+    /// List the imports that have not been cut over
+    ListImports,
+    /// Stop an import and delete what it copied
+    CancelImport {
+        #[arg(value_parser = parse_name)]
+        name: String,
+    },
+}
+
+impl ImportCommand {
+    pub async fn run_command(self, session: &Session) -> Result<()> {
+        let (client, output) = (session.location.create_api_client()?, session.output);
+        match self {
+            Self::Import { database, from, cutover } => {
+                let request = StartImport { database: database.build_request(), source_uri: add_password(from) };
+                let name = &request.database.name;
+                let start = client.send_body(Method::POST, &["imports"], &request);
+                let import =
+                    wait_for_copy(&client, show_spinner("Inspecting the source".to_owned(), start).await?).await?;
+                if import.unlogged_relation_count > 0 {
+                    let count = import.unlogged_relation_count;
+                    eprintln!(
+                        "warning: {count} unlogged tables and indexes are imported empty; copy their rows with pg_dump"
+                    );
+                }
+                if cutover {
+                    return cut_over(&client, output, name, false).await;
+                }
+                output.print_result(&import, |_| {
+                    format!("Copied {name}, which now follows its source. Stop the source's writers, then run `branchline database cutover {name}`.")
+                })
+            }
+            Self::Cutover { name, force } => cut_over(&client, output, &name, force).await,
+            Self::ListImports => {
+                let imports: Vec<Import> = client.get_resource(&["imports"]).await?;
+                let format_row =
+                    |import: &Import| [import.name.clone(), import.node.clone(), format_stage(&import.state)];
+                output.print_result(&imports, |imports| {
+                    format_table(["NAME", "NODE", "STATE"], imports.iter().map(format_row))
+                })
+            }
+            Self::CancelImport { name } => {
+                let deleted: Deleted = client.delete_resource(&["imports", &name]).await?;
+                output.print_result(&deleted, |_| format!("Canceled the import of {name}."))
+            }
+        }
+    }
+}
+
+/// Takes a missing password from `PGPASSWORD`, which other users cannot read, unlike an argument.
+fn add_password(uri: String) -> Secret {
+    let (Ok(password), Ok(url)) = (std::env::var("PGPASSWORD"), Url::parse(&uri)) else { return Secret::new(uri) };
+    if url.password().is_some() || url.query_pairs().any(|(name, _)| name == "password") {
+        return Secret::new(uri);
+    }
+    let password = percent_encoding::utf8_percent_encode(&password, percent_encoding::NON_ALPHANUMERIC);
+    Secret::new(format!("{uri}{}password={password}", if url.query().is_some() { '&' } else { '?' }))
+}
+
+/// The import continues if this command is interrupted, and the same command attaches to it again.
+async fn wait_for_copy(client: &ApiClient, mut import: Import) -> Result<Import> {
+    let progress = start_progress_bar("", 1);
+    loop {
+        match import.state {
+            ImportStage::Copying { copied_bytes, total_bytes } => {
+                progress.set_length(total_bytes.max(1));
+                progress.set_position(copied_bytes);
+            }
+            ImportStage::CatchingUp { .. } => progress.set_position(progress.length().unwrap_or(1)),
+            ImportStage::Following { .. } | ImportStage::CuttingOver => return Ok(import),
+            ImportStage::Failed { message } => {
+                let name = import.name;
+                return Err(Error::internal(format!(
+                    "the import failed: {message}. Repeat it, or discard it with `branchline database cancel-import {name}`"
+                )));
+            }
+        }
+        progress.set_message(format_stage(&import.state));
+        tokio::time::sleep(POLL_INTERVAL).await;
+        import = client.get_resource(&["imports", &import.name]).await?;
+    }
+}
+
+async fn cut_over(client: &ApiClient, output: Output, name: &str, force: bool) -> Result<()> {
+    let (path, request) = (["imports", name, "cutover"], CutOver { force });
+    let database: Database =
+        show_spinner(format!("Cutting over {name}"), client.send_body(Method::POST, &path, &request)).await?;
+    output.print_result(&database, |_| {
+        format!("Imported {name}. It no longer follows its source. Connect with `branchline psql {name}`.")
+    })
+}
+
+fn format_stage(stage: &ImportStage) -> String {
+    match stage {
+        ImportStage::Copying { copied_bytes, total_bytes } => {
+            format!("copying, {} of {}", format_size(*copied_bytes), format_size(*total_bytes))
+        }
+        ImportStage::CatchingUp { connection_error: Some(error), .. }
+        | ImportStage::Following { connection_error: Some(error), .. } => {
+            format!("reconnecting: {error}")
+        }
+        ImportStage::CatchingUp { lag_bytes, .. } => format!("catching up, {} behind", format_size(*lag_bytes)),
+        ImportStage::Following { lag_bytes, .. } => format!("following, {} behind", format_size(*lag_bytes)),
+        ImportStage::CuttingOver => "cutover incomplete; repeat it".to_owned(),
+        ImportStage::Failed { message } => format!("failed: {message}"),
+    }
+}

@@ -1,0 +1,150 @@
+//! Streams a base backup into the page servers. Nothing touches this host's disk, and all shards build and upload their
+//! layers at the same time.
+
+use std::io::Read;
+use std::time::Instant;
+
+use branchline_metadata::records::{FollowState, ImportState};
+use branchline_page_protocol::Importer;
+use branchline_postgres_format::{CONTROL_FILE_PATH, ControlFile, RelationPath, SegmentSize, WalDecoder};
+use branchline_types::{Error, Fork, LogPosition, Lsn, PAGE_SIZE, Result};
+use bytes::{Buf, Bytes};
+use tokio::sync::mpsc;
+
+use super::connection::{SourceConnection, build_protocol_error, parse_column};
+use super::{Import, PROGRESS_INTERVAL, source};
+use crate::run_blocking;
+
+/// The source sends chunks of 32 kB, so at most 8 MB wait for the page servers.
+const MAX_QUEUED_CHUNKS: usize = 256;
+/// The source verifies its data checksums, if it has them, and fails the backup if one is wrong.
+const BACKUP_COMMAND: &str = "BASE_BACKUP (LABEL 'branchline import', CHECKPOINT 'fast', PROGRESS, WAIT false)";
+/// Paths, archiving and replication in this file describe the source's machine.
+const SOURCE_SETTINGS_PATH: &str = "postgresql.auto.conf";
+
+pub struct BaseBackup {
+    /// The redo position, at which the copied pages are stored and the log starts.
+    pub start: LogPosition,
+    pub state: FollowState,
+    pub unlogged_relation_count: u64,
+}
+
+/// Returns once every shard has published its layers.
+pub async fn copy_base_backup(
+    import: &Import,
+    connection: &mut SourceConnection,
+    segment_size: SegmentSize,
+) -> Result<BaseBackup> {
+    let (system_identifier, timeline) = source::identify_system(connection).await?;
+    // One row has the start position, and one row for each tablespace has its size in kB.
+    let rows = connection.run_command(BACKUP_COMMAND).await?;
+    if rows.len() > 2 {
+        return Err(Error::refused("the source has a tablespace, which cannot be imported"));
+    }
+    let (redo_lsn, total_bytes) = (parse_column::<Lsn>(rows.first(), 0)?, parse_column::<u64>(rows.get(1), 2)? << 10);
+    // The record boundary precedes the page header if the record is the first on its page.
+    let page_lsn = Lsn(redo_lsn.0 - redo_lsn.0 % PAGE_SIZE as u64);
+    let start_lsn = if segment_size.skip_page_header(page_lsn) == redo_lsn { page_lsn } else { redo_lsn };
+    let (credential, branch) = (import.agent.context.issue_node_credential(), import.branch);
+    let begin_import = move |routes: &_| Importer::begin(routes, &credential, branch, start_lsn);
+    let importer = import.agent.routes.call_page_servers(branch.get_database(), begin_import).await?;
+
+    let (sender, receiver) = mpsc::channel(MAX_QUEUED_CHUNKS);
+    let extraction =
+        tokio::task::spawn_blocking(move || extract_archive(importer, ChunkReader { receiver, chunk: Bytes::new() }));
+    let (mut copied_bytes, mut report_time) = (0, Instant::now());
+    while let Some(mut message) = connection.receive_copy_data().await? {
+        // The other messages name the archive and report progress.
+        if message.try_get_u8() == Ok(b'd') {
+            copied_bytes += message.len() as u64;
+            if sender.send(message).await.is_err() {
+                break;
+            }
+        }
+        if report_time.elapsed() > PROGRESS_INTERVAL {
+            import.report_progress(ImportState::Copying { copied_bytes, total_bytes }).await;
+            report_time = Instant::now();
+        }
+    }
+    drop(sender);
+    let (importer, unlogged_relation_count) = extraction.await.map_err(Error::internal)??;
+    // The source reports wrong checksums only now, so nothing is published earlier.
+    let end_lsn = parse_column(connection.receive_rows().await?.first(), 0)?;
+    run_blocking(move || importer.finish()).await?;
+    let state = FollowState {
+        system_identifier,
+        timeline,
+        consistent_lsn: end_lsn,
+        imported_lsn: start_lsn,
+        source_lsn: end_lsn,
+        is_source_shut_down: false,
+        connection_error: None,
+    };
+    let last_record_lsn = find_previous_record(connection, timeline, segment_size, start_lsn).await?;
+    let start = LogPosition { lsn: start_lsn, last_record_lsn, ..LogPosition::default() };
+    Ok(BaseBackup { start, state, unlogged_relation_count })
+}
+
+/// Returns the `xl_prev` of the record that follows the boundary `lsn`.
+async fn find_previous_record(
+    connection: &mut SourceConnection,
+    timeline: u32,
+    segment_size: SegmentSize,
+    lsn: Lsn,
+) -> Result<Lsn> {
+    let mut decoder = WalDecoder::new(lsn, segment_size);
+    loop {
+        let lsn = decoder.get_input_lsn();
+        let (name, offset) = (segment_size.format_file_name(timeline, lsn), lsn - segment_size.get_segment_start(lsn));
+        let query = format!("SELECT encode(pg_read_binary_file('pg_wal/{name}', {offset}, {PAGE_SIZE}), 'hex')");
+        let [text] = connection.query_row(&query).await?;
+        let bytes =
+            hex::decode(text).ok().filter(|bytes| !bytes.is_empty()).ok_or_else(|| build_protocol_error("WAL"))?;
+        if let Some(record) = decoder.decode_record(&mut &bytes[..])? {
+            return Ok(record.header.previous_lsn);
+        }
+    }
+}
+
+/// Returns the importer and the number of unlogged relations. It reads all of `reader` unless it fails.
+fn extract_archive(mut importer: Importer, reader: impl Read) -> Result<(Importer, u64)> {
+    let mut archive = tar::Archive::new(reader);
+    let (mut unlogged_relation_count, mut has_control_file) = (0, false);
+    for entry in archive.entries()? {
+        let mut entry = entry?;
+        let path = String::from_utf8_lossy(&entry.path_bytes()).trim_start_matches("./").to_owned();
+        if path == CONTROL_FILE_PATH {
+            let mut bytes = Vec::new();
+            entry.read_to_end(&mut bytes)?;
+            // Redo does not maintain page checksums, because storage has its own.
+            let mut control = ControlFile::parse(&bytes)?;
+            control.data_checksum_version = 0;
+            importer.add_file(&path, &control.encode()[..])?;
+            has_control_file = true;
+        } else if entry.header().entry_type().is_file() && path != SOURCE_SETTINGS_PATH {
+            let is_init_fork = RelationPath::parse(path.as_bytes()).is_some_and(|path| path.file.fork == Fork::Init);
+            unlogged_relation_count += u64::from(is_init_fork);
+            importer.add_file(&path, entry)?;
+        }
+    }
+    std::io::copy(&mut archive.into_inner(), &mut std::io::sink())?;
+    if !has_control_file {
+        return Err(build_protocol_error(CONTROL_FILE_PATH));
+    }
+    Ok((importer, unlogged_relation_count))
+}
+
+struct ChunkReader {
+    receiver: mpsc::Receiver<Bytes>,
+    chunk: Bytes,
+}
+
+impl Read for ChunkReader {
+    fn read(&mut self, buffer: &mut [u8]) -> std::io::Result<usize> {
+        while self.chunk.is_empty() {
+            let Some(chunk) = self.receiver.blocking_recv() else { return Ok(0) };
+            self.chunk = chunk;
+        }
+        (&mut self.chunk).reader().read(buffer)
+    }
+}

@@ -1,0 +1,163 @@
+//! Appends the source's WAL to the branch's log, byte for byte, until the cutover.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use branchline_log::{LogWriter, WriterObserver};
+use branchline_metadata::Transaction;
+use branchline_metadata::records::{FollowState, ImportState, LogRecord};
+use branchline_postgres_format::{Event, ResourceManager, SegmentSize, WalDecoder};
+use branchline_types::{ComputeId, Error, LogPosition, Lsn, Result, Timestamp};
+use bytes::{Buf, BufMut, Bytes};
+use tokio::sync::watch;
+
+use super::connection::{SourceConnection, build_protocol_error};
+use super::{Import, PROGRESS_INTERVAL};
+
+const MAX_UNCOMMITTED_BYTES: u64 = 32 << 20;
+/// Each status update asks for a reply, so a longer silence means that the source is unreachable.
+const SILENCE_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// The durable LSN and the last whole record below it, or the writer's failure.
+struct CommitObserver(watch::Sender<Result<(Lsn, Lsn)>>);
+
+impl WriterObserver for CommitObserver {
+    fn report_commit(&self, durable_lsn: Lsn, position: LogPosition) {
+        self.0.send_replace(Ok((durable_lsn, position.lsn))).ok();
+    }
+
+    /// No server answers reads yet.
+    fn report_lease(&self, _expiry_nanos: u64) {}
+
+    fn report_failure(&self, error: Error) {
+        self.0.send_replace(Err(error)).ok();
+    }
+}
+
+/// Makes the source keep its WAL until the log has it. A temporary slot ends with the connection, so an interrupted
+/// import cannot fill the source's disk.
+pub async fn reserve_wal(connection: &mut SourceConnection) -> Result<String> {
+    let slot = format!("branchline_import_{:016x}", rand::random::<u64>());
+    connection.run_command(&format!("CREATE_REPLICATION_SLOT {slot} TEMPORARY PHYSICAL (RESERVE_WAL)")).await?;
+    Ok(slot)
+}
+
+/// Follows one connection. It returns `Ok` once the log is closed at or after the cutover LSN.
+pub async fn follow_wal(
+    import: &Import,
+    mut connection: SourceConnection,
+    slot: &str,
+    state: &mut FollowState,
+) -> Result<()> {
+    let log = import.agent.context.metadata.get_required::<LogRecord>(&import.branch).await?;
+    let authority = || async { Ok(Transaction::new().require_unchanged(&import.load_record().await?)) };
+    let (sender, commits) = watch::channel(Ok((Lsn::ZERO, Lsn::ZERO)));
+    let observer = Arc::new(CommitObserver(sender));
+    let writer = LogWriter::open_with_authority(
+        &import.agent.log,
+        import.branch,
+        ComputeId(rand::random()),
+        authority,
+        observer,
+    )
+    .await?;
+    let start_lsn = writer.get_start().lsn;
+    let decoder = WalDecoder::new(start_lsn, SegmentSize::new(log.wal_segment_bytes)?);
+    let mut follower = Follower { import, writer: &writer, commits, start_lsn, decoder, shutdown_lsn: None, state };
+    let result = follower.stream_wal(&mut connection, slot).await;
+    let end_lsn = writer.close().await?.lsn;
+    follower.state.is_source_shut_down =
+        follower.shutdown_lsn == Some(end_lsn) || (follower.state.is_source_shut_down && end_lsn == start_lsn);
+    follower.state.imported_lsn = end_lsn;
+    result
+}
+
+struct Follower<'a> {
+    import: &'a Import,
+    writer: &'a LogWriter,
+    commits: watch::Receiver<Result<(Lsn, Lsn)>>,
+    start_lsn: Lsn,
+    decoder: WalDecoder,
+    /// The end of the last shutdown checkpoint that was appended.
+    shutdown_lsn: Option<Lsn>,
+    state: &'a mut FollowState,
+}
+
+impl Follower<'_> {
+    async fn stream_wal(&mut self, connection: &mut SourceConnection, slot: &str) -> Result<()> {
+        let (start_lsn, timeline) = (self.start_lsn, self.state.timeline);
+        connection
+            .run_command(&format!("START_REPLICATION SLOT {slot} PHYSICAL {start_lsn} TIMELINE {timeline}"))
+            .await?;
+        (self.state.connection_error, self.state.is_source_shut_down) = (None, false);
+        let mut reports = tokio::time::interval(PROGRESS_INTERVAL);
+        reports.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
+        let mut receive_time = Instant::now();
+        loop {
+            let (durable_lsn, record_end_lsn) = self.commits.borrow_and_update().clone()?;
+            let durable_lsn = durable_lsn.max(start_lsn);
+            self.state.imported_lsn = record_end_lsn.max(start_lsn);
+            if self.import.is_cutover_reached(self.state) {
+                return Ok(());
+            }
+            let has_room = self.decoder.get_input_lsn() - durable_lsn < MAX_UNCOMMITTED_BYTES;
+            tokio::select! {
+                message = connection.receive_copy_data(), if has_room => {
+                    receive_time = Instant::now();
+                    self.apply_message(message?.ok_or_else(|| Error::unavailable("the source ended its WAL stream"))?)?;
+                }
+                // A source that shuts down, or that counts this stream as a synchronous standby, waits for this update.
+                _ = self.commits.changed() => {
+                    let durable_lsn = self.commits.borrow().clone()?.0;
+                    connection.send_copy_data(&encode_status_update(durable_lsn, false)).await?;
+                }
+                _ = reports.tick() => {
+                    if has_room && receive_time.elapsed() > SILENCE_TIMEOUT {
+                        return Err(Error::unavailable(format!("the source has been silent for {SILENCE_TIMEOUT:?}")));
+                    }
+                    connection.send_copy_data(&encode_status_update(durable_lsn, true)).await?;
+                    self.import.report_progress(ImportState::Following(self.state.clone())).await;
+                }
+            }
+        }
+    }
+
+    /// WAL data is `w`, its LSN, the end of the source's WAL, a time and the bytes. A keepalive is `k` and that end.
+    fn apply_message(&mut self, mut message: Bytes) -> Result<()> {
+        let malformed = |_| build_protocol_error("a whole replication message");
+        let is_wal = message.try_get_u8().map_err(malformed)? == b'w';
+        let lsn = Lsn(message.try_get_u64().map_err(malformed)?);
+        if !is_wal {
+            self.state.source_lsn = self.state.source_lsn.max(lsn);
+            return Ok(());
+        }
+        self.state.source_lsn = Lsn(message.try_get_u64().map_err(malformed)?);
+        message.try_get_i64().map_err(malformed)?;
+        if lsn != self.decoder.get_input_lsn() {
+            return Err(build_protocol_error(&format!("WAL at {}", self.decoder.get_input_lsn())));
+        }
+        let mut input = &message[..];
+        while let Some(record) = self.decoder.decode_record(&mut input)? {
+            if !matches!(record.header.resource_manager, ResourceManager::XLOG | ResourceManager::TABLESPACE) {
+                continue;
+            }
+            match record.decode_event()? {
+                Event::Checkpoint { is_shutdown: true, .. } => self.shutdown_lsn = Some(record.end_lsn),
+                Event::CreateTablespace { .. } => {
+                    return Err(Error::refused("the source created a tablespace, which cannot be imported"));
+                }
+                _ => {}
+            }
+        }
+        self.writer.append_wal(lsn, &message)
+    }
+}
+
+/// Reports `durable_lsn` as written, flushed and applied.
+fn encode_status_update(durable_lsn: Lsn, needs_reply: bool) -> Vec<u8> {
+    let mut message = vec![b'r'];
+    (0..3).for_each(|_| message.put_u64(durable_lsn.0));
+    message.put_i64(Timestamp::now().0);
+    message.put_u8(needs_reply.into());
+    message
+}

@@ -1,0 +1,168 @@
+//! Imports a running stock PostgreSQL server: a base backup becomes a root branch's first state, and the server's WAL
+//! becomes that branch's log.
+//!
+//! The backup's files change while they are copied, so its pages can be torn or newer than its start LSN. The source
+//! logs a full image at each page's first change during a backup, so every version from the backup's end is right, as
+//! in stock recovery. No earlier version is ever read: the database has no name until the cutover, and its history
+//! starts there.
+
+mod connection;
+mod copy;
+mod follow;
+mod source;
+
+use std::collections::HashMap;
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::Router;
+use branchline_metadata::records::{DatabaseRecord, FollowState, ImportRecord, ImportState, LogRecord};
+use branchline_metadata::{TableCache, Transaction, Versioned};
+use branchline_postgres_format::SegmentSize;
+use branchline_rpc::RpcRouter;
+use branchline_rpc::calls::import::{FindCutoverLsn, InspectSource, SetRolePassword};
+use branchline_types::{BranchId, Error, Result, Secret};
+use tokio_util::task::AbortOnDropHandle;
+use tracing::Instrument;
+
+use self::connection::SourceConnection;
+use crate::agent::Agent;
+
+const PROGRESS_INTERVAL: Duration = Duration::from_millis(250);
+const RETRY_INTERVAL: Duration = Duration::from_millis(500);
+
+pub fn build_routes(agent: &Arc<Agent>) -> Router {
+    RpcRouter::new(agent.clone())
+        .add_handler(|_, InspectSource { uri }| async move { source::inspect_source(&uri).await })
+        .add_handler(|agent, FindCutoverLsn { name, is_forced }| async move {
+            source::find_cutover_lsn(&agent, &name, is_forced).await
+        })
+        .add_handler(|agent, SetRolePassword { branch, role, password }| async move {
+            source::set_role_password(&agent, branch, &role, &password).await
+        })
+        .into_routes(&agent.context.cluster_secret)
+}
+
+/// Runs each import that names this node, for as long as its record exists.
+pub async fn follow_imports(agent: &Arc<Agent>) -> Result<Infallible> {
+    let records = agent.context.metadata.watch_table::<ImportRecord>().await?;
+    let mut changes = records.subscribe_changes();
+    let mut tasks = HashMap::new();
+    loop {
+        changes.recv().await;
+        let mut previous_tasks = std::mem::take(&mut tasks);
+        for record in records.list_records(&()).into_iter().filter(|record| record.node == agent.context.name) {
+            let start_task = || {
+                let (name, branch, source_uri) = (record.name.clone(), record.branch, record.source_uri.clone());
+                let span = tracing::info_span!("import", name);
+                let import = Import { agent: agent.clone(), records: records.clone(), name, branch, source_uri };
+                AbortOnDropHandle::new(tokio::spawn(import.run_to_end(record.state.clone()).instrument(span)))
+            };
+            tasks.insert(record.branch, previous_tasks.remove(&record.branch).unwrap_or_else(start_task));
+        }
+    }
+}
+
+struct Import {
+    agent: Arc<Agent>,
+    records: TableCache<ImportRecord>,
+    name: String,
+    branch: BranchId,
+    source_uri: Secret,
+}
+
+impl Import {
+    async fn run_to_end(self, state: ImportState) {
+        let result = match state {
+            ImportState::Pending => self.copy_and_follow().await,
+            ImportState::Copying { .. } => Err(Error::internal("the compute agent restarted during the copy")),
+            ImportState::Following(state) => self.follow_until_cutover(None, state).await,
+            ImportState::Finished | ImportState::Failed { .. } => return,
+        };
+        let state =
+            result.map_or_else(|error| ImportState::Failed { message: error.message }, |()| ImportState::Finished);
+        tracing::info!(?state, "the import ended");
+        while self.update_state(state.clone()).await.is_err() {
+            tokio::time::sleep(RETRY_INTERVAL).await;
+        }
+    }
+
+    async fn copy_and_follow(&self) -> Result<()> {
+        self.update_state(ImportState::Copying { copied_bytes: 0, total_bytes: 0 }).await?;
+        let mut connection = SourceConnection::connect(&self.source_uri).await?;
+        let slot = follow::reserve_wal(&mut connection).await?;
+        let metadata = &self.agent.context.metadata;
+        let segment_bytes =
+            metadata.get_required::<DatabaseRecord>(&self.branch.get_database()).await?.wal_segment_bytes;
+        let backup = copy::copy_base_backup(self, &mut connection, SegmentSize::new(segment_bytes)?).await?;
+
+        let current = self.load_record().await?;
+        let record = ImportRecord {
+            state: ImportState::Following(backup.state.clone()),
+            unlogged_relation_count: backup.unlogged_relation_count,
+            ..current.value.clone()
+        };
+        let log = LogRecord::new(self.branch, backup.start, segment_bytes, backup.start.commit_time);
+        let transaction = Transaction::new().require_unchanged(&current).put_record(&record).put_record(&log);
+        metadata.commit_transaction(transaction).await?.ok_or_else(|| Error::fenced("the import was canceled"))?;
+        self.follow_until_cutover(Some((connection, slot)), backup.state).await
+    }
+
+    /// Reconnects after each failure that may be temporary. It fails if the source has deleted the next WAL meanwhile.
+    async fn follow_until_cutover(
+        &self,
+        mut stream: Option<(SourceConnection, String)>,
+        mut state: FollowState,
+    ) -> Result<()> {
+        loop {
+            let follow_connection = async {
+                let (connection, slot) = match stream.take() {
+                    Some(stream) => stream,
+                    None if self.is_cutover_reached(&state) => return Ok(()),
+                    None => {
+                        let mut connection = source::reconnect_to_source(&self.source_uri, &state).await?;
+                        let slot = follow::reserve_wal(&mut connection).await?;
+                        (connection, slot)
+                    }
+                };
+                follow::follow_wal(self, connection, &slot, &mut state).await
+            };
+            match follow_connection.await {
+                Err(error) if error.is_retryable() => state.connection_error = Some(error.message),
+                result => return result,
+            }
+            self.report_progress(ImportState::Following(state.clone())).await;
+            tokio::time::sleep(RETRY_INTERVAL).await;
+        }
+    }
+
+    fn is_cutover_reached(&self, state: &FollowState) -> bool {
+        let cutover_lsn = self.records.get_record(&self.name).and_then(|record| record.cutover_lsn);
+        cutover_lsn.is_some_and(|lsn| state.imported_lsn >= lsn.max(state.consistent_lsn))
+    }
+
+    /// Fails if the import was canceled, also if another one has taken its name.
+    async fn load_record(&self) -> Result<Versioned<ImportRecord>> {
+        let record = self.agent.context.metadata.get_record::<ImportRecord>(&self.name).await?;
+        record.filter(|record| record.branch == self.branch).ok_or_else(|| Error::fenced("the import was canceled"))
+    }
+
+    async fn update_state(&self, state: ImportState) -> Result<()> {
+        loop {
+            let current = self.load_record().await?;
+            let record = ImportRecord { state: state.clone(), ..current.value.clone() };
+            let transaction = Transaction::new().require_unchanged(&current).put_record(&record);
+            if current.state == state || self.agent.context.metadata.commit_transaction(transaction).await?.is_some() {
+                return Ok(());
+            }
+        }
+    }
+
+    /// The import continues while etcd is down.
+    async fn report_progress(&self, state: ImportState) {
+        if let Err(error) = self.update_state(state).await {
+            tracing::warn!(%error, "cannot report the import's progress");
+        }
+    }
+}

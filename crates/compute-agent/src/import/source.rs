@@ -1,0 +1,94 @@
+//! Questions about the source server, and the login of the imported one.
+
+use branchline_metadata::records::{FollowState, ImportRecord, ImportState};
+use branchline_rpc::calls::import::SourceDescription;
+use branchline_types::{BranchId, Error, Lsn, Result, Secret};
+use postgres_protocol::escape::{escape_identifier, escape_literal};
+
+use super::connection::{SourceConnection, parse_column, parse_source_uri};
+use crate::agent::Agent;
+
+const SUPPORTED_MAJOR_VERSION: u32 = 18;
+
+/// Refuses a source that cannot be imported, before anything is copied.
+pub async fn inspect_source(uri: &Secret) -> Result<SourceDescription> {
+    let mut connection = SourceConnection::connect(uri).await?;
+    let query = "SELECT current_setting('server_version_num')::int / 10000, session_user, \
+        current_setting('is_superuser'), pg_is_in_recovery(), \
+        (SELECT string_agg(spcname, ', ') FROM pg_tablespace WHERE spcname NOT IN ('pg_default', 'pg_global')), \
+        (SELECT setting FROM pg_settings WHERE name = 'wal_segment_size')";
+    let [major_version, superuser, is_superuser, is_standby, tablespaces, segment_bytes] =
+        connection.query_row(query).await?;
+    let refuse = |reason: String| Err(Error::refused(format!("the source cannot be imported: {reason}")));
+    if major_version != SUPPORTED_MAJOR_VERSION.to_string() {
+        return refuse(format!(
+            "it runs PostgreSQL {major_version}; upgrade it to {SUPPORTED_MAJOR_VERSION}, or use pg_dump"
+        ));
+    } else if is_superuser != "on" {
+        return refuse(format!("the role {superuser} is not a superuser"));
+    } else if is_standby == "t" {
+        return refuse("it is a standby; import from its primary".to_owned());
+    } else if !tablespaces.is_empty() {
+        return refuse(format!(
+            "it has the tablespaces {tablespaces}; move their contents to pg_default and drop them"
+        ));
+    }
+    let password = parse_source_uri(uri)?.get_password().map(|bytes| Secret::new(String::from_utf8_lossy(bytes)));
+    let [has_password] =
+        connection.query_row("SELECT rolpassword IS NOT NULL FROM pg_authid WHERE rolname = session_user").await?;
+    if password.is_none() && has_password == "t" {
+        return refuse(format!(
+            "the role {superuser} has a password, which the imported database's URIs need; add it to the URI"
+        ));
+    }
+    Ok(SourceDescription { superuser, password, wal_segment_bytes: segment_bytes.parse().map_err(Error::internal)? })
+}
+
+/// Returns the system identifier and the timeline.
+pub async fn identify_system(connection: &mut SourceConnection) -> Result<(u64, u32)> {
+    let rows = connection.run_command("IDENTIFY_SYSTEM").await?;
+    Ok((parse_column(rows.first(), 0)?, parse_column(rows.first(), 1)?))
+}
+
+/// Connects, and checks that the URI still leads to the history that was copied.
+pub async fn reconnect_to_source(uri: &Secret, state: &FollowState) -> Result<SourceConnection> {
+    let mut connection = SourceConnection::connect(uri).await?;
+    let (system_identifier, timeline) = identify_system(&mut connection).await?;
+    if (system_identifier, timeline) != (state.system_identifier, state.timeline) {
+        return Err(Error::refused(format!(
+            "the source is now system {system_identifier} on timeline {timeline}, but system {} on timeline {} was copied",
+            state.system_identifier, state.timeline
+        )));
+    }
+    Ok(connection)
+}
+
+/// Returns an LSN that covers every commit that the source has acknowledged, asynchronous ones included.
+pub async fn find_cutover_lsn(agent: &Agent, name: &String, is_forced: bool) -> Result<Lsn> {
+    let import = agent.context.metadata.get_required::<ImportRecord>(name).await?;
+    let ImportState::Following(state) = &import.state else {
+        return Err(Error::unavailable(format!("the import of {name} is not following its source")));
+    };
+    let flush_wal = async {
+        let mut connection = reconnect_to_source(&import.source_uri, state).await?;
+        let rows =
+            connection.run_command("SELECT pg_logical_emit_message(false, 'branchline.cutover', '', true)").await?;
+        parse_column(rows.first(), 0)
+    };
+    match flush_wal.await {
+        Ok(lsn) => Ok(lsn),
+        Err(error) if state.imported_lsn < state.consistent_lsn => Err(error),
+        Err(_) if state.is_source_shut_down || is_forced => Ok(state.imported_lsn),
+        Err(error) => Err(error.add_context(format!(
+            "the source may have commits after {}; bring it back, or pass --force to leave them behind",
+            state.imported_lsn
+        ))),
+    }
+}
+
+/// Gives the role a SCRAM verifier, which gateways need and which the source may lack.
+pub async fn set_role_password(agent: &Agent, branch: BranchId, role: &str, password: &Secret) -> Result<()> {
+    let verifier = postgres_protocol::password::scram_sha_256(password.expose_value().as_bytes());
+    let statement = format!("ALTER ROLE {} PASSWORD {}", escape_identifier(role), escape_literal(&verifier));
+    agent.get_primary(branch).await?.server.admin.execute_statements(&statement).await
+}

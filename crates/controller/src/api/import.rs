@@ -1,0 +1,63 @@
+//! Imports of running PostgreSQL servers.
+
+use branchline_types::Secret;
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use super::CreateDatabase;
+
+/// `POST /v1/imports` returns an [`Import`] once it has begun. It returns an import of the same name and source that is
+/// in progress, and replaces one that failed.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct StartImport {
+    pub database: CreateDatabase,
+    /// A libpq URI of a superuser on a PostgreSQL 18 primary.
+    #[schema(value_type = String)]
+    pub source_uri: Secret,
+}
+
+/// `POST /v1/imports/{name}/cutover` returns the [`Database`](super::Database) once it accepts connections. It has
+/// every commit that the source acknowledged before the request.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct CutOver {
+    /// Proceeds with the WAL received so far if the source is unreachable.
+    #[serde(default)]
+    pub force: bool,
+}
+
+/// `GET /v1/imports` (an array) and `GET /v1/imports/{name}`. `DELETE` cancels the import and deletes its data.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Import {
+    pub name: String,
+    pub node: String,
+    #[serde(flatten)]
+    pub state: ImportStage,
+    /// These tables and indexes are imported empty, as in any base backup.
+    pub unlogged_relation_count: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(tag = "state", rename_all = "snake_case")]
+pub enum ImportStage {
+    Copying {
+        copied_bytes: u64,
+        total_bytes: u64,
+    },
+    /// Applying the WAL that the source wrote during the copy.
+    CatchingUp {
+        lag_bytes: u64,
+        connection_error: Option<String>,
+    },
+    /// Ready for the cutover.
+    Following {
+        lag_bytes: u64,
+        connection_error: Option<String>,
+    },
+    /// A cutover stopped following the source but did not finish. Repeat it.
+    CuttingOver,
+    Failed {
+        message: String,
+    },
+}

@@ -1,0 +1,172 @@
+//! Starts, cuts over and cancels imports. A compute agent copies and follows the source; see `ImportRecord`.
+
+use std::time::Duration;
+
+use branchline_metadata::records::*;
+use branchline_metadata::{Transaction, Versioned};
+use branchline_rpc::calls::agent::ValidateSettings;
+use branchline_rpc::calls::import::{FindCutoverLsn, InspectSource, SetRolePassword};
+use branchline_types::{Error, Result};
+
+use crate::api::{CutOver, Import, ImportStage, StartImport};
+use crate::controller::{Controller, retry_until_timeout};
+use crate::databases::{self, PendingDatabase};
+use crate::placement::{self, Priority};
+use crate::records::CreationRecord;
+use crate::request::RequestId;
+use crate::targets::{self, SilentWriter};
+use crate::{computes, names};
+
+const CALL_TIMEOUT: Duration = Duration::from_secs(60);
+const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(60);
+/// Only a cutover or a cancellation ends an import, so its creation never expires in practice.
+const MAX_IMPORT_DURATION: Duration = Duration::from_secs(100 * 365 * 86_400);
+
+pub async fn find_import(controller: &Controller, name: &String) -> Result<Versioned<ImportRecord>> {
+    names::validate_name("database", name)?;
+    let import = controller.metadata.get_record(name).await?;
+    import.ok_or_else(|| {
+        Error::not_found(format!("no import of {name} is in progress; see `branchline database list-imports`"))
+    })
+}
+
+pub fn describe_import(controller: &Controller, import: &ImportRecord) -> Import {
+    let state = match &import.state {
+        ImportState::Finished => ImportStage::CuttingOver,
+        ImportState::Failed { message } => ImportStage::Failed { message: message.clone() },
+        _ if !controller.nodes.get_record(&import.node).is_some_and(|node| node.is_reachable) => ImportStage::Failed {
+            message: format!("{} is unreachable; start it again, or repeat the import", import.node),
+        },
+        ImportState::Pending => ImportStage::Copying { copied_bytes: 0, total_bytes: 0 },
+        &ImportState::Copying { copied_bytes, total_bytes } => ImportStage::Copying { copied_bytes, total_bytes },
+        ImportState::Following(state) => {
+            let lag_bytes = state.source_lsn.0.saturating_sub(state.imported_lsn.0);
+            let connection_error = state.connection_error.clone();
+            match state.imported_lsn < state.consistent_lsn {
+                true => ImportStage::CatchingUp { lag_bytes, connection_error },
+                false => ImportStage::Following { lag_bytes, connection_error },
+            }
+        }
+    };
+    let unlogged_relation_count = import.unlogged_relation_count;
+    Import { name: import.name.clone(), node: import.node.to_string(), state, unlogged_relation_count }
+}
+
+pub async fn start_import(controller: &Controller, request: &RequestId, options: &StartImport) -> Result<()> {
+    let name = &options.database.name;
+    names::validate_name("database", name)?;
+    let build_transaction = || async {
+        if let Some(import) = controller.metadata.get_record::<ImportRecord>(name).await? {
+            if matches!(describe_import(controller, &import).state, ImportStage::Failed { .. }) {
+                cancel_import(controller, &RequestId::generate(), name).await?;
+            } else if import.source_uri == options.source_uri {
+                return Ok((Transaction::new(), ()));
+            } else {
+                return Err(Error::refused(format!(
+                    "{name} is being imported from another source; see `branchline database cancel-import`"
+                )));
+            }
+        }
+        let node = placement::choose_compute_agent(controller, Priority::Production, None)?;
+        controller
+            .call_node(&node, &ValidateSettings { settings: options.database.settings.clone() }, CALL_TIMEOUT)
+            .await?;
+        let source =
+            controller.call_node(&node, &InspectSource { uri: options.source_uri.clone() }, CALL_TIMEOUT).await?;
+        let mut database = databases::build_database_record(controller, &options.database);
+        database.wal_segment_bytes = source.wal_segment_bytes;
+        database.superuser = source.superuser;
+        database.superuser_password = source.password.unwrap_or(database.superuser_password);
+        let pending = PendingDatabase::create(controller, database, &options.database).await?;
+        let import = ImportRecord {
+            name: name.clone(),
+            branch: pending.root,
+            node,
+            source_uri: options.source_uri.clone(),
+            state: ImportState::Pending,
+            unlogged_relation_count: 0,
+            cutover_lsn: None,
+        };
+        let creation = CreationRecord {
+            database: pending.database.id,
+            deadline: pending.database.created_at + MAX_IMPORT_DURATION,
+        };
+        let transaction = Transaction::new()
+            .require_absent::<ImportRecord>(name)
+            .require_present::<CreationRecord>(&creation.database);
+        Ok((transaction.put_record(&import).put_record(&creation), ()))
+    };
+    request.commit_once(controller, "import", build_transaction).await
+}
+
+pub async fn cancel_import(controller: &Controller, request: &RequestId, name: &String) -> Result<()> {
+    let build_transaction = || async {
+        let import = find_import(controller, name).await?;
+        let deletion = databases::build_deletion(import.branch.get_database(), controller.clock.get_time());
+        Ok((deletion.require_unchanged(&import).delete_record::<ImportRecord>(name), ()))
+    };
+    request.commit_once(controller, "cancel", build_transaction).await
+}
+
+/// The database gets its name only after its server has started and committed a transaction. History starts there.
+pub async fn cut_over(controller: &Controller, request: &RequestId, name: &String, options: &CutOver) -> Result<()> {
+    let build_transaction = || async {
+        databases::check_name_is_free(controller, name).await?;
+        let import = stop_following(controller, name, options.force).await?;
+        let branch = import.branch;
+        let database = controller.metadata.get_required::<DatabaseRecord>(&branch.get_database()).await?.value;
+        computes::assign_compute(controller, branch, Priority::Production).await?;
+        let node = computes::wait_for_compute(controller, branch).await?.node;
+        let password =
+            SetRolePassword { branch, role: database.superuser.clone(), password: database.superuser_password.clone() };
+        controller.call_node(&node, &password, CALL_TIMEOUT).await?;
+
+        let head = controller.log.get_head(branch).await?;
+        let history_start = head.commit_time;
+        let first_position =
+            targets::close_and_resolve_time(controller, branch, history_start, SilentWriter::Keep).await?;
+        let horizon = HorizonRecord { branch, lsn: first_position.lsn, time: history_start };
+        let pending = PendingDatabase { database: DatabaseRecord { history_start, ..database }, root: branch };
+        let publication = pending.build_publication(controller, head).await?;
+        Ok((publication.require_unchanged(&import).delete_record::<ImportRecord>(name).put_record(&horizon), ()))
+    };
+    request.commit_once(controller, "cutover", build_transaction).await
+}
+
+/// Returns once the branch's log is closed, with every commit that the source had acknowledged.
+async fn stop_following(controller: &Controller, name: &String, is_forced: bool) -> Result<Versioned<ImportRecord>> {
+    let import = find_import(controller, name).await?;
+    match describe_import(controller, &import).state {
+        ImportStage::CuttingOver => return Ok(import),
+        ImportStage::Following { .. } => {}
+        ImportStage::Failed { message } => {
+            return Err(Error::refused(format!("the import of {name} failed: {message}")));
+        }
+        ImportStage::Copying { .. } | ImportStage::CatchingUp { .. } => {
+            return Err(Error::refused(format!(
+                "the copy of {name} is not complete; see `branchline database list-imports`"
+            )));
+        }
+    }
+    let lsn =
+        controller.call_node(&import.node, &FindCutoverLsn { name: name.clone(), is_forced }, CALL_TIMEOUT).await?;
+    let check_identity = |current: &ImportRecord| match current.branch == import.branch {
+        true => Ok(()),
+        false => Err(Error::not_found(format!("the import of {name} was canceled"))),
+    };
+    let set_cutover_lsn = |current: &mut ImportRecord| {
+        current.cutover_lsn = Some(lsn);
+        check_identity(current)
+    };
+    controller.metadata.update_record(name, set_cutover_lsn).await?;
+    let get_finished_import = || async {
+        let current = find_import(controller, name).await?;
+        check_identity(&current)?;
+        match &current.state {
+            ImportState::Finished => Ok(current),
+            ImportState::Failed { message } => Err(Error::internal(format!("the import of {name} failed: {message}"))),
+            _ => Err(Error::unavailable(format!("the import of {name} has not reached {lsn} yet; repeat the cutover"))),
+        }
+    };
+    retry_until_timeout(CATCH_UP_TIMEOUT, get_finished_import).await
+}

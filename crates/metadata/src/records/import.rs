@@ -1,0 +1,57 @@
+//! Imports of stock PostgreSQL servers that have not been cut over.
+
+use branchline_types::{BranchId, Lsn, NodeName, Secret};
+use serde::{Deserialize, Serialize};
+
+use crate::define_record;
+
+/// A controller creates it and sets `cutover_lsn`. The compute agent `node` writes the other changes. The database is
+/// not ready, and has no name, for as long as this record exists.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ImportRecord {
+    /// The name that the database takes at the cutover.
+    pub name: String,
+    pub branch: BranchId,
+    pub node: NodeName,
+    pub source_uri: Secret,
+    pub state: ImportState,
+    /// A base backup omits the rows of these tables and indexes.
+    pub unlogged_relation_count: u64,
+    /// The agent stops following once the log has committed this LSN.
+    pub cutover_lsn: Option<Lsn>,
+}
+define_record!(ImportRecord, "imports", String, |import| import.name.clone());
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ImportState {
+    Pending,
+    /// `total_bytes` is the source's estimate.
+    Copying {
+        copied_bytes: u64,
+        total_bytes: u64,
+    },
+    /// The copy is durable, and the branch's log exists.
+    Following(FollowState),
+    /// The log is closed at or after `cutover_lsn`.
+    Finished,
+    Failed {
+        message: String,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FollowState {
+    pub system_identifier: u64,
+    pub timeline: u32,
+    /// The end of the base backup. Files were copied while they changed, so no earlier state is valid.
+    pub consistent_lsn: Lsn,
+    /// The log has committed the source's WAL up to here.
+    pub imported_lsn: Lsn,
+    /// The end of the source's WAL when it last reported it.
+    pub source_lsn: Lsn,
+    /// The record that ends at `imported_lsn` is a shutdown checkpoint.
+    pub is_source_shut_down: bool,
+    /// Why the agent is not connected to the source. It keeps trying.
+    pub connection_error: Option<String>,
+}

@@ -1,0 +1,40 @@
+//! Calls that compute agents serve for imports. Controllers never connect to a source themselves.
+
+use branchline_types::{BranchId, Lsn, Secret};
+use serde::{Deserialize, Serialize};
+
+use crate::define_call;
+
+/// Returns `Refused` for a server that cannot be imported.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct InspectSource {
+    pub uri: Secret,
+}
+define_call!(InspectSource => SourceDescription);
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct SourceDescription {
+    /// The role of the URI.
+    pub superuser: String,
+    /// `None` if that role has no password.
+    pub password: Option<Secret>,
+    pub wal_segment_bytes: u32,
+}
+
+/// Returns an LSN that covers every commit that the source has acknowledged. If the source is unreachable, it succeeds
+/// only if the source shut down cleanly or `is_forced` is set.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct FindCutoverLsn {
+    pub name: String,
+    pub is_forced: bool,
+}
+define_call!(FindCutoverLsn => Lsn);
+
+/// Commits a transaction that sets the role's password on the branch's server.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct SetRolePassword {
+    pub branch: BranchId,
+    pub role: String,
+    pub password: Secret,
+}
+define_call!(SetRolePassword => ());
