@@ -64,16 +64,19 @@ CREATE TABLE high_regions PARTITION OF regions FOR VALUES FROM (10) TO (20);
 INSERT INTO regions VALUES (1), (2);
 UPDATE regions SET id = 11 WHERE id = 1;
 
--- COPY FREEZE, TOAST, and a truncation in the middle of a visibility map byte.
+-- COPY FREEZE and TOAST.
 CREATE TABLE documents (id int, body text);
 BEGIN;
 TRUNCATE documents;
 COPY documents (id) FROM PROGRAM 'seq 3000' WITH (FREEZE);
 COMMIT;
 UPDATE documents SET body = (SELECT string_agg(md5(i::text), '') FROM generate_series(1, 500) AS i) WHERE id = 1;
-DELETE FROM documents WHERE id > 1100;
-VACUUM documents;
-INSERT INTO documents SELECT generate_series(1, 500);
+
+-- A truncation in the middle of a visibility map byte. No later script rewrites this table.
+CREATE TABLE truncated AS SELECT generate_series(1, 3000) AS id;
+DELETE FROM truncated WHERE id > 1100;
+VACUUM truncated;
+INSERT INTO truncated SELECT generate_series(1, 500);
 
 CREATE SEQUENCE tickets CACHE 3;
 SELECT max(nextval('tickets')) FROM generate_series(1, 100);
