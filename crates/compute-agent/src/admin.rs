@@ -2,7 +2,7 @@
 
 use std::fs::File;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use branchline_types::{Error, Result, Secret};
@@ -42,6 +42,7 @@ pub struct AdminSessions {
     shared_session: Mutex<Weak<Client>>,
     /// A gateway has authenticated a client since the last `has_been_idle`.
     has_new_client: AtomicBool,
+    server_version: OnceLock<String>,
 }
 
 impl AdminSessions {
@@ -52,6 +53,7 @@ impl AdminSessions {
             superuser,
             shared_session: Mutex::default(),
             has_new_client: AtomicBool::new(false),
+            server_version: OnceLock::new(),
         }
     }
 
@@ -73,6 +75,7 @@ impl AdminSessions {
         let absence_codes = [SqlState::UNDEFINED_DATABASE, SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE];
         match config.connect_raw(self.open_socket().await?, NoTls).await {
             Ok((client, connection)) => {
+                self.server_version.get_or_init(|| connection.parameter("server_version").unwrap_or_default().into());
                 tokio::spawn(connection);
                 Ok(Some(client))
             }
@@ -109,6 +112,17 @@ impl AdminSessions {
     /// Uses a session of its own, so that slow statements do not delay clients' authentication.
     pub async fn execute_statements(&self, statements: &str) -> Result<()> {
         self.open_session().await?.batch_execute(statements).await.map_err(convert_sql_error)
+    }
+
+    pub async fn terminate_backends(&self, pids: &[i32]) -> Result<()> {
+        let query = "SELECT pg_terminate_backend(pid) FROM unnest($1) pid";
+        let session = self.get_shared_session().await?;
+        session.query_typed(query, &[(&pids, Type::INT4_ARRAY)]).await.map(drop).map_err(convert_sql_error)
+    }
+
+    /// Returns the release that the server reported to an earlier session, such as `18.6`.
+    pub fn get_server_version(&self) -> String {
+        self.server_version.get().cloned().unwrap_or_default()
     }
 
     /// Tells whether no client is connected, and none has connected through a gateway since the last call.

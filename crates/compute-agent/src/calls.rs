@@ -56,13 +56,16 @@ pub fn build_routes(agent: &Arc<Agent>) -> Router {
         .add_handler(|agent, GetStandbyStatus { compute }| async move {
             agent.find_compute(compute)?.call_standby(StandbyRequest::GetStatus).await
         })
-        .add_handler(|agent, ReleaseWriter { compute, replacement }| async move {
-            let handover = agent.find_compute(compute)?.release_writer(replacement).await?;
+        .add_handler(|agent, ReleaseWriter { compute, replacement, blocker_pids }| async move {
+            let handover = agent.find_compute(compute)?.release_writer(replacement, &blocker_pids).await?;
             Ok(EncodedHandover(serde_json::to_value(handover).expect("a handover serializes as JSON")))
         })
-        .add_handler(|agent, PromoteStandby { compute, handover }| async move {
+        .add_handler(|agent, PromoteStandby { compute, handover, record_revision }| async move {
             let handover = serde_json::from_value(handover.0).map_err(Error::invalid_input)?;
-            agent.find_compute(compute)?.call_standby(|reply| StandbyRequest::Promote(handover, reply)).await
+            agent
+                .find_compute(compute)?
+                .call_standby(|reply| StandbyRequest::Promote(handover, record_revision, reply))
+                .await
         })
         .into_routes(&agent.context.cluster_secret)
 }

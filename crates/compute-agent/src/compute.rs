@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use branchline_log::Handover;
+use branchline_metadata::Revision;
 use branchline_metadata::records::{ComputeRecord, ComputeSpec, ComputeState, ComputeStatusRecord};
 use branchline_rpc::calls::agent::{StandbyStatus, StopCompute};
 use branchline_types::{BranchId, ComputeId, Error, Result};
@@ -23,6 +24,7 @@ const MIN_STABLE_UPTIME: Duration = Duration::from_secs(5);
 const STATUS_DELETION_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long `StopCompute` waits. A predecessor's agent that takes twice as long to reply counts as failed.
 pub const STOP_POLL_INTERVAL: Duration = Duration::from_millis(150);
+const TERMINATION_TIMEOUT: Duration = Duration::from_millis(100);
 /// How long a released server waits for its replacement to become the primary, before it restarts.
 const HANDOVER_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long a replaced server's backends stay open, so that gateways move their clients before they see them close.
@@ -58,7 +60,7 @@ impl Assignment {
 /// The supervisor owns the standby, and serves these in turn.
 pub enum StandbyRequest {
     GetStatus(oneshot::Sender<Result<StandbyStatus>>),
-    Promote(Handover, oneshot::Sender<Result<()>>),
+    Promote(Handover, Revision, oneshot::Sender<Result<()>>),
 }
 
 pub struct Compute {
@@ -115,10 +117,14 @@ impl Compute {
         result.await.map_err(|_| Error::fenced(format!("compute {} is not a standby", self.spec.id)))?
     }
 
-    pub async fn release_writer(&self, replacement: ComputeId) -> Result<Handover> {
+    pub async fn release_writer(&self, replacement: ComputeId, blocker_pids: &[i32]) -> Result<Handover> {
         let primary = self.get_primary()?;
         if *self.assignment.borrow() != (Assignment::Primary { replacement: Some(replacement) }) {
             return Err(Error::fenced(format!("compute {replacement} is not the replacement of this server")));
+        }
+        if !blocker_pids.is_empty() {
+            // Otherwise their gateways end these connections with an unknown outcome.
+            timeout(TERMINATION_TIMEOUT, primary.server.admin.terminate_backends(blocker_pids)).await.ok();
         }
         self.released_to.send_replace(Some(replacement));
         primary.writer.release_log().await
@@ -212,8 +218,8 @@ impl Compute {
                     drop(reply.send(standby.measure_status(agent, self).await))
                 }
                 (Ok(StandbyRequest::GetStatus(reply)), Err(error)) => drop(reply.send(Err(convert_failure(error)))),
-                (Ok(StandbyRequest::Promote(handover, reply)), _) => {
-                    let result = async { standby?.promote_server(agent, self, handover).await }.await;
+                (Ok(StandbyRequest::Promote(handover, revision, reply)), _) => {
+                    let result = async { standby?.promote_server(agent, self, handover, revision).await }.await;
                     reply.send(result.as_ref().map(drop).map_err(convert_failure)).ok();
                     return result.ok();
                 }

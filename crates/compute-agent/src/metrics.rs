@@ -14,7 +14,7 @@ pub struct Metrics {
 impl Metrics {
     pub fn register(registry: &mut Registry) -> Self {
         let start_seconds = Histogram::new(exponential_buckets(0.025, 2.0, 10));
-        registry.register("branchline_server_start_seconds", "Time to start a primary", start_seconds.clone());
+        registry.register("server_start_seconds", "Time to start a primary", start_seconds.clone());
         let mut register_counter = |name, help| {
             let counter = Counter::default();
             registry.register(name, help, counter.clone());
@@ -22,9 +22,9 @@ impl Metrics {
         };
         Self {
             start_seconds,
-            server_failures: register_counter("branchline_server_failures", "Crashes and failed starts of primaries"),
-            published_hot_pages: register_counter("branchline_published_hot_pages", "Pages in published hot sets"),
-            warmed_pages: register_counter("branchline_warmed_pages", "Pages loaded from hot sets"),
+            server_failures: register_counter("server_failures", "Crashes and failed starts of primaries"),
+            published_hot_pages: register_counter("published_hot_pages", "Pages in published hot sets"),
+            warmed_pages: register_counter("warmed_pages", "Pages loaded from hot sets"),
         }
     }
 }

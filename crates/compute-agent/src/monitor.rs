@@ -37,11 +37,17 @@ pub async fn monitor_primary(agent: &Agent, branch: BranchId, primary: &Primary,
 }
 
 async fn report_state(server: &Server, status: &StatusPublisher) {
-    let (address, pid) = (&server.address, server.postmaster.get_pid());
-    let is_warm = server.warmer.get_progress().is_complete;
-    status.set_state(ComputeState::Running { address: address.clone(), pid, is_warm });
+    let started_at = Timestamp::now();
+    let build_state = || ComputeState::Running {
+        address: server.address.clone(),
+        pid: server.postmaster.get_pid(),
+        is_warm: server.warmer.get_progress().is_complete,
+        started_at,
+        postgres_version: server.admin.get_server_version(),
+    };
+    status.set_state(build_state());
     server.warmer.wait_until_complete().await;
-    status.set_state(ComputeState::Running { address: address.clone(), pid, is_warm: true });
+    status.set_state(build_state());
 }
 
 async fn report_idleness(server: &Server, status: &StatusPublisher) {

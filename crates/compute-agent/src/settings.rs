@@ -18,7 +18,7 @@ pub type Settings = BTreeMap<String, String>;
 /// The file that `ALTER SYSTEM` writes.
 pub const AUTO_CONFIGURATION_PATH: &str = "postgresql.auto.conf";
 
-const DEFAULT_SETTINGS: [(&str, &str); 12] = [
+const DEFAULT_SETTINGS: [(&str, &str); 13] = [
     ("max_connections", "400"),
     ("max_prepared_transactions", "50"),
     // The automatic size is at most one WAL segment.
@@ -28,6 +28,8 @@ const DEFAULT_SETTINGS: [(&str, &str); 12] = [
     ("maintenance_io_concurrency", "64"),
     // The segments then go with the directory. After a crash nothing would delete them from /dev/shm.
     ("dynamic_shared_memory_type", "mmap"),
+    // These are the only tablespaces in storage, and a standby refuses to start with them otherwise.
+    ("allow_in_place_tablespaces", "on"),
     ("timezone", "UTC"),
     ("log_timezone", "UTC"),
     ("default_text_search_config", "pg_catalog.english"),

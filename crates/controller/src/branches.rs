@@ -65,6 +65,7 @@ pub async fn build_creation(
         expires_at: options.ttl_seconds.map(|ttl| now + Duration::from_secs(ttl)),
         is_protected: false,
         owner,
+        postgres_directory: source.postgres_directory.clone(),
         deleted_at: None,
     };
     let log = LogRecord::new(id, fork.position, database.wal_segment_bytes, now);

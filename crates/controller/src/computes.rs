@@ -1,11 +1,12 @@
 //! Assigns PostgreSQL servers to agents, and waits for them.
 
+use std::path::PathBuf;
 use std::time::Duration;
 
 use branchline_metadata::records::{ComputeRecord, ComputeSpec, ComputeState};
 use branchline_metadata::{RecordKey, Transaction, Versioned};
 use branchline_rpc::Call;
-use branchline_types::{BranchId, ComputeId, Error, NodeName, Result};
+use branchline_types::{BranchId, ComputeId, Error, NodeName, Result, Timestamp};
 
 use crate::controller::Controller;
 use crate::names;
@@ -19,21 +20,30 @@ pub struct RunningCompute {
     pub address: String,
     pub pid: u32,
     pub is_warm: bool,
+    pub started_at: Timestamp,
+    pub postgres_version: String,
 }
 
 impl RunningCompute {
     pub fn from_state(spec: &ComputeSpec, state: &ComputeState) -> Option<Self> {
-        let ComputeState::Running { address, pid, is_warm, .. } = state else { return None };
-        Some(Self { node: spec.node.clone(), address: address.clone(), pid: *pid, is_warm: *is_warm })
+        let ComputeState::Running { address, pid, is_warm, started_at, postgres_version } = state.clone() else {
+            return None;
+        };
+        Some(Self { node: spec.node.clone(), address, pid, is_warm, started_at, postgres_version })
     }
 }
 
 /// Places a server for a branch that has none.
-pub fn build_assignment(controller: &Controller, branch: BranchId, priority: Priority) -> Result<ComputeRecord> {
+pub fn build_assignment(
+    controller: &Controller,
+    branch: BranchId,
+    postgres_directory: Option<PathBuf>,
+    priority: Priority,
+) -> Result<ComputeRecord> {
     let node = placement::choose_compute_agent(controller, priority, None)?;
     Ok(ComputeRecord {
         branch,
-        primary: ComputeSpec { id: ComputeId(rand::random()), node, postgres_directory: None },
+        primary: ComputeSpec { id: ComputeId(rand::random()), node, postgres_directory },
         replacement: None,
     })
 }
@@ -45,7 +55,7 @@ pub async fn assign_compute(controller: &Controller, branch: BranchId, priority:
         let transaction = Transaction::new()
             .require_unchanged(&record)
             .require_absent::<ComputeRecord>(&branch)
-            .put_record(&build_assignment(controller, branch, priority)?);
+            .put_record(&build_assignment(controller, branch, record.postgres_directory.clone(), priority)?);
         controller.metadata.commit_transaction(transaction).await?;
     }
     Ok(())

@@ -104,6 +104,7 @@ impl PendingDatabase {
             expires_at: None,
             is_protected: false,
             owner: None,
+            postgres_directory: None,
             deleted_at: None,
         };
         let creation = CreationRecord { database: database.id, deadline: database.created_at + CREATION_TIMEOUT };
@@ -152,7 +153,7 @@ pub async fn create_database(controller: &Controller, request: &RequestId, optio
                 .build_publication(controller, start)
                 .await?
                 .put_record(&LogRecord::new(pending.root, start, pending.database.wal_segment_bytes, time_floor))
-                .put_record(&computes::build_assignment(controller, pending.root, Priority::Production)?);
+                .put_record(&computes::build_assignment(controller, pending.root, None, Priority::Production)?);
             Ok((publication, pending.root))
         };
         let result: Result<_> = initialize.await;

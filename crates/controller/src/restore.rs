@@ -9,7 +9,7 @@ use crate::api::{CreateBranch, RestoreBranch};
 use crate::controller::Controller;
 use crate::placement::Priority;
 use crate::request::RequestId;
-use crate::{branches, computes, endpoints};
+use crate::{branches, computes, endpoints, names};
 
 /// After this time, correct answers from a cold server are better than wrong ones from a warm server.
 const MAX_WARMING_WAIT: Duration = Duration::from_secs(3);
@@ -29,7 +29,9 @@ pub async fn restore_branch(
         let creation =
             CreateBranch { name, parent: Some(source_name.into()), target: options.target, ttl_seconds: None };
         let (transaction, branch) = branches::build_creation(controller, database, &creation, None).await?;
-        Ok((transaction.put_record(&computes::build_assignment(controller, branch, Priority::Production)?), branch))
+        let directory = names::find_branch(controller, database, source_name).await?.value.postgres_directory;
+        let assignment = computes::build_assignment(controller, branch, directory, Priority::Production)?;
+        Ok((transaction.put_record(&assignment), branch))
     };
     let branch = request.commit_once(controller, "create", build_transaction).await?;
     computes::wait_for_compute(controller, branch).await?;

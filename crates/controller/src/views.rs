@@ -84,6 +84,8 @@ pub async fn list_branches(
     )?;
     branches.sort_by_key(|branch| branch.created_at);
     let specs: HashMap<_, _> = computes.iter().map(|compute| (compute.primary.id, &compute.primary)).collect();
+    let replacements: HashMap<_, _> =
+        computes.iter().filter_map(|compute| Some((compute.branch, compute.replacement.as_ref()?))).collect();
     let find_running = |status: &Versioned<ComputeStatusRecord>| {
         Some((status.branch, RunningCompute::from_state(specs.get(&status.id)?, &status.state)?))
     };
@@ -113,7 +115,11 @@ pub async fn list_branches(
                 node: compute.node.to_string(),
                 pid: compute.pid,
                 direct_uri: format_uri(database, &compute.address),
+                started_at: compute.started_at,
+                postgres_version: compute.postgres_version.clone(),
             }),
+            swap_progress: replacements.get(&branch.id).map(|replacement| replacement.progress.clone()),
+            swap: None,
         });
     }
     Ok(views)

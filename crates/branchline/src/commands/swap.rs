@@ -1,10 +1,11 @@
 //! `branchline swap`.
 
 use std::cell::RefCell;
+use std::convert::Infallible;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
-use branchline_controller::api::{Branch, DatabaseSummary, SwapCompute};
+use branchline_controller::api::{Branch, DatabaseSummary, SwapCompute, SwapSummary};
 use branchline_types::{Error, Result, Timestamp};
 use futures::{StreamExt, TryStreamExt, stream};
 use reqwest::Method;
@@ -12,10 +13,11 @@ use reqwest::Method;
 use super::Session;
 use super::branch::format_branch;
 use crate::api_client::ApiClient;
-use crate::output::{show_spinner, start_progress_bar};
+use crate::output::{start_progress_bar, start_spinner};
 use crate::values::{BranchName, parse_duration, parse_name, parse_time};
 
 const MAX_CONCURRENT_LISTINGS: usize = 16;
+const PROGRESS_POLL_INTERVAL: Duration = Duration::from_millis(500);
 
 #[derive(clap::Args)]
 pub struct SwapArguments {
@@ -55,12 +57,15 @@ impl SwapArguments {
         };
         let Some(name) = &self.branch else { return self.swap_all_servers(session, &client, &request).await };
         let start_time = Instant::now();
-        let branch =
-            show_spinner(format!("Swapping the server of {name}"), swap_server(&client, name, &request)).await?;
+        let branch = tokio::select! {
+            branch = swap_server(&client, name, &request) => branch?,
+            never = show_swap_progress(&client, name) => match never {},
+        };
         session.output.print_result(&branch, |branch| {
+            let (seconds, summary) = (start_time.elapsed().as_secs_f64(), branch.swap.as_ref().map(format_summary));
             format!(
-                "Swapped the server of {name} in {:.2} s.\n\n{}",
-                start_time.elapsed().as_secs_f64(),
+                "Swapped the server of {name} in {seconds:.2} s.{}\n\n{}",
+                summary.unwrap_or_default(),
                 format_branch(branch)
             )
         })
@@ -106,6 +111,22 @@ impl SwapArguments {
     }
 }
 
+async fn show_swap_progress(client: &ApiClient, name: &BranchName) -> Infallible {
+    let spinner = start_spinner(format!("Swapping the server of {name}"));
+    loop {
+        tokio::time::sleep(PROGRESS_POLL_INTERVAL).await;
+        if let Ok(Branch { swap_progress: Some(progress), .. }) = client.get_resource(&name.build_path(&[])).await {
+            spinner.set_message(format!("Swapping the server of {name}: {progress}"));
+        }
+    }
+}
+
+fn format_summary(summary: &SwapSummary) -> String {
+    let (connection_count, pause_millis) = (summary.connection_count, summary.pause_micros as f64 / 1000.0);
+    let ended = summary.ended_connections.iter().map(|connection| format!("\nEnded the connection of {connection}"));
+    format!(" The switch held {connection_count} connections for {pause_millis:.1} ms.{}", ended.collect::<String>())
+}
+
 async fn swap_server(client: &ApiClient, name: &BranchName, request: &SwapCompute) -> Result<Branch> {
     client.send_body(Method::POST, &name.build_path(&["swap"]), request).await
 }
@@ -117,7 +138,8 @@ async fn list_running_branches(client: &ApiClient, started_before: Timestamp) ->
         .buffered(MAX_CONCURRENT_LISTINGS)
         .try_concat()
         .await?;
-    let is_pending = |branch: &Branch| branch.compute.is_some() && branch.created_at < started_before;
+    let is_pending =
+        |branch: &Branch| branch.compute.as_ref().is_some_and(|compute| compute.started_at < started_before);
     let get_name = |branch: Branch| BranchName { database: branch.database, branch: branch.name };
     Ok(branches.into_iter().filter(is_pending).map(get_name).collect())
 }

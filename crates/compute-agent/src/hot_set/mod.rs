@@ -42,13 +42,13 @@ pub async fn publish_hot_set(agent: &Agent, branch: BranchId, primary: &Primary)
 
 /// Publishes the hot set whenever it has changed significantly. An idle server causes no request. It never returns.
 pub async fn publish_hot_sets(agent: &Agent, branch: BranchId, primary: &Primary) {
-    // A partly loaded cache would replace a complete hot set.
-    primary.server.warmer.wait_until_complete().await;
     let get_access_count = || {
         let statistics = primary.server.shared.get_statistics();
         statistics.hit_count + statistics.miss_count + primary.writer.get_committed_position().lsn.0 / 8192
     };
     let (mut published, mut checked_access_count) = (HashSet::new(), get_access_count());
+    // A partly loaded cache would replace a complete hot set.
+    primary.server.warmer.wait_until_complete().await;
     let mut interval = MIN_PUBLICATION_INTERVAL;
     loop {
         sleep(interval).await;

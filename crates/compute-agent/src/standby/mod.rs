@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use branchline_log::Handover;
 use branchline_metadata::records::{ComputeRecord, ReaderPinRecord};
-use branchline_metadata::{Transaction, pins};
+use branchline_metadata::{Revision, Transaction, Versioned, pins};
 use branchline_postgres_format::{ServerParameters, build_standby_start};
 use branchline_rpc::calls::agent::StandbyStatus;
 use branchline_types::{Error, Lsn, Result};
@@ -114,11 +114,17 @@ impl Standby {
     }
 
     /// Takes over the log at the handover's end, which commits the swap, and makes PostgreSQL a primary there.
-    pub async fn promote_server(self, agent: &Agent, compute: &Compute, handover: Handover) -> Result<Primary> {
+    pub async fn promote_server(
+        self,
+        agent: &Agent,
+        compute: &Compute,
+        handover: Handover,
+        record_revision: Revision,
+    ) -> Result<Primary> {
         let Self { server, feed, writer, session } = self;
         let (start_time, end) = (Instant::now(), handover.get_end());
         let open_epoch = async {
-            let writer = writer.accept_handover(handover, build_authority(agent, compute)?).await?;
+            let writer = writer.accept_handover(handover, build_authority(compute, record_revision)).await?;
             Ok::<_, Error>((writer, start_time.elapsed()))
         };
         // PostgreSQL prepares its new timeline meanwhile. Its first WAL write waits for `attach_server`.
@@ -177,14 +183,11 @@ async fn pin_start_lsn(agent: &Agent, compute: &Compute, lsn: Lsn) -> Result<()>
     }
 }
 
-/// Returns the transaction that makes this compute the primary. It fails if the cached record is not current.
-fn build_authority(agent: &Agent, compute: &Compute) -> Result<Transaction> {
-    let is_replacement =
-        |record: &ComputeRecord| record.replacement.as_ref().is_some_and(|new| new.spec == compute.spec);
-    let record = agent.assignments.get_record(&compute.branch).filter(|record| is_replacement(record));
-    let record = record.ok_or_else(|| Error::fenced("the swap was abandoned"))?;
-    Ok(Transaction::new()
-        .require_unchanged(&*record)
-        .put_record(&ComputeRecord { branch: compute.branch, primary: compute.spec.clone(), replacement: None })
-        .delete_record::<ReaderPinRecord>(&(compute.branch, compute.spec.id)))
+/// Returns the transaction that makes this compute the primary, if its record still has `revision`.
+fn build_authority(compute: &Compute, revision: Revision) -> Transaction {
+    let value = ComputeRecord { branch: compute.branch, primary: compute.spec.clone(), replacement: None };
+    Transaction::new()
+        .put_record(&value)
+        .require_unchanged(&Versioned { value, revision })
+        .delete_record::<ReaderPinRecord>(&(compute.branch, compute.spec.id))
 }

@@ -78,6 +78,12 @@ pub struct Branch {
     pub endpoints: Vec<String>,
     /// Null unless a server is running.
     pub compute: Option<Compute>,
+    /// What a swap that is in progress is waiting for.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub swap_progress: Option<String>,
+    /// Only in the response to a swap of a running server.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub swap: Option<SwapSummary>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -87,4 +93,18 @@ pub struct Compute {
     pub pid: u32,
     /// Bypasses the gateway.
     pub direct_uri: String,
+    #[schema(value_type = String, format = DateTime)]
+    pub started_at: Timestamp,
+    pub postgres_version: String,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct SwapSummary {
+    /// How long the gateways held new transactions for the switch.
+    pub pause_micros: u64,
+    /// Earlier attempts that resumed the connections without switching.
+    pub abandoned_pause_count: usize,
+    pub connection_count: usize,
+    /// The connections that the swap ended, each with the reason.
+    pub ended_connections: Vec<String>,
 }

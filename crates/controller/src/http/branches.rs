@@ -122,8 +122,8 @@ async fn swap_compute(
 ) -> ApiResult<Branch> {
     let database = find_database(&controller, &database).await?;
     let branch = find_branch(&controller, &database, &branch).await?.id;
-    swap::swap_compute(&controller, &request, branch, &options).await?;
-    Ok(Json(views::build_branch(&controller, &database, branch).await?))
+    let swap = swap::swap_compute(&controller, &request, branch, &options).await?;
+    Ok(Json(Branch { swap, ..views::build_branch(&controller, &database, branch).await? }))
 }
 
 #[utoipa::path(get, path = "/v1/databases/{database}/branches/{branch}/uri", responses((status = OK, body = Uri)))]

@@ -12,7 +12,7 @@ use futures::{StreamExt, TryStreamExt};
 use super::StepRunner;
 use crate::controller::Controller;
 use crate::records::{CreationRecord, PurgeRecord, RequestRecord};
-use crate::{branches, databases};
+use crate::{branches, databases, swap};
 
 /// A retry of an API request must arrive within this time.
 const REQUEST_LIFETIME: Duration = Duration::from_secs(86_400);
@@ -27,6 +27,7 @@ pub struct ExpiryReconciler {
     branch_expiries: StepRunner<DatabaseId>,
     sweeps: StepRunner<String>,
     record_scans: StepRunner<()>,
+    swap_expiries: StepRunner<()>,
     last_record_scan_at: Instant,
 }
 
@@ -36,12 +37,14 @@ impl ExpiryReconciler {
             branch_expiries: StepRunner::new(&controller, "expiring branches", MAX_CONCURRENT_STEPS),
             sweeps: StepRunner::new(&controller, "deleting purged objects", MAX_CONCURRENT_STEPS),
             record_scans: StepRunner::new(&controller, "expiring records", 1),
+            swap_expiries: StepRunner::new(&controller, "cleaning up after swaps", 1),
             last_record_scan_at: Instant::now(),
             controller,
         }
     }
 
     pub fn start_steps(&mut self) {
+        self.swap_expiries.start_step((), |controller| async move { swap::clean_up_swaps(&controller).await });
         let Ok(now) = self.controller.get_cleanup_time() else { return };
         for database in self.controller.databases.list_records(&()) {
             let branches = self.controller.branches.list_records(&database.id);

@@ -1,47 +1,163 @@
-//! Replaces a branch's server: the new one fences the old one's epoch, and starts at its end.
+//! Replaces a branch's server without ending its clients' connections.
+//!
+//! 1. The `ComputeRecord` gains a replacement, which its agent starts as a hot standby and warms.
+//! 2. Once it is warm and has caught up, gateways open a backend on it for each connection.
+//! 3. Gateways hold new transactions. If the open ones do not end within the pause budget, they resume and the swap
+//!    tries again later.
+//! 4. The old server releases the log. One etcd transaction opens the replacement's epoch and makes it the primary.
+//! 5. Gateways resume on the new server.
+//!
+//! Until that transaction, removing the replacement abandons the swap. Holds and replacements expire, so a controller
+//! can fail at any step. A server that is dead or hung is fenced and restarted instead.
 
-use branchline_metadata::Transaction;
-use branchline_metadata::records::{ComputeRecord, ComputeSpec, NodeRole};
+mod gateways;
+mod switchover;
+
+use std::time::Duration;
+
+use branchline_metadata::records::*;
+use branchline_metadata::{Transaction, Versioned};
+use branchline_rpc::calls::agent::{CheckInstallation, CheckLocalData, ProbePrimary, PublishServerState};
 use branchline_types::{BranchId, ComputeId, Error, NodeName, Result};
+use tokio::time::Instant;
 
-use crate::api::SwapCompute;
+use self::switchover::Switchover;
+use crate::api::{SwapCompute, SwapSummary};
 use crate::controller::Controller;
 use crate::placement::{self, Priority};
 use crate::request::RequestId;
 use crate::{computes, names, nodes};
 
+const DEFAULT_TIMEOUT: Duration = Duration::from_secs(300);
+/// A swap renews its replacement between attempts, which each take less than this.
+const REPLACEMENT_LIFETIME: Duration = Duration::from_secs(30);
+/// Longer than the agent's own probe.
+const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
+const PREPARATION_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// Returns once the new server accepts writes. There is no summary if the old server was not running.
 pub async fn swap_compute(
     controller: &Controller,
     request: &RequestId,
     branch: BranchId,
     options: &SwapCompute,
-) -> Result<()> {
-    let build_transaction = || async {
-        let branch = names::get_live_branch(controller, branch).await?;
-        let current = controller.metadata.get_record::<ComputeRecord>(&branch.id).await?;
-        let old_spec = current.as_ref().map(|current| &current.primary);
-        let node = match &options.node {
-            Some(name) => check_agent(controller, name).await?,
-            None => placement::choose_compute_agent(controller, Priority::Production, old_spec.map(|spec| &spec.node))?,
+) -> Result<Option<SwapSummary>> {
+    let timeout = options.timeout_millis.map_or(DEFAULT_TIMEOUT, Duration::from_millis);
+    let deadline =
+        Instant::now().checked_add(timeout).ok_or_else(|| Error::invalid_input("the timeout is too long"))?;
+    let id = request.commit_once(controller, "swap", || build_assignment(controller, branch, options)).await?;
+    let summary = Switchover { controller, branch, id, is_forced: options.force, deadline }.run_attempts().await?;
+    computes::wait_for_compute(controller, branch).await?;
+    if options.postgres_directory.is_some() {
+        let set_directory = |record: &mut BranchRecord| {
+            record.postgres_directory.clone_from(&options.postgres_directory);
+            Ok(())
         };
-        let postgres_directory = options.postgres_directory.clone().or_else(|| old_spec?.postgres_directory.clone());
-        let primary = ComputeSpec { id: ComputeId(rand::random()), node, postgres_directory };
-        let transaction = Transaction::new()
-            .require_unchanged(&branch)
-            .require_current(&branch.id, current.as_ref())
-            .put_record(&ComputeRecord { branch: branch.id, primary, replacement: None });
-        Ok((transaction, ()))
+        controller.metadata.update_record(&branch, set_directory).await?;
+    }
+    Ok(summary)
+}
+
+/// Assigns the new server: as a replacement if the current one responds, and otherwise as the primary.
+async fn build_assignment(
+    controller: &Controller,
+    branch: BranchId,
+    options: &SwapCompute,
+) -> Result<(Transaction, ComputeId)> {
+    let branch_record = names::get_live_branch(controller, branch).await?;
+    let current = controller.metadata.get_record::<ComputeRecord>(&branch).await?;
+    let spec =
+        choose_spec(controller, &branch_record, current.as_ref().map(|current| &current.primary), options).await?;
+    let id = spec.id;
+    let record = match &current {
+        Some(current) if is_responsive(controller, &current.primary).await => {
+            prepare_primary(controller, current, options).await?;
+            set_replacement(controller, current, spec, "the replacement is starting")
+        }
+        _ => ComputeRecord { branch, primary: spec, replacement: None },
     };
-    request.commit_once(controller, "swap", build_transaction).await?;
-    computes::wait_for_compute(controller, branch).await.map(drop)
+    let transaction = Transaction::new().require_unchanged(&branch_record).require_current(&branch, current.as_ref());
+    Ok((transaction.put_record(&record), id))
+}
+
+fn set_replacement(
+    controller: &Controller,
+    current: &ComputeRecord,
+    spec: ComputeSpec,
+    progress: &str,
+) -> ComputeRecord {
+    let expires_at = controller.clock.get_time() + REPLACEMENT_LIFETIME;
+    ComputeRecord { replacement: Some(Replacement { spec, expires_at, progress: progress.into() }), ..current.clone() }
+}
+
+async fn choose_spec(
+    controller: &Controller,
+    branch: &BranchRecord,
+    old: Option<&ComputeSpec>,
+    options: &SwapCompute,
+) -> Result<ComputeSpec> {
+    let node = match &options.node {
+        Some(name) => check_agent(controller, name).await?,
+        None => placement::choose_compute_agent(controller, Priority::Production, old.map(|spec| &spec.node))?,
+    };
+    let postgres_directory = options
+        .postgres_directory
+        .clone()
+        .or_else(|| old.map_or(&branch.postgres_directory, |old| &old.postgres_directory).clone());
+    if let Some(directory) = postgres_directory.clone() {
+        controller.call_node(&node, &CheckInstallation { directory }, PREPARATION_TIMEOUT).await?;
+    }
+    Ok(ComputeSpec { id: ComputeId(rand::random()), node, postgres_directory })
 }
 
 async fn check_agent(controller: &Controller, name: &str) -> Result<NodeName> {
     let node = nodes::find_node(controller, name).await?;
     if !node.is_eligible_for(NodeRole::ComputeAgent) {
-        return Err(Error::refused(format!(
-            "node {name} is not a reachable, undrained compute agent; see `branchline node list`"
-        )));
+        let reason = "is not a reachable, undrained compute agent; see `branchline node list`";
+        return Err(Error::refused(format!("node {name} {reason}")));
     }
     Ok(node.value.name)
+}
+
+async fn is_responsive(controller: &Controller, primary: &ComputeSpec) -> bool {
+    controller.call_node(&primary.node, &ProbePrimary { compute: primary.id }, PROBE_TIMEOUT).await == Ok(true)
+}
+
+async fn prepare_primary(controller: &Controller, current: &ComputeRecord, options: &SwapCompute) -> Result<()> {
+    if current.replacement.as_ref().is_some_and(|other| other.expires_at > controller.clock.get_time()) {
+        return Err(Error::refused("another swap of this branch is in progress"));
+    }
+    let (node, compute) = (&current.primary.node, current.primary.id);
+    if !options.force {
+        controller.call_node(node, &CheckLocalData { compute }, PROBE_TIMEOUT).await?;
+    }
+    // This state only affects speed, and a server that cannot publish it is a reason to swap.
+    if let Err(error) = controller.call_node(node, &PublishServerState { compute }, PROBE_TIMEOUT * 3).await {
+        tracing::warn!(branch = %current.branch, %error, "the replacement starts from older statistics");
+    }
+    Ok(())
+}
+
+/// Returns the transaction that abandons the swap in `current`. It conflicts with the replacement's promotion.
+fn build_abandonment(current: &Versioned<ComputeRecord>) -> Transaction {
+    let record = ComputeRecord { replacement: None, ..current.value.clone() };
+    Transaction::new().require_unchanged(current).put_record(&record)
+}
+
+/// Removes the replacements of swaps whose controllers have failed, and the pins of standbys that no longer exist.
+pub async fn clean_up_swaps(controller: &Controller) -> Result<()> {
+    let (metadata, now) = (&controller.metadata, controller.clock.get_time());
+    for compute in controller.computes.list_records(&()) {
+        if compute.replacement.as_ref().is_some_and(|replacement| replacement.expires_at < now) {
+            metadata.commit_transaction(build_abandonment(&compute)).await?;
+        }
+    }
+    for pin in metadata.list_records::<ReaderPinRecord>(&()).await? {
+        let compute = metadata.get_record::<ComputeRecord>(&pin.branch).await?;
+        if compute.and_then(|compute| compute.value.replacement).is_none_or(|new| new.spec.id != pin.holder) {
+            let key = (pin.branch, pin.holder);
+            metadata.commit_transaction(Transaction::new().delete_record::<ReaderPinRecord>(&key)).await?;
+        }
+    }
+    Ok(())
 }

@@ -16,7 +16,7 @@ use branchline_rpc::calls::controller::EnsureCompute;
 use branchline_rpc::calls::gateway::{ServerAddress, SyncRoute};
 use branchline_rpc::{Call, RpcClient, RpcRouter};
 use branchline_runtime::StockServer;
-use branchline_types::{BranchId, ComputeId, DatabaseId, Secret};
+use branchline_types::{BranchId, ComputeId, DatabaseId, Secret, Timestamp};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio_postgres::error::SqlState;
@@ -67,7 +67,8 @@ fn create_node(name: &str, role: NodeRole, metadata: &Metadata) -> (NodeContext,
 async fn assign_server(metadata: &Metadata, branch: BranchId, server: ServerAddress) {
     let ServerAddress { compute: id, address, pid } = server;
     let primary = ComputeSpec { id, node: "agent".into(), postgres_directory: None };
-    let state = ComputeState::Running { address, pid, is_warm: true };
+    let state =
+        ComputeState::Running { address, pid, is_warm: true, started_at: Timestamp(0), postgres_version: "18".into() };
     let status = ComputeStatusRecord { branch, id, node: primary.node.clone(), state, idle_since: None };
     let transaction = Transaction::new().put_record(&ComputeRecord { branch, primary, replacement: None });
     metadata.commit_transaction(transaction.put_record(&status)).await.unwrap();

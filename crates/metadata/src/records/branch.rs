@@ -1,5 +1,7 @@
 //! Branches, and the limits of cleanup.
 
+use std::path::PathBuf;
+
 use branchline_types::{BranchId, ComputeId, DatabaseId, ForkPoint, Lsn, Timestamp};
 use serde::{Deserialize, Serialize};
 
@@ -23,6 +25,8 @@ pub struct BranchRecord {
     pub is_protected: bool,
     /// Name of the API token that created the branch, unless that was the cluster's own token.
     pub owner: Option<String>,
+    /// The PostgreSQL installation that a swap chose for this branch or its source, or `None` for each agent's default.
+    pub postgres_directory: Option<PathBuf>,
     pub deleted_at: Option<Timestamp>,
 }
 define_record!(BranchRecord, "branches", BranchId, |branch| branch.id);

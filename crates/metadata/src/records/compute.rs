@@ -21,6 +21,8 @@ pub struct Replacement {
     pub spec: ComputeSpec,
     /// After this time any controller removes the replacement, because the swap's own controller has failed.
     pub expires_at: Timestamp,
+    /// What the swap is waiting for, as text for users.
+    pub progress: String,
 }
 
 /// The server that a branch should have. Controllers write it; it is absent for a stopped branch.
@@ -40,7 +42,7 @@ pub enum ComputeState {
     /// The server is starting, restarting or stopping, or is still a standby.
     Starting,
     /// The postmaster with process ID `pid` accepts connections at `address` (`HOST:PORT`).
-    Running { address: String, pid: u32, is_warm: bool },
+    Running { address: String, pid: u32, is_warm: bool, started_at: Timestamp, postgres_version: String },
     /// The last start failed, and the agent will retry.
     Failed { message: String },
 }

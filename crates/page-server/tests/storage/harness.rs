@@ -170,6 +170,7 @@ impl Storage {
 
     fn put_branch(&self, id: BranchId, ancestry: Vec<ForkPoint>) {
         self.put_record(&BranchRecord {
+            postgres_directory: None,
             id,
             name: id.to_string(),
             parent: None,

@@ -119,6 +119,8 @@ pub struct EncodedHandover(pub serde_json::Value);
 pub struct ReleaseWriter {
     pub compute: ComputeId,
     pub replacement: ComputeId,
+    /// Backends to terminate first, so that their clients learn that their transactions were aborted.
+    pub blocker_pids: Vec<i32>,
 }
 define_call!(ReleaseWriter => EncodedHandover);
 
@@ -127,5 +129,7 @@ define_call!(ReleaseWriter => EncodedHandover);
 pub struct PromoteStandby {
     pub compute: ComputeId,
     pub handover: EncodedHandover,
+    /// Revision of the `ComputeRecord` that names `compute` as the replacement. Any later change prevents the promotion.
+    pub record_revision: i64,
 }
 define_call!(PromoteStandby => ());
