@@ -43,7 +43,7 @@ macro_rules! define_route_setting {
                 $store(value);
             }
         }
-        define_setting($name, $description, sys::PGC_BACKEND, 0, (Some(check_value), Some(assign_value)));
+        define_setting($name, $description, sys::PGC_BACKEND, 0, (Some(check_value), Some(assign_value), None));
     }};
 }
 

@@ -21,5 +21,6 @@ mod errors;
 mod files;
 mod postgres;
 mod restrictions;
+mod session_state;
 mod startup;
 mod tasks;

@@ -30,6 +30,7 @@ pub unsafe fn check_utility_statement(statement: *mut sys::Node) {
     unsafe {
         let command =
             str::from_utf8(borrow_text(sys::GetCommandTagName(sys::CreateCommandTag(statement)))).unwrap_or("");
+        crate::session_state::record_command(command);
         if is_read_only() && WRITING_COMMANDS.contains(&command) {
             let message = format!("cannot execute {command} through a read-only endpoint");
             raise_error(sys::ERROR, READ_ONLY_SQL_TRANSACTION, message);

@@ -15,7 +15,13 @@ use crate::startup::get_server;
 
 pub fn define_task_setting() {
     let description = c"Runs a task for the compute agent.";
-    define_setting(c"branchline.run_task", description, sys::PGC_SUSET, sys::GUC_NO_SHOW_ALL, (Some(run_task), None));
+    define_setting(
+        c"branchline.run_task",
+        description,
+        sys::PGC_SUSET,
+        sys::GUC_NO_SHOW_ALL,
+        (Some(run_task), None, None),
+    );
 }
 
 unsafe extern "C" fn run_task(value: *mut *mut c_char, _: *mut *mut c_void, source: sys::GucSource) -> bool {

@@ -8,7 +8,8 @@ use branchline_runtime::{install_postgres, run_command};
 
 const HEADERS: &str = "postgres.h access/xact.h access/xlog.h access/xlog_internal.h access/xloginsert.h \
     access/xlogrecovery.h catalog/pg_control.h executor/executor.h libpq/libpq-be.h miscadmin.h pgstat.h \
-    storage/buf_internals.h storage/ipc.h storage/procarray.h tcop/pquery.h tcop/utility.h utils/guc_tables.h";
+    storage/buf_internals.h storage/ipc.h storage/procarray.h tcop/pquery.h tcop/utility.h utils/guc_tables.h \
+    catalog/objectaccess.h utils/fmgroids.h";
 
 /// Translates a Rust type such as `*mut *const c_char`. The empty string stands for no return type.
 fn translate_type(rust_type: &str) -> String {

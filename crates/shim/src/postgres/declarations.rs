@@ -5,7 +5,7 @@ declare_postgres_interface! {
     integers {
         BackendType = c_uint; BlockNumber = u32; CommandTag = c_uint; Datum = usize; ForkNumber = c_int;
         GucContext = c_uint; GucSource = c_uint; ProcessUtilityContext = c_uint; RmgrId = u8; TimeLineID = u32;
-        TransactionId = u32; XLogRecPtr = u64; XactEvent = c_uint;
+        GucAction = c_uint; ObjectAccessType = c_uint; Oid = u32; TransactionId = u32; XLogRecPtr = u64; XactEvent = c_uint;
     }
 
     constants {
@@ -18,15 +18,25 @@ declare_postgres_interface! {
         BUF_USAGECOUNT_SHIFT: u32 = 18;
         BUFFERDESC_PAD_TO_SIZE: usize = 64;
         LWLOCK_PADDED_SIZE: usize = 128;
+        F_PG_ADVISORY_LOCK_INT8: Oid = 2880;
+        F_PG_ADVISORY_UNLOCK_ALL: Oid = 2892;
+        F_SETSEED: Oid = 1599;
+        LOG: c_int = 15;
         LOG_SERVER_ONLY: c_int = 16;
         ERROR: c_int = 21;
         FATAL: c_int = 22;
         PANIC: c_int = 23;
         GUC_NO_SHOW_ALL: c_int = 4;
         GUC_DISALLOW_IN_FILE: c_int = 0x100;
+        GUC_ACTION_SET: GucAction = 0;
+        GUC_REPORT: c_int = 0x40;
+        GUC_SUPERUSER_ONLY: c_int = 0x400;
+        OAT_FUNCTION_EXECUTE: ObjectAccessType = 4;
+        PGC_INTERNAL: GucContext = 0;
         PGC_BACKEND: GucContext = 4;
         PGC_SUSET: GucContext = 5;
         PGC_S_ARGV: GucSource = 4;
+        PGC_S_OVERRIDE: GucSource = 10;
         PGC_S_SESSION: GucSource = 13;
         RM_XLOG_ID: RmgrId = 0;
         RM_MIN_CUSTOM_ID: usize = 128;
@@ -46,6 +56,7 @@ declare_postgres_interface! {
         PROC_ARRAY_LOCK_INDEX = 4 => "(LWLockPadded *) ProcArrayLock - MainLWLockArray";
         BUFFER_TAG_OFFSET = 0 => "offsetof(BufferDesc, tag)";
         BUFFER_STATE_OFFSET = 24 => "offsetof(BufferDesc, state.value)";
+        NONDEFAULT_LINK_OFFSET = 88 => "offsetof(struct config_generic, nondef_link)";
         RMGR_DATA_SIZE = 64 => "sizeof(RmgrData)";
     }
 
@@ -73,7 +84,12 @@ declare_postgres_interface! {
             oldestRunningXid: TransactionId = 16, xids: *mut TransactionId = 32
         }
         VariableSetStmt { name: *mut c_char = 8 }
-        config_generic { reset_source: GucSource = 48 }
+        GucStack {}
+        config_generic {
+            name: *const c_char = 0, flags: c_int = 32, source: GucSource = 44, reset_source: GucSource = 48,
+            stack: *mut GucStack = 72
+        }
+        dlist_node { next: *mut dlist_node = 8 }
     }
 
     callbacks {
@@ -88,6 +104,7 @@ declare_postgres_interface! {
         );
         fn XactCallback(event: XactEvent, argument: *mut c_void);
         fn emit_log_hook_type(error: *mut ErrorData);
+        fn object_access_hook_type(access: ObjectAccessType, class: Oid, object: Oid, column: c_int, argument: *mut c_void);
         fn shmem_request_hook_type();
     }
 
@@ -112,6 +129,7 @@ declare_postgres_interface! {
         XactReadOnly: bool;
         debug_query_string: *const c_char;
         emit_log_hook: emit_log_hook_type;
+        object_access_hook: object_access_hook_type;
         shmem_request_hook: shmem_request_hook_type;
         synchronous_commit: c_int;
     }
@@ -146,11 +164,16 @@ declare_postgres_interface! {
         fn errfinish(file: *const c_char, line: c_int, function: *const c_char);
         fn errstart(level: c_int, domain: *const c_char) -> bool;
         fn find_option(name: *const c_char, should_create: bool, is_missing_allowed: bool, level: c_int) -> *mut config_generic;
+        fn get_guc_variables(count: *mut c_int) -> *mut *mut config_generic;
         fn log_newpage(
             relation: *mut RelFileLocator, fork: ForkNumber, block: BlockNumber, page: *mut c_char, is_standard: bool
         ) -> XLogRecPtr;
         fn pgstat_before_server_shutdown(exit_code: c_int, argument: Datum);
         fn pnstrdup(text: *const c_char, length: usize) -> *mut c_char;
+        fn set_config_option(
+            name: *const c_char, value: *const c_char, context: GucContext, source: GucSource, action: GucAction,
+            should_change: bool, level: c_int, is_reload: bool
+        ) -> c_int;
         fn standard_ExecutorStart(query: *mut QueryDesc, flags: c_int);
         fn standard_ProcessUtility(
             statement: *mut PlannedStmt, text: *const c_char, is_tree_read_only: bool, context: ProcessUtilityContext,

@@ -52,7 +52,7 @@ pub fn define_setting(
     description: &'static CStr,
     context: sys::GucContext,
     flags: c_int,
-    hooks: (sys::GucStringCheckHook, sys::GucStringAssignHook),
+    hooks: (sys::GucStringCheckHook, sys::GucStringAssignHook, sys::GucShowHook),
 ) {
     let (name, description, value) = (name.as_ptr(), description.as_ptr(), Box::into_raw(Box::new(ptr::null_mut())));
     let (details, flags) = (ptr::null(), flags | sys::GUC_DISALLOW_IN_FILE);
@@ -68,7 +68,7 @@ pub fn define_setting(
             flags,
             hooks.0,
             hooks.1,
-            None,
+            hooks.2,
         );
     }
 }
