@@ -81,6 +81,9 @@ pub struct RunArguments {
     /// A setting of that stock server.
     #[arg(long, value_name = "SETTING=VALUE", requires = "stock")]
     stock_set: Vec<String>,
+    /// Skip the final comparison of the database with the run's history. Clients still check every answer.
+    #[arg(long)]
+    no_verify: bool,
     /// Save the last run on --uri for `bench verify`.
     #[arg(long, value_name = "FILE")]
     history_file: Option<PathBuf>,
@@ -263,6 +266,9 @@ async fn run_once(arguments: &RunArguments, baseline_uri: Option<&str>) -> Resul
         control: WindowReport::new(&history, control),
         counters: history.counters,
         first_failure: history.failures.first().map(|failure| failure.message.clone()),
-        verified_order_count: verify_orders(write_uri, &history, None).await?.order_ids.len(),
+        verified_order_count: match arguments.no_verify {
+            true => 0,
+            false => verify_orders(write_uri, &history, None).await?.order_ids.len(),
+        },
     })
 }

@@ -1,0 +1,195 @@
+//! What a client of the gateway sees on a real cluster. `crates/gateway/tests` covers the protocol's details.
+
+use branchline_local_cluster::Role;
+use branchline_runtime::{StockServer, install_postgres};
+use branchline_workload::{ClientMode, Traffic, TrafficConfig, load_orders};
+use tokio::process::Command;
+use tokio_postgres::Client;
+
+use crate::harness::{Signal, TestCluster, capture_output, connect_to_uri, signal_process_tree, wait_until};
+use crate::orders::{start_orders, wait_for_commits};
+
+async fn query_text(client: &Client, sql: &str) -> String {
+    client.query_typed_one(sql, &[]).await.unwrap().get(0)
+}
+
+async fn route_endpoint(cluster: &TestCluster, endpoint: &str, branch: &str) {
+    cluster.run_json(&["endpoint", "set", "shop", endpoint, "--branch", branch]).await;
+}
+
+async fn start_with_copy(schema: &str) -> (TestCluster, String) {
+    let cluster = TestCluster::start().await;
+    cluster.create_database("shop", &[]).await;
+    cluster.run_sql("shop", schema).await;
+    cluster.run_json(&["branch", "create", "shop/copy"]).await;
+    let uri = cluster.get_endpoint_uri("shop", "writes").await;
+    (cluster, uri)
+}
+
+#[tokio::test]
+async fn state_that_functions_set_moves_or_ends_the_connection() {
+    let schema = "CREATE EXTENSION pg_trgm; CREATE SEQUENCE numbers; CREATE FUNCTION enter(tenant text) RETURNS void
+                  LANGUAGE plpgsql AS $$ BEGIN PERFORM set_config('app.' || 'tenant', tenant, false); END $$";
+    let (cluster, uri) = start_with_copy(schema).await;
+    let client = connect_to_uri(&uri).await.unwrap();
+    let state = "SELECT concat_ws(' ', current_setting('app.tenant', true), show_limit())";
+    for (branch, change, expected) in [
+        ("copy", "SELECT enter('a')", "a 0.3"),
+        ("main", "SELECT set_limit(0.5)", "a 0.5"),
+        ("copy", "BEGIN; SELECT enter('b'); ROLLBACK; SELECT set_config('app.tenant', 'c', true)", "a 0.5"),
+        ("main", "SELECT set_config('pg_trgm.similarity_threshold', NULL, false), nextval('numbers')", "a 0.3"),
+    ] {
+        client.batch_execute(change).await.unwrap();
+        route_endpoint(&cluster, "writes", branch).await;
+        assert_eq!(query_text(&client, state).await, expected, "{change}");
+    }
+    assert!(client.batch_execute("SELECT currval('numbers')").await.is_err());
+
+    let mut unmovable_clients = Vec::new();
+    for sql in
+        ["SELECT setseed(0)", "SET seed = 0", "LOAD 'auto_explain'", "DO $$ BEGIN CREATE TEMP TABLE t (); END $$"]
+    {
+        let client = connect_to_uri(&uri).await.unwrap();
+        client.batch_execute(sql).await.unwrap();
+        unmovable_clients.push((client, sql));
+    }
+    client.batch_execute("SELECT pg_try_advisory_lock(1, 2)").await.unwrap();
+    unmovable_clients.push((client, "an advisory lock"));
+    route_endpoint(&cluster, "writes", "copy").await;
+    for (client, sql) in unmovable_clients {
+        assert!(client.batch_execute("SELECT").await.is_err(), "the connection moved after {sql}");
+    }
+}
+
+#[tokio::test]
+async fn connection_survives_a_crash_with_the_state_from_before_its_last_query() {
+    let (cluster, uri) = start_with_copy("SELECT").await;
+    let client = connect_to_uri(&uri).await.unwrap();
+    client.batch_execute("SET app.tenant = 'a'; PREPARE answer AS SELECT '42'").await.unwrap();
+    let is_captured = "SELECT count(*) FROM pg_stat_activity
+                       WHERE state = 'idle' AND query LIKE '/* branchline session state */%'";
+    wait_until("the state is captured", async || cluster.run_sql("shop", is_captured).await == "1").await;
+    client.batch_execute("SELECT 1").await.unwrap();
+
+    let pid = cluster.get_compute("shop").await.unwrap().pid;
+    signal_process_tree(pid as i32, Signal::KILL);
+    wait_until("the server has restarted", async || {
+        cluster.get_compute("shop").await.is_some_and(|now| now.pid != pid)
+    })
+    .await;
+    assert_eq!(query_text(&client, "EXECUTE answer").await, "42");
+    assert_eq!(query_text(&client, "SHOW app.tenant").await, "a");
+}
+
+#[tokio::test]
+async fn requests_pipelined_behind_a_long_transaction_run_once_on_the_new_branch() {
+    let (cluster, uri) = start_with_copy("CREATE TABLE items (id int)").await;
+    cluster.run_sql("shop/copy", "CREATE TABLE only_on_copy AS SELECT 'found' AS name").await;
+    let (client, locker) = (connect_to_uri(&uri).await.unwrap(), cluster.connect_to_branch("shop").await);
+    locker.batch_execute("BEGIN; LOCK items").await.unwrap();
+    let change_route = async {
+        let is_waiting = "SELECT count(*) FROM pg_locks WHERE NOT granted";
+        wait_until("the insert waits", async || cluster.run_sql("shop", is_waiting).await == "1").await;
+        route_endpoint(&cluster, "writes", "copy").await;
+        locker.batch_execute("COMMIT").await.unwrap();
+    };
+    let (first, second, name, ()) = tokio::join!(
+        biased;
+        client.batch_execute("BEGIN; INSERT INTO items VALUES (1); SET app.tenant = 'a'; COMMIT"),
+        client.batch_execute("BEGIN; INSERT INTO items VALUES (2); COMMIT"),
+        query_text(&client, "SELECT name || current_setting('app.tenant') FROM only_on_copy"),
+        change_route,
+    );
+    first.and(second).unwrap();
+    assert_eq!(name, "founda");
+    assert_eq!(cluster.run_sql("shop", "TABLE items").await, "1");
+    assert_eq!(cluster.run_sql("shop/copy", "TABLE items").await, "2");
+}
+
+#[tokio::test]
+async fn route_changes_give_busy_clients_no_error() {
+    let cluster = TestCluster::start().await;
+    cluster.create_database("shop", &[]).await;
+    load_orders(&cluster.get_uri("shop").await, 4 << 20, |_| {}).await.unwrap();
+    cluster.run_json(&["branch", "create", "shop/copy"]).await;
+    let uri = cluster.get_endpoint_uri("shop", "writes").await;
+    for mode in [ClientMode::Pipelined, ClientMode::Statement] {
+        let config = TrafficConfig { write_rate: 0, writer_count: 4, reader_count: 2, mode, ..Default::default() };
+        let traffic = Traffic::start(&uri, &uri, &config).await.unwrap();
+        for branch in ["copy", "main"].repeat(3) {
+            route_endpoint(&cluster, "writes", branch).await;
+            wait_for_commits(&traffic, 50).await;
+        }
+        let history = traffic.stop().await;
+        assert!(history.failures.is_empty(), "{:?}", history.failures);
+        let std::ops::Range { start, end } = history.order_ids;
+        let count_orders = format!("SELECT count(*) FROM orders WHERE id >= {start} AND id < {end}");
+        let mut order_count = 0;
+        for branch in ["shop", "shop/copy"] {
+            order_count += cluster.run_sql(branch, &count_orders).await.parse::<u64>().unwrap();
+        }
+        assert_eq!(order_count, history.counters.commit_count);
+    }
+}
+
+#[tokio::test]
+async fn old_and_new_connections_are_served_without_etcd_and_controllers() {
+    let cluster = TestCluster::start().await;
+    let traffic = start_orders(&cluster, "shop", &[]).await;
+    let uris = [cluster.get_uri("shop").await, cluster.get_endpoint_uri("shop", "reads").await];
+    cluster
+        .kill_nodes(&[cluster.list_node_names(Role::Etcd), cluster.list_node_names(Role::Controller)].concat())
+        .await;
+    wait_for_commits(&traffic, 1000).await;
+    for uri in uris {
+        assert_eq!(
+            query_text(&connect_to_uri(&uri).await.unwrap(), "SELECT 'served' FROM stock LIMIT 1").await,
+            "served"
+        );
+    }
+    assert!(traffic.stop().await.failures.is_empty());
+}
+
+async fn run_program(program: &str, arguments: &[&str]) -> String {
+    let output =
+        capture_output(Command::new(install_postgres().unwrap().get_program_path(program)).args(arguments)).await;
+    assert_eq!(output.exit_code, Some(0), "{program}: {}", output.stderr);
+    output.stdout
+}
+
+#[tokio::test]
+async fn parallel_dump_and_restore_copy_a_database() {
+    let cluster = TestCluster::start().await;
+    let traffic = start_orders(&cluster, "shop", &[]).await;
+    cluster.run_sql("shop", "SELECT lo_from_bytea(0, repeat('x', 300000)::bytea)").await;
+    cluster.create_database("copy", &[]).await;
+    let history = traffic.stop().await;
+    let (source, destination) = (cluster.get_endpoint_uri("shop", "reads").await, cluster.get_uri("copy").await);
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().to_str().unwrap();
+    run_program("pg_dump", &["--format=directory", "--jobs=3", "--no-sync", "--file", path, &source]).await;
+    run_program("pg_restore", &["--jobs=3", "--exit-on-error", "--dbname", &destination, path]).await;
+    branchline_workload::verify_orders(&destination, &history, None).await.unwrap();
+    assert_eq!(cluster.run_sql("copy", "SELECT length(lo_get(oid)) FROM pg_largeobject_metadata").await, "300000");
+}
+
+#[tokio::test]
+async fn base_backup_under_load_starts_on_stock_postgres() {
+    let cluster = TestCluster::start().await;
+    let traffic = start_orders(&cluster, "shop", &["--cache-size", "32MB"]).await;
+    let (uri, stock) = (cluster.get_uri("shop").await, StockServer::create(install_postgres().unwrap()).unwrap());
+    let data_directory = stock.get_data_directory();
+    let path = data_directory.to_str().unwrap();
+    run_program("pg_basebackup", &["--checkpoint=fast", "--no-sync", "--pgdata", path, "--dbname", &uri]).await;
+    run_program("pg_verifybackup", &[path]).await;
+    let history = traffic.stop().await;
+
+    stock.start_server(&[]).unwrap();
+    stock.run_sql("CREATE EXTENSION amcheck").unwrap();
+    let mut amcheck = stock.build_client_command("pg_amcheck");
+    branchline_runtime::run_command(amcheck.args(["--heapallindexed", "postgres"])).unwrap();
+    let consistency = "SELECT count(*) >= 300 AND count(*) = (SELECT count(*) FROM shipments WHERE order_id >= $)
+                       AND sum(quantity) = (SELECT sum(shipped_quantity) FROM stock)
+                       FROM order_lines WHERE order_id >= $ AND line_number = 1";
+    assert_eq!(stock.run_sql(&consistency.replace('$', &history.order_ids.start.to_string())).unwrap(), "t");
+}

@@ -1,0 +1,91 @@
+//! Each driver keeps one busy connection, with a setting, a role and prepared statements, through two swaps.
+//!
+//! The drivers of other languages need `--features driver-tests`, after a run of `tests/drivers/prepare`.
+
+use crate::harness::{TestCluster, connect_to_uri, wait_until};
+
+const SWAP_COUNT: usize = 2;
+const SCHEMA: &str = "
+    CREATE ROLE writer;
+    CREATE TABLE control AS SELECT false AS should_stop;
+    CREATE TABLE rows (number int, driver text DEFAULT current_setting('app.driver'), role text DEFAULT current_user,
+                       server timestamptz DEFAULT pg_postmaster_start_time());
+    GRANT ALL ON control, rows TO writer";
+
+/// `run_client` inserts rows numbered from 1 until `control` says to stop, and returns their count.
+async fn check_swaps(driver: &str, run_client: impl AsyncFnOnce(String) -> String) {
+    let cluster = TestCluster::start().await;
+    cluster.create_database("shop", &[]).await;
+    cluster.run_sql("shop", SCHEMA).await;
+    let uri = cluster.get_endpoint_uri("shop", "writes").await;
+    let swap_servers = async {
+        for index in 0..=SWAP_COUNT {
+            if index > 0 {
+                cluster.run_json(&["swap", "shop"]).await;
+            }
+            let has_rows = "SELECT count(*) > 20 FROM rows WHERE server = pg_postmaster_start_time()";
+            wait_until("the client writes on this server", async || cluster.run_sql("shop", has_rows).await == "t")
+                .await;
+        }
+        cluster.run_sql("shop", "UPDATE control SET should_stop = true").await;
+    };
+    let (count, ()) = tokio::join!(run_client(uri), swap_servers);
+    let summary =
+        "SELECT driver, role, count(*), count(DISTINCT number), count(DISTINCT server) FROM rows GROUP BY 1, 2";
+    assert_eq!(cluster.run_sql("shop", summary).await, format!("{driver}|writer|{count}|{count}|{}", SWAP_COUNT + 1));
+}
+
+#[tokio::test]
+async fn tokio_postgres_survives_swaps() {
+    check_swaps("tokio-postgres", async |uri| {
+        let client = connect_to_uri(&uri).await.unwrap();
+        client.batch_execute("SET app.driver = 'tokio-postgres'; SET ROLE writer").await.unwrap();
+        let insert = client.prepare("INSERT INTO rows (number) VALUES ($1)").await.unwrap();
+        let mut count = 0;
+        while !client.query_one("SELECT should_stop FROM control", &[]).await.unwrap().get::<_, bool>(0) {
+            let insert_row = async |number: i32| client.execute(&insert, &[&number]).await.unwrap();
+            tokio::join!(insert_row(count + 1), insert_row(count + 2));
+            count += 2;
+        }
+        count.to_string()
+    })
+    .await;
+}
+
+#[cfg(feature = "driver-tests")]
+mod other_languages {
+    use tokio::process::Command;
+
+    use super::check_swaps;
+    use crate::harness::capture_output;
+
+    const SOURCE_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/drivers");
+    const INSTALL_DIRECTORY: &str = concat!(env!("CARGO_TARGET_TMPDIR"), "/drivers");
+
+    async fn check_program(driver: &str, command: &mut Command) {
+        check_swaps(driver, async |uri| {
+            let output = capture_output(command.current_dir(SOURCE_DIRECTORY).env("DATABASE_URI", uri)).await;
+            assert_eq!(output.exit_code, Some(0), "{}", output.stderr);
+            output.stdout.trim().to_owned()
+        })
+        .await;
+    }
+
+    #[tokio::test]
+    async fn psycopg_survives_swaps() {
+        let python = format!("{INSTALL_DIRECTORY}/python/bin/python");
+        check_program("psycopg", Command::new(python).arg("psycopg_client.py")).await;
+    }
+
+    #[tokio::test]
+    async fn node_postgres_survives_swaps() {
+        let modules = format!("{INSTALL_DIRECTORY}/node_modules");
+        check_program("node-postgres", Command::new("node").arg("node_client.mjs").env("NODE_PATH", modules)).await;
+    }
+
+    #[tokio::test]
+    async fn jdbc_survives_swaps() {
+        let class_path = format!("{INSTALL_DIRECTORY}/java:{INSTALL_DIRECTORY}/java/*");
+        check_program("jdbc", Command::new("java").args(["-cp", &class_path, "JdbcClient"])).await;
+    }
+}
