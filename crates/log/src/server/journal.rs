@@ -173,7 +173,7 @@ impl Journal {
             self.state.lock().used.extract_if(.., |segment| Arc::strong_count(segment) == 1).collect();
         let get_spare_count = || self.state.lock().spares.len();
         for mut segment in free_segments.into_iter().filter_map(Arc::into_inner) {
-            if get_spare_count() < MAX_SPARE_SEGMENTS && segment.reset_contents().is_ok() {
+            if segment.is_preallocated && get_spare_count() < MAX_SPARE_SEGMENTS && segment.reset_contents().is_ok() {
                 self.state.lock().spares.push(segment);
             } else {
                 segment.delete_file()?;

@@ -30,6 +30,9 @@ pub const SEGMENT_HEADER_BYTES: u64 = 12;
 const MAGIC_PREFIX: &[u8; 7] = b"BLJRNL\0";
 const FORMAT_VERSION: u8 = 1;
 const ENTRY_HEADER_BYTES: usize = 8;
+/// A larger write gives the file large page cache folios, and every later fdatasync would walk a whole folio. See
+/// journal/log-commit-path.md.
+const PREALLOCATION_WRITE_BYTES: usize = 4096;
 
 /// A segment is free once no `Location` refers to it.
 #[derive(Debug)]
@@ -37,6 +40,8 @@ pub struct Segment {
     path: PathBuf,
     file: File,
     salt: u32,
+    /// Only a segment that this process preallocated is worth reusing.
+    pub is_preallocated: bool,
     /// After a failed write or fsync, entries that follow would be unreachable or not durable.
     has_failed: AtomicBool,
 }
@@ -84,17 +89,19 @@ impl Segment {
     pub fn create(directory: &Path, is_preallocated: bool) -> Result<Self> {
         let path = directory.join(format!("{:016x}.segment", rand::random::<u64>()));
         let file = File::create_new(&path).add_context(|| format!("creating {}", path.display()))?;
-        let mut segment = Self { path, file, salt: 0, has_failed: AtomicBool::new(false) };
-        let zeros = vec![0; if is_preallocated { SEGMENT_BYTES as usize } else { 0 }];
-        let initialize_file = || {
-            segment.file.write_all_at(&zeros, 0).add_context(|| format!("preallocating {}", segment.path.display()))?;
-            segment.reset_contents()?;
-            sync_directory(directory)
-        };
-        match { initialize_file }() {
+        let mut segment = Self { path, file, salt: 0, is_preallocated, has_failed: AtomicBool::new(false) };
+        match segment.write_zeros().and_then(|()| segment.reset_contents()).and_then(|()| sync_directory(directory)) {
             Ok(()) => Ok(segment),
             Err(error) => segment.delete_file().and(Err(error)),
         }
+    }
+
+    fn write_zeros(&self) -> Result<()> {
+        let length = if self.is_preallocated { SEGMENT_BYTES } else { 0 };
+        (0..length)
+            .step_by(PREALLOCATION_WRITE_BYTES)
+            .try_for_each(|offset| self.file.write_all_at(&[0; PREALLOCATION_WRITE_BYTES], offset))
+            .add_context(|| format!("preallocating {}", self.path.display()))
     }
 
     /// Opens a segment of an earlier process, and passes its entries to `visit` once they are durable.
@@ -113,7 +120,7 @@ impl Segment {
             }
             _ => (0, Bytes::new()),
         };
-        let segment = Arc::new(Self { path, file, salt, has_failed: AtomicBool::new(false) });
+        let segment = Arc::new(Self { path, file, salt, is_preallocated: false, has_failed: AtomicBool::new(false) });
         loop {
             let offset = contents.len() - rest.len();
             let Some((epoch, chunk)) = segment.decode_entry(&mut rest) else { return Ok(segment) };
