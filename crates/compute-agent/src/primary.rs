@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use branchline_compute_shared::WRITE_STATISTICS_SQL;
+use branchline_compute_shared::{LOG_FREE_SPACE_SQL, WRITE_STATISTICS_SQL};
 use branchline_metadata::records::EndpointRecord;
 use branchline_page_protocol::{MAX_SMALL_FILE_BYTES, encode_file_change};
 use branchline_postgres_format::{ControlFile, ResourceManager, WalEncoder, build_primary_start};
@@ -87,8 +87,7 @@ impl Primary {
 
     /// Publishes the state that WAL normally omits, for a replacement to start from.
     pub async fn publish_state(&self, agent: &Agent, branch: BranchId) -> Result<()> {
-        // The shim logs free space maps when a checkpoint writes them.
-        let statements = format!("CHECKPOINT; {WRITE_STATISTICS_SQL}");
+        let statements = format!("{LOG_FREE_SPACE_SQL}; {WRITE_STATISTICS_SQL}");
         let publish_hot_set = async {
             if let Err(error) = hot_set::publish_hot_set(agent, branch, self).await {
                 tracing::warn!(%error, "the replacement will load an older hot set");

@@ -32,6 +32,7 @@ mod routing;
 mod server;
 mod settings;
 mod sync;
+mod virtual_segments;
 mod wal;
 
 #[cfg(test)]
@@ -47,7 +48,9 @@ pub use settings::ENFORCED_SETTINGS;
 pub const SHARED_DIRECTORY_NAME: &str = "shim";
 /// The environment variable that tells the shim which inherited descriptor is the shared memory.
 pub const MEMORY_DESCRIPTOR_VARIABLE: &str = "BRANCHLINE_MEMORY_DESCRIPTOR";
-/// Makes a running server write `pg_stat/pgstat.stat`. It requires a superuser.
+/// Makes a primary log the changed pages of its free-space maps, without the cost of a checkpoint. It requires a superuser.
+pub const LOG_FREE_SPACE_SQL: &str = "SET branchline.run_task = log_free_space";
+/// Makes a primary write and log `pg_stat/pgstat.stat`. It requires a superuser.
 pub const WRITE_STATISTICS_SQL: &str = "SET branchline.run_task = write_statistics";
 /// Records the contents of `shared_buffers` for [`SharedServer::list_hot_pages`]. It requires a superuser.
 pub const LIST_BUFFERS_SQL: &str = "SET branchline.run_task = list_buffers";

@@ -6,7 +6,7 @@
 
 use std::fs::{self, File, Permissions};
 use std::io::{self, Write};
-use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
+use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
 use branchline_page_protocol::{ForkSize, SlruSegment, StartState};
@@ -117,11 +117,8 @@ pub fn load_slru_file(
         return Ok(());
     }
     let load_contents = || -> Result<()> {
-        // `File::open` would call the shim's `open`, which calls this function.
-        let descriptor = rustix::fs::open(&path, OFlags::WRONLY | OFlags::CLOEXEC, Mode::empty());
-        let mut file = File::from(descriptor.map_err(io::Error::from)?);
-        rustix::io::retry_on_intr(|| rustix::fs::flock(&file, FlockOperation::LockExclusive))
-            .map_err(io::Error::from)?;
+        let mut file = open_directly(path.as_ref(), OFlags::empty(), FileClass::Remote)?;
+        lock_file(&file)?;
         let metadata = file.metadata()?;
         if FileClass::from_mode(metadata.permissions().mode()) == FileClass::Remote {
             let page_count = (metadata.len() / PAGE_SIZE as u64) as u32;
@@ -133,12 +130,20 @@ pub fn load_slru_file(
     load_contents().add_context(|| format!("loading {path}"))
 }
 
-fn create_file(path: &Path, class: FileClass) -> Result<File> {
-    let file = File::options().write(true).create_new(true).mode(class.get_mode()).open(path);
-    file.add_context(|| format!("creating {}", path.display()))
+/// `File::open` would call the shim's `open`, which calls the functions in this module.
+fn open_directly(path: &Path, flags: OFlags, class: FileClass) -> io::Result<File> {
+    Ok(rustix::fs::open(path, flags | OFlags::WRONLY | OFlags::CLOEXEC, Mode::from_raw_mode(class.get_mode()))?.into())
 }
 
-fn create_placeholder(path: &Path, page_count: u32) -> Result<()> {
+pub(crate) fn lock_file(file: &File) -> io::Result<()> {
+    Ok(rustix::io::retry_on_intr(|| rustix::fs::flock(file, FlockOperation::LockExclusive))?)
+}
+
+fn create_file(path: &Path, class: FileClass) -> Result<File> {
+    open_directly(path, OFlags::CREATE | OFlags::EXCL, class).add_context(|| format!("creating {}", path.display()))
+}
+
+pub(crate) fn create_placeholder(path: &Path, page_count: u32) -> Result<()> {
     let file = create_file(path, FileClass::Remote)?;
     if page_count > 0 {
         file.set_len(u64::from(page_count) * PAGE_SIZE as u64)
@@ -148,7 +153,7 @@ fn create_placeholder(path: &Path, page_count: u32) -> Result<()> {
 }
 
 impl SharedServer {
-    /// Creates the database directories, and a placeholder for each relation segment and status file. It resets each
+    /// Creates the database directories, and the placeholders of the relations and status files. It resets each
     /// unlogged relation from its init fork, as crash recovery does.
     pub fn create_placeholders(&self, data_directory: &Path, state: &StartState) -> Result<()> {
         let create_directory =
@@ -159,7 +164,7 @@ impl SharedServer {
             let DatabaseDirectory { tablespace, database } = listing.directory;
             for forks in listing.forks.chunk_by(|left, right| left.relation == right.relation) {
                 let relation = RelationId { tablespace, database, number: forks[0].relation };
-                create_relation_files(data_directory, relation, forks, &mut reader)?;
+                create_relation_files(self, data_directory, relation, forks, &mut reader)?;
             }
         }
         Slru::ALL.into_iter().try_for_each(|slru| create_directory(slru.get_directory()))?;
@@ -169,6 +174,7 @@ impl SharedServer {
 }
 
 fn create_relation_files(
+    server: &SharedServer,
     data_directory: &Path,
     relation: RelationId,
     mut forks: &[ForkSize],
@@ -183,8 +189,13 @@ fn create_relation_files(
         forks = std::slice::from_ref(init_fork);
     }
     for &ForkSize { fork, block_count, .. } in forks {
-        for segment in 0..block_count.div_ceil(BLOCKS_PER_SEGMENT_FILE).max(1) {
-            let path = RelationPath { file: RelationFork { relation, fork }, segment };
+        let file = RelationFork { relation, fork };
+        let last_segment = block_count.saturating_sub(1) / BLOCKS_PER_SEGMENT_FILE;
+        if last_segment > 1 {
+            server.create_virtual_segments(file, last_segment - 1)?;
+        }
+        for segment in [0].into_iter().chain((last_segment > 0).then_some(last_segment)) {
+            let path = RelationPath { file, segment };
             let page_count = BLOCKS_PER_SEGMENT_FILE.min(block_count - segment * BLOCKS_PER_SEGMENT_FILE);
             create_placeholder(&data_directory.join(path.to_string()), page_count)?;
         }

@@ -78,17 +78,21 @@ impl SharedRouting {
 }
 
 /// A process's decoded copy.
-#[derive(Default)]
-pub(crate) struct RoutingCache {
-    latest: Mutex<Option<(u64, Arc<Routing>)>>,
-    writer_lock: Mutex<()>,
+pub(crate) enum RoutingCache {
+    /// The agent never reads the shared copy, which users' code can overwrite.
+    Writer(Mutex<Arc<Routing>>),
+    /// The last copy read, with its sequence number.
+    Reader(Mutex<Option<(u64, Arc<Routing>)>>),
 }
 
 impl SharedServer {
     /// Returns the same allocation until the agent changes the routing.
     pub fn get_routing(&self) -> Result<Arc<Routing>> {
         let header = self.get_header();
-        let mut latest = self.routing_cache.latest.lock().expect("no holder panics");
+        let mut latest = match &self.routing_cache {
+            RoutingCache::Writer(routing) => return Ok(routing.lock().expect("no holder panics").clone()),
+            RoutingCache::Reader(latest) => latest.lock().expect("no holder panics"),
+        };
         if let Some((sequence, routing)) = &*latest
             && *sequence == header.routing.sequence.load(SeqCst)
         {
@@ -99,10 +103,13 @@ impl SharedServer {
     }
 
     fn update_routing(&self, change: impl FnOnce(&mut Routing)) -> Result<()> {
-        let _guard = self.routing_cache.writer_lock.lock().expect("no holder panics");
-        let mut routing = Routing::clone(&*self.get_routing()?);
+        let RoutingCache::Writer(current) = &self.routing_cache else { panic!("only the creator changes the routing") };
+        let mut current = current.lock().expect("no holder panics");
+        let mut routing = Routing::clone(&current);
         change(&mut routing);
-        self.get_header().routing.store_routing(&routing)
+        self.get_header().routing.store_routing(&routing)?;
+        *current = Arc::new(routing);
+        Ok(())
     }
 
     /// Reads that are waiting for a shard's previous server move to its new one.

@@ -4,6 +4,7 @@ use std::os::fd::{BorrowedFd, OwnedFd};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Mutex};
 
 use branchline_page_protocol::ShardRoutes;
 use branchline_postgres_format::SegmentSize;
@@ -86,24 +87,25 @@ impl SharedServer {
         header.cache_set_count.store(layout.cache_set_count as u32, Relaxed);
         header.segment_bytes.store(segment_size.get_byte_count() as u32, Relaxed);
         header.pages.min_lsn.advance_to(start_lsn);
-        header.routing.store_routing(&Routing { branch, credential, routes, min_versions: Default::default() })?;
+        let routing = Routing { branch, credential, routes, min_versions: Default::default() };
+        header.routing.store_routing(&routing)?;
         SpillStore::new(directory).create_directory().add_context(|| format!("creating {}", directory.display()))?;
-        Self::open_memory(directory, memory)
+        Self::open_memory(directory, memory, RoutingCache::Writer(Mutex::new(Arc::new(routing))))
     }
 
     /// Attaches to the server whose [`Self::get_memory_descriptor`] this process inherited.
     pub fn open(directory: &Path, memory_descriptor: OwnedFd) -> Result<Self> {
         let memory = SharedMemory::map_descriptor(memory_descriptor).add_context(|| "mapping shared memory")?;
-        Self::open_memory(directory, memory)
+        Self::open_memory(directory, memory, RoutingCache::Reader(Mutex::default()))
     }
 
-    fn open_memory(directory: &Path, memory: SharedMemory) -> Result<Self> {
+    fn open_memory(directory: &Path, memory: SharedMemory, routing_cache: RoutingCache) -> Result<Self> {
         let header = &memory.get_slice::<Header>(0, 1)[0];
         Ok(Self {
             layout: Layout { cache_set_count: header.cache_set_count.load(Relaxed) as usize },
             segment_size: SegmentSize::new(header.segment_bytes.load(Relaxed))?,
             directory: directory.to_owned(),
-            routing_cache: RoutingCache::default(),
+            routing_cache,
             cache_files: CacheFiles::open(directory)
                 .add_context(|| format!("page cache in {}", directory.display()))?,
             spill_store: SpillStore::new(directory),

@@ -4,13 +4,13 @@
 
 #![allow(unsafe_code)]
 
-use std::ffi::{c_char, c_void};
+use std::ffi::{c_char, c_int, c_void};
 
-use branchline_compute_shared::BufferedPage;
-use branchline_types::{Key, KeyKind};
+use branchline_compute_shared::{Backend, BufferedPage};
+use branchline_types::{Fork, Key, KeyKind};
 
 use crate::postgres::sys::{self, BufferTag};
-use crate::postgres::{borrow_text, define_setting, finish_setting_check, read_global};
+use crate::postgres::{CurrentProcess, borrow_text, define_setting, finish_setting_check, read_global};
 use crate::startup::get_server;
 
 pub fn define_task_setting() {
@@ -32,6 +32,10 @@ unsafe extern "C" fn run_task(value: *mut *mut c_char, _: *mut *mut c_void, sour
     finish_setting_check(match unsafe { borrow_text(*value) } {
         b"list_buffers" => get_server().save_buffer_list(&list_buffers()).map_err(|error| error.message),
         b"evict_pages" => get_server().evict_all_pages().map_err(|error| error.message),
+        b"log_free_space" => {
+            log_free_space_maps();
+            Ok(())
+        }
         b"write_statistics" => {
             // SAFETY: it writes the statistics file under the locks of the entries, and leaves them in place.
             unsafe { sys::pgstat_before_server_shutdown(0, 0) };
@@ -41,13 +45,18 @@ unsafe extern "C" fn run_task(value: *mut *mut c_char, _: *mut *mut c_void, sour
     })
 }
 
-/// It takes no locks: a torn tag only adds a useless page to the hot set.
-fn list_buffers() -> Vec<BufferedPage> {
+struct Buffer {
+    number: c_int,
+    key: Key,
+    state: u32,
+}
+
+/// Returns the buffers of logged relations. It takes no locks, so a result can be outdated or torn.
+fn iterate_buffers() -> impl Iterator<Item = Buffer> {
     const REQUIRED_FLAGS: u32 = sys::BM_VALID | sys::BM_PERMANENT;
     // SAFETY: the array has `NBuffers` descriptors, and lives as long as the process.
-    let read_buffer = |index: usize| unsafe {
-        let descriptor = read_global!(BufferDescriptors).byte_add(index * sys::BUFFERDESC_PAD_TO_SIZE);
-        let state = descriptor.byte_add(sys::BUFFER_STATE_OFFSET).cast::<u32>().read_volatile();
+    let read_buffer = |index: c_int| unsafe {
+        let descriptor = read_global!(BufferDescriptors).byte_add(index as usize * sys::BUFFERDESC_PAD_TO_SIZE);
         let tag = descriptor.byte_add(sys::BUFFER_TAG_OFFSET).cast();
         let key = Key {
             kind: KeyKind::RELATION_PAGE,
@@ -57,9 +66,29 @@ fn list_buffers() -> Vec<BufferedPage> {
             fork: BufferTag::forkNum.read_value(tag) as u8,
             block: BufferTag::blockNum.read_value(tag),
         };
-        let usage_count = (state & sys::BUF_USAGECOUNT_MASK) >> sys::BUF_USAGECOUNT_SHIFT;
-        let is_listed = state & REQUIRED_FLAGS == REQUIRED_FLAGS && key.get_relation_fork().is_some();
-        is_listed.then(|| BufferedPage::new(&key, usage_count))
+        Buffer {
+            number: index + 1,
+            key,
+            state: descriptor.byte_add(sys::BUFFER_STATE_OFFSET).cast::<u32>().read_volatile(),
+        }
     };
-    (0..read_global!(NBuffers) as usize).filter_map(read_buffer).collect()
+    let is_valid =
+        |buffer: &Buffer| buffer.state & REQUIRED_FLAGS == REQUIRED_FLAGS && buffer.key.get_relation_fork().is_some();
+    (0..read_global!(NBuffers)).map(read_buffer).filter(is_valid)
+}
+
+fn list_buffers() -> Vec<BufferedPage> {
+    let get_usage_count = |state| (state & sys::BUF_USAGECOUNT_MASK) >> sys::BUF_USAGECOUNT_SHIFT;
+    iterate_buffers().map(|buffer| BufferedPage::new(&buffer.key, get_usage_count(buffer.state))).collect()
+}
+
+/// The shim logs a page of a free-space map whenever PostgreSQL writes it.
+fn log_free_space_maps() {
+    let is_selected =
+        |buffer: &Buffer| buffer.key.fork == Fork::FreeSpaceMap as u8 && buffer.state & sys::BM_DIRTY != 0;
+    for buffer in iterate_buffers().filter(is_selected) {
+        // SAFETY: evicting any unpinned buffer is harmless, and the statement has a resource owner.
+        unsafe { sys::EvictUnpinnedBuffer(buffer.number, &mut false) };
+    }
+    CurrentProcess.flush_wal(CurrentProcess.get_wal_position());
 }

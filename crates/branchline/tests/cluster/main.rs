@@ -16,6 +16,7 @@ mod eviction;
 mod fencing;
 mod harness;
 mod import;
+mod large_relations;
 mod local_cluster;
 mod orders;
 mod postgres_suites;

@@ -1,10 +1,11 @@
-//! PostgreSQL's own regression and isolation suites, which run if `BRANCHLINE_POSTGRES_SOURCE` names a source tree.
+//! PostgreSQL's own regression and isolation suites, which run if `BRANCHLINE_POSTGRES_SOURCE` names the source tree
+//! of the pinned release.
 
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::process::Command;
 
 use branchline_runtime::{create_postgres_temp_directory, install_postgres, run_command, transfer_to_postgres_user};
-use tokio::process::Command;
 
 use crate::cold_branch::check_cold_branch;
 use crate::harness::TestCluster;
@@ -30,11 +31,11 @@ const ISOLATION: Suite = Suite {
 
 /// Copies the suite's inputs, because the server reads some of them and its user may not reach the source tree.
 fn prepare_inputs(source: &Path, suite: Suite, directory: &Path) {
-    let mut copy = std::process::Command::new("cp");
+    let mut copy = Command::new("cp");
     run_command(copy.arg("-R").arg(source.join("src/test").join(suite.directory).join(".")).arg(directory)).unwrap();
     let include_directory = install_postgres().unwrap().get_prefix().join("include");
     fs::write(directory.join("xlocale.h"), "#include <locale.h>\n").unwrap();
-    let mut compiler = std::process::Command::new("cc");
+    let mut compiler = Command::new("cc");
     compiler.current_dir(directory).args(["-O1", "-fPIC", "-shared", "-D_GNU_SOURCE", "-o", "regress.so", "-I."]);
     compiler.arg("-I").arg(include_directory.join("server")).arg("-I").arg(include_directory);
     run_command(compiler.arg(source.join("src/test/regress/regress.c"))).unwrap();
@@ -49,21 +50,21 @@ async fn run_suite(suite: Suite, cache_size: &str) {
     let directory = create_postgres_temp_directory().unwrap();
     prepare_inputs(&source, suite, directory.path());
     let cluster = TestCluster::start().await;
-    cluster.create_database("suite", &["--cache-size", cache_size, "--shards", "3"]).await;
-    cluster.run_sql("suite", "SELECT").await;
+    let stock_default = "--set=allow_in_place_tablespaces=off";
+    cluster.create_database("suite", &["--cache-size", cache_size, "--shards", "3", stock_default]).await;
     let server: tokio_postgres::Config = cluster.get_compute("suite").await.unwrap().direct_uri.parse().unwrap();
 
-    let prefix = install_postgres().unwrap().get_prefix().to_owned();
-    let mut driver = Command::new(prefix.join("lib/pgxs/src/test").join(suite.directory).join(suite.driver));
+    // The driver runs as the server's user, because some tests have both write to one file.
+    let installation = install_postgres().unwrap();
+    let mut driver = installation.build_command(&format!("../lib/pgxs/src/test/{}/{}", suite.directory, suite.driver));
     driver.current_dir(&directory).args(["--schedule", suite.schedule, "--host=127.0.0.1"]);
     driver.args(["--port", &server.get_ports()[0].to_string(), "--user", server.get_user().unwrap()]);
-    driver.arg("--bindir").arg(prefix.join("bin")).arg("--dlpath").arg(directory.path());
-    driver.env("PGPASSWORD", str::from_utf8(server.get_password().unwrap()).unwrap());
-    let output = driver.kill_on_drop(true).output().await.unwrap();
+    driver.arg("--bindir").arg(installation.get_prefix().join("bin")).arg("--dlpath").arg(directory.path());
+    let output = driver.env("PGPASSWORD", str::from_utf8(server.get_password().unwrap()).unwrap()).output().unwrap();
     let report = String::from_utf8_lossy(&output.stdout);
     let differences = fs::read(directory.path().join("regression.diffs")).unwrap_or_default();
     assert!(output.status.success(), "{report}{:.40000}", String::from_utf8_lossy(&differences));
-    eprintln!("{}", report.lines().last().unwrap_or_default());
+    eprintln!("{} passed {} tests", suite.driver, report.lines().filter(|line| line.starts_with("ok ")).count());
     check_cold_branch(&cluster, "suite/main", "suite/cold", suite.database).await;
 }
 

@@ -6,7 +6,7 @@
 
 use std::ffi::{CStr, c_char, c_int, c_long, c_uint, c_void};
 use std::io::{IoSlice, IoSliceMut};
-use std::os::fd::{BorrowedFd, IntoRawFd};
+use std::os::fd::{AsRawFd, BorrowedFd, IntoRawFd};
 use std::{ptr, slice};
 
 use libc::{AT_FDCWD, iovec, off_t, syscall};
@@ -201,9 +201,10 @@ export_functions! {
 
     fn [ftruncate, ftruncate64] (descriptor: c_int, length: off_t) -> c_int {
         match get_descriptor(descriptor) {
-            Some(Descriptor::Relation(relation)) => {
-                convert_result(relation.truncate_file(BorrowedFd::borrow_raw(descriptor), length as u64).map(|()| 0))
-            }
+            Some(Descriptor::Relation(relation)) => match relation.truncate_file(length as u64) {
+                Ok(file) => syscall(libc::SYS_dup3, file.as_raw_fd(), descriptor, libc::O_CLOEXEC).min(0),
+                Err(error) => convert_result(Err(error)),
+            },
             _ => syscall(libc::SYS_ftruncate, descriptor, length),
         }
     }
@@ -232,7 +233,27 @@ export_functions! {
         result
     }
 
-    // Builds for glibc before 2.33 call this for `lstat`.
+    fn [stat, stat64] (path: *const c_char, status: *mut libc::stat) -> c_int {
+        let read_status = |path: *const c_char| syscall(libc::SYS_newfstatat, AT_FDCWD, path, status, 0);
+        match parse_data_path(path).map(paths::locate_file) {
+            Some(Ok(located_path)) => read_status(located_path.as_ptr()),
+            Some(Err(error)) => convert_result(Err(error)),
+            None => read_status(path),
+        }
+    }
+
+    fn [opendir] (path: *const c_char) -> *mut libc::DIR {
+        let preparation = parse_data_path(path).map_or(Ok(()), paths::materialize_directory);
+        let flags = libc::O_RDONLY | libc::O_DIRECTORY | libc::O_NONBLOCK | libc::O_CLOEXEC;
+        let descriptor = continue_call(preparation, || syscall(libc::SYS_openat, AT_FDCWD, path, flags));
+        if descriptor < 0 { 0 } else { libc::fdopendir(descriptor as c_int).expose_provenance() as c_long }
+    }
+
+    // Builds for glibc before 2.33 call these two for `stat` and `lstat`.
+    fn [__xstat, __xstat64] (_version: c_int, path: *const c_char, status: *mut libc::stat) -> c_int {
+        stat(path, status).into()
+    }
+
     fn [__lxstat, __lxstat64] (_version: c_int, path: *const c_char, status: *mut libc::stat) -> c_int {
         lstat(path, status).into()
     }

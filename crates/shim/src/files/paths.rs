@@ -1,11 +1,13 @@
 //! Calls that name a file by its path.
 
-use std::ffi::CStr;
+use std::borrow::Cow;
+use std::ffi::{CStr, CString};
 use std::os::fd::{AsRawFd, OwnedFd};
+use std::os::unix::ffi::OsStringExt;
 
 use branchline_compute_shared::{Backend, FileClass, classify_new_file, load_slru_file};
 use branchline_page_protocol::{encode_file_change, parse_slru_path};
-use branchline_postgres_format::RelationPath;
+use branchline_postgres_format::{DatabaseDirectory, RelationPath};
 use branchline_types::{Error, ResultExt};
 use rustix::fs::{self, Mode, OFlags};
 use rustix::io::Errno;
@@ -16,8 +18,9 @@ use super::{CallResult, use_page_reader};
 use crate::postgres::{CurrentProcess, is_in_recovery, log_noop_record, read_global, sys};
 use crate::startup::get_server;
 
-/// `ALTER SYSTEM` replaces this file without WAL.
+/// PostgreSQL replaces these files without WAL.
 const AUTO_CONFIGURATION_PATH: &str = "postgresql.auto.conf";
+const STATISTICS_PATH: &str = "pg_stat/pgstat.stat";
 
 /// A path inside the data directory.
 #[derive(Clone, Copy)]
@@ -39,9 +42,30 @@ impl<'a> DataPath<'a> {
     }
 }
 
+/// Returns `path`, or the placeholder that stands in for it if it is a virtual segment.
+pub fn locate_file(path: DataPath<'_>) -> CallResult<Cow<'_, CStr>> {
+    let substitute = path.parse_relation().map(|path| get_server().find_virtual_segment(path)).transpose()?.flatten();
+    let convert_path =
+        |path: std::path::PathBuf| CString::new(path.into_os_string().into_vec()).expect("the path has no NUL");
+    Ok(substitute.map_or(path.original.into(), |path| convert_path(path).into()))
+}
+
+/// Prepares for a listing of `path`.
+pub fn materialize_directory(path: DataPath) -> CallResult<()> {
+    // Outside redo, the postmaster and the startup process list directories only to find temporary and unlogged
+    // relations, which have no virtual segments. They do so at every start and promotion.
+    let is_starting = [sys::B_INVALID, sys::B_STARTUP].contains(&read_global!(MyBackendType));
+    match DatabaseDirectory::parse(path.relative.trim_end_matches('/').as_bytes()) {
+        Some(directory) if !is_starting || !read_global!(error_context_stack).is_null() => {
+            Ok(get_server().materialize_directory(directory)?)
+        }
+        _ => Ok(()),
+    }
+}
+
 pub fn open_file(path: DataPath, flags: OFlags, mode: Mode) -> CallResult<OwnedFd> {
     if let Some(relation_path) = path.parse_relation() {
-        return open_relation_file(path.original, relation_path, flags);
+        return open_relation_file(&locate_file(path)?, relation_path, flags);
     }
     if let Some((slru, number)) = parse_slru_path(path.relative) {
         // An error in a critical section, such as a commit's status update, would stop the server.
@@ -97,20 +121,26 @@ fn open_relation_file(original_path: &CStr, path: RelationPath, flags: OFlags) -
 /// Prepares for the truncation or removal of `path`.
 pub fn discard_contents(path: DataPath, new_size: u64) -> CallResult<()> {
     match path.parse_relation() {
-        Some(relation_path) => discard_tail(relation_path, &fs::stat(path.original)?, new_size),
+        Some(relation_path) => {
+            get_server().materialize_fork(relation_path.file)?;
+            discard_tail(relation_path, &fs::stat(path.original)?, new_size)
+        }
         None => Ok(()),
     }
 }
 
 /// Prepares for the replacement of `target`, by versioning the new contents in the WAL if later servers need them.
 pub fn log_replacement(source: DataPath, target: DataPath) -> CallResult<()> {
-    if target.relative == AUTO_CONFIGURATION_PATH {
-        if is_in_recovery() {
-            return Err(Error::refused("a standby cannot change its configuration").into());
-        }
-        let contents = std::fs::read(source.relative).add_context(|| source.relative)?;
-        log_noop_record(&encode_file_change(target.relative, Some(&contents))?);
+    // The checkpointer writes the statistics after the shutdown checkpoint, so the agent logs that version.
+    let is_statistics = target.relative == STATISTICS_PATH && read_global!(MyBackendType) == sys::B_BACKEND;
+    if !is_statistics && target.relative != AUTO_CONFIGURATION_PATH {
+        return Ok(());
     }
+    if is_in_recovery() {
+        return Err(Error::refused(format!("a standby cannot change {}", target.relative)).into());
+    }
+    let contents = std::fs::read(source.relative).add_context(|| source.relative)?;
+    log_noop_record(&encode_file_change(target.relative, Some(&contents))?);
     Ok(())
 }
 

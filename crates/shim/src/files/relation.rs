@@ -2,7 +2,7 @@
 
 use std::io::{IoSlice, IoSliceMut};
 use std::ops::Range;
-use std::os::fd::{AsRawFd, BorrowedFd};
+use std::os::fd::{AsRawFd, BorrowedFd, OwnedFd};
 
 use branchline_compute_shared::{FileClass, resolve_file_class};
 use branchline_postgres_format::{BLOCKS_PER_SEGMENT_FILE, Page, PageHeader, RelationPath};
@@ -168,8 +168,13 @@ impl RelationFile {
         self.write_pages(file, &zero_pages, u64::from(first_new_block) * PAGE_BYTES, false).map(drop)
     }
 
-    pub fn truncate_file(self, file: BorrowedFd, new_size: u64) -> CallResult<()> {
-        discard_tail(self.path, &fs::fstat(file)?, new_size)?;
-        Ok(fs::ftruncate(file, new_size)?)
+    /// Returns the file that must replace PostgreSQL's descriptor.
+    pub fn truncate_file(self, new_size: u64) -> CallResult<OwnedFd> {
+        // The descriptor may be of a virtual segment. Other backends reopen the relation after a truncation.
+        get_server().materialize_fork(self.path.file)?;
+        let own_file = fs::open(self.path.to_string(), OFlags::WRONLY | OFlags::CLOEXEC, Mode::empty())?;
+        discard_tail(self.path, &fs::fstat(&own_file)?, new_size)?;
+        fs::ftruncate(&own_file, new_size)?;
+        Ok(own_file)
     }
 }

@@ -9,9 +9,12 @@ declare_postgres_interface! {
     }
 
     constants {
+        B_INVALID: BackendType = 0;
         B_BACKEND: BackendType = 1;
         B_WAL_SENDER: BackendType = 6;
+        B_STARTUP: BackendType = 13;
         B_WAL_RECEIVER: BackendType = 14;
+        BM_DIRTY: u32 = 1 << 23;
         BM_VALID: u32 = 1 << 24;
         BM_PERMANENT: u32 = 1 << 31;
         BUF_USAGECOUNT_MASK: u32 = 15 << 18;
@@ -66,6 +69,7 @@ declare_postgres_interface! {
         BufferTag { spcOid: u32 = 0, dbOid: u32 = 4, relNumber: u32 = 8, forkNum: ForkNumber = 12, blockNum: u32 = 16 }
         CreateTableSpaceStmt { location: *mut c_char = 24 }
         DestReceiver {}
+        ErrorContextCallback {}
         ErrorData { elevel: c_int = 0, sqlerrcode: c_int = 48, message: *mut c_char = 56, detail: *mut c_char = 64 }
         LWLock {}
         LWLockPadded {}
@@ -130,6 +134,7 @@ declare_postgres_interface! {
         debug_query_string: *const c_char;
         emit_log_hook: emit_log_hook_type;
         object_access_hook: object_access_hook_type;
+        error_context_stack: *mut ErrorContextCallback;
         shmem_request_hook: shmem_request_hook_type;
         synchronous_commit: c_int;
     }
@@ -145,6 +150,7 @@ declare_postgres_interface! {
             default_value: *const c_char, context: GucContext, flags: c_int, check_hook: GucStringCheckHook,
             assign_hook: GucStringAssignHook, show_hook: GucShowHook
         );
+        fn EvictUnpinnedBuffer(buffer: c_int, was_flushed: *mut bool) -> bool;
         fn ForceSyncCommit();
         fn GetCommandTagName(tag: CommandTag) -> *const c_char;
         fn GetConfigOption(name: *const c_char, is_missing_allowed: bool, is_restricted: bool) -> *const c_char;

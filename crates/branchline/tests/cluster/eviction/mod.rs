@@ -61,3 +61,21 @@ async fn transaction_may_write_ten_times_the_cache() {
 async fn stock_extensions_work_with_a_small_cache() {
     compare_with_stock(&[include_str!("extensions.sql")]).await;
 }
+
+#[tokio::test]
+async fn free_space_is_reused_after_a_swap() {
+    let cluster = TestCluster::start().await;
+    cluster.create_database("shop", &["--cache-size", "16MB", "--shards", "2"]).await;
+    let insert_rows = |row_count| {
+        format!("INSERT INTO events SELECT id, repeat('e', 200) FROM generate_series(1, {row_count}) AS id")
+    };
+    let read_size = "SELECT pg_relation_size('events')";
+    let free_half = format!(
+        "CREATE TABLE events (id int, padding text) WITH (autovacuum_enabled = off); {};
+        DELETE FROM events WHERE id % 2 = 0; VACUUM events; {read_size}",
+        insert_rows(50_000)
+    );
+    let size = cluster.run_sql("shop", &free_half).await;
+    cluster.run_json(&["swap", "shop"]).await;
+    assert_eq!(cluster.run_sql("shop", &format!("{}; {read_size}", insert_rows(20_000))).await, size);
+}
