@@ -1,25 +1,29 @@
 //! Handlers of the control calls.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use axum::Router;
 use branchline_metadata::records::{LogRecord, ShardMapRecord};
-use branchline_page_protocol::{ShardRoute, ShardRoutes, fetch_start_state};
+use branchline_page_protocol::{DirectoryListing, ShardRoute, ShardRoutes, fetch_start_state};
 use branchline_page_store::CleanupEffort;
 use branchline_rpc::RpcRouter;
 use branchline_rpc::calls::page_server::{
-    CleanUpDatabase, FlushDatabase, GetIngestStatus, GetLogicalSize, IngestStatus,
+    CleanUpDatabase, EstimateLogicalSize, FlushDatabase, GetIngestStatus, GetLogicalSize, IngestStatus,
 };
 use branchline_types::{BranchId, DatabaseId, Error, PAGE_SIZE, Result};
 use futures::future::try_join_all;
 
 use crate::attachment::Attachments;
 use crate::maintenance::visit_branches;
+use crate::state::document::VersionedDocument;
+use crate::state::relations::Relations;
 
 pub fn build_routes(attachments: Arc<Attachments>) -> Router {
     let cluster_secret = attachments.node.context.cluster_secret.clone();
     RpcRouter::new(attachments)
         .add_handler(|attachments, GetLogicalSize { branch }| get_logical_size(attachments, branch))
+        .add_handler(|attachments, EstimateLogicalSize { branch }| estimate_logical_size(attachments, branch))
         .add_handler(|attachments, GetIngestStatus { branch }| get_ingest_status(attachments, branch))
         .add_handler(|attachments, FlushDatabase { database }| flush_database(attachments, database))
         .add_handler(|attachments, CleanUpDatabase { database }| clean_up_database(attachments, database))
@@ -37,8 +41,18 @@ async fn get_logical_size(attachments: Arc<Attachments>, branch: BranchId) -> Re
     let (credential, lsn) = (node.context.issue_node_credential(), node.log.get_head(branch).await?.lsn);
     let state = tokio::task::spawn_blocking(move || fetch_start_state(&routes, &credential, branch, lsn));
     let state = state.await.map_err(Error::internal)??;
-    let forks = state.directories.iter().flat_map(|listing| &listing.forks);
-    Ok(forks.map(|fork| u64::from(fork.block_count) * PAGE_SIZE as u64).sum())
+    Ok(sum_fork_bytes(&state.directories))
+}
+
+async fn estimate_logical_size(attachments: Arc<Attachments>, branch: BranchId) -> Result<u64> {
+    let shard = attachments.find_shard(branch.get_database(), |_| true).await?;
+    let store = &shard.open_branch(branch).await?.store;
+    Ok(sum_fork_bytes(&VersionedDocument::<Relations>::load(store, store.get_last_lsn()).await?.list_forks()))
+}
+
+fn sum_fork_bytes(directories: &[DirectoryListing]) -> u64 {
+    let forks = directories.iter().flat_map(|listing| &listing.forks);
+    forks.map(|fork| u64::from(fork.block_count) * PAGE_SIZE as u64).sum()
 }
 
 /// Writers poll this, so it makes no request to etcd for an open branch.
@@ -49,6 +63,7 @@ async fn get_ingest_status(attachments: Arc<Attachments>, id: BranchId) -> Resul
             shard: shard.get_record().id,
             ingested_lsn: branch.store.get_last_lsn(),
             durable_lsn: branch.store.get_durable_lsn(),
+            is_waiting_for_flush: branch.is_waiting_for_flush.load(Ordering::Relaxed),
             error: shard.ingest.get_failure(id),
         })
     }))

@@ -16,6 +16,7 @@ mod keys;
 mod maintenance;
 mod metrics;
 mod registry;
+mod repair;
 mod serve;
 mod shard;
 mod state;

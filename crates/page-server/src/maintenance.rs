@@ -66,7 +66,7 @@ impl AttachedShard {
         Ok(branches)
     }
 
-    pub async fn clean_history(&self, effort: CleanupEffort) -> Result<()> {
+    pub async fn clean_history(self: &Arc<Self>, effort: CleanupEffort) -> Result<()> {
         let limits: BTreeMap<_, _> = load_cleanup_limits(&self.node.context.metadata, self.registry.database).await?;
         let limits = &limits;
         visit_branches(self.list_stored_branches().await?, |id| async move {
@@ -75,7 +75,7 @@ impl AttachedShard {
             // Reads and a resumed ingest use the last LSN, which falls back to the durable one after a move.
             let horizon = limit.horizon.min(branch.store.get_durable_lsn());
             let pins: Vec<_> = limit.pins.range(..horizon).copied().collect();
-            branch.store.clean_history(horizon, &pins, effort).await
+            branch.store.clean_history(horizon, &pins, effort).await.inspect_err(|error| self.inspect_error(id, error))
         })
         .await
     }

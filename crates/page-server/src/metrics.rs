@@ -14,11 +14,13 @@ pub struct Metrics {
     pub ingested_wal_bytes: Counter,
     pub stopped_ingests: Gauge,
     pub failed_cleanups: Counter,
+    pub rewound_branches: Counter,
+    pub failed_repairs: Counter,
 }
 
 impl Metrics {
     pub fn register(registry: &mut Registry) -> Self {
-        let registry = registry.sub_registry_with_prefix("branchline_page_server");
+        let registry = registry.sub_registry_with_prefix("page_server");
         fn add_metric<M: prometheus_client::registry::Metric + Clone>(
             registry: &mut Registry,
             name: &str,
@@ -50,6 +52,18 @@ impl Metrics {
                 "stopped_ingests",
                 "Branches of a shard that an error has stopped",
                 Gauge::default(),
+            ),
+            rewound_branches: add_metric(
+                registry,
+                "rewound_branches",
+                "Rebuilds of damaged layers that were started",
+                Counter::default(),
+            ),
+            failed_repairs: add_metric(
+                registry,
+                "failed_repairs",
+                "Verifications or rebuilds of layers that failed",
+                Counter::default(),
             ),
             failed_cleanups: add_metric(registry, "failed_cleanups", "Cleanup rounds that failed", Counter::default()),
         }

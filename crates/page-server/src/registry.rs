@@ -21,7 +21,7 @@ fn select_pointer(shard: &Shard, records: &[Versioned<ManifestRecord>]) -> Optio
 
 impl EtcdRegistry {
     /// Returns the current shard map, or `Fenced` if it has no such generation of this shard.
-    pub async fn confirm_ownership(&self) -> Result<Versioned<ShardMapRecord>> {
+    async fn confirm_ownership(&self) -> Result<Versioned<ShardMapRecord>> {
         let Shard { id, generation, .. } = self.shard;
         let map = self.metadata.get_record::<ShardMapRecord>(&self.database).await?;
         map.filter(|map| map.shards.contains(&self.shard)).ok_or_else(|| {

@@ -1,13 +1,14 @@
 //! One generation of one shard: its open branches, and waiting for their ingest.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use branchline_metadata::records::{BranchRecord, Shard, ShardMapRecord};
 use branchline_page_store::Branch;
 use branchline_types::{BranchId, Error, ForkPoint, Lsn, Result, ShardFilter};
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use tokio_util::sync::CancellationToken;
 
 use crate::ingest::task::IngestTasks;
@@ -22,6 +23,10 @@ pub struct OpenBranch {
     pub id: BranchId,
     pub ancestry: Vec<ForkPoint>,
     pub store: Branch,
+    /// Held by the ingest task for as long as it has state in memory, and by a rewind.
+    pub writer_lock: tokio::sync::Mutex<()>,
+    /// Ingest is waiting because the object store is behind.
+    pub is_waiting_for_flush: AtomicBool,
 }
 
 pub struct AttachedShard {
@@ -31,6 +36,8 @@ pub struct AttachedShard {
     pub ingest: IngestTasks,
     /// Cancelled at detachment. It ends every task that holds this shard.
     pub lifetime: CancellationToken,
+    /// Branches whose layers are being verified, or recently were.
+    pub verified_branches: Mutex<HashSet<BranchId>>,
     store: branchline_page_store::Shard,
     branches: RwLock<HashMap<BranchId, Arc<OpenBranch>>>,
 }
@@ -44,8 +51,8 @@ impl AttachedShard {
         let store =
             node.store.open_shard(shard.id, shard.generation, registry.clone(), Arc::new(ShardMaterializer(filter)));
         node.metrics.attached_shards.inc();
-        let (ingest, lifetime, branches) = Default::default();
-        let shard = Arc::new(Self { node, filter, registry, ingest, lifetime, store, branches });
+        let (ingest, lifetime, verified_branches, branches) = Default::default();
+        let shard = Arc::new(Self { node, filter, registry, ingest, lifetime, verified_branches, store, branches });
         shard.node.log.get_logs().list_records(&database).iter().for_each(|log| shard.ensure_ingest(log));
         tokio::spawn(shard.lifetime.clone().run_until_cancelled_owned(maintenance::run_maintenance(shard.clone())));
         shard
@@ -82,7 +89,9 @@ impl AttachedShard {
             None => self.node.context.metadata.get_required::<BranchRecord>(&id).await?.value.ancestry,
         };
         let store = self.store.open_branch(id, &ancestry).await?;
-        Ok(self.branches.write().entry(id).or_insert_with(|| Arc::new(OpenBranch { id, ancestry, store })).clone())
+        let (writer_lock, is_waiting_for_flush) = Default::default();
+        let branch = Arc::new(OpenBranch { id, ancestry, store, writer_lock, is_waiting_for_flush });
+        Ok(self.branches.write().entry(id).or_insert(branch).clone())
     }
 
     /// Forgets a purged branch.

@@ -67,7 +67,6 @@ impl Ingester {
         end_lsn: Lsn,
         segment_size: SegmentSize,
     ) -> Result<Self> {
-        self.branch.wait_for_capacity().await?;
         if let Err(error) = self.apply_records(records).await {
             // The batch and the documents may hold a part of the failed record, so start again from the stored state.
             let count_records = |lsn| records.partition_point(|record| record.end_lsn <= lsn);

@@ -2,6 +2,7 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use branchline_metadata::records::LogRecord;
@@ -111,6 +112,7 @@ impl AttachedShard {
                 tokio::time::sleep(RETRY_DELAY).await;
                 continue;
             }
+            self.inspect_error(branch, &error);
             let lsn = self.get_open_branch(branch).map_or(Lsn::ZERO, |branch| branch.store.get_last_lsn());
             let error = error.add_context(format!("shard {shard} stopped ingesting branch {branch} at {lsn}"));
             if self.ingest.get_failure(branch).as_ref() != Some(&error) {
@@ -136,6 +138,7 @@ impl AttachedShard {
             return Ok(());
         }
         let branch = self.open_branch(id).await?;
+        let _writer_guard = branch.writer_lock.lock().await;
         let mut subscription = self.node.log.subscribe_records(id, branch.store.get_last_lsn(), self.filter);
         self.wait_for_lsn(&branch, branch.store.get_last_lsn()).await?;
         let mut ingester = Ingester::load(branch.store.clone(), self.filter).await?;
@@ -147,6 +150,10 @@ impl AttachedShard {
                 Err(_) if self.try_finish_task(id, start_lsn) => return Ok(()),
                 Err(_) => continue,
             };
+            branch.is_waiting_for_flush.store(true, Ordering::Relaxed);
+            let capacity = branch.store.wait_for_capacity().await;
+            branch.is_waiting_for_flush.store(false, Ordering::Relaxed);
+            capacity?;
             let records: Vec<_> = batch.iterate_records().collect();
             ingester = ingester.ingest_records(&records, batch.end_lsn, segment_size).await?;
             self.node.metrics.ingested_wal_bytes.inc_by(batch.end_lsn - start_lsn);

@@ -6,7 +6,7 @@
 
 mod page_read;
 mod reply_queue;
-pub mod start_state;
+mod start_state;
 
 use std::net::TcpStream;
 use std::sync::Arc;

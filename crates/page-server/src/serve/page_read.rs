@@ -1,10 +1,11 @@
 //! Batched page reads.
 
+use std::sync::Arc;
 use std::time::Instant;
 
 use branchline_page_protocol::{MAX_BATCH_PAGES, Page, ReadRequest, encode_page_reply};
 use branchline_page_store::{CachedRead, Value};
-use branchline_types::{Error, ErrorKind, Key, Lsn, PAGE_SIZE, Result};
+use branchline_types::{Error, Key, Lsn, PAGE_SIZE, Result};
 use branchline_wire::Scope;
 use futures::future::try_join_all;
 
@@ -95,7 +96,7 @@ impl PageBatch {
 }
 
 async fn read_shard_pages(
-    shard: &AttachedShard,
+    shard: &Arc<AttachedShard>,
     request: &ReadRequest,
     keys: &[Key],
 ) -> Result<(Lsn, Vec<Option<Value>>)> {
@@ -104,15 +105,8 @@ async fn read_shard_pages(
     shard.wait_for_lsn(&branch, lsn).await?;
     // Cleanup can have passed `not_modified_since` during the wait.
     let lsn = select_read_lsn(request, &branch);
-    match branch.store.read_values(keys, lsn).await {
-        Ok(values) => Ok((lsn, values)),
-        Err(error) if error.kind == ErrorKind::Corruption => {
-            // The layers of a superseded owner vanish when the new owner compacts them.
-            shard.registry.confirm_ownership().await?;
-            Err(error)
-        }
-        Err(error) => Err(error),
-    }
+    let values = branch.store.read_values(keys, lsn).await;
+    Ok((lsn, values.inspect_err(|error| shard.inspect_error(branch.id, error))?))
 }
 
 /// Reads from all involved shards concurrently.

@@ -24,9 +24,10 @@ pub async fn read_start_state(attachments: &Attachments, target: ShardTarget) ->
             load_start_state(&branch.store, &shard.filter, target.lsn).await
         })
         .await
+        .inspect_err(|error| shard.inspect_error(target.branch, error))
 }
 
-pub async fn load_start_state(branch: &Branch, filter: &ShardFilter, lsn: Lsn) -> Result<ShardStartState> {
+async fn load_start_state(branch: &Branch, filter: &ShardFilter, lsn: Lsn) -> Result<ShardStartState> {
     let load_cluster = async {
         if !filter.is_first_shard() {
             return Ok(None);

@@ -4,8 +4,9 @@ use branchline_metadata::records::HorizonRecord;
 use branchline_rpc::calls::page_server::{CleanUpDatabase, FlushDatabase};
 use branchline_types::*;
 use futures::TryStreamExt;
+use object_store::{ObjectMeta, ObjectStoreExt};
 
-use crate::harness::{DATABASE, ROOT, Storage};
+use crate::harness::{DATABASE, ROOT, Storage, wait_until};
 use crate::reads::{ImageWriter, read_markers};
 
 const BLOCK_COUNT: u32 = 40;
@@ -34,9 +35,13 @@ impl History {
     }
 }
 
-fn count_layer_bytes(storage: &Storage) -> u64 {
+fn list_layer_objects(storage: &Storage) -> Vec<ObjectMeta> {
     let objects: Vec<_> = storage.runtime.block_on(storage.context.objects.list(None).try_collect()).unwrap();
-    objects.iter().filter(|object| object.location.as_ref().contains("/layers/")).map(|object| object.size).sum()
+    objects.into_iter().filter(|object| object.location.as_ref().contains("/layers/")).collect()
+}
+
+fn count_layer_bytes(storage: &Storage) -> u64 {
+    list_layer_objects(storage).iter().map(|object| object.size).sum()
 }
 
 #[test]
@@ -97,4 +102,41 @@ fn cleanup_keeps_the_horizon_and_fork_points_and_refuses_other_reads() {
     history.0.push((child, positions[3].lsn, 4));
     history.check_versions(&storage);
     assert_eq!(read_markers(&storage, ROOT, positions[10].lsn, BLOCK_COUNT).unwrap_err().kind, ErrorKind::Refused);
+}
+
+#[test]
+fn damaged_layers_are_never_served_and_are_rebuilt_from_the_log() {
+    for is_deleted in [true, false] {
+        let (storage, mut history) = (Storage::start(1), History::default());
+        let mut writer = ImageWriter::start_root(&storage);
+        let imported_objects = list_layer_objects(&storage);
+        history.write_version(&mut writer, ROOT);
+        let position = history.write_version(&mut writer, ROOT);
+        let child = storage.create_branch(ROOT, position);
+        history.0.insert(0, (child, position.lsn, 2));
+        writer.writer.close_log();
+        storage.broadcast_call(&FlushDatabase { database: DATABASE });
+
+        storage.stop_node("pages-0");
+        let mut objects = list_layer_objects(&storage);
+        objects.retain(|object| !imported_objects.contains(object) && object.location.extension() == Some("layer"));
+        assert!(!objects.is_empty());
+        for ObjectMeta { location, size, .. } in objects {
+            let store = &storage.context.objects;
+            let result = match is_deleted {
+                true => storage.runtime.block_on(store.delete(&location)),
+                false => storage.runtime.block_on(store.put(&location, vec![0x55; size as usize].into())).map(drop),
+            };
+            result.unwrap();
+        }
+        storage.start_page_server("pages-0");
+        let read_child = || read_markers(&storage, child, position.lsn, BLOCK_COUNT);
+        assert_eq!(read_child().unwrap_err().kind, ErrorKind::Corruption);
+        wait_until("the shard is rebuilt", || read_child().ok());
+        history.check_versions(&storage);
+
+        storage.broadcast_call(&FlushDatabase { database: DATABASE });
+        storage.start_page_server("pages-0");
+        history.check_versions(&storage);
+    }
 }

@@ -12,6 +12,14 @@ pub struct GetLogicalSize {
 }
 define_call!(GetLogicalSize => u64);
 
+/// Returns a lower bound of `GetLogicalSize` from one local look-up. It is short by at most a few stripes per shard for
+/// each relation, and by the ingest lag.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct EstimateLogicalSize {
+    pub branch: BranchId,
+}
+define_call!(EstimateLogicalSize => u64);
+
 /// Returns once the published manifests hold every commit that was acknowledged before the call.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct FlushDatabase {
@@ -39,6 +47,8 @@ pub struct IngestStatus {
     pub ingested_lsn: Lsn,
     /// The published manifest holds every change up to this LSN.
     pub durable_lsn: Lsn,
+    /// Ingest is paused until earlier changes reach the object store.
+    pub is_waiting_for_flush: bool,
     /// Why ingest has stopped, if it has.
     pub error: Option<Error>,
 }
