@@ -132,7 +132,14 @@ impl Compute {
 
     pub async fn supervise_servers(&self, agent: &Agent, standby_requests: mpsc::Receiver<StandbyRequest>) {
         let (branch, id, node) = (self.branch, self.spec.id, self.spec.node.clone());
-        let initial_status = ComputeStatusRecord { branch, id, node, state: ComputeState::Starting, idle_since: None };
+        let initial_status = ComputeStatusRecord {
+            branch,
+            id,
+            node,
+            state: ComputeState::Starting,
+            idle_since: None,
+            backpressure: None,
+        };
         let status = StatusPublisher::start(agent.context.metadata.clone(), initial_status);
         if let Some(primary) = self.run_standby(agent, standby_requests).await {
             self.run_primary(agent, primary, &status).await;

@@ -17,6 +17,7 @@
 
 mod admin;
 mod agent;
+mod backpressure;
 mod calls;
 mod compute;
 mod directory;

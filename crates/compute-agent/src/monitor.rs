@@ -11,7 +11,7 @@ use crate::agent::Agent;
 use crate::primary::Primary;
 use crate::server::Server;
 use crate::status::StatusPublisher;
-use crate::{hot_set, settings};
+use crate::{backpressure, hot_set, settings};
 
 const PROBE_INTERVAL: Duration = Duration::from_secs(5);
 /// A postmaster only forks, so a loaded host or slow storage does not delay it this long.
@@ -25,6 +25,7 @@ pub async fn monitor_primary(agent: &Agent, branch: BranchId, primary: &Primary,
             report_state(server, status),
             report_idleness(server, status),
             follow_settings(agent, branch, server),
+            backpressure::regulate_writer(agent, branch, &primary.writer, status),
             hot_set::publish_hot_sets(agent, branch, primary),
         );
         std::future::pending().await

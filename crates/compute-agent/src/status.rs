@@ -30,6 +30,11 @@ impl StatusPublisher {
         self.status.send_if_modified(|status| std::mem::replace(&mut status.idle_since, idle_since) != idle_since);
     }
 
+    pub fn set_backpressure(&self, cause: Option<String>) {
+        self.status
+            .send_if_modified(|status| std::mem::replace(&mut status.backpressure, cause) != status.backpressure);
+    }
+
     /// Returns once the record is deleted. The deletion continues if the caller stops waiting.
     pub async fn delete_status(self) {
         drop(self.status);

@@ -16,6 +16,7 @@ use tokio::time::timeout;
 use tokio_util::task::TaskTracker;
 
 use crate::agent::Agent;
+use crate::backpressure::RateLimit;
 use crate::compute::Compute;
 
 /// After this, the epoch is left open for the next writer to recover.
@@ -84,6 +85,7 @@ pub struct WalWriter {
     log_writer: Arc<LogWriter>,
     observer: Arc<Observer>,
     forwarder: TaskTracker,
+    rate_limit: Arc<RateLimit>,
 }
 
 impl WalWriter {
@@ -96,11 +98,15 @@ impl WalWriter {
     fn new(log_writer: LogWriter, observer: Arc<Observer>) -> Self {
         observer.progress.lock().committed_position = log_writer.get_start();
         observer.initial_commit_lsn.send_replace(log_writer.get_start().lsn);
-        Self { log_writer: Arc::new(log_writer), observer, forwarder: TaskTracker::new() }
+        Self { log_writer: Arc::new(log_writer), observer, forwarder: TaskTracker::new(), rate_limit: Arc::default() }
     }
 
     pub fn get_start(&self) -> LogPosition {
         self.log_writer.get_start()
+    }
+
+    pub fn get_rate_limit(&self) -> &RateLimit {
+        &self.rate_limit
     }
 
     pub fn get_committed_position(&self) -> LogPosition {
@@ -123,9 +129,11 @@ impl WalWriter {
             progress.server = Some(server.clone());
         }
         let (server, log_writer, observer) = (server.clone(), self.log_writer.clone(), self.observer.clone());
-        let token = self.forwarder.token();
+        let (token, rate_limit) = (self.forwarder.token(), self.rate_limit.clone());
         std::thread::Builder::new().name("wal-forwarder".into()).spawn(move || {
-            if let Err(error) = server.forward_wal(|lsn, bytes| log_writer.append_wal(lsn, bytes)) {
+            let mut pace_appends = rate_limit.create_pacer();
+            let append_wal = |lsn, bytes: &[u8]| log_writer.append_wal(lsn, bytes).map(|()| pace_appends(bytes.len()));
+            if let Err(error) = server.forward_wal(append_wal) {
                 observer.report_failure(error);
             }
             drop(token);

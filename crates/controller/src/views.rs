@@ -87,7 +87,10 @@ pub async fn list_branches(
     let replacements: HashMap<_, _> =
         computes.iter().filter_map(|compute| Some((compute.branch, compute.replacement.as_ref()?))).collect();
     let find_running = |status: &Versioned<ComputeStatusRecord>| {
-        Some((status.branch, RunningCompute::from_state(specs.get(&status.id)?, &status.state)?))
+        Some((
+            status.branch,
+            (RunningCompute::from_state(specs.get(&status.id)?, &status.state)?, status.backpressure.clone()),
+        ))
     };
     let running_computes: HashMap<_, _> = statuses.iter().filter_map(find_running).collect();
     let listed_names: HashMap<_, _> = branches.iter().map(|branch| (branch.id, branch.name.clone())).collect();
@@ -111,12 +114,13 @@ pub async fn list_branches(
             expires_at: branch.expires_at,
             protected: branch.is_protected,
             endpoints: endpoints.iter().filter(|e| e.branch == branch.id).map(|e| e.name.clone()).collect(),
-            compute: running_computes.get(&branch.id).map(|compute| api::Compute {
+            compute: running_computes.get(&branch.id).map(|(compute, backpressure)| api::Compute {
                 node: compute.node.to_string(),
                 pid: compute.pid,
                 direct_uri: format_uri(database, &compute.address),
                 started_at: compute.started_at,
                 postgres_version: compute.postgres_version.clone(),
+                backpressure: backpressure.clone(),
             }),
             swap_progress: replacements.get(&branch.id).map(|replacement| replacement.progress.clone()),
             swap: None,

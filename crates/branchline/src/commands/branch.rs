@@ -134,7 +134,10 @@ pub fn format_branch(branch: &Branch) -> String {
 }
 
 fn format_server(branch: &Branch) -> String {
-    branch.compute.as_ref().map_or("stopped".to_owned(), |compute| format!("{}, PID {}", compute.node, compute.pid))
+    branch.compute.as_ref().map_or("stopped".to_owned(), |compute| {
+        let backpressure = compute.backpressure.as_ref().map(|cause| format!(", writes slowed by {cause}"));
+        format!("{}, PID {}{}", compute.node, compute.pid, backpressure.unwrap_or_default())
+    })
 }
 
 /// `branches` is oldest first. A branch whose parent was deleted is a root, even if a later branch reuses the name.

@@ -96,6 +96,8 @@ pub struct Compute {
     #[schema(value_type = String, format = DateTime)]
     pub started_at: Timestamp,
     pub postgres_version: String,
+    /// Why the server's writes are being slowed, or null.
+    pub backpressure: Option<String>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]

@@ -56,5 +56,7 @@ pub struct ComputeStatusRecord {
     pub state: ComputeState,
     /// The time since which a running server has had no client connection. It is updated every few seconds.
     pub idle_since: Option<Timestamp>,
+    /// Why the agent limits the WAL rate of a running server, while it does.
+    pub backpressure: Option<String>,
 }
 define_record!(ComputeStatusRecord, "compute-statuses", (BranchId, ComputeId), |status| (status.branch, status.id));

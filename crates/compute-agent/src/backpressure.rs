@@ -1,0 +1,193 @@
+//! Slows a writer whose page servers fall behind, because its cache misses and any new branch would wait for them.
+//!
+//! The limit is a multiple of the slowest shard's measured ingest rate, so the lag converges to `TARGET_LAG_BYTES`
+//! whatever the hardware. It never falls below `MIN_BYTES_PER_SECOND`. Only a branch's own ingest counts, and only
+//! current answers: a shard that does not answer imposes no limit, since its WAL is safe in the log.
+
+use std::collections::{BTreeSet, HashMap, VecDeque};
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::{Duration, Instant};
+
+use branchline_rpc::calls::page_server::{GetIngestStatus, IngestStatus};
+use branchline_types::{BranchId, Lsn, NodeName, ShardId};
+use futures::future::join_all;
+
+use crate::agent::Agent;
+use crate::status::StatusPublisher;
+use crate::writer::WalWriter;
+
+/// One to two seconds of ingest. Limiting starts at half of it.
+const TARGET_LAG_BYTES: u64 = 256 << 20;
+/// At any lag, a writer may use this fraction of the ingest rate. The rest reduces the lag.
+const MIN_INGEST_FRACTION: f64 = 0.5;
+const MIN_BYTES_PER_SECOND: u64 = 4 << 20;
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+const POLL_TIMEOUT: Duration = Duration::from_millis(500);
+/// A shard that has just moved makes no progress at first, so a shorter measurement would impose the floor.
+const RATE_WINDOW: Duration = Duration::from_secs(1);
+/// Unused allowance accumulates for this long, so a writer below the limit never waits.
+const MAX_BURST: Duration = Duration::from_millis(50);
+
+/// Bytes of WAL per second, or zero for no limit.
+#[derive(Default)]
+pub struct RateLimit(AtomicU64);
+
+impl RateLimit {
+    /// Returns a function that the WAL forwarder calls with the size of each append, and that sleeps as required.
+    pub fn create_pacer(&self) -> impl FnMut(usize) {
+        let mut next_append_time = Instant::now();
+        move |byte_count| {
+            let bytes_per_second = self.0.load(Ordering::Relaxed);
+            if bytes_per_second > 0 {
+                let now = Instant::now();
+                let cost = Duration::from_secs_f64(byte_count as f64 / bytes_per_second as f64);
+                next_append_time = next_append_time.max(now - MAX_BURST) + cost;
+                std::thread::sleep(next_append_time.saturating_duration_since(now));
+            }
+        }
+    }
+}
+
+/// Recent ingested LSNs of one shard, oldest first.
+#[derive(Default)]
+struct IngestHistory(VecDeque<(Instant, Lsn)>);
+
+impl IngestHistory {
+    /// Adds a sample, and returns the limit that this shard requires.
+    fn compute_limit(&mut self, time: Instant, ingested_lsn: Lsn, committed_lsn: Lsn) -> Option<u64> {
+        // A restarted shard resumes from its manifest.
+        if self.0.back().is_some_and(|&(_, lsn)| lsn > ingested_lsn) {
+            self.0.clear();
+        }
+        self.0.push_back((time, ingested_lsn));
+        while self.0.get(1).is_some_and(|&(sample_time, _)| time - sample_time >= RATE_WINDOW) {
+            self.0.pop_front();
+        }
+        let (start_time, start_lsn) = self.0[0];
+        let lag_bytes = committed_lsn.0.saturating_sub(ingested_lsn.0);
+        (time - start_time >= RATE_WINDOW && lag_bytes > TARGET_LAG_BYTES / 2).then(|| {
+            let ingest_rate = (ingested_lsn - start_lsn) as f64 / (time - start_time).as_secs_f64();
+            let fraction = (TARGET_LAG_BYTES as f64 / lag_bytes as f64).max(MIN_INGEST_FRACTION);
+            ((ingest_rate * fraction) as u64).max(MIN_BYTES_PER_SECOND)
+        })
+    }
+}
+
+fn describe_cause(node: &NodeName, status: &IngestStatus) -> String {
+    match &status.error {
+        Some(error) => format!("{node}: {error}"),
+        None if status.is_waiting_for_flush => format!("{node}: shard {} waits for the object store", status.shard),
+        None => format!("{node}: shard {} is behind the log", status.shard),
+    }
+}
+
+async fn poll_shards(agent: &Agent, branch: BranchId) -> Vec<(NodeName, IngestStatus)> {
+    let map = agent.routes.shard_maps.get_record(&branch.get_database());
+    let nodes: BTreeSet<_> = map.iter().flat_map(|map| &map.shards).map(|shard| &shard.node).collect();
+    let poll_node = |name: &NodeName| {
+        let node = agent.routes.nodes.get_record(name);
+        async move {
+            let (node, request) = (node?, GetIngestStatus { branch });
+            let statuses = agent.context.rpc.send_call(&node.control_address, &request, POLL_TIMEOUT).await.ok()?;
+            Some(statuses.into_iter().map(move |status| (node.name.clone(), status)))
+        }
+    };
+    join_all(nodes.into_iter().map(poll_node)).await.into_iter().flatten().flatten().collect()
+}
+
+/// Never returns.
+pub async fn regulate_writer(agent: &Agent, branch: BranchId, writer: &WalWriter, status: &StatusPublisher) {
+    status.set_backpressure(None);
+    let mut histories = HashMap::<ShardId, IngestHistory>::new();
+    let (mut min_ingested_lsn, mut is_limited) = (writer.get_start().lsn, false);
+    loop {
+        tokio::time::sleep(POLL_INTERVAL).await;
+        // Polling starts well before limiting, so that rates are known by then. A light writer rarely polls.
+        if !is_limited && writer.get_committed_position().lsn < min_ingested_lsn + TARGET_LAG_BYTES / 8 {
+            histories.clear();
+            continue;
+        }
+        let shards = poll_shards(agent, branch).await;
+        let (time, committed_lsn) = (Instant::now(), writer.get_committed_position().lsn);
+        histories.retain(|id, _| shards.iter().any(|(_, shard)| shard.shard == *id));
+        min_ingested_lsn = shards.iter().map(|(_, shard)| shard.ingested_lsn).min().unwrap_or(min_ingested_lsn);
+        let limits = shards.iter().filter_map(|(node, shard)| {
+            let limit =
+                histories.entry(shard.shard).or_default().compute_limit(time, shard.ingested_lsn, committed_lsn);
+            Some((limit?, describe_cause(node, shard)))
+        });
+        let (bytes_per_second, cause) = limits.min().unzip();
+        writer.get_rate_limit().0.store(bytes_per_second.unwrap_or(0), Ordering::Relaxed);
+        match &cause {
+            Some(cause) if !is_limited => tracing::warn!(bytes_per_second, cause, "limiting the WAL rate"),
+            None if is_limited => tracing::info!("the WAL rate is no longer limited"),
+            _ => {}
+        }
+        is_limited = cause.is_some();
+        agent.metrics.backpressure_seconds.inc_by(if is_limited { POLL_INTERVAL.as_secs_f64() } else { 0.0 });
+        status.set_backpressure(cause);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MEGABYTE: u64 = 1 << 20;
+
+    /// A writer and one shard, in steps of `POLL_INTERVAL`. Rates are in MB/s.
+    struct Simulation {
+        history: IngestHistory,
+        time: Instant,
+        committed_lsn: Lsn,
+        ingested_lsn: Lsn,
+        limit: Option<u64>,
+    }
+
+    impl Simulation {
+        fn new() -> Self {
+            let (history, committed_lsn, ingested_lsn, limit) = Default::default();
+            Self { history, time: Instant::now(), committed_lsn, ingested_lsn, limit }
+        }
+
+        /// Returns the lowest write rate of any step.
+        fn run_for(&mut self, seconds: u64, offered_rate: u64, ingest_rate: u64) -> u64 {
+            let rates = (0..seconds * 10).map(|_| {
+                let write_rate = self.limit.unwrap_or(u64::MAX).min(offered_rate * MEGABYTE);
+                self.time += POLL_INTERVAL;
+                self.committed_lsn += write_rate / 10;
+                self.ingested_lsn = self.committed_lsn.min(self.ingested_lsn + ingest_rate * MEGABYTE / 10);
+                self.limit = self.history.compute_limit(self.time, self.ingested_lsn, self.committed_lsn);
+                write_rate / MEGABYTE
+            });
+            rates.min().unwrap()
+        }
+    }
+
+    #[test]
+    fn overload_settles_at_the_ingest_rate_and_the_target_lag() {
+        for ingest_rate in [20, 100, 300] {
+            let mut simulation = Simulation::new();
+            simulation.run_for(120, 500, ingest_rate);
+            assert!(simulation.run_for(10, 500, ingest_rate).abs_diff(ingest_rate) <= 1);
+            assert!((simulation.committed_lsn - simulation.ingested_lsn).abs_diff(TARGET_LAG_BYTES) < 8 * MEGABYTE);
+        }
+    }
+
+    #[test]
+    fn stalled_shard_imposes_the_floor_until_it_recovers() {
+        let mut simulation = Simulation::new();
+        assert_eq!(simulation.run_for(60, 16, 0), MIN_BYTES_PER_SECOND / MEGABYTE);
+        simulation.run_for(10, 16, 100);
+        assert_eq!(simulation.limit, None);
+    }
+
+    #[test]
+    fn shard_that_restarts_far_behind_does_not_slow_a_moderate_writer() {
+        let mut simulation = Simulation::new();
+        simulation.run_for(100, 16, 100);
+        simulation.ingested_lsn = Lsn::ZERO;
+        assert_eq!(simulation.run_for(60, 16, 100), 16);
+        assert_eq!(simulation.limit, None);
+    }
+}
