@@ -15,7 +15,7 @@ use crate::controller::Controller;
 use crate::placement::{self, Candidates, Priority};
 use crate::records::{CreationRecord, PurgeRecord};
 use crate::request::RequestId;
-use crate::{computes, names, targets};
+use crate::{computes, names, splits, targets};
 
 const DEFAULT_RETENTION_SECONDS: u64 = 30 * 86_400;
 const MAX_RETENTION_SECONDS: u64 = 3650 * 86_400;
@@ -23,7 +23,7 @@ const DEFAULT_CACHE_BYTES: u64 = 4 << 30;
 const MIN_CACHE_BYTES: u64 = 4 << 20;
 const MAX_CACHE_BYTES: u64 = 4 << 40;
 const MAX_DEFAULT_SHARD_COUNT: u32 = 8;
-const MAX_SHARD_COUNT: u32 = 256;
+pub const MAX_SHARD_COUNT: u32 = 256;
 const WAL_SEGMENT_BYTES: u32 = 1 << 20;
 const VALIDATION_TIMEOUT: Duration = Duration::from_secs(30);
 const CREATION_TIMEOUT: Duration = Duration::from_secs(300);
@@ -195,7 +195,11 @@ pub async fn update_database(
                 .call_node(&agent, &ValidateSettings { settings: database.settings.clone() }, VALIDATION_TIMEOUT)
                 .await?;
         }
-        Ok((Transaction::new().require_unchanged(&current).put_record(&database), ()))
+        let mut transaction = Transaction::new().require_unchanged(&current).put_record(&database);
+        if let Some(shard_count) = changes.shard_count {
+            transaction = splits::add_splits(controller, transaction, database.id, shard_count).await?;
+        }
+        Ok((transaction, ()))
     };
     request.commit_once(controller, "update", build_transaction).await
 }

@@ -25,6 +25,7 @@ mod reconcile;
 mod records;
 mod request;
 mod restore;
+mod splits;
 mod swap;
 mod targets;
 mod views;
@@ -54,6 +55,9 @@ pub struct Config {
     /// Servers that one compute agent may run; test branches may use 90% of them
     #[arg(long, default_value_t = Config::default().max_computes_per_agent)]
     pub max_computes_per_agent: usize,
+    /// Logical size above which a shard is split, in MB
+    #[arg(long, default_value_t = Config::default().max_shard_mb)]
+    pub max_shard_mb: u64,
 }
 
 impl Default for Config {
@@ -63,6 +67,7 @@ impl Default for Config {
             failure_timeout_millis: 1500,
             idle_timeout_seconds: 300,
             max_computes_per_agent: 250,
+            max_shard_mb: 512 << 10,
         }
     }
 }

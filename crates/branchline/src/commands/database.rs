@@ -20,7 +20,7 @@ pub enum DatabaseCommand {
         name: String,
     },
     /// Change a database; the cache size and settings apply to servers that start later, as in a swap
-    #[command(group = clap::ArgGroup::new("change").required(true).multiple(true).args(["retention", "cache_size", "settings", "unset"]))]
+    #[command(group = clap::ArgGroup::new("change").required(true).multiple(true).args(["retention", "cache_size", "settings", "unset", "shards"]))]
     Update {
         #[arg(value_parser = parse_name)]
         name: String,
@@ -29,6 +29,9 @@ pub enum DatabaseCommand {
         /// PostgreSQL setting to remove
         #[arg(long, value_name = "SETTING")]
         unset: Vec<String>,
+        /// Split shards, without downtime, until there are this many
+        #[arg(long, value_name = "N")]
+        shards: Option<u32>,
     },
     /// Delete a database with all its branches and history
     Delete {
@@ -96,12 +99,13 @@ impl DatabaseCommand {
             Self::Show { name } => {
                 output.print_result(&client.get_resource(&["databases", &name]).await?, format_database)
             }
-            Self::Update { name, options, unset } => {
+            Self::Update { name, options, unset, shards } => {
                 let removals = unset.into_iter().map(|setting| (setting, None));
                 let changes = options.settings.into_iter().map(|(setting, value)| (setting, Some(value)));
                 let request = UpdateDatabase {
                     retention_seconds: options.retention,
                     cache_bytes: options.cache_size,
+                    shard_count: shards,
                     settings: removals.chain(changes).collect(),
                 };
                 output.print_result(

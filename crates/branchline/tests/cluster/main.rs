@@ -4,6 +4,7 @@
 mod admission;
 mod base_backup;
 mod branch_life_cycle;
+mod branch_points;
 mod cold_branch;
 mod commands;
 mod commit_time;
@@ -23,4 +24,5 @@ mod postgres_suites;
 mod random_sql;
 mod restore;
 mod retention;
+mod shards;
 mod swap;

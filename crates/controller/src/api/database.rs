@@ -28,6 +28,8 @@ pub struct CreateDatabase {
 pub struct UpdateDatabase {
     pub retention_seconds: Option<u64>,
     pub cache_bytes: Option<u64>,
+    /// Splits shards until there are this many. Shards never merge.
+    pub shard_count: Option<u32>,
     /// A null value removes the setting.
     #[serde(default)]
     pub settings: BTreeMap<String, Option<String>>,

@@ -6,6 +6,7 @@ mod expiry;
 mod leader;
 mod probes;
 mod shards;
+mod splits;
 
 use std::collections::HashSet;
 use std::convert::Infallible;
@@ -31,9 +32,11 @@ pub async fn run_reconcilers(controller: Arc<Controller>) -> Infallible {
     let mut shard_reconciler = shards::ShardReconciler::new(controller.clone());
     let mut expiry_reconciler = expiry::ExpiryReconciler::new(controller.clone());
     let mut cleanup_reconciler = cleanup::CleanupReconciler::new(controller.clone());
+    let mut split_reconciler = splits::SplitReconciler::new(controller.clone());
     let heal_cluster = || {
         compute_reconciler.start_steps();
         shard_reconciler.start_steps();
+        split_reconciler.start_steps();
     };
     let reclaim_storage = || {
         expiry_reconciler.start_steps();
