@@ -34,3 +34,8 @@ time_branch_creation() {
   done | sort -n | awk -v name="$1" '{ ms[NR] = $1 / 1000 }
     END { printf "branch create on %s: p50 %.1f ms, p99 %.1f ms\n", name, ms[int(NR / 2)], ms[int(NR * 0.99)] }'
 }
+
+# The argument is the log server's number.
+get_log_server_pid() {
+  "$BRANCHLINE" cluster status --json | tr -d ' \n' | grep -o "{[^{]*\"log-server-$1\"[^}]*}" | sed 's/.*"pid":\([0-9]*\).*/\1/'
+}

@@ -1,18 +1,8 @@
 #!/usr/bin/env bash
-# Measures writes at 12,000 offered TPS while a log server is paused, slow or killed, and the log servers' CPU time.
+# Measures writes at 12,000 offered TPS while a log server is paused, slow or killed.
 # shellcheck source=benchmarks/common.sh
 source "$(dirname "$0")/common.sh"
 duration=${DURATION:-5s}
-
-get_log_server_pid() {
-  "$BRANCHLINE" cluster status --json | tr -d ' \n' | grep -o "{[^{]*\"log-server-$1\"[^}]*}" | sed 's/.*"pid":\([0-9]*\).*/\1/'
-}
-
-# Prints the clock ticks that the processes have used.
-sum_cpu_ticks() {
-  local pid
-  for pid in "$@"; do cat "/proc/$pid/stat"; done | awk '{ ticks += $14 + $15 } END { print ticks }'
-}
 
 # Arguments are a label and a command. Prints the writes without the fault, and from its start.
 measure_fault() {
@@ -23,10 +13,6 @@ measure_fault() {
 start_cluster --object-latency s3
 load_database shop "${SIZE:-500MB}"
 pids=("$(get_log_server_pid 1)" "$(get_log_server_pid 2)" "$(get_log_server_pid 3)")
-first_ticks=$(sum_cpu_ticks "${pids[@]}")
-run_orders shop --warmup 0s --duration 10s | grep writes
-used_ticks=$(($(sum_cpu_ticks "${pids[@]}") - first_ticks))
-echo "CPU of all log servers: $((used_ticks * 1000000 / $(getconf CLK_TCK) / 120000)) us per offered transaction"
 
 # Subscribers prefer one of the servers, so each fault visits all three.
 pause_each="" slow_each="" kill_each=""

@@ -1,4 +1,19 @@
 #!/usr/bin/env bash
-# Measures the log alone: commit latency beside fdatasync, idle cost, bulk rates, and searches by time and XID.
-set -euo pipefail
+# Measures the log alone, and then commit latency and the log servers' CPU time at 12,000 offered TPS.
+# shellcheck source=benchmarks/common.sh
+source "$(dirname "$0")/common.sh"
+
+# Prints the clock ticks that the processes have used.
+sum_cpu_ticks() {
+  local pid
+  for pid in "$@"; do cat "/proc/$pid/stat"; done | awk '{ ticks += $14 + $15 } END { print ticks }'
+}
+
 cargo run --quiet --release --package branchline-log --example log_benchmark
+start_cluster --object-latency s3
+load_database shop "${SIZE:-500MB}"
+pids=("$(get_log_server_pid 1)" "$(get_log_server_pid 2)" "$(get_log_server_pid 3)")
+first_ticks=$(sum_cpu_ticks "${pids[@]}")
+run_orders shop --warmup 0s --duration 10s | grep writes
+used_ticks=$(($(sum_cpu_ticks "${pids[@]}") - first_ticks))
+echo "CPU of all log servers: $((used_ticks * 1000000 / $(getconf CLK_TCK) / 120000)) us per offered transaction"
