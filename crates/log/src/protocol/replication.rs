@@ -14,6 +14,9 @@ use crate::clock::{BootTime, WallClock};
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(500);
 /// A replica is unhealthy once the last message that it acknowledged is this old.
 const RESPONSE_TIMEOUT: Duration = Duration::from_millis(1500);
+/// A replica that is behind the quorum gets chunks at most this often. It then shares one fsync among several of them,
+/// and if it is needed for a quorum after all, the commit is late by at most this time.
+const TRAILING_INTERVAL: Duration = Duration::from_millis(2);
 /// Bounds the bytes that are sent to one replica and not acknowledged.
 const MAX_IN_FLIGHT_BYTES: u64 = 8 << 20;
 
@@ -35,13 +38,15 @@ pub struct Progress {
     sent_lsn: Lsn,
     announced_lsn: Lsn,
     next_heartbeat: BootTime,
+    next_trailing_send: BootTime,
+    is_deferring: bool,
     healthy_until: BootTime,
     lease_expiry: BootTime,
     /// It lags the server's clock by the delay of the last acknowledgement.
     clock: Option<WallClock>,
 }
 
-/// What [`Progress::emit_messages`] may send.
+/// What [`Replication::emit_messages`] may send.
 pub struct Outbox<'a> {
     pub chunks: &'a VecDeque<Chunk>,
     /// Chunks from this LSN are held back.
@@ -79,14 +84,22 @@ impl Progress {
         Append { address: self.address, chunk, commit_lsn, lease }
     }
 
-    pub fn emit_messages(&mut self, outbox: &Outbox, now: BootTime, send: &mut impl FnMut(&NodeName, Append)) {
+    fn emit_messages(
+        &mut self,
+        outbox: &Outbox,
+        is_trailing: bool,
+        now: BootTime,
+        send: &mut impl FnMut(&NodeName, Append),
+    ) {
         let (commit_lsn, renewal) = (outbox.commit_lsn, LeaseRequest::Renew(now));
         let first_index = outbox.chunks.partition_point(|chunk| chunk.get_end_lsn() <= self.sent_lsn);
-        for chunk in outbox.chunks.range(first_index..) {
+        let may_send = !is_trailing || now >= self.next_trailing_send;
+        self.is_deferring = !may_send && first_index < outbox.chunks.len();
+        for chunk in outbox.chunks.range(first_index..).take_while(|_| may_send) {
             if chunk.start_lsn >= outbox.sendable_lsn || self.sent_lsn - self.acknowledged_lsn >= MAX_IN_FLIGHT_BYTES {
                 break;
             }
-            self.sent_lsn = chunk.get_end_lsn();
+            (self.sent_lsn, self.next_trailing_send) = (chunk.get_end_lsn(), now + TRAILING_INTERVAL);
             let message = self.build_message(Some(chunk.clone()), commit_lsn, renewal);
             send(&self.node, message);
         }
@@ -119,6 +132,8 @@ impl Replication {
             sent_lsn: epoch.start.get_lsn(),
             announced_lsn: Lsn::ZERO,
             next_heartbeat: BootTime::ZERO,
+            next_trailing_send: BootTime::ZERO,
+            is_deferring: false,
             healthy_until: now + RESPONSE_TIMEOUT,
             lease_expiry: BootTime::ZERO,
             clock: None,
@@ -147,8 +162,17 @@ impl Replication {
         self.get_quorum_value(|replica| replica.clock)
     }
 
-    pub fn get_next_heartbeat(&self) -> Option<BootTime> {
+    pub fn emit_messages(&mut self, outbox: &Outbox, now: BootTime, send: &mut impl FnMut(&NodeName, Append)) {
+        let durable_lsn = self.get_durable_lsn();
+        for replica in self.replicas.iter_mut().filter(|replica| replica.state == ReplicaState::Connected) {
+            replica.emit_messages(outbox, replica.acknowledged_lsn < durable_lsn, now, send);
+        }
+    }
+
+    pub fn get_next_deadline(&self) -> Option<BootTime> {
         let connected = self.replicas.iter().filter(|replica| replica.state == ReplicaState::Connected);
-        connected.map(|replica| replica.next_heartbeat).min()
+        connected
+            .map(|replica| if replica.is_deferring { replica.next_trailing_send } else { replica.next_heartbeat })
+            .min()
     }
 }

@@ -242,15 +242,14 @@ impl WriterState {
             commit_lsn: self.promises.commit.get_lsn(),
             is_announcement_due: self.announcement_deadline.take_if(|deadline| now >= *deadline).is_some(),
         };
-        let replicas = self.current.iter_mut().chain(&mut self.proposed).flat_map(|epoch| &mut epoch.replicas);
-        for replica in replicas.filter(|replica| replica.state == ReplicaState::Connected) {
-            replica.emit_messages(&outbox, now, &mut send);
+        for epoch in self.current.iter_mut().chain(&mut self.proposed) {
+            epoch.emit_messages(&outbox, now, &mut send);
         }
     }
 
     pub fn get_next_deadline(&self) -> Option<BootTime> {
-        let heartbeats = self.iterate_epochs().filter_map(Replication::get_next_heartbeat);
-        heartbeats.chain(self.announcement_deadline).min().filter(|_| self.failure.is_none())
+        let deadlines = self.iterate_epochs().filter_map(Replication::get_next_deadline);
+        deadlines.chain(self.announcement_deadline).min().filter(|_| self.failure.is_none())
     }
 
     /// Emits the final announcement. The writer must have stopped, and PostgreSQL must know that its lease is revoked.
