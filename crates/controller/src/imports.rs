@@ -19,6 +19,7 @@ use crate::{computes, names};
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(60);
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(60);
+const FAILED_START_TIMEOUT: Duration = Duration::from_secs(5);
 /// Only a cutover or a cancellation ends an import, so its creation never expires in practice.
 const MAX_IMPORT_DURATION: Duration = Duration::from_secs(100 * 365 * 86_400);
 
@@ -32,7 +33,7 @@ pub async fn find_import(controller: &Controller, name: &String) -> Result<Versi
 
 pub fn describe_import(controller: &Controller, import: &ImportRecord) -> Import {
     let state = match &import.state {
-        ImportState::Finished => ImportStage::CuttingOver,
+        ImportState::Finished { .. } => ImportStage::CuttingOver,
         ImportState::Failed { message } => ImportStage::Failed { message: message.clone() },
         _ if !controller.nodes.get_record(&import.node).is_some_and(|node| node.is_reachable) => ImportStage::Failed {
             message: format!("{} is unreachable; start it again, or repeat the import", import.node),
@@ -85,7 +86,7 @@ pub async fn start_import(controller: &Controller, request: &RequestId, options:
             source_uri: options.source_uri.clone(),
             state: ImportState::Pending,
             unlogged_relation_count: 0,
-            cutover_lsn: None,
+            cutover: None,
         };
         let creation = CreationRecord {
             database: pending.database.id,
@@ -112,11 +113,14 @@ pub async fn cancel_import(controller: &Controller, request: &RequestId, name: &
 pub async fn cut_over(controller: &Controller, request: &RequestId, name: &String, options: &CutOver) -> Result<()> {
     let build_transaction = || async {
         databases::check_name_is_free(controller, name).await?;
-        let import = stop_following(controller, name, options.force).await?;
+        add_settings(controller, name, options).await?;
+        let import = stop_following(controller, request, name, options.force).await?;
         let branch = import.branch;
         let database = controller.metadata.get_required::<DatabaseRecord>(&branch.get_database()).await?.value;
         computes::assign_compute(controller, branch, Priority::Production).await?;
-        let node = computes::wait_for_compute(controller, branch).await?.node;
+        // The source's writers are stopped, so a failed start is reported after a few attempts.
+        let wait_for_server = || computes::wait_for_state(controller, branch, FAILED_START_TIMEOUT, |_| true);
+        let node = retry_until_timeout(CATCH_UP_TIMEOUT, wait_for_server).await?.node;
         let password =
             SetRolePassword { branch, role: database.superuser.clone(), password: database.superuser_password.clone() };
         controller.call_node(&node, &password, CALL_TIMEOUT).await?;
@@ -133,9 +137,45 @@ pub async fn cut_over(controller: &Controller, request: &RequestId, name: &Strin
     request.commit_once(controller, "cutover", build_transaction).await
 }
 
-/// Returns once the branch's log is closed, with every commit that the source had acknowledged.
-async fn stop_following(controller: &Controller, name: &String, is_forced: bool) -> Result<Versioned<ImportRecord>> {
+async fn add_settings(controller: &Controller, name: &String, options: &CutOver) -> Result<()> {
     let import = find_import(controller, name).await?;
+    if !options.settings.is_empty() {
+        controller
+            .call_node(&import.node, &ValidateSettings { settings: options.settings.clone() }, CALL_TIMEOUT)
+            .await?;
+        let extend_settings = |database: &mut DatabaseRecord| {
+            database.settings.extend(options.settings.clone());
+            Ok(())
+        };
+        controller.metadata.update_record(&import.branch.get_database(), extend_settings).await?;
+    }
+    Ok(())
+}
+
+/// Refuses to finish another request's cutover unnoticed: after that one failed, the source may have taken writes.
+fn check_cutover_is_current(import: &ImportRecord, request: &RequestId, is_forced: bool) -> Result<()> {
+    let ImportState::Finished { end_lsn } = import.state else { return Ok(()) };
+    if is_forced
+        || import.cutover.as_ref().is_some_and(|cutover| cutover.request_id == request.0 && cutover.lsn <= end_lsn)
+    {
+        return Ok(());
+    }
+    Err(Error::refused(format!(
+        "an earlier cutover stopped following the source at {end_lsn}; pass --force to finish it without any later \
+         commit, or run `branchline database cancel-import {}`",
+        import.name
+    )))
+}
+
+/// Returns once the branch's log is closed, with every commit that the source had acknowledged.
+async fn stop_following(
+    controller: &Controller,
+    request: &RequestId,
+    name: &String,
+    is_forced: bool,
+) -> Result<Versioned<ImportRecord>> {
+    let import = find_import(controller, name).await?;
+    check_cutover_is_current(&import, request, is_forced)?;
     match describe_import(controller, &import).state {
         ImportStage::CuttingOver => return Ok(import),
         ImportStage::Following { .. } => {}
@@ -155,7 +195,7 @@ async fn stop_following(controller: &Controller, name: &String, is_forced: bool)
         false => Err(Error::not_found(format!("the import of {name} was canceled"))),
     };
     let set_cutover_lsn = |current: &mut ImportRecord| {
-        current.cutover_lsn = Some(lsn);
+        current.cutover = Some(Cutover { lsn, request_id: request.0.clone() });
         check_identity(current)
     };
     controller.metadata.update_record(name, set_cutover_lsn).await?;
@@ -163,7 +203,7 @@ async fn stop_following(controller: &Controller, name: &String, is_forced: bool)
         let current = find_import(controller, name).await?;
         check_identity(&current)?;
         match &current.state {
-            ImportState::Finished => Ok(current),
+            ImportState::Finished { .. } => check_cutover_is_current(&current, request, is_forced).map(|()| current),
             ImportState::Failed { message } => Err(Error::internal(format!("the import of {name} failed: {message}"))),
             _ => Err(Error::unavailable(format!("the import of {name} has not reached {lsn} yet; repeat the cutover"))),
         }

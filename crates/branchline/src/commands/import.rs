@@ -10,7 +10,7 @@ use super::Session;
 use super::database::CreateArguments;
 use crate::api_client::ApiClient;
 use crate::output::{Output, format_table, show_spinner, start_progress_bar};
-use crate::values::{format_size, parse_name};
+use crate::values::{format_size, parse_name, parse_setting};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -31,9 +31,12 @@ pub enum ImportCommand {
     Cutover {
         #[arg(value_parser = parse_name)]
         name: String,
-        /// If the source is unreachable, proceed with the WAL received so far
+        /// Proceed with the WAL received so far if the source is unreachable or an earlier cutover failed
         #[arg(long)]
         force: bool,
+        /// PostgreSQL setting to add; repeat the flag for several
+        #[arg(long = "set", value_name = "SETTING=VALUE", value_parser = parse_setting)]
+        settings: Vec<(String, String)>,
     },
     /// List the imports that have not been cut over
     ListImports,
@@ -61,13 +64,15 @@ impl ImportCommand {
                     );
                 }
                 if cutover {
-                    return cut_over(&client, output, name, false).await;
+                    return cut_over(&client, output, name, CutOver::default()).await;
                 }
                 output.print_result(&import, |_| {
                     format!("Copied {name}, which now follows its source. Stop the source's writers, then run `branchline database cutover {name}`.")
                 })
             }
-            Self::Cutover { name, force } => cut_over(&client, output, &name, force).await,
+            Self::Cutover { name, force, settings } => {
+                cut_over(&client, output, &name, CutOver { force, settings: settings.into_iter().collect() }).await
+            }
             Self::ListImports => {
                 let imports: Vec<Import> = client.get_resource(&["imports"]).await?;
                 let format_row =
@@ -118,8 +123,8 @@ async fn wait_for_copy(client: &ApiClient, mut import: Import) -> Result<Import>
     }
 }
 
-async fn cut_over(client: &ApiClient, output: Output, name: &str, force: bool) -> Result<()> {
-    let (path, request) = (["imports", name, "cutover"], CutOver { force });
+async fn cut_over(client: &ApiClient, output: Output, name: &str, request: CutOver) -> Result<()> {
+    let path = ["imports", name, "cutover"];
     let database: Database =
         show_spinner(format!("Cutting over {name}"), client.send_body(Method::POST, &path, &request)).await?;
     output.print_result(&database, |_| {
@@ -138,7 +143,7 @@ fn format_stage(stage: &ImportStage) -> String {
         }
         ImportStage::CatchingUp { lag_bytes, .. } => format!("catching up, {} behind", format_size(*lag_bytes)),
         ImportStage::Following { lag_bytes, .. } => format!("following, {} behind", format_size(*lag_bytes)),
-        ImportStage::CuttingOver => "cutover incomplete; repeat it".to_owned(),
+        ImportStage::CuttingOver => "stopped by an incomplete cutover".to_owned(),
         ImportStage::Failed { message } => format!("failed: {message}"),
     }
 }

@@ -1,6 +1,7 @@
 //! `branchline swap`.
 
 use std::cell::RefCell;
+use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
@@ -13,7 +14,7 @@ use reqwest::Method;
 use super::Session;
 use super::branch::format_branch;
 use crate::api_client::ApiClient;
-use crate::output::{start_progress_bar, start_spinner};
+use crate::output::{format_list, start_progress_bar, start_spinner};
 use crate::values::{BranchName, parse_duration, parse_name, parse_time};
 
 const MAX_CONCURRENT_LISTINGS: usize = 16;
@@ -21,9 +22,9 @@ const PROGRESS_POLL_INTERVAL: Duration = Duration::from_millis(500);
 
 #[derive(clap::Args)]
 pub struct SwapArguments {
-    #[arg(required_unless_present = "all", conflicts_with_all = ["all", "concurrency", "started_before"])]
+    #[arg(required_unless_present = "all", conflicts_with_all = ["all", "concurrency", "max_pause", "started_before"])]
     branch: Option<BranchName>,
-    /// Swap every running server, and stop at the first failure
+    /// Swap every running server, and stop at the first failure or, without --force, ended connection
     #[arg(long)]
     all: bool,
     /// Compute agent of the new server [default: chosen by the controller]
@@ -41,6 +42,9 @@ pub struct SwapArguments {
     /// With --all: how many swaps run at once
     #[arg(long, value_name = "N", default_value_t = 4, value_parser = clap::value_parser!(u16).range(1..))]
     concurrency: u16,
+    /// With --all: stop after a swap that holds transactions for longer than this
+    #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
+    max_pause: Option<Duration>,
     /// With --all: skip servers that started at or after this time, to resume an earlier run
     #[arg(long, value_name = "TIME", value_parser = parse_time)]
     started_before: Option<Timestamp>,
@@ -82,9 +86,12 @@ impl SwapArguments {
         let swap_unless_failed = async |name: &BranchName| {
             if first_error.borrow().is_none() {
                 progress.set_message(name.to_string());
-                match swap_server(client, name, request).await {
-                    Ok(branch) => swapped_branches.borrow_mut().push(branch),
-                    Err(error) => _ = first_error.borrow_mut().get_or_insert(error.add_context(name)),
+                let result = swap_server(client, name, request).await.and_then(|branch| {
+                    swapped_branches.borrow_mut().push(branch.clone());
+                    branch.swap.map_or(Ok(()), |summary| self.check_regression(&summary))
+                });
+                if let Err(error) = result {
+                    first_error.borrow_mut().get_or_insert(error.add_context(name));
                 }
                 progress.inc(1);
             }
@@ -104,10 +111,30 @@ impl SwapArguments {
                 swapped_branches.len(),
                 names.len()
             ))),
-            None => session.output.print_result(&swapped_branches, |branches| {
-                format!("Swapped {} servers in {:.1} s.", branches.len(), start_time.elapsed().as_secs_f64())
-            }),
+            None => {
+                let seconds = start_time.elapsed().as_secs_f64();
+                let releases = format_releases(&list_branches(client).await?);
+                session.output.print_result(&swapped_branches, |branches| {
+                    format!("Swapped {} servers in {seconds:.1} s. Running servers: {releases}.", branches.len())
+                })
+            }
         }
+    }
+
+    fn check_regression(&self, summary: &SwapSummary) -> Result<()> {
+        let pause = Duration::from_micros(summary.pause_micros);
+        if self.max_pause.is_some_and(|max_pause| pause > max_pause) {
+            return Err(Error::internal(format!(
+                "the swap held transactions for {pause:?}, which exceeds --max-pause"
+            )));
+        }
+        if !self.force && !summary.ended_connections.is_empty() {
+            return Err(Error::internal(format!(
+                "the swap ended connections: {}",
+                summary.ended_connections.join("; ")
+            )));
+        }
+        Ok(())
     }
 }
 
@@ -131,15 +158,27 @@ async fn swap_server(client: &ApiClient, name: &BranchName, request: &SwapComput
     client.send_body(Method::POST, &name.build_path(&["swap"]), request).await
 }
 
-async fn list_running_branches(client: &ApiClient, started_before: Timestamp) -> Result<Vec<BranchName>> {
+async fn list_branches(client: &ApiClient) -> Result<Vec<Branch>> {
     let databases: Vec<DatabaseSummary> = client.get_resource(&["databases"]).await?;
-    let branches: Vec<Branch> = stream::iter(&databases)
+    stream::iter(&databases)
         .map(async |database| client.get_resource::<Vec<Branch>>(&["databases", &database.name, "branches"]).await)
         .buffered(MAX_CONCURRENT_LISTINGS)
         .try_concat()
-        .await?;
+        .await
+}
+
+async fn list_running_branches(client: &ApiClient, started_before: Timestamp) -> Result<Vec<BranchName>> {
     let is_pending =
         |branch: &Branch| branch.compute.as_ref().is_some_and(|compute| compute.started_at < started_before);
     let get_name = |branch: Branch| BranchName { database: branch.database, branch: branch.name };
-    Ok(branches.into_iter().filter(is_pending).map(get_name).collect())
+    Ok(list_branches(client).await?.into_iter().filter(is_pending).map(get_name).collect())
+}
+
+/// A server that starts during the run is not swapped, so it shows here if it has the old release.
+fn format_releases(branches: &[Branch]) -> String {
+    let mut counts = BTreeMap::<&str, usize>::new();
+    for compute in branches.iter().filter_map(|branch| branch.compute.as_ref()) {
+        *counts.entry(&compute.postgres_version).or_default() += 1;
+    }
+    format_list(counts.iter().map(|(version, count)| format!("{count} of version {version}")))
 }

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use axum::http::{HeaderMap, StatusCode};
+use branchline_types::Timestamp;
 use parking_lot::Mutex;
 use serde_json::Value;
 use tokio::process::Command;
@@ -53,8 +54,13 @@ async fn commands_keep_their_json_fields_and_exit_codes() {
         cluster.expect_failure(exit_code, arguments).await;
     }
 
-    let swapped = cluster.run_json(&["swap", "--all"]).await;
-    assert_eq!(swapped.as_array().unwrap().len(), 2);
+    let started_before = format!("--started-before={}", Timestamp::now());
+    let message = cluster.expect_failure(1, &["swap", "--all", "--max-pause=0s", &started_before]).await;
+    assert!(message.contains("1 of 2"), "{message}");
+    for expected_count in [1, 0] {
+        let swapped = cluster.run_json(&["swap", "--all", &started_before]).await;
+        assert_eq!(swapped.as_array().unwrap().len(), expected_count);
+    }
 
     let api = ["controller-1", "controller-2"].map(|name| cluster.get_node(name).url).join(",");
     let token_file = cluster.get_directory().join("api-token").display().to_string();

@@ -22,7 +22,7 @@ use branchline_metadata::{TableCache, Transaction, Versioned};
 use branchline_postgres_format::SegmentSize;
 use branchline_rpc::RpcRouter;
 use branchline_rpc::calls::import::{FindCutoverLsn, InspectSource, SetRolePassword};
-use branchline_types::{BranchId, Error, Result, Secret};
+use branchline_types::{BranchId, Error, Lsn, Result, Secret};
 use tokio_util::task::AbortOnDropHandle;
 use tracing::Instrument;
 
@@ -78,17 +78,19 @@ impl Import {
             ImportState::Pending => self.copy_and_follow().await,
             ImportState::Copying { .. } => Err(Error::internal("the compute agent restarted during the copy")),
             ImportState::Following(state) => self.follow_until_cutover(None, state).await,
-            ImportState::Finished | ImportState::Failed { .. } => return,
+            ImportState::Finished { .. } | ImportState::Failed { .. } => return,
         };
-        let state =
-            result.map_or_else(|error| ImportState::Failed { message: error.message }, |()| ImportState::Finished);
+        let state = result.map_or_else(
+            |error| ImportState::Failed { message: error.message },
+            |end_lsn| ImportState::Finished { end_lsn },
+        );
         tracing::info!(?state, "the import ended");
         while self.update_state(state.clone()).await.is_err() {
             tokio::time::sleep(RETRY_INTERVAL).await;
         }
     }
 
-    async fn copy_and_follow(&self) -> Result<()> {
+    async fn copy_and_follow(&self) -> Result<Lsn> {
         self.update_state(ImportState::Copying { copied_bytes: 0, total_bytes: 0 }).await?;
         let mut connection = SourceConnection::connect(&self.source_uri).await?;
         let slot = follow::reserve_wal(&mut connection).await?;
@@ -114,7 +116,7 @@ impl Import {
         &self,
         mut stream: Option<(SourceConnection, String)>,
         mut state: FollowState,
-    ) -> Result<()> {
+    ) -> Result<Lsn> {
         loop {
             let follow_connection = async {
                 let (connection, slot) = match stream.take() {
@@ -130,7 +132,7 @@ impl Import {
             };
             match follow_connection.await {
                 Err(error) if error.is_retryable() => state.connection_error = Some(error.message),
-                result => return result,
+                result => return result.map(|()| state.imported_lsn),
             }
             self.report_progress(ImportState::Following(state.clone())).await;
             tokio::time::sleep(RETRY_INTERVAL).await;
@@ -138,7 +140,7 @@ impl Import {
     }
 
     fn is_cutover_reached(&self, state: &FollowState) -> bool {
-        let cutover_lsn = self.records.get_record(&self.name).and_then(|record| record.cutover_lsn);
+        let cutover_lsn = self.records.get_record(&self.name).and_then(|record| Some(record.cutover.as_ref()?.lsn));
         cutover_lsn.is_some_and(|lsn| state.imported_lsn >= lsn.max(state.consistent_lsn))
     }
 

@@ -1,5 +1,7 @@
 //! Imports of running PostgreSQL servers.
 
+use std::collections::BTreeMap;
+
 use branchline_types::Secret;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -22,9 +24,12 @@ pub struct StartImport {
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct CutOver {
-    /// Proceeds with the WAL received so far if the source is unreachable.
+    /// Proceeds with the WAL received so far if the source is unreachable, or if an earlier cutover stopped following it.
     #[serde(default)]
     pub force: bool,
+    /// More PostgreSQL settings, such as one without which the server cannot start.
+    #[serde(default)]
+    pub settings: BTreeMap<String, String>,
 }
 
 /// `GET /v1/imports` (an array) and `GET /v1/imports/{name}`. `DELETE` cancels the import and deletes its data.
@@ -55,7 +60,7 @@ pub enum ImportStage {
         lag_bytes: u64,
         connection_error: Option<String>,
     },
-    /// A cutover stopped following the source but did not finish. Repeat it.
+    /// A cutover stopped following the source but did not finish.
     CuttingOver,
     Failed {
         message: String,

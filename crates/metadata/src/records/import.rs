@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::define_record;
 
-/// A controller creates it and sets `cutover_lsn`. The compute agent `node` writes the other changes. The database is
+/// A controller creates it and sets `cutover`. The compute agent `node` writes the other changes. The database is
 /// not ready, and has no name, for as long as this record exists.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ImportRecord {
@@ -17,10 +17,17 @@ pub struct ImportRecord {
     pub state: ImportState,
     /// A base backup omits the rows of these tables and indexes.
     pub unlogged_relation_count: u64,
-    /// The agent stops following once the log has committed this LSN.
-    pub cutover_lsn: Option<Lsn>,
+    pub cutover: Option<Cutover>,
 }
 define_record!(ImportRecord, "imports", String, |import| import.name.clone());
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Cutover {
+    /// The agent stops following once the log has committed this LSN.
+    pub lsn: Lsn,
+    /// The API request that chose `lsn`. It may not cover the commits that precede a later request.
+    pub request_id: String,
+}
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -33,8 +40,10 @@ pub enum ImportState {
     },
     /// The copy is durable, and the branch's log exists.
     Following(FollowState),
-    /// The log is closed at or after `cutover_lsn`.
-    Finished,
+    /// A cutover stopped the agent, and the log has the source's WAL up to `end_lsn`.
+    Finished {
+        end_lsn: Lsn,
+    },
     Failed {
         message: String,
     },
