@@ -93,6 +93,8 @@ impl InternalRequests {
 pub struct InternalResult {
     /// Bodies of `DataRow` messages.
     pub rows: Vec<Vec<u8>>,
+    /// Bodies of `ParameterDescription` and `RowDescription` messages, one after the other.
+    pub descriptions: Vec<u8>,
     pub errors: Vec<SqlError>,
     pub has_executed: bool,
 }
@@ -190,6 +192,7 @@ impl Backend {
                 response::ERROR if is_fatal_error(&body) => return Err(SqlError(body)),
                 response::ERROR => result.errors.push(SqlError(body)),
                 response::DATA_ROW => result.rows.push(body),
+                response::PARAMETER_DESCRIPTION | response::ROW_DESCRIPTION => result.descriptions.extend(body),
                 _ => {
                     result.has_executed |= !response::precedes_execution(tag);
                     self.record_asynchronous_message(tag, &body)?;

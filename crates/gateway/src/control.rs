@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use branchline_rpc::RpcRouter;
 use branchline_rpc::calls::gateway::{
-    AttachListeners, CancelSwap, HoldConnections, HoldScope, PrepareSwap, ResumeConnections, ServerAddress, SwapReport,
-    SyncRoute,
+    AttachListeners, CancelQuery, CancelSwap, HoldConnections, HoldScope, PrepareSwap, ResumeConnections,
+    ServerAddress, SwapReport, SyncRoute,
 };
 use branchline_types::{BranchId, Error, Result};
 use parking_lot::Mutex;
@@ -75,6 +75,7 @@ pub fn build_router(gateway: Arc<Gateway>) -> RpcRouter<Arc<Gateway>> {
         .add_handler(Gateway::attach_listeners)
         .add_handler(Gateway::resume_connections)
         .add_handler(Gateway::cancel_swap)
+        .add_handler(|gateway, CancelQuery { key }| async move { Ok(gateway.cancel_query(&key).await) })
 }
 
 impl Gateway {
@@ -139,10 +140,10 @@ impl Gateway {
         };
         let mut report = SwapReport { blockers: blockers.iter().map(describe_blocker).collect(), ..Default::default() };
         for handle in self.list_branch_sessions(branch) {
-            let Progress { is_listening, obstacle, .. } = handle.progress.lock().clone();
+            let Progress { is_listening, obstacle, login_refusal, .. } = handle.progress.lock().clone();
             report.connection_count += 1;
             report.listener_count += usize::from(is_listening);
-            report.unmovable.extend(obstacle.map(|reason| handle.build_report(reason)));
+            report.unmovable.extend(obstacle.or(login_refusal).map(|reason| handle.build_report(reason)));
         }
         report
     }

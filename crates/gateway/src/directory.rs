@@ -12,11 +12,13 @@ use branchline_metadata::records::{
 };
 use branchline_metadata::{Change, Metadata, Record, TableCache};
 use branchline_node::NodeContext;
-use branchline_rpc::RpcClient;
 use branchline_rpc::calls::agent::GetRoleVerifier;
 use branchline_rpc::calls::controller::EnsureCompute;
 use branchline_rpc::calls::gateway::ServerAddress;
-use branchline_types::{BranchId, ComputeId, DatabaseId, Error, Result, Secret};
+use branchline_rpc::{Call, RpcClient};
+use branchline_types::{BranchId, ComputeId, DatabaseId, Error, NodeName, Result, Secret};
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use rand::seq::SliceRandom;
 use tokio::sync::Notify;
@@ -64,6 +66,7 @@ struct Promotion {
 }
 
 pub struct Directory {
+    own_name: NodeName,
     metadata: Metadata,
     rpc: RpcClient,
     database_names: TableCache<DatabaseNameRecord>,
@@ -86,6 +89,7 @@ impl Directory {
             computes: metadata.watch_table().await?,
             statuses: metadata.watch_table().await?,
             nodes: metadata.watch_table().await?,
+            own_name: context.name.clone(),
             metadata: metadata.clone(),
             rpc: context.rpc.clone(),
             promotions: Mutex::default(),
@@ -226,6 +230,14 @@ impl Directory {
             self.rpc.send_call(&controller.control_address, &EnsureCompute { branch }, ENSURE_COMPUTE_TIMEOUT).await?;
         }
         Ok(())
+    }
+
+    /// Returns once one gateway has answered true, or all have answered.
+    pub async fn call_other_gateways(&self, call: &impl Call<Response = bool>, timeout: Duration) {
+        let mut gateways = self.nodes.list_records(&());
+        gateways.retain(|node| node.role == NodeRole::Gateway && node.name != self.own_name);
+        let calls = gateways.iter().map(|node| self.rpc.send_call(&node.control_address, call, timeout));
+        calls.collect::<FuturesUnordered<_>>().any(async |answer| answer == Ok(true)).await;
     }
 
     pub async fn fetch_verifier(&self, branch: BranchId, role: &str) -> Result<Option<Secret>> {

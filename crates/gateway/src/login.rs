@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
+use branchline_rpc::calls::gateway::CancelQuery;
 use branchline_types::Error;
 use tokio::net::TcpStream;
 use tokio::time::timeout;
@@ -21,6 +22,7 @@ use crate::session::Session;
 use crate::startup::{FirstRequest, Negotiated, Startup, negotiate_stream};
 
 const MAX_AUTHENTICATION_BYTES: usize = 2048;
+const CANCEL_TIMEOUT: Duration = Duration::from_secs(5);
 const ERROR_DELIVERY_TIMEOUT: Duration = Duration::from_secs(5);
 
 fn get_parameter(parameters: &StartupParameters, name: &str) -> Option<String> {
@@ -57,7 +59,7 @@ impl Gateway {
         let mut relay = Relay::new(Peer::new(stream), self.config.max_message_bytes);
         let is_private = is_encrypted || address.ip().to_canonical().is_loopback() || self.config.allow_plaintext;
         let error = match request {
-            Ok(FirstRequest::Cancel { key }) => return self.forward_cancel(&key).await,
+            Ok(FirstRequest::Cancel { key }) => return self.forward_cancel(key).await,
             Ok(FirstRequest::Startup(_)) if !is_private => SqlError::create_fatal(
                 sqlstate::INVALID_AUTHORIZATION,
                 "TLS is required: connect with sslmode=verify-full",
@@ -76,9 +78,19 @@ impl Gateway {
         }
     }
 
-    async fn forward_cancel(&self, key: &[u8]) {
-        if let Some(target) = self.registry.find_cancel_target(key).filter(|target| !target.key.is_empty()) {
-            drop(timeout(self.get_login_timeout(), target.send_cancel()).await);
+    /// Returns whether `key` belongs to a session of this gateway.
+    pub(crate) async fn cancel_query(&self, key: &[u8]) -> bool {
+        let Some(target) = self.registry.find_cancel_target(key) else { return false };
+        if !target.key.is_empty() {
+            drop(timeout(CANCEL_TIMEOUT, target.send_cancel()).await);
+        }
+        true
+    }
+
+    /// A cancel request is a connection of its own, so a load balancer can send it to any gateway.
+    async fn forward_cancel(&self, key: Vec<u8>) {
+        if !self.cancel_query(&key).await {
+            self.directory.call_other_gateways(&CancelQuery { key }, CANCEL_TIMEOUT).await;
         }
     }
 

@@ -76,8 +76,10 @@ pub mod sqlstate {
     pub const INVALID_AUTHORIZATION: &str = "28000";
     pub const INVALID_CATALOG_NAME: &str = "3D000";
     pub const INVALID_PASSWORD: &str = "28P01";
+    pub const LOCK_NOT_AVAILABLE: &str = "55P03";
     pub const PROTOCOL_VIOLATION: &str = "08P01";
     pub const PROGRAM_LIMIT_EXCEEDED: &str = "54000";
+    pub const QUERY_CANCELED: &str = "57014";
     /// The shim refused to start a transaction, because the backend's route version is superseded.
     pub const STALE_ROUTE: &str = "BL001";
     pub const TOO_MANY_CONNECTIONS: &str = "53300";
@@ -113,8 +115,9 @@ impl SqlError {
     /// Tells whether the error is about the server's availability, so that another attempt can succeed.
     pub fn is_transient(&self) -> bool {
         use sqlstate::*;
-        let codes = [CONNECTION_FAILURE, ADMIN_SHUTDOWN, CRASH_SHUTDOWN, CANNOT_CONNECT_NOW, STALE_ROUTE];
-        codes.into_iter().any(|code| self.has_code(code))
+        let unavailable = [CONNECTION_FAILURE, ADMIN_SHUTDOWN, CRASH_SHUTDOWN, CANNOT_CONNECT_NOW, STALE_ROUTE];
+        // A session's own timeouts also apply to the gateway's statements, which are slow on a cold server.
+        unavailable.into_iter().chain([QUERY_CANCELED, LOCK_NOT_AVAILABLE]).any(|code| self.has_code(code))
     }
 }
 
@@ -229,6 +232,10 @@ impl Messages {
         }
         self.put_message(request::BIND, &[b"\0", statement, b"\0", &[0; 2], &values, &[0; 2]]);
         self.put_message(request::EXECUTE, &[b"\0", &[0; 4]])
+    }
+
+    pub fn put_describe(&mut self, statement: &[u8]) -> &mut Self {
+        self.put_message(request::DESCRIBE, &[b"S", statement, b"\0"])
     }
 
     pub fn put_close(&mut self, statement: &[u8]) -> &mut Self {

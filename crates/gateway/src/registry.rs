@@ -104,6 +104,8 @@ pub struct Progress {
     pub preparation_count: usize,
     pub is_listening: bool,
     pub obstacle: Option<String>,
+    /// Why the last replacement server refused the session's login.
+    pub login_refusal: Option<String>,
 }
 
 pub struct SessionHandle {

@@ -4,13 +4,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use crate::backend::{Backend, InternalRequests};
+use crate::backend::{Backend, InternalRequests, InternalResult};
 use crate::protocol::{SqlError, SqlResult, decode_row, request};
 use crate::sql_text::find_prepare_statement;
-use crate::tracker::StateChange;
+use crate::tracker::{StateChange, UnnamedStatement};
 
 const CAPTURE_STATEMENTS_SQL: &str = include_str!("capture_statements.sql");
 const CAPTURE_SESSION_SQL: &str = include_str!("capture_session.sql");
+const MAX_CAPTURE_RETRIES: usize = 3;
 
 #[derive(Clone, PartialEq, Eq)]
 struct PreparedStatement {
@@ -45,6 +46,10 @@ fn get_restore_order(setting: &[u8]) -> u8 {
 }
 
 impl SessionState {
+    pub fn create_unmovable(obstacle: String) -> Self {
+        Self { obstacle: Some(obstacle), ..Self::default() }
+    }
+
     pub fn is_listening(&self) -> bool {
         !self.channels.is_empty()
     }
@@ -53,8 +58,8 @@ impl SessionState {
         self.statements.remove(name);
     }
 
-    /// Returns this state with the part `change` read again. A query that fails becomes the obstacle.
-    pub async fn capture_from(&self, backend: &mut Backend, change: StateChange) -> SqlResult<Self> {
+    /// Returns this state with the part `change` read again. The inner error leaves the backend usable.
+    pub async fn capture_from(&self, backend: &mut Backend, change: StateChange) -> SqlResult<SqlResult<Self>> {
         let mut requests = InternalRequests::default();
         requests.put_command(CAPTURE_STATEMENTS_SQL.as_bytes());
         let mut state = Self::default();
@@ -64,11 +69,14 @@ impl SessionState {
             (state.settings, state.channels) = (self.settings.clone(), self.channels.clone());
             state.obstacle = self.obstacle.clone();
         }
-        match backend.run_requests(&requests).await?.into_rows() {
-            Ok(rows) => rows.iter().try_for_each(|row| state.add_row(row))?,
-            Err(error) => state.obstacle = Some(format!("its state could not be read: {error}")),
+        // A cancel request that the client meant for its last statement can hit this one.
+        let mut rows = backend.run_requests(&requests).await?.into_rows();
+        for _ in 0..MAX_CAPTURE_RETRIES {
+            if rows.as_ref().is_err_and(SqlError::is_transient) {
+                rows = backend.run_requests(&requests).await?.into_rows();
+            }
         }
-        Ok(state)
+        Ok(rows.and_then(|rows| rows.iter().try_for_each(|row| state.add_row(row))).map(|()| state))
     }
 
     fn add_row(&mut self, row: &[u8]) -> SqlResult<()> {
@@ -96,18 +104,12 @@ impl SessionState {
         self.restore_statements(backend).await
     }
 
-    /// Restores everything, and returns the names of the prepared statements that this server cannot reproduce.
-    pub async fn restore_on(&self, backend: &mut Backend, unnamed_statement: &[u8]) -> SqlResult<Vec<String>> {
+    /// Also restores the `LISTEN` registrations. Returns the names of the prepared statements that this server cannot reproduce.
+    pub async fn restore_on(&self, backend: &mut Backend) -> SqlResult<Vec<String>> {
         self.prepare_backend(backend).await?;
         let mut requests = InternalRequests::default();
         self.channels.iter().for_each(|channel| requests.put_command(&[b"LISTEN ", &channel[..]].concat()));
         backend.run_requests(&requests).await?.into_rows()?;
-        if !unnamed_statement.is_empty() {
-            let mut requests = InternalRequests::default();
-            requests.messages.put_message(request::PARSE, &[unnamed_statement]);
-            requests.end_batch();
-            run_preparations(backend, &requests).await?;
-        }
         let restored = std::mem::take(&mut backend.restored_state).statements;
         let lost_names = self.statements.keys().filter(|name| !restored.contains_key(*name));
         Ok(lost_names.map(|name| String::from_utf8_lossy(name).into_owned()).collect())
@@ -152,10 +154,7 @@ impl SessionState {
 
         // A table can have other columns here. A client that cached the old result types would misread the rows.
         let restored = std::mem::take(&mut backend.restored_state);
-        let mut restored = restored.capture_from(backend, StateChange::PreparedStatements).await?;
-        if let Some(obstacle) = restored.obstacle {
-            return Err(SqlError::create_protocol_violation(obstacle));
-        }
+        let mut restored = restored.capture_from(backend, StateChange::PreparedStatements).await??;
         backend.run_requests(&self.close_differing_statements(&mut restored)).await?;
         backend.restored_state = restored;
         Ok(())
@@ -172,7 +171,28 @@ impl SessionState {
     }
 }
 
+impl UnnamedStatement {
+    /// Returns false if this server cannot reproduce the statement as it was described to the client.
+    pub async fn restore_on(&self, backend: &mut Backend) -> SqlResult<bool> {
+        if self.definition.is_empty() {
+            return Ok(true);
+        }
+        let mut requests = InternalRequests::default();
+        requests.messages.put_message(request::PARSE, &[&self.definition]).put_describe(b"");
+        requests.end_batch();
+        let result = run_preparations(backend, &requests).await?;
+        if result.errors.is_empty() && (self.description.is_empty() || self.description == result.descriptions) {
+            return Ok(true);
+        }
+        let mut requests = InternalRequests::default();
+        requests.messages.put_close(b"");
+        requests.end_batch();
+        backend.run_requests(&requests).await.map(|_| false)
+    }
+}
+
 /// A statement that does not prepare, such as one whose table is absent, is an error only when the client uses it.
-async fn run_preparations(backend: &mut Backend, requests: &InternalRequests) -> SqlResult<()> {
-    backend.run_requests(requests).await?.errors.into_iter().find(SqlError::is_transient).map_or(Ok(()), Err)
+async fn run_preparations(backend: &mut Backend, requests: &InternalRequests) -> SqlResult<InternalResult> {
+    let result = backend.run_requests(requests).await?;
+    result.errors.iter().find(|error| error.is_transient()).cloned().map_or(Ok(result), Err)
 }

@@ -14,6 +14,7 @@ enum PendingRequest {
     /// A `Parse`, `Bind`, `Describe`, `Execute` or `Close`. Each has one final response.
     Extended,
     UnnamedParse,
+    UnnamedDescribe,
     /// A `CopyDone` or `CopyFail` that was sent before its `CopyInResponse` arrived.
     CopyEnd,
     /// The last request of a batch, with its end position in the client's stream.
@@ -30,6 +31,22 @@ pub enum StateChange {
     Any,
 }
 
+/// PostgreSQL shows the unnamed statement in no view, so it is taken from the messages. The buffers are reused.
+#[derive(Default)]
+pub struct UnnamedStatement {
+    /// The body of its `Parse`, or empty if there is no statement.
+    pub definition: Vec<u8>,
+    /// The bodies of its `ParameterDescription` and `RowDescription`, or empty if the client did not ask for them.
+    pub description: Vec<u8>,
+}
+
+impl UnnamedStatement {
+    fn clear(&mut self) {
+        self.definition.clear();
+        self.description.clear();
+    }
+}
+
 #[derive(Default)]
 pub struct RequestTracker {
     pending: VecDeque<PendingRequest>,
@@ -43,10 +60,8 @@ pub struct RequestTracker {
     has_executed: bool,
     /// The end of the last answered batch in the client's stream.
     answered_position: u64,
-    /// The body of the `Parse` that defines the unnamed statement, which PostgreSQL shows in no view. It is empty if
-    /// there is none.
-    unnamed_statement: Vec<u8>,
-    /// The end of that `Parse` in the client's stream.
+    unnamed_statement: UnnamedStatement,
+    /// The end of its `Parse` in the client's stream.
     unnamed_statement_position: u64,
     state_change: StateChange,
     state_change_count: u64,
@@ -83,7 +98,7 @@ impl RequestTracker {
         self.answered_position
     }
 
-    pub fn get_unnamed_statement(&self) -> &[u8] {
+    pub fn get_unnamed_statement(&self) -> &UnnamedStatement {
         &self.unnamed_statement
     }
 
@@ -127,6 +142,7 @@ impl RequestTracker {
                 PendingRequest::Sync(end_position)
             }
             _ if self.is_skipping_to_sync => return,
+            request::DESCRIBE if message.body == b"S\0" => PendingRequest::UnnamedDescribe,
             request::BIND | request::DESCRIBE | request::EXECUTE => PendingRequest::Extended,
             request::QUERY => {
                 self.unnamed_statement.clear();
@@ -136,7 +152,7 @@ impl RequestTracker {
             request::PARSE if message.body.first() == Some(&0) => {
                 self.unnamed_statement.clear();
                 if message.is_whole() {
-                    self.unnamed_statement.extend(message.body);
+                    self.unnamed_statement.definition.extend(message.body);
                     self.unnamed_statement_position = end_position;
                 }
                 PendingRequest::UnnamedParse
@@ -166,7 +182,16 @@ impl RequestTracker {
         use response::*;
         match message.tag {
             DATA_ROW => self.has_executed = true,
-            PARSE_COMPLETE | BIND_COMPLETE | CLOSE_COMPLETE | NO_DATA | ROW_DESCRIPTION => self.complete_extended(),
+            PARSE_COMPLETE | BIND_COMPLETE | CLOSE_COMPLETE | NO_DATA => self.complete_extended(),
+            PARAMETER_DESCRIPTION if self.is_describing_unnamed() => {
+                message.body.clone_into(&mut self.unnamed_statement.description);
+            }
+            ROW_DESCRIPTION => {
+                if self.is_describing_unnamed() {
+                    self.unnamed_statement.description.extend(message.body);
+                }
+                self.complete_extended();
+            }
             COMMAND_COMPLETE | EMPTY_QUERY | PORTAL_SUSPENDED => {
                 self.has_executed = true;
                 self.complete_extended();
@@ -184,8 +209,13 @@ impl RequestTracker {
         }
     }
 
+    fn is_describing_unnamed(&self) -> bool {
+        self.pending.front() == Some(&PendingRequest::UnnamedDescribe)
+    }
+
     fn is_answering_extended(&self) -> bool {
-        matches!(self.pending.front(), Some(PendingRequest::Extended | PendingRequest::UnnamedParse))
+        use PendingRequest::*;
+        matches!(self.pending.front(), Some(Extended | UnnamedParse | UnnamedDescribe))
     }
 
     fn complete_extended(&mut self) {
@@ -302,7 +332,7 @@ mod tests {
     #[test]
     fn unnamed_statement_follows_the_backend() {
         for (script, exists) in [(">PS <1Z", true), (">PS <EZ", false), (">PSQ <1ZCZ", false), (">PBES <12EZ", true)] {
-            assert_eq!(!run_script(script).get_unnamed_statement().is_empty(), exists, "{script}");
+            assert_eq!(!run_script(script).get_unnamed_statement().definition.is_empty(), exists, "{script}");
         }
     }
 }

@@ -3,10 +3,10 @@
 use branchline_local_cluster::Role;
 use branchline_runtime::{StockServer, install_postgres};
 use branchline_workload::{ClientMode, Traffic, TrafficConfig, load_orders};
-use tokio::process::Command;
 use tokio_postgres::Client;
 
-use crate::harness::{Signal, TestCluster, capture_output, connect_to_uri, signal_process_tree, wait_until};
+use crate::cold_branch::run_client_program;
+use crate::harness::{Signal, TestCluster, connect_to_uri, signal_process_tree, wait_until};
 use crate::orders::{start_orders, wait_for_commits};
 
 async fn query_text(client: &Client, sql: &str) -> String {
@@ -150,13 +150,6 @@ async fn old_and_new_connections_are_served_without_etcd_and_controllers() {
     assert!(traffic.stop().await.failures.is_empty());
 }
 
-async fn run_program(program: &str, arguments: &[&str]) -> String {
-    let output =
-        capture_output(Command::new(install_postgres().unwrap().get_program_path(program)).args(arguments)).await;
-    assert_eq!(output.exit_code, Some(0), "{program}: {}", output.stderr);
-    output.stdout
-}
-
 #[tokio::test]
 async fn parallel_dump_and_restore_copy_a_database() {
     let cluster = TestCluster::start().await;
@@ -167,8 +160,8 @@ async fn parallel_dump_and_restore_copy_a_database() {
     let (source, destination) = (cluster.get_endpoint_uri("shop", "reads").await, cluster.get_uri("copy").await);
     let directory = tempfile::tempdir().unwrap();
     let path = directory.path().to_str().unwrap();
-    run_program("pg_dump", &["--format=directory", "--jobs=3", "--no-sync", "--file", path, &source]).await;
-    run_program("pg_restore", &["--jobs=3", "--exit-on-error", "--dbname", &destination, path]).await;
+    run_client_program("pg_dump", &["--format=directory", "--jobs=3", "--no-sync", "--file", path, &source]).await;
+    run_client_program("pg_restore", &["--jobs=3", "--exit-on-error", "--dbname", &destination, path]).await;
     branchline_workload::verify_orders(&destination, &history, None).await.unwrap();
     assert_eq!(cluster.run_sql("copy", "SELECT length(lo_get(oid)) FROM pg_largeobject_metadata").await, "300000");
 }
@@ -180,8 +173,8 @@ async fn base_backup_under_load_starts_on_stock_postgres() {
     let (uri, stock) = (cluster.get_uri("shop").await, StockServer::create(install_postgres().unwrap()).unwrap());
     let data_directory = stock.get_data_directory();
     let path = data_directory.to_str().unwrap();
-    run_program("pg_basebackup", &["--checkpoint=fast", "--no-sync", "--pgdata", path, "--dbname", &uri]).await;
-    run_program("pg_verifybackup", &[path]).await;
+    run_client_program("pg_basebackup", &["--checkpoint=fast", "--no-sync", "--pgdata", path, "--dbname", &uri]).await;
+    run_client_program("pg_verifybackup", &[path]).await;
     let history = traffic.stop().await;
 
     stock.start_server(&[]).unwrap();

@@ -24,6 +24,7 @@ use crate::tracker::StateChange;
 
 /// How long a server that another has replaced can still deliver responses. It may be hung.
 const REPLACED_SERVER_TIMEOUT: Duration = Duration::from_secs(1);
+const REPLICATION_OBSTACLE: &str = "it is a replication connection";
 
 pub struct Session<'a> {
     gateway: &'a Arc<Gateway>,
@@ -66,14 +67,14 @@ impl Departure {
 
 impl<'a> Session<'a> {
     pub fn new(gateway: &'a Arc<Gateway>, handle: &'a Arc<SessionHandle>, login: Login, relay: &'a mut Relay) -> Self {
-        let mut state = SessionState::default();
-        state.obstacle = handle.is_replication.then(|| "it is a replication connection".to_owned());
+        let replication_state =
+            handle.is_replication.then(|| SessionState::create_unmovable(REPLICATION_OBSTACLE.into()));
         Self {
             gateway,
             handle,
             login: Arc::new(login),
             relay,
-            state: Arc::new(state),
+            state: Arc::new(replication_state.unwrap_or_default()),
             spare: None,
             is_capture_due: false,
             seen_generation: 0,
@@ -117,7 +118,7 @@ impl<'a> Session<'a> {
             let target = self.gateway.directory.find_target(&self.handle.route)?;
             let is_on_target = target.as_ref() == Some(&backend.target);
             if self.handle.is_replication && target.is_some() && !is_on_target {
-                return Err(self.build_move_error("it is a replication connection"));
+                return Err(self.build_move_error(REPLICATION_OBSTACLE));
             }
             let must_move = !is_on_target && !self.handle.is_replication;
             if self.gateway.is_replaced(&backend.target) {
@@ -193,7 +194,8 @@ impl<'a> Session<'a> {
             captured = state.capture_from(backend, change) => captured,
             error = self.gateway.wait_for_replacement(self.handle, &target) => Err(error),
         };
-        self.state = Arc::new(captured?);
+        let describe_failure = |error| SessionState::create_unmovable(format!("its state could not be read: {error}"));
+        self.state = Arc::new(captured?.unwrap_or_else(describe_failure));
         self.relay.tracker.record_state_capture();
         self.publish_state(Some(backend));
         self.relay.client.send_messages(&std::mem::take(&mut backend.undelivered)).await?;

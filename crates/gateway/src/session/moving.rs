@@ -85,7 +85,9 @@ impl Session<'_> {
         let arrival = gateway.run_attempt(&handle.route, target, self.open_restored_backend(target)).await;
         let arrival = match arrival {
             Ok(arrival) => arrival,
-            Err(error) if error.is_transient() => return Ok(Err(error)),
+            Err(error) if error.is_transient() || error.has_code(sqlstate::TOO_MANY_CONNECTIONS) => {
+                return Ok(Err(error));
+            }
             Err(error) => return Err(self.build_move_error(format!("the new server answered: {error}"))),
         };
         // A server that still accepts logins ended this one backend on purpose, as `pg_terminate_backend` does.
@@ -110,7 +112,9 @@ impl Session<'_> {
             Some(backend) => backend,
             None => Backend::open(target.clone(), &self.login).await?,
         };
-        let lost_names = self.state.restore_on(&mut backend, self.relay.tracker.get_unnamed_statement()).await?;
+        let lost_names = self.state.restore_on(&mut backend).await?;
+        // Most clients never use it again, so its loss gets no warning.
+        self.relay.has_lost_statements |= !self.relay.tracker.get_unnamed_statement().restore_on(&mut backend).await?;
         Ok((backend, lost_names))
     }
 

@@ -7,7 +7,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::Session;
 use crate::Gateway;
-use crate::backend::Backend;
+use crate::backend::{Backend, Login};
 use crate::directory::Target;
 use crate::protocol::SqlResult;
 use crate::registry::SessionHandle;
@@ -31,11 +31,41 @@ impl SpareBackend {
 }
 
 /// Counts in the session's `preparation_count` until it is dropped.
-struct Preparation(Arc<Gateway>, Arc<SessionHandle>);
+struct Preparation {
+    gateway: Arc<Gateway>,
+    handle: Arc<SessionHandle>,
+    login: Arc<Login>,
+}
+
+impl Preparation {
+    async fn prepare_backend(
+        self,
+        previous: Option<SpareBackend>,
+        target: Target,
+        state: Arc<SessionState>,
+    ) -> SqlResult<Backend> {
+        if let Some(previous) = previous
+            && let Some(mut backend) = previous.into_backend(&target).await
+            && state.prepare_backend(&mut backend).await.is_ok()
+        {
+            return Ok(backend);
+        }
+        let _permit = self.gateway.preparation_permits.acquire().await;
+        let opened = Backend::open(target.clone(), &self.login).await;
+        let refusal = opened.as_ref().err().filter(|error| !error.is_transient());
+        self.handle.progress.lock().login_refusal = refusal.map(|error| format!("the new server answered: {error}"));
+        let mut backend = opened?;
+        match state.prepare_backend(&mut backend).await {
+            Ok(()) => Ok(backend),
+            // A standby refuses some states, such as serializable isolation. They are restored after the promotion.
+            Err(_) => Backend::open(target, &self.login).await,
+        }
+    }
+}
 
 impl Drop for Preparation {
     fn drop(&mut self) {
-        self.0.registry.update_progress(&self.1, |progress| progress.preparation_count -= 1);
+        self.gateway.registry.update_progress(&self.handle, |progress| progress.preparation_count -= 1);
     }
 }
 
@@ -49,23 +79,9 @@ impl Session<'_> {
             return;
         }
         self.gateway.registry.update_progress(self.handle, |progress| progress.preparation_count += 1);
-        let preparation = Preparation(self.gateway.clone(), self.handle.clone());
-        let (task_target, state, login) = (target.clone(), self.state.clone(), self.login.clone());
-        let task = tokio::spawn(async move {
-            let (Preparation(gateway, _), target) = (&preparation, task_target);
-            let reused = match previous {
-                Some(previous) => previous.into_backend(&target).await,
-                None => None,
-            };
-            let (mut backend, _permit) = match reused {
-                Some(backend) => (backend, None),
-                None => {
-                    let permit = gateway.preparation_permits.acquire().await.ok();
-                    (Backend::open(target, &login).await?, permit)
-                }
-            };
-            state.prepare_backend(&mut backend).await.map(|()| backend)
-        });
+        let preparation =
+            Preparation { gateway: self.gateway.clone(), handle: self.handle.clone(), login: self.login.clone() };
+        let task = tokio::spawn(preparation.prepare_backend(previous, target.clone(), self.state.clone()));
         self.spare = Some(SpareBackend { target, state: self.state.clone(), task: AbortOnDropHandle::new(task) });
     }
 }

@@ -39,14 +39,16 @@ async fn connecting_to_a_stopped_branch_starts_its_server() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn cancel_key_stays_valid_after_a_move() {
-    let setup = Setup::start().await;
+async fn cancel_key_stays_valid_after_a_move_and_at_another_gateway() {
+    let mut setup = Setup::start().await;
+    let addresses = [setup.gateway.data_address.clone(), setup.start_second_gateway()];
     let connection = setup.connect().await;
     for (index, branch) in [MAIN, COPY].into_iter().enumerate() {
         setup.route_writes(branch).await;
         let cancel = async {
             setup.wait_for_sql(index, "exists (select from pg_stat_activity where wait_event = 'PgSleep')").await;
-            connection.client.cancel_token().cancel_query(NoTls).await.unwrap();
+            let socket = TcpStream::connect(&addresses[index]).await.unwrap();
+            connection.client.cancel_token().cancel_query_raw(socket, NoTls).await.unwrap();
         };
         let (result, ()) = tokio::join!(connection.client.batch_execute("select pg_sleep(600)"), cancel);
         assert_error(&result.unwrap_err(), &SqlState::QUERY_CANCELED, "");

@@ -36,7 +36,7 @@ pub struct Setup {
     pub servers: [StockServer; 2],
     pub metadata: Metadata,
     pub gateway: NodeContext,
-    _services: JoinSet<branchline_types::Result<()>>,
+    services: JoinSet<branchline_types::Result<()>>,
 }
 
 pub struct Connection {
@@ -93,7 +93,7 @@ impl Setup {
 
         let metadata = Metadata::create_in_memory();
         let (gateway, listeners) = create_node("gateway", NodeRole::Gateway, &metadata);
-        let mut setup = Self { servers: [first, second], metadata, gateway, _services: JoinSet::new() };
+        let mut setup = Self { servers: [first, second], metadata, gateway, services: JoinSet::new() };
         setup.create_records().await;
         let copy_server = (setup.metadata.clone(), setup.get_address(1));
         let agent = RpcRouter::new(verifier).add_handler(|verifier, call: GetRoleVerifier| async move {
@@ -110,12 +110,19 @@ impl Setup {
             ("controller", NodeRole::Controller, controller.into_routes(secret)),
         ] {
             let (context, listeners) = create_node(name, role, &setup.metadata);
-            setup._services.spawn(async move { context.serve_control(listeners.control, routes).await });
+            setup.services.spawn(async move { context.serve_control(listeners.control, routes).await });
         }
-        setup._services.spawn(run_service(setup.gateway.clone(), listeners, config));
+        setup.services.spawn(run_service(setup.gateway.clone(), listeners, config));
         let nodes = setup.metadata.watch_table::<NodeRecord>().await.unwrap();
         nodes.wait_until(|nodes| nodes.list_records(&()).get(2).cloned()).await;
         setup
+    }
+
+    /// Returns the address for its clients.
+    pub fn start_second_gateway(&mut self) -> String {
+        let (context, listeners) = create_node("second-gateway", NodeRole::Gateway, &self.metadata);
+        self.services.spawn(run_service(context.clone(), listeners, Config::default()));
+        context.data_address
     }
 
     async fn create_records(&self) {

@@ -3,4 +3,5 @@
 mod connecting;
 mod harness;
 mod moving;
+mod raw_client;
 mod swapping;

@@ -8,6 +8,7 @@ use tokio_postgres::AsyncMessage;
 use tokio_postgres::error::SqlState;
 
 use crate::harness::*;
+use crate::raw_client::RawClient;
 
 const IS_CAPTURED: &str = "bool_and(state = 'idle' and query like '/* branchline session state */%') \
                            from pg_stat_activity where client_addr is not null";
@@ -196,4 +197,31 @@ async fn refused_requests_are_sent_again_only_if_none_was_executed() {
     );
     assert_eq!((first.unwrap().get::<_, i32>(0), second.unwrap().get::<_, i32>(0)), (7, 8));
     assert_eq!(setup.servers[1].run_sql("select count(*) from items").unwrap(), "0");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn unnamed_statement_moves_only_as_it_was_described() {
+    let setup = Setup::start().await;
+    setup.servers[1].run_sql("alter table items alter id type real").unwrap();
+    for (text, expected) in [("select $1::int", "2DCZ"), ("select from items where id = $1", "E57P01")] {
+        setup.route_writes(MAIN).await;
+        let mut client = RawClient::connect(&setup).await;
+        let parse = [b"\0", text.as_bytes(), b"\0\0\0"].concat();
+        assert_eq!(client.exchange_batch(&[(b'P', &parse), (b'D', b"S\0")]).await, "1tTZ");
+        setup.route_writes(COPY).await;
+        let bind = b"\0\0\0\0\0\x01\0\0\0\x017\0\0";
+        assert_eq!(client.exchange_batch(&[(b'B', bind), (b'E', &[0; 5])]).await, expected, "{text}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn text_in_another_client_encoding_moves_unchanged() {
+    let setup = Setup::start().await;
+    let mut client = RawClient::connect(&setup).await;
+    assert_eq!(client.exchange_batch(&[(b'Q', b"set client_encoding = latin1\0")]).await, "CSZZ");
+    let create = b"set search_path = '\xe9'; prepare \"\xe9\" as select 1 / (ascii('\xe9') = 233)::int\0";
+    assert_eq!(client.exchange_batch(&[(b'Q', create)]).await, "CCSZZ");
+    setup.route_writes(COPY).await;
+    let check = b"execute \"\xe9\"; select 1 / (current_setting('search_path') = '\"\xe9\"')::int\0";
+    assert_eq!(client.exchange_batch(&[(b'Q', check)]).await, "TDCTDCZZ");
 }

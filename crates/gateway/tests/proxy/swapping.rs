@@ -102,3 +102,27 @@ async fn abandoned_swap_expires() {
     assert_eq!(setup.find_server(&connection).await, 0);
     setup.wait_for_sql(1, &format!("count(*) = 0 from {GATEWAY_BACKENDS}")).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn state_that_a_standby_refuses_is_restored_after_the_promotion() {
+    let setup = start_with_standby().await;
+    let connection = setup.connect().await;
+    connection.run_sql("set default_transaction_isolation = serializable; prepare answer as select 42").await;
+    setup.send_call(build_preparation(&setup)).await;
+    assert!(setup.send_call(build_hold(HoldScope::All, TIMEOUT)).await.unmovable.is_empty());
+    setup.servers[1].run_sql("select pg_promote()").unwrap();
+    setup.send_call(ResumeConnections { branch: MAIN, server: Some(setup.get_address(1)) }).await;
+    assert_eq!(connection.query_text("show transaction_isolation").await, "serializable");
+    assert_eq!(connection.query_text("execute answer").await, "42");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn connection_whose_password_has_changed_is_reported() {
+    let setup = Setup::start().await;
+    let mut connection = setup.connect().await;
+    setup.servers[1].run_sql("alter role postgres password 'new'").unwrap();
+    let report = setup.send_call(build_preparation(&setup)).await;
+    assert!(report.unmovable[0].reason.contains("password was changed"), "{report:?}");
+    setup.assign_main(1).await;
+    connection.assert_ended("password was changed").await;
+}

@@ -26,6 +26,13 @@ pub struct SyncRoute {
 }
 define_call!(SyncRoute => ());
 
+/// Passes a client's cancel request to another gateway, and returns whether that one has the connection.
+#[derive(Serialize, Deserialize)]
+pub struct CancelQuery {
+    pub key: Vec<u8>,
+}
+define_call!(CancelQuery => bool);
+
 /// One run of a postmaster. The values equal those of its `ComputeStatusRecord`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ServerAddress {
