@@ -35,7 +35,13 @@ time_branch_creation() {
     END { printf "branch create on %s: p50 %.1f ms, p99 %.1f ms\n", name, ms[int(NR / 2)], ms[int(NR * 0.99)] }'
 }
 
-# The argument is the log server's number.
-get_log_server_pid() {
-  "$BRANCHLINE" cluster status --json | tr -d ' \n' | grep -o "{[^{]*\"log-server-$1\"[^}]*}" | sed 's/.*"pid":\([0-9]*\).*/\1/'
+# The argument is the node's name.
+get_node_pid() {
+  "$BRANCHLINE" cluster status --json | tr -d ' \n' | grep -o "{[^{]*\"$1\"[^}]*}" | sed 's/.*"pid":\([0-9]*\).*/\1/'
+}
+
+# Prints the clock ticks that the processes have used.
+sum_cpu_ticks() {
+  local pid
+  for pid in "$@"; do cat "/proc/$pid/stat"; done | awk '{ ticks += $14 + $15 } END { print ticks }'
 }

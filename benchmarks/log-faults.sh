@@ -12,7 +12,7 @@ measure_fault() {
 
 start_cluster --object-latency s3
 load_database shop "${SIZE:-500MB}"
-pids=("$(get_log_server_pid 1)" "$(get_log_server_pid 2)" "$(get_log_server_pid 3)")
+pids=("$(get_node_pid log-server-1)" "$(get_node_pid log-server-2)" "$(get_node_pid log-server-3)")
 
 # Subscribers prefer one of the servers, so each fault visits all three.
 pause_each="" slow_each="" kill_each=""

@@ -3,16 +3,10 @@
 # shellcheck source=benchmarks/common.sh
 source "$(dirname "$0")/common.sh"
 
-# Prints the clock ticks that the processes have used.
-sum_cpu_ticks() {
-  local pid
-  for pid in "$@"; do cat "/proc/$pid/stat"; done | awk '{ ticks += $14 + $15 } END { print ticks }'
-}
-
 cargo run --quiet --release --package branchline-log --example log_benchmark
 start_cluster --object-latency s3
 load_database shop "${SIZE:-500MB}"
-pids=("$(get_log_server_pid 1)" "$(get_log_server_pid 2)" "$(get_log_server_pid 3)")
+pids=("$(get_node_pid log-server-1)" "$(get_node_pid log-server-2)" "$(get_node_pid log-server-3)")
 first_ticks=$(sum_cpu_ticks "${pids[@]}")
 run_orders shop --warmup 0s --duration 10s | grep writes
 used_ticks=$(($(sum_cpu_ticks "${pids[@]}") - first_ticks))

@@ -25,7 +25,7 @@ use std::sync::Arc;
 
 use branchline_log::LogClient;
 use branchline_metadata::TableCache;
-use branchline_metadata::records::{BranchRecord, ShardMapRecord};
+use branchline_metadata::records::{BranchRecord, HorizonRecord, ReaderPinRecord, ShardMapRecord};
 use branchline_node::{Listeners, NodeContext};
 pub use branchline_page_store::Config;
 use branchline_page_store::PageStore;
@@ -41,6 +41,8 @@ struct Node {
     log: LogClient,
     branches: TableCache<BranchRecord>,
     shard_maps: TableCache<ShardMapRecord>,
+    horizons: TableCache<HorizonRecord>,
+    reader_pins: TableCache<ReaderPinRecord>,
     metrics: Metrics,
 }
 
@@ -50,9 +52,16 @@ pub async fn run_service(context: NodeContext, listeners: Listeners, config: Con
     let store = PageStore::open(config, &context.data_directory.join("cache"), context.objects.clone())?;
     store.register_metrics(&mut context.metrics.lock());
     let metrics = Metrics::register(&mut context.metrics.lock());
-    let (log, branches, shard_maps) =
-        tokio::try_join!(LogClient::start(&context), context.metadata.watch_table(), context.metadata.watch_table())?;
-    let node = Arc::new(Node { context: context.clone(), store, log, branches, shard_maps, metrics });
+    let metadata = &context.metadata;
+    let (log, branches, shard_maps, horizons, reader_pins) = tokio::try_join!(
+        LogClient::start(&context),
+        metadata.watch_table(),
+        metadata.watch_table(),
+        metadata.watch_table(),
+        metadata.watch_table()
+    )?;
+    let node =
+        Arc::new(Node { context: context.clone(), store, log, branches, shard_maps, horizons, reader_pins, metrics });
     let attachments = Arc::new(Attachments::new(node));
     tokio::select! {
         () = attachments.follow_metadata() => unreachable!("the node owns the metadata caches"),

@@ -1,6 +1,6 @@
 //! Flushing and cleanup of a shard. The page store compacts by itself.
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,20 +13,27 @@ use tokio::time::Instant;
 
 use crate::shard::AttachedShard;
 
-const CLEANUP_INTERVAL: Duration = Duration::from_secs(15);
+const CHECK_INTERVAL: Duration = Duration::from_secs(5);
 /// Orphans come only from crashes, moves and splits, and finding them lists all objects.
 const ORPHAN_SCAN_INTERVAL: Duration = Duration::from_secs(3600);
 const MAX_CONCURRENT_BRANCHES: usize = 8;
 
+/// Cleans up whenever that can reclaim more than before, so an idle shard makes no requests between orphan scans.
 pub async fn run_maintenance(shard: Arc<AttachedShard>) {
-    let mut next_orphan_scan = Instant::now();
+    let (mut next_orphan_scan, mut cleaned_limits) = (Instant::now(), None);
     loop {
-        tokio::time::sleep(CLEANUP_INTERVAL).await;
-        let mut result = shard.clean_history(CleanupEffort::Economical).await;
-        if result.is_ok() && next_orphan_scan <= Instant::now() {
-            result =
-                shard.remove_orphans().await.inspect(|()| next_orphan_scan = Instant::now() + ORPHAN_SCAN_INTERVAL);
+        tokio::time::sleep(CHECK_INTERVAL).await;
+        let (limits, is_scan_due) = (Some(shard.summarize_cleanup_limits()), next_orphan_scan <= Instant::now());
+        if limits == cleaned_limits && !is_scan_due {
+            continue;
         }
+        // A branch that fails must not keep the others' orphans, nor make them be listed again and again.
+        let mut result = shard.clean_history(CleanupEffort::Economical).await;
+        if is_scan_due {
+            result = result.and(shard.remove_orphans().await);
+            next_orphan_scan = Instant::now() + ORPHAN_SCAN_INTERVAL;
+        }
+        cleaned_limits = limits.filter(|_| result.is_ok());
         if let Err(error) = result {
             shard.node.metrics.failed_cleanups.inc();
             tracing::warn!(database = %shard.registry.database, shard = %shard.get_record().id, %error, "cleanup failed");
@@ -58,6 +65,25 @@ impl AttachedShard {
         branch.store.flush_changes().await
     }
 
+    /// Returns the usable horizons and the fork points below them, from caches. It only decides when to clean up.
+    fn summarize_cleanup_limits(&self) -> BTreeSet<(BranchId, Lsn)> {
+        let (node, database) = (&self.node, self.registry.database);
+        let mut limits = BTreeSet::new();
+        for horizon in node.horizons.list_records(&database) {
+            let durable_lsn = self.get_open_branch(horizon.branch).map(|branch| branch.store.get_durable_lsn());
+            let reader_pins = node.reader_pins.list_records(&horizon.branch);
+            let lsns = reader_pins.iter().map(|pin| pin.lsn).chain(durable_lsn);
+            limits.insert((horizon.branch, lsns.fold(horizon.lsn, Lsn::min)));
+        }
+        for branch in node.branches.list_records(&database) {
+            let forks = branch.ancestry.iter().map(|fork| (fork.branch, fork.position.lsn));
+            limits.extend(
+                forks.filter(|(id, lsn)| node.horizons.get_record(id).is_some_and(|horizon| *lsn < horizon.lsn)),
+            );
+        }
+        limits
+    }
+
     /// A branch without a manifest has nothing to clean up, and stays closed.
     async fn list_stored_branches(&self) -> Result<Vec<BranchId>> {
         let manifests = self.node.context.metadata.list_records::<ManifestRecord>(&self.registry.database).await?;
@@ -67,8 +93,7 @@ impl AttachedShard {
     }
 
     pub async fn clean_history(self: &Arc<Self>, effort: CleanupEffort) -> Result<()> {
-        let limits: BTreeMap<_, _> = load_cleanup_limits(&self.node.context.metadata, self.registry.database).await?;
-        let limits = &limits;
+        let limits = &load_cleanup_limits(&self.node.context.metadata, self.registry.database).await?;
         visit_branches(self.list_stored_branches().await?, |id| async move {
             let limit = limits.get(&id).cloned().unwrap_or_default();
             let branch = self.open_branch(id).await?;

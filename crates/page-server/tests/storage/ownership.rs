@@ -105,6 +105,21 @@ fn cleanup_keeps_the_horizon_and_fork_points_and_refuses_other_reads() {
 }
 
 #[test]
+fn cleanup_runs_by_itself_when_the_horizon_advances() {
+    let (storage, mut history) = (Storage::start(1), History::default());
+    let mut writer = ImageWriter::start_root(&storage);
+    let positions: Vec<_> = (0..3).map(|_| history.write_version(&mut writer, ROOT)).collect();
+    storage.broadcast_call(&FlushDatabase { database: DATABASE });
+    for pair in positions.windows(2) {
+        storage.put_record(&HorizonRecord { branch: ROOT, lsn: pair[1].lsn, time: Timestamp(0) });
+        let error = wait_until("the old version is refused", || read_markers(&storage, ROOT, pair[0].lsn, 1).err());
+        assert_eq!(error.kind, ErrorKind::Refused);
+        history.0.remove(0);
+        history.check_versions(&storage);
+    }
+}
+
+#[test]
 fn damaged_layers_are_never_served_and_are_rebuilt_from_the_log() {
     for is_deleted in [true, false] {
         let (storage, mut history) = (Storage::start(1), History::default());
