@@ -1,7 +1,12 @@
 //! Servers start inside operations that are not yet committed. The page server's own tests cut at many more records.
 
+#[path = "../../../page-server/tests/storage/wraparound_fixture.rs"]
+mod wraparound_fixture;
+
+use branchline_runtime::{StockServer, install_postgres};
 use tokio_postgres::Client;
 
+use self::wraparound_fixture::{CREATE_COUNTERS, FREEZE_ALL, build_increments, reset_before_wraparound};
 use crate::harness::TestCluster;
 
 const ARGUMENTS: &[&str] = &["--stripe-blocks", "2", "--cache-size", "16MB", "--set", "max_prepared_transactions=2"];
@@ -75,4 +80,39 @@ async fn uncommitted_rewrites_and_locks_leave_the_table_whole() {
     cluster.run_json(&["branch", "create", "shop/head"]).await;
     let finish = format!("COMMIT PREPARED 'locks'; VACUUM FREEZE orders; {CHECK_ORDERS}");
     assert_eq!(cluster.run_sql("shop/head", &finish).await, cluster.run_sql("shop", &finish).await);
+}
+
+#[tokio::test]
+async fn servers_start_on_both_sides_of_wraparound_and_status_truncation() {
+    let cluster = TestCluster::start().await;
+    let source = StockServer::create(install_postgres().unwrap()).unwrap();
+    source.run_initdb(&[]).unwrap();
+    reset_before_wraparound(&source);
+    source.start_server(&[("autovacuum", "off")]).unwrap();
+    source.run_sql(CREATE_COUNTERS).unwrap();
+    let settings = ["--cache-size=16MB", "--set=track_commit_timestamp=on"];
+    cluster.run_json(&[&["database", "import", "shop", "--from", &source.get_uri()], &settings[..]].concat()).await;
+    cluster.run_json(&["database", "cutover", "shop"]).await;
+
+    let list_old_segments = "
+        SELECT count(*) FROM unnest(ARRAY['pg_xact', 'pg_multixact/offsets', 'pg_multixact/members']) directory,
+            pg_ls_dir(directory) name WHERE name <> '0000'";
+    let steps = [(build_increments(50), 50), (build_increments(550), 600), (FREEZE_ALL.to_owned(), 600)];
+    for (index, (step, _)) in steps.iter().enumerate() {
+        // The new server has read none of the segments that it continues or truncates.
+        cluster.run_json(&["swap", "shop"]).await;
+        assert_eq!(cluster.run_sql("shop", list_old_segments).await, "3");
+        cluster.run_sql("shop", step).await;
+        cluster.run_json(&["branch", "create", &format!("shop/step-{index}")]).await;
+    }
+    assert_eq!(cluster.run_sql("shop/step-2", list_old_segments).await, "0");
+    cluster.run_json(&["gc", "shop"]).await;
+    for (index, (_, sum)) in steps.iter().enumerate() {
+        let branch = format!("shop/step-{index}");
+        assert_eq!(cluster.run_sql(&branch, "SELECT sum(value) FROM counters").await, sum.to_string());
+        cluster.run_sql(&branch, &build_increments(300)).await;
+        let query = "
+            SELECT sum(value), pg_current_xact_id()::text::bigint >> 32, count(pg_xact_commit_timestamp(xmin)) FROM counters";
+        assert_eq!(cluster.run_sql(&branch, query).await, format!("{}|1|10", sum + 300));
+    }
 }

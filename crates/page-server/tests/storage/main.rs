@@ -7,3 +7,4 @@ mod ownership;
 mod reads;
 mod server;
 mod start_state;
+mod wraparound_fixture;

@@ -5,35 +5,11 @@ use std::fs;
 use branchline_page_protocol::encode_file_change;
 use branchline_postgres_format::{ResourceManager, Slru, WalEncoder, build_standby_start};
 use branchline_rpc::calls::page_server::{CleanUpDatabase, GetLogicalSize};
-use branchline_runtime::{StockServer, StopMode, run_command};
-use branchline_types::PAGE_SIZE;
+use branchline_runtime::StopMode;
 
 use crate::harness::{DATABASE, ROOT, Storage};
 use crate::server::{Server, import_postgres, initialize_postgres, list_segment_keys, start_postgres};
-
-const FREEZE_ALL: &str = "
-    VACUUM FREEZE;\n\\c template1\nVACUUM FREEZE;\n\\c template0\nVACUUM FREEZE;\n\\c postgres\nVACUUM FREEZE;";
-
-/// Returns a stopped server whose XID, multixact and member counters are shortly before 2^32.
-fn initialize_before_wraparound() -> StockServer {
-    let postgres = initialize_postgres();
-    postgres.start_server(&[("fsync", "off")]).unwrap();
-    postgres.run_sql(&format!("ALTER DATABASE template0 ALLOW_CONNECTIONS true; {FREEZE_ALL}")).unwrap();
-    let [xid, multixact, offset] = [300, 200, 300].map(|distance| (u32::MAX - distance).to_string());
-    postgres.stop_server(StopMode::Fast).unwrap();
-    let directory = postgres.get_data_directory();
-    let mut command = postgres.get_installation().build_command("pg_resetwal");
-    command.args(["-x", &xid, "-u", &xid, "-m", &format!("{multixact},{multixact}"), "-O", &offset]).arg(&directory);
-    run_command(&mut command).unwrap();
-    for (slru, name, page_count) in
-        [(Slru::Xact, "0FFF", 32), (Slru::MultixactOffsets, "FFFF", 32), (Slru::MultixactMembers, "14078", 6)]
-    {
-        let slru_directory = directory.join(slru.get_directory());
-        fs::remove_file(slru_directory.join("0000")).unwrap();
-        fs::write(slru_directory.join(name), vec![0; page_count * PAGE_SIZE]).unwrap();
-    }
-    postgres
-}
+use crate::wraparound_fixture::{CREATE_COUNTERS, FREEZE_ALL, build_increments, reset_before_wraparound};
 
 /// Requires that storage has the same segments as the server's data directory, byte for byte, and returns their paths.
 fn compare_slrus(storage: &Storage, server: &mut Server) -> Vec<String> {
@@ -54,21 +30,11 @@ fn compare_slrus(storage: &Storage, server: &mut Server) -> Vec<String> {
 #[test]
 fn branches_work_on_both_sides_of_wraparound_and_status_truncation() {
     let storage = Storage::start(3);
-    let mut server = Server::start_root(&storage, initialize_before_wraparound());
-    // This moves the catalogs' freeze horizons, which the reset left in the future, to the new counters.
-    server.log_sql(FREEZE_ALL);
-    server.log_sql("CREATE TABLE counters AS SELECT id, 0 AS value FROM generate_series(1, 10) id");
-    // Each iteration commits two XIDs and creates a multixact of them.
-    let increment = |count: u32| {
-        format!(
-            "DO $$ BEGIN FOR step IN 1..{count} LOOP
-                PERFORM FROM counters WHERE id = step % 10 + 1 FOR KEY SHARE;
-                BEGIN UPDATE counters SET value = value + 1 WHERE id = step % 10 + 1; EXCEPTION WHEN raise_exception THEN END;
-                COMMIT;
-            END LOOP; END $$"
-        )
-    };
-    let records = server.log_sql(&increment(600));
+    let postgres = initialize_postgres();
+    reset_before_wraparound(&postgres);
+    let mut server = Server::start_root(&storage, postgres);
+    server.log_sql(CREATE_COUNTERS);
+    let records = server.log_sql(&build_increments(600));
     let paths = compare_slrus(&storage, &mut server);
     assert_eq!(
         paths.iter().filter(|path| path.ends_with("/0000")).count(),
@@ -92,7 +58,7 @@ fn branches_work_on_both_sides_of_wraparound_and_status_truncation() {
         (server.writer.position, 600),
     ] {
         let mut child = server.start_child(&storage, position);
-        child.log_sql(&increment(150));
+        child.log_sql(&build_increments(150));
         compare_slrus(&storage, &mut child);
         let query = "SELECT sum(value), pg_current_xact_id()::text::bigint >> 32, count(pg_xact_commit_timestamp(xmin)) FROM counters";
         assert_eq!(child.start_child_at_head(&storage).run_sql(query), format!("{}|1|10", sum + 150));
