@@ -1,7 +1,4 @@
-//! Finds one `PREPARE` in SQL text.
-//!
-//! `pg_prepared_statements` shows the whole query string that created a statement. Running all of it again would repeat
-//! its other statements.
+//! The little SQL lexing that restoring prepared statements needs.
 
 const MAX_IDENTIFIER_BYTES: usize = 63;
 
@@ -74,6 +71,9 @@ fn normalize_identifier(token: &[u8]) -> Vec<u8> {
 }
 
 /// Returns the statement that prepares `name`, without leading comments, if `text` has exactly one.
+///
+/// `pg_prepared_statements` shows the whole query string that created a statement. Running all of it again would repeat
+/// its other statements.
 pub fn find_prepare_statement<'a>(text: &'a [u8], name: &[u8]) -> Option<&'a [u8]> {
     let (mut matches, mut tokens) = (Vec::new(), Vec::new());
     let (mut statement_start, mut index) = (0, 0);
@@ -97,6 +97,14 @@ pub fn find_prepare_statement<'a>(text: &'a [u8], name: &[u8]) -> Option<&'a [u8
         }
     }
     (matches.len() == 1).then(|| matches[0])
+}
+
+/// Tells whether `text` is one statement that `EXPLAIN` accepts.
+pub fn is_plannable(text: &[u8]) -> bool {
+    let text = text.trim_ascii();
+    let keyword = text[..count_leading(text, is_identifier_byte)].to_ascii_lowercase();
+    let has_one_statement = !text.strip_suffix(b";").unwrap_or(text).contains(&b';');
+    has_one_statement && matches!(&keyword[..], b"select" | b"insert" | b"update" | b"delete" | b"merge" | b"with")
 }
 
 #[cfg(test)]

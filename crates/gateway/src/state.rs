@@ -6,11 +6,12 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use crate::backend::{Backend, InternalRequests, InternalResult};
 use crate::protocol::{SqlError, SqlResult, decode_row, request};
-use crate::sql_text::find_prepare_statement;
+use crate::sql_text::{find_prepare_statement, is_plannable};
 use crate::tracker::{StateChange, UnnamedStatement};
 
 const CAPTURE_STATEMENTS_SQL: &str = include_str!("capture_statements.sql");
 const CAPTURE_SESSION_SQL: &str = include_str!("capture_session.sql");
+const MAX_WARMED_STATEMENTS: usize = 32;
 const MAX_CAPTURE_RETRIES: usize = 3;
 
 #[derive(Clone, PartialEq, Eq)]
@@ -102,6 +103,18 @@ impl SessionState {
     pub async fn prepare_backend(&self, backend: &mut Backend) -> SqlResult<()> {
         self.restore_settings(backend).await?;
         self.restore_statements(backend).await
+    }
+
+    /// Plans the statements without running them, which fills the caches that their first executions would otherwise
+    /// fill right after a swap's pause (journal/connection-moves.md). A statement that fails is only not warmed.
+    pub async fn warm_backend(&self, backend: &mut Backend) -> SqlResult<()> {
+        let mut requests = InternalRequests::default();
+        let texts = self.statements.values().map(|statement| &statement.text).filter(|text| is_plannable(text));
+        for text in texts.take(MAX_WARMED_STATEMENTS) {
+            requests.messages.put_message(request::QUERY, &[b"EXPLAIN (GENERIC_PLAN) ", text, b"\0"]);
+            requests.batch_count += 1;
+        }
+        backend.run_requests(&requests).await.map(drop)
     }
 
     /// Also restores the `LISTEN` registrations. Returns the names of the prepared statements that this server cannot reproduce.

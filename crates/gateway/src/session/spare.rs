@@ -56,7 +56,7 @@ impl Preparation {
         self.handle.progress.lock().login_refusal = refusal.map(|error| format!("the new server answered: {error}"));
         let mut backend = opened?;
         match state.prepare_backend(&mut backend).await {
-            Ok(()) => Ok(backend),
+            Ok(()) => state.warm_backend(&mut backend).await.map(|()| backend),
             // A standby refuses some states, such as serializable isolation. They are restored after the promotion.
             Err(_) => Backend::open(target, &self.login).await,
         }
