@@ -3,10 +3,11 @@
 # PGBOUNCER selects that program, which Debian's pgbouncer package provides.
 # shellcheck source=benchmarks/common.sh
 source "$(dirname "$0")/common.sh"
-duration=${DURATION:-7s}
-pgbouncer_port=${PGBOUNCER_PORT:-26432}
+shopt -s extglob
+duration=${DURATION:-5s}
+pgbouncer_port=${BASE_PORT:-26432}
 
-start_cluster "$@"
+start_cluster
 load_database shop 500MB
 declare -A uris pids
 uris[gateway]=$("$BRANCHLINE" uri shop --endpoint writes)
@@ -17,7 +18,7 @@ pids[gateway]=$("$BRANCHLINE" --json cluster status | jq '.nodes[] | select(.rol
 read -r _ user password host port <<<"${BASH_REMATCH[*]}"
 uris[pgbouncer]="postgresql://$user:$password@127.0.0.1:$pgbouncer_port/postgres"
 pgbouncer_directory=$(mktemp -d)
-trap 'kill "${pids[pgbouncer]}"; rm -r "$pgbouncer_directory"; "$BRANCHLINE" cluster down --destroy &>/dev/null' EXIT
+trap 'jobs -p | xargs kill; rm -r "$pgbouncer_directory"; "$BRANCHLINE" cluster down --destroy &>/dev/null' EXIT
 echo "\"$user\" \"$password\"" >"$pgbouncer_directory/users"
 cat >"$pgbouncer_directory/config" <<END
 [databases]
@@ -37,6 +38,13 @@ fi
 "${PGBOUNCER:-/usr/sbin/pgbouncer}" --quiet "$pgbouncer_directory/config" &
 pids[pgbouncer]=$!
 
+# PgBouncer has one thread.
+"$BRANCHLINE" serve gateway --name one-thread --config "$BRANCHLINE_CLUSTER_DIR/branchline.toml" --forwarding-threads 1 \
+  --data-directory "$BRANCHLINE_CLUSTER_DIR/one-thread" --data-port $((pgbouncer_port + 1)) \
+  --control-port $((pgbouncer_port + 2)) &>/dev/null &
+pids[one_thread]=$!
+uris[one_thread]=${uris[gateway]/:+([0-9])\//:$((pgbouncer_port + 1))/}
+
 # Prints the user and system time of the process in front of path $1, in microseconds.
 read_cpu_time() {
   [[ $1 == direct ]] && echo 0 && return
@@ -47,7 +55,7 @@ read_cpu_time() {
 compare_paths() {
   local path start_time report
   echo "== $1"
-  for path in direct gateway pgbouncer; do
+  for path in direct gateway one_thread pgbouncer; do
     start_time=$(read_cpu_time $path)
     report=$(BRANCHLINE_BENCH_URI=${uris[$path]} "$BRANCHLINE" --json bench run --warmup 1s --duration "$duration" \
       --no-verify "${@:2}")
