@@ -2,10 +2,11 @@
 
 use std::time::Duration;
 
+use branchline_metadata::Transaction;
 use branchline_metadata::records::{BranchRecord, DatabaseRecord};
-use branchline_types::{BranchId, Result};
+use branchline_types::{BranchId, Error, Result};
 
-use crate::api::{CreateBranch, RestoreBranch};
+use crate::api::{CreateBranch, RecoverBranch, RestoreBranch};
 use crate::controller::Controller;
 use crate::placement::Priority;
 use crate::request::RequestId;
@@ -43,6 +44,26 @@ pub async fn restore_branch(
         endpoints::set_endpoint(controller, request, database, endpoint, &name).await?;
     }
     Ok(branch)
+}
+
+/// Makes a branch writable again after more log disks were lost than a takeover tolerates.
+pub async fn recover_log(
+    controller: &Controller,
+    request: &RequestId,
+    branch: BranchId,
+    options: &RecoverBranch,
+) -> Result<()> {
+    if !options.accept_data_loss {
+        return Err(Error::refused("a forced recovery can lose acknowledged commits; pass --accept-data-loss"));
+    }
+    let force_recovery = || async {
+        let end = controller.log.force_recovery(branch).await?;
+        tracing::warn!(%branch, ?end, "an operator forced the recovery of a log");
+        Ok((Transaction::new(), ()))
+    };
+    request.commit_once(controller, "recover", force_recovery).await?;
+    computes::assign_compute(controller, branch, Priority::Production).await?;
+    computes::wait_for_compute(controller, branch).await.map(drop)
 }
 
 /// Returns a name such as `restore-20270106-140307-123`, which ends with milliseconds.

@@ -2,7 +2,7 @@
 
 use std::collections::{HashMap, HashSet};
 
-use branchline_controller::api::{Branch, CreateBranch, Deleted, MAIN_BRANCH, Target};
+use branchline_controller::api::{Branch, CreateBranch, Deleted, MAIN_BRANCH, RecoverBranch, Target};
 use branchline_types::{Error, Lsn, Result, Timestamp};
 use reqwest::Method;
 
@@ -40,6 +40,13 @@ pub enum BranchCommand {
     Protect { branch: BranchName },
     /// Allow deletion and expiry of a branch again
     Unprotect { branch: BranchName },
+    /// Make a branch writable again after two of its three log disks were lost
+    Recover {
+        branch: BranchName,
+        /// Confirm that commits which were only on the lost disks are lost
+        #[arg(long)]
+        accept_data_loss: bool,
+    },
 }
 
 #[derive(clap::Args)]
@@ -115,6 +122,10 @@ impl BranchCommand {
             Self::Undelete { branch } => apply_action(branch, "undelete").await,
             Self::Protect { branch } => apply_action(branch, "protect").await,
             Self::Unprotect { branch } => apply_action(branch, "unprotect").await,
+            Self::Recover { branch, accept_data_loss } => {
+                let (path, request) = (branch.build_path(&["recover"]), RecoverBranch { accept_data_loss });
+                output.print_result(&client.send_body(Method::POST, &path, &request).await?, format_branch)
+            }
         }
     }
 }

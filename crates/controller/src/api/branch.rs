@@ -110,3 +110,12 @@ pub struct SwapSummary {
     /// The connections that the swap ended, each with the reason.
     pub ended_connections: Vec<String>,
 }
+
+/// `POST /v1/databases/{database}/branches/{branch}/recover` returns the [`Branch`]. It ends the branch's log at the
+/// longest replica that remains, for when too many log disks are lost for a safe takeover.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct RecoverBranch {
+    /// Must be true: acknowledged commits that were only on the lost disks are lost.
+    pub accept_data_loss: bool,
+}

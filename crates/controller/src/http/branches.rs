@@ -24,6 +24,7 @@ pub fn build_routes() -> OpenApiRouter<Arc<Controller>> {
         .routes(routes!(unprotect_branch))
         .routes(routes!(restore_branch))
         .routes(routes!(swap_compute))
+        .routes(routes!(recover_branch))
         .routes(routes!(get_branch_uri))
 }
 
@@ -131,4 +132,20 @@ async fn get_branch_uri(State(controller): Shared, Path((database, branch)): Pat
     let record = find_database(&controller, &database).await?;
     find_branch(&controller, &record, &branch).await?;
     Ok(Json(views::build_gateway_uri(&controller, &record, &RouteName::Branch { database, branch })?))
+}
+
+#[utoipa::path(
+    post, path = "/v1/databases/{database}/branches/{branch}/recover",
+    request_body = RecoverBranch, responses((status = OK, body = Branch))
+)]
+async fn recover_branch(
+    State(controller): Shared,
+    request: RequestId,
+    Path((database, branch)): Path<(String, String)>,
+    Body(options): Body<RecoverBranch>,
+) -> ApiResult<Branch> {
+    let database = find_database(&controller, &database).await?;
+    let branch = find_branch(&controller, &database, &branch).await?.id;
+    restore::recover_log(&controller, &request, branch, &options).await?;
+    Ok(Json(views::build_branch(&controller, &database, branch).await?))
 }
