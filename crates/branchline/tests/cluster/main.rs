@@ -3,6 +3,7 @@
 
 mod admission;
 mod base_backup;
+mod branch_churn;
 mod branch_life_cycle;
 mod branch_points;
 mod cold_branch;
@@ -16,6 +17,7 @@ mod durability;
 mod eviction;
 mod fencing;
 mod harness;
+mod healing;
 mod import;
 mod large_relations;
 mod local_cluster;

@@ -10,12 +10,12 @@ use branchline_log::MAX_CLOCK_SKEW;
 use branchline_metadata::records::*;
 use branchline_metadata::{Versioned, pins};
 use branchline_rpc::calls::page_server::CleanUpDatabase;
-use branchline_types::{DatabaseId, Lsn, Result, Timestamp};
+use branchline_types::{DatabaseId, Error, ErrorKind, Lsn, Result, Timestamp};
 use futures::future::try_join_all;
-use futures::{StreamExt, TryStreamExt};
+use futures::{FutureExt, StreamExt, TryStreamExt};
 
 use super::{StepRunner, expiry};
-use crate::controller::Controller;
+use crate::controller::{Controller, retry_until_timeout};
 use crate::targets::{self, SilentWriter};
 
 /// Background cleanup leaves a branch alone until this much WAL is above its horizon.
@@ -24,6 +24,7 @@ const MIN_ADVANCE_BYTES: u64 = 1 << 20;
 const STEPS_PER_RETENTION: u32 = 50;
 const MAX_STEP: Duration = Duration::from_secs(600);
 const MAX_CONCURRENT_STEPS: usize = 8;
+const REASSIGNMENT_TIMEOUT: Duration = Duration::from_secs(30);
 const PAGE_SERVER_TIMEOUT: Duration = Duration::from_secs(3600);
 
 fn get_step(database: &DatabaseRecord) -> Duration {
@@ -62,13 +63,26 @@ pub async fn collect_garbage(controller: &Controller, database: &Versioned<Datab
     let now = controller.get_cleanup_time()?;
     expiry::expire_branches(controller, database.id, now).await?;
     advance_horizons(controller, database, now, 1).await?;
-    let shard_map = controller.metadata.get_required::<ShardMapRecord>(&database.id).await?;
-    let page_servers: BTreeSet<_> = shard_map.shards.iter().map(|shard| &shard.node).collect();
-    let request = CleanUpDatabase { database: database.id };
-    try_join_all(page_servers.into_iter().map(|node| controller.call_node(node, &request, PAGE_SERVER_TIMEOUT)))
-        .await?;
+    retry_until_timeout(REASSIGNMENT_TIMEOUT, || clean_up_shards(controller, database.id)).await?;
     delete_archived_wal(controller, database.id).await?;
     expiry::sweep_purged(controller, &database.id, now).await
+}
+
+async fn clean_up_shards(controller: &Controller, database: DatabaseId) -> Result<()> {
+    let shard_map = controller.metadata.get_required::<ShardMapRecord>(&database).await?;
+    let page_servers: BTreeSet<_> = shard_map.shards.iter().map(|shard| &shard.node).collect();
+    let request = CleanUpDatabase { database };
+    let calls = page_servers.into_iter().map(|node| controller.call_node(node, &request, PAGE_SERVER_TIMEOUT));
+    match try_join_all(calls).await {
+        // A shard moved, or a branch was purged, during the call.
+        Err(error) if error.kind == ErrorKind::Fenced => Err(Error::unavailable(error)),
+        result => result.map(drop),
+    }
+}
+
+/// A branch can be purged while cleanup visits it.
+fn ignore_purged(result: Result<()>) -> Result<()> {
+    result.or_else(|error| if error.kind == ErrorKind::NotFound { Ok(()) } else { Err(error) })
 }
 
 async fn advance_horizons(
@@ -102,6 +116,7 @@ async fn advance_horizons(
             }
             Ok(())
         }
+        .map(ignore_purged)
     };
     futures::stream::iter(logs).map(Ok).try_for_each_concurrent(MAX_CONCURRENT_STEPS, advance_horizon).await
 }
@@ -117,10 +132,8 @@ async fn delete_archived_wal(controller: &Controller, database: DatabaseId) -> R
         let get_durable_lsn = |shard: &Shard| durable_lsns.get(&(branch, shard.id)).copied().unwrap_or(Lsn::ZERO);
         // The commit record that ends at the horizon is the answer for the oldest restorable time, so it stays.
         let horizon = Lsn(limit.horizon.0.saturating_sub(1));
-        controller
-            .log
-            .delete_wal_below(branch, shard_map.shards.iter().map(get_durable_lsn).fold(horizon, Lsn::min))
-            .await?;
+        let needed_lsn = shard_map.shards.iter().map(get_durable_lsn).fold(horizon, Lsn::min);
+        ignore_purged(controller.log.delete_wal_below(branch, needed_lsn).await)?;
     }
     Ok(())
 }
