@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use std::net::IpAddr;
 use std::process::Command;
 
+use branchline_compute_shared::PIPELINED_COMMIT_SETTING;
 use branchline_shim_launcher::ENFORCED_SETTINGS;
 use branchline_types::{Error, PAGE_SIZE, Result};
 
@@ -79,6 +80,11 @@ fn check_setting(name: &str, value: &str) -> Result<()> {
         "follows from the database's cache size"
     } else if key == "wal_level" && value.eq_ignore_ascii_case("minimal") {
         "must be replica or logical, because storage is built from the WAL"
+    } else if key == PIPELINED_COMMIT_SETTING {
+        if matches!(value, "on" | "off") {
+            return Ok(());
+        }
+        "must be on or off"
     } else if RESERVED_NAMES.contains(&&*key)
         || RESERVED_PREFIXES.iter().any(|prefix| key.starts_with(prefix))
         || ENFORCED_SETTINGS.iter().any(|(enforced_name, _)| *enforced_name == key)

@@ -42,7 +42,7 @@ pub use pages::{Backend, BufferedPage, PageLoader, PageReader, Statistics};
 pub use placeholder::{FileClass, classify_new_file, load_slru_file, mark_relation_logged, resolve_file_class};
 pub use routing::Routing;
 pub use server::{ServerConfig, SharedServer};
-pub use settings::ENFORCED_SETTINGS;
+pub use settings::{ENFORCED_SETTINGS, PIPELINED_COMMIT_SETTING};
 
 /// The name of a server's shared directory, which is a sibling of its data directory.
 pub const SHARED_DIRECTORY_NAME: &str = "shim";

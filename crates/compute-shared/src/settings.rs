@@ -20,3 +20,6 @@ pub const ENFORCED_SETTINGS: &[(&str, &str)] = &[
     ("wal_init_zero", "off"),
     ("recovery_init_sync_method", "syncfs"),
 ];
+
+/// With the value `on`, several WAL flushes can be in flight. It takes effect at the next start or swap.
+pub const PIPELINED_COMMIT_SETTING: &str = "branchline.pipelined_commit";

@@ -12,6 +12,7 @@ use std::sync::{Mutex, OnceLock};
 use std::time::Duration;
 
 use crate::errors::{ADMIN_SHUTDOWN, READ_ONLY_SQL_TRANSACTION, STALE_ROUTE, raise_error, take_io_error};
+use crate::pipeline;
 use crate::postgres::{borrow_text, define_setting, finish_setting_check, read_global, sys};
 use crate::restrictions;
 use crate::startup::get_server;
@@ -98,6 +99,10 @@ pub fn check_lease(socket: c_int) {
 }
 
 fn wait_for_lease() {
+    // A WAL sender can send straight from the WAL buffers, without opening a segment.
+    if read_global!(MyBackendType) == sys::B_WAL_SENDER {
+        pipeline::suspend_for_process();
+    }
     if let Err(error) = get_server().wait_for_lease(LEASE_TIMEOUT, || read_global!(ProcDiePending) != 0) {
         raise_error(sys::FATAL, ADMIN_SHUTDOWN, format!("terminating connection because {error}"));
     }

@@ -10,10 +10,9 @@ use std::ffi::c_void;
 use branchline_compute_shared::Backend;
 use branchline_types::Lsn;
 
-use crate::admission;
-use crate::errors::{IO_ERROR, raise_error};
 use crate::postgres::{CurrentProcess, has_transaction_id, read_global, sys};
 use crate::startup::get_server;
+use crate::{admission, pipeline};
 
 pub fn install_callback() {
     // SAFETY: the callback ignores its argument.
@@ -22,8 +21,13 @@ pub fn install_callback() {
 
 extern "C" fn handle_transaction_event(event: sys::XactEvent, _: *mut c_void) {
     match event {
-        sys::XACT_EVENT_PRE_COMMIT if has_transaction_id() => {
+        sys::XACT_EVENT_PRE_COMMIT | sys::XACT_EVENT_PRE_PREPARE if has_transaction_id() => {
             admission::check_transaction_may_write();
+            if event == sys::XACT_EVENT_PRE_COMMIT {
+                pipeline::begin_commit()
+            } else {
+                pipeline::suspend_for_transaction()
+            }
             // PostgreSQL also skips the flush if the transaction has written no WAL so far. The flag is not set
             // always, because it makes a standby update its control file.
             if read_global!(synchronous_commit) == sys::SYNCHRONOUS_COMMIT_OFF || read_global!(XactLastRecEnd) == 0 {
@@ -31,27 +35,30 @@ extern "C" fn handle_transaction_event(event: sys::XactEvent, _: *mut c_void) {
                 unsafe { sys::ForceSyncCommit() };
             }
         }
-        sys::XACT_EVENT_PRE_PREPARE => admission::check_transaction_may_write(),
         sys::XACT_EVENT_COMMIT | sys::XACT_EVENT_ABORT | sys::XACT_EVENT_PREPARE => {
-            if event == sys::XACT_EVENT_COMMIT && has_transaction_id() {
+            if event == sys::XACT_EVENT_COMMIT {
                 ensure_committed(Lsn(read_global!(XactLastCommitEnd)));
             }
+            pipeline::finish_transaction();
             admission::finish_transaction();
         }
         _ => {}
     }
 }
 
-fn ensure_committed(commit_end: Lsn) {
-    if get_server().get_committed_lsn() >= commit_end {
+/// `last_record_end` is the end of the last record of any transaction that this process committed.
+fn ensure_committed(last_record_end: Lsn) {
+    if get_server().get_committed_lsn() >= last_record_end {
         return;
     }
-    // A transaction that only sends a notification gets its XID after the pre-commit callbacks.
-    CurrentProcess.flush_wal(commit_end);
-    let committed_lsn = get_server().get_committed_lsn();
-    if committed_lsn < commit_end {
-        let message =
-            format!("the commit record ends at {commit_end}, but the log is committed only to {committed_lsn}");
-        raise_error(sys::PANIC, IO_ERROR, message);
+    if has_transaction_id() {
+        // A transaction that only sends a notification gets its XID after the pre-commit callbacks.
+        CurrentProcess.flush_wal(last_record_end);
+    } else if pipeline::is_enabled() {
+        // A transaction without an XID can have flushed a record of its own, such as a logical message.
+        // SAFETY: a process that has written WAL is not in recovery, and the timeline is optional.
+        if unsafe { sys::GetFlushRecPtr(std::ptr::null_mut()) } >= last_record_end.0 {
+            CurrentProcess.flush_wal(last_record_end);
+        }
     }
 }

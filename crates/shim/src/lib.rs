@@ -19,6 +19,7 @@ mod admission;
 mod commit;
 mod errors;
 mod files;
+mod pipeline;
 mod postgres;
 mod restrictions;
 mod session_state;

@@ -8,6 +8,7 @@ use std::path::Path;
 
 use crate::admission::is_read_only;
 use crate::errors::{CANT_CHANGE_RUNTIME_PARAM, FEATURE_NOT_SUPPORTED, READ_ONLY_SQL_TRANSACTION, raise_error};
+use crate::pipeline;
 use crate::postgres::{borrow_text, sys};
 
 /// Commands that write although PostgreSQL allows them in a read-only transaction.
@@ -41,6 +42,7 @@ pub unsafe fn check_utility_statement(statement: *mut sys::Node) {
                     sys::CreateTableSpaceStmt::location.read_value(statement.cast()),
                 ));
             }
+            "COMMIT PREPARED" | "ROLLBACK PREPARED" => pipeline::suspend_for_transaction(),
             "ALTER SYSTEM" => check_system_setting(sys::AlterSystemStmt::setstmt.read_value(statement.cast())),
             _ => {}
         }

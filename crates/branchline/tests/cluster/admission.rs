@@ -8,6 +8,10 @@ use tokio_postgres::{Client, NoTls};
 
 use crate::harness::{Signal, TestCluster, connect_to_uri};
 
+const FLUSH_WAIT_EVENTS: &str = "'WalSync', 'WALWrite'";
+const PIPELINED_SETTINGS: &[&str] =
+    &["--set=branchline.pipelined_commit=on", "--set=max_logical_replication_workers=0", "--set=wal_level=logical"];
+
 async fn expect_error(client: &Client, sql: &str) -> String {
     let error = client.batch_execute(sql).await.expect_err(sql);
     client.batch_execute("ROLLBACK").await.unwrap_or_else(|error| panic!("after {sql}: {error:?}"));
@@ -24,15 +28,35 @@ async fn connect_with_route(cluster: &TestCluster, settings: &[&str]) -> Result<
 }
 
 async fn start_with_table() -> TestCluster {
+    start_with_settings(&[]).await
+}
+
+async fn start_with_settings(settings: &[&str]) -> TestCluster {
     let cluster = TestCluster::start().await;
-    cluster.create_database("shop", &[]).await;
+    cluster.create_database("shop", settings).await;
     cluster.run_sql("shop", "CREATE TABLE orders (id serial); INSERT INTO orders DEFAULT VALUES").await;
     cluster
 }
 
 #[tokio::test]
 async fn no_setting_or_cancel_exposes_a_commit_before_the_quorum_has_it() {
-    let cluster = start_with_table().await;
+    check_commits_without_quorum(&start_with_table().await, FLUSH_WAIT_EVENTS).await;
+}
+
+#[tokio::test]
+async fn pipelined_commit_exposes_nothing_before_the_quorum_has_it() {
+    let cluster = start_with_settings(PIPELINED_SETTINGS).await;
+    check_commits_without_quorum(&cluster, "'SyncRep'").await;
+
+    // While a process that has decoded WAL lives, the flush position is never ahead of the quorum.
+    let decoder = cluster.connect_to_branch("shop").await;
+    decoder.batch_execute("SELECT pg_create_logical_replication_slot('changes', 'test_decoding', true)").await.unwrap();
+    cluster.run_sql("shop", "DELETE FROM orders WHERE id > 1").await;
+    check_commits_without_quorum(&cluster, FLUSH_WAIT_EVENTS).await;
+}
+
+/// Each commit must block in one of `wait_events`, and stay invisible after a cancel.
+async fn check_commits_without_quorum(cluster: &TestCluster, wait_events: &str) {
     let direct_uri = cluster.get_compute("shop").await.unwrap().direct_uri;
     let connect = async || connect_to_uri(&direct_uri).await.unwrap();
     let (writer, observer, monitor) = (connect().await, connect().await, connect().await);
@@ -47,6 +71,7 @@ async fn no_setting_or_cancel_exposes_a_commit_before_the_quorum_has_it() {
         "SET synchronous_commit = off; INSERT INTO orders VALUES (3)",
         "SET synchronous_commit = local; INSERT INTO orders VALUES (4)",
         "BEGIN; INSERT INTO orders VALUES (5); SET LOCAL synchronous_commit = off; COMMIT",
+        "BEGIN; INSERT INTO orders VALUES (6); SET LOCAL synchronous_commit = off; PREPARE TRANSACTION 'order'",
     ];
     for (committed_count, commit) in (1..).zip(commits) {
         // Without a quorum the lease lapses, and the server reads no more requests. So both sessions send everything
@@ -56,12 +81,13 @@ async fn no_setting_or_cancel_exposes_a_commit_before_the_quorum_has_it() {
         let wait_for_gate =
             build_wait_loop(&format!("pg_stat_file('{}', true) IS DISTINCT FROM NULL", gate_path.display()));
         let commit_sql = format!("{wait_for_gate}; {commit}");
+        let wait_events = if commit.contains("PREPARE") { FLUSH_WAIT_EVENTS } else { wait_events };
         let wait_for_flush = build_wait_loop(&format!(
-            "EXISTS (SELECT FROM pg_stat_activity WHERE pid = {writer_pid} AND wait_event IN ('WalSync', 'WALWrite'))"
+            "EXISTS (SELECT FROM pg_stat_activity WHERE pid = {writer_pid} AND wait_event IN ({wait_events}))"
         ));
         let observer_sql = format!(
             "{wait_for_gate}; {wait_for_flush}; SELECT pg_cancel_backend({writer_pid}), pg_sleep(0.1);
-            DO $$ BEGIN RAISE '%', (SELECT count(*) FROM orders); END $$"
+            DO $$ BEGIN RAISE '%', (SELECT count(*) FROM orders) + (SELECT count(*) FROM pg_prepared_xacts); END $$"
         );
         let observation = async {
             let error = observer.batch_execute(&observer_sql).await.unwrap_err();
@@ -79,6 +105,7 @@ async fn no_setting_or_cancel_exposes_a_commit_before_the_quorum_has_it() {
         assert_eq!(visible_count, committed_count.to_string(), "{commit}");
         commit_result.unwrap();
     }
+    cluster.run_sql("shop", "COMMIT PREPARED 'order'").await;
 }
 
 fn build_wait_loop(condition: &str) -> String {

@@ -13,7 +13,8 @@ mod capture;
 mod tests;
 
 use std::ops::Range;
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicU32, AtomicU64};
 
 use branchline_types::{LogPosition, Lsn, Result};
 use zerocopy::FromBytes;
@@ -45,6 +46,8 @@ impl Progress {
 pub(crate) struct WalRing {
     /// Zero while the server is a standby.
     start_lsn: AtomicLsn,
+    /// While it is nonzero, flushes wait for the quorum even if commits are pipelined.
+    suspension_count: AtomicU32,
     published: Progress,
     committed: Progress,
     capture: capture::CaptureState,
@@ -124,12 +127,26 @@ impl SharedServer {
         self.get_header().wal.committed.lsn.get_lsn()
     }
 
+    /// Returns once every flush that did not see the suspension is committed.
+    pub fn suspend_pipelining(&self) -> Result<()> {
+        self.get_header().wal.suspension_count.fetch_add(1, SeqCst);
+        self.wait_for_quorum()
+    }
+
+    pub fn resume_pipelining(&self) {
+        self.get_header().wal.suspension_count.fetch_sub(1, SeqCst);
+    }
+
+    pub fn is_pipelining_suspended(&self) -> bool {
+        self.get_header().wal.suspension_count.load(SeqCst) > 0
+    }
+
     /// Returns once every whole record passed to [`Self::append_wal`] is on a quorum. No signal interrupts it.
     pub fn wait_for_quorum(&self) -> Result<()> {
         self.wait_for_commit(self.get_header().wal.capture.boundary.get_lsn())
     }
 
-    fn wait_for_commit(&self, lsn: Lsn) -> Result<()> {
+    pub fn wait_for_commit(&self, lsn: Lsn) -> Result<()> {
         let header = self.get_header();
         header.wal.committed.change.wait_until(&header.closed, || self.get_committed_lsn() >= lsn)
     }

@@ -17,8 +17,9 @@ use super::descriptors::{Descriptor, get_descriptor, remove_descriptor};
 use super::paths::{self, DataPath};
 use super::{CallResult, wal};
 use crate::admission::check_lease;
+use crate::pipeline;
 use crate::postgres::{borrow_text, read_global};
-use crate::startup::{find_server, get_server};
+use crate::startup::find_server;
 
 /// Exports each body under each of its names. A body evaluates to a system call's result.
 macro_rules! export_functions {
@@ -71,8 +72,10 @@ fn refuse_wal_write() -> c_long {
 
 unsafe fn sync_file(descriptor: c_int, call_number: c_long) -> c_long {
     match get_descriptor(descriptor) {
-        Some(Descriptor::Wal(_)) => convert_result(get_server().wait_for_quorum().map(|()| 0).map_err(Into::into)),
+        Some(Descriptor::Wal(_)) => convert_result(pipeline::finish_flush().map(|()| 0).map_err(Into::into)),
         Some(_) => 0,
+        // The postmaster's lock file is the only one that it syncs before it attaches.
+        None if find_server().is_none() => 0,
         // SAFETY: the call takes no pointer.
         None => unsafe { syscall(call_number, descriptor) },
     }
@@ -272,6 +275,11 @@ export_functions! {
 
     fn [sync_file_range] (descriptor: c_int, offset: off_t, length: off_t, flags: c_uint) -> c_int {
         if get_descriptor(descriptor).is_some() { 0 } else { syscall(libc::SYS_sync_file_range, descriptor, offset, length, flags) }
+    }
+
+    fn [epoll_wait] (descriptor: c_int, events: *mut c_void, max_count: c_int, timeout: c_int) -> c_int {
+        let no_mask = ptr::null::<c_void>();
+        if pipeline::replace_standby_wait() { 0 } else { syscall(libc::SYS_epoll_pwait, descriptor, events, max_count, timeout, no_mask, 0) }
     }
 
     fn [recv] (socket: c_int, buffer: *mut c_void, count: usize, flags: c_int) -> isize {

@@ -15,6 +15,7 @@ use rustix::io::Errno;
 use super::descriptors::{Descriptor, get_copy_source, set_copy_source, set_descriptor};
 use super::relation::{RelationFile, discard_tail};
 use super::{CallResult, use_page_reader};
+use crate::pipeline;
 use crate::postgres::{CurrentProcess, is_in_recovery, log_noop_record, read_global, sys};
 use crate::startup::get_server;
 
@@ -22,7 +23,7 @@ use crate::startup::get_server;
 const AUTO_CONFIGURATION_PATH: &str = "postgresql.auto.conf";
 const STATISTICS_PATH: &str = "pg_stat/pgstat.stat";
 
-/// A path inside the data directory.
+/// A path relative to the data directory. Its siblings are as disposable as it is.
 #[derive(Clone, Copy)]
 pub struct DataPath<'a> {
     original: &'a CStr,
@@ -34,7 +35,7 @@ impl<'a> DataPath<'a> {
         let path = original.to_bytes();
         let path = path.strip_prefix(data_directory).and_then(|rest| rest.strip_prefix(b"/")).unwrap_or(path);
         let relative = str::from_utf8(path).ok()?.trim_start_matches("./");
-        (!relative.starts_with('/') && !relative.starts_with("../")).then_some(Self { original, relative })
+        (!relative.starts_with('/')).then_some(Self { original, relative })
     }
 
     fn parse_relation(self) -> Option<RelationPath> {
@@ -77,6 +78,9 @@ pub fn open_file(path: DataPath, flags: OFlags, mode: Mode) -> CallResult<OwnedF
     let file = fs::open(path.original, flags, mode)?;
     let segment =
         path.relative.strip_prefix("pg_wal/").and_then(|name| get_server().get_segment_size().parse_file_name(name));
+    if segment.is_some() && is_read_only(flags) {
+        pipeline::suspend_for_process();
+    }
     // A standby's receiver writes WAL that is in the log already.
     let descriptor = match segment {
         Some((_, lsn)) if !is_read_only(flags) && read_global!(MyBackendType) != sys::B_WAL_RECEIVER => {

@@ -12,6 +12,7 @@ declare_postgres_interface! {
         B_INVALID: BackendType = 0;
         B_BACKEND: BackendType = 1;
         B_WAL_SENDER: BackendType = 6;
+        B_CHECKPOINTER: BackendType = 11;
         B_STARTUP: BackendType = 13;
         B_WAL_RECEIVER: BackendType = 14;
         BM_DIRTY: u32 = 1 << 23;
@@ -26,6 +27,7 @@ declare_postgres_interface! {
         F_SETSEED: Oid = 1599;
         LOG: c_int = 15;
         LOG_SERVER_ONLY: c_int = 16;
+        WARNING: c_int = 19;
         ERROR: c_int = 21;
         FATAL: c_int = 22;
         PANIC: c_int = 23;
@@ -36,6 +38,7 @@ declare_postgres_interface! {
         GUC_SUPERUSER_ONLY: c_int = 0x400;
         OAT_FUNCTION_EXECUTE: ObjectAccessType = 4;
         PGC_INTERNAL: GucContext = 0;
+        PGC_POSTMASTER: GucContext = 1;
         PGC_BACKEND: GucContext = 4;
         PGC_SUSET: GucContext = 5;
         PGC_S_ARGV: GucSource = 4;
@@ -46,6 +49,9 @@ declare_postgres_interface! {
         RM_MAX_CUSTOM_ID: usize = 255;
         SUBXIDS_IN_ARRAY: c_uint = 0;
         SYNCHRONOUS_COMMIT_OFF: c_int = 0;
+        SYNCHRONOUS_COMMIT_REMOTE_FLUSH: c_int = 3;
+        SYNC_REP_WAITING: c_int = 1;
+        SYNC_REP_WAIT_COMPLETE: c_int = 2;
         XACT_EVENT_COMMIT: XactEvent = 0;
         XACT_EVENT_ABORT: XactEvent = 2;
         XACT_EVENT_PREPARE: XactEvent = 4;
@@ -74,6 +80,7 @@ declare_postgres_interface! {
         LWLock {}
         LWLockPadded {}
         Node {}
+        PGPROC { waitLSN: XLogRecPtr = 152, syncRepState: c_int = 160 }
         ParamListInfoData {}
         PlannedStmt { utilityStmt: *mut Node = 144 }
         Port { sock: c_int = 0 }
@@ -109,6 +116,7 @@ declare_postgres_interface! {
         fn XactCallback(event: XactEvent, argument: *mut c_void);
         fn emit_log_hook_type(error: *mut ErrorData);
         fn object_access_hook_type(access: ObjectAccessType, class: Oid, object: Oid, column: c_int, argument: *mut c_void);
+        fn pg_on_exit_callback(exit_code: c_int, argument: Datum);
         fn shmem_request_hook_type();
     }
 
@@ -121,8 +129,10 @@ declare_postgres_interface! {
         ExecutorStart_hook: ExecutorStart_hook_type;
         ExitOnAnyError: bool;
         GUC_check_errmsg_string: *mut c_char;
+        InterruptPending: c_int;
         MainLWLockArray: *mut LWLockPadded;
         MyBackendType: BackendType;
+        MyProc: *mut PGPROC;
         MyProcPort: *mut Port;
         NBuffers: c_int;
         ProcDiePending: c_int;
@@ -155,6 +165,7 @@ declare_postgres_interface! {
         fn GetCommandTagName(tag: CommandTag) -> *const c_char;
         fn GetConfigOption(name: *const c_char, is_missing_allowed: bool, is_restricted: bool) -> *const c_char;
         fn GetCurrentReplayRecPtr(timeline: *mut TimeLineID) -> XLogRecPtr;
+        fn GetFlushRecPtr(timeline: *mut TimeLineID) -> XLogRecPtr;
         fn GetRunningTransactionData() -> *mut RunningTransactionsData;
         fn GetTopTransactionIdIfAny() -> TransactionId;
         fn GetXLogInsertRecPtr() -> XLogRecPtr;
@@ -162,10 +173,13 @@ declare_postgres_interface! {
         fn LWLockRelease(lock: *mut LWLock);
         fn RecoveryInProgress() -> bool;
         fn RegisterXactCallback(callback: XactCallback, argument: *mut c_void);
+        fn SetConfigOption(name: *const c_char, value: *const c_char, context: GucContext, source: GucSource);
+        fn SyncRepCleanupAtProcExit();
         fn XLogBeginInsert();
         fn XLogFlush(lsn: XLogRecPtr);
         fn XLogInsert(resource_manager: RmgrId, info: u8) -> XLogRecPtr;
         fn XLogRegisterData(data: *const c_void, length: u32);
+        fn assign_synchronous_commit(level: c_int, extra: *mut c_void);
         fn errcode(code: c_int) -> c_int;
         fn errfinish(file: *const c_char, line: c_int, function: *const c_char);
         fn errstart(level: c_int, domain: *const c_char) -> bool;
@@ -174,6 +188,7 @@ declare_postgres_interface! {
         fn log_newpage(
             relation: *mut RelFileLocator, fork: ForkNumber, block: BlockNumber, page: *mut c_char, is_standard: bool
         ) -> XLogRecPtr;
+        fn on_proc_exit(callback: pg_on_exit_callback, argument: Datum);
         fn pgstat_before_server_shutdown(exit_code: c_int, argument: Datum);
         fn pnstrdup(text: *const c_char, length: usize) -> *mut c_char;
         fn set_config_option(

@@ -12,6 +12,7 @@ use branchline_compute_shared::Backend;
 use branchline_postgres_format::{Page, Xid};
 use branchline_types::{Key, Lsn, PAGE_SIZE};
 
+use crate::errors::{IO_ERROR, raise_error};
 use crate::startup::get_server;
 
 /// Reads a PostgreSQL global variable, which a signal handler may change.
@@ -113,11 +114,12 @@ pub fn log_page_image(key: &Key, page: &Page) {
 /// Logs a record that stock PostgreSQL ignores, and returns once it is committed.
 pub fn log_noop_record(main_data: &[u8]) {
     // SAFETY: the caller is a primary's backend, and `main_data` outlives the insertion.
-    unsafe {
+    let end_lsn = unsafe {
         sys::XLogBeginInsert();
         sys::XLogRegisterData(main_data.as_ptr().cast(), main_data.len() as u32);
-        sys::XLogFlush(sys::XLogInsert(sys::RM_XLOG_ID, sys::XLOG_NOOP));
-    }
+        sys::XLogInsert(sys::RM_XLOG_ID, sys::XLOG_NOOP)
+    };
+    CurrentProcess.flush_wal(Lsn(end_lsn));
 }
 
 pub struct CurrentProcess;
@@ -141,7 +143,13 @@ impl Backend for CurrentProcess {
 
     fn flush_wal(&self, lsn: Lsn) {
         // SAFETY: a process that accesses a relation holds no WAL lock.
-        unsafe { sys::XLogFlush(lsn.0) }
+        unsafe { sys::XLogFlush(lsn.0) };
+        // This waits only if commits are pipelined, or if the flush somehow bypassed the shim.
+        if !is_in_recovery()
+            && let Err(error) = get_server().wait_for_commit(lsn)
+        {
+            raise_error(sys::PANIC, IO_ERROR, format!("the log did not commit {lsn}: {error}"));
+        }
     }
 
     fn is_xid_running(&self, xid: Xid) -> bool {

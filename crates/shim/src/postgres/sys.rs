@@ -1,6 +1,6 @@
 //! Rust declarations generated from `declarations.rs`. They keep PostgreSQL's names.
 
-#![allow(unsafe_code, non_camel_case_types, non_snake_case, non_upper_case_globals)]
+#![allow(unsafe_code, non_camel_case_types, non_snake_case, non_upper_case_globals, clippy::upper_case_acronyms)]
 
 use std::ffi::{c_char, c_int, c_uint, c_void};
 use std::marker::PhantomData;

@@ -1,0 +1,87 @@
+#!/usr/bin/env bash
+# Compares direct connections with stock PostgreSQL on the same disk: pgbench's load, commits, and reads that miss.
+# shellcheck source=benchmarks/common.sh
+source "$(dirname "$0")/common.sh"
+scale=${SCALE:-100}
+seconds=${SECONDS_PER_RUN:-6}
+client_count=${CLIENTS:-64}
+# pgbench's tables and indexes take about 15 MB for each unit of scale.
+data_mb=$((scale * 15))
+
+get_compute() {
+  "$BRANCHLINE" --json branch show "$1" | jq -r ".compute.$2"
+}
+
+start_cluster "$@"
+"$BRANCHLINE" database create shop --cache-size $((data_mb * 6))MB --set max_logical_replication_workers=0 &>/dev/null
+PATH=$(dirname "$(readlink "/proc/$(get_compute shop pid)/exe")"):$PATH
+work_directory=$(mktemp -d)
+as_server=()
+if ((EUID == 0)); then
+  chown nobody "$work_directory"
+  as_server=(runuser -u nobody --)
+fi
+cd "$work_directory"
+trap '"${as_server[@]}" pg_ctl -D data -m immediate stop &>/dev/null; rm -r "$work_directory"
+  "$BRANCHLINE" cluster down --destroy &>/dev/null' EXIT
+stock_port=${STOCK_PORT:-26433}
+password=$(od -An -N16 -tx1 /dev/urandom | tr -d ' ')
+echo "$password" >password
+"${as_server[@]}" initdb --no-sync --no-data-checksums -U postgres -A scram-sha-256 --pwfile password data >/dev/null
+"${as_server[@]}" pg_ctl -D data -l log -o "-p $stock_port -k '' -c shared_buffers=$((data_mb * 3 / 2))MB \
+  -c max_wal_size=20GB -c full_page_writes=off -c max_connections=400" start >/dev/null
+stock_uri=postgresql://postgres:$password@127.0.0.1:$stock_port/postgres
+
+# Arguments are a label, a URI, and then those of pgbench.
+run_pgbench() {
+  local rate
+  rate=$(pgbench -n -M prepared -c "$client_count" -j 8 -T "$seconds" --log "${@:3}" "$2" | awk '/^tps/ { print int($3) }')
+  cut -d ' ' -f 3 pgbench_log.* | sort -n | awk -v label="$1" -v rate="$rate" \
+    '{ us[NR] = $1 } END { printf "%s: %d/s, p50 %d us, p99 %d us\n", label, rate, us[int(NR / 2)], us[int(NR * 0.99)] }'
+  rm pgbench_log.*
+}
+
+# Arguments are a label, a URI, and statements, whose times it prints.
+time_statements() {
+  local statement arguments=()
+  for statement in "${@:3}"; do arguments+=(-c "$statement"); done
+  psql -XqAt -c '\timing on' "${arguments[@]}" "$2" | awk -v label="$1" \
+    '/^Time:/ { times = times " " int($2) } END { print label ":" times " ms" }'
+}
+
+# Arguments are those of `database update`.
+restart_with() {
+  "$BRANCHLINE" database update shop "$@" &>/dev/null
+  "$BRANCHLINE" swap shop &>/dev/null
+  uri=$(get_compute shop direct_uri)
+}
+
+scan="SELECT sum(abalance) FROM pgbench_accounts"
+uri=$(get_compute shop direct_uri)
+for server in stock direct; do
+  [[ $server == stock ]] && server_uri=$stock_uri || server_uri=$uri
+  echo "$server load: $(pgbench -i -q -s "$scale" "$server_uri" 2>&1 | grep -o 'client-side.*s')"
+  psql -Xq -c CHECKPOINT -c 'CREATE EXTENSION pg_prewarm' -c "SELECT pg_prewarm('pgbench_accounts')" "$server_uri" >/dev/null
+  run_pgbench "$server tpcb" "$server_uri"
+  run_pgbench "$server tpcb at 12000" "$server_uri" --rate 12000
+  run_pgbench "$server insert, 1 client" "$server_uri" -c 1 -j 1 -T 2 -f <(echo "INSERT INTO pgbench_history VALUES (1)")
+  run_pgbench "$server connect" "$server_uri" -c 1 -j 1 -T 1 --connect --select-only
+done
+
+restart_with --set branchline.pipelined_commit=on
+time_statements "cached scans" "$uri" "$scan" "$scan"
+time_statements "stock scans" "$stock_uri" "$scan" "$scan"
+pgbench -n -S -M prepared -c 16 -j 8 -T 2 "$uri" >/dev/null
+psql -Xq -c "SELECT pg_prewarm('pgbench_accounts')" "$uri" >/dev/null
+run_pgbench "pipelined tpcb" "$uri"
+run_pgbench "pipelined tpcb at 12000" "$uri" --rate 12000
+
+restart_with --set branchline.pipelined_commit=off --cache-size $((data_mb / 8))MB
+time_statements "1/8 cache scans, serial scan, index build" "$uri" "$scan" "$scan" \
+  "SET max_parallel_workers_per_gather = 0; $scan" "CREATE INDEX second_index ON pgbench_accounts (aid)"
+time_statements "stock serial scan, index build" "$stock_uri" \
+  "SET max_parallel_workers_per_gather = 0; $scan" "CREATE INDEX second_index ON pgbench_accounts (aid)"
+psql -Xq -c "DROP INDEX second_index" "$uri"
+run_pgbench "1/8 cache tpcb" "$uri"
+run_pgbench "1/8 cache select" "$uri" -T 3 --select-only
+run_pgbench "1/8 cache select, 1 client" "$uri" -T 2 -c 1 -j 1 --select-only

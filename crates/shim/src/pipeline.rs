@@ -1,0 +1,172 @@
+//! The pipelined commit, with several WAL flushes in flight.
+//!
+//! PostgreSQL holds `WALWriteLock` during a flush, so a commit normally waits for the flush in progress and then for
+//! its own. In this mode `fdatasync` returns at once, and each commit waits for the quorum in PostgreSQL's wait for a
+//! synchronous standby, which comes before the transaction becomes visible or releases its locks.
+//!
+//! PostgreSQL's flush position is then ahead of the quorum, and nothing may rely on it:
+//!
+//! - A cancel or a termination would end that wait early, so both are deferred until the commit is over.
+//! - WAL senders and logical decoding read up to the flush position, so flushes wait again while any process that has
+//!   read WAL is alive.
+//! - `pg_prepared_xacts` shows a transaction before that wait, so flushes also wait during two-phase commands.
+//! - The archiver, and subscriptions that commit prepared transactions, bypass these guards, so they exclude this mode.
+
+#![allow(unsafe_code)]
+
+use std::cell::Cell;
+use std::ffi::c_int;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::{mem, ptr};
+
+use branchline_compute_shared::{Backend, PIPELINED_COMMIT_SETTING};
+use branchline_types::{Lsn, Result};
+
+use crate::errors::{FEATURE_NOT_SUPPORTED, IO_ERROR, raise_error, report_message};
+use crate::postgres::{CurrentProcess, get_setting, read_global, sys};
+use crate::startup::get_server;
+
+static IS_ENABLED: AtomicBool = AtomicBool::new(false);
+static IS_SUSPENDED_FOR_PROCESS: AtomicBool = AtomicBool::new(false);
+static IS_SUSPENDED_FOR_TRANSACTION: AtomicBool = AtomicBool::new(false);
+
+/// What [`begin_commit`] changed.
+#[derive(Clone, Copy)]
+struct SavedState {
+    signal_mask: libc::sigset_t,
+    synchronous_commit: c_int,
+    query_cancel_pending: c_int,
+    process_die_pending: c_int,
+}
+
+thread_local!(static SAVED_STATE: Cell<Option<SavedState>> = const { Cell::new(None) });
+
+pub fn is_enabled() -> bool {
+    IS_ENABLED.load(Relaxed)
+}
+
+fn find_conflicting_setting() -> Option<&'static str> {
+    let requirements = [
+        ("synchronous_standby_names", get_setting("synchronous_standby_names").is_empty()),
+        ("max_wal_senders", get_setting("max_wal_senders") != "0"),
+        ("archive_mode", get_setting("archive_mode") == "off"),
+        (
+            "max_logical_replication_workers",
+            get_setting("max_logical_replication_workers") == "0" || get_setting("max_prepared_transactions") == "0",
+        ),
+    ];
+    requirements.into_iter().find(|(_, is_satisfied)| !is_satisfied).map(|(name, _)| name)
+}
+
+pub fn configure_mode() {
+    if get_setting(PIPELINED_COMMIT_SETTING) != "on" {
+        return;
+    }
+    if let Some(name) = find_conflicting_setting() {
+        let message = format!("{PIPELINED_COMMIT_SETTING} has no effect with this value of {name}");
+        return report_message(sys::WARNING, FEATURE_NOT_SUPPORTED, message);
+    }
+    // A standby with this name would receive only committed WAL, so its replies could not end a wait early.
+    let (name, value) = (c"synchronous_standby_names".as_ptr(), c"branchline_log_servers".as_ptr());
+    // SAFETY: both are C strings.
+    unsafe { sys::SetConfigOption(name, value, sys::PGC_POSTMASTER, sys::PGC_S_ARGV) };
+    IS_ENABLED.store(true, Relaxed);
+}
+
+/// Implements `fdatasync` of a WAL segment.
+pub fn finish_flush() -> Result<()> {
+    if is_enabled() && !get_server().is_pipelining_suspended() { Ok(()) } else { get_server().wait_for_quorum() }
+}
+
+fn suspend_pipelining() {
+    if let Err(error) = get_server().suspend_pipelining() {
+        raise_error(sys::FATAL, IO_ERROR, error.message);
+    }
+}
+
+/// Makes the flush position trustworthy for the rest of the life of a process that reads WAL.
+pub fn suspend_for_process() {
+    extern "C" fn resume_pipelining(_: c_int, _: sys::Datum) {
+        get_server().resume_pipelining();
+    }
+
+    // The checkpointer reads only the records of prepared transactions, into local files.
+    if is_enabled()
+        && read_global!(MyBackendType) != sys::B_CHECKPOINTER
+        && !IS_SUSPENDED_FOR_PROCESS.swap(true, Relaxed)
+    {
+        // SAFETY: the callback ignores its arguments.
+        unsafe { sys::on_proc_exit(Some(resume_pipelining), 0) };
+        suspend_pipelining();
+    }
+}
+
+/// Makes the flush of a two-phase record wait for the quorum.
+pub fn suspend_for_transaction() {
+    if is_enabled() && !IS_SUSPENDED_FOR_TRANSACTION.swap(true, Relaxed) {
+        suspend_pipelining();
+    }
+}
+
+unsafe fn set_synchronous_commit(level: c_int) {
+    // SAFETY: this is how PostgreSQL assigns the setting.
+    unsafe {
+        sys::synchronous_commit = level;
+        sys::assign_synchronous_commit(level, ptr::null_mut());
+    }
+}
+
+/// Makes the transaction's commit record wait for a standby, without interruption.
+pub fn begin_commit() {
+    if !is_enabled() {
+        return;
+    }
+    // SAFETY: the sets are initialized before use. The flags are taken after their signal handlers are blocked.
+    unsafe {
+        let (mut blocked_signals, mut signal_mask) = (mem::zeroed(), mem::zeroed());
+        libc::sigemptyset(&mut blocked_signals);
+        libc::sigaddset(&mut blocked_signals, libc::SIGINT);
+        libc::sigaddset(&mut blocked_signals, libc::SIGTERM);
+        libc::sigprocmask(libc::SIG_BLOCK, &blocked_signals, &mut signal_mask);
+        SAVED_STATE.set(Some(SavedState {
+            signal_mask,
+            synchronous_commit: sys::synchronous_commit,
+            query_cancel_pending: (&raw mut sys::QueryCancelPending).replace(0),
+            process_die_pending: (&raw mut sys::ProcDiePending).replace(0),
+        }));
+        set_synchronous_commit(sys::SYNCHRONOUS_COMMIT_REMOTE_FLUSH);
+    }
+}
+
+pub fn finish_transaction() {
+    if IS_SUSPENDED_FOR_TRANSACTION.swap(false, Relaxed) {
+        get_server().resume_pipelining();
+    }
+    let Some(state) = SAVED_STATE.take() else { return };
+    // SAFETY: it restores what `begin_commit` saved, while the signals are still blocked.
+    unsafe {
+        set_synchronous_commit(state.synchronous_commit);
+        sys::QueryCancelPending |= state.query_cancel_pending;
+        sys::ProcDiePending |= state.process_die_pending;
+        sys::InterruptPending |= state.query_cancel_pending | state.process_die_pending;
+        libc::sigprocmask(libc::SIG_SETMASK, &state.signal_mask, ptr::null_mut());
+    }
+}
+
+/// Runs before the process sleeps. If it is waiting for a standby, waits for the quorum instead and returns true.
+pub fn replace_standby_wait() -> bool {
+    let process = read_global!(MyProc);
+    // SAFETY: `MyProc` is null or this process's entry. Leaving the queue first keeps WAL senders from changing it.
+    unsafe {
+        if !is_enabled() || process.is_null() || sys::PGPROC::syncRepState.read_value(process) != sys::SYNC_REP_WAITING
+        {
+            return false;
+        }
+        let lsn = Lsn(sys::PGPROC::waitLSN.read_value(process));
+        sys::SyncRepCleanupAtProcExit();
+        CurrentProcess.flush_wal(lsn);
+        sys::PGPROC::syncRepState.write_value(process, sys::SYNC_REP_WAIT_COMPLETE);
+    }
+    true
+}
