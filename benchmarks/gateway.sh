@@ -7,7 +7,7 @@ shopt -s extglob
 duration=${DURATION:-5s}
 pgbouncer_port=${BASE_PORT:-26432}
 
-start_cluster
+start_cluster --object-latency s3
 load_database shop 500MB
 declare -A uris pids
 uris[gateway]=$("$BRANCHLINE" uri shop --endpoint writes)
