@@ -42,7 +42,9 @@ pub struct SourceConnection {
 }
 
 pub fn parse_source_uri(uri: &Secret) -> Result<Config> {
-    let config: Config = uri.expose_value().parse().map_err(|error: tokio_postgres::Error| {
+    // The parser knows only `require`, which this client treats as `verify-full`.
+    let text = uri.expose_value().replace("sslmode=verify-full", "sslmode=require");
+    let config: Config = text.parse().map_err(|error: tokio_postgres::Error| {
         let cause = std::error::Error::source(&error).map_or_else(|| error.to_string(), ToString::to_string);
         Error::invalid_input(format!("the source is not a URI such as postgresql://USER@HOST/postgres: {cause}"))
     })?;

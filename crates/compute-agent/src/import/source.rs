@@ -12,7 +12,10 @@ const SUPPORTED_MAJOR_VERSION: u32 = 18;
 
 /// Refuses a source that cannot be imported, before anything is copied.
 pub async fn inspect_source(uri: &Secret) -> Result<SourceDescription> {
-    let mut connection = SourceConnection::connect(uri).await?;
+    // A wrong address or certificate is the likely cause, so the caller should report it instead of retrying.
+    let mut connection = SourceConnection::connect(uri)
+        .await
+        .map_err(|error| if error.is_retryable() { Error::internal(error) } else { error })?;
     let query = "SELECT current_setting('server_version_num')::int / 10000, session_user, \
         current_setting('is_superuser'), pg_is_in_recovery(), \
         (SELECT string_agg(spcname, ', ') FROM pg_tablespace WHERE spcname NOT IN ('pg_default', 'pg_global')), \
