@@ -5,6 +5,7 @@ use std::sync::atomic::Ordering;
 
 use branchline_types::{Lsn, Result};
 
+use crate::maintenance::MAX_TIER;
 use crate::state::BranchState;
 
 /// One branch in one shard. Clones share its state.
@@ -23,6 +24,8 @@ pub struct BranchStatistics {
     pub stored_bytes: u64,
     pub memory_bytes: u64,
     pub run_count: usize,
+    /// The runs that a merge is reading or waiting to read.
+    pub merging_run_count: usize,
     pub horizon: Lsn,
 }
 
@@ -77,6 +80,7 @@ impl Branch {
             stored_bytes: view.get_stored_bytes(),
             memory_bytes: view.get_memory_bytes() as u64,
             run_count: view.runs.len(),
+            merging_run_count: self.state.ledger.lock().count_merging_runs(&view, MAX_TIER),
             horizon: view.retention.horizon,
         }
     }

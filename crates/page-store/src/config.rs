@@ -20,6 +20,11 @@ pub struct Config {
     /// Disk space for cached layers, in MB. 0 disables the disk cache.
     #[arg(long, default_value_t = Self::default().disk_cache_mb)]
     pub disk_cache_mb: u64,
+    /// Compress compacted layers with zstd instead of LZ4.
+    // It stores about 15% fewer bytes. It is off because a read from the disk cache then takes up to 1.5 times the CPU.
+    // Turn it on where storage costs more than page-server CPU. See journal/layer-format.md.
+    #[arg(long)]
+    pub compact_with_zstd: bool,
     #[arg(skip)]
     #[serde(skip)]
     pub tuning: Tuning,
@@ -27,7 +32,13 @@ pub struct Config {
 
 impl Default for Config {
     fn default() -> Self {
-        Self { memory_layer_limit_mb: 1024, memory_cache_mb: 1024, disk_cache_mb: 8192, tuning: Tuning::default() }
+        Self {
+            memory_layer_limit_mb: 1024,
+            memory_cache_mb: 1024,
+            disk_cache_mb: 8192,
+            compact_with_zstd: false,
+            tuning: Tuning::default(),
+        }
     }
 }
 
@@ -55,7 +66,7 @@ impl Default for Tuning {
             memory_layer_bytes: 128 << 20,
             memory_layer_age: Duration::from_secs(60),
             layer_bytes: 64 << 20,
-            block_bytes: 2 * PAGE_SIZE,
+            block_bytes: PAGE_SIZE,
             image_threshold_bytes: PAGE_SIZE,
             fan_in: 8,
         }

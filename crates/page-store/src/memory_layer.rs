@@ -151,7 +151,7 @@ impl BatchWriter<'_> {
             KeyHistory { cost_allowance: self.image_threshold_bytes, ..KeyHistory::default() }
         });
         if change.is_base() {
-            history.cost_allowance = self.image_threshold_bytes.max(change.bytes.len());
+            history.cost_allowance = change.get_cost_allowance(self.image_threshold_bytes);
         } else if let Some(remainder) = history.cost_allowance.checked_sub(change.get_replay_cost()) {
             history.cost_allowance = remainder;
         } else {

@@ -22,6 +22,7 @@ macro_rules! define_metrics {
 define_metrics! {
     ingested_bytes: "Bytes of images and deltas that were ingested",
     backpressure_waits: "Times that ingest waited for a flush",
+    compaction_waits: "Times that a flush waited for compaction",
     created_images: "Images that were stored to bound a chain of deltas",
     flushes: "Memory layers that were written as runs",
     merges: "Runs that compaction or cleanup wrote",

@@ -10,6 +10,7 @@ use prometheus_client::registry::Registry;
 use tokio::sync::Semaphore;
 
 use crate::config::MEGABYTE;
+use crate::format::section::Codec;
 use crate::memory_budget::MemoryBudget;
 use crate::rewrite::CostSketch;
 use crate::storage::Storage;
@@ -23,6 +24,7 @@ const MAX_CONCURRENT_PREFETCHES: usize = 64;
 
 pub(crate) struct Node {
     pub tuning: Tuning,
+    pub compaction_codec: Codec,
     pub storage: Arc<Storage>,
     pub memory_budget: Arc<MemoryBudget>,
     pub cost_sketch: CostSketch,
@@ -60,6 +62,7 @@ impl PageStore {
         let node = Node {
             storage: Arc::new(Storage::new(&config, cache_directory, objects)?),
             tuning: config.tuning,
+            compaction_codec: if config.compact_with_zstd { Codec::Zstd } else { Codec::Lz4 },
             memory_budget: Arc::new(MemoryBudget::new(memory_limit_bytes)),
             cost_sketch: CostSketch::new(memory_limit_bytes / MEMORY_BYTES_PER_SKETCH_SLOT),
             next_cache_id: AtomicU64::new(0),

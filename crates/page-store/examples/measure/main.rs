@@ -1,100 +1,100 @@
-//! Measures the page store alone, on an in-memory object store, with a synthetic workload.
-//!
-//! ```text
-//! cargo run --release -p branchline-page-store --example measure -- --help
-//! ```
+//! Measures the page store alone, with real redo, on recorded WAL of the order workload and an in-memory object store.
+//! `benchmarks/page-store.sh` shows how to run it.
 
-mod workload;
+mod recording;
+mod replay;
 
+use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use branchline_page_store::{Branch, CachedRead, CleanupEffort, Config, ValueKind, WriteBatch};
-use branchline_types::{BranchId, ForkPoint, Key, LogPosition, Lsn, PAGE_SIZE, Result};
+use branchline_page_store::memory_registry::MemoryRegistry;
+use branchline_page_store::{Branch, CachedRead, CleanupEffort, Config, PageStore, Shard};
+use branchline_types::{BranchId, DatabaseId, ForkPoint, Key, LogPosition, Lsn, Result, ShardId};
 use clap::Parser;
-use rand::RngExt;
+use object_store::memory::InMemory;
+use rand::rngs::SmallRng;
+use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
 
-use self::workload::{Fixture, ROOT, Workload, build_key};
+use self::recording::{Recording, open_recording, record_workload};
+use self::replay::{Redo, Replay};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
+const DATABASE: DatabaseId = DatabaseId(1);
+const READ_COUNT: usize = 100_000;
+
 #[derive(Parser)]
 struct Arguments {
+    /// Directory of the recording.
+    directory: PathBuf,
     #[command(subcommand)]
-    measurement: Measurement,
+    command: Command,
     #[command(flatten)]
     config: Config,
-    #[arg(long, default_value_t = 1000)]
-    database_mb: u32,
-    /// WAL to ingest. A delta counts as its length plus the record and block headers.
-    #[arg(long, default_value_t = 2000)]
-    wal_mb: u64,
-    #[arg(long, default_value_t = 131_072)]
-    memory_layer_kb: usize,
-    #[arg(long, default_value_t = 8192)]
+    /// A small value gives a short recording as many tiers as a long history has.
+    #[arg(long, default_value_t = Config::default().tuning.memory_layer_bytes >> 20)]
+    memory_layer_mb: usize,
+    #[arg(long, default_value_t = Config::default().tuning.image_threshold_bytes)]
     image_threshold_bytes: usize,
-    #[arg(long, default_value_t = 16_384)]
+    #[arg(long, default_value_t = Config::default().tuning.block_bytes)]
     block_bytes: usize,
-    #[arg(long, default_value_t = 8)]
+    #[arg(long, default_value_t = Config::default().tuning.fan_in)]
     fan_in: usize,
 }
 
 #[derive(clap::Subcommand)]
-enum Measurement {
-    /// Ingest of skewed small deltas, then cached reads at the head and throughout history.
-    Updates,
-    /// Ingest of whole new pages, as from COPY.
-    Pages,
-    /// Reads of a page with 10 updates and of one with 100,000.
-    Chains,
-    /// Reads at branch depths 1 and 100.
+enum Command {
+    /// Makes the recording.
+    Record { database_mb: u64, wal_mb: u64 },
+    /// Measures ingest, and reads at the head and throughout history.
+    Speed,
+    /// Measures reads at branch depths 1 and 100.
     Depth,
-    /// Bytes written and stored per WAL byte in the second half of the run, with cleanup.
-    Amplification {
-        #[arg(long)]
-        retained_wal_mb: u64,
-    },
+    /// Measures bytes written and stored, with cleanup. It starts once the retained history is full.
+    Amplification { retained_wal_mb: u64 },
+}
+
+struct Measurement {
+    store: PageStore,
+    shard: Shard,
+    root: Branch,
+    recording: Recording,
+    replay: Replay,
+    random: SmallRng,
 }
 
 #[tokio::main]
 async fn main() -> Result<()> {
     let mut arguments = Arguments::parse();
+    if let Command::Record { database_mb, wal_mb } = arguments.command {
+        return record_workload(&arguments.directory, database_mb << 20, wal_mb << 20).await;
+    }
     let tuning = &mut arguments.config.tuning;
-    tuning.memory_layer_bytes = arguments.memory_layer_kb << 10;
-    tuning.layer_bytes = tuning.memory_layer_bytes / 2;
+    (tuning.memory_layer_bytes, tuning.layer_bytes) =
+        (arguments.memory_layer_mb << 20, arguments.memory_layer_mb << 19);
     tuning.image_threshold_bytes = arguments.image_threshold_bytes;
     (tuning.block_bytes, tuning.fan_in) = (arguments.block_bytes, arguments.fan_in);
-    let fixture = Fixture::open_fixture(arguments.config).await?;
-    let mut workload = Workload::new(arguments.database_mb * 128);
-    workload.load_pages(&fixture.root).await?;
-    let wal_bytes = arguments.wal_mb << 20;
-    match arguments.measurement {
-        Measurement::Updates => measure_updates(&fixture, &mut workload, wal_bytes).await,
-        Measurement::Pages => measure_pages(&fixture, &mut workload, wal_bytes).await,
-        Measurement::Chains => measure_chains(&fixture, &mut workload).await,
-        Measurement::Depth => measure_depth(&fixture, &mut workload).await,
-        Measurement::Amplification { retained_wal_mb } => {
-            measure_amplification(&fixture, &mut workload, wal_bytes, retained_wal_mb << 20).await
-        }
-    }
-}
+    let store = PageStore::open(arguments.config, &std::env::temp_dir(), Arc::new(InMemory::new()))?;
+    let (generation, registry) = MemoryRegistry::default().assign_shard(ShardId(0));
+    let shard = store.open_shard(ShardId(0), generation, registry, Arc::new(Redo));
+    let root = shard.open_branch(BranchId::new(DATABASE, 0), &[]).await?;
+    let (recording, wal) = open_recording(&arguments.directory)?;
+    let replay = Replay::new(wal, recording.start_lsn);
+    let mut measurement = Measurement { store, shard, root, recording, replay, random: SmallRng::seed_from_u64(0) };
 
-/// Prints the time per read of the requests. It makes two passes, so that the second shows the warmest case.
-async fn time_reads(label: &str, branch: &Branch, requests: Vec<(Key, Lsn)>) -> Result<()> {
-    let mut value = Vec::new();
-    let mut durations = Vec::new();
-    for _ in 0..2 {
-        let start = Instant::now();
-        for (key, lsn) in &requests {
-            if branch.read_cached_value(key, *lsn, &mut value)? == CachedRead::NotCached {
-                value = branch.read_value(key, *lsn).await?.expect("every page exists").bytes;
-            }
-            assert_eq!(value.len(), PAGE_SIZE);
+    let report = measurement.ingest_until(measurement.recording.load_end_lsn).await?;
+    measurement.root.clean_history(measurement.recording.load_end_lsn, &[], CleanupEffort::Full).await?;
+    match arguments.command {
+        Command::Depth => measurement.measure_depth().await,
+        Command::Amplification { retained_wal_mb } => measurement.measure_amplification(retained_wal_mb << 20).await,
+        _ => {
+            println!("load: {report}");
+            measurement.measure_speed().await
         }
-        durations.push(start.elapsed() / requests.len() as u32);
     }
-    println!("{label}: first pass {:.2?}, second pass {:.2?}", durations[0], durations[1]);
-    Ok(())
 }
 
 /// Includes all threads. The tick is `USER_HZ`, which is 100 on Linux.
@@ -104,109 +104,124 @@ fn get_process_cpu_time() -> Duration {
     Duration::from_millis(10 * ticks.sum::<u64>())
 }
 
-async fn measure_updates(fixture: &Fixture, workload: &mut Workload, wal_bytes: u64) -> Result<()> {
-    let (root, first_lsn) = (&fixture.root, fixture.root.get_last_lsn());
-    let (start, start_cpu) = (Instant::now(), get_process_cpu_time());
-    let delta_count = workload.ingest_updates(root, wal_bytes).await? as f64;
-    let (seconds, cpu_seconds) = (start.elapsed().as_secs_f64(), (get_process_cpu_time() - start_cpu).as_secs_f64());
-    println!(
-        "ingest: {:.2} million deltas/s, {:.0} ns of CPU each with flushes and compaction, {} waits, {:?}",
-        delta_count / seconds / 1e6,
-        cpu_seconds / delta_count * 1e9,
-        fixture.store.get_metrics().backpressure_waits.get(),
-        root.get_statistics()
-    );
-    let last_lsn = root.get_last_lsn();
-    time_reads("skewed keys, head", root, (0..200_000).map(|_| (workload.choose_key(), last_lsn)).collect()).await?;
-    let choose_request = |_| (workload.choose_key(), Lsn(workload.random.random_range(first_lsn.0..=last_lsn.0)));
-    time_reads("skewed keys, any LSN", root, (0..200_000).map(choose_request).collect()).await?;
-    time_reads("scan, head", root, (0..workload.page_count).map(|page| (build_key(page), last_lsn)).collect()).await
-}
-
-async fn measure_pages(fixture: &Fixture, workload: &mut Workload, wal_bytes: u64) -> Result<()> {
-    let (start, start_cpu) = (Instant::now(), get_process_cpu_time());
-    let (mut batch, mut lsn) = (WriteBatch::default(), fixture.root.get_last_lsn());
-    for page in (workload.page_count..).take(wal_bytes as usize / PAGE_SIZE) {
-        lsn += PAGE_SIZE as u64;
-        batch.put_value(build_key(page), lsn, ValueKind::Image, workload.generate_bytes(PAGE_SIZE));
-        if page % 64 == 0 {
-            fixture.root.wait_for_capacity().await?;
-            fixture.root.write_batch(&batch, lsn)?;
-            batch.clear();
+/// Returns the mean time per read.
+async fn time_reads(branch: &Branch, requests: &[(Key, Lsn)]) -> Result<Duration> {
+    let (mut value, start) = (Vec::new(), Instant::now());
+    for (key, lsn) in requests {
+        if branch.read_cached_value(key, *lsn, &mut value)? == CachedRead::NotCached {
+            branch.read_value(key, *lsn).await?;
         }
     }
-    fixture.root.flush_changes().await?;
-    let rate = wal_bytes as f64 / 1e6 / start.elapsed().as_secs_f64();
-    println!("ingest until durable: {rate:.0} MB/s, {:.2?} of CPU", get_process_cpu_time() - start_cpu);
-    Ok(())
+    Ok(start.elapsed() / requests.len() as u32)
 }
 
-async fn measure_chains(fixture: &Fixture, workload: &mut Workload) -> Result<()> {
-    let root = &fixture.root;
-    let mut histories = Vec::new();
-    for (page, update_count) in [(0, 10), (1, 100_000)] {
-        let first_lsn = root.get_last_lsn();
-        workload.ingest_deltas(root, update_count, |_| build_key(page)).await?;
-        histories.push((page, update_count, first_lsn.0..=root.get_last_lsn().0));
+/// A replay is far faster than the workload, so without this it would outrun compaction.
+async fn wait_for_merges(branch: &Branch) {
+    let mut idle_count = 0;
+    while idle_count < 2 {
+        tokio::time::sleep(Duration::from_millis(5)).await;
+        idle_count = if branch.get_statistics().merging_run_count == 0 { idle_count + 1 } else { 0 };
     }
-    for location in ["memory layer", "run"] {
-        for (page, update_count, lsns) in &histories {
-            let requests = (0..200_000).map(|_| (build_key(*page), Lsn(workload.random.random_range(lsns.clone()))));
-            time_reads(&format!("{update_count} updates in a {location}, any LSN"), root, requests.collect()).await?;
-        }
-        root.flush_changes().await?;
-    }
-    Ok(())
 }
 
-async fn measure_depth(fixture: &Fixture, workload: &mut Workload) -> Result<()> {
-    let (mut id, mut branch, mut ancestry) = (ROOT, fixture.root.clone(), Vec::new());
-    workload.ingest_updates(&branch, 200 << 20).await?;
-    let mut measured_branches = Vec::new();
-    for depth in 1..=100 {
-        branch.flush_changes().await?;
-        let position = LogPosition { lsn: branch.get_last_lsn(), ..LogPosition::default() };
-        ancestry.insert(0, ForkPoint { branch: id, position });
-        id = BranchId::new(ROOT.get_database(), depth);
-        branch = fixture.shard.open_branch(id, &ancestry).await?;
-        workload.ingest_updates(&branch, 20_000).await?;
-        measured_branches.extend([1, 100].contains(&depth).then(|| (depth, branch.clone())));
+impl Measurement {
+    /// Returns a report of the rate until the changes are durable.
+    async fn ingest_until(&mut self, end_lsn: Lsn) -> Result<String> {
+        let wal_bytes = end_lsn - self.root.get_last_lsn().max(self.recording.start_lsn);
+        let (start, start_cpu) = (Instant::now(), get_process_cpu_time());
+        (self.replay.change_count, self.replay.write_duration, self.replay.samples) = Default::default();
+        self.replay.ingest_until(&self.root, end_lsn).await?;
+        self.root.flush_changes().await?;
+        let change_count = self.replay.change_count as u32;
+        Ok(format!(
+            "{:.0} MB/s of WAL; per change of {} bytes, {:.2?} in write_batch, {:.2?} CPU",
+            wal_bytes as f64 / 1e6 / start.elapsed().as_secs_f64(),
+            wal_bytes / u64::from(change_count),
+            self.replay.write_duration / change_count,
+            (get_process_cpu_time() - start_cpu) / change_count
+        ))
     }
-    for _ in 0..3 {
-        for (depth, branch) in &measured_branches {
-            let requests = (0..200_000).map(|_| (workload.choose_key(), branch.get_last_lsn()));
-            time_reads(&format!("depth {depth}"), branch, requests.collect()).await?;
-        }
-    }
-    Ok(())
-}
 
-async fn measure_amplification(
-    fixture: &Fixture,
-    workload: &mut Workload,
-    wal_bytes: u64,
-    retained_bytes: u64,
-) -> Result<()> {
-    const STEP_COUNT: u64 = 200;
-    let (root, written_bytes) = (&fixture.root, &fixture.store.get_metrics().object_written_bytes);
-    let base_bytes = root.get_statistics().stored_bytes;
-    let (mut first_half_bytes, mut max_stored_bytes, mut max_run_count) = (0, 0, 0);
-    for step_index in 0..STEP_COUNT {
-        if step_index == STEP_COUNT / 2 {
-            (first_half_bytes, max_stored_bytes, max_run_count) = (written_bytes.get(), 0, 0);
-        }
-        workload.ingest_updates(root, wal_bytes / STEP_COUNT).await?;
-        let statistics = root.get_statistics();
-        (max_stored_bytes, max_run_count) =
-            (max_stored_bytes.max(statistics.stored_bytes), max_run_count.max(statistics.run_count));
-        root.clean_history(Lsn(root.get_last_lsn().0.saturating_sub(retained_bytes)), &[], CleanupEffort::Economical)
-            .await?;
+    fn choose_changes(&mut self) -> Vec<(Key, Lsn)> {
+        self.replay.samples.sample(&mut self.random, READ_COUNT).copied().collect()
     }
-    println!(
-        "written per WAL byte {:.2}, base {} MB, most stored {} MB, most runs {max_run_count}",
-        (written_bytes.get() - first_half_bytes) as f64 / (wal_bytes / 2) as f64,
-        base_bytes >> 20,
-        max_stored_bytes >> 20
-    );
-    Ok(())
+
+    async fn measure_speed(&mut self) -> Result<()> {
+        println!("traffic: {}", self.ingest_until(self.recording.traffic_end_lsn).await?);
+        wait_for_merges(&self.root).await;
+        let (statistics, last_lsn) = (self.root.get_statistics(), self.root.get_last_lsn());
+        let (historical, mut latest) = (self.choose_changes(), self.choose_changes());
+        latest.iter_mut().for_each(|(_, lsn)| *lsn = last_lsn);
+        println!(
+            "{} runs, {} MB; read at any LSN {:.1?}, at the head {:.1?}, repeated {:.1?}",
+            statistics.run_count,
+            statistics.stored_bytes >> 20,
+            time_reads(&self.root, &historical).await?,
+            time_reads(&self.root, &latest).await?,
+            time_reads(&self.root, &latest[..READ_COUNT / 10].repeat(10)).await?
+        );
+        for &(update_count, relation, first_lsn, last_lsn) in &self.recording.updated_tables {
+            self.replay.ingest_until(&self.root, last_lsn).await?;
+            let key = Key { relation, fork: 0, block: 0, ..latest[0].0 };
+            let choose_request = |_| (key, Lsn(self.random.random_range(first_lsn.0..=last_lsn.0)));
+            let requests = Vec::from_iter((0..READ_COUNT).map(choose_request));
+            let memory_duration = time_reads(&self.root, &requests).await?;
+            self.root.flush_changes().await?;
+            let run_duration = time_reads(&self.root, &requests).await?;
+            println!("{update_count} updates: {memory_duration:.1?} in memory, {run_duration:.1?} in a run");
+        }
+        Ok(())
+    }
+
+    /// Each branch of the chain takes about 100 transactions.
+    async fn measure_depth(&mut self) -> Result<()> {
+        const BRANCH_WAL_BYTES: u64 = 200_000;
+        self.ingest_until(Lsn(self.recording.traffic_end_lsn.0 - 100 * BRANCH_WAL_BYTES)).await?;
+        wait_for_merges(&self.root).await;
+        let (mut branches, mut ancestry) = (vec![self.root.clone()], Vec::new());
+        for depth in 0..100 {
+            let position = LogPosition { lsn: branches[depth].get_last_lsn(), ..LogPosition::default() };
+            ancestry.insert(0, ForkPoint { branch: BranchId::new(DATABASE, depth as u64), position });
+            let branch = self.shard.open_branch(BranchId::new(DATABASE, depth as u64 + 1), &ancestry).await?;
+            self.replay.ingest_until(&branch, position.lsn + BRANCH_WAL_BYTES).await?;
+            branch.flush_changes().await?;
+            branches.push(branch);
+        }
+        let mut durations = [Duration::ZERO; 2];
+        for round_index in 0..100 {
+            let (branch, mut requests) = (&branches[[1, 100][round_index % 2]], self.choose_changes());
+            requests.truncate(READ_COUNT / 50);
+            requests.iter_mut().for_each(|(_, lsn)| *lsn = branch.get_last_lsn());
+            durations[round_index % 2] += time_reads(branch, &requests).await? / 50;
+        }
+        println!("read at depth 1 {:.1?}, at depth 100 {:.1?}", durations[0], durations[1]);
+        Ok(())
+    }
+
+    async fn measure_amplification(&mut self, retained_bytes: u64) -> Result<()> {
+        const STEP_BYTES: u64 = 8 << 20;
+        let Recording { load_end_lsn, traffic_end_lsn, .. } = self.recording;
+        let (root, written_bytes) = (&self.root, &self.store.get_metrics().object_written_bytes);
+        let (base_bytes, first_lsn) = (root.get_statistics().stored_bytes, load_end_lsn + retained_bytes);
+        self.replay.ingest_until(root, first_lsn).await?;
+        wait_for_merges(root).await;
+        let (earlier_bytes, mut max_run_count) = (written_bytes.get(), 0);
+        for lsn in (first_lsn.0..traffic_end_lsn.0).step_by(STEP_BYTES as usize) {
+            self.replay.ingest_until(root, Lsn(lsn)).await?;
+            wait_for_merges(root).await;
+            root.clean_history(Lsn(lsn - retained_bytes), &[], CleanupEffort::Economical).await?;
+            max_run_count = max_run_count.max(root.get_statistics().run_count);
+        }
+        let amplification = (written_bytes.get() - earlier_bytes) as f64 / (traffic_end_lsn - first_lsn) as f64;
+        let (stored_mb, reused_mb) =
+            (root.get_statistics().stored_bytes >> 20, self.store.get_metrics().reused_layer_bytes.get() >> 20);
+        root.clean_history(root.get_last_lsn(), &[], CleanupEffort::Full).await?;
+        println!(
+            "{amplification:.2} bytes written per WAL byte, at most {max_run_count} runs; MB stored: {} at first, \
+             {stored_mb} at the end, {} without history; {reused_mb} MB reused",
+            base_bytes >> 20,
+            root.get_statistics().stored_bytes >> 20
+        );
+        Ok(())
+    }
 }

@@ -37,6 +37,13 @@ impl<'a> Change<'a> {
         self.kind != ChangeKind::Delta
     }
 
+    /// The replay cost that may follow this base before the key is due for an image.
+    pub fn get_cost_allowance(&self, threshold: usize) -> usize {
+        // The deltas that fill a new page are its contents, and an image would only store them a second time.
+        let factor = if self.kind == ChangeKind::InitializingDelta { 2 } else { 1 };
+        self.bytes.len().max(factor * threshold)
+    }
+
     /// The work that this change adds to each later read, if it is a delta.
     pub fn get_replay_cost(&self) -> usize {
         self.bytes.len() + DELTA_OVERHEAD_BYTES
@@ -69,6 +76,7 @@ impl<'a> Iterator for History<'a> {
 /// The part of a history that a read must apply.
 pub(crate) struct Chain<'a> {
     pub changes: History<'a>,
+    pub change_count: usize,
     pub starts_with_base: bool,
     pub last_lsn: Lsn,
     pub ends_with_deletion: bool,
@@ -83,12 +91,13 @@ impl<'a> History<'a> {
     pub fn select_chain(mut self, min_lsn: Lsn, max_lsn: Lsn) -> Option<Chain<'a>> {
         let mut start = None;
         let mut last = None;
-        let mut position = self;
+        let (mut position, mut change_count) = (self, 0);
         while let Some(change) = self.next().filter(|change| change.lsn <= max_lsn) {
             if change.lsn >= min_lsn {
                 if change.is_base() || start.is_none() {
-                    start = Some((position, change.is_base()));
+                    (start, change_count) = (Some((position, change.is_base())), 0);
                 }
+                change_count += 1;
                 last = Some(change);
             }
             position = self;
@@ -96,7 +105,7 @@ impl<'a> History<'a> {
         let ((mut changes, starts_with_base), last) = start.zip(last)?;
         changes.bytes = &changes.bytes[..changes.bytes.len() - position.bytes.len()];
         let ends_with_deletion = last.kind == ChangeKind::Deletion;
-        Some(Chain { changes, starts_with_base, last_lsn: last.lsn, ends_with_deletion })
+        Some(Chain { changes, change_count, starts_with_base, last_lsn: last.lsn, ends_with_deletion })
     }
 
     pub fn apply_changes(self, materializer: &dyn Materializer, key: &Key, value: &mut Vec<u8>) -> Result<()> {

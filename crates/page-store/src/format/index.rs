@@ -33,16 +33,6 @@ fn join_key(prefix: u128, suffix: u16) -> Key {
     }
 }
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) struct BlockEntry {
-    /// Index, among the partition's keys, of the block's first key.
-    pub first_key_index: u16,
-    pub starts_with_base: bool,
-    /// Offset in the layer. The block ends where the next one, or the index, begins.
-    pub offset: u32,
-    pub first_lsn: Lsn,
-}
-
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct IndexBuilder {
     prefixes: Vec<u128>,
@@ -52,7 +42,12 @@ pub(crate) struct IndexBuilder {
     suffix_gaps: Vec<u16>,
     /// Bit `n` is set if key `n` has a base in this partition.
     base_bits: Vec<u8>,
-    blocks: Vec<BlockEntry>,
+    /// Per block, the index of its first key.
+    block_key_indexes: Vec<u16>,
+    /// Per block, its offset in the layer. It ends where the next block, or the index, begins.
+    block_offsets: Vec<u32>,
+    /// The key index and first LSN of each block that continues a key's history, which it does with a base.
+    continuations: Vec<(u16, Lsn)>,
     #[serde(skip)]
     last_suffix: u16,
 }
@@ -75,10 +70,12 @@ impl IndexBuilder {
         self.base_bits[key_index / 8] |= 1 << (key_index % 8);
     }
 
-    /// Starts a block at the last key.
-    pub fn push_block(&mut self, offset: u32, first_lsn: Lsn, starts_with_base: bool) {
-        let first_key_index = (self.get_key_count() - 1) as u16;
-        self.blocks.push(BlockEntry { first_key_index, starts_with_base, offset, first_lsn });
+    /// Starts a block at the last key. `continuation_lsn` is set if that key has changes in the previous block.
+    pub fn push_block(&mut self, offset: u32, continuation_lsn: Option<Lsn>) {
+        let key_index = (self.get_key_count() - 1) as u16;
+        self.block_key_indexes.push(key_index);
+        self.block_offsets.push(offset);
+        self.continuations.extend(continuation_lsn.map(|lsn| (key_index, lsn)));
     }
 
     pub fn get_key_count(&self) -> usize {
@@ -86,40 +83,47 @@ impl IndexBuilder {
     }
 
     pub fn get_block_count(&self) -> usize {
-        self.blocks.len()
+        self.block_offsets.len()
     }
 
     /// `index_offset` is the index's own offset in the layer.
     pub fn build_index(self, index_offset: u32) -> Result<Index> {
-        let Self { mut prefixes, mut group_starts, suffix_gaps: mut suffixes, mut base_bits, mut blocks, .. } = self;
+        let mut suffixes = self.suffix_gaps;
         for key_index in 1..suffixes.len() {
             suffixes[key_index] = suffixes[key_index].wrapping_add(suffixes[key_index - 1]);
         }
-        let is_valid = prefixes.len() == group_starts.len()
-            && base_bits.len() == suffixes.len().div_ceil(8)
-            && group_starts.first() == Some(&0)
-            && group_starts.is_sorted()
-            && group_starts.last().is_some_and(|&start| usize::from(start) < suffixes.len())
-            && blocks.is_sorted_by(|a, b| a.offset < b.offset && a.first_key_index <= b.first_key_index)
-            && blocks.last().is_some_and(|block| block.offset < index_offset);
+        let is_valid = self.prefixes.len() == self.group_starts.len()
+            && self.base_bits.len() == suffixes.len().div_ceil(8)
+            && self.group_starts.first() == Some(&0)
+            && self.group_starts.is_sorted()
+            && self.group_starts.last().is_some_and(|&start| usize::from(start) < suffixes.len())
+            && self.block_key_indexes.len() == self.block_offsets.len()
+            && self.block_offsets.is_sorted_by(|a, b| a < b)
+            && self.block_offsets.last().is_some_and(|&offset| offset < index_offset);
         if !is_valid {
             return Err(Error::corruption("index is inconsistent"));
         }
-        prefixes.shrink_to_fit();
-        group_starts.shrink_to_fit();
-        suffixes.shrink_to_fit();
-        base_bits.shrink_to_fit();
-        blocks.shrink_to_fit();
-        Ok(Index { prefixes, group_starts, suffixes, base_bits, blocks, index_offset })
+        Ok(Index {
+            prefixes: self.prefixes.into(),
+            group_starts: self.group_starts.into(),
+            suffixes: suffixes.into(),
+            base_bits: self.base_bits.into(),
+            block_key_indexes: self.block_key_indexes.into(),
+            block_offsets: self.block_offsets.into(),
+            continuations: self.continuations.into(),
+            index_offset,
+        })
     }
 }
 
 pub(crate) struct Index {
-    prefixes: Vec<u128>,
-    group_starts: Vec<u16>,
-    suffixes: Vec<u16>,
-    base_bits: Vec<u8>,
-    blocks: Vec<BlockEntry>,
+    prefixes: Box<[u128]>,
+    group_starts: Box<[u16]>,
+    suffixes: Box<[u16]>,
+    base_bits: Box<[u8]>,
+    block_key_indexes: Box<[u16]>,
+    block_offsets: Box<[u32]>,
+    continuations: Box<[(u16, Lsn)]>,
     index_offset: u32,
 }
 
@@ -154,16 +158,20 @@ impl Index {
 
     pub fn locate_key(&self, key: &Key, lsn: Lsn) -> Option<KeyLocation> {
         let key_index = self.search_key(key).ok()?;
-        let block_index = (self.blocks)
-            .partition_point(|block| (usize::from(block.first_key_index), block.first_lsn) <= (key_index, lsn))
-            .checked_sub(1)?;
-        let block = &self.blocks[block_index];
-        let entry_index = key_index.checked_sub(block.first_key_index.into())?;
+        let count_continuations = |lsn| {
+            self.continuations.partition_point(|&(index, first_lsn)| (index.into(), first_lsn) <= (key_index, lsn))
+        };
+        let visible_count = count_continuations(lsn);
+        let later_count = count_continuations(Lsn::MAX).checked_sub(visible_count)?;
+        let block_count = self.block_key_indexes.partition_point(|&index| usize::from(index) <= key_index);
+        let block_index = block_count.checked_sub(later_count + 1)?;
         Some(KeyLocation {
             block_range: self.get_block_range(block_index),
-            entry_index,
+            entry_index: key_index.checked_sub(self.get_first_key_index(block_index))?,
             has_base: self.base_bits[key_index / 8] & 1 << (key_index % 8) != 0,
-            has_visible_base: entry_index == 0 && block.starts_with_base,
+            has_visible_base: self.continuations[..visible_count]
+                .last()
+                .is_some_and(|&(index, _)| key_index == usize::from(index)),
         })
     }
 
@@ -178,12 +186,16 @@ impl Index {
         Some(join_key(self.prefixes[group_index], suffix))
     }
 
-    pub fn get_blocks(&self) -> &[BlockEntry] {
-        &self.blocks
+    pub fn get_block_count(&self) -> usize {
+        self.block_offsets.len()
+    }
+
+    pub fn get_first_key_index(&self, block_index: usize) -> usize {
+        self.block_key_indexes[block_index].into()
     }
 
     pub fn get_block_range(&self, block_index: usize) -> Range<u32> {
-        self.blocks[block_index].offset..self.blocks.get(block_index + 1).map_or(self.index_offset, |next| next.offset)
+        self.block_offsets[block_index]..self.block_offsets.get(block_index + 1).copied().unwrap_or(self.index_offset)
     }
 }
 
@@ -194,6 +206,8 @@ impl Weighted for Index {
             + size_of_val(&*self.group_starts)
             + size_of_val(&*self.suffixes)
             + size_of_val(&*self.base_bits)
-            + size_of_val(&*self.blocks)
+            + size_of_val(&*self.block_key_indexes)
+            + size_of_val(&*self.block_offsets)
+            + size_of_val(&*self.continuations)
     }
 }

@@ -63,12 +63,13 @@ fn malformed_indexes_cause_no_panic() {
     for number in 0..20 {
         builder.push_key(&build_key(number));
         if number % 3 == 0 {
-            builder.push_block(number * 10, Lsn(7), true);
+            builder.push_block(number * 10, None);
+            builder.push_block(number * 10 + 5, Some(Lsn(number.into())));
         }
     }
     fuzz_decoder(&postcard::to_stdvec(&builder).unwrap(), |input| {
         let Ok(index) = Index::decode_index(&input, 1000) else { return false };
-        (0..index.get_blocks().len()).for_each(|block_index| assert!(!index.get_block_range(block_index).is_empty()));
+        (0..index.get_block_count()).for_each(|block_index| assert!(!index.get_block_range(block_index).is_empty()));
         let is_found = |number: u32| {
             let key = build_key(number);
             let is_listed = index.get_key(number as usize) == Some(key);

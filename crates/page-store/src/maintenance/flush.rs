@@ -1,6 +1,7 @@
 //! Writes frozen memory layers as runs. They are written in parallel, and enter the view oldest first.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use branchline_types::Result;
 
@@ -9,6 +10,12 @@ use crate::memory_layer::MemoryLayer;
 use crate::rewrite::{run_job, write_memory_layer};
 use crate::state::BranchState;
 use crate::view::View;
+
+/// A flush is delayed while more than this many merges of the two lowest tiers are unfinished, because every run adds
+/// to the cost of reads.
+const MAX_PENDING_MERGES: usize = 4;
+/// The floor of that backpressure: even if compaction is stuck, one memory layer is flushed per interval.
+const MAX_FLUSH_DELAY: Duration = Duration::from_secs(2);
 
 impl BranchState {
     /// Starts the flush of the active layer, unless its LSN range is empty. The caller holds `writer_lock`.
@@ -69,6 +76,7 @@ async fn flush_layer(branch: &Arc<BranchState>, layer: &Arc<MemoryLayer>) -> Res
         branch.get_storage().metrics.flushes.inc();
     }
     branch.wait_for_view(|view| find_layer(view).is_none_or(|layer_index| layer_index == 0)).await?;
+    wait_for_compaction(branch).await;
     branch.update_view(|view, ledger| {
         if find_layer(view).is_some() {
             view.frozen_layers.remove(0);
@@ -78,4 +86,13 @@ async fn flush_layer(branch: &Arc<BranchState>, layer: &Arc<MemoryLayer>) -> Res
         }
     });
     Ok(())
+}
+
+async fn wait_for_compaction(branch: &BranchState) {
+    let max_run_count = MAX_PENDING_MERGES * branch.get_tuning().fan_in;
+    let is_keeping_up = |view: &View| branch.ledger.lock().count_merging_runs(view, 1) <= max_run_count;
+    if !is_keeping_up(&branch.view.load()) {
+        branch.get_storage().metrics.compaction_waits.inc();
+        drop(tokio::time::timeout(MAX_FLUSH_DELAY, branch.wait_for_view(is_keeping_up)).await);
+    }
 }

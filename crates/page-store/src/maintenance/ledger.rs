@@ -12,6 +12,7 @@ use crate::format::object_name::ObjectName;
 use crate::run::Run;
 use crate::state::BranchState;
 use crate::storage::StoredObject;
+use crate::view::View;
 
 /// Objects that can be deleted once `manifest_number` is published and `runs` have no readers.
 pub(super) struct ObsoleteObjects {
@@ -47,6 +48,10 @@ impl ObjectLedger {
         for object in objects {
             self.new_objects.remove(&object.name);
         }
+    }
+
+    pub fn count_merging_runs(&self, view: &View, max_tier: u8) -> usize {
+        view.runs.iter().filter(|run| run.descriptor.tier <= max_tier && self.is_merging(run)).count()
     }
 
     pub(super) fn is_merging(&self, run: &Run) -> bool {

@@ -14,8 +14,8 @@ use crate::state::BranchState;
 use crate::view::View;
 use crate::{CachedRead, Version};
 
-/// Replaying this many bytes of deltas costs about as much as caching a page.
-const MIN_CACHED_DELTA_BYTES: usize = 1024;
+/// Reading one more block or replaying this many deltas costs about as much as caching a page.
+const MIN_CACHED_CHANGE_COUNT: usize = 16;
 
 /// `Break` ends the walk, because older sources cannot affect the value.
 type Step = Result<ControlFlow<()>>;
@@ -51,6 +51,7 @@ pub(super) struct Attempt<'a> {
     own_cache_id: Option<u64>,
     own_cached_value: Option<Arc<CachedValue>>,
     visited_block_count: usize,
+    change_count: usize,
 }
 
 impl<'a> Attempt<'a> {
@@ -69,6 +70,7 @@ impl<'a> Attempt<'a> {
             own_cache_id: None,
             own_cached_value: None,
             visited_block_count: 0,
+            change_count: 0,
         }
     }
 
@@ -97,9 +99,7 @@ impl<'a> Attempt<'a> {
     }
 
     fn update_value_cache(&self, cache_id: u64, version: Version, lsn: Lsn) {
-        let is_costly = self.visited_block_count > 1
-            || self.pending_deltas.len() > 1
-            || self.delta_bytes.len() >= MIN_CACHED_DELTA_BYTES;
+        let is_costly = self.visited_block_count > 1 || self.change_count >= MIN_CACHED_CHANGE_COUNT;
         match &self.own_cached_value {
             Some(cached) if cached.version == version => cached.extend_validity(lsn),
             Some(cached) if cached.version.lsn > version.lsn => {}
@@ -233,6 +233,7 @@ impl<'a> Attempt<'a> {
         };
         let is_oldest = chain.starts_with_base || deletion_lsn.is_some();
         if self.progress == Progress::Complete {
+            self.change_count += chain.change_count;
             let found = CachedRead::Found(Version { branch, lsn: chain.last_lsn });
             self.outcome.get_or_insert(if chain.ends_with_deletion { CachedRead::Absent } else { found });
             if is_oldest {

@@ -48,7 +48,7 @@ struct BlockGroup {
 
 fn group_blocks(index: Arc<Index>, index_extent: &Extent) -> Vec<Result<BlockGroup>> {
     let mut groups: Vec<BlockGroup> = Vec::new();
-    for block_index in 0..index.get_blocks().len() {
+    for block_index in 0..index.get_block_count() {
         let range = index.get_block_range(block_index);
         match groups.last_mut().filter(|group| range.end - group.extent.range.start <= REQUEST_BYTES) {
             Some(group) => (group.block_indexes.end, group.extent.range.end) = (block_index + 1, range.end),
@@ -126,7 +126,7 @@ impl<'a> RunCursor<'a> {
         let start = (extent.range.start - group.extent.range.start) as usize;
         let section = bytes.get(start..start + extent.range.len()).unwrap_or_default();
         let block: Block = self.job.branch.get_storage().decode_extent(&extent, section)?;
-        let first_key_index = usize::from(group.index.get_blocks()[block_index].first_key_index);
+        let first_key_index = group.index.get_first_key_index(block_index);
         let last_key =
             block.get_entry_count().checked_sub(1).and_then(|last| group.index.get_key(first_key_index + last));
         if last_key.is_none() {

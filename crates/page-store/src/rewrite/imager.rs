@@ -113,7 +113,7 @@ impl<'a> Imager<'a> {
         self.finish_key();
         self.key = Some(key);
         self.deletion_lsns = self.deletions.get_deletion_lsns(&key);
-        self.reset_chain(0);
+        self.reset_chain(self.threshold);
         (self.origin, self.cost) = (Origin::EarlierRuns, carried_cost);
     }
 
@@ -123,20 +123,20 @@ impl<'a> Imager<'a> {
         }
     }
 
-    fn reset_chain(&mut self, base_bytes: usize) {
+    fn reset_chain(&mut self, max_cost: usize) {
         self.value.clear();
         self.unapplied_changes.clear();
-        (self.origin, self.cost, self.max_cost) = (Origin::Value, 0, self.threshold.max(base_bytes));
+        (self.origin, self.cost, self.max_cost) = (Origin::Value, 0, max_cost);
     }
 
     pub fn push_change(&mut self, change: Change<'_>) -> Result<()> {
         let key = self.key.expect("start_key precedes push_change");
         if self.deletion_lsns.first().is_some_and(|&lsn| lsn <= change.lsn) {
             self.deletion_lsns = &self.deletion_lsns[self.deletion_lsns.partition_point(|&lsn| lsn <= change.lsn)..];
-            self.reset_chain(0);
+            self.reset_chain(self.threshold);
         }
         if change.is_base() {
-            self.reset_chain(change.bytes.len());
+            self.reset_chain(change.get_cost_allowance(self.threshold));
         } else {
             self.cost += change.get_replay_cost();
         }

@@ -22,7 +22,7 @@ use crate::storage::{Storage, StoredObject};
 
 /// These keep an index near 64 kB in memory, and the directory of a 2.5 TB run near 2 MB.
 const MAX_PARTITION_KEYS: usize = 16_384;
-const MAX_PARTITION_BLOCKS: usize = 4096;
+const MAX_PARTITION_BLOCKS: usize = 8192;
 const MAX_CONCURRENT_UPLOADS: usize = 6;
 /// A small run uses layers of down to this fraction of `Tuning::layer_bytes`, so that its uploads are parallel too.
 pub(super) const MIN_LAYER_FRACTION: usize = 16;
@@ -161,6 +161,10 @@ impl<'a> RunWriter<'a> {
 
     fn open_history(&mut self, key: &Key, is_new_key: bool, first_change: Change<'_>) {
         let offset = self.layer.bytes.len() as u32;
+        if offset == 0 {
+            // Growing by doubling would copy the layer and fault in twice its pages.
+            self.layer.bytes.reserve(self.layer_bytes.min(self.plan.input_bytes as usize) * 9 / 8);
+        }
         if is_new_key || self.partition.is_none() {
             self.index.push_key(key);
         }
@@ -174,7 +178,7 @@ impl<'a> RunWriter<'a> {
         });
         partition.last_key = *key;
         if self.block.get_bytes().is_empty() {
-            self.index.push_block(offset, first_change.lsn, first_change.is_base());
+            self.index.push_block(offset, (!is_new_key).then_some(first_change.lsn));
         }
     }
 
@@ -188,7 +192,8 @@ impl<'a> RunWriter<'a> {
     fn close_block(&mut self) -> Result<()> {
         self.close_history();
         if !self.block.get_bytes().is_empty() {
-            append_section(&mut self.layer.bytes, self.layer.name.id, Codec::Lz4, self.block.get_bytes())?;
+            let codec = if self.plan.tier == 0 { Codec::Lz4 } else { self.job.branch.shard.node.compaction_codec };
+            append_section(&mut self.layer.bytes, self.layer.name.id, codec, self.block.get_bytes())?;
             self.block.clear();
         }
         Ok(())

@@ -23,6 +23,7 @@ pub fn generate_config(random: &mut SmallRng) -> Config {
         memory_layer_limit_mb: 1,
         memory_cache_mb: choose(&[0, 1, 64]) as u64,
         disk_cache_mb: choose(&[0, 1, 64]) as u64,
+        compact_with_zstd: choose(&[0, 1]) == 1,
         tuning: Tuning {
             memory_layer_bytes: choose(&[1, 1000, 4000, 30_000]),
             memory_layer_age: Duration::from_millis(choose(&[1, 60_000]) as u64),
