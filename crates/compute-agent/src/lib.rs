@@ -34,6 +34,7 @@ mod server;
 mod settings;
 mod standby;
 mod status;
+mod stopwatch;
 mod unlogged;
 mod writer;
 

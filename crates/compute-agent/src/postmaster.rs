@@ -29,6 +29,9 @@ const IMMEDIATE_SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(1);
 const LOG_DRAIN_TIMEOUT: Duration = Duration::from_millis(200);
 const MAX_LOG_LINE_BYTES: u64 = 16 << 10;
 const RETAINED_LOG_LINE_COUNT: usize = 5;
+/// Lines that can explain an exit. Errors in configuration files and deaths by signal have the level `LOG`.
+const DIAGNOSIS_MARKERS: [&str; 8] =
+    ["FATAL:", "PANIC:", "DETAIL:", "HINT:", "parameter", "could not", "terminated by", "exited with"];
 
 /// Makes `directory` the command's working directory without resolving its path as the PostgreSQL user, and makes the
 /// process receive SIGQUIT, which is PostgreSQL's immediate shutdown, when the spawning thread ends.
@@ -65,7 +68,7 @@ impl Postmaster {
     pub async fn spawn(mut command: Command, data_directory: &Path) -> Result<Self> {
         confine_command(&mut command, data_directory)?;
         let (log_reader, log_writer) = std::io::pipe()?;
-        command.stdin(Stdio::null()).stdout(Stdio::null()).stderr(log_writer);
+        command.stdout(Stdio::null()).stderr(log_writer);
 
         let (spawn_sender, spawn_receiver) = oneshot::channel();
         let (exit_sender, exit_status) = watch::channel(None);
@@ -126,7 +129,7 @@ impl Postmaster {
         status.expect("the predicate held")
     }
 
-    /// Waits for the postmaster's exit, and describes it with the end of its log.
+    /// Waits for the postmaster's exit, and describes it with the last errors in its log.
     pub async fn wait_for_failure(&self) -> Error {
         let status = self.wait_for_exit().await;
         timeout(LOG_DRAIN_TIMEOUT, self.is_log_closed.clone().changed()).await.ok();
@@ -173,6 +176,9 @@ async fn forward_log(source: pipe::Receiver, recent_lines: Arc<Mutex<VecDeque<St
         let line = String::from_utf8_lossy(bytes.trim_ascii_end()).into_owned();
         bytes.clear();
         tracing::info!(target: "postgres", "{line}");
+        if !DIAGNOSIS_MARKERS.iter().any(|marker| line.contains(marker)) {
+            continue;
+        }
         let mut recent_lines = recent_lines.lock();
         if recent_lines.len() == RETAINED_LOG_LINE_COUNT {
             recent_lines.pop_front();

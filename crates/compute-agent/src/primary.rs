@@ -13,6 +13,7 @@ use tokio::time::{sleep, timeout};
 use crate::agent::Agent;
 use crate::compute::Compute;
 use crate::server::{PreparedServer, Server};
+use crate::stopwatch::Stopwatch;
 use crate::unlogged::{SNAPSHOT_PATH, Snapshot, list_unlogged_files};
 use crate::writer::WalWriter;
 use crate::{hot_set, run_blocking, settings};
@@ -34,9 +35,11 @@ impl Primary {
     /// If `is_retry`, the previous start failed, and the database's settings override `ALTER SYSTEM`. Nothing else
     /// could correct a value that prevents the start.
     pub async fn start(agent: &Agent, compute: &Compute, is_retry: bool) -> Result<Self> {
+        let mut stopwatch = Stopwatch::start();
         let writer = WalWriter::open(agent, compute).await?;
+        stopwatch.finish_phase("epoch");
         let started = tokio::select! {
-            started = start_server(agent, compute, &writer, is_retry) => started,
+            started = start_server(agent, compute, &writer, is_retry, stopwatch) => started,
             error = writer.wait_for_failure() => Err(error),
         };
         match started {
@@ -151,9 +154,16 @@ fn append_file(
     Ok(end)
 }
 
-async fn start_server(agent: &Agent, compute: &Compute, writer: &WalWriter, is_retry: bool) -> Result<Server> {
+async fn start_server(
+    agent: &Agent,
+    compute: &Compute,
+    writer: &WalWriter,
+    is_retry: bool,
+    mut stopwatch: Stopwatch,
+) -> Result<Server> {
     let position = writer.get_start();
     let mut state = agent.fetch_start_state(compute.branch, position.lsn).await?;
+    stopwatch.finish_phase("state");
     let snapshot = Snapshot::take_from(&mut state, compute.branch, position)?;
     if is_retry && let Some(database) = agent.databases.get_record(&compute.branch.get_database()) {
         for file in state.cluster.files.iter_mut().filter(|file| file.path == settings::AUTO_CONFIGURATION_PATH) {
@@ -167,11 +177,9 @@ async fn start_server(agent: &Agent, compute: &Compute, writer: &WalWriter, is_r
         // Storage revalidates a database whose DROP did not commit when it ingests the checkpoint.
         let read_lsn = if state.has_interrupted_drop { start.end.lsn } else { position.lsn };
         let prepared = PreparedServer::create(agent, compute, state, start.files, read_lsn).await?;
-        if let Some(snapshot) = &snapshot {
-            snapshot.download_files(&agent.context, &prepared.directory).await?;
-        }
+        stopwatch.finish_phase("files");
         writer.attach_server(&prepared.shared, start.end).await?;
-        tokio::try_join!(prepared.start_postgres(agent, &[]), list_endpoints(agent, compute))
+        tokio::try_join!(prepared.start_postgres(agent, &[], snapshot.as_ref()), list_endpoints(agent, compute))
     };
     let (server, endpoints) = match (start_postgres.await, snapshot) {
         (Ok(started), Some(snapshot)) => {
@@ -187,12 +195,15 @@ async fn start_server(agent: &Agent, compute: &Compute, writer: &WalWriter, is_r
         }
         (result, None) => result?,
     };
+    stopwatch.finish_phase("postgres");
     server.set_route_versions(&endpoints)?;
     // Stock recovery knows nothing of the epoch's time floor, so the WAL needs a stamp after it before any commit.
     // PostgreSQL refuses the XID close to wraparound, and that server must still start in order to be vacuumed.
     if let Err(error) = server.admin.write_abort_record().await {
         tracing::warn!(%error, "the time floor was not written to the WAL");
     }
+    stopwatch.finish_phase("session");
+    tracing::info!("started a primary:{stopwatch}");
     Ok(server)
 }
 

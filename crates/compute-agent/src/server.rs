@@ -21,18 +21,20 @@ use crate::hot_set::Warmer;
 use crate::postmaster::{DATA_DIRECTORY_ALIAS, Postmaster};
 use crate::routes::RouteTable;
 use crate::settings::Settings;
+use crate::unlogged::Snapshot;
 use crate::{run_blocking, settings};
 
 fn get_host(address: &str) -> &str {
     address.rsplit_once(':').map_or(address, |(host, _)| host)
 }
 
-/// A complete directory and shared memory, before PostgreSQL runs.
+/// The shared memory, and a directory without relation files, before PostgreSQL runs.
 pub struct PreparedServer {
     pub shared: Arc<SharedServer>,
     pub directory: Arc<ServerDirectory>,
     /// Pages are compressed on their way from another host.
     pub has_remote_shards: bool,
+    state: StartState,
     warmer: Warmer,
     database: DatabaseRecord,
     installation: PostgresInstallation,
@@ -94,29 +96,36 @@ impl PreparedServer {
         let shared = Arc::new(SharedServer::create(&directory.get_shared_path(), config)?);
         let own_host = get_host(&agent.context.data_address);
         let has_remote_shards = routes.shards.iter().any(|shard| get_host(&shard.address) != own_host);
-        let warmer = Warmer::start(agent, branch, read_lsn, shared.clone(), has_remote_shards);
+        let warmer = Warmer::start(agent, branch, read_lsn, &state, shared.clone(), has_remote_shards);
         let route_follower = RouteFollower::start(agent.routes.clone(), &database, routes, shared.clone());
-        let prepared = Self { shared, directory, has_remote_shards, warmer, database, installation, route_follower };
-        let (shared, directory) = (prepared.shared.clone(), prepared.directory.clone());
-        let user_settings = prepared.database.settings.clone();
-        run_blocking(move || {
-            shared.create_placeholders(&directory.get_data_path(), &state)?;
-            directory.write_start_files(&state.cluster, &start_files)?;
-            settings::write_configuration(&directory, &user_settings)
+        let (new_directory, user_settings) = (directory.clone(), database.settings.clone());
+        let state = run_blocking(move || {
+            new_directory.write_start_files(&state.cluster, &start_files)?;
+            settings::write_configuration(&new_directory, &user_settings)?;
+            Ok(state)
         })
         .await?;
-        Ok(prepared)
+        Ok(Self { shared, directory, has_remote_shards, state, warmer, database, installation, route_follower })
     }
 
     /// Returns once PostgreSQL accepts connections. Users cannot override `extra_settings`.
-    pub async fn start_postgres(self, agent: &Agent, extra_settings: &[(&str, &str)]) -> Result<Server> {
-        let Self { shared, directory, warmer, database, installation, route_follower, .. } = self;
+    pub async fn start_postgres(
+        self,
+        agent: &Agent,
+        extra_settings: &[(&str, &str)],
+        unlogged_snapshot: Option<&Snapshot>,
+    ) -> Result<Server> {
+        let Self { shared, directory, state, warmer, database, installation, route_follower, .. } = self;
         // Another process can take the port before PostgreSQL binds it. The start then fails, and is retried.
         let port = TcpListener::bind((agent.listen_address, 0))?.local_addr()?.port();
         let shared_buffer_bytes = split_cache_bytes(database.cache_bytes).shared_buffer_bytes;
         let mut command = installation.build_command("postgres");
         command.args(["-D", DATA_DIRECTORY_ALIAS]);
         settings::add_managed_settings(&mut command, agent.listen_address, port, shared_buffer_bytes, extra_settings);
+        // The shim stops the postmaster after its shared memory is initialized, until its standard input ends. Creating
+        // the relation files takes about as long as that initialization, so the two overlap.
+        let (input_reader, input_writer) = std::io::pipe()?;
+        command.stdin(input_reader);
         let (server_directory, shared_server) = (directory.clone(), shared.clone());
         let command = run_blocking(move || {
             configure_command(&mut command, &shared_server)?;
@@ -125,6 +134,14 @@ impl PreparedServer {
         })
         .await?;
         let postmaster = Postmaster::spawn(command, &directory.get_data_path()).await?;
+        let (server_directory, shared_server) = (directory.clone(), shared.clone());
+        run_blocking(move || shared_server.create_placeholders(&server_directory.get_data_path(), &state)).await?;
+        if let Some(snapshot) = unlogged_snapshot {
+            snapshot.download_files(&agent.context, &directory).await?;
+        }
+        let server_directory = directory.clone();
+        run_blocking(move || server_directory.transfer_ownership()).await?;
+        drop(input_writer);
         postmaster.wait_until_ready().await?;
         Ok(Server {
             address: format!("{}:{port}", get_host(&agent.context.data_address)),

@@ -36,6 +36,15 @@ extern "C" fn initialize_library() {
         // A program that PostgreSQL runs, such as the shell of COPY PROGRAM, could not load this library.
         env::remove_var("LD_PRELOAD");
         sys::shmem_request_hook = Some(attach_postmaster);
+        sys::shmem_startup_hook = Some(wait_for_relation_files);
+    }
+}
+
+/// The agent creates the placeholders while the postmaster initializes shared memory, and then closes standard input.
+/// Extensions that set this hook call the previous one.
+extern "C" fn wait_for_relation_files() {
+    if let Err(error) = std::io::copy(&mut std::io::stdin(), &mut std::io::sink()) {
+        raise_error(sys::FATAL, FEATURE_NOT_SUPPORTED, format!("Branchline cannot read standard input: {error}"));
     }
 }
 

@@ -10,6 +10,7 @@ use tokio::task::JoinSet;
 use tokio_postgres::Client;
 use tokio_postgres::error::SqlState;
 
+use crate::compute::{STATISTICS_QUERY, STATISTICS_SETUP};
 use crate::harness::*;
 
 const ACCOUNT_COUNT: i32 = 60_000;
@@ -212,6 +213,15 @@ async fn open_transaction_blocks_a_swap_unless_forced() {
     let error = blocker.batch_execute("COMMIT").await.unwrap_err();
     assert!(error.is_closed() || error.code() == Some(&SqlState::ADMIN_SHUTDOWN), "{error:?}");
     assert_eq!(count_items(&other).await, 0);
+}
+
+#[tokio::test]
+async fn swap_keeps_statistics() {
+    let cluster = TestCluster::start().await;
+    cluster.create_database("shop", &[]).await;
+    cluster.run_sql("shop", STATISTICS_SETUP).await;
+    cluster.run_json(&["swap", "shop"]).await;
+    assert_eq!(cluster.run_sql("shop", STATISTICS_QUERY).await, "100|30");
 }
 
 #[tokio::test]

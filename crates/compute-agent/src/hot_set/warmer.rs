@@ -6,8 +6,10 @@ use std::time::Instant;
 
 use branchline_compute_shared::SharedServer;
 use branchline_node::NodeContext;
+use branchline_page_protocol::StartState;
+use branchline_postgres_format::DatabaseDirectory;
 use branchline_rpc::calls::agent::WarmingProgress;
-use branchline_types::{BranchId, Lsn, Result};
+use branchline_types::{BranchId, Fork, Key, Lsn, RelationFork, RelationId, Result};
 use tokio::sync::watch;
 use tokio_util::task::AbortOnDropHandle;
 use tracing::Instrument;
@@ -19,6 +21,10 @@ use crate::run_blocking;
 /// Each thread keeps requests in flight to all shards.
 const LOADER_THREAD_COUNT: usize = 4;
 const CHUNK_PAGE_COUNT: usize = 2048;
+/// The OIDs of the shared catalogs' directory and of the database `postgres`.
+const FIRST_DATABASES: [u32; 2] = [0, 5];
+const FIRST_USER_OID: u32 = 16384;
+const MAX_PAGES_PER_CATALOG: u32 = 128;
 
 /// Its threads end when the shared server is closed.
 pub struct Warmer {
@@ -27,10 +33,20 @@ pub struct Warmer {
 }
 
 impl Warmer {
-    pub fn start(agent: &Agent, branch: BranchId, lsn: Lsn, server: Arc<SharedServer>, is_compressed: bool) -> Self {
+    pub fn start(
+        agent: &Agent,
+        branch: BranchId,
+        lsn: Lsn,
+        state: &StartState,
+        server: Arc<SharedServer>,
+        is_compressed: bool,
+    ) -> Self {
         let progress = watch::Sender::new(WarmingProgress::default());
         let (task_progress, context, warmed_pages) =
             (progress.clone(), agent.context.clone(), agent.metrics.warmed_pages.clone());
+        let (catalog_server, catalog_keys) =
+            (server.clone(), list_catalog_pages(state, server.get_statistics().capacity_pages as usize / 4));
+        tokio::task::spawn_blocking(move || catalog_server.create_page_loader(is_compressed).load_pages(&catalog_keys));
         let task = async move {
             let start_time = Instant::now();
             // A cold cache is slow but correct.
@@ -53,6 +69,23 @@ impl Warmer {
     pub async fn wait_until_complete(&self) {
         self.progress.subscribe().wait_for(|progress| progress.is_complete).await.expect("self is the sender");
     }
+}
+
+/// Returns the pages that a first session is likely to read. It would fetch about 150 of them one at a time, and the
+/// hot set arrives too late for that, after two requests to the object store.
+fn list_catalog_pages(state: &StartState, max_page_count: usize) -> Vec<Key> {
+    let mut keys = Vec::new();
+    for listing in state.directories.iter().filter(|listing| FIRST_DATABASES.contains(&listing.directory.database)) {
+        let DatabaseDirectory { tablespace, database } = listing.directory;
+        for size in listing.forks.iter().filter(|size| size.relation < FIRST_USER_OID && size.fork == Fork::Main) {
+            let file =
+                RelationFork { relation: RelationId { tablespace, database, number: size.relation }, fork: size.fork };
+            keys.extend((0..size.block_count.min(MAX_PAGES_PER_CATALOG)).map(|block| Key::for_page(file, block)));
+        }
+    }
+    keys.sort_by_key(|key| key.block);
+    keys.truncate(max_page_count);
+    keys
 }
 
 async fn warm_cache(

@@ -81,7 +81,7 @@ impl Standby {
         })?;
         let source = format!("host={DATA_DIRECTORY_ALIAS}/{SOCKET_DIRECTORY} port={FEED_PORT} user=standby");
         let settings = [&STANDBY_SETTINGS[..], &[("primary_conninfo", &source)]].concat();
-        let server = prepared.start_postgres(agent, &settings).await?;
+        let server = prepared.start_postgres(agent, &settings, None).await?;
         let (writer, session) =
             tokio::try_join!(PreparedWalWriter::connect(agent, compute), server.admin.open_session())?;
         Ok(Self { server, feed, writer, session })
