@@ -32,8 +32,8 @@ pub struct Primary {
 impl Primary {
     /// Takes over the log and starts PostgreSQL at its end, with no recovery.
     ///
-    /// If `is_retry`, the previous start failed, and the database's settings override `ALTER SYSTEM`. Nothing else
-    /// could correct a value that prevents the start.
+    /// If `is_retry`, the previous start failed, and the database's and the managed settings override `ALTER SYSTEM`.
+    /// Nothing else could correct a value that prevents the start.
     pub async fn start(agent: &Agent, compute: &Compute, is_retry: bool) -> Result<Self> {
         let mut stopwatch = Stopwatch::start();
         let writer = WalWriter::open(agent, compute).await?;
@@ -76,8 +76,13 @@ impl Primary {
         Ok(())
     }
 
-    /// Refuses a swap that would empty unlogged relations.
+    /// Refuses a swap that would drop replication slots or empty unlogged relations.
     pub async fn check_local_data(&self) -> Result<()> {
+        if let Some(name) = self.server.directory.find_replication_slot() {
+            return Err(Error::refused(format!(
+                "a swap would drop the replication slots, such as {name:?}; drop them first, or use --force"
+            )));
+        }
         let directory = self.server.directory.clone();
         match run_blocking(move || list_unlogged_files(&directory)).await?.first() {
             None => Ok(()),

@@ -66,6 +66,13 @@ const RESERVED_PREFIXES: [&str; 2] = ["branchline.", "recovery_target"];
 /// The socket directory is private, so trusting it admits only the agent and PostgreSQL's own operating-system user.
 const HBA_RULES: &str = "local all all trust\nhost all all all scram-sha-256\nhost replication all all scram-sha-256\n";
 
+fn is_managed(name: &str) -> bool {
+    let key = name.to_ascii_lowercase();
+    RESERVED_NAMES.contains(&&*key)
+        || RESERVED_PREFIXES.iter().any(|prefix| key.starts_with(prefix))
+        || ENFORCED_SETTINGS.iter().any(|(enforced_name, _)| *enforced_name == key)
+}
+
 fn check_setting(name: &str, value: &str) -> Result<()> {
     let is_identifier = |part: &str| {
         part.starts_with(|first: char| first.is_ascii_alphabetic() || first == '_')
@@ -85,10 +92,7 @@ fn check_setting(name: &str, value: &str) -> Result<()> {
             return Ok(());
         }
         "must be on or off"
-    } else if RESERVED_NAMES.contains(&&*key)
-        || RESERVED_PREFIXES.iter().any(|prefix| key.starts_with(prefix))
-        || ENFORCED_SETTINGS.iter().any(|(enforced_name, _)| *enforced_name == key)
-    {
+    } else if is_managed(name) {
         "is managed by Branchline"
     } else {
         return Ok(());
@@ -122,11 +126,11 @@ pub fn write_configuration(directory: &ServerDirectory, user_settings: &Settings
     Ok(())
 }
 
-/// Returns the lines of a file written by `ALTER SYSTEM` that assign none of `settings`.
+/// Returns the lines of a file written by `ALTER SYSTEM` that assign neither a managed setting nor one of `settings`.
 pub fn remove_assignments(contents: &[u8], settings: &Settings) -> Vec<u8> {
     let is_kept = |line: &&[u8]| {
-        let name = line.split(|byte| *byte == b' ').next().unwrap_or_default();
-        !settings.keys().any(|removed_name| removed_name.as_bytes().eq_ignore_ascii_case(name))
+        let name = String::from_utf8_lossy(line.split(|byte| *byte == b' ').next().unwrap_or_default());
+        !is_managed(&name) && !settings.keys().any(|removed_name| removed_name.eq_ignore_ascii_case(&name))
     };
     contents.split_inclusive(|byte| *byte == b'\n').filter(is_kept).flatten().copied().collect()
 }

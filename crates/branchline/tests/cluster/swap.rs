@@ -225,6 +225,33 @@ async fn swap_keeps_statistics() {
 }
 
 #[tokio::test]
+async fn prepared_transaction_keeps_its_rows_and_locks_across_swaps() {
+    let cluster = TestCluster::start().await;
+    cluster.create_database("shop", &[]).await;
+    let setup = "CREATE TABLE items (id int); CREATE TABLE dropped (id int);
+        BEGIN; INSERT INTO items VALUES (1); SAVEPOINT step; INSERT INTO items VALUES (2); DROP TABLE dropped;
+        PREPARE TRANSACTION 'pending'";
+    cluster.run_sql("shop", setup).await;
+    let client = cluster.connect_to_branch("shop").await;
+    for _ in 0..2 {
+        cluster.run_json(&["swap", "shop"]).await;
+        assert_eq!(count_items(&client).await, 0);
+        let error = client.batch_execute("SELECT 1; LOCK dropped IN ACCESS SHARE MODE NOWAIT").await.unwrap_err();
+        assert_eq!(error.code(), Some(&SqlState::LOCK_NOT_AVAILABLE));
+    }
+    client.batch_execute("COMMIT PREPARED 'pending'").await.unwrap();
+    assert_eq!(count_items(&client).await, 2);
+}
+
+#[tokio::test]
+async fn swap_refuses_to_drop_a_replication_slot() {
+    let cluster = TestCluster::start().await;
+    cluster.create_database("shop", &[]).await;
+    cluster.run_sql("shop", "SELECT pg_create_physical_replication_slot('archive')").await;
+    assert!(cluster.expect_failure(3, &["swap", "shop"]).await.contains("archive"));
+}
+
+#[tokio::test]
 async fn swap_refuses_to_empty_unlogged_tables() {
     let cluster = TestCluster::start().await;
     cluster.create_database("shop", &[]).await;

@@ -62,8 +62,9 @@ impl Switchover<'_> {
     pub async fn run_attempts(&self) -> Result<Option<SwapSummary>> {
         let result = self.repeat_attempts().await;
         let Err(error) = result else { return result };
-        let abandonment = self.abandon_swap().await;
-        notify_gateways(self.controller, &CancelSwap { branch: self.branch }, CALL_TIMEOUT).await;
+        let cancellation = CancelSwap { branch: self.branch };
+        let (abandonment, ()) =
+            tokio::join!(self.abandon_swap(), notify_gateways(self.controller, &cancellation, CALL_TIMEOUT));
         // The promotion can have committed although its reply was an error.
         if abandonment? { Err(error) } else { Ok(None) }
     }
