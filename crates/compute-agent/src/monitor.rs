@@ -1,6 +1,6 @@
 //! Background observation of a running primary.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use branchline_metadata::records::{ComputeState, DatabaseRecord};
 use branchline_types::{BranchId, Error, Timestamp};
@@ -14,6 +14,8 @@ use crate::status::StatusPublisher;
 use crate::{backpressure, hot_set, settings};
 
 const PROBE_INTERVAL: Duration = Duration::from_secs(5);
+const LEASE_POLL_INTERVAL: Duration = Duration::from_millis(500);
+const LEASE_LOSS_TIMEOUT: Duration = Duration::from_secs(2);
 /// A postmaster only forks, so a loaded host or slow storage does not delay it this long.
 const HANG_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -46,9 +48,24 @@ async fn report_state(server: &Server, status: &StatusPublisher) {
         started_at,
         postgres_version: server.admin.get_server_version(),
     };
-    status.set_state(build_state());
-    server.warmer.wait_until_complete().await;
-    status.set_state(build_state());
+    let mut last_lease_time = Instant::now();
+    loop {
+        if server.shared.wait_for_lease(Duration::ZERO, || false).is_ok() {
+            last_lease_time = Instant::now();
+        }
+        // The server keeps running, in case the log servers return before a controller moves it to another host.
+        let state = if last_lease_time.elapsed() > LEASE_LOSS_TIMEOUT {
+            ComputeState::Failed { message: "the server cannot reach a quorum of log servers".into() }
+        } else {
+            build_state()
+        };
+        let is_warming = matches!(state, ComputeState::Running { is_warm: false, .. });
+        status.set_state(state);
+        tokio::select! {
+            () = server.warmer.wait_until_complete(), if is_warming => {}
+            () = sleep(LEASE_POLL_INTERVAL) => {}
+        }
+    }
 }
 
 async fn report_idleness(server: &Server, status: &StatusPublisher) {

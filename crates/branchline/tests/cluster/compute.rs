@@ -9,9 +9,10 @@ pub const STATISTICS_SETUP: &str =
     "CREATE TABLE counted WITH (autovacuum_enabled = off) AS SELECT generate_series(1, 100) n;
     DELETE FROM counted WHERE n <= 30; SELECT pg_stat_force_next_flush();";
 
-async fn crash_server(cluster: &TestCluster, branch: &str) {
+/// Signals all of the server's processes, and waits for another server.
+async fn interrupt_server(cluster: &TestCluster, branch: &str, signal: Signal) {
     let pid = cluster.get_compute(branch).await.unwrap().pid;
-    signal_process_tree(pid as i32, Signal::KILL);
+    signal_process_tree(pid as i32, signal);
     let has_restarted = async || cluster.get_compute(branch).await.is_some_and(|compute| compute.pid != pid);
     wait_until("the server has restarted", has_restarted).await;
 }
@@ -27,10 +28,32 @@ async fn crashed_server_restarts_with_exactly_its_commits() {
     let uncommitted = cluster.connect_to_branch("shop").await;
     uncommitted.batch_execute("BEGIN; INSERT INTO items VALUES (3); CHECKPOINT").await.unwrap();
 
-    crash_server(&cluster, "shop").await;
+    interrupt_server(&cluster, "shop", Signal::KILL).await;
     let check = "COMMIT PREPARED 'pending'; SELECT array_agg(id ORDER BY id) FROM items;
         SELECT count(*) FROM scratch; SHOW work_mem;";
     assert_eq!(cluster.run_sql("shop", check).await, "{1,2}\n0\n7MB");
+}
+
+#[tokio::test]
+async fn hung_postmaster_is_restarted() {
+    let cluster = TestCluster::start().await;
+    cluster.create_database("shop", &[]).await;
+    cluster.run_sql("shop", "CREATE TABLE items AS SELECT 1").await;
+    interrupt_server(&cluster, "shop", Signal::STOP).await;
+    assert_eq!(cluster.run_sql("shop", "TABLE items").await, "1");
+}
+
+#[tokio::test]
+async fn server_without_a_lease_is_not_reported_as_running() {
+    let cluster = TestCluster::start().await;
+    cluster.create_database("shop", &[]).await;
+    cluster.run_sql("shop", "CREATE TABLE items AS SELECT 1").await;
+    let log_servers = cluster.list_node_names(Role::LogServer);
+    log_servers.iter().for_each(|name| drop(cluster.signal_node(name, Signal::STOP)));
+    wait_until("the server has failed", async || cluster.get_compute("shop").await.is_none()).await;
+    log_servers.iter().for_each(|name| drop(cluster.signal_node(name, Signal::CONT)));
+    wait_until("the server runs again", async || cluster.get_compute("shop").await.is_some()).await;
+    assert_eq!(cluster.run_sql("shop", "INSERT INTO items VALUES (2); SELECT count(*) FROM items").await, "2");
 }
 
 #[tokio::test]
@@ -64,7 +87,7 @@ async fn idle_stop_keeps_unlogged_rows_and_statistics() {
 
     // The saved rows are older than this server's, so a crash must not bring them back.
     let _activity = cluster.connect_to_branch("shop/test").await;
-    crash_server(&cluster, "shop/test").await;
+    interrupt_server(&cluster, "shop/test", Signal::KILL).await;
     assert_eq!(cluster.run_sql("shop/test", "SELECT count(*) FROM scratch").await, "0");
 }
 
@@ -90,7 +113,7 @@ async fn database_setting_repairs_a_fatal_alter_system() {
         .run_sql("shop", "ALTER SYSTEM SET shared_preload_libraries = absent; ALTER SYSTEM SET work_mem = '7MB'")
         .await;
     cluster.run_json(&["database", "update", "shop", "--set", "shared_preload_libraries="]).await;
-    crash_server(&cluster, "shop").await;
+    interrupt_server(&cluster, "shop", Signal::KILL).await;
     assert_eq!(cluster.run_sql("shop", "SHOW shared_preload_libraries; SHOW work_mem").await, "7MB");
 }
 

@@ -43,7 +43,7 @@ pub enum ComputeState {
     Starting,
     /// The postmaster with process ID `pid` accepts connections at `address` (`HOST:PORT`).
     Running { address: String, pid: u32, is_warm: bool, started_at: Timestamp, postgres_version: String },
-    /// The last start failed, and the agent will retry.
+    /// The last start failed, or the server has lost its lease. The agent keeps trying.
     Failed { message: String },
 }
 
