@@ -132,6 +132,24 @@ async fn swaps_with_a_tiny_cache_lose_no_change_and_no_connection() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn replacement_follows_a_bulk_update() {
+    let cluster = TestCluster::start().await;
+    create_accounts(&cluster, "16MB").await;
+    let (client, primary_uri) =
+        (cluster.connect_to_branch("shop").await, cluster.get_compute("shop").await.unwrap().direct_uri);
+    client.batch_execute("BEGIN").await.unwrap();
+    let update_during_swap = async {
+        connect_to_standby(&cluster, &primary_uri).await;
+        let statements = "UPDATE accounts SET padding = repeat('y', 600); CREATE INDEX ON accounts (padding); COMMIT";
+        client.batch_execute(statements).await.unwrap();
+    };
+    tokio::join!(cluster.run_json(&["swap", "shop"]), update_during_swap);
+    let updated_count = cluster.run_sql("shop", "SELECT count(*) FROM accounts WHERE padding = repeat('y', 600)").await;
+    assert_eq!(updated_count, ACCOUNT_COUNT.to_string());
+    Writers::start(&cluster, false).await.stop_and_verify(&cluster).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn swap_moves_between_minor_releases() {
     let previous_release = install_previous_postgres().unwrap();
     let current_release = branchline_runtime::install_postgres().unwrap();

@@ -104,12 +104,15 @@ impl Standby {
         let head_lsn = agent.log.get_head(compute.branch).await?.lsn;
         let start_time = Instant::now();
         let replay = timeout(CATCH_UP_TIMEOUT, self.feed.wait_for_replay(head_lsn)).await;
+        if let Ok(Err(_)) = replay {
+            return Err(Error::internal(format!("the replacement server failed: {}", self.wait_for_failure().await)));
+        }
         Ok(StandbyStatus {
             address: self.server.address.clone(),
             pid: self.server.postmaster.get_pid(),
             warming: self.server.warmer.get_progress(),
             lag_bytes: head_lsn.0.saturating_sub(self.feed.get_progress().replay_lsn.0),
-            catch_up_time: matches!(replay, Ok(Ok(()))).then(|| start_time.elapsed()),
+            catch_up_time: replay.is_ok().then(|| start_time.elapsed()),
         })
     }
 

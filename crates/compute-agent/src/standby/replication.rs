@@ -8,7 +8,7 @@ use tokio::net::unix::{OwnedReadHalf, OwnedWriteHalf};
 
 const MAX_RECEIVED_MESSAGE_BYTES: u32 = 16 << 10;
 /// A walreceiver holds each message in memory, and wakes replay only between messages.
-const MAX_WAL_MESSAGE_BYTES: usize = 128 << 10;
+const MAX_WAL_MESSAGE_BYTES: u64 = 128 << 10;
 const TEXT_TYPE_OID: u32 = 25;
 
 /// What the walreceiver checks against its own control file.
@@ -95,10 +95,15 @@ pub struct WalSender {
 }
 
 impl WalSender {
-    pub async fn send_wal(&mut self, mut lsn: Lsn, bytes: &[u8]) -> Result<()> {
+    /// `bytes` end at a record boundary. Every other message ends at a page boundary, because replay assumes that a page
+    /// holds all of its part of a record once it holds any.
+    pub async fn send_wal(&mut self, mut lsn: Lsn, mut bytes: &[u8]) -> Result<()> {
         let (end, now) = ((lsn + bytes.len() as u64).0.to_be_bytes(), Timestamp::now().0.to_be_bytes());
         self.output.clear();
-        for chunk in bytes.chunks(MAX_WAL_MESSAGE_BYTES) {
+        while !bytes.is_empty() {
+            let limit = Lsn((lsn.0 + 1).next_multiple_of(MAX_WAL_MESSAGE_BYTES));
+            let chunk;
+            (chunk, bytes) = bytes.split_at(bytes.len().min((limit - lsn) as usize));
             append_message(&mut self.output, b'd', &[b"w", &lsn.0.to_be_bytes(), &end, &now, chunk]);
             lsn += chunk.len() as u64;
         }
