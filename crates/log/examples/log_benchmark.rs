@@ -1,6 +1,7 @@
 //! Measures the log alone: three servers in this process, on real sockets and on files in the temporary directory.
 //!
-//! Metadata is in memory, and each object read takes 25 ms. Run it with `cargo run --release --example log_benchmark`.
+//! Metadata is in memory, each object read takes 25 ms, and each upload 200 ms. Run it
+//! with `cargo run --release --example log_benchmark`.
 
 use std::net::TcpListener;
 use std::os::unix::fs::FileExt;
@@ -192,7 +193,11 @@ async fn measure_history(context: &NodeContext, client: &LogClient) -> Result<()
 }
 
 async fn start_servers(directory: &Path) -> Result<(NodeContext, LogClient)> {
-    let latency = ThrottleConfig { wait_get_per_call: Duration::from_millis(25), ..ThrottleConfig::default() };
+    let latency = ThrottleConfig {
+        wait_get_per_call: Duration::from_millis(25),
+        wait_put_per_call: Duration::from_millis(200),
+        ..ThrottleConfig::default()
+    };
     let cluster_secret = Secret::new(rand::random::<u128>().to_string());
     let mut context = NodeContext {
         name: "".into(),

@@ -16,7 +16,8 @@ const FIRST_REFERENCE_XID: u64 = 1 << 33;
 
 pub struct ArchiveObject {
     pub bytes: Bytes,
-    pub root: ArchiveExtent,
+    pub root: Root,
+    pub root_extent: ArchiveExtent,
     pub end: LogCursor,
 }
 
@@ -91,7 +92,8 @@ impl ObjectBuilder {
     pub fn finish_object(mut self) -> Result<ArchiveObject> {
         let end = self.scanner.get_cursor();
         assert_eq!(end.get_lsn(), self.end_lsn, "the blocks do not end at end_lsn");
-        let root = self.write_frame(&postcard::to_stdvec(&(FORMAT_VERSION, &self.root)).map_err(Error::internal)?)?;
-        Ok(ArchiveObject { bytes: self.bytes.into(), root, end })
+        let root_extent =
+            self.write_frame(&postcard::to_stdvec(&(FORMAT_VERSION, &self.root)).map_err(Error::internal)?)?;
+        Ok(ArchiveObject { bytes: self.bytes.into(), root: self.root, root_extent, end })
     }
 }

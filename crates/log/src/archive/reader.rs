@@ -13,7 +13,7 @@ use object_store::{ObjectStore, ObjectStoreExt};
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 
-use super::{ArchiveObject, FORMAT_VERSION, IndexEntry, Root};
+use super::{FORMAT_VERSION, IndexEntry, Root};
 use crate::batch::WalBatch;
 use crate::run_blocking;
 use crate::scan::{CommitLocation, Target, WalScanner, find_commits};
@@ -47,6 +47,7 @@ impl FrameCache {
 }
 
 /// One branch's archive.
+#[derive(Clone)]
 pub struct Archive {
     pub branch: BranchId,
     pub objects: Arc<dyn ObjectStore>,
@@ -81,9 +82,8 @@ impl Archive {
         Path::from(format!("{}/{:016x}-{:016x}", self.get_prefix(), extent.object_end.0, extent.object_nonce))
     }
 
-    pub async fn put_object(&self, object: &ArchiveObject) -> Result<()> {
-        let path = self.get_path(&object.root);
-        self.objects.put(&path, object.bytes.clone().into()).await.map(drop).map_err(Error::unavailable)
+    pub async fn put_object(&self, extent: &ArchiveExtent, bytes: Bytes) -> Result<()> {
+        self.objects.put(&self.get_path(extent), bytes.into()).await.map(drop).map_err(Error::unavailable)
     }
 
     pub async fn delete_object(&self, extent: &ArchiveExtent) -> Result<()> {

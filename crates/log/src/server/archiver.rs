@@ -6,19 +6,41 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use branchline_metadata::records::{ArchiveRecord, LogRecord};
+use branchline_metadata::records::{ArchiveRecord, LogCursor, LogRecord};
 use branchline_metadata::{Transaction, Versioned};
 use branchline_postgres_format::SegmentSize;
 use branchline_types::{Lsn, Result};
+use futures::future::try_join_all;
+use tokio::task::JoinSet;
 
 use super::reads::ReplicaReader;
 use super::store::Branch;
-use crate::archive::{BLOCK_BYTES, ObjectBuilder, Root};
+use crate::archive::{ArchiveObject, BLOCK_BYTES, ObjectBuilder, Root};
 use crate::protocol::messages::ReplicaAddress;
 use crate::{LogClient, run_blocking};
 
-/// Bounds the WAL in one object.
-const MAX_OBJECT_BYTES: u64 = 128 << 20;
+/// A backlog is archived in objects of this much WAL. Each one's upload overlaps the encoding of the next ones.
+const MAX_OBJECT_BYTES: u64 = 48 << 20;
+const MAX_OBJECTS_PER_JOB: usize = 8;
+
+/// Encodes the replica's WAL from `start` up to about `MAX_OBJECT_BYTES`, or else `limit`.
+fn build_object(
+    reader: &ReplicaReader,
+    root: Root,
+    start: LogCursor,
+    limit: Lsn,
+    segment_size: SegmentSize,
+) -> Result<ArchiveObject> {
+    let mut lsn = start.get_lsn();
+    let end_lsn = reader.find_boundary(lsn, MAX_OBJECT_BYTES, limit);
+    let mut builder = ObjectBuilder::new(root, start, end_lsn, segment_size);
+    while lsn < end_lsn {
+        let block = reader.branch.read_wal(reader.address, lsn..reader.find_boundary(lsn, BLOCK_BYTES, end_lsn))?;
+        builder.add_block(&block.bytes)?;
+        lsn = block.get_end_lsn();
+    }
+    builder.finish_object()
+}
 
 /// Archives a prefix of `range`, which is readable in the replica, if the archive still ends at `range.start`.
 pub async fn archive_wal(
@@ -37,29 +59,28 @@ pub async fn archive_wal(
         return Ok(());
     }
     let epoch = log.find_epoch(range.start).expect("the range is in an epoch");
-    let (start, root) = match &previous {
+    let (mut end, mut root) = match &previous {
         Some(previous) => (epoch.start.select_later(previous.end), archive.load_root(previous).await?),
         None => (epoch.start, Root::default()),
     };
     let segment_size = SegmentSize::new(log.wal_segment_bytes)?;
-    let object = run_blocking(move || {
-        let reader = ReplicaReader { branch: &branch, address: &address };
-        let end_lsn = reader.find_boundary(range.start, MAX_OBJECT_BYTES, range.end);
-        let mut builder = ObjectBuilder::new(root, start, end_lsn, segment_size);
-        let mut lsn = range.start;
-        while lsn < end_lsn {
-            let block = branch.read_wal(&address, lsn..reader.find_boundary(lsn, BLOCK_BYTES, end_lsn))?;
-            builder.add_block(&block.bytes)?;
-            lsn = block.get_end_lsn();
-        }
-        builder.finish_object()
-    })
-    .await?;
-    archive.put_object(&object).await?;
-    // A deletion of old WAL changes the record too, and does not invalidate the object.
+    let (mut uploads, mut root_extents) = (JoinSet::new(), Vec::new());
+    while end.get_lsn() < range.end && root_extents.len() < MAX_OBJECTS_PER_JOB {
+        let (branch, archive) = (branch.clone(), archive.clone());
+        let build = move || {
+            build_object(&ReplicaReader { branch: &branch, address: &address }, root, end, range.end, segment_size)
+        };
+        let object = run_blocking(build).await?;
+        (root, end) = (object.root, object.end);
+        root_extents.push(object.root_extent.clone());
+        uploads.spawn(async move { archive.put_object(&object.root_extent, object.bytes).await });
+    }
+    uploads.join_all().await.into_iter().collect::<Result<()>>()?;
+    // A deletion of old WAL changes the record too, and does not invalidate the objects.
     while get_archived_lsn(&previous) == range.start {
         let deleted_below = previous.as_ref().map_or(Lsn::ZERO, |previous| previous.deleted_below);
-        let record = ArchiveRecord { branch: log.branch, end: object.end, root: object.root.clone(), deleted_below };
+        let root = root_extents.last().expect("the range is not empty").clone();
+        let record = ArchiveRecord { branch: log.branch, end, root, deleted_below };
         let transaction = Transaction::new()
             .require_present::<LogRecord>(&log.branch)
             .require_current(&log.branch, previous.as_ref())
@@ -72,5 +93,5 @@ pub async fn archive_wal(
             break;
         }
     }
-    archive.delete_object(&object.root).await
+    try_join_all(root_extents.iter().map(|extent| archive.delete_object(extent))).await.map(drop)
 }

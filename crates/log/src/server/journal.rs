@@ -7,10 +7,12 @@ use std::fs::{self, File};
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
+use std::time::Instant;
 
 use branchline_types::{Error, Result, ResultExt};
 use parking_lot::{Condvar, Mutex, MutexGuard};
 
+use super::metrics::Metrics;
 use super::segment::{Entry, Location, SEGMENT_BYTES, SEGMENT_HEADER_BYTES, Segment, describe_chunk, sync_directory};
 use crate::protocol::messages::{Chunk, EpochKey};
 use crate::protocol::replica::StoredChunk;
@@ -51,6 +53,7 @@ pub struct Journal {
     disk_identity: u64,
     state: Mutex<State>,
     flushed: Condvar,
+    metrics: Arc<Metrics>,
     /// Excludes other processes from `directory`.
     _lock: File,
 }
@@ -76,7 +79,8 @@ fn load_disk_identity(directory: &Path) -> Result<u64> {
 }
 
 impl Journal {
-    pub fn open(directory: PathBuf, max_bytes: u64) -> Result<Self> {
+    pub fn open(directory: PathBuf, max_bytes: u64, metrics: Arc<Metrics>) -> Result<Self> {
+        metrics.max_journal_bytes.set(i64::try_from(max_bytes).unwrap_or(i64::MAX));
         fs::create_dir_all(&directory)?;
         let lock = File::open(&directory)?;
         lock.try_lock().map_err(|error| Error::refused(format!("another log server may be using it: {error}")))?;
@@ -86,12 +90,17 @@ impl Journal {
             directory,
             state: Mutex::default(),
             flushed: Condvar::new(),
+            metrics,
             _lock: lock,
         })
     }
 
     pub fn get_disk_identity(&self) -> u64 {
         self.disk_identity
+    }
+
+    pub fn get_used_bytes(&self) -> u64 {
+        self.state.lock().used.len() as u64 * SEGMENT_BYTES
     }
 
     /// Passes every chunk of earlier processes to `visit`, in no particular order. Call it once, before any append.
@@ -159,9 +168,12 @@ impl Journal {
         let (writes, result) = (std::mem::take(&mut state.pending), std::mem::take(&mut state.pending_result));
         state.is_flushing = true;
         MutexGuard::unlocked(state, || {
+            let started_at = Instant::now();
             // Every write is attempted: one that is skipped would leave a gap in a segment that has not failed.
             let results = writes.iter().map(|write| write.segment.write_durably(write.offset, &write.bytes));
             result.get_or_init(|| results.fold(Ok(()), Result::and));
+            self.metrics.flush_seconds.observe(started_at.elapsed().as_secs_f64());
+            self.metrics.written_bytes.inc_by(writes.iter().map(|write| write.bytes.len() as u64).sum());
         });
         state.is_flushing = false;
         self.flushed.notify_all();

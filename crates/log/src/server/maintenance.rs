@@ -15,16 +15,20 @@ use super::archiver::archive_wal;
 use super::store::{Branch, Store};
 use super::{Config, decoded::DecodedWal};
 use crate::clock::BootTime;
+use crate::protocol::REPLICA_COUNT;
 use crate::protocol::messages::ReplicaAddress;
 use crate::{LogClient, run_blocking};
 
-const TICK_INTERVAL: Duration = Duration::from_millis(100);
+const TICK_INTERVAL: Duration = Duration::from_millis(200);
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 /// Each further replica of an epoch steps in when the archive has been overdue for this much longer.
 const BACKUP_ARCHIVER_DELAY: Duration = Duration::from_secs(3);
 /// An epoch whose lease expired this long ago is closed, so that its last records are archived.
 const ABANDONED_EPOCH_TIMEOUT: Duration = Duration::from_secs(60);
-/// Bounds the memory of archiving, because each job holds one object.
+/// A quiet branch's chunks keep whole segments in use. Once this fraction of the journal's limit is in use, they are
+/// archived this many times sooner.
+const PRESSURE_DIVISOR: u64 = 16;
+/// Bounds the memory of archiving, because each job holds a few objects.
 const MAX_ARCHIVE_JOBS: usize = 8;
 
 pub async fn maintain_journal(store: &Arc<Store>) -> Infallible {
@@ -40,7 +44,9 @@ pub async fn maintain_branches(client: &LogClient, store: &Store, config: Config
     let archive_permits = Arc::new(Semaphore::new(MAX_ARCHIVE_JOBS));
     let mut maintainers: HashMap<BranchId, Maintainer> = HashMap::new();
     loop {
-        let now = BootTime::now();
+        let (now, journal_bytes) = (BootTime::now(), store.journal.get_used_bytes());
+        let divisor = if journal_bytes > config.max_journal_bytes / PRESSURE_DIVISOR { PRESSURE_DIVISOR } else { 1 };
+        let archive_interval = Duration::from_millis(config.archive_interval_millis / divisor);
         let tick_branch = |(id, branch): (BranchId, Arc<Branch>)| {
             let mut maintainer = maintainers.remove(&id).unwrap_or_else(|| Maintainer {
                 id,
@@ -54,11 +60,22 @@ pub async fn maintain_branches(client: &LogClient, store: &Store, config: Config
                 waiting_since: None,
                 due_since: None,
                 job: None,
+                unarchived_bytes: 0,
+                is_degraded: false,
             });
-            maintainer.run_tick(now);
+            maintainer.run_tick(now, archive_interval);
             (id, maintainer)
         };
         maintainers = store.list_branches().into_iter().map(tick_branch).collect();
+        store.metrics.journal_bytes.set(journal_bytes as i64);
+        store
+            .metrics
+            .unarchived_bytes
+            .set(maintainers.values().map(|maintainer| maintainer.unarchived_bytes as i64).sum());
+        store
+            .metrics
+            .degraded_epochs
+            .set(maintainers.values().filter(|maintainer| maintainer.is_degraded).count() as i64);
         tokio::time::sleep(TICK_INTERVAL).await;
     }
 }
@@ -79,10 +96,12 @@ struct Maintainer {
     waiting_since: Option<BootTime>,
     due_since: Option<BootTime>,
     job: Option<AbortOnDropHandle<()>>,
+    unarchived_bytes: u64,
+    is_degraded: bool,
 }
 
 impl Maintainer {
-    fn run_tick(&mut self, now: BootTime) {
+    fn run_tick(&mut self, now: BootTime, archive_interval: Duration) {
         *self.branch.decoded.lock() = DecodedWal::default();
         self.job.take_if(|job| job.is_finished());
         let Some(log) = self.client.get_logs().get_record(&self.id) else {
@@ -97,7 +116,9 @@ impl Maintainer {
             (self.archived, self.waiting_since, self.due_since) = (archived, None, None);
         }
         self.release_replicas(&log, now);
-        self.schedule_archiving(&log, now);
+        self.is_degraded =
+            log.get_open_epoch().is_some_and(|epoch| self.count_reachable_replicas(epoch) < REPLICA_COUNT);
+        self.schedule_archiving(&log, now, archive_interval);
         self.close_abandoned_epoch(&log, now);
     }
 
@@ -122,6 +143,11 @@ impl Maintainer {
         replicas.follow_log(log);
     }
 
+    fn count_reachable_replicas(&self, epoch: &Epoch) -> usize {
+        let nodes = epoch.replicas.iter().filter_map(|replica| self.client.get_nodes().get_record(&replica.node));
+        nodes.filter(|node| node.is_reachable).count()
+    }
+
     /// Returns this server's replica of `epoch`, and how many replicas act before it. Readers prefer the first replica,
     /// so background work prefers the last.
     fn find_local_replica(&self, epoch: &Epoch) -> Option<(ReplicaAddress, u32)> {
@@ -129,7 +155,8 @@ impl Maintainer {
         Some((ReplicaAddress::new(self.id, epoch, index), (epoch.replicas.len() - 1 - index) as u32))
     }
 
-    fn schedule_archiving(&mut self, log: &Arc<Versioned<LogRecord>>, now: BootTime) {
+    fn schedule_archiving(&mut self, log: &Arc<Versioned<LogRecord>>, now: BootTime, interval: Duration) {
+        self.unarchived_bytes = 0;
         let archived_lsn = self.archived.get_lsn().max(log.start.lsn);
         let Some(epoch) = log.find_epoch(archived_lsn) else { return };
         let Some((address, rank)) = self.find_local_replica(epoch) else { return };
@@ -137,11 +164,11 @@ impl Maintainer {
         if readable_lsn <= archived_lsn {
             return;
         }
-        let interval = Duration::from_millis(self.config.archive_interval_millis);
+        self.unarchived_bytes = readable_lsn - archived_lsn;
         // A closed epoch may have lost a replica, and archiving restores its redundancy.
         let is_due = epoch.end.is_some()
             || now >= *self.waiting_since.get_or_insert(now) + interval
-            || readable_lsn - archived_lsn >= self.config.archive_object_bytes;
+            || self.unarchived_bytes >= self.config.archive_object_bytes;
         if is_due && now >= *self.due_since.get_or_insert(now) + BACKUP_ARCHIVER_DELAY * rank {
             let (client, branch, log) = (self.client.clone(), self.branch.clone(), log.clone());
             let permits = self.archive_permits.clone();

@@ -5,6 +5,7 @@ mod connection;
 mod decoded;
 mod journal;
 mod maintenance;
+mod metrics;
 mod reads;
 mod segment;
 mod store;
@@ -49,7 +50,8 @@ pub async fn run_service(context: NodeContext, listeners: Listeners, config: Con
     let client = LogClient::start(&context).await?;
     let (directory, max_bytes) = (context.data_directory.join("journal"), config.max_journal_bytes);
     let archives = client.get_archives().clone();
-    let store = Arc::new(run_blocking(move || store::Store::open(directory, max_bytes, archives)).await?);
+    let metrics = Arc::new(metrics::Metrics::register_in(&mut context.metrics.lock()));
+    let store = Arc::new(run_blocking(move || store::Store::open(directory, max_bytes, archives, metrics)).await?);
     tokio::select! {
         result = connection::accept_connections(listeners.data, store.clone(), context.cluster_secret.clone()) => result,
         result = context.serve_control(listeners.control, axum::Router::new()) => result,

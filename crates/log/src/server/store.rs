@@ -12,6 +12,7 @@ use parking_lot::{Condvar, MappedMutexGuard, Mutex, MutexGuard, RwLock};
 
 use super::decoded::DecodedWal;
 use super::journal::{Journal, Origin};
+use super::metrics::Metrics;
 use super::segment::{Location, read_chunks};
 use crate::batch::WalBatch;
 use crate::clock::BootTime;
@@ -65,6 +66,7 @@ impl Branch {
 
 pub struct Store {
     pub journal: Journal,
+    pub metrics: Arc<Metrics>,
     process: ServerProcess,
     archives: TableCache<ArchiveRecord>,
     /// Entries are never removed, because a seal must last as long as the process.
@@ -73,12 +75,17 @@ pub struct Store {
 
 impl Store {
     /// `archives` must have been loaded after the previous process ended, so that it covers all that was trimmed.
-    pub fn open(directory: PathBuf, max_bytes: u64, archives: TableCache<ArchiveRecord>) -> Result<Self> {
+    pub fn open(
+        directory: PathBuf,
+        max_bytes: u64,
+        archives: TableCache<ArchiveRecord>,
+        metrics: Arc<Metrics>,
+    ) -> Result<Self> {
         let context = format!("opening the journal in {}", directory.display());
-        let journal = Journal::open(directory, max_bytes).add_context(|| &context)?;
+        let journal = Journal::open(directory, max_bytes, metrics.clone()).add_context(|| &context)?;
         let identity = LogServerIdentity { disk: journal.get_disk_identity(), process: rand::random() };
         let process = ServerProcess { identity, started_at: BootTime::now() };
-        let store = Self { journal, process, archives, branches: RwLock::default() };
+        let store = Self { journal, metrics, process, archives, branches: RwLock::default() };
         let insert_chunk = |epoch: EpochKey, chunk| {
             store.open_branch(epoch.branch).replicas.lock().open_replica(epoch, Lsn::ZERO).insert_chunk(chunk);
         };
@@ -119,6 +126,7 @@ impl Store {
                 Ok(())
             }
             Err(error) => {
+                self.metrics.failed_writes.inc();
                 chunks.iter().for_each(|(epoch, _)| replicas.open_replica(*epoch, Lsn::ZERO).record_failed_write());
                 Err(error)
             }

@@ -4,10 +4,11 @@ use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use branchline_metadata::records::LogCursor;
-use branchline_types::{BranchId, DatabaseId, EpochNumber, ErrorKind, Lsn};
+use branchline_types::{BranchId, DatabaseId, EpochNumber, ErrorKind, Lsn, Result};
 use tempfile::TempDir;
 
 use super::journal::{Journal, Origin};
+use super::metrics::Metrics;
 use super::segment::{Location, SEGMENT_BYTES, read_chunks};
 use crate::protocol::messages::{Chunk, EpochKey};
 
@@ -21,8 +22,12 @@ fn store_chunk(journal: &Journal, chunk: &Chunk) -> Location {
     journal.store_chunks(&[(EPOCH, chunk)], Origin::Writer).unwrap().remove(0).location
 }
 
+fn try_open_journal(directory: &Path) -> Result<Journal> {
+    Journal::open(directory.into(), 1 << 30, Metrics::register_in(&mut Default::default()).into())
+}
+
 fn open_journal(directory: &Path) -> (Journal, Vec<Chunk>) {
-    let (journal, mut chunks) = (Journal::open(directory.into(), 1 << 30).unwrap(), Vec::new());
+    let (journal, mut chunks) = (try_open_journal(directory).unwrap(), Vec::new());
     journal.replay_segments(|_, stored| read_chunks(&[stored.location], &mut chunks).unwrap()).unwrap();
     chunks.sort_by_key(|chunk| chunk.start_lsn);
     (journal, chunks)
@@ -44,7 +49,7 @@ fn concurrent_appends_are_all_replayed() {
             scope.spawn(|| part.iter().for_each(|chunk| drop(store_chunk(&journal, chunk))));
         }
     });
-    assert_eq!(Journal::open(directory.path().into(), 1 << 30).err().unwrap().kind, ErrorKind::Refused);
+    assert_eq!(try_open_journal(directory.path()).err().unwrap().kind, ErrorKind::Refused);
     drop(journal);
     let (journal, replayed) = open_journal(directory.path());
     assert!(replayed == chunks && journal.get_disk_identity() == identity);
@@ -102,6 +107,6 @@ fn a_failed_write_is_reported_and_later_writes_use_another_segment() {
 fn a_segment_of_a_later_format_is_refused() {
     let directory = TempDir::new().unwrap();
     std::fs::write(directory.path().join("0.segment"), b"BLJRNL\0\x02....").unwrap();
-    let error = Journal::open(directory.path().into(), 1 << 30).unwrap().replay_segments(|_, _| ()).unwrap_err();
+    let error = try_open_journal(directory.path()).unwrap().replay_segments(|_, _| ()).unwrap_err();
     assert!(error.message.contains("format version 2"), "{error}");
 }

@@ -256,8 +256,9 @@ impl Cluster {
         Ok(TestWriter::new(writer, observer))
     }
 
+    /// Returns once the epoch has three replicas. It can begin with two if the third server is slow to accept.
     pub async fn open_writer(&self, branch: BranchId) -> TestWriter {
-        limit_time(async {
+        let writer = limit_time(async {
             loop {
                 match self.try_open_writer(branch).await {
                     Ok(writer) => return writer,
@@ -265,7 +266,9 @@ impl Cluster {
                 }
             }
         })
-        .await
+        .await;
+        wait_until(async || self.get_open_epoch(branch).await.replicas.len() == 3).await;
+        writer
     }
 
     /// Checks that the branch's log begins with `expected`.

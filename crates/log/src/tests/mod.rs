@@ -3,6 +3,7 @@
 mod cluster;
 mod etcd;
 mod faults;
+mod formats;
 mod model;
 mod reading;
 mod simulation;

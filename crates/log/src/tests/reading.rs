@@ -157,8 +157,8 @@ async fn deleting_archived_wal_keeps_every_later_target() {
     assert_eq!(client.resolve_time(branch, Timestamp(1020)).await.unwrap_err().kind, ErrorKind::Refused);
     assert_eq!(client.read_wal(branch, START.lsn..end.lsn).await.unwrap_err().kind, ErrorKind::Refused);
     assert_eq!(
-        client.find_commits(branch, history.completions[0].0).await.unwrap().last().unwrap().end,
-        history.completions[128].2
+        client.find_commits(branch, history.completions[3].0).await.unwrap().last().unwrap().end,
+        history.completions[131].2
     );
 }
 

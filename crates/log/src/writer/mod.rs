@@ -144,7 +144,6 @@ async fn wait_for_clock(commit_time: Timestamp) -> Result<()> {
 
 async fn repair_epochs(transport: Arc<Transport>, supervisor: Arc<Mutex<Supervisor>>) {
     loop {
-        timeout(REPAIR_INTERVAL, transport.degraded.notified()).await.ok();
         if transport.state.lock().protocol.get_failure().is_some() {
             return;
         }
@@ -156,6 +155,7 @@ async fn repair_epochs(transport: Arc<Transport>, supervisor: Arc<Mutex<Supervis
             }
             Err(error) => tracing::warn!(%error, "cannot move to other log servers"),
         }
+        timeout(REPAIR_INTERVAL, transport.degraded.notified()).await.ok();
     }
 }
 
