@@ -21,6 +21,7 @@ mod healing;
 mod import;
 mod large_relations;
 mod local_cluster;
+mod log_faults;
 mod orders;
 mod postgres_suites;
 mod random_sql;
