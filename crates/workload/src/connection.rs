@@ -10,14 +10,16 @@ use std::time::Duration;
 use bytes::BytesMut;
 use postgres_protocol::authentication::sasl::{ChannelBinding, SCRAM_SHA_256, ScramSha256};
 use postgres_protocol::message::frontend;
+use rand::seq::SliceRandom;
 use tokio_postgres::Config;
-use tokio_postgres::config::Host;
+use tokio_postgres::config::{Host, LoadBalanceHosts};
 
 use crate::orders::Value;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 /// After this time without a response, the connection counts as lost.
 const RESPONSE_TIMEOUT: Duration = Duration::from_secs(90);
+const DEFAULT_PORT: u16 = 5432;
 const MAX_MESSAGE_BYTES: usize = 1 << 20;
 
 /// A prepared statement. Its parameters and results are binary.
@@ -50,14 +52,27 @@ fn format_error(body: &[u8]) -> String {
     format!("{code}: {message}")
 }
 
+fn connect_socket(host: &str, port: u16) -> io::Result<TcpStream> {
+    let mut socket = Err(io::Error::other(format!("{host} has no address")));
+    for address in (host, port).to_socket_addrs()? {
+        socket = socket.or_else(|_| TcpStream::connect_timeout(&address, CONNECT_TIMEOUT));
+    }
+    socket
+}
+
 impl Connection {
+    /// Tries the URI's hosts as libpq does: in order, or shuffled with `load_balance_hosts=random`.
     pub fn open(config: &Config, statements: &[Statement]) -> io::Result<Self> {
-        let Some(Host::Tcp(host)) = config.get_hosts().first() else {
-            return Err(io::Error::other("the URI names no TCP host"));
-        };
-        let mut socket = Err(io::Error::other(format!("{host} has no address")));
-        for address in (host.as_str(), config.get_ports().first().copied().unwrap_or(5432)).to_socket_addrs()? {
-            socket = socket.or_else(|_| TcpStream::connect_timeout(&address, CONNECT_TIMEOUT));
+        let ports = config.get_ports().iter().copied().cycle().chain(std::iter::repeat(DEFAULT_PORT));
+        let mut hosts: Vec<_> = config.get_hosts().iter().zip(ports).collect();
+        if config.get_load_balance_hosts() == LoadBalanceHosts::Random {
+            hosts.shuffle(&mut rand::rng());
+        }
+        let mut socket = Err(io::Error::other("the URI names no TCP host"));
+        for (host, port) in hosts {
+            if let Host::Tcp(host) = host {
+                socket = socket.or_else(|_| connect_socket(host, port));
+            }
         }
         let socket = socket?;
         socket.set_nodelay(true)?;
