@@ -35,6 +35,7 @@ mod settings;
 mod standby;
 mod status;
 mod stopwatch;
+mod tls;
 mod unlogged;
 mod writer;
 
@@ -54,6 +55,11 @@ pub struct Config {
     /// Stock PostgreSQL 18 installation for servers that name none [default: the pinned release]
     #[arg(long, value_name = "DIRECTORY")]
     pub postgres_directory: Option<PathBuf>,
+    /// Have servers offer TLS on a loopback address, as they do on any other
+    // It hides queries from whoever can capture this machine's packets. It is off because it costs CPU for each
+    // connection and message (journal/gateway-tls.md). Turn it on to test or measure TLS on one machine.
+    #[arg(long)]
+    pub loopback_tls: bool,
 }
 
 /// Runs the agent until SIGTERM or SIGINT, then stops its servers cleanly. They start again with the agent.

@@ -121,6 +121,8 @@ impl PreparedServer {
         let shared_buffer_bytes = split_cache_bytes(database.cache_bytes).shared_buffer_bytes;
         let mut command = installation.build_command("postgres");
         command.args(["-D", DATA_DIRECTORY_ALIAS]);
+        let tls_settings = if agent.has_tls { crate::tls::create_certificate(&directory)? } else { &[] };
+        let extra_settings = &[extra_settings, tls_settings].concat();
         settings::add_managed_settings(&mut command, agent.listen_address, port, shared_buffer_bytes, extra_settings);
         // The shim stops the postmaster after its shared memory is initialized, until its standard input ends. Creating
         // the relation files takes about as long as that initialization, so the two overlap.

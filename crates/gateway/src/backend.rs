@@ -14,8 +14,9 @@ use crate::protocol::{
     request, response, sqlstate,
 };
 use crate::route::{ENDPOINT_SETTING, StartupParameters};
-use crate::scram::{self, ClientExchange, RoleKeys};
+use crate::scram::{ClientExchange, RoleKeys};
 use crate::state::SessionState;
+use crate::tls::BackendTls;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 /// Bounds the rows of one internal exchange, and therefore a connection's state.
@@ -30,6 +31,7 @@ pub const SESSION_VERSION_PARAMETER: &[u8] = b"branchline.session_version";
 pub struct Login {
     pub parameters: StartupParameters,
     pub keys: RoleKeys,
+    pub tls: BackendTls,
 }
 
 #[derive(Clone, Default)]
@@ -120,8 +122,9 @@ pub struct Backend {
 impl Backend {
     pub async fn open(target: Target, login: &Login) -> SqlResult<Self> {
         let (address, startup_packet) = (target.server.address.clone(), encode_startup_packet(&target, login));
+        let (stream, channel_binding) = login.tls.negotiate_stream(connect_socket(&address).await?).await?;
         let mut backend = Self {
-            peer: Peer::new(Box::new(connect_socket(&address).await?)),
+            peer: Peer::new(stream),
             target,
             cancel_target: CancelTarget { address, key: Vec::new() },
             parameters: BTreeMap::new(),
@@ -129,7 +132,7 @@ impl Backend {
             restored_state: SessionState::default(),
         };
         backend.peer.send_messages(&startup_packet).await?;
-        backend.authenticate_role(&login.keys).await?;
+        backend.authenticate_role(&login.keys, channel_binding.as_deref()).await?;
         loop {
             match backend.receive_login_message().await? {
                 (response::READY_FOR_QUERY, _) => return Ok(backend),
@@ -154,10 +157,10 @@ impl Backend {
         data.map(<[u8]>::to_vec).ok_or_else(build_error)
     }
 
-    async fn authenticate_role(&mut self, keys: &RoleKeys) -> SqlResult<()> {
+    async fn authenticate_role(&mut self, keys: &RoleKeys, channel_binding: Option<&[u8]>) -> SqlResult<()> {
         self.receive_authentication(authentication::SASL).await?;
-        let (mut exchange, first) = ClientExchange::start();
-        let parts = [scram::MECHANISM.as_bytes(), b"\0", &(first.len() as u32).to_be_bytes(), first.as_bytes()];
+        let (mut exchange, mechanism, first) = ClientExchange::start(channel_binding);
+        let parts = [mechanism.as_bytes(), b"\0", &(first.len() as u32).to_be_bytes(), first.as_bytes()];
         self.peer.send_messages(Messages::default().put_message(request::SASL_RESPONSE, &parts)).await?;
         let proof = exchange.compute_proof(keys, &self.receive_authentication(authentication::SASL_CONTINUE).await?)?;
         self.peer.send_messages(Messages::default().put_message(request::SASL_RESPONSE, &[proof.as_bytes()])).await?;
@@ -204,7 +207,8 @@ impl Backend {
 
     /// Ends the backend, and reads until it has exited. Before that, it sends every notification that was signalled.
     pub async fn drain_notifications(&mut self) -> SqlResult<()> {
-        self.peer.shut_down_writes().await?;
+        // A server that has given up its lease does not process any further byte.
+        self.peer.shut_down_writes()?;
         while let Ok((tag, body)) = self.peer.receive_message(MAX_RESULT_BYTES).await {
             self.record_asynchronous_message(tag, &body)?;
         }

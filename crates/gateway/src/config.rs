@@ -15,8 +15,9 @@ pub struct Config {
     /// PEM private key of that certificate.
     #[arg(long, value_name = "FILE")]
     pub client_tls_key_file: Option<PathBuf>,
-    /// Accept clients of other machines without TLS. It is off because their queries and results are then readable on
-    /// the network. Turn it on behind a proxy that ends TLS, or on a network that is already encrypted.
+    /// Accept clients of other machines without TLS, and use none to servers. It saves CPU, and is off because queries
+    /// and results are then readable on the network. Turn it on in a network that is already encrypted.
+    // See journal/gateway-tls.md.
     #[arg(long)]
     pub allow_plaintext: bool,
     /// Most client connections at one time.

@@ -54,7 +54,8 @@ const MAX_CONCURRENT_PREPARATIONS: usize = 4;
 /// What all connections and control calls share.
 struct Gateway {
     config: Config,
-    tls: Option<tls::ClientTls>,
+    client_tls: Option<tls::ClientTls>,
+    backend_tls: tls::BackendTls,
     /// Derives the SCRAM salts of absent roles, which are then the same on every gateway.
     salt_key: [u8; 32],
     directory: directory::Directory,
@@ -66,7 +67,7 @@ struct Gateway {
 }
 
 pub async fn run_service(context: NodeContext, listeners: Listeners, config: Config) -> Result<()> {
-    let tls = match (&config.client_tls_certificate_file, &config.client_tls_key_file) {
+    let client_tls = match (&config.client_tls_certificate_file, &config.client_tls_key_file) {
         (Some(certificate_file), Some(key_file)) => Some(tls::ClientTls::load(certificate_file, key_file)?),
         (None, None) if config.allow_plaintext || listeners.data.local_addr()?.ip().is_loopback() => None,
         _ => {
@@ -78,7 +79,8 @@ pub async fn run_service(context: NodeContext, listeners: Listeners, config: Con
     };
     let directory = directory::Directory::load(&context).await?;
     let gateway = Arc::new(Gateway {
-        tls,
+        client_tls,
+        backend_tls: tls::BackendTls::new(config.allow_plaintext),
         salt_key: blake3::derive_key(
             "branchline absent role salt v1",
             context.cluster_secret.expose_value().as_bytes(),

@@ -50,7 +50,7 @@ impl Gateway {
     pub(crate) async fn serve_socket(self: &Arc<Self>, socket: TcpStream, address: SocketAddr) {
         let negotiation = async {
             configure_socket(&socket)?;
-            negotiate_stream(socket, self.tls.as_ref()).await
+            negotiate_stream(socket, self.client_tls.as_ref()).await
         };
         let Ok(Ok(Negotiated { stream, is_encrypted, request })) = timeout(self.get_login_timeout(), negotiation).await
         else {
@@ -113,7 +113,7 @@ impl Gateway {
         let route = self.directory.resolve_name(&route_name).await?;
 
         let verifier = self.fetch_verifier(&route, &role).await?;
-        let binding = self.tls.as_ref().filter(|_| is_encrypted).and_then(|tls| tls.channel_binding.as_deref());
+        let binding = self.client_tls.as_ref().filter(|_| is_encrypted).and_then(|tls| tls.channel_binding.as_deref());
         let authentication =
             timeout(self.get_login_timeout(), authenticate_client(&mut relay.client, verifier, binding));
         let timeout_error = |_| SqlError::create_protocol_violation("authentication timed out");
@@ -127,7 +127,7 @@ impl Gateway {
         messages.put_authentication(authentication::SASL_FINAL, server_final.as_bytes());
         relay.client.send_messages(messages.put_authentication(authentication::OK, &[])).await?;
 
-        let login = Login { parameters, keys };
+        let login = Login { parameters, keys, tls: self.backend_tls.clone() };
         let mut backend = self.run_with_retries(&route, |target| Backend::open(target, &login)).await?;
         let handle = Arc::new(SessionHandle {
             route,

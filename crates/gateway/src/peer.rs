@@ -11,6 +11,7 @@ use std::time::Duration;
 use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf};
 use tokio::net::TcpStream;
+use tokio_rustls::TlsStream;
 
 use crate::protocol::{HEADER_BYTES, Messages, SqlError, SqlResult, response, sqlstate};
 
@@ -21,9 +22,21 @@ const MAX_INSPECTED_BYTES: usize = 64 << 10;
 const KEEPALIVE_IDLE_TIME: Duration = Duration::from_secs(30);
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(5);
 
-pub trait Stream: AsyncRead + AsyncWrite + Unpin + Send + Sync {}
+pub trait Stream: AsyncRead + AsyncWrite + Unpin + Send + Sync {
+    fn get_socket(&self) -> &TcpStream;
+}
 
-impl<T: AsyncRead + AsyncWrite + Unpin + Send + Sync> Stream for T {}
+impl Stream for TcpStream {
+    fn get_socket(&self) -> &TcpStream {
+        self
+    }
+}
+
+impl Stream for TlsStream<TcpStream> {
+    fn get_socket(&self) -> &TcpStream {
+        self.get_ref().0
+    }
+}
 
 pub fn configure_socket(socket: &TcpStream) -> io::Result<()> {
     socket.set_nodelay(true)?;
@@ -195,15 +208,15 @@ impl Peer {
         self.stream.flush().await
     }
 
-    /// Ends the sending direction only.
-    pub async fn shut_down_writes(&mut self) -> io::Result<()> {
-        self.stream.shutdown().await
+    /// Ends the sending direction without sending a byte, not even TLS's closing alert.
+    pub fn shut_down_writes(&self) -> io::Result<()> {
+        SockRef::from(self.stream.get_socket()).shutdown(std::net::Shutdown::Write)
     }
 
     /// Reads until the peer closes, because closing a socket with unread input resets it, which can discard the error.
     pub async fn close_with_error(&mut self, error: &SqlError) -> io::Result<()> {
         self.send_messages(Messages::default().put_message(response::ERROR, &[&error.0])).await?;
-        self.shut_down_writes().await?;
+        self.stream.shutdown().await?;
         tokio::io::copy(&mut self.stream, &mut tokio::io::sink()).await.map(drop)
     }
 

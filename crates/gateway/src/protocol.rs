@@ -10,6 +10,7 @@ use branchline_types::{Error, ErrorKind};
 pub const HEADER_BYTES: usize = 5;
 pub const PROTOCOL_MAJOR_VERSION: u32 = 3;
 pub const CANCEL_REQUEST_CODE: u32 = 80_877_102;
+pub const SSL_REQUEST_CODE: u32 = 80_877_103;
 
 /// Tags of messages that clients send.
 pub mod request {

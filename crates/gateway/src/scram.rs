@@ -34,6 +34,10 @@ fn generate_nonce() -> String {
     BASE64_STANDARD.encode(rand::random::<[u8; 18]>())
 }
 
+fn encode_channel(flag: &str, bound_data: &[u8]) -> String {
+    BASE64_STANDARD.encode([flag.as_bytes(), b",,", bound_data].concat())
+}
+
 fn find_attribute<'a>(message: &'a str, prefix: &str) -> Option<&'a str> {
     message.split(',').find_map(|attribute| attribute.strip_prefix(prefix))
 }
@@ -104,7 +108,7 @@ impl ServerExchange {
         };
         let nonce = find_attribute(bare, "r=").ok_or_else(build_malformed_error)?.to_owned() + &generate_nonce();
         let server_first = format!("r={nonce},s={},i={}", verifier.salt, verifier.iteration_count);
-        let channel = BASE64_STANDARD.encode([flag.as_bytes(), b",,", bound_data].concat());
+        let channel = encode_channel(flag, bound_data);
         let (expected_final, transcript) = (format!("c={channel},r={nonce}"), format!("{bare},{server_first}"));
         Ok((Self { verifier, expected_final, transcript }, server_first))
     }
@@ -137,15 +141,17 @@ pub struct RoleKeys {
 /// Logs in to a backend.
 pub struct ClientExchange {
     nonce: String,
+    channel: String,
     expected_server_final: Option<String>,
 }
 
 impl ClientExchange {
-    /// Returns the client's first message.
-    pub fn start() -> (Self, String) {
-        let nonce = generate_nonce();
-        let client_first = format!("n,,n=,r={nonce}");
-        (Self { nonce, expected_server_final: None }, client_first)
+    /// Returns the mechanism and the client's first message. `binding` is the hash of the server's certificate.
+    pub fn start(binding: Option<&[u8]>) -> (Self, &'static str, String) {
+        let (mechanism, flag) = binding.map_or((MECHANISM, "n"), |_| (MECHANISM_WITH_BINDING, BINDING_FLAG));
+        let (nonce, channel) = (generate_nonce(), encode_channel(flag, binding.unwrap_or_default()));
+        let client_first = format!("{flag},,n=,r={nonce}");
+        (Self { nonce, channel, expected_server_final: None }, mechanism, client_first)
     }
 
     /// Returns the client's final message.
@@ -156,7 +162,7 @@ impl ClientExchange {
             return Err(SqlError::create_fatal(sqlstate::INVALID_PASSWORD, message));
         }
         let nonce = find_attribute(server_first, "r=").filter(|nonce| nonce.starts_with(&self.nonce));
-        let without_proof = format!("c=biws,r={}", nonce.ok_or_else(build_malformed_error)?);
+        let without_proof = format!("c={},r={}", self.channel, nonce.ok_or_else(build_malformed_error)?);
         let transcript = format!("n=,r={},{server_first},{without_proof}", self.nonce);
         self.expected_server_final = Some(format_server_final(&keys.verifier, &transcript));
         let proof = xor_keys(&keys.client_key, &compute_hmac(&keys.verifier.stored_key, &transcript));

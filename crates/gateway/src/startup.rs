@@ -2,15 +2,16 @@
 
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
+use tokio_rustls::TlsStream;
 
 use crate::peer::Stream;
 use crate::protocol::{
-    CANCEL_REQUEST_CODE, Fields, Messages, PROTOCOL_MAJOR_VERSION, SqlError, SqlResult, response, sqlstate,
+    CANCEL_REQUEST_CODE, Fields, Messages, PROTOCOL_MAJOR_VERSION, SSL_REQUEST_CODE, SqlError, SqlResult, response,
+    sqlstate,
 };
 use crate::route::StartupParameters;
 use crate::tls::ClientTls;
 
-const SSL_REQUEST_CODE: u32 = 80_877_103;
 const GSS_REQUEST_CODE: u32 = 80_877_104;
 /// PostgreSQL's own limit.
 const MAX_PACKET_BYTES: u32 = 10_000;
@@ -70,7 +71,7 @@ pub async fn negotiate_stream(mut socket: TcpStream, tls: Option<&ClientTls>) ->
     };
     let mut stream = tls.acceptor.accept(socket).await?;
     let request = read_packet(&mut stream).await.and_then(parse_request);
-    Ok(Negotiated { stream: Box::new(stream), is_encrypted: true, request })
+    Ok(Negotiated { stream: Box::new(TlsStream::from(stream)), is_encrypted: true, request })
 }
 
 fn parse_request((code, body): (u32, Vec<u8>)) -> SqlResult<FirstRequest> {

@@ -1,16 +1,25 @@
 //! What a client of the gateway sees on a real cluster. `crates/gateway/tests` covers the protocol's details.
 
+use std::cell::Cell;
+use std::future::poll_fn;
+
 use branchline_local_cluster::Role;
 use branchline_runtime::{StockServer, install_postgres};
 use branchline_workload::{ClientMode, Traffic, TrafficConfig, load_orders};
-use tokio_postgres::Client;
+use tokio::sync::watch;
+use tokio::time::timeout;
+use tokio_postgres::{AsyncMessage, Client, NoTls};
 
 use crate::cold_branch::run_client_program;
-use crate::harness::{Signal, TestCluster, connect_to_uri, signal_process_tree, wait_until};
+use crate::harness::{Signal, TIMEOUT, TestCluster, connect_to_uri, signal_process_tree, wait_until};
 use crate::orders::{start_orders, wait_for_commits};
 
 async fn query_text(client: &Client, sql: &str) -> String {
     client.query_typed_one(sql, &[]).await.unwrap().get(0)
+}
+
+fn remove_first_gateway(uri: &str) -> String {
+    uri.replace(&uri[uri.find('@').unwrap() + 1..=uri.find(',').unwrap()], "")
 }
 
 async fn route_endpoint(cluster: &TestCluster, endpoint: &str, branch: &str) {
@@ -130,6 +139,58 @@ async fn route_changes_give_busy_clients_no_error() {
         }
         assert_eq!(order_count, history.counters.commit_count);
     }
+}
+
+#[tokio::test]
+async fn listener_misses_no_notification_in_swaps_over_tls() {
+    let cluster = TestCluster::start_with_arguments(&["--gateways=2", "--set=compute_agent.loopback_tls=true"]).await;
+    cluster.create_database("shop", &[]).await;
+    let uri = cluster.get_uri("shop").await;
+    let (listener, mut connection) = tokio_postgres::connect(&uri, NoTls).await.unwrap();
+    let (count_sender, mut received_count) = watch::channel(0);
+    tokio::spawn(async move {
+        while let Some(Ok(AsyncMessage::Notification(message))) =
+            poll_fn(|context| connection.poll_message(context)).await
+        {
+            count_sender.send_modify(|count| *count += 1);
+            assert_eq!(message.payload(), count_sender.borrow().to_string());
+        }
+    });
+    listener.batch_execute("LISTEN events").await.unwrap();
+
+    let notifier = connect_to_uri(&remove_first_gateway(&uri)).await.unwrap();
+    let is_swapping = Cell::new(true);
+    let send_notifications = async {
+        let mut count = 0;
+        while is_swapping.get() {
+            count += 1;
+            notifier.batch_execute(&format!("NOTIFY events, '{count}'")).await.unwrap();
+        }
+        count
+    };
+    let swap_servers = async {
+        for _ in 0..3 {
+            cluster.run_json(&["swap", "shop"]).await;
+        }
+        is_swapping.set(false);
+    };
+    let (sent_count, ()) = tokio::join!(send_notifications, swap_servers);
+    timeout(TIMEOUT, received_count.wait_for(|count| *count == sent_count)).await.unwrap().unwrap();
+    assert_eq!(query_text(&listener, "SELECT ssl::text FROM pg_stat_ssl WHERE pid = pg_backend_pid()").await, "true");
+}
+
+#[tokio::test]
+async fn lost_gateway_ends_only_its_own_connections() {
+    let cluster = TestCluster::start_with_arguments(&["--gateways=2"]).await;
+    let traffic = start_orders(&cluster, "shop", &[]).await;
+    let unaffected = connect_to_uri(&remove_first_gateway(&cluster.get_uri("shop").await)).await.unwrap();
+    cluster.kill_nodes(&["gateway-1"]).await;
+    wait_for_commits(&traffic, 300).await;
+    cluster.run_json(&["swap", "shop"]).await;
+    assert_eq!(query_text(&unaffected, "SELECT 'served'").await, "served");
+    let history = traffic.stop().await;
+    assert!(history.counters.disconnect_count > 0 && history.counters.error_count == 0, "{:?}", history.failures);
+    branchline_workload::verify_orders(&cluster.get_uri("shop").await, &history, None).await.unwrap();
 }
 
 #[tokio::test]

@@ -1,4 +1,6 @@
-//! TLS for clients.
+//! TLS for clients, and the channel binding that backends use too.
+
+mod backend;
 
 use std::path::Path;
 use std::sync::Arc;
@@ -10,6 +12,8 @@ use tokio_rustls::rustls::ServerConfig;
 use tokio_rustls::rustls::crypto::aws_lc_rs::default_provider;
 use tokio_rustls::rustls::pki_types::pem::PemObject;
 use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer};
+
+pub use self::backend::BackendTls;
 
 /// The DER bytes that start the OIDs of the RSA and the ECDSA signature algorithms.
 const RSA_OID_PREFIX: [u8; 8] = [0x2a, 0x86, 0x48, 0x86, 0xf7, 0x0d, 0x01, 0x01];
