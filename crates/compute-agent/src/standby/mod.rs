@@ -12,7 +12,7 @@ use branchline_postgres_format::{ServerParameters, build_standby_start};
 use branchline_rpc::calls::agent::StandbyStatus;
 use branchline_types::{Error, Lsn, Result};
 use rustix::process::Signal;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use self::feed::{FEED_PORT, FeedSource, WalFeed};
 use crate::admin::convert_sql_error;
@@ -25,6 +25,8 @@ use crate::server::{PreparedServer, Server};
 use crate::writer::PreparedWalWriter;
 
 const CATCH_UP_TIMEOUT: Duration = Duration::from_millis(200);
+const MAX_SESSION_ATTEMPTS: usize = 50;
+const SESSION_RETRY_DELAY: Duration = Duration::from_millis(100);
 const PROMOTION_TIMEOUT: Duration = Duration::from_secs(10);
 
 const STANDBY_SETTINGS: [(&str, &str); 9] = [
@@ -34,8 +36,9 @@ const STANDBY_SETTINGS: [(&str, &str); 9] = [
     ("recovery_target_timeline", "current"),
     // The feed loads pages ahead of replay, in larger batches.
     ("recovery_prefetch", "off"),
-    // Only gateways' preparation of backends runs here, and it must not delay replay.
-    ("max_standby_streaming_delay", "100ms"),
+    // A new backend's catalog snapshot conflicts with any pruning on the primary. Replay waits for such short readers,
+    // unless the WAL is older than this.
+    ("max_standby_streaming_delay", "1s"),
     // The feed sends no keepalives.
     ("wal_receiver_timeout", "0"),
     ("wal_receiver_status_interval", "10s"),
@@ -82,8 +85,7 @@ impl Standby {
         let source = format!("host={DATA_DIRECTORY_ALIAS}/{SOCKET_DIRECTORY} port={FEED_PORT} user=standby");
         let settings = [&STANDBY_SETTINGS[..], &[("primary_conninfo", &source)]].concat();
         let server = prepared.start_postgres(agent, &settings, None).await?;
-        let (writer, session) =
-            tokio::try_join!(PreparedWalWriter::connect(agent, compute), server.admin.open_session())?;
+        let (writer, session) = tokio::try_join!(PreparedWalWriter::connect(agent, compute), open_session(&server))?;
         Ok(Self { server, feed, writer, session })
     }
 
@@ -91,7 +93,7 @@ impl Standby {
         let wait_for_feed = async {
             let result = self.feed.wait_for_replay(Lsn::MAX).await;
             // PostgreSQL's exit also ends the feed, and its log is the better explanation.
-            tokio::time::sleep(CATCH_UP_TIMEOUT).await;
+            sleep(CATCH_UP_TIMEOUT).await;
             result.expect_err("replay never reaches the maximum LSN")
         };
         tokio::select! {
@@ -164,6 +166,17 @@ impl Standby {
 async fn run_with_timeout<T>(step: impl Future<Output = Result<T>>) -> Result<T> {
     let build_error = |_| Error::unavailable(format!("the promotion took over {PROMOTION_TIMEOUT:?}"));
     timeout(PROMOTION_TIMEOUT, step).await.map_err(build_error)?
+}
+
+/// Replay ends a starting session that conflicts with it, most likely while it is still catching up.
+async fn open_session(server: &Server) -> Result<tokio_postgres::Client> {
+    for _ in 1..MAX_SESSION_ATTEMPTS {
+        if let Ok(session) = server.admin.open_session().await {
+            return Ok(session);
+        }
+        sleep(SESSION_RETRY_DELAY).await;
+    }
+    server.admin.open_session().await
 }
 
 /// `pg_promote` would poll only every 100 ms. Here the query's own round trip is the interval.
