@@ -25,6 +25,7 @@ mod reconcile;
 mod records;
 mod request;
 mod restore;
+mod shard_handover;
 mod splits;
 mod swap;
 mod targets;

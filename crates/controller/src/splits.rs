@@ -1,18 +1,17 @@
 //! Splits shards while a database runs. Both halves continue from the same layers, so no data moves.
 
 use std::cmp::Reverse;
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use branchline_metadata::Transaction;
 use branchline_metadata::records::{NodeRole, Shard, ShardMapRecord};
-use branchline_rpc::calls::page_server::{EstimateLogicalSize, FlushDatabase};
+use branchline_rpc::calls::page_server::EstimateLogicalSize;
 use branchline_types::{BranchId, DatabaseId, Error, Result};
-use futures::future::join_all;
 
 use crate::controller::Controller;
 use crate::databases::MAX_SHARD_COUNT;
 use crate::placement::Candidates;
+use crate::shard_handover::prepare_handover;
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(20);
 
@@ -39,15 +38,11 @@ pub async fn add_splits(
         )));
     }
     let (mut map, mut candidates) = (current.value.clone(), Candidates::load(controller, NodeRole::PageServer));
-    let mut old_owners = BTreeSet::new();
     for _ in current_count..shard_count {
         let index = find_widest_shard(&map);
-        old_owners.insert(map.shards[index].node.clone());
         map.split_shard(index, candidates.choose_page_server(&map.shards)?);
     }
-    // The halves ingest again what was not flushed, and reads wait for that. A failed flush only prolongs the wait.
-    let flush = FlushDatabase { database };
-    join_all(old_owners.iter().map(|node| controller.call_node(node, &flush, CALL_TIMEOUT))).await;
+    prepare_handover(controller, &current, &map).await;
     Ok(transaction.require_unchanged(&current).put_record(&map))
 }
 

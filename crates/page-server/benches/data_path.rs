@@ -11,9 +11,10 @@ mod harness;
 mod server;
 
 use std::fs;
+use std::ops::RangeInclusive;
 use std::time::{Duration, Instant};
 
-use branchline_page_protocol::{PageConnection, ReadRequest};
+use branchline_page_protocol::{MAX_BATCH_PAGES, PageConnection, ReadRequest};
 use branchline_rpc::calls::page_server::FlushDatabase;
 use branchline_runtime::run_command;
 use branchline_types::{Key, Lsn};
@@ -22,7 +23,7 @@ use crate::harness::{DATABASE, ROOT, Storage};
 use crate::server::{Server, initialize_postgres, list_paged_files};
 
 const PAGE_SERVER: &str = "pages-0";
-const REPETITION_COUNT: usize = 3;
+const REPETITION_COUNT: usize = 2;
 const TRANSACTION_COUNT: usize = 200_000;
 const READ_DURATION: Duration = Duration::from_secs(1);
 
@@ -56,22 +57,22 @@ fn measure_ingest(storage: &Storage, server: &mut Server, name: &str, pgbench_ar
     );
 }
 
-/// One client reads batches of `keys`, and waits for each reply.
-fn measure_reads(storage: &Storage, name: &str, keys: &[Key], batch_size: usize, is_compressed: bool) {
+/// One client reads batches of `keys` at LSNs spread over `lsns`, and waits for each reply.
+fn measure_reads(storage: &Storage, name: &str, keys: &[Key], lsns: RangeInclusive<Lsn>, batch_size: usize) {
     let mut connection =
         PageConnection::connect(&storage.get_routes().shards[0].address, &storage.issue_credential(ROOT)).unwrap();
+    let mut request_count = 0;
     let mut read_batch = |keys: &[Key]| {
-        let request = ReadRequest {
-            branch: ROOT,
-            lsn: Lsn::MAX,
-            not_modified_since: Lsn::ZERO,
-            keys: keys.to_vec(),
-            is_compressed,
-        };
-        connection.send_read(request).unwrap();
+        request_count += 1;
+        let lsn = *lsns.start() + request_count * 0x9E37_79B9 % (*lsns.end() - *lsns.start() + 1);
+        // Only warming uses the largest batches, and it compresses them.
+        let is_compressed = batch_size == MAX_BATCH_PAGES;
+        connection
+            .send_read(ReadRequest { branch: ROOT, lsn, not_modified_since: lsn, keys: keys.to_vec(), is_compressed })
+            .unwrap();
         connection.receive_pages(|_| ()).unwrap();
     };
-    keys.chunks(256).for_each(&mut read_batch);
+    keys.chunks(MAX_BATCH_PAGES).for_each(&mut read_batch);
     let (start_cpu_time, start_time, mut latencies) = (get_cpu_time("page-reads"), Instant::now(), Vec::new());
     while start_time.elapsed() < READ_DURATION {
         // A large prime stride visits the keys in a cache-unfriendly order.
@@ -95,6 +96,7 @@ fn main() {
     let transactions_per_client = (TRANSACTION_COUNT / 8).to_string();
     for _ in 0..REPETITION_COUNT {
         measure_ingest(&storage, &mut server, "bulk load", &["--initialize", "--scale=20", "--quiet"]);
+        let start_lsn = server.writer.position.lsn;
         measure_ingest(
             &storage,
             &mut server,
@@ -106,9 +108,12 @@ fn main() {
             let path = server.run_sql(&format!("SELECT pg_relation_filepath('{table}')"));
             &files.iter().find(|(file_path, _)| *file_path == path).unwrap().1
         };
-        measure_reads(&storage, "accounts", list_keys("pgbench_accounts"), 1, false);
-        measure_reads(&storage, "accounts", list_keys("pgbench_accounts"), 16, false);
-        measure_reads(&storage, "accounts, compressed", list_keys("pgbench_accounts"), 256, true);
-        measure_reads(&storage, "hottest page", &list_keys("pgbench_branches")[..1], 1, false);
+        let (accounts, end_lsn) = (list_keys("pgbench_accounts"), server.writer.position.lsn);
+        for batch_size in [1, 16, MAX_BATCH_PAGES] {
+            measure_reads(&storage, "latest", accounts, end_lsn..=end_lsn, batch_size);
+        }
+        // An account page has about 6 updates, and the first branch page up to one per transaction.
+        measure_reads(&storage, "past, few updates", accounts, start_lsn..=end_lsn, 1);
+        measure_reads(&storage, "past, hottest page", &list_keys("pgbench_branches")[..1], start_lsn..=end_lsn, 1);
     }
 }

@@ -9,13 +9,14 @@ use branchline_page_protocol::{DirectoryListing, ShardRoute, ShardRoutes, fetch_
 use branchline_page_store::CleanupEffort;
 use branchline_rpc::RpcRouter;
 use branchline_rpc::calls::page_server::{
-    CleanUpDatabase, EstimateLogicalSize, FlushDatabase, GetIngestStatus, GetLogicalSize, IngestStatus,
+    CleanUpDatabase, EstimateLogicalSize, FlushDatabase, GetIngestStatus, GetLogicalSize, IngestStatus, PreloadShard,
 };
-use branchline_types::{BranchId, DatabaseId, Error, PAGE_SIZE, Result};
+use branchline_types::{BranchId, DatabaseId, Error, PAGE_SIZE, Result, ShardId};
 use futures::future::try_join_all;
 
 use crate::attachment::Attachments;
 use crate::maintenance::visit_branches;
+use crate::preload::preload_shard;
 use crate::state::document::VersionedDocument;
 use crate::state::relations::Relations;
 
@@ -25,6 +26,9 @@ pub fn build_routes(attachments: Arc<Attachments>) -> Router {
         .add_handler(|attachments, GetLogicalSize { branch }| get_logical_size(attachments, branch))
         .add_handler(|attachments, EstimateLogicalSize { branch }| estimate_logical_size(attachments, branch))
         .add_handler(|attachments, GetIngestStatus { branch }| get_ingest_status(attachments, branch))
+        .add_handler(|attachments, PreloadShard { database, shard }| {
+            preload_foreign_shard(attachments, database, shard)
+        })
         .add_handler(|attachments, FlushDatabase { database }| flush_database(attachments, database))
         .add_handler(|attachments, CleanUpDatabase { database }| clean_up_database(attachments, database))
         .into_routes(&cluster_secret)
@@ -68,6 +72,14 @@ async fn get_ingest_status(attachments: Arc<Attachments>, id: BranchId) -> Resul
         })
     }))
     .await
+}
+
+async fn preload_foreign_shard(attachments: Arc<Attachments>, database: DatabaseId, id: ShardId) -> Result<()> {
+    let map = attachments.node.context.metadata.get_required::<ShardMapRecord>(&database).await?.value;
+    let shard = map.shards.into_iter().find(|shard| shard.id == id);
+    let shard = shard.ok_or_else(|| Error::not_found(format!("database {database} has no shard {id}")))?;
+    preload_shard(&attachments.node, database, shard).await;
+    Ok(())
 }
 
 async fn flush_database(attachments: Arc<Attachments>, database: DatabaseId) -> Result<()> {

@@ -15,6 +15,7 @@ mod ingest;
 mod keys;
 mod maintenance;
 mod metrics;
+mod preload;
 mod registry;
 mod repair;
 mod serve;

@@ -16,6 +16,8 @@ use crate::shard::AttachedShard;
 const CHECK_INTERVAL: Duration = Duration::from_secs(5);
 /// Orphans come only from crashes, moves and splits, and finding them lists all objects.
 const ORPHAN_SCAN_INTERVAL: Duration = Duration::from_secs(3600);
+/// A scan reads the other shards' manifests, and fails if one of them is replaced at that moment.
+const MAX_ORPHAN_SCAN_ATTEMPTS: u32 = 10;
 const MAX_CONCURRENT_BRANCHES: usize = 8;
 
 /// Cleans up whenever that can reclaim more than before, so an idle shard makes no requests between orphan scans.
@@ -107,7 +109,15 @@ impl AttachedShard {
 
     pub async fn remove_orphans(&self) -> Result<()> {
         visit_branches(self.list_stored_branches().await?, |id| async move {
-            self.open_branch(id).await?.store.remove_orphans().await.map(drop)
+            let (branch, mut attempt_count) = (self.open_branch(id).await?, 1);
+            loop {
+                match branch.store.remove_orphans().await {
+                    Err(error) if error.is_retryable() && attempt_count < MAX_ORPHAN_SCAN_ATTEMPTS => {
+                        attempt_count += 1
+                    }
+                    result => return result.map(drop),
+                }
+            }
         })
         .await
     }

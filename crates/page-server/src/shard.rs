@@ -14,7 +14,7 @@ use tokio_util::sync::CancellationToken;
 use crate::ingest::task::IngestTasks;
 use crate::keys::ShardMaterializer;
 use crate::registry::EtcdRegistry;
-use crate::{Node, maintenance};
+use crate::{Node, maintenance, preload};
 
 /// A client retries afterwards, and may by then have newer routes.
 const INGEST_WAIT_TIMEOUT: Duration = Duration::from_secs(10);
@@ -55,6 +55,9 @@ impl AttachedShard {
         let shard = Arc::new(Self { node, filter, registry, ingest, lifetime, verified_branches, store, branches });
         shard.node.log.get_logs().list_records(&database).iter().for_each(|log| shard.ensure_ingest(log));
         tokio::spawn(shard.lifetime.clone().run_until_cancelled_owned(maintenance::run_maintenance(shard.clone())));
+        let (node, record) = (shard.node.clone(), shard.get_record().clone());
+        let preload = async move { preload::preload_shard(&node, database, record).await };
+        tokio::spawn(shard.lifetime.clone().run_until_cancelled_owned(preload));
         shard
     }
 

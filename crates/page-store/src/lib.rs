@@ -58,6 +58,7 @@ mod memory_budget;
 mod memory_layer;
 pub mod memory_registry;
 mod metrics;
+mod preload;
 mod read;
 mod registry;
 mod retention;

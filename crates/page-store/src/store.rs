@@ -12,6 +12,7 @@ use tokio::sync::Semaphore;
 use crate::config::MEGABYTE;
 use crate::format::section::Codec;
 use crate::memory_budget::MemoryBudget;
+use crate::preload::MAX_CONCURRENT_PRELOADS;
 use crate::rewrite::CostSketch;
 use crate::storage::Storage;
 use crate::{Config, ManifestRegistry, Materializer, Metrics, Shard, Tuning};
@@ -34,6 +35,7 @@ pub(crate) struct Node {
     pub short_merge_permits: Semaphore,
     pub long_merge_permits: Semaphore,
     pub prefetch_permits: Arc<Semaphore>,
+    pub preload_permits: Semaphore,
 }
 
 impl Node {
@@ -45,7 +47,7 @@ impl Node {
 /// One node's caches, memory budget and background capacity. Clones share them.
 #[derive(Clone)]
 pub struct PageStore {
-    node: Arc<Node>,
+    pub(crate) node: Arc<Node>,
 }
 
 impl PageStore {
@@ -70,6 +72,7 @@ impl PageStore {
             short_merge_permits: Semaphore::new(merge_count),
             long_merge_permits: Semaphore::new(merge_count),
             prefetch_permits: Arc::new(Semaphore::new(MAX_CONCURRENT_PREFETCHES)),
+            preload_permits: Semaphore::new(MAX_CONCURRENT_PRELOADS),
         };
         Ok(Self { node: Arc::new(node) })
     }

@@ -10,6 +10,7 @@ use branchline_types::{DatabaseId, NodeName};
 use super::StepRunner;
 use crate::controller::Controller;
 use crate::placement::Candidates;
+use crate::shard_handover::{list_changed_shards, prepare_handover};
 
 /// A moved shard starts with cold caches, so voluntary moves happen one at a time.
 const REBALANCE_INTERVAL: Duration = Duration::from_secs(10);
@@ -17,6 +18,8 @@ const MAX_CONCURRENT_MOVES: usize = 32;
 
 pub struct ShardReconciler {
     controller: Arc<Controller>,
+    /// Separate from `moves`, so that no failover waits for the preparation of a planned move.
+    failovers: StepRunner<DatabaseId>,
     moves: StepRunner<DatabaseId>,
     last_move_at: Instant,
 }
@@ -24,7 +27,8 @@ pub struct ShardReconciler {
 impl ShardReconciler {
     pub fn new(controller: Arc<Controller>) -> Self {
         let moves = StepRunner::new(&controller, "moving a shard", MAX_CONCURRENT_MOVES);
-        Self { controller, moves, last_move_at: Instant::now() }
+        let failovers = StepRunner::new(&controller, "replacing a shard's owner", MAX_CONCURRENT_MOVES);
+        Self { controller, failovers, moves, last_move_at: Instant::now() }
     }
 
     pub fn start_steps(&mut self) {
@@ -47,7 +51,13 @@ impl ShardReconciler {
     fn publish_map(&mut self, current: &Versioned<ShardMapRecord>, map: ShardMapRecord) {
         self.last_move_at = Instant::now();
         let transaction = Transaction::new().require_unchanged(current).put_record(&map);
-        self.moves.start_step(map.database, |controller| async move {
+        let is_reachable = |node| self.controller.nodes.get_record(node).is_some_and(|node| node.is_reachable);
+        let is_planned = list_changed_shards(current, &map).iter().all(|(source, _)| is_reachable(&source.node));
+        let (runner, current) = (if is_planned { &self.moves } else { &self.failovers }, current.value.clone());
+        runner.start_step(map.database, |controller| async move {
+            if is_planned {
+                prepare_handover(&controller, &current, &map).await;
+            }
             tracing::info!(database = %map.database, shards = ?map.shards, "moving shards");
             controller.metadata.commit_transaction(transaction).await.map(drop)
         });

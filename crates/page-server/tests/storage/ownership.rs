@@ -1,7 +1,7 @@
 //! Restarts, moves, splits and cleanup keep every retained version.
 
 use branchline_metadata::records::HorizonRecord;
-use branchline_rpc::calls::page_server::{CleanUpDatabase, FlushDatabase};
+use branchline_rpc::calls::page_server::{CleanUpDatabase, FlushDatabase, PreloadShard};
 use branchline_types::*;
 use futures::TryStreamExt;
 use object_store::{ObjectMeta, ObjectStoreExt};
@@ -82,6 +82,22 @@ fn moved_and_split_shards_keep_history_and_branches() {
     }
     storage.broadcast_call(&CleanUpDatabase { database: DATABASE });
     ["pages-0", "pages-1"].iter().for_each(|name| storage.start_page_server(name));
+    history.check_versions(&storage);
+}
+
+#[test]
+fn preloaded_server_reads_no_layer_from_the_object_store_after_a_move() {
+    let (storage, mut history) = (Storage::start(1), History::default());
+    let mut writer = ImageWriter::start_root(&storage);
+    history.write_version(&mut writer, ROOT);
+    storage.broadcast_call(&FlushDatabase { database: DATABASE });
+    storage.stop_node("pages-0");
+    storage.start_page_server("pages-1");
+    storage.send_call("pages-1", &PreloadShard { database: DATABASE, shard: ShardId(0) }).unwrap();
+    for object in list_layer_objects(&storage).iter().filter(|object| object.location.extension() == Some("layer")) {
+        storage.runtime.block_on(storage.context.objects.delete(&object.location)).unwrap();
+    }
+    storage.update_shard_map(|map| map.shards[0].assign_to("pages-1".into()));
     history.check_versions(&storage);
 }
 

@@ -85,6 +85,11 @@ impl DiskCache {
         get_slot_offset(self.max_slot_count)
     }
 
+    pub fn has_range(&self, object_id: u128, range: &Range<u32>) -> bool {
+        let table = self.table.lock();
+        get_chunk_indexes(range).all(|chunk_index| table.slot_indexes.contains_key(&(object_id, chunk_index)))
+    }
+
     /// Returns `None` unless the whole range is cached.
     pub fn read_range(&self, object_id: u128, range: &Range<u32>) -> Option<Vec<u8>> {
         let locations: Vec<_> = {

@@ -16,6 +16,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::runtime::Handle;
 
+pub(crate) use self::disk_cache::CHUNK_BYTES;
 use self::disk_cache::DiskCache;
 use self::fetch::ChunkReads;
 pub(crate) use self::memory_cache::{LayerSection, Weighted};
@@ -169,6 +170,14 @@ impl Storage {
     /// Returns true if a run of this size can be written through the disk cache without evicting most of it.
     pub fn is_worth_caching(&self, byte_count: u64) -> bool {
         byte_count <= self.disk_cache.get_capacity_bytes() / 2
+    }
+
+    pub fn get_disk_cache_bytes(&self) -> u64 {
+        self.disk_cache.get_capacity_bytes()
+    }
+
+    pub fn is_extent_on_disk(&self, extent: &Extent) -> bool {
+        self.disk_cache.has_range(extent.object.id, &extent.range)
     }
 
     /// Blocks on the disk.

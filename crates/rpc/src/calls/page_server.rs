@@ -27,6 +27,14 @@ pub struct FlushDatabase {
 }
 define_call!(FlushDatabase => ());
 
+/// Copies the recent layers of a shard that another server owns to this server's cache, as far as they fit.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct PreloadShard {
+    pub database: DatabaseId,
+    pub shard: ShardId,
+}
+define_call!(PreloadShard => ());
+
 /// Flushes and compacts every branch, and deletes all that the horizons and pins allow.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct CleanUpDatabase {

@@ -1,0 +1,43 @@
+//! Loads a shard's recent layers into the disk cache, before a planned move and after every attachment.
+
+use std::collections::HashSet;
+
+use branchline_metadata::records::Shard;
+use branchline_page_store::ManifestRegistry;
+use branchline_types::DatabaseId;
+
+use crate::Node;
+use crate::registry::EtcdRegistry;
+
+/// Covers the branches that have a writer, and their ancestors, within this shard's share of the cache.
+pub async fn preload_shard(node: &Node, database: DatabaseId, shard: Shard) {
+    let logs = node.log.get_logs().list_records(&database);
+    let running_logs = logs.iter().filter(|log| log.get_open_epoch().is_some());
+    let mut branches: Vec<_> = running_logs.filter_map(|log| node.branches.get_record(&log.branch)).collect();
+    // Production is on the oldest branch, or descends from it.
+    branches.sort_by_key(|branch| branch.created_at);
+    let mut ids = Vec::new();
+    for branch in branches {
+        ids.push(branch.id);
+        ids.extend(branch.ancestry.iter().map(|fork| fork.branch));
+    }
+    let mut seen_ids = HashSet::new();
+    ids.retain(|&id| seen_ids.insert(id));
+
+    let maps = node.shard_maps.list_records(&());
+    let shard_count = maps.iter().flat_map(|map| &map.shards).filter(|shard| shard.node == node.context.name).count();
+    let mut remaining_bytes = node.store.get_disk_cache_bytes() / (shard_count as u64 + 1);
+    let registry = EtcdRegistry { metadata: node.context.metadata.clone(), database, shard };
+    for branch in ids {
+        let preload_branch = async {
+            match registry.load_manifest(branch).await? {
+                Some(pointer) => node.store.preload_layers(branch, &pointer, remaining_bytes).await,
+                None => Ok(0),
+            }
+        };
+        match preload_branch.await {
+            Ok(byte_count) => remaining_bytes -= byte_count,
+            Err(error) => tracing::info!(%branch, shard = %registry.shard.id, %error, "layers will load on demand"),
+        }
+    }
+}
