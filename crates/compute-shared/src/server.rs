@@ -1,6 +1,8 @@
 //! Creation and layout of one server's shared state.
 
+use std::fs::DirBuilder;
 use std::os::fd::{BorrowedFd, OwnedFd};
+use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
@@ -14,7 +16,7 @@ use zerocopy::FromBytes;
 
 use crate::lease::Lease;
 use crate::memory::SharedMemory;
-use crate::pages::{CacheFiles, CacheSet, PageState, SpillStore, WriteRecord};
+use crate::pages::{CacheFiles, CacheSet, LastSpillFile, PageState, SPILL_DIRECTORY_NAME, WriteRecord};
 use crate::routing::{Routing, RoutingCache, SharedRouting};
 use crate::sync::ClosedFlag;
 use crate::wal::WalRing;
@@ -74,7 +76,7 @@ pub struct SharedServer {
     pub(crate) directory: PathBuf,
     pub(crate) routing_cache: RoutingCache,
     pub(crate) cache_files: CacheFiles,
-    pub(crate) spill_store: SpillStore,
+    pub(crate) last_spill_file: LastSpillFile,
 }
 
 impl SharedServer {
@@ -89,7 +91,11 @@ impl SharedServer {
         header.pages.min_lsn.advance_to(start_lsn);
         let routing = Routing { branch, credential, routes, min_versions: Default::default() };
         header.routing.store_routing(&routing)?;
-        SpillStore::new(directory).create_directory().add_context(|| format!("creating {}", directory.display()))?;
+        DirBuilder::new()
+            .recursive(true)
+            .mode(0o700)
+            .create(directory.join(SPILL_DIRECTORY_NAME))
+            .add_context(|| format!("creating {}", directory.display()))?;
         Self::open_memory(directory, memory, RoutingCache::Writer(Mutex::new(Arc::new(routing))))
     }
 
@@ -108,7 +114,7 @@ impl SharedServer {
             routing_cache,
             cache_files: CacheFiles::open(directory)
                 .add_context(|| format!("page cache in {}", directory.display()))?,
-            spill_store: SpillStore::new(directory),
+            last_spill_file: LastSpillFile::default(),
             memory,
         })
     }

@@ -23,6 +23,9 @@ const WAY_COUNT: usize = 32;
 const FILE_COUNT: usize = 16;
 /// A page survives this many sweeps without use, at most.
 pub(super) const MAX_USAGE: u8 = 7;
+/// A full set takes one in this many pages of long scans. One scan then displaces little, and repeated scans of a table
+/// that fits still come to be cached.
+const SCAN_ADMISSION_INTERVAL: u8 = 16;
 const EMPTY_TAG: u32 = 0;
 
 pub(super) fn hash_words(words: &[u32]) -> u64 {
@@ -48,6 +51,8 @@ pub(super) fn decode_key([tablespace, database, relation, fork, block]: KeyWords
 pub(crate) struct CacheSet {
     lock: Lock,
     clock_hand: AtomicU8,
+    /// Counts the pages of long scans that found the set full.
+    scan_page_count: AtomicU8,
     usages: [AtomicU8; WAY_COUNT],
     /// Part of each key's hash, so that a look-up reads few cache lines.
     tags: [AtomicU32; WAY_COUNT],
@@ -143,6 +148,11 @@ impl LockedSlot<'_> {
         if self.file.write_all_at(page, self.get_file_offset(way)).is_err() {
             self.remove_page();
         }
+    }
+
+    pub fn should_admit_scan_page(&self) -> bool {
+        self.set.iterate_occupied_ways().count() < WAY_COUNT
+            || self.set.scan_page_count.fetch_add(1, Relaxed) % SCAN_ADMISSION_INTERVAL == SCAN_ADMISSION_INTERVAL - 1
     }
 
     pub fn remove_page(&mut self) {

@@ -2,6 +2,7 @@
 
 use branchline_types::{Key, Lsn, PAGE_SIZE, Result};
 
+use super::Access;
 use super::fetcher::{FetchedPage, Fetcher};
 use super::retry::{FetchGoal, fetch_goal};
 use crate::SharedServer;
@@ -32,7 +33,7 @@ impl FetchGoal for Load<'_> {
     fn accept_page(&mut self, page: &FetchedPage<'_>) -> Result<bool> {
         let Some(position) = self.window.iter().position(|(key, _)| key == page.key) else { return Ok(false) };
         self.window.remove(position);
-        let is_current = self.server.accept_page(page, &mut [0; PAGE_SIZE])?;
+        let is_current = self.server.accept_page(page, Access::Random, &mut [0; PAGE_SIZE])?;
         self.added_page_count += usize::from(is_current && page.contents.is_some());
         Ok(true)
     }

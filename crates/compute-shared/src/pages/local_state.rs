@@ -11,6 +11,8 @@
 //! Pages are recognized by their layout. An overlay only writes back bytes that the page had, so mistaking a page of
 //! another access method for one of these is harmless.
 
+use std::cell::Cell;
+
 use branchline_postgres_format::{LinePointerState, Packed, Page, PageHeader, Xid};
 use branchline_types::{Fork, Key, Lsn, PAGE_SIZE, Result};
 use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes};
@@ -149,6 +151,16 @@ pub(super) fn extract_local_state(key: &Key, page: &Page, is_xid_running: impl F
 
 fn extract_heap_state(page: &Page, is_xid_running: impl Fn(Xid) -> bool) -> LocalState {
     let mut overlay = CommandOverlay::new_zeroed();
+    // Most of a page's unhinted tuples come from one transaction.
+    let last_answer = Cell::new(None);
+    let is_xid_running = |xid| match last_answer.get() {
+        Some((last_xid, is_running)) if last_xid == xid => is_running,
+        _ => {
+            let is_running = is_xid_running(xid);
+            last_answer.set(Some((xid, is_running)));
+            is_running
+        }
+    };
     for offset_number in 1..=page.get_item_count() {
         if !page.get_line_pointer(offset_number).is_ok_and(|pointer| pointer.state == LinePointerState::Normal) {
             continue;

@@ -17,6 +17,7 @@ mod local_state;
 mod reader;
 mod retry;
 mod spill;
+mod staging;
 #[cfg(test)]
 mod tests;
 
@@ -35,7 +36,7 @@ pub use self::hot_set::BufferedPage;
 pub use self::loader::PageLoader;
 use self::local_state::{LocalState, extract_local_state};
 pub use self::reader::PageReader;
-pub(crate) use self::spill::SpillStore;
+pub(crate) use self::spill::{LastSpillFile, SPILL_DIRECTORY_NAME};
 use crate::SharedServer;
 use crate::sync::AtomicLsn;
 
@@ -78,6 +79,7 @@ pub(crate) struct PageState {
     pub min_lsn: AtomicLsn,
     /// Lower bounds for the pages of the relations with each hash, raised by creation and truncation.
     relation_lsns: [AtomicLsn; RELATION_LSN_COUNT],
+    spill: spill::SpillState,
     counters: ReadCounters,
 }
 
@@ -88,6 +90,13 @@ pub(crate) struct WriteRecord {
     lsn: AtomicLsn,
     /// Nonzero if one of the pages ever had an entry in the spill store.
     has_spilled: AtomicU32,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Access {
+    Random,
+    /// Part of a long sequential run, whose pages mostly bypass a full cache.
+    Scan,
 }
 
 /// The outcome of a look-up in the cache and the spill store.
@@ -117,7 +126,7 @@ impl SharedServer {
         if self.get_write_record(slot).has_spilled.load(Relaxed) == 0 {
             return Ok(LocalState::None);
         }
-        self.spill_store.load_state(slot.get_key(), page)
+        self.get_spill_store().load_state(slot.get_key(), page)
     }
 
     /// Stores a page that PostgreSQL wrote. After an error, PostgreSQL keeps its buffer dirty and writes it again.
@@ -132,7 +141,7 @@ impl SharedServer {
             record.has_spilled.store(1, Relaxed);
         }
         if record.has_spilled.load(Relaxed) != 0 {
-            self.spill_store.save_state(key, &local_state, page).inspect_err(|_| slot.remove_page())?;
+            self.get_spill_store().save_state(key, &local_state, page).inspect_err(|_| slot.remove_page())?;
         }
         if page.is_new() {
             slot.remove_page()
@@ -173,7 +182,7 @@ impl SharedServer {
     }
 
     /// Caches a fetched page and copies its current contents to `page`. Returns false if the fetch is outdated.
-    fn accept_page(&self, fetched: &FetchedPage<'_>, page: &mut Page) -> Result<bool> {
+    fn accept_page(&self, fetched: &FetchedPage<'_>, access: Access, page: &mut Page) -> Result<bool> {
         let FetchedPage { key, contents, not_modified_since } = *fetched;
         let mut slot = self.lock_slot(key)?;
         if slot.load_page(page) {
@@ -187,7 +196,7 @@ impl SharedServer {
                 local_state.apply_overlay(page).map_err(|error| error.add_context(format_args!("{key:?}")))?;
             }
         }
-        if !page.is_new() {
+        if !page.is_new() && (access == Access::Random || slot.should_admit_scan_page()) {
             slot.store_page(page);
         }
         Ok(true)
@@ -199,7 +208,7 @@ impl SharedServer {
         if blocks.is_empty() {
             return Ok(());
         }
-        self.spill_store.discard_states(path, blocks.clone())?;
+        self.get_spill_store().discard_states(path, blocks.clone())?;
         // Probing costs about as much per page as scanning costs per set.
         if blocks.len() > self.get_cache_sets().len() {
             return self.remove_pages(|key| key.get_relation_fork() == Some(path.file) && blocks.contains(&key.block));

@@ -9,7 +9,8 @@ use branchline_types::{Key, Lsn, PAGE_SIZE, Result};
 
 use super::fetcher::{FetchedPage, Fetcher};
 use super::retry::{FetchGoal, build_wait_check, cache_prefetched_page, fetch_goal};
-use super::{Backend, Lookup};
+use super::staging::StagedPages;
+use super::{Access, Backend, Lookup};
 use crate::SharedServer;
 
 /// A process does not prefetch for this long after a failure, because connecting can block.
@@ -21,6 +22,8 @@ const MAX_PREFETCH_PAGES: u64 = 512;
 struct DemandRead<'a, 'page, B> {
     server: &'a SharedServer,
     backend: &'a B,
+    access: Access,
+    staged_pages: &'a mut StagedPages,
     first_key: Key,
     pages: &'a mut [&'page mut Page],
     /// Indexes into `pages`.
@@ -38,6 +41,11 @@ impl<B: Backend> FetchGoal for DemandRead<'_, '_, B> {
         let mut missing_pages = Vec::new();
         for index in std::mem::take(&mut self.missing_indexes) {
             let key = self.get_key(index);
+            if let Some(page) = self.staged_pages.take_page(&key)
+                && self.server.accept_page(&page, self.access, self.pages[index])?
+            {
+                continue;
+            }
             if let Lookup::Missing { not_modified_since } = self.server.look_up_page(&key, self.pages[index])? {
                 self.missing_indexes.push(index);
                 missing_pages.push((key, not_modified_since));
@@ -52,9 +60,15 @@ impl<B: Backend> FetchGoal for DemandRead<'_, '_, B> {
 
     fn accept_page(&mut self, page: &FetchedPage<'_>) -> Result<bool> {
         let Some(position) = self.missing_indexes.iter().position(|index| self.get_key(*index) == *page.key) else {
+            let is_readahead =
+                self.access == Access::Scan && *page.key == Key { block: page.key.block, ..self.first_key };
+            if let Some(contents) = page.contents.filter(|_| is_readahead) {
+                self.staged_pages.insert_page(*page.key, contents, page.not_modified_since);
+                return Ok(true);
+            }
             return Ok(false);
         };
-        if self.server.accept_page(page, self.pages[self.missing_indexes[position]])? {
+        if self.server.accept_page(page, self.access, self.pages[self.missing_indexes[position]])? {
             self.missing_indexes.remove(position);
         }
         Ok(true)
@@ -84,18 +98,33 @@ impl FetchGoal for UncachedRead<'_> {
 /// While a page server is unavailable, a read waits until it is cancelled or the server is closed.
 pub struct PageReader<'a> {
     fetcher: Fetcher<'a>,
+    staged_pages: StagedPages,
 }
 
 impl<'a> PageReader<'a> {
     pub fn new(server: &'a SharedServer) -> Self {
-        Self { fetcher: Fetcher::new(server, false) }
+        Self { fetcher: Fetcher::new(server, false), staged_pages: StagedPages::default() }
     }
 
     /// Reads `first_key` and the blocks after it into `pages`, with one request to each page server involved.
-    pub fn read_pages(&mut self, first_key: Key, pages: &mut [&mut Page], backend: &impl Backend) -> Result<()> {
+    pub fn read_pages(
+        &mut self,
+        first_key: Key,
+        pages: &mut [&mut Page],
+        access: Access,
+        backend: &impl Backend,
+    ) -> Result<()> {
         let server = self.fetcher.get_server();
         let page_count = pages.len();
-        let mut read = DemandRead { server, backend, first_key, pages, missing_indexes: (0..page_count).collect() };
+        let mut read = DemandRead {
+            server,
+            backend,
+            access,
+            staged_pages: &mut self.staged_pages,
+            first_key,
+            pages,
+            missing_indexes: (0..page_count).collect(),
+        };
         let miss_count = read.list_missing_pages()?.len();
         let counters = &server.get_header().pages.counters;
         counters.hit_count.fetch_add((page_count - miss_count) as u64, Relaxed);
@@ -126,7 +155,9 @@ impl<'a> PageReader<'a> {
     fn send_prefetch(&mut self, keys: impl Iterator<Item = Key>, backend: &impl Backend) -> Result<()> {
         let server = self.fetcher.get_server();
         let max_pending_pages = self.get_prefetch_limit() as usize;
-        let keys = keys.take(max_pending_pages).filter(|key| !self.fetcher.is_pending(key));
+        let keys = keys
+            .take(max_pending_pages)
+            .filter(|key| !self.fetcher.is_pending(key) && !self.staged_pages.has_page(key));
         let pages = server.select_fetchable_pages(keys)?;
         if pages.is_empty() {
             return Ok(());

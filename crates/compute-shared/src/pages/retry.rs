@@ -4,6 +4,7 @@ use std::time::{Duration, Instant};
 
 use branchline_types::{Error, ErrorKind, Key, KeyKind, Lsn, PAGE_SIZE, Result};
 
+use super::Access;
 use super::fetcher::{FetchedPage, Fetcher};
 use crate::SharedServer;
 use crate::sync::POLL_INTERVAL;
@@ -35,7 +36,7 @@ pub(super) fn build_wait_check(server: &SharedServer, is_cancelled: impl Fn() ->
 /// Caches a page that nobody waits for. A failure shows again when the page is read.
 pub(super) fn cache_prefetched_page(server: &SharedServer, page: &FetchedPage<'_>) {
     if page.key.kind == KeyKind::RELATION_PAGE {
-        let _ = server.accept_page(page, &mut [0; PAGE_SIZE]);
+        let _ = server.accept_page(page, Access::Random, &mut [0; PAGE_SIZE]);
     }
 }
 

@@ -8,18 +8,26 @@
 //!
 //! An entry is a `u32` kind and the overlay. A hole reads as kind `NONE`. The caller holds the lock of the page.
 
-use std::fs::{self, DirBuilder, File};
+use std::fs::{self, File};
 use std::io;
 use std::ops::Range;
-use std::os::unix::fs::{DirBuilderExt, FileExt};
-use std::path::{Path, PathBuf};
+use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicU32, AtomicU64};
+use std::sync::{Arc, Mutex};
 
 use branchline_postgres_format::{BLOCKS_PER_SEGMENT_FILE, Page, RelationPath};
 use branchline_types::{Error, Key, PAGE_SIZE, Result, ResultExt};
 use rustix::fs::FallocateFlags;
 use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes};
 
+use super::cache::{encode_key, hash_words};
 use super::local_state::{CommandOverlay, LocalState};
+use crate::SharedServer;
+
+pub(crate) const SPILL_DIRECTORY_NAME: &str = "spill";
+const FILE_COUNTER_COUNT: usize = 4096;
 
 const NONE: u32 = 0;
 const WHOLE_PAGE: u32 = 1;
@@ -64,34 +72,90 @@ fn read_entry(file: &File, block: u32) -> io::Result<Entry> {
     }
 }
 
-pub(crate) struct SpillStore {
-    directory: PathBuf,
+fn get_first_key(key: &Key) -> Key {
+    Key { block: key.block - key.block % BLOCKS_PER_SEGMENT_FILE, ..*key }
 }
 
-impl SpillStore {
-    pub fn new(shared_directory: &Path) -> Self {
-        Self { directory: shared_directory.join("spill") }
-    }
+#[derive(FromBytes)]
+pub(super) struct SpillState {
+    /// Increases whenever a file is removed.
+    generation: AtomicU64,
+    /// At least the number of files whose first key has each hash. Most reads find zero, and make no system call.
+    file_counts: [AtomicU32; FILE_COUNTER_COUNT],
+}
 
-    pub fn create_directory(&self) -> io::Result<()> {
-        DirBuilder::new().recursive(true).mode(0o700).create(&self.directory)
-    }
+/// The first key of a file's segment, and the generation when the file was opened.
+type FileIdentity = (Key, u64);
 
+/// The file that this process used last.
+/// Bulk work uses one file for every page, and opening it costs more than the access.
+#[derive(Default)]
+pub(crate) struct LastSpillFile(Mutex<Option<(FileIdentity, Arc<File>)>>);
+
+pub(super) struct SpillStore<'a> {
+    server: &'a SharedServer,
+}
+
+impl SharedServer {
+    pub(super) fn get_spill_store(&self) -> SpillStore<'_> {
+        SpillStore { server: self }
+    }
+}
+
+impl SpillStore<'_> {
     fn get_file_path(&self, key: &Key) -> PathBuf {
         let Key { tablespace, database, relation, fork, block, .. } = key;
-        self.directory.join(format!("{tablespace}.{database}.{relation}.{fork}.{}", block / BLOCKS_PER_SEGMENT_FILE))
+        let segment = block / BLOCKS_PER_SEGMENT_FILE;
+        self.server
+            .directory
+            .join(format!("{SPILL_DIRECTORY_NAME}/{tablespace}.{database}.{relation}.{fork}.{segment}"))
+    }
+
+    fn get_file_count(&self, key: &Key) -> &AtomicU32 {
+        let hash = hash_words(&encode_key(&get_first_key(key)));
+        &self.server.get_header().pages.spill.file_counts[hash as usize % FILE_COUNTER_COUNT]
     }
 
     /// Returns `None` if the file does not exist and `should_create` is false.
-    fn open_file(&self, key: &Key, should_create: bool) -> io::Result<Option<File>> {
-        match File::options().read(true).write(true).create(should_create).open(self.get_file_path(key)) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound && !should_create => Ok(None),
-            result => result.map(Some),
+    fn open_file(&self, key: &Key, should_create: bool) -> io::Result<Option<Arc<File>>> {
+        let file_count = self.get_file_count(key);
+        if !should_create && file_count.load(SeqCst) == 0 {
+            return Ok(None);
         }
+        let identity = (get_first_key(key), self.server.get_header().pages.spill.generation.load(SeqCst));
+        let mut last_file = self.server.last_spill_file.0.lock().expect("no holder panics");
+        if let Some((_, file)) = last_file.as_ref().filter(|(last_identity, _)| *last_identity == identity) {
+            return Ok(Some(file.clone()));
+        }
+        let path = self.get_file_path(key);
+        let file = loop {
+            match File::options().read(true).write(true).open(&path) {
+                Err(error) if error.kind() == io::ErrorKind::NotFound && !should_create => return Ok(None),
+                Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+                result => break result?,
+            }
+            file_count.fetch_add(1, SeqCst);
+            if let Err(error) = File::create_new(&path) {
+                file_count.fetch_sub(1, SeqCst);
+                if error.kind() != io::ErrorKind::AlreadyExists {
+                    return Err(error);
+                }
+            }
+        };
+        Ok(Some(last_file.insert((identity, Arc::new(file))).1.clone()))
+    }
+
+    /// Truncation frees the space even while another process has the file open.
+    fn remove_file(&self, key: &Key, file: &File) -> io::Result<()> {
+        file.set_len(0)?;
+        fs::remove_file(self.get_file_path(key))?;
+        self.server.get_header().pages.spill.generation.fetch_add(1, SeqCst);
+        self.get_file_count(key).fetch_sub(1, SeqCst);
+        Ok(())
     }
 
     /// Replaces the state of `key`.
-    pub(super) fn save_state(&self, key: &Key, state: &LocalState, page: &Page) -> Result<()> {
+    pub fn save_state(&self, key: &Key, state: &LocalState, page: &Page) -> Result<()> {
         let entry = match state {
             LocalState::None => Entry::new(NONE, &[]),
             LocalState::WholePage => Entry::new(WHOLE_PAGE, &[]),
@@ -116,7 +180,7 @@ impl SpillStore {
     }
 
     /// Fills `page` if the state is `WholePage`.
-    pub(super) fn load_state(&self, key: &Key, page: &mut Page) -> Result<LocalState> {
+    pub fn load_state(&self, key: &Key, page: &mut Page) -> Result<LocalState> {
         let mut read_state = || {
             let Some(file) = self.open_file(key, false)? else { return Ok(LocalState::None) };
             let Entry { kind, payload } = read_entry(&file, key.block)?;
@@ -134,14 +198,12 @@ impl SpillStore {
     }
 
     /// `blocks` are the last blocks of the segment file at `path`.
-    pub(super) fn discard_states(&self, path: RelationPath, blocks: Range<u32>) -> Result<()> {
+    pub fn discard_states(&self, path: RelationPath, blocks: Range<u32>) -> Result<()> {
         let key = Key::for_page(path.file, blocks.start);
         let block_count = blocks.len() as u64;
         let discard_entries = || match self.open_file(&key, false)? {
             None => Ok(()),
-            Some(_) if blocks.start.is_multiple_of(BLOCKS_PER_SEGMENT_FILE) => {
-                fs::remove_file(self.get_file_path(&key))
-            }
+            Some(file) if blocks.start.is_multiple_of(BLOCKS_PER_SEGMENT_FILE) => self.remove_file(&key, &file),
             Some(file) => {
                 punch_hole(&file, get_entry_offset(blocks.start), block_count * ENTRY_BYTES)?;
                 punch_hole(&file, get_page_offset(blocks.start), block_count * PAGE_SIZE as u64)

@@ -6,7 +6,7 @@ use branchline_postgres_format::{
 use branchline_types::{Error, ErrorKind, Fork, Key, Lsn, PAGE_SIZE, RelationFork, RelationId, Result};
 
 use super::local_state::{LocalState, extract_local_state};
-use super::{BufferedPage, PageReader};
+use super::{Access, BufferedPage, PageReader};
 use crate::testing::{Fault, MockBackend, MockPageServer, START_LSN, TestServer};
 
 const FILE: RelationFork =
@@ -61,7 +61,7 @@ fn start_with_pages(page_count: u32) -> TestServer {
 
 fn read_page(reader: &mut PageReader, block: u32, backend: &MockBackend) -> Result<Page> {
     let mut page = [0xFF; PAGE_SIZE];
-    reader.read_pages(get_key(block), &mut [&mut page], backend).map(|()| page)
+    reader.read_pages(get_key(block), &mut [&mut page], Access::Random, backend).map(|()| page)
 }
 
 fn set_faults(server: &TestServer, faults: Vec<Fault>) {
@@ -73,7 +73,7 @@ fn vectored_read_makes_one_request_and_fills_the_cache() {
     let server = start_with_pages(15);
     let (mut reader, backend) = (PageReader::new(&server), MockBackend::new(&server));
     let mut pages = [[0xFF; PAGE_SIZE]; 16];
-    reader.read_pages(get_key(0), &mut pages.each_mut(), &backend).unwrap();
+    reader.read_pages(get_key(0), &mut pages.each_mut(), Access::Random, &backend).unwrap();
     assert!((0..15).all(|block| pages[block as usize] == build_page(START_LSN, block)));
     assert!(pages[15] == ZERO_PAGE);
     assert!(read_page(&mut reader, 3, &backend).unwrap() == pages[3]);
@@ -258,4 +258,27 @@ fn hot_set_ranks_busy_buffers_first_and_lists_each_page_once() {
     server.save_buffer_list(&[BufferedPage::new(&get_key(1), 5)]).unwrap();
     assert_eq!(server.list_hot_pages(10).unwrap(), [1, 2, 0].map(get_key));
     assert_eq!(server.list_hot_pages(1).unwrap(), [get_key(1)]);
+}
+
+#[test]
+fn scan_keeps_hot_pages_cached_and_discards_outdated_readahead() {
+    let server = start_with_pages(400);
+    let (mut reader, backend) = (PageReader::new(&server), MockBackend::new(&server));
+    for block in (368..400).cycle().take(32 * 4).chain([399; 4]) {
+        read_page(&mut reader, block, &backend).unwrap();
+    }
+    let scan_page = |reader: &mut PageReader, block| {
+        let mut page = ZERO_PAGE;
+        reader.read_pages(get_key(block), &mut [&mut page], Access::Scan, &backend).map(|()| page).unwrap()
+    };
+    assert!((0..300).all(|block| scan_page(&mut reader, block) == build_page(START_LSN, block)));
+    assert!(server.list_hot_pages(32).unwrap().contains(&get_key(399)));
+
+    reader.prefetch_pages([get_key(300), get_key(301)].into_iter(), &backend);
+    scan_page(&mut reader, 300);
+    let lsn = backend.insert_record();
+    server.page_server.add_version(get_key(301), lsn, build_page(lsn, 77));
+    server.write_page(&get_key(301), &build_page(lsn, 77), &backend).unwrap();
+    server.evict_all_pages().unwrap();
+    assert!(scan_page(&mut reader, 301) == build_page(lsn, 77));
 }

@@ -4,7 +4,7 @@ use std::io::{IoSlice, IoSliceMut};
 use std::ops::Range;
 use std::os::fd::{AsRawFd, BorrowedFd, OwnedFd};
 
-use branchline_compute_shared::{FileClass, resolve_file_class};
+use branchline_compute_shared::{Access, FileClass, resolve_file_class};
 use branchline_postgres_format::{BLOCKS_PER_SEGMENT_FILE, Page, PageHeader, RelationPath};
 use branchline_types::{Error, Fork, Key, PAGE_SIZE};
 use rustix::fs::{self, FallocateFlags, Mode, OFlags, Stat};
@@ -18,6 +18,7 @@ const PAGE_BYTES: u64 = PAGE_SIZE as u64;
 const SEGMENT_BYTES: u64 = BLOCKS_PER_SEGMENT_FILE as u64 * PAGE_BYTES;
 /// A scan does not read the pages that are in `shared_buffers`, so it leaves gaps.
 const MAX_SEQUENTIAL_GAP: u32 = 32;
+const MIN_SCAN_BLOCKS: u32 = 128;
 
 /// PostgreSQL leaves sequential readahead to the kernel, and so to the shim. Blocks count from the segment's start.
 #[derive(Clone, Copy, Default)]
@@ -29,6 +30,10 @@ struct Readahead {
 }
 
 impl Readahead {
+    fn classify_access(&self) -> Access {
+        if self.run_length >= MIN_SCAN_BLOCKS { Access::Scan } else { Access::Random }
+    }
+
     /// Records a read, and returns the blocks to prefetch: as many as the run had read before, up to `max_distance`.
     fn advance_past(&mut self, blocks: Range<u32>, max_distance: u32) -> Range<u32> {
         if !(self.next_block..=self.next_block + MAX_SEQUENTIAL_GAP).contains(&blocks.start) {
@@ -118,8 +123,13 @@ impl RelationFile {
         }
         let blocks = first_block..first_block + pages.len() as u32;
         use_page_reader(|reader| {
-            reader.read_pages(self.get_key(first_block), &mut pages, &CurrentProcess)?;
             let next_blocks = self.readahead.advance_past(blocks, reader.get_prefetch_limit());
+            reader.read_pages(
+                self.get_key(first_block),
+                &mut pages,
+                self.readahead.classify_access(),
+                &CurrentProcess,
+            )?;
             let next_blocks = next_blocks.start..next_blocks.end.min(block_count);
             reader.prefetch_pages(next_blocks.map(|block| self.get_key(block)), &CurrentProcess);
             set_descriptor(file.as_raw_fd(), Descriptor::Relation(self));
