@@ -1,0 +1,44 @@
+//! The short form of the history checker. `docs/guarantees.md` has the commands of the long forms.
+
+use std::path::Path;
+use std::time::Duration;
+
+use branchline_history_checker::FaultKind::{self, *};
+use branchline_history_checker::{Faults, Nodes, RunOptions, check_history, read_history, record_history};
+
+use crate::harness::{PROGRAM, TIMEOUT, TestCluster};
+
+const SEED: u64 = 1;
+const FAULT_KINDS: &[FaultKind] = &[
+    KillPostmaster,
+    PauseHost,
+    PauseAgent,
+    RollBackLogServer,
+    LoseUnreplicatedWrites,
+    EraseAllPageServers,
+    PauseGateway,
+    KillControlPlane,
+    PauseObjectStore,
+    InterruptSwap,
+    InterruptSwap,
+];
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn guarantees_hold_while_nodes_fail() {
+    let arguments = ["--log-servers=4", "--compute-agents=3", "--gateways=2", "--controllers=2", "--etcd-nodes=3"];
+    let cluster = TestCluster::start_with_arguments(&arguments).await;
+    let nodes = Nodes::open_cluster(Path::new(PROGRAM), cluster.get_directory()).await.unwrap();
+    // The file stays if the test fails.
+    let history_path = Path::new(env!("CARGO_TARGET_TMPDIR")).join("history.jsonl");
+    let options = RunOptions {
+        command_line: nodes.get_command_line(),
+        history_path: history_path.clone(),
+        seed: SEED,
+        duration: Duration::ZERO,
+        recovery_timeout: TIMEOUT,
+    };
+    record_history(options, Faults::Injected { nodes, kinds: FAULT_KINDS.to_vec() }).await.unwrap();
+    let report = check_history(&read_history(&history_path).unwrap(), Duration::ZERO);
+    assert!(report.violations.is_empty(), "seed {SEED}, history {}:\n{report}", history_path.display());
+    std::fs::remove_file(history_path).unwrap();
+}

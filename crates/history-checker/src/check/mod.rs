@@ -1,0 +1,57 @@
+//! Tests a history against the guarantees. It does no I/O.
+
+mod branches;
+mod commit_order;
+mod report;
+mod routes;
+#[cfg(test)]
+mod tests;
+
+use std::time::Duration;
+
+use self::branches::Branches;
+use self::commit_order::CommitOrder;
+pub use self::report::{Guarantee, Report, Violation};
+use crate::history::{ConnectionPath, Event, Micros, format_time};
+
+/// PostgreSQL's `data_corrupted`, `index_corrupted` and `unique_violation`, and the command line's code. The workload
+/// causes none of them on correct storage.
+const CORRUPTION_CODES: [&str; 4] = ["XX001", "XX002", "23505", "corruption"];
+
+/// `clock_skew` is the largest difference between the recorder's clock and the cluster's. It widens only the checks of
+/// time targets; all others compare times of the recorder with each other.
+pub fn check_history(events: &[Event], clock_skew: Duration) -> Report {
+    let mut report = Report::summarize_history(events);
+    for event in events {
+        match event {
+            Event::Hang { operation, time } => {
+                report.add_violation(Guarantee::Recovery, format!("at {}: {operation}", format_time(*time)));
+            }
+            Event::Failure { operation, error, time } if CORRUPTION_CODES.contains(&error.code.as_str()) => {
+                let message = format!("{operation} at {}: {}", format_time(*time), error.message);
+                report.add_violation(Guarantee::Durability, message);
+            }
+            _ => {}
+        }
+    }
+    let Some(order) = CommitOrder::build_from_history(events, &mut report) else {
+        report.add_violation(Guarantee::Recovery, "the history has no final read of main".to_owned());
+        return report;
+    };
+    let branches = Branches::collect_from_history(events, &order, clock_skew.as_micros() as Micros);
+    branches.check_requests_and_snapshots(&mut report);
+    routes::check_endpoint_reads(events, &order, &branches, &mut report);
+    for event in events {
+        let Event::Read(read) = event else { continue };
+        let describe_read =
+            |problem| format!("{:?} read at {}: {problem}", read.path, format_time(read.interval.start));
+        if let Err((guarantee, problem)) = order.check_consistency(&read.counters) {
+            report.add_violation(guarantee, describe_read(problem));
+        } else if read.path != ConnectionPath::ReadsEndpoint
+            && let Err(problem) = order.check_time_bounds(&read.counters, read.interval)
+        {
+            report.add_violation(Guarantee::FreshReads, describe_read(problem));
+        }
+    }
+    report
+}

@@ -1,0 +1,42 @@
+//! Checks that each read through the endpoint `reads` ran on a branch that the endpoint could point to.
+
+use super::{Branches, CommitOrder, Guarantee, Report};
+use crate::history::{ConnectionPath, Event, Interval, MAIN_BRANCH, Outcome, RouteChange, format_time};
+
+pub(super) fn check_endpoint_reads(events: &[Event], order: &CommitOrder, branches: &Branches, report: &mut Report) {
+    let changes: Vec<&RouteChange> = events
+        .iter()
+        .filter_map(|event| if let Event::RouteChange(change) = event { Some(change) } else { None })
+        .collect();
+    for event in events {
+        let Event::Read(read) = event else { continue };
+        if read.path != ConnectionPath::ReadsEndpoint {
+            continue;
+        }
+        let candidates = list_possible_branches(&changes, read.interval);
+        let explains_read = |&branch: &&str| match branch {
+            MAIN_BRANCH => order.check_time_bounds(&read.counters, read.interval).is_ok(),
+            _ => branches.check_counters(branch, &read.counters).is_ok(),
+        };
+        if !candidates.iter().any(explains_read) {
+            let time = format_time(read.interval.start);
+            report.add_violation(Guarantee::Routes, format!("the read at {time} matches none of {candidates:?}"));
+        }
+    }
+}
+
+/// Returns the branch of the last change that completed before `read`, and those of the changes that could take effect
+/// during it. A change with an unknown outcome can take effect at any later time.
+fn list_possible_branches<'a>(changes: &[&'a RouteChange], read: Interval) -> Vec<&'a str> {
+    let mut completed_branch = MAIN_BRANCH;
+    let mut branches = Vec::new();
+    for change in changes.iter().take_while(|change| change.interval.start <= read.end) {
+        match change.outcome {
+            Outcome::Succeeded if change.interval.end < read.start => completed_branch = &change.branch,
+            Outcome::Succeeded | Outcome::Unknown => branches.push(change.branch.as_str()),
+            Outcome::Refused => {}
+        }
+    }
+    branches.push(completed_branch);
+    branches
+}

@@ -1,0 +1,237 @@
+//! Each test adds to a correct history, and names the guarantees that the result violates.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use super::Guarantee::{self, *};
+use super::check_history;
+use crate::history::*;
+
+const RETENTION: Micros = 1000;
+
+/// Transaction N sets the counters 0 and 1 to N. Its COMMIT is sent at 100 N, and acknowledged at 100 N + 10.
+fn build_commit(id: TransactionId) -> Commit {
+    let (updates, interval) = ([(0, id as usize), (1, id as usize)], build_interval(100 * id));
+    Commit { id, xid: id, updates, interval, is_acknowledged: true }
+}
+
+fn build_interval(start: Micros) -> Interval {
+    Interval { start, end: start + 10 }
+}
+
+/// The state after the transactions up to `last_id`.
+fn build_counters(last_id: TransactionId) -> Vec<Counter> {
+    let mut counters = vec![Counter::default(); COUNTER_COUNT];
+    counters[..2].fill(Counter { value: last_id as usize, last_transaction: last_id });
+    counters
+}
+
+fn build_final_entries(first: &[TransactionId], second: &[TransactionId]) -> Event {
+    let mut entries = vec![first.to_vec(), second.to_vec()];
+    entries.resize(COUNTER_COUNT, Vec::new());
+    Event::FinalEntries(entries)
+}
+
+fn build_read(path: ConnectionPath, start: Micros, last_id: TransactionId) -> Event {
+    Event::Read(Read { path, interval: build_interval(start), counters: build_counters(last_id) })
+}
+
+fn build_request(name: &str, parent: &str, target: Target, start: Micros, outcome: Outcome) -> Event {
+    let (name, parent) = (name.to_owned(), parent.to_owned());
+    Event::BranchRequest(BranchRequest { name, parent, target, interval: build_interval(start), outcome })
+}
+
+fn build_snapshot(branch: &str, last_id: TransactionId) -> Snapshot {
+    let mut entry_digests = vec![(0, 0); COUNTER_COUNT];
+    entry_digests[..2].fill((last_id as usize, (1..=last_id).fold(0, |checksum, id| checksum ^ (id * id))));
+    let (branch, counters) = (branch.to_owned(), build_counters(last_id));
+    Snapshot { branch, interval: build_interval(900), counters, entry_digests, markers: Vec::new() }
+}
+
+/// A branch of `main` that is requested at 500 and holds the transactions up to `last_id`.
+fn build_branch(name: &str, target: Target, last_id: TransactionId) -> Vec<Event> {
+    vec![
+        build_request(name, MAIN_BRANCH, target, 500, Outcome::Succeeded),
+        Event::Snapshot(build_snapshot(name, last_id)),
+    ]
+}
+
+fn build_route_change(branch: &str, start: Micros, outcome: Outcome) -> Event {
+    Event::RouteChange(RouteChange { branch: branch.to_owned(), interval: build_interval(start), outcome })
+}
+
+/// Checks the transactions 1 to 3 followed by `events`. A later final read replaces the correct one.
+fn list_violations(events: Vec<Event>, clock_skew_micros: u64) -> Vec<Guarantee> {
+    let mut history = vec![Event::Setup { retention_micros: RETENTION }, build_final_entries(&[1, 2, 3], &[1, 2, 3])];
+    history.extend((1..=3).map(|id| Event::Commit(build_commit(id))).chain(events));
+    let report = check_history(&history, Duration::from_micros(clock_skew_micros));
+    report.violations.iter().map(|violation| violation.guarantee).collect::<BTreeSet<_>>().into_iter().collect()
+}
+
+#[track_caller]
+fn assert_violations(events: Vec<Event>, expected: &[Guarantee]) {
+    assert_eq!(list_violations(events, 0), expected);
+}
+
+#[test]
+fn acknowledged_commit_must_survive() {
+    assert_violations(vec![], &[]);
+    assert_violations(vec![build_final_entries(&[1, 2], &[1, 2])], &[Durability]);
+}
+
+#[test]
+fn unknown_commit_is_whole_or_absent() {
+    let unknown = Event::Commit(Commit { is_acknowledged: false, ..build_commit(4) });
+    assert_violations(vec![unknown.clone()], &[]);
+    assert_violations(vec![unknown.clone(), build_final_entries(&[1, 2, 3, 4], &[1, 2, 3, 4])], &[]);
+    assert_violations(vec![unknown, build_final_entries(&[1, 2, 3, 4], &[1, 2, 3])], &[Atomicity]);
+}
+
+#[test]
+fn transaction_without_commit_must_not_appear() {
+    assert_violations(vec![build_final_entries(&[1, 2, 3, 4], &[1, 2, 3, 4])], &[Atomicity]);
+}
+
+#[test]
+fn two_acknowledgements_of_one_value_show_two_writers() {
+    assert_violations(vec![Event::Commit(Commit { id: 9, ..build_commit(3) })], &[Durability, OneWriter]);
+}
+
+#[test]
+fn read_sees_commits_acknowledged_before_it() {
+    for path in [ConnectionPath::Gateway, ConnectionPath::Direct { node: "host".to_owned(), pid: 1 }] {
+        assert_violations(vec![build_read(path.clone(), 205, 1), build_read(path.clone(), 205, 2)], &[]);
+        assert_violations(vec![build_read(path, 211, 1)], &[FreshReads]);
+    }
+}
+
+#[test]
+fn read_shows_only_whole_and_durable_transactions() {
+    let mut counters = build_counters(2);
+    counters[1] = build_counters(1)[1];
+    let partial_read = Read { path: ConnectionPath::Gateway, interval: build_interval(205), counters };
+    assert_violations(vec![Event::Read(partial_read)], &[Atomicity]);
+    assert_violations(vec![build_read(ConnectionPath::Gateway, 405, 4)], &[Durability]);
+}
+
+#[test]
+fn branch_at_a_time_lies_between_the_acknowledged_and_the_sent_commits() {
+    for (time, last_id) in [(205, 1), (205, 2), (211, 2), (299, 2)] {
+        assert_violations(build_branch("b", Target::Time(time), last_id), &[]);
+    }
+    for (time, last_id) in [(211, 1), (299, 3)] {
+        assert_violations(build_branch("b", Target::Time(time), last_id), &[ExactBranches]);
+        assert_eq!(list_violations(build_branch("b", Target::Time(time), last_id), 5), []);
+    }
+}
+
+#[test]
+fn head_and_xid_targets_ignore_clock_skew() {
+    assert_violations(build_branch("b", Target::Head, 3), &[]);
+    assert_eq!(list_violations(build_branch("b", Target::Head, 2), 400), [ExactBranches]);
+    assert_violations(build_branch("b", Target::BeforeCommit(build_commit(3)), 2), &[]);
+    for last_id in [1, 3] {
+        assert_eq!(
+            list_violations(build_branch("b", Target::BeforeCommit(build_commit(3)), last_id), 150),
+            [ExactBranches]
+        );
+    }
+}
+
+#[test]
+fn branches_are_repeatable_and_monotonic_despite_clock_skew() {
+    let build_pair = |second_time, last_ids: [TransactionId; 2]| {
+        [build_branch("a", Target::Time(205), last_ids[0]), build_branch("b", Target::Time(second_time), last_ids[1])]
+            .concat()
+    };
+    assert_violations(build_pair(206, [1, 2]), &[]);
+    assert_eq!(list_violations(build_pair(205, [1, 2]), 200), [ExactBranches]);
+    assert_eq!(list_violations(build_pair(206, [2, 1]), 200), [ExactBranches]);
+}
+
+#[test]
+fn branch_keeps_its_content() {
+    let add_snapshot = |snapshot| [build_branch("b", Target::Time(205), 2), vec![Event::Snapshot(snapshot)]].concat();
+    assert_violations(add_snapshot(build_snapshot("b", 2)), &[]);
+    assert_violations(add_snapshot(build_snapshot("b", 1)), &[ExactBranches]);
+    let entry_digests = build_snapshot("b", 1).entry_digests;
+    assert_violations(add_snapshot(Snapshot { entry_digests, ..build_snapshot("b", 2) }), &[Atomicity]);
+}
+
+#[test]
+fn nested_branch_ends_at_its_parents_fork_point() {
+    let build_nested = |time, last_id| {
+        let request = build_request("child", "b", Target::Time(time), 600, Outcome::Succeeded);
+        [build_branch("b", Target::Time(250), 2), vec![request, Event::Snapshot(build_snapshot("child", last_id))]]
+            .concat()
+    };
+    assert_violations(build_nested(150, 1), &[]);
+    assert_violations(build_nested(400, 2), &[]);
+    assert_violations(build_nested(400, 3), &[ExactBranches]);
+}
+
+#[test]
+fn write_on_a_branch_reaches_only_the_branch_and_its_descendants() {
+    let build_marked =
+        |branch| Event::Snapshot(Snapshot { markers: vec!["b".to_owned()], ..build_snapshot(branch, 3) });
+    let setup = vec![
+        build_request("b", MAIN_BRANCH, Target::Time(400), 500, Outcome::Succeeded),
+        Event::Marker { branch: "b".to_owned(), time: 600 },
+        build_request("child", "b", Target::Head, 700, Outcome::Succeeded),
+    ];
+    let add_event = |event| [setup.clone(), vec![event]].concat();
+    assert_violations(add_event(build_marked("b")), &[]);
+    assert_violations(add_event(build_marked("child")), &[]);
+    assert_violations(add_event(build_marked(MAIN_BRANCH)), &[ExactBranches]);
+    assert_violations(add_event(Event::Snapshot(build_snapshot("b", 3))), &[Durability]);
+    assert_violations(add_event(Event::Snapshot(build_snapshot("child", 3))), &[ExactBranches]);
+}
+
+#[test]
+fn retention_decides_between_success_and_refusal() {
+    use Outcome::{Refused, Succeeded};
+    // The request lasts from 2000 to 2010.
+    for (time, valid_outcomes) in [
+        (999, &[Refused][..]),
+        (1005, &[Refused, Succeeded]),
+        (1010, &[Succeeded]),
+        (2000, &[Succeeded]),
+        (2005, &[Refused, Succeeded]),
+        (2011, &[Refused]),
+    ] {
+        for outcome in [Refused, Succeeded] {
+            let expected: &[Guarantee] = if valid_outcomes.contains(&outcome) { &[] } else { &[Retention] };
+            assert_violations(vec![build_request("b", MAIN_BRANCH, Target::Time(time), 2000, outcome)], expected);
+        }
+    }
+}
+
+#[test]
+fn endpoint_read_runs_on_the_routed_branch() {
+    let build_routed = |outcome, read_start, last_id| {
+        let read = build_read(ConnectionPath::ReadsEndpoint, read_start, last_id);
+        [build_branch("b", Target::Time(150), 1), vec![build_route_change("b", 500, outcome), read]].concat()
+    };
+    for (outcome, read_start, valid_last_ids) in [
+        (Outcome::Succeeded, 400, &[3][..]),
+        (Outcome::Succeeded, 505, &[1, 3]),
+        (Outcome::Succeeded, 600, &[1]),
+        (Outcome::Unknown, 600, &[1, 3]),
+        (Outcome::Refused, 600, &[3]),
+    ] {
+        for last_id in 1..=3 {
+            let expected: &[Guarantee] = if valid_last_ids.contains(&last_id) { &[] } else { &[Routes] };
+            assert_violations(build_routed(outcome, read_start, last_id), expected);
+        }
+    }
+}
+
+#[test]
+fn hangs_corruption_and_an_incomplete_history_are_violations() {
+    assert_violations(vec![Event::Hang { operation: "swap".to_owned(), time: 0 }], &[Recovery]);
+    let build_failure =
+        |code| Event::Failure { operation: "read".to_owned(), error: ClientError::new(code, ""), time: 0 };
+    assert_violations(vec![build_failure("57P01")], &[]);
+    assert_violations(vec![build_failure("XX001")], &[Durability]);
+    assert_eq!(check_history(&[], Duration::ZERO).violations[0].guarantee, Recovery);
+}

@@ -1,0 +1,146 @@
+//! The schema, and the statements that the clients run on it.
+
+use std::time::Duration;
+
+use tokio::task::JoinHandle;
+use tokio_postgres::config::LoadBalanceHosts;
+use tokio_postgres::{Client, Config, NoTls, Row, Statement};
+
+use crate::history::{COUNTER_COUNT, ClientError, Counter, Interval, Snapshot, TransactionId};
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
+/// Longer than a fault lasts, so that a paused server gets to answer the requests that waited for it.
+const STATEMENT_TIMEOUT: Duration = Duration::from_secs(30);
+const SCAN_TIMEOUT: Duration = Duration::from_secs(120);
+
+const INCREMENT_COUNTER: &str = "
+    WITH updated AS (UPDATE counters SET value = value + 1, transaction_id = $2 WHERE id = $1 RETURNING value)
+    INSERT INTO entries SELECT $1, value, $2, repeat(md5(value::text), 4) FROM updated
+    RETURNING value, pg_current_xact_id()::xid::text::bigint";
+const READ_COUNTERS: &str = "SELECT value, transaction_id FROM counters ORDER BY id";
+const READ_SNAPSHOT: &str = "
+    SELECT value, transaction_id, coalesce(entry_count, 0), coalesce(checksum, 0), ARRAY(SELECT branch FROM markers)
+    FROM counters LEFT JOIN (
+        SELECT counter_id, count(*) AS entry_count, bit_xor(value * transaction_id) AS checksum FROM entries
+        WHERE payload = repeat(md5(value::text), 4) GROUP BY counter_id
+    ) AS digests ON counter_id = id
+    ORDER BY id";
+const READ_ENTRIES: &str = "
+    SELECT ARRAY(SELECT transaction_id FROM entries WHERE counter_id = id ORDER BY value) FROM counters ORDER BY id";
+
+/// Dropping it closes the socket, also during a statement.
+pub(crate) struct Connection {
+    client: Client,
+    task: JoinHandle<Result<(), tokio_postgres::Error>>,
+}
+
+/// A connection with prepared statements, which gateways must carry across swaps and route changes.
+pub(crate) struct Session {
+    pub connection: Connection,
+    increment_counter: Statement,
+    read_counters: Statement,
+}
+
+impl Connection {
+    pub async fn connect_to_uri(uri: &str) -> Result<Self, ClientError> {
+        let mut config: Config = uri.parse().map_err(convert_error)?;
+        config.load_balance_hosts(LoadBalanceHosts::Random);
+        let (client, connection) = run_with_timeout(CONNECT_TIMEOUT, config.connect(NoTls)).await?;
+        Ok(Self { client, task: tokio::spawn(connection) })
+    }
+
+    pub fn is_closed(&self) -> bool {
+        self.client.is_closed()
+    }
+
+    pub async fn execute_sql(&self, sql: &str) -> Result<(), ClientError> {
+        run_with_timeout(STATEMENT_TIMEOUT, self.client.batch_execute(sql)).await
+    }
+
+    pub async fn create_schema(&self) -> Result<(), ClientError> {
+        self.execute_sql(&format!(
+            "CREATE TABLE IF NOT EXISTS counters (id bigint PRIMARY KEY, value bigint, transaction_id bigint);
+             CREATE TABLE IF NOT EXISTS entries (
+                 counter_id bigint, value bigint, transaction_id bigint, payload text, PRIMARY KEY (counter_id, value));
+             CREATE TABLE IF NOT EXISTS markers (branch text);
+             INSERT INTO counters SELECT generate_series(0, {COUNTER_COUNT} - 1), 0, 0 ON CONFLICT DO NOTHING"
+        ))
+        .await
+    }
+
+    pub async fn insert_marker(&self, branch: &str) -> Result<(), ClientError> {
+        let sql = "INSERT INTO markers VALUES ($1)";
+        run_with_timeout(STATEMENT_TIMEOUT, self.client.execute(sql, &[&branch])).await.map(drop)
+    }
+
+    pub async fn read_postmaster_pid(&self) -> Result<i32, ClientError> {
+        let sql = r"SELECT split_part(pg_read_file('postmaster.pid'), E'\n', 1)::int";
+        Ok(run_with_timeout(STATEMENT_TIMEOUT, self.client.query_one(sql, &[])).await?.get(0))
+    }
+
+    /// `get_time` is the recorder's clock.
+    pub async fn read_snapshot(&self, branch: &str, get_time: impl Fn() -> i64) -> Result<Snapshot, ClientError> {
+        let start = get_time();
+        let rows = run_with_timeout(SCAN_TIMEOUT, self.client.query(READ_SNAPSHOT, &[])).await?;
+        Ok(Snapshot {
+            branch: branch.to_owned(),
+            interval: Interval { start, end: get_time() },
+            counters: rows.iter().map(parse_counter).collect(),
+            entry_digests: rows.iter().map(|row| (row.get::<_, i64>(2) as usize, row.get(3))).collect(),
+            markers: rows.first().map(|row| row.get(4)).unwrap_or_default(),
+        })
+    }
+
+    pub async fn read_entries(&self) -> Result<Vec<Vec<TransactionId>>, ClientError> {
+        let rows = run_with_timeout(SCAN_TIMEOUT, self.client.query(READ_ENTRIES, &[])).await?;
+        Ok(rows.iter().map(|row| row.get(0)).collect())
+    }
+
+    pub async fn prepare_session(self) -> Result<Session, ClientError> {
+        let statements =
+            async { tokio::try_join!(self.client.prepare(INCREMENT_COUNTER), self.client.prepare(READ_COUNTERS)) };
+        let (increment_counter, read_counters) = run_with_timeout(STATEMENT_TIMEOUT, statements).await?;
+        Ok(Session { connection: self, increment_counter, read_counters })
+    }
+}
+
+impl Drop for Connection {
+    fn drop(&mut self) {
+        self.task.abort();
+    }
+}
+
+impl Session {
+    /// Returns the counter's new value and the transaction's XID.
+    pub async fn increment_counter(&self, index: usize, id: TransactionId) -> Result<(usize, i64), ClientError> {
+        let client = &self.connection.client;
+        let index = index as i64;
+        let row =
+            run_with_timeout(STATEMENT_TIMEOUT, client.query_one(&self.increment_counter, &[&index, &id])).await?;
+        Ok((row.get::<_, i64>(0) as usize, row.get(1)))
+    }
+
+    pub async fn read_counters(&self) -> Result<Vec<Counter>, ClientError> {
+        let rows = run_with_timeout(STATEMENT_TIMEOUT, self.connection.client.query(&self.read_counters, &[])).await?;
+        Ok(rows.iter().map(parse_counter).collect())
+    }
+}
+
+fn parse_counter(row: &Row) -> Counter {
+    Counter { value: row.get::<_, i64>(0) as usize, last_transaction: row.get(1) }
+}
+
+async fn run_with_timeout<T>(
+    timeout: Duration,
+    request: impl Future<Output = Result<T, tokio_postgres::Error>>,
+) -> Result<T, ClientError> {
+    let result = tokio::time::timeout(timeout, request).await.map_err(|error| ClientError::new("timeout", error))?;
+    result.map_err(convert_error)
+}
+
+fn convert_error(error: tokio_postgres::Error) -> ClientError {
+    match error.as_db_error() {
+        Some(error) => ClientError::new(error.code().code(), error.message()),
+        None => ClientError::new("connection", format!("{:#}", anyhow::Error::new(error))),
+    }
+}

@@ -1,0 +1,92 @@
+//! The clients. They use only a PostgreSQL driver and the command line, and record without judging.
+
+pub(crate) mod branches;
+pub(crate) mod command_line;
+pub(crate) mod connection;
+pub(crate) mod direct;
+pub(crate) mod operator;
+pub(crate) mod traffic;
+
+use std::ops::Range;
+use std::sync::atomic::AtomicI64;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use rand::RngExt;
+use rand::rngs::StdRng;
+use tokio::sync::watch;
+use tokio_util::sync::CancellationToken;
+
+use self::command_line::CommandLine;
+use crate::history::{ClientError, Commit, Event, Micros, Recorder};
+
+const RETRY_INTERVAL: Duration = Duration::from_millis(100);
+
+/// What the clients of one run share.
+pub(crate) struct Clients {
+    pub command_line: CommandLine,
+    pub recorder: Recorder,
+    pub database: String,
+    pub retention_micros: Micros,
+    pub recovery_timeout: Duration,
+    /// When the schema was committed. No target is earlier.
+    pub setup_time: AtomicI64,
+    pub next_id: AtomicI64,
+    pub last_commit: watch::Sender<Option<Commit>>,
+    /// The times that were used as targets.
+    pub target_times: Mutex<Vec<Micros>>,
+    pub stop: CancellationToken,
+}
+
+impl Clients {
+    /// Repeats `attempt` until it succeeds. After the recovery timeout it records a hang and stops the run.
+    pub async fn retry_until_success<T, F: Future<Output = Result<T, ClientError>>>(
+        &self,
+        operation: &str,
+        mut attempt: impl FnMut() -> F,
+    ) -> Option<T> {
+        let deadline = Instant::now() + self.recovery_timeout;
+        loop {
+            let error = match attempt().await {
+                Ok(value) => return Some(value),
+                Err(error) => error,
+            };
+            self.recorder.record_failure(operation, error.clone());
+            if Instant::now() > deadline {
+                self.record_hang(format!("{operation} keeps failing with {}: {}", error.code, error.message));
+                return None;
+            }
+            tokio::time::sleep(RETRY_INTERVAL).await;
+        }
+    }
+
+    /// Waits until a COMMIT that is sent after this call has been acknowledged. Otherwise it records a hang.
+    pub async fn wait_for_new_commit(&self, situation: &str) {
+        let time = self.recorder.get_time();
+        let mut commits = self.last_commit.subscribe();
+        let new_commit = commits.wait_for(|commit| commit.as_ref().is_some_and(|commit| commit.interval.start > time));
+        if self
+            .stop
+            .run_until_cancelled(tokio::time::timeout(self.recovery_timeout, new_commit))
+            .await
+            .is_some_and(|result| result.is_err())
+        {
+            self.record_hang(format!("no commit was acknowledged for {:?} {situation}", self.recovery_timeout));
+        }
+    }
+
+    fn record_hang(&self, operation: String) {
+        self.recorder.record_event(Event::Hang { operation, time: self.recorder.get_time() });
+        self.stop.cancel();
+    }
+
+    /// Returns false if the run has stopped.
+    pub async fn sleep_randomly(&self, random: &mut StdRng, millis: Range<u64>) -> bool {
+        let duration = Duration::from_millis(random.random_range(millis));
+        self.stop.run_until_cancelled(tokio::time::sleep(duration)).await.is_some()
+    }
+
+    pub fn qualify_branch(&self, branch: &str) -> String {
+        format!("{}/{branch}", self.database)
+    }
+}

@@ -1,0 +1,76 @@
+//! Clients that run restores, route changes, swaps and cleanup.
+
+use rand::RngExt;
+use rand::rngs::StdRng;
+
+use super::Clients;
+use super::branches::BranchCommand;
+use super::command_line::classify_result;
+use crate::history::{ClientError, Event, MAIN_BRANCH, RouteChange, Target};
+
+impl Clients {
+    /// Moves the endpoint `reads` between restored branches and `main`.
+    pub async fn run_restore_client(&self, mut random: StdRng) {
+        let mut previous_branch: Option<String> = None;
+        while self.sleep_randomly(&mut random, 0..1500).await {
+            let routed_branch = if previous_branch.is_some() && random.random_bool(0.5) {
+                self.retry_until_success("endpoint set", || self.route_reads_to_main()).await;
+                None
+            } else {
+                let target = self.choose_target(&mut random);
+                if matches!(target, Target::Head) {
+                    continue;
+                }
+                let Some(name) = self.create_branch(BranchCommand::RestoreWithRoute, MAIN_BRANCH, &target).await else {
+                    continue;
+                };
+                self.record_snapshot(&name).await;
+                Some(name)
+            };
+            if let Some(branch) = std::mem::replace(&mut previous_branch, routed_branch) {
+                // The deletion stops the previous server, which would hide a connection that still uses it.
+                self.sleep_randomly(&mut random, 200..600).await;
+                self.delete_branch(&branch).await;
+            }
+        }
+    }
+
+    async fn route_reads_to_main(&self) -> Result<(), ClientError> {
+        let arguments = ["endpoint", "set", &self.database, "reads", "--branch", MAIN_BRANCH];
+        let (interval, result) = self.recorder.measure_interval(self.command_line.run_json(&arguments)).await;
+        let change = RouteChange { branch: MAIN_BRANCH.to_owned(), interval, outcome: classify_result(&result) };
+        self.recorder.record_event(Event::RouteChange(change));
+        result.map(drop)
+    }
+
+    pub async fn run_swap_client(&self, mut random: StdRng) {
+        while self.sleep_randomly(&mut random, 0..15_000).await {
+            self.attempt_swap(&[]).await;
+        }
+    }
+
+    /// A fault may make the swap fail, so a failure is only recorded.
+    pub async fn attempt_swap(&self, flags: &[&str]) {
+        if let Err(error) = self.swap_server(flags).await {
+            self.recorder.record_failure("swap", error);
+        }
+    }
+
+    pub async fn swap_server(&self, flags: &[&str]) -> Result<(), ClientError> {
+        let arguments = [&["swap", &self.database, "--timeout=20s"], flags].concat();
+        let (interval, result) = self.recorder.measure_interval(self.command_line.run_json(&arguments)).await;
+        result.map(|_| self.recorder.record_event(Event::Swap { interval }))
+    }
+
+    pub async fn run_cleanup_client(&self, mut random: StdRng) {
+        while self.sleep_randomly(&mut random, 1000..6000).await {
+            if let Some(Err(error)) = self.stop.run_until_cancelled(self.run_cleanup()).await {
+                self.recorder.record_failure("gc", error);
+            }
+        }
+    }
+
+    pub async fn run_cleanup(&self) -> Result<(), ClientError> {
+        self.command_line.run_json(&["gc", &self.database]).await.map(drop)
+    }
+}

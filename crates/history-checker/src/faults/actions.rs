@@ -1,0 +1,165 @@
+//! What a fault does to nodes, and how it is undone.
+
+use std::fs;
+use std::net::Ipv4Addr;
+use std::path::PathBuf;
+
+use anyhow::{Context, Result};
+use branchline_local_cluster::{Process, ProcessState, Role, list_process_tree};
+use futures::future::try_join_all;
+use rustix::process::Signal;
+
+use super::Injector;
+use super::network::Network;
+use super::nodes::{Node, POLL_INTERVAL, run_program, signal_processes, wait_for_state};
+use crate::clients::direct::Server;
+use crate::history::{Event, format_time};
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) enum Action {
+    Kill,
+    Terminate,
+    Erase,
+    RollBack,
+    Pause,
+    PauseWithoutChildren,
+}
+
+pub(super) enum Repair {
+    Start(Node),
+    Resume(Vec<Process>),
+    /// Saves a new copy for the next rollback, after the node has started.
+    CopyDisk(Node),
+    Unblock(Vec<(Ipv4Addr, Ipv4Addr)>),
+}
+
+impl Injector<'_> {
+    pub(super) fn record_fault(&self, description: String) {
+        let time = self.clients.recorder.get_time();
+        eprintln!("{} {description}", format_time(time));
+        self.clients.recorder.record_event(Event::Fault { description, time });
+    }
+
+    pub(super) async fn apply_action(&self, action: Action, nodes: &[Node]) -> Result<Vec<Repair>> {
+        let trees = try_join_all(nodes.iter().map(|node| self.nodes.list_processes(node))).await?;
+        self.apply_action_to_processes(action, nodes, trees).await
+    }
+
+    /// `trees` has the result of `list_processes` for each node.
+    pub(super) async fn apply_action_to_processes(
+        &self,
+        action: Action,
+        nodes: &[Node],
+        mut trees: Vec<Vec<Process>>,
+    ) -> Result<Vec<Repair>> {
+        if matches!(action, Action::Terminate | Action::PauseWithoutChildren) {
+            trees.iter_mut().for_each(|tree| tree.truncate(1));
+        }
+        let processes = trees.concat();
+        let signal = match action {
+            Action::Kill | Action::Erase | Action::RollBack => Signal::KILL,
+            Action::Terminate => Signal::TERM,
+            Action::Pause | Action::PauseWithoutChildren => Signal::STOP,
+        };
+        signal_processes(&processes, signal);
+        let names: Vec<&str> = nodes.iter().map(|node| node.name.as_str()).collect();
+        self.record_fault(format!("{action:?} {}", names.join(", ")));
+        if signal == Signal::STOP {
+            return Ok(vec![Repair::Resume(processes)]);
+        }
+        wait_for_state(&processes, ProcessState::Stopped, self.clients.recovery_timeout).await?;
+        let mut repairs: Vec<Repair> = nodes.iter().cloned().map(Repair::Start).collect();
+        for node in nodes {
+            if matches!(action, Action::Erase | Action::RollBack) {
+                self.erase_disk(node).await?;
+            }
+            if action == Action::RollBack {
+                fs::rename(get_copy_path(node), &node.data_directory)?;
+                repairs.push(Repair::CopyDisk(node.clone()));
+            }
+        }
+        Ok(repairs)
+    }
+
+    pub(super) fn kill_postmaster(&self, server: &Server) -> Vec<Repair> {
+        self.record_fault(format!("Kill postmaster {} on {}", server.pid, server.node));
+        let mut processes = list_process_tree(server.pid);
+        processes.retain(|process| process.pid == server.pid);
+        signal_processes(&processes, Signal::KILL);
+        Vec::new()
+    }
+
+    pub(super) fn pause_postmaster(&self, server: &Server) -> Vec<Repair> {
+        self.record_fault(format!("Pause postmaster {} on {}, with its backends", server.pid, server.node));
+        let processes = list_process_tree(server.pid);
+        signal_processes(&processes, Signal::STOP);
+        vec![Repair::Resume(processes)]
+    }
+
+    pub(super) async fn block_links(
+        &self,
+        network: &Network,
+        description: &str,
+        links: Vec<(Ipv4Addr, Ipv4Addr)>,
+    ) -> Result<Vec<Repair>> {
+        self.record_fault(format!("Block {description}"));
+        network.block_links(&links).await?;
+        Ok(vec![Repair::Unblock(links)])
+    }
+
+    pub(super) async fn apply_repairs(&self, repairs: Vec<Repair>) -> Result<()> {
+        eprintln!("{} Repair", format_time(self.clients.recorder.get_time()));
+        // Other nodes wait for etcd and the object store, so these start first.
+        for is_storage in [true, false] {
+            let starts = repairs.iter().filter_map(|repair| match repair {
+                Repair::Start(node) if matches!(node.role, Role::Etcd | Role::ObjectStore) == is_storage => {
+                    Some(self.nodes.start_node(node))
+                }
+                _ => None,
+            });
+            try_join_all(starts).await?;
+        }
+        for repair in &repairs {
+            match repair {
+                Repair::Start(_) => {}
+                // Children resume first, so that a server runs before its agent can stop it.
+                Repair::Resume(processes) => {
+                    processes.iter().rev().for_each(|process| process.send_signal(Signal::CONT))
+                }
+                Repair::CopyDisk(node) => self.copy_disk(node).await?,
+                Repair::Unblock(links) => {
+                    self.nodes.network.as_ref().context("no network")?.unblock_links(links).await?
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Copies the node's disk as a crash would leave it.
+    pub(super) async fn copy_disk(&self, node: &Node) -> Result<()> {
+        let processes = self.nodes.list_processes(node).await?;
+        signal_processes(&processes, Signal::STOP);
+        wait_for_state(&processes, ProcessState::Paused, self.clients.recovery_timeout).await?;
+        let copy_path = get_copy_path(node);
+        fs::remove_dir_all(&copy_path).ok();
+        let arguments = ["--archive".as_ref(), "--sparse=always".as_ref(), node.data_directory.as_path(), &copy_path];
+        let result = run_program("cp", &arguments).await;
+        signal_processes(&processes, Signal::CONT);
+        result
+    }
+
+    async fn erase_disk(&self, node: &Node) -> Result<()> {
+        // A backend that was forked during the kill may still be creating files.
+        let remove_directory = async {
+            while tokio::fs::remove_dir_all(&node.data_directory).await.is_err() && node.data_directory.exists() {
+                tokio::time::sleep(POLL_INTERVAL).await;
+            }
+        };
+        let result = tokio::time::timeout(self.clients.recovery_timeout, remove_directory).await;
+        result.with_context(|| format!("removing {}", node.data_directory.display()))
+    }
+}
+
+fn get_copy_path(node: &Node) -> PathBuf {
+    node.data_directory.with_extension("copy")
+}

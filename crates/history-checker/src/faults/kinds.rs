@@ -1,0 +1,91 @@
+//! The faults that the checker can inject on one machine.
+
+use clap::ValueEnum;
+
+/// "The host" is the compute agent that runs `main`, with its PostgreSQL servers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+pub enum FaultKind {
+    KillPostmaster,
+    PausePostmaster,
+    KillHost,
+    PauseHost,
+    /// Pauses the host's agent, while its servers run
+    PauseAgent,
+    /// Sends SIGTERM to the host's agent
+    RestartHost,
+    EraseHost,
+    KillLogServer,
+    PauseLogServer,
+    RestartLogServer,
+    EraseLogServer,
+    /// Restarts a log server on an old copy of its disk
+    RollBackLogServer,
+    KillAllLogServers,
+    /// Pauses all log servers but one, kills the host, then erases that one
+    LoseUnreplicatedWrites,
+    KillPageServer,
+    PausePageServer,
+    RestartPageServer,
+    EraseAllPageServers,
+    KillGateway,
+    PauseGateway,
+    KillController,
+    PauseController,
+    KillEtcdMember,
+    PauseEtcdMember,
+    EraseEtcdMember,
+    /// Kills etcd and all controllers
+    KillControlPlane,
+    PauseObjectStore,
+    KillObjectStore,
+    KillAllNodes,
+    /// Kills or pauses a participant of a swap at one of its steps
+    InterruptSwap,
+    /// Cuts the host off from all other nodes, in one direction or both
+    PartitionHost,
+    /// Cuts the host off from etcd and the controllers, while it reaches the log servers
+    PartitionHostFromControlPlane,
+    /// Cuts the host off from the log servers only
+    PartitionHostFromLog,
+    /// Cuts a gateway off from etcd and the controllers
+    PartitionGateway,
+    /// Cuts a log server, page server or controller off from all other nodes, in one direction or both
+    PartitionNode,
+    /// Blocks a random tenth of all directed links
+    PartitionRandomLinks,
+}
+
+impl FaultKind {
+    pub fn list_all() -> Vec<Self> {
+        Self::value_variants().to_vec()
+    }
+
+    pub fn is_partition(self) -> bool {
+        use FaultKind::*;
+        matches!(
+            self,
+            PartitionHost
+                | PartitionHostFromControlPlane
+                | PartitionHostFromLog
+                | PartitionGateway
+                | PartitionNode
+                | PartitionRandomLinks
+        )
+    }
+
+    /// Tells whether commits must resume while the fault lasts, without an operator.
+    pub(super) fn is_tolerated(self) -> bool {
+        use FaultKind::*;
+        !matches!(
+            self,
+            KillAllLogServers
+                | LoseUnreplicatedWrites
+                | EraseAllPageServers
+                | PauseObjectStore
+                | KillObjectStore
+                | KillAllNodes
+                | InterruptSwap
+                | PartitionRandomLinks
+        )
+    }
+}

@@ -1,0 +1,196 @@
+//! Seeded faults on a local cluster.
+//!
+//! They stay within the stated limits: one log server of a run loses its disk, as often as the schedule says, and etcd
+//! keeps a quorum of disks. The object store is never erased.
+
+mod actions;
+mod kinds;
+mod network;
+mod nodes;
+mod swap;
+
+use std::net::Ipv4Addr;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+use branchline_local_cluster::Role;
+use rand::RngExt;
+use rand::rngs::StdRng;
+use rand::seq::{IndexedRandom, SliceRandom};
+
+use self::actions::{Action, Repair};
+pub use self::kinds::FaultKind;
+use self::network::{Network, STORAGE_ADDRESS};
+use self::nodes::Node;
+pub use self::nodes::Nodes;
+use crate::clients::Clients;
+use crate::clients::direct::Server;
+
+pub(crate) struct Injector<'a> {
+    pub clients: &'a Clients,
+    pub nodes: &'a Nodes,
+    pub random: StdRng,
+}
+
+impl Injector<'_> {
+    /// Injects the kinds in random order, until each has had a turn and `duration` has passed.
+    pub async fn run_schedule(&mut self, kinds: &[FaultKind], duration: Duration) -> Result<()> {
+        let deadline = Instant::now() + duration;
+        let unreliable_log_server = self.choose_node(Role::LogServer)?;
+        self.copy_disk(&unreliable_log_server).await?;
+        for pass_index in 0.. {
+            let mut kinds = kinds.to_vec();
+            kinds.shuffle(&mut self.random);
+            for kind in kinds {
+                if self.clients.stop.is_cancelled() || (pass_index > 0 && Instant::now() > deadline) {
+                    return Ok(());
+                }
+                self.run_round(kind, &unreliable_log_server).await.with_context(|| format!("injecting {kind:?}"))?;
+            }
+        }
+        Ok(())
+    }
+
+    async fn run_round(&mut self, kind: FaultKind, unreliable_log_server: &Node) -> Result<()> {
+        let clients = self.clients;
+        let Some(server) = clients.retry_until_success("branch show", || clients.fetch_main_server()).await else {
+            return Ok(());
+        };
+        if kind == FaultKind::InterruptSwap {
+            self.interrupt_swap(&server).await?;
+        } else {
+            let repairs = self.inject_fault(kind, &server, unreliable_log_server).await?;
+            self.hold_fault(kind, repairs).await?;
+        }
+        clients.wait_for_new_commit(&format!("after {kind:?}")).await;
+        clients.sleep_randomly(&mut self.random, 0..1500).await;
+        Ok(())
+    }
+
+    async fn hold_fault(&mut self, kind: FaultKind, repairs: Vec<Repair>) -> Result<()> {
+        // Both sides of the lease duration and of the failure timeout matter.
+        self.clients.sleep_randomly(&mut self.random, 0..3000).await;
+        let awaits_healing = self.random.random_ratio(3, 4);
+        if kind.is_tolerated() && awaits_healing {
+            self.clients.wait_for_new_commit(&format!("during {kind:?}")).await;
+            // Gives the direct clients time to send requests to a replaced server.
+            self.clients.sleep_randomly(&mut self.random, 500..1000).await;
+        }
+        self.apply_repairs(repairs).await
+    }
+
+    async fn inject_fault(
+        &mut self,
+        kind: FaultKind,
+        server: &Server,
+        unreliable_log_server: &Node,
+    ) -> Result<Vec<Repair>> {
+        use FaultKind::*;
+        let host = self.find_node(&server.node)?;
+        let list_nodes =
+            |roles: &[Role]| roles.iter().flat_map(|&role| self.nodes.list_nodes(role)).collect::<Vec<_>>();
+        let (action, nodes) = match kind {
+            KillPostmaster => return Ok(self.kill_postmaster(server)),
+            PausePostmaster => return Ok(self.pause_postmaster(server)),
+            KillHost => (Action::Kill, vec![host]),
+            PauseHost => (Action::Pause, vec![host]),
+            PauseAgent => (Action::PauseWithoutChildren, vec![host]),
+            RestartHost => (Action::Terminate, vec![host]),
+            EraseHost => (Action::Erase, vec![host]),
+            KillLogServer => (Action::Kill, vec![self.choose_node(Role::LogServer)?]),
+            PauseLogServer => (Action::Pause, vec![self.choose_node(Role::LogServer)?]),
+            RestartLogServer => (Action::Terminate, vec![self.choose_node(Role::LogServer)?]),
+            EraseLogServer => (Action::Erase, vec![unreliable_log_server.clone()]),
+            RollBackLogServer => (Action::RollBack, vec![unreliable_log_server.clone()]),
+            KillAllLogServers => (Action::Kill, list_nodes(&[Role::LogServer])),
+            LoseUnreplicatedWrites => return self.lose_unreplicated_writes(host, unreliable_log_server).await,
+            KillPageServer => (Action::Kill, vec![self.choose_node(Role::PageServer)?]),
+            PausePageServer => (Action::Pause, vec![self.choose_node(Role::PageServer)?]),
+            RestartPageServer => (Action::Terminate, vec![self.choose_node(Role::PageServer)?]),
+            EraseAllPageServers => (Action::Erase, list_nodes(&[Role::PageServer])),
+            KillGateway => (Action::Kill, vec![self.choose_node(Role::Gateway)?]),
+            PauseGateway => (Action::Pause, vec![self.choose_node(Role::Gateway)?]),
+            KillController => (Action::Kill, vec![self.choose_node(Role::Controller)?]),
+            PauseController => (Action::Pause, vec![self.choose_node(Role::Controller)?]),
+            KillEtcdMember => (Action::Kill, vec![self.choose_node(Role::Etcd)?]),
+            PauseEtcdMember => (Action::Pause, vec![self.choose_node(Role::Etcd)?]),
+            EraseEtcdMember => (Action::Erase, vec![self.choose_node(Role::Etcd)?]),
+            KillControlPlane => (Action::Kill, list_nodes(&[Role::Etcd, Role::Controller])),
+            PauseObjectStore => (Action::Pause, list_nodes(&[Role::ObjectStore])),
+            KillObjectStore => (Action::Kill, list_nodes(&[Role::ObjectStore])),
+            KillAllNodes => (Action::Kill, self.nodes.nodes.clone()),
+            InterruptSwap => unreachable!("{kind:?} is injected during a swap"),
+            PartitionHost
+            | PartitionHostFromControlPlane
+            | PartitionHostFromLog
+            | PartitionGateway
+            | PartitionNode
+            | PartitionRandomLinks => return self.inject_partition(kind, host).await,
+        };
+        self.apply_action(action, &nodes).await
+    }
+
+    /// Whatever is acknowledged while only `log_server` runs exists on one disk, which is then lost with the writer.
+    async fn lose_unreplicated_writes(&mut self, host: Node, log_server: &Node) -> Result<Vec<Repair>> {
+        let mut others = self.nodes.list_nodes(Role::LogServer);
+        others.retain(|node| node.name != log_server.name);
+        self.apply_action(Action::Pause, &others).await?;
+        self.clients.sleep_randomly(&mut self.random, 50..300).await;
+        // Killing the paused servers discards the appends in their sockets.
+        others.push(host);
+        let mut repairs = self.apply_action(Action::Kill, &others).await?;
+        repairs.extend(self.apply_action(Action::Erase, std::slice::from_ref(log_server)).await?);
+        Ok(repairs)
+    }
+
+    async fn inject_partition(&mut self, kind: FaultKind, host: Node) -> Result<Vec<Repair>> {
+        let network: &Network = self.nodes.network.as_ref().context("partitions need --namespaces")?;
+        let list_addresses = |has_role: &dyn Fn(Role) -> bool| {
+            let nodes = self.nodes.nodes.iter().filter(|node| has_role(node.role));
+            let mut addresses: Vec<Ipv4Addr> = nodes.map(|node| network.get_address(&node.name)).collect();
+            addresses.dedup();
+            addresses
+        };
+        let all_addresses = list_addresses(&|_| true);
+        let control_plane = [list_addresses(&|role| role == Role::Controller), vec![STORAGE_ADDRESS]].concat();
+        let (node, peers) = match kind {
+            FaultKind::PartitionHost => (host, all_addresses),
+            FaultKind::PartitionHostFromControlPlane => (host, control_plane),
+            FaultKind::PartitionHostFromLog => (host, list_addresses(&|role| role == Role::LogServer)),
+            FaultKind::PartitionGateway => (self.choose_node(Role::Gateway)?, control_plane),
+            FaultKind::PartitionNode => {
+                let role =
+                    *[Role::LogServer, Role::PageServer, Role::Controller].choose(&mut self.random).expect("not empty");
+                (self.choose_node(role)?, all_addresses)
+            }
+            _ => {
+                let pairs = all_addresses.iter().flat_map(|&from| all_addresses.iter().map(move |&to| (from, to)));
+                let links = pairs.filter(|(from, to)| from != to && self.random.random_ratio(1, 10)).collect();
+                return self.block_links(network, "random links", links).await;
+            }
+        };
+        let address = network.get_address(&node.name);
+        let direction = *["from", "to", "from and to"].choose(&mut self.random).expect("not empty");
+        let peers = peers.into_iter().filter(|&peer| peer != address);
+        let mut links: Vec<_> = peers.flat_map(|peer| [(address, peer), (peer, address)]).collect();
+        links.retain(|&(from, to)| (direction != "to" || to == address) && (direction != "from" || from == address));
+        self.block_links(network, &format!("{kind:?}, packets {direction} {}", node.name), links).await
+    }
+
+    fn find_node(&self, name: &str) -> Result<Node> {
+        self.nodes
+            .nodes
+            .iter()
+            .find(|node| node.name == name)
+            .cloned()
+            .with_context(|| format!("no node is named {name}"))
+    }
+
+    fn choose_node(&mut self, role: Role) -> Result<Node> {
+        self.nodes
+            .list_nodes(role)
+            .choose(&mut self.random)
+            .cloned()
+            .with_context(|| format!("the cluster has no {role}"))
+    }
+}

@@ -1,0 +1,208 @@
+//! Network namespaces, for partitions. They need root, `ip`, `unshare` and `nsenter`.
+//!
+//! Each Branchline node gets a namespace with one link to the checker's namespace, which routes between them and drops
+//! the packets that a partition covers. The clients, etcd and the object store stay in the checker's namespace.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::net::{Ipv4Addr, TcpListener};
+use std::os::unix::fs::OpenOptionsExt;
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::process::Stdio;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use branchline_local_cluster::{Role, list_process_tree};
+use parking_lot::Mutex;
+use rustix::process::Signal;
+use tokio::io::{AsyncReadExt, copy_bidirectional};
+use tokio::net::TcpStream;
+use tokio::process::{Child, Command};
+
+use super::nodes::{Node, POLL_INTERVAL, run_program, signal_processes};
+use crate::clients::command_line::CommandLine;
+
+/// The address at which the nodes reach etcd and the object store. The clients use another one, so that a partition can
+/// separate a node from the cluster but not from them.
+pub(super) const STORAGE_ADDRESS: Ipv4Addr = Ipv4Addr::new(192, 0, 2, 1);
+const CLIENT_ADDRESS: Ipv4Addr = Ipv4Addr::new(192, 0, 2, 2);
+const CONTROL_PORT: u16 = 7400;
+const START_TIMEOUT: Duration = Duration::from_secs(120);
+
+struct Namespace {
+    address: Ipv4Addr,
+    role: Role,
+    /// Keeps the namespace alive until its standard input closes.
+    holder: Child,
+    node_process: Mutex<Option<Child>>,
+}
+
+pub(super) struct Network {
+    program: PathBuf,
+    cluster_directory: PathBuf,
+    namespaces: BTreeMap<String, Namespace>,
+}
+
+impl Network {
+    pub async fn create_namespaces(program: &Path, cluster_directory: &Path, nodes: &[Node]) -> Result<Self> {
+        let interfaces = fs::read_to_string("/proc/net/dev")?;
+        let routes = fs::read_to_string("/proc/net/route")?;
+        ensure!(
+            routes.lines().count() <= 1 && !interfaces.contains("node-"),
+            "partitions change the routing rules: run the cluster and the checker in a new namespace (`unshare --net`)"
+        );
+        fs::write("/proc/sys/net/ipv4/ip_forward", "1")?;
+        // The rules of a partition must come before the one that delivers to local addresses.
+        run_ip(None, "rule add priority 1000 table local").await?;
+        run_ip(None, "rule delete priority 0").await?;
+        for address in [STORAGE_ADDRESS, CLIENT_ADDRESS] {
+            run_ip(None, &format!("address add {address}/32 dev lo")).await?;
+        }
+        let mut namespaces = BTreeMap::new();
+        let services = nodes.iter().filter(|node| !matches!(node.role, Role::Etcd | Role::ObjectStore));
+        for (index, node) in (10..).zip(services) {
+            namespaces.insert(node.name.clone(), Namespace::create_linked(index, node.role).await?);
+        }
+        let network = Self { program: program.to_owned(), cluster_directory: cluster_directory.to_owned(), namespaces };
+        network.forward_storage_ports()?;
+        Ok(network)
+    }
+
+    /// Forwards the loopback ports that the configuration file names, and writes a copy of it with the new addresses.
+    fn forward_storage_ports(&self) -> Result<()> {
+        let config = fs::read_to_string(self.cluster_directory.join("branchline.toml"))?;
+        for suffix in config.split("://127.0.0.1:").skip(1) {
+            let port: u16 = suffix.split('"').next().unwrap_or_default().parse()?;
+            let listener = TcpListener::bind((STORAGE_ADDRESS, port))?;
+            listener.set_nonblocking(true)?;
+            tokio::spawn(forward_connections(tokio::net::TcpListener::from_std(listener)?, port));
+        }
+        let mut file =
+            File::options().write(true).create(true).truncate(true).mode(0o600).open(self.get_config_path())?;
+        let config = config.replace("://127.0.0.1:", &format!("://{STORAGE_ADDRESS}:"));
+        Ok(std::io::Write::write_all(&mut file, config.as_bytes())?)
+    }
+
+    fn get_config_path(&self) -> PathBuf {
+        self.cluster_directory.join("run/namespaces.toml")
+    }
+
+    pub fn get_command_line(&self) -> CommandLine {
+        let controllers = self.namespaces.values().filter(|namespace| namespace.role == Role::Controller);
+        let urls: Vec<String> =
+            controllers.map(|namespace| format!("http://{}:{CONTROL_PORT}", namespace.address)).collect();
+        let token_path = self.cluster_directory.join("api-token");
+        let cluster_arguments = vec!["--api".into(), urls.join(",").into(), "--token-file".into(), token_path.into()];
+        CommandLine { program: self.program.clone(), cluster_arguments }
+    }
+
+    pub fn has_node(&self, name: &str) -> bool {
+        self.namespaces.contains_key(name)
+    }
+
+    pub fn get_address(&self, name: &str) -> Ipv4Addr {
+        self.namespaces.get(name).map_or(STORAGE_ADDRESS, |namespace| namespace.address)
+    }
+
+    pub fn get_pid(&self, name: &str) -> Option<i32> {
+        self.namespaces[name].node_process.lock().as_ref()?.id().map(|pid| pid as i32)
+    }
+
+    pub fn start_node(&self, node: &Node) -> Result<()> {
+        let namespace = &self.namespaces[&node.name];
+        let log = File::options().append(true).open(&node.log_file)?;
+        let mut command = std::process::Command::new("nsenter");
+        command.args(["--net", "--target", &namespace.get_holder_pid()]).arg(&self.program);
+        command.args([
+            "serve",
+            &node.role.to_string(),
+            "--name",
+            &node.name,
+            &format!("--control-port={CONTROL_PORT}"),
+        ]);
+        command.arg(format!("--listen-address={}", namespace.address)).arg("--config").arg(self.get_config_path());
+        command.arg("--data-directory").arg(&node.data_directory).process_group(0);
+        command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
+        *namespace.node_process.lock() = Some(Command::from(command).spawn().context("running nsenter")?);
+        Ok(())
+    }
+
+    pub async fn wait_for_nodes(&self) -> Result<()> {
+        for (name, namespace) in &self.namespaces {
+            let poll_port = async {
+                while TcpStream::connect((namespace.address, CONTROL_PORT)).await.is_err() {
+                    tokio::time::sleep(POLL_INTERVAL).await;
+                }
+            };
+            tokio::time::timeout(START_TIMEOUT, poll_port).await.with_context(|| format!("starting {name}"))?;
+        }
+        Ok(())
+    }
+
+    /// Drops all packets from the first address of each pair to its second.
+    pub async fn block_links(&self, links: &[(Ipv4Addr, Ipv4Addr)]) -> Result<()> {
+        change_rules("add", links).await
+    }
+
+    pub async fn unblock_links(&self, links: &[(Ipv4Addr, Ipv4Addr)]) -> Result<()> {
+        change_rules("delete", links).await
+    }
+}
+
+impl Drop for Network {
+    fn drop(&mut self) {
+        for pid in self.namespaces.keys().filter_map(|name| self.get_pid(name)) {
+            signal_processes(&list_process_tree(pid), Signal::KILL);
+        }
+    }
+}
+
+impl Namespace {
+    async fn create_linked(index: u8, role: Role) -> Result<Self> {
+        let mut command = Command::new("unshare");
+        command.args(["--net", "sh", "-c", "echo; exec cat"]).stdin(Stdio::piped()).stdout(Stdio::piped());
+        let mut holder = command.spawn().context("running unshare")?;
+        holder.stdout.take().expect("piped above").read_u8().await.context("creating a network namespace")?;
+        let address = Ipv4Addr::new(192, 0, 2, index);
+        let namespace = Self { address, role, holder, node_process: Mutex::new(None) };
+        let pid = namespace.get_holder_pid();
+        run_ip(None, &format!("link add name node-{index} up type veth peer name uplink netns {pid}")).await?;
+        run_ip(Some(&pid), "link set lo up").await?;
+        run_ip(Some(&pid), "link set uplink up").await?;
+        run_ip(Some(&pid), &format!("address add {address}/32 dev uplink")).await?;
+        run_ip(Some(&pid), &format!("route add default via {CLIENT_ADDRESS} dev uplink onlink")).await?;
+        run_ip(None, &format!("route add {address}/32 dev node-{index} src {CLIENT_ADDRESS}")).await?;
+        Ok(namespace)
+    }
+
+    fn get_holder_pid(&self) -> String {
+        self.holder.id().expect("the holder is never awaited").to_string()
+    }
+}
+
+async fn change_rules(action: &str, links: &[(Ipv4Addr, Ipv4Addr)]) -> Result<()> {
+    let commands: Vec<String> =
+        links.iter().map(|(from, to)| format!("rule {action} priority 10 from {from} to {to} blackhole")).collect();
+    futures::future::try_join_all(commands.iter().map(|command| run_ip(None, command))).await.map(drop)
+}
+
+/// Runs `ip` in the namespace of the process `target_pid`, or else in the checker's.
+async fn run_ip(target_pid: Option<&str>, command: &str) -> Result<()> {
+    let arguments: Vec<&str> = command.split(' ').collect();
+    match target_pid {
+        Some(pid) => run_program("nsenter", &[&["--net", "--target", pid, "ip"], &arguments[..]].concat()).await,
+        None => run_program("ip", &arguments).await,
+    }
+}
+
+async fn forward_connections(listener: tokio::net::TcpListener, port: u16) {
+    while let Ok((mut incoming, _)) = listener.accept().await {
+        tokio::spawn(async move {
+            let mut outgoing = TcpStream::connect((Ipv4Addr::LOCALHOST, port)).await?;
+            incoming.set_nodelay(true)?;
+            outgoing.set_nodelay(true)?;
+            copy_bidirectional(&mut incoming, &mut outgoing).await
+        });
+    }
+}

@@ -1,0 +1,106 @@
+//! The checker's command line.
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::time::Duration;
+
+use anyhow::Result;
+use branchline_history_checker::{
+    CommandLine, FaultKind, Faults, Nodes, RunOptions, check_history, read_history, record_history,
+};
+use clap::Parser;
+use jiff::SignedDuration;
+
+/// Records what clients of a Branchline cluster see while nodes fail, and checks the record against the guarantees
+#[derive(Parser)]
+struct Arguments {
+    /// File that holds the record
+    #[arg(long, value_name = "FILE")]
+    history: PathBuf,
+    /// Largest difference between this machine's clock and the cluster's
+    #[arg(long, default_value = "0s", value_parser = parse_duration)]
+    clock_skew: Duration,
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    /// Inject faults into a running local cluster, which includes erasing its nodes' disks
+    Local {
+        #[command(flatten)]
+        run: RunArguments,
+        #[arg(long, value_name = "DIRECTORY")]
+        cluster_dir: PathBuf,
+        /// Move the nodes into network namespaces, for partitions. Needs root, and a namespace of its own
+        #[arg(long)]
+        namespaces: bool,
+        /// Faults to inject [default: all that are possible]
+        #[arg(long, value_delimiter = ',')]
+        faults: Vec<FaultKind>,
+    },
+    /// Use any cluster, while something else injects faults
+    External {
+        #[command(flatten)]
+        run: RunArguments,
+        /// URLs of the controllers, separated by commas
+        #[arg(long, value_name = "URL")]
+        api: String,
+        #[arg(long, value_name = "FILE")]
+        token_file: PathBuf,
+    },
+    /// Check an existing record
+    Check,
+}
+
+#[derive(clap::Args)]
+struct RunArguments {
+    /// The branchline executable
+    #[arg(long, default_value = "branchline")]
+    program: PathBuf,
+    #[arg(long, default_value_t = 1)]
+    seed: u64,
+    #[arg(long, default_value = "5m", value_parser = parse_duration)]
+    duration: Duration,
+    /// An operation that must succeed counts as a hang after this time
+    #[arg(long, default_value = "2m", value_parser = parse_duration)]
+    recovery_timeout: Duration,
+}
+
+fn parse_duration(text: &str) -> Result<Duration> {
+    Ok(text.parse::<SignedDuration>()?.try_into()?)
+}
+
+#[tokio::main(worker_threads = 2)]
+async fn main() -> Result<ExitCode> {
+    let Arguments { history, clock_skew, command } = Arguments::parse();
+    let build_options = |run: RunArguments, command_line| RunOptions {
+        command_line,
+        history_path: history.clone(),
+        seed: run.seed,
+        duration: run.duration,
+        recovery_timeout: run.recovery_timeout,
+    };
+    match command {
+        Command::Local { run, cluster_dir, namespaces, faults: mut kinds } => {
+            let mut nodes = Nodes::open_cluster(&run.program, &cluster_dir).await?;
+            if namespaces {
+                nodes = nodes.isolate_nodes(&cluster_dir).await?;
+            }
+            if kinds.is_empty() {
+                kinds = FaultKind::list_all();
+                kinds.retain(|kind| namespaces || !kind.is_partition());
+            }
+            record_history(build_options(run, nodes.get_command_line()), Faults::Injected { nodes, kinds }).await?;
+        }
+        Command::External { run, api, token_file } => {
+            let cluster_arguments = vec!["--api".into(), api.into(), "--token-file".into(), token_file.into()];
+            let command_line = CommandLine { program: run.program.clone(), cluster_arguments };
+            record_history(build_options(run, command_line), Faults::External).await?;
+        }
+        Command::Check => {}
+    }
+    let report = check_history(&read_history(&history)?, clock_skew);
+    println!("{report}");
+    Ok(if report.violations.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
