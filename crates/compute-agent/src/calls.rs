@@ -13,7 +13,7 @@ use crate::agent::Agent;
 use crate::compute::{Assignment, STOP_POLL_INTERVAL, StandbyRequest};
 use crate::{initialize, settings};
 
-const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
+const PROBE_TIMEOUT: Duration = Duration::from_secs(4);
 
 pub fn build_routes(agent: &Arc<Agent>) -> Router {
     RpcRouter::new(agent.clone())

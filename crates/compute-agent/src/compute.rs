@@ -89,6 +89,10 @@ impl Compute {
             .send_if_modified(|current| !current.is_final() && std::mem::replace(current, assignment) != assignment);
     }
 
+    pub fn is_standby(&self) -> bool {
+        *self.assignment.borrow() == Assignment::Standby
+    }
+
     async fn wait_for_assignment(&self, is_expected: impl Fn(Assignment) -> bool) -> Assignment {
         *self.assignment.subscribe().wait_for(|current| is_expected(*current)).await.expect("self is the sender")
     }

@@ -20,6 +20,7 @@ use crate::{hot_set, run_blocking, settings};
 
 const STATISTICS_PATH: &str = "pg_stat/pgstat.stat";
 const XLOG_NOOP: u8 = 0x20;
+const FREE_SPACE_TIMEOUT: Duration = Duration::from_secs(2);
 const FAST_SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(20);
 /// A barrier waits at most this long for the local clock to pass its time.
 const MAX_BARRIER_DELAY: Duration = branchline_log::MAX_CLOCK_SKEW.saturating_mul(2);
@@ -107,6 +108,8 @@ impl Primary {
     /// Ends the sessions, writes a shutdown checkpoint, and saves what stock PostgreSQL keeps across a clean restart.
     pub async fn shut_down_cleanly(&self, agent: &Agent, branch: BranchId) -> Result<()> {
         let (postmaster, directory) = (&self.server.postmaster, &self.server.directory);
+        // Stale free space maps only waste space, so a failure does not prevent the shutdown.
+        timeout(FREE_SPACE_TIMEOUT, self.server.admin.execute_statements(LOG_FREE_SPACE_SQL)).await.ok();
         postmaster.send_signal(Signal::INT);
         tokio::select! {
             status = timeout(FAST_SHUTDOWN_TIMEOUT, postmaster.wait_for_exit()) => match status {

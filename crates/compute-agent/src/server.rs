@@ -17,7 +17,7 @@ use crate::admin::AdminSessions;
 use crate::agent::Agent;
 use crate::compute::Compute;
 use crate::directory::ServerDirectory;
-use crate::hot_set::Warmer;
+use crate::hot_set::{Warmer, WarmingLimits};
 use crate::postmaster::{DATA_DIRECTORY_ALIAS, Postmaster};
 use crate::routes::RouteTable;
 use crate::settings::Settings;
@@ -96,7 +96,8 @@ impl PreparedServer {
         let shared = Arc::new(SharedServer::create(&directory.get_shared_path(), config)?);
         let own_host = get_host(&agent.context.data_address);
         let has_remote_shards = routes.shards.iter().any(|shard| get_host(&shard.address) != own_host);
-        let warmer = Warmer::start(agent, branch, read_lsn, &state, shared.clone(), has_remote_shards);
+        let limits = WarmingLimits::choose(&compute.spec, compute.is_standby());
+        let warmer = Warmer::start(agent, branch, read_lsn, &state, shared.clone(), limits, has_remote_shards);
         let route_follower = RouteFollower::start(agent.routes.clone(), &database, routes, shared.clone());
         let (new_directory, user_settings) = (directory.clone(), database.settings.clone());
         let state = run_blocking(move || {

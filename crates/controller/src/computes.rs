@@ -40,10 +40,11 @@ pub fn build_assignment(
     postgres_directory: Option<PathBuf>,
     priority: Priority,
 ) -> Result<ComputeRecord> {
+    let is_test_branch = matches!(priority, Priority::TestBranch);
     let node = placement::choose_compute_agent(controller, priority, None)?;
     Ok(ComputeRecord {
         branch,
-        primary: ComputeSpec { id: ComputeId(rand::random()), node, postgres_directory },
+        primary: ComputeSpec { id: ComputeId(rand::random()), node, postgres_directory, is_test_branch },
         replacement: None,
     })
 }

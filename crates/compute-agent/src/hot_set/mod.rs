@@ -10,7 +10,7 @@ use std::time::Duration;
 use branchline_compute_shared::LIST_BUFFERS_SQL;
 use branchline_types::{BranchId, Key, Result};
 use tokio::time::sleep;
-pub use warmer::Warmer;
+pub use warmer::{Warmer, WarmingLimits};
 
 use crate::agent::Agent;
 use crate::primary::Primary;

@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Instant;
 
 use branchline_compute_shared::SharedServer;
+use branchline_metadata::records::ComputeSpec;
 use branchline_node::NodeContext;
 use branchline_page_protocol::StartState;
 use branchline_postgres_format::DatabaseDirectory;
@@ -18,13 +19,32 @@ use super::catalog::load_hot_set;
 use crate::agent::Agent;
 use crate::run_blocking;
 
-/// Each thread keeps requests in flight to all shards.
-const LOADER_THREAD_COUNT: usize = 4;
+/// 256 MB. A test branch rarely needs its parent's working set, and hundreds of them share a host and the page servers.
+const MAX_TEST_BRANCH_PAGE_COUNT: usize = 1 << 15;
 const CHUNK_PAGE_COUNT: usize = 2048;
 /// The OIDs of the shared catalogs' directory and of the database `postgres`.
 const FIRST_DATABASES: [u32; 2] = [0, 5];
 const FIRST_USER_OID: u32 = 16384;
 const MAX_PAGES_PER_CATALOG: u32 = 128;
+
+/// How much of the host and the page servers a warming may use. A thread loads about 400 MB/s, from all shards.
+#[derive(Clone, Copy)]
+pub struct WarmingLimits {
+    thread_count: usize,
+    max_page_count: usize,
+}
+
+impl WarmingLimits {
+    pub fn choose(spec: &ComputeSpec, is_standby: bool) -> Self {
+        let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+        match (spec.is_test_branch, is_standby) {
+            (true, _) => Self { thread_count: 1, max_page_count: MAX_TEST_BRANCH_PAGE_COUNT },
+            // The old server still serves the clients, so nobody waits.
+            (false, true) => Self { thread_count: 2, max_page_count: usize::MAX },
+            (false, false) => Self { thread_count: (core_count / 4).clamp(4, 8), max_page_count: usize::MAX },
+        }
+    }
+}
 
 /// Its threads end when the shared server is closed.
 pub struct Warmer {
@@ -39,6 +59,7 @@ impl Warmer {
         lsn: Lsn,
         state: &StartState,
         server: Arc<SharedServer>,
+        limits: WarmingLimits,
         is_compressed: bool,
     ) -> Self {
         let progress = watch::Sender::new(WarmingProgress::default());
@@ -50,7 +71,7 @@ impl Warmer {
         let task = async move {
             let start_time = Instant::now();
             // A cold cache is slow but correct.
-            match warm_cache(&context, branch, lsn, server, is_compressed, &task_progress).await {
+            match warm_cache(&context, branch, lsn, server, limits, is_compressed, &task_progress).await {
                 Ok(page_count) => {
                     tracing::info!(page_count, time = ?start_time.elapsed(), "warmed the page cache");
                     warmed_pages.inc_by(page_count as u64);
@@ -93,14 +114,15 @@ async fn warm_cache(
     branch: BranchId,
     lsn: Lsn,
     server: Arc<SharedServer>,
+    limits: WarmingLimits,
     is_compressed: bool,
     progress: &watch::Sender<WarmingProgress>,
 ) -> Result<usize> {
     let mut keys = load_hot_set(context, branch, lsn).await?;
-    keys.truncate(server.get_statistics().capacity_pages as usize);
+    keys.truncate(limits.max_page_count.min(server.get_statistics().capacity_pages as usize));
     progress.send_modify(|progress| progress.total_page_count = keys.len());
     let (keys, next_chunk_index) = (Arc::new(keys), Arc::new(AtomicUsize::new(0)));
-    let loaders = (0..LOADER_THREAD_COUNT).map(|_| {
+    let loaders = (0..limits.thread_count).map(|_| {
         let (server, keys, next_chunk_index, progress) =
             (server.clone(), keys.clone(), next_chunk_index.clone(), progress.clone());
         run_blocking(move || {

@@ -23,7 +23,7 @@ use tokio::time::Instant;
 
 use self::switchover::Switchover;
 use crate::api::{SwapCompute, SwapSummary};
-use crate::controller::Controller;
+use crate::controller::{Controller, retry_until_timeout};
 use crate::placement::{self, Priority};
 use crate::request::RequestId;
 use crate::{computes, names, nodes};
@@ -32,7 +32,7 @@ const DEFAULT_TIMEOUT: Duration = Duration::from_secs(300);
 /// A swap renews its replacement between attempts, which each take less than this.
 const REPLACEMENT_LIFETIME: Duration = Duration::from_secs(30);
 /// Longer than the agent's own probe.
-const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
+const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
 const PREPARATION_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// Returns once the new server accepts writes. There is no summary if the old server was not running.
@@ -107,7 +107,7 @@ async fn choose_spec(
     if let Some(directory) = postgres_directory.clone() {
         controller.call_node(&node, &CheckInstallation { directory }, PREPARATION_TIMEOUT).await?;
     }
-    Ok(ComputeSpec { id: ComputeId(rand::random()), node, postgres_directory })
+    Ok(ComputeSpec { id: ComputeId(rand::random()), node, postgres_directory, is_test_branch: false })
 }
 
 async fn check_agent(controller: &Controller, name: &str) -> Result<NodeName> {
@@ -119,8 +119,15 @@ async fn check_agent(controller: &Controller, name: &str) -> Result<NodeName> {
     Ok(node.value.name)
 }
 
+/// A wrong "no" ends every connection, so a failed call is repeated while the controllers' probes still reach the node.
 async fn is_responsive(controller: &Controller, primary: &ComputeSpec) -> bool {
-    controller.call_node(&primary.node, &ProbePrimary { compute: primary.id }, PROBE_TIMEOUT).await == Ok(true)
+    let probe_primary = || async {
+        if !controller.nodes.get_record(&primary.node).is_some_and(|node| node.is_reachable) {
+            return Ok(false);
+        }
+        controller.call_node(&primary.node, &ProbePrimary { compute: primary.id }, PROBE_TIMEOUT).await
+    };
+    retry_until_timeout(PROBE_TIMEOUT, probe_primary).await == Ok(true)
 }
 
 async fn prepare_primary(controller: &Controller, current: &ComputeRecord, options: &SwapCompute) -> Result<()> {
@@ -132,7 +139,7 @@ async fn prepare_primary(controller: &Controller, current: &ComputeRecord, optio
         controller.call_node(node, &CheckLocalData { compute }, PROBE_TIMEOUT).await?;
     }
     // This state only affects speed, and a server that cannot publish it is a reason to swap.
-    if let Err(error) = controller.call_node(node, &PublishServerState { compute }, PROBE_TIMEOUT * 3).await {
+    if let Err(error) = controller.call_node(node, &PublishServerState { compute }, PROBE_TIMEOUT * 2).await {
         tracing::warn!(branch = %current.branch, %error, "the replacement starts from older statistics");
     }
     Ok(())

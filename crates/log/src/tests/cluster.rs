@@ -245,7 +245,8 @@ impl Cluster {
 
     pub async fn assign_compute(&self, branch: BranchId) -> ComputeId {
         let id = ComputeId(rand::random());
-        let primary = ComputeSpec { id, node: self.context.name.clone(), postgres_directory: None };
+        let primary =
+            ComputeSpec { id, node: self.context.name.clone(), postgres_directory: None, is_test_branch: false };
         self.context.metadata.put_record(&ComputeRecord { branch, primary, replacement: None }).await.unwrap();
         id
     }

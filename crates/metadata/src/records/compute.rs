@@ -13,6 +13,8 @@ pub struct ComputeSpec {
     pub node: NodeName,
     /// A stock PostgreSQL installation on `node`, or `None` for the agent's default.
     pub postgres_directory: Option<PathBuf>,
+    /// Such a server warms only part of its cache, and slowly.
+    pub is_test_branch: bool,
 }
 
 /// A hot standby that a swap is preparing. Making `spec` the record's primary commits the swap.

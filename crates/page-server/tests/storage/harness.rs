@@ -252,8 +252,12 @@ impl Storage {
     }
 
     pub fn open_writer(&self, branch: BranchId) -> Writer {
-        let primary =
-            ComputeSpec { id: ComputeId(self.allocate_number()), node: "client".into(), postgres_directory: None };
+        let primary = ComputeSpec {
+            id: ComputeId(self.allocate_number()),
+            node: "client".into(),
+            postgres_directory: None,
+            is_test_branch: false,
+        };
         self.put_record(&ComputeRecord { branch, primary: primary.clone(), replacement: None });
         let observer = Arc::new(CommitObserver::default());
         let writer = self.runtime.block_on(LogWriter::open(&self.log, branch, primary.id, observer.clone())).unwrap();
