@@ -10,6 +10,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use branchline_types::{Error, Key, Lsn, Result};
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
+use tokio::task::JoinSet;
 
 use crate::maintenance::{MAX_TIER, NewObjects};
 use crate::retention::Retention;
@@ -20,6 +21,8 @@ use crate::{Branch, ValueKind, WriteBatch};
 /// Each input of a merge has a few megabytes of read-ahead.
 const MAX_MERGE_INPUTS: usize = 32;
 const MAX_CONCURRENT_MERGES: usize = 4;
+/// A writer keeps accepting images while this many of its full buffers are compressed and uploaded.
+const MAX_PENDING_RUNS: usize = 3;
 
 struct LoadState {
     objects: Arc<NewObjects>,
@@ -35,11 +38,12 @@ pub struct BulkLoad {
     state: Arc<LoadState>,
 }
 
-/// One of a load's parallel inputs. It buffers up to half of `Tuning::memory_layer_bytes`.
+/// One of a load's parallel inputs. It buffers up to twice `Tuning::memory_layer_bytes`.
 pub struct BulkWriter {
     state: Arc<LoadState>,
     buffer: WriteBatch,
-    /// Set while the buffer's contents are being stored, so that it stays set if that fails or is cancelled.
+    pending_runs: JoinSet<Result<()>>,
+    /// Set once the storing of a buffer has failed.
     has_lost_images: bool,
 }
 
@@ -93,7 +97,12 @@ impl LoadState {
 impl BulkLoad {
     pub fn create_writer(&self) -> BulkWriter {
         self.state.unfinished_writer_count.fetch_add(1, Ordering::SeqCst);
-        BulkWriter { state: self.state.clone(), buffer: WriteBatch::default(), has_lost_images: false }
+        BulkWriter {
+            state: self.state.clone(),
+            buffer: WriteBatch::default(),
+            pending_runs: JoinSet::new(),
+            has_lost_images: false,
+        }
     }
 
     /// Takes effect before the images.
@@ -142,17 +151,26 @@ impl BulkWriter {
     pub async fn put_image(&mut self, key: Key, bytes: &[u8]) -> Result<()> {
         self.buffer.put_value(key, self.state.plan.end_lsn, ValueKind::Image, bytes);
         if self.state.is_full(&self.buffer) {
-            let had_lost_images = std::mem::replace(&mut self.has_lost_images, true);
-            self.state.write_run(std::mem::take(&mut self.buffer)).await?;
-            self.has_lost_images = had_lost_images;
+            self.wait_for_runs(MAX_PENDING_RUNS - 1).await?;
+            let (state, buffer) = (self.state.clone(), std::mem::take(&mut self.buffer));
+            self.pending_runs.spawn(async move { state.write_run(buffer).await });
+        }
+        Ok(())
+    }
+
+    async fn wait_for_runs(&mut self, max_pending_count: usize) -> Result<()> {
+        while self.pending_runs.len() > max_pending_count
+            && let Some(result) = self.pending_runs.join_next().await
+        {
+            result.map_err(Error::internal).flatten().inspect_err(|_| self.has_lost_images = true)?;
         }
         Ok(())
     }
 
     /// Writers with little data share one run.
-    pub async fn finish_writing(self) -> Result<()> {
+    pub async fn finish_writing(mut self) -> Result<()> {
         if self.has_lost_images {
-            return Err(Error::refused("an earlier put_image of this writer failed or was cancelled"));
+            return Err(Error::refused("an earlier put_image of this writer failed"));
         }
         let full_buffer = {
             let mut remainder = self.state.remainder.lock();
@@ -164,6 +182,7 @@ impl BulkWriter {
         if let Some(buffer) = full_buffer {
             self.state.write_run(buffer).await?;
         }
+        self.wait_for_runs(0).await?;
         self.state.unfinished_writer_count.fetch_sub(1, Ordering::SeqCst);
         Ok(())
     }
