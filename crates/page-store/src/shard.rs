@@ -59,7 +59,15 @@ impl ShardContext {
     }
 
     pub async fn read_manifest(&self, branch: BranchId, pointer: &ManifestPointer) -> Result<Manifest> {
-        self.node.storage.read_record(branch, pointer.parse_object_name()?).await
+        let [name, copy_name] = pointer.parse_object_name()?.list_manifest_objects();
+        match self.node.storage.read_record(branch, name).await {
+            Err(error) if error.kind == ErrorKind::Corruption => {
+                let manifest = self.node.storage.read_record(branch, copy_name).await.add_context(|| &error)?;
+                tracing::warn!(%branch, shard = %self.id, %error, "using the copy of a manifest");
+                Ok(manifest)
+            }
+            result => result,
+        }
     }
 }
 
@@ -133,7 +141,8 @@ impl Shard {
 
     async fn load_manifest(&self, branch: BranchId) -> Result<Option<(ManifestPointer, Manifest)>> {
         let Some(pointer) = self.context.registry.load_manifest(branch).await? else { return Ok(None) };
-        let manifest = self.context.read_manifest(branch, &pointer).await?;
+        let result = self.context.read_manifest(branch, &pointer).await;
+        let manifest = self.context.confirm_corruption(branch, result).await?;
         Ok(Some((pointer, manifest)))
     }
 

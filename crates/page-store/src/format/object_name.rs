@@ -9,6 +9,8 @@ pub(crate) enum ObjectKind {
     Layer,
     Directory,
     Manifest,
+    /// Has the identifier and the bytes of a manifest. Unlike a run, a manifest cannot be rebuilt from the log.
+    ManifestCopy,
 }
 
 impl ObjectKind {
@@ -17,6 +19,7 @@ impl ObjectKind {
             Self::Layer => "layer",
             Self::Directory => "run",
             Self::Manifest => "manifest",
+            Self::ManifestCopy => "manifest-copy",
         }
     }
 }
@@ -41,9 +44,14 @@ impl ObjectName {
         format!("{}/{shard}-{generation}-{id:032x}.{}", get_layer_prefix(branch), kind.get_extension()).into()
     }
 
+    /// Returns a manifest's name and that of its copy.
+    pub fn list_manifest_objects(self) -> [Self; 2] {
+        [self, Self { kind: ObjectKind::ManifestCopy, ..self }]
+    }
+
     pub fn parse_path(path: &str) -> Option<Self> {
         let (stem, extension) = path.rsplit_once('/')?.1.split_once('.')?;
-        let kinds = [ObjectKind::Layer, ObjectKind::Directory, ObjectKind::Manifest];
+        let kinds = [ObjectKind::Layer, ObjectKind::Directory, ObjectKind::Manifest, ObjectKind::ManifestCopy];
         let mut fields = stem.splitn(3, '-');
         Some(Self {
             shard: ShardId(fields.next()?.parse().ok()?),

@@ -44,7 +44,9 @@ async fn collect_used_names(branch: &BranchState) -> Result<HashSet<ObjectName>>
         let ledger = branch.ledger.lock();
         let mut names = ledger.new_objects.clone();
         names.extend(ledger.obsolete_objects.iter().flat_map(|entry| &entry.objects).map(|object| object.name));
-        names.extend(ledger.pointer.as_ref().map(|pointer| pointer.parse_object_name()).transpose()?);
+        if let Some(pointer) = &ledger.pointer {
+            names.extend(pointer.parse_object_name()?.list_manifest_objects());
+        }
         (names, branch.view.load().runs.clone())
     };
     names.extend(list_run_objects(branch, &runs).await?);
@@ -74,7 +76,8 @@ async fn select_retired_orphans(branch: &BranchState, mut names: Vec<ObjectName>
         };
         // The manifest's owner may have replaced and deleted it meanwhile.
         let used_names = list_manifest_objects.await.map_err(Error::unavailable)?;
-        let used_names: HashSet<_> = used_names.into_iter().chain([pointer.parse_object_name()?]).collect();
+        let used_names: HashSet<_> =
+            used_names.into_iter().chain(pointer.parse_object_name()?.list_manifest_objects()).collect();
         names.retain(|name| !used_names.contains(name));
     }
     Ok(names)

@@ -4,11 +4,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use branchline_types::Result;
+use futures::future::try_join_all;
 
 use super::ledger::ObsoleteObjects;
 use super::retry_operation;
 use crate::ManifestPointer;
-use crate::format::object_name::ObjectKind;
+use crate::format::object_name::{ObjectKind, ObjectName};
 use crate::state::BranchState;
 use crate::storage::{Storage, StoredObject};
 
@@ -22,10 +23,12 @@ pub(super) async fn run_publications(branch: Arc<BranchState>) -> Result<()> {
         let (manifest, manifest_number) = (view.build_manifest(), view.manifest_number);
         drop(view);
         let name = branch.shard.generate_object_name(ObjectKind::Manifest);
+        let names = name.list_manifest_objects();
         let bytes = Storage::encode_record(name, &manifest)?;
         // If the branch stops, the outcome of the publication is unknown, so the object must stay.
-        branch.ledger.lock().new_objects.insert(name);
-        let upload = || branch.get_storage().write_object(branch.id, name, bytes.clone());
+        branch.ledger.lock().new_objects.extend(names);
+        let upload =
+            || try_join_all(names.map(|name| branch.get_storage().write_object(branch.id, name, bytes.clone())));
         retry_operation(&branch, "manifest upload", upload).await?;
 
         let previous = branch.ledger.lock().pointer.clone();
@@ -34,9 +37,10 @@ pub(super) async fn run_publications(branch: Arc<BranchState>) -> Result<()> {
         retry_operation(&branch, "manifest publication", publish).await?;
 
         let previous_name = previous.as_ref().map(ManifestPointer::parse_object_name).transpose()?;
-        let objects = Vec::from_iter(previous_name.map(|name| StoredObject { name, cacheable_bytes: 0 }));
+        let previous_names = previous_name.into_iter().flat_map(ObjectName::list_manifest_objects);
+        let objects = previous_names.map(|name| StoredObject { name, cacheable_bytes: 0 }).collect();
         branch.update_view(|_, ledger| {
-            ledger.new_objects.remove(&name);
+            ledger.new_objects.retain(|name| !names.contains(name));
             (ledger.pointer, ledger.published_manifest_number) = (Some(next), manifest_number);
             ledger.obsolete_objects.push_back(ObsoleteObjects { manifest_number, runs: Vec::new(), objects });
         });

@@ -106,7 +106,10 @@ impl DiskCache {
         for &(chunk_index, slot_index, _) in &locations {
             let part = intersect_chunk(range, chunk_index);
             let offset = get_slot_offset(slot_index) + part.start as u64;
-            self.file.read_exact_at(remainder.split_off_mut(..part.len())?, offset).ok()?;
+            if self.file.read_exact_at(remainder.split_off_mut(..part.len())?, offset).is_err() {
+                self.evict_range(object_id, range);
+                return None;
+            }
         }
         let table = self.table.lock();
         locations.iter().all(|&(_, slot_index, count)| table.slots[slot_index].write_count == count).then_some(bytes)

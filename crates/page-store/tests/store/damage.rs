@@ -1,7 +1,9 @@
 //! Damaged objects and deltas.
 
+use std::path::PathBuf;
+
 use branchline_page_store::ValueKind::{Delta, Image};
-use branchline_page_store::{CleanupEffort, Config, WriteBatch};
+use branchline_page_store::{CachedRead, CleanupEffort, Config, WriteBatch};
 use branchline_types::{BranchId, ErrorKind, Lsn, PAGE_SIZE};
 use object_store::ObjectStoreExt;
 use object_store::path::Path;
@@ -16,6 +18,8 @@ enum Damage {
     /// The object holds the intact contents of another.
     Misdirection,
 }
+
+const DAMAGES: [Damage; 4] = [Damage::FlippedBit, Damage::Truncation, Damage::Deletion, Damage::Misdirection];
 
 async fn damage_object(cluster: &Cluster, path: &Path, other_path: &Path, damage: Damage) {
     let source = if matches!(damage, Damage::Misdirection) { other_path } else { path };
@@ -32,9 +36,8 @@ async fn damage_object(cluster: &Cluster, path: &Path, other_path: &Path, damage
 
 #[tokio::test]
 async fn a_damaged_run_is_never_served_and_is_rebuilt_from_the_last_good_state() {
-    let damages = [Damage::FlippedBit, Damage::Truncation, Damage::Deletion, Damage::Misdirection];
     for (extension, damage) in
-        ["layer", "run"].into_iter().flat_map(|extension| damages.map(|damage| (extension, damage)))
+        ["layer", "run"].into_iter().flat_map(|extension| DAMAGES.map(|damage| (extension, damage)))
     {
         let (cluster, config) = (Cluster::default(), Config::default());
         let (_node, root) = cluster.start_root(&config).await;
@@ -106,4 +109,41 @@ async fn values_that_were_cached_before_a_rebuild_do_not_affect_it() {
     flush_blocks(&root, 0..1, Delta, 2000).await;
     let (_node, root) = cluster.start_root(&config).await;
     assert_eq!(read_blocks(&root, 0..1, lsn).await, expected);
+}
+
+#[tokio::test]
+async fn a_damaged_manifest_is_replaced_by_its_copy() {
+    for damage in DAMAGES {
+        let (cluster, config) = (Cluster::default(), Config::default());
+        let (_node, root) = cluster.start_root(&config).await;
+        let lsn = flush_blocks(&root, 0..10, Image, 100).await;
+        root.remove_orphans().await.unwrap();
+        let manifest = cluster.list_objects(ROOT, "manifest").await.remove(0).location;
+        damage_object(&cluster, &manifest, &cluster.list_objects(ROOT, "run").await[0].location, damage).await;
+        let (_node, reopened_root) = cluster.start_root(&config).await;
+        assert_eq!(read_blocks(&reopened_root, 0..10, lsn).await, read_blocks(&root, 0..10, lsn).await);
+    }
+}
+
+#[tokio::test]
+async fn a_damaged_disk_cache_costs_only_object_reads() {
+    let cluster = Cluster::default();
+    let (node, root) = cluster.start_root(&Config { memory_cache_mb: 0, ..Config::default() }).await;
+    let lsn = flush_blocks(&root, 0..100, Image, PAGE_SIZE).await;
+    let expected = read_blocks(&root, 0..100, lsn).await;
+    // The cache file has no name, so only its descriptor leads to it.
+    let mut descriptors = std::fs::read_dir("/proc/self/fd").unwrap().map(|entry| entry.unwrap().path());
+    let is_cache_file = |path: &PathBuf| path.read_link().is_ok_and(|target| target.starts_with(node.directory.path()));
+    let cache_file = descriptors.find(is_cache_file).unwrap();
+    let is_cached =
+        |block| root.read_cached_value(&build_key(1, block), lsn, &mut Vec::new()) != Ok(CachedRead::NotCached);
+    for contents in [vec![0xAB; 1 << 20], Vec::new()] {
+        std::fs::write(&cache_file, contents).unwrap();
+        assert!(!is_cached(0));
+        assert_eq!(read_blocks(&root, 0..100, lsn).await, expected);
+        wait_until("the cache is filled again", async || {
+            read_blocks(&root, 0..100, lsn).await == expected && (0..100).all(is_cached)
+        })
+        .await;
+    }
 }

@@ -3,6 +3,7 @@
 mod cleanup;
 mod damage;
 mod faults;
+mod fixture;
 mod link;
 mod model;
 mod reads;

@@ -1,7 +1,6 @@
 //! A materializer, and clusters of nodes on shared in-memory services.
 
 use std::cell::Cell;
-use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -16,6 +15,7 @@ use object_store::memory::InMemory;
 use object_store::{ObjectMeta, ObjectStore};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
+use tempfile::TempDir;
 
 use crate::link::{Link, LinkedObjects, LinkedRegistry};
 
@@ -36,6 +36,7 @@ thread_local! {
 }
 
 /// A delta replaces the first eight bytes with a hash of all inputs, so any lost, repeated or reordered change shows.
+/// The fixtures depend on this function.
 pub struct HashingMaterializer(pub ShardFilter);
 
 impl Materializer for HashingMaterializer {
@@ -45,7 +46,9 @@ impl Materializer for HashingMaterializer {
         }
         APPLIED_DELTA_COUNT.set(APPLIED_DELTA_COUNT.get() + 1);
         value.resize(value.len().max(8), 0);
-        let hash = BuildHasherDefault::<DefaultHasher>::default().hash_one((key, lsn, delta, &value[..8]));
+        let inputs =
+            [&key.relation.to_le_bytes()[..], &key.block.to_le_bytes(), &lsn.0.to_le_bytes(), delta, &value[..8]];
+        let hash = crc_fast::crc64_nvme(&inputs.concat());
         value[..8].copy_from_slice(&hash.to_le_bytes());
         Ok(())
     }
@@ -66,6 +69,7 @@ pub struct Node {
     pub link: Arc<Link>,
     pub store: PageStore,
     pub shard: Shard,
+    pub directory: TempDir,
 }
 
 impl Cluster {
@@ -73,11 +77,12 @@ impl Cluster {
     pub fn start_node(&self, config: &Config, id: ShardId, filter: ShardFilter, seed: u64) -> Node {
         let link = Link::new(seed);
         let objects = Arc::new(LinkedObjects(link.clone(), self.objects.clone()));
-        let store = PageStore::open(config.clone(), &std::env::temp_dir(), objects).unwrap();
+        let directory = TempDir::new().unwrap();
+        let store = PageStore::open(config.clone(), directory.path(), objects).unwrap();
         let (generation, registry) = self.registry.assign_shard(id);
         let registry = Arc::new(LinkedRegistry(link.clone(), registry));
         let shard = store.open_shard(id, generation, registry, Arc::new(HashingMaterializer(filter)));
-        Node { link, store, shard }
+        Node { link, store, shard, directory }
     }
 
     /// Starts a new owner of the only shard, and opens the root branch.

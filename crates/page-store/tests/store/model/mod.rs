@@ -343,7 +343,7 @@ impl Model {
         }
     }
 
-    /// Cleans up fully, then reads every branch with cold caches.
+    /// Cleans up fully, waits until no orphan remains, and reads every branch with cold caches.
     async fn verify_final_state(&mut self) -> Result<()> {
         self.crash_all_servers();
         for (id, limit) in load_cleanup_limits(&self.metadata, DATABASE).await? {
@@ -354,8 +354,14 @@ impl Model {
                 branch.clean_history(limit.horizon, &pins, CleanupEffort::Full).await?;
                 branches.push(branch);
             }
-            for branch in branches {
-                ignore_transient_error(branch.remove_orphans().await)?;
+            // Halves of a split count a shared layer twice, so their sum is an upper bound.
+            while self.cluster.count_layer_bytes(id).await
+                > branches.iter().map(|branch| branch.get_statistics().stored_bytes).sum()
+            {
+                for branch in &branches {
+                    ignore_transient_error(branch.remove_orphans().await)?;
+                }
+                tokio::time::sleep(Duration::from_millis(2)).await;
             }
         }
         self.crash_all_servers();
