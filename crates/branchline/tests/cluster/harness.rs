@@ -16,6 +16,7 @@ use std::time::{Duration, Instant};
 use branchline_local_cluster::{LocalCluster, NodeStatus, Process, ProcessState, Role, list_process_tree};
 use branchline_metadata::Metadata;
 use branchline_objects::{LatencyProfile, ObjectStoreConfig};
+use branchline_rpc::RpcClient;
 use branchline_runtime::CleanupGuard;
 use branchline_types::{BranchId, DatabaseId};
 use futures::TryStreamExt;
@@ -235,6 +236,10 @@ impl TestCluster {
     /// Connects to the cluster's etcd, for inspection.
     pub fn open_metadata(&self) -> Metadata {
         Metadata::connect_to_etcd(self.read_config_section("etcd")).unwrap()
+    }
+
+    pub fn open_rpc_client(&self) -> RpcClient {
+        RpcClient::new(&self.read_config_section("cluster_secret"))
     }
 
     /// Connects to the cluster's S3 server, without the added latency.

@@ -30,3 +30,4 @@ mod restore;
 mod retention;
 mod shards;
 mod swap;
+mod swap_steps;

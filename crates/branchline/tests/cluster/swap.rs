@@ -17,7 +17,7 @@ const ACCOUNT_COUNT: i32 = 60_000;
 const WRITER_COUNT: i32 = 4;
 
 /// Each transaction adds one to an account and records that in `entries`, so the two tables check each other.
-async fn create_accounts(cluster: &TestCluster, cache_size: &str) {
+pub async fn create_accounts(cluster: &TestCluster, cache_size: &str) {
     cluster.create_database("shop", &["--cache-size", cache_size, "--shards", "3"]).await;
     let setup = format!(
         "CREATE TABLE accounts (id int PRIMARY KEY, balance int, padding text);
@@ -28,7 +28,7 @@ async fn create_accounts(cluster: &TestCluster, cache_size: &str) {
     cluster.run_sql("shop", &setup).await;
 }
 
-struct Writers {
+pub struct Writers {
     tasks: JoinSet<Vec<(i32, i64)>>,
     commit_count: Arc<AtomicI64>,
     is_stopping: Arc<AtomicBool>,
@@ -36,7 +36,7 @@ struct Writers {
 
 impl Writers {
     /// Unless `may_reconnect`, any error fails the test.
-    async fn start(cluster: &TestCluster, may_reconnect: bool) -> Self {
+    pub async fn start(cluster: &TestCluster, may_reconnect: bool) -> Self {
         let mut writers = Self { tasks: JoinSet::new(), commit_count: Arc::default(), is_stopping: Arc::default() };
         let uri = cluster.get_endpoint_uri("shop", "writes").await;
         for writer in 0..WRITER_COUNT {
@@ -69,7 +69,7 @@ impl Writers {
         writers
     }
 
-    async fn wait_for_commits(&mut self) {
+    pub async fn wait_for_commits(&mut self) {
         let expected_count = self.commit_count.load(Ordering::Relaxed) + 200;
         wait_until("the writers have committed", async || {
             self.tasks.try_join_next().transpose().unwrap();
@@ -79,7 +79,7 @@ impl Writers {
     }
 
     /// Checks the server's pages, and storage's through a new branch.
-    async fn stop_and_verify(self, cluster: &TestCluster) {
+    pub async fn stop_and_verify(self, cluster: &TestCluster) {
         self.is_stopping.store(true, Ordering::Relaxed);
         let (writers, numbers): (Vec<_>, Vec<_>) = self.tasks.join_all().await.into_iter().flatten().unzip();
         cluster.run_json(&["branch", "create", "shop/copy"]).await;
