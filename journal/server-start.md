@@ -1,0 +1,68 @@
+# Starting a server in 150 ms
+
+## Problem
+
+A connection to a stopped branch should get its first row in 150 ms. The first working version took a median of 293 ms
+(best 187 ms) with a 4 GB cache, and 186 ms (best 156 ms) with 1 GB. The agent logs the phases of every start:
+
+|Phase, 4 GB cache|Median ms|Best ms|
+|---|---|---|
+|Open the epoch|10.7|3.4|
+|Read the start state|7.9|3.5|
+|Create about 1,000 files|42.9|31.2|
+|PostgreSQL, from `fork` until ready|108.4|73.6|
+|First session and the abort record|26.6|18.8|
+
+Unless stated otherwise, the figures here are from a development build on 32 cores with a load average of 65 to 145. We
+had expected the log takeover and the page servers to dominate. Together they are 6%.
+
+The floor is stock PostgreSQL itself. On local files with `fsync=off`, best and median of nine starts:
+
+|Settings|Best ms|Median ms|
+|---|---|---|
+|256 MB of buffers, 400 connections|60|70|
+|16 MB of buffers|50|55|
+|1 GB of buffers|69|77|
+|100 connections|39|50|
+|`postgres --version`, mostly dynamic linking||12 (mean)|
+
+## Changes
+
+1. **No real `fsync`.** `strace` showed two that the shim let through, on `postmaster.pid` and on the socket's lock file.
+   On ext4 each commits the journal, with the 1,000 new files in it. One took 29 ms.
+2. **Create the files while PostgreSQL initializes.** The postmaster needs only the control file and the configuration
+   until it starts its children. The shim's `shmem_startup_hook` reads standard input to its end, and the agent closes
+   that pipe when the files are complete. If the agent dies, the pipe closes too and the pending SIGQUIT takes effect.
+3. **Load the catalogs in one batch.** The first session read them one miss at a time, because the hot set needs two
+   object-store requests and arrives later.
+
+Each change was switched on alone, in three alternating rounds of nine starts. Medians of `psql -c 'SELECT 1'` in ms:
+
+|Variant|Round 1|Round 2|Round 3|The phase that it targets, in the same rounds|
+|---|---|---|---|---|
+|None|465|333|243|PostgreSQL with files 339, 200, 146; session 50, 33, 25|
+|1|404|290|300|PostgreSQL with files 234, 157, 169|
+|2|363|229|273|PostgreSQL with files 225, 106, 124|
+|3|400|237|203|Session 22, 15, 14|
+|All|271|163|171|PostgreSQL with files 129, 91, 89; session 25, 13, 16|
+
+The first attempt at this table accidentally ran one binary for all five variants, and gave medians from 274 to 475 ms.
+That is the noise. So the combination, change 2 and change 3 show in their phases in every round, and change 1 alone is
+not distinguishable.
+
+## Rejected
+
+- **A FIFO as `pg_ident.conf`** would have been a gate without the shim. The postmaster blocks signals at that point, so
+  it would hang for ever if the agent died first.
+- **No gate, creating only the user databases' files late.** A preloaded worker can connect at once, and PostgreSQL
+  treats a missing visibility map as one to create.
+- **Fewer connections by default.** 100 instead of 400 saves 20 ms, but the intended workloads have 200 or more.
+- **A pool of postmasters that wait in the hook** would remove most of the remaining PostgreSQL phase. Shared memory is
+  sized by each database's settings, libraries and release, so a pool needs one process for each combination, and the
+  control file must be reloaded into shared memory. It was not built.
+
+## The abort record
+
+The time floor could be synthesized into the WAL together with the checkpoint. An abort record needs an XID, though, and
+the first XID of a status page needs further records. SQL handles those cases, and the session that it opens is the one
+that the gateway's password check needs next.

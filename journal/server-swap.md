@@ -1,0 +1,67 @@
+# Swapping a server without a dip
+
+## Problem
+
+A swap by fence and restart took 0.17 s on an idle database, but it ends every connection and starts with cold caches.
+The target is a pause of 25 ms at 12,000 TPS, with no error.
+
+## The replacement is a hot standby from the beginning
+
+The starting design had two stages: the agent fills the page cache and follows the log with native redo, and PostgreSQL
+starts as a standby only once the cache is warm. Its purpose is a replacement that cannot fall behind. Replay is one
+process, and a page server's round trip for each miss would make it slower than a primary with many backends.
+
+We built only the second stage, to measure before adding the first. The agent decodes each batch of WAL, loads the pages
+that it references from all shards at once, and then sends it. A batch is whatever arrived during the previous load, so
+the cost of a round trip is spread over more records as the lag grows. The hot set loads concurrently through the same
+path as a backend's miss, which already handles races with writes.
+
+Check: a 4,000,000-row `UPDATE` that ran for 38 s, on a 256 MB cache and a machine with a load average of 100. The
+standby started one second into it. In each of the seven attempts during and after the update it was within 15 ms of the
+log's head, and the swap waited only for the client. The first stage was therefore not built. What is lost: a replacement
+whose page servers stall falls behind, and the swap then times out with nothing changed.
+
+## Feeding the standby
+
+|Option|Verdict|
+|---|---|
+|Stream from the old server|Its WAL before the standby's start may be gone, it loads the server being replaced, and nothing can prefetch|
+|Write files into `pg_wal`|Replay polls, with a log line for each poll, and reports no position|
+|A small walsender in the agent|Chosen. The standby's replies give the replay LSN whenever it runs out of WAL|
+
+Two failures:
+
+- The feed cut batches into 128 kB messages at arbitrary bytes. Every test passed, because their batches were small. The
+  first bulk update failed with `incorrect resource manager data checksum`. Replay assumes that a message ends at a record
+  or a page boundary. The failure then looked like growing lag for 5 s, because each status request restarted the timer
+  that reported it.
+- `max_standby_streaming_delay` was 100 ms, so that gateways' new backends could not delay replay. Between machines, one
+  swap in fifteen failed: pruning of hot rows cancelled the agent's own starting session. The delay counts from the WAL's
+  arrival, so a standby that is catching up has used it up already. It is now 1 s, and the session is retried.
+
+## The commit point
+
+The first plan was driven by etcd watches alone: the controller names the new primary, the old agent closes its epoch,
+and the new one opens the next. That is three sequential etcd writes inside the pause. Now the old writer only stops and
+returns a handover, and one transaction closes its epoch, opens the next and names the new primary. PostgreSQL's
+promotion runs during that transaction, because its first WAL write waits for the epoch anyway.
+
+The price is an interval in which the old server has stopped and the new one is not yet named. If the controller fails
+there, the old server restarts after 5 s and its connections end.
+
+The transaction first took the record's revision from the agent's cache. The controller renews that record twice a
+second, so a stale cache could have failed a promotion after the release. The controller now sends the revision.
+
+## Draining
+
+A fixed budget is wrong somewhere: 20 ms is right on one machine, and too short for any transaction with several round
+trips of 3.5 ms. Successive attempts use 20, 20, 40 and then 70 ms, at least 2 s apart.
+
+## State outside the WAL
+
+- **Statistics.** A standby whose control file says "shut down in recovery" loads a statistics file. The old server
+  writes one on request, and it travels as a versioned file.
+- **Limits.** A standby refuses `max_connections` below the primary's, so a swap could never lower it. The fabricated
+  control file holds zeros instead.
+- **Unlogged tables** would have to be copied inside the pause, at a cost in proportion to their size. The swap refuses.
+  It does so for empty ones too, since they can gain rows between the check and the switch.
