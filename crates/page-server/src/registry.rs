@@ -12,10 +12,8 @@ pub struct EtcdRegistry {
     pub shard: Shard,
 }
 
-/// `records` holds all manifests of one branch. A retired shard's records no longer change.
 fn select_pointer(shard: &Shard, records: &[Versioned<ManifestRecord>]) -> Option<ManifestPointer> {
-    let mut shard_ids = std::iter::once(&shard.id).chain(&shard.split_from);
-    let record = shard_ids.find_map(|&id| records.iter().find(|record| record.shard == id))?;
+    let record = shard.find_manifest(records)?;
     Some(ManifestPointer { object: record.object.clone(), durable_lsn: record.durable_lsn })
 }
 

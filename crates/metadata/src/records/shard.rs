@@ -3,7 +3,7 @@
 use branchline_types::{BranchId, DatabaseId, Generation, HashRange, Lsn, NodeName, ShardFilter, ShardId, StripeSize};
 use serde::{Deserialize, Serialize};
 
-use crate::define_record;
+use crate::{Versioned, define_record};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Shard {
@@ -21,6 +21,13 @@ impl Shard {
     pub fn assign_to(&mut self, node: NodeName) {
         self.node = node;
         self.generation = self.generation.get_next();
+    }
+
+    /// Returns the manifest that this shard continues from, given those of one branch. A retired shard's manifest no
+    /// longer changes.
+    pub fn find_manifest<'a>(&self, manifests: &'a [Versioned<ManifestRecord>]) -> Option<&'a ManifestRecord> {
+        let mut shard_ids = std::iter::once(&self.id).chain(&self.split_from);
+        shard_ids.find_map(|&id| manifests.iter().map(|manifest| &manifest.value).find(|manifest| manifest.shard == id))
     }
 }
 
