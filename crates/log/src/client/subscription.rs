@@ -190,6 +190,10 @@ impl Follower {
             let (started_at, start_lsn) = (Instant::now(), self.lsn);
             match self.fetch_batches().await {
                 Ok(batches) => {
+                    if self.lsn - start_lsn >= BACKLOG_BYTES {
+                        // A long reply on a slow network is not a stall.
+                        self.stall_timeout = self.stall_timeout.max(started_at.elapsed()).min(MAX_STALL_TIMEOUT);
+                    }
                     for batch in batches {
                         sender.send(Ok(convert(batch).await?)).await.map_err(Error::unavailable)?;
                     }

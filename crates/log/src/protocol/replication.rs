@@ -76,12 +76,29 @@ impl Progress {
         self.clock = Some(WallClock::from_reading(acknowledgement.server_time, now));
     }
 
-    pub fn build_message(&mut self, chunk: Option<Chunk>, commit_lsn: Lsn, lease: LeaseRequest) -> Append {
+    fn build_message(&mut self, chunk: Option<Chunk>, commit_lsn: Lsn, lease: LeaseRequest) -> Append {
         self.announced_lsn = commit_lsn;
         if let LeaseRequest::Renew(now) = lease {
             self.next_heartbeat = now + HEARTBEAT_INTERVAL;
         }
         Append { address: self.address, chunk, commit_lsn, lease }
+    }
+
+    /// Sends a trailing replica the last commits too, because a successor's standby may be waiting for them there.
+    pub fn emit_release(
+        &mut self,
+        chunks: &VecDeque<Chunk>,
+        commit_lsn: Lsn,
+        send: &mut impl FnMut(&NodeName, Append),
+    ) {
+        let unsent = self.sent_lsn..commit_lsn.min(self.acknowledged_lsn + MAX_IN_FLIGHT_BYTES);
+        let chunks = chunks.iter().filter(|chunk| chunk.get_end_lsn() > unsent.start && chunk.start_lsn < unsent.end);
+        for (chunk, lease) in
+            chunks.map(|chunk| (Some(chunk.clone()), LeaseRequest::Keep)).chain([(None, LeaseRequest::Release)])
+        {
+            let message = self.build_message(chunk, commit_lsn, lease);
+            send(&self.node, message);
+        }
     }
 
     fn emit_messages(

@@ -13,7 +13,7 @@ use branchline_types::{BranchId, Error, ErrorKind, Lsn, NodeName, Result};
 use bytes::Bytes;
 
 use super::clock_guard::ClockGuard;
-use super::messages::{Append, AppendReply, Chunk, LeaseRequest};
+use super::messages::{Append, AppendReply, Chunk};
 use super::replication::{Outbox, Replication};
 pub use super::replication::{Progress, ReplicaState};
 use crate::clock::{BootTime, WallClock};
@@ -257,8 +257,7 @@ impl WriterState {
         assert!(self.failure.is_some(), "branch {} released its lease before stopping", self.branch);
         let commit_lsn = self.promises.commit.get_lsn();
         for replica in self.current.iter_mut().flat_map(|current| &mut current.replicas) {
-            let message = replica.build_message(None, commit_lsn, LeaseRequest::Release);
-            send(&replica.node, message);
+            replica.emit_release(&self.chunks, commit_lsn, &mut send);
         }
     }
 }

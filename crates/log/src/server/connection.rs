@@ -140,9 +140,11 @@ fn serve_appends(mut connection: Connection, store: &Store) -> Result<()> {
                     reply.iter().for_each(|reply| connection.writer.queue_message(reply));
                 }
             }
-            let flushed = connection.writer.flush_frames();
+            if connection.writer.flush_frames().is_err() {
+                // A writer that has closed its socket may have left its last commits and its release in the input.
+                connection.get_socket().shutdown(Shutdown::Write).ok();
+            }
             branch.changed.notify_all();
-            flushed?;
         }
     }
 }

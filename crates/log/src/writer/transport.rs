@@ -107,7 +107,8 @@ impl State {
 
     pub fn insert_link(&mut self, node: NodeName, link: Link) {
         self.protocol.handle_connection(&node, Some(link.identity));
-        self.links.insert(node, link);
+        // A prepared link has been silent since it was opened.
+        self.links.insert(node, Link { last_received_at: BootTime::now(), ..link });
     }
 
     pub fn remove_link(&mut self, node: &NodeName) {
