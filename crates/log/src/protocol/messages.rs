@@ -23,7 +23,7 @@ impl EpochKey {
 }
 
 /// Names one server's copy of an epoch. Every request has one, so a server needs no set-up message.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct ReplicaAddress {
     pub epoch: EpochKey,
     /// The replica need not hold bytes below this LSN: they are archived, or belong to earlier epochs.
@@ -40,7 +40,7 @@ impl ReplicaAddress {
 }
 
 /// The unit of replication and storage. It can begin and end inside a record.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Chunk {
     pub start_lsn: Lsn,
     /// After the last record that ends in this chunk or before it.
@@ -54,7 +54,7 @@ impl Chunk {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub enum LeaseRequest {
     /// Asks for no reply.
     Keep,
@@ -65,7 +65,7 @@ pub enum LeaseRequest {
 }
 
 /// The writer's only message. Loss, duplication and reordering are harmless.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Append {
     pub address: ReplicaAddress,
     pub chunk: Option<Chunk>,
@@ -74,7 +74,7 @@ pub struct Append {
     pub lease: LeaseRequest,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Acknowledgement {
     pub durable_lsn: Lsn,
     pub lease_start: BootTime,
@@ -90,7 +90,7 @@ pub struct AppendReply {
     pub result: Result<Acknowledgement>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct ReplicaStatus {
     pub identity: LogServerIdentity,
     /// A read of this copy failed, so it may lack bytes that it acknowledged.

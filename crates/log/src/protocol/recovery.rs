@@ -8,7 +8,7 @@ use super::messages::ReplicaStatus;
 use crate::clock::BootTime;
 
 /// The statuses of an open epoch's replicas. If all came from sealed replicas, it decides how to close the epoch.
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+#[derive(Debug)]
 pub struct Survey {
     replicas: Vec<EpochReplica>,
     statuses: Vec<Option<ReplicaStatus>>,

@@ -14,7 +14,7 @@ use super::messages::{Acknowledgement, Append, AppendReply, EpochKey, LeaseReque
 use crate::clock::BootTime;
 
 /// A chunk that is durable at `location`.
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+#[derive(Debug)]
 pub struct StoredChunk<L> {
     pub range: Range<Lsn>,
     pub cursor: LogCursor,
@@ -22,7 +22,7 @@ pub struct StoredChunk<L> {
 }
 
 /// A copy of one epoch.
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+#[derive(Debug)]
 pub struct Replica<L> {
     /// Bytes below this LSN are archived or belong to earlier epochs.
     base_lsn: Lsn,
@@ -33,7 +33,7 @@ pub struct Replica<L> {
     cursor: LogCursor,
     commit_lsn: Lsn,
     lease_expiry: BootTime,
-    has_failed_write: bool,
+    write_error: Option<Error>,
     has_lost_chunks: bool,
 }
 
@@ -46,7 +46,7 @@ impl<L> Replica<L> {
             cursor: archived,
             commit_lsn: Lsn::ZERO,
             lease_expiry: BootTime::ZERO,
-            has_failed_write: false,
+            write_error: None,
             has_lost_chunks: false,
         }
     }
@@ -85,8 +85,8 @@ impl<L> Replica<L> {
     }
 
     /// Stops acknowledging to the writer. What the replica acknowledged before is still there.
-    pub fn record_failed_write(&mut self) {
-        self.has_failed_write = true;
+    pub fn record_failed_write(&mut self, error: Error) {
+        self.write_error = Some(error);
     }
 
     /// Returns the record boundary up to which this copy serves readers. `recorded_end` is the epoch's end in etcd.
@@ -116,14 +116,14 @@ impl<L> Replica<L> {
 }
 
 /// What a server process knows about itself.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug)]
 pub struct ServerProcess {
     pub identity: LogServerIdentity,
     pub started_at: BootTime,
 }
 
 /// `L` locates a chunk on the server's disk.
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+#[derive(Debug)]
 pub struct BranchReplicas<L> {
     process: ServerProcess,
     /// Writers of this epoch and of all earlier ones are refused. It outlives their replicas.
@@ -200,8 +200,11 @@ impl<L> BranchReplicas<L> {
             return Err(Error::refused(format!("the log server restarted after epoch {number} began")));
         }
         let replica = self.open_replica(address.epoch, address.base_lsn);
-        if replica.has_failed_write || replica.has_lost_chunks {
-            return Err(Error::refused(format!("the log server's disk failed during epoch {number}")));
+        if let Some(error) = &replica.write_error {
+            return Err(Error::refused(format!("the log server could not store WAL of epoch {number}: {error}")));
+        }
+        if replica.has_lost_chunks {
+            return Err(Error::refused(format!("the log server could not read its WAL of epoch {number}")));
         }
         Ok(replica)
     }

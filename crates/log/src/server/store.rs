@@ -127,7 +127,9 @@ impl Store {
             }
             Err(error) => {
                 self.metrics.failed_writes.inc();
-                chunks.iter().for_each(|(epoch, _)| replicas.open_replica(*epoch, Lsn::ZERO).record_failed_write());
+                chunks
+                    .iter()
+                    .for_each(|(epoch, _)| replicas.open_replica(*epoch, Lsn::ZERO).record_failed_write(error.clone()));
                 Err(error)
             }
         }

@@ -107,9 +107,10 @@ impl Writer {
                 return Err(Error::unavailable("the server lost power"));
             }
             match append.chunk.clone().filter(|_| should_store) {
-                Some(_) if has_write_failed => {
-                    server.replicas.open_replica(append.address.epoch, Lsn::ZERO).record_failed_write()
-                }
+                Some(_) if has_write_failed => server
+                    .replicas
+                    .open_replica(append.address.epoch, Lsn::ZERO)
+                    .record_failed_write(Error::unavailable("EIO")),
                 Some(chunk) => {
                     server.store_chunk(append.address.epoch, chunk);
                     server.disk.pop_if(|_| simulation.has_defect(Defect::AcknowledgeBeforeFsync));
