@@ -151,7 +151,7 @@ impl LogClient {
         Ok(times[(times.len() - 1) / 2])
     }
 
-    /// Deletes archived WAL below `lsn`, in whole objects. Reads from `lsn`, and searches that end after it, still work.
+    /// Deletes archived WAL below `lsn`, in whole objects. Reads and searches at or after `lsn` still work.
     pub async fn delete_wal_below(&self, branch: BranchId, lsn: Lsn) -> Result<()> {
         let Some(mut archive) = self.get_metadata().get_record::<ArchiveRecord>(&branch).await? else { return Ok(()) };
         if archive.deleted_below < lsn.min(archive.end.get_lsn()) {

@@ -93,7 +93,8 @@ impl LogClient {
             let manifests = self.get_metadata().list_records::<ManifestRecord>(&branch).await?;
             if let Some(manifest) = manifests.iter().find(|manifest| manifest.durable_lsn > end.get_lsn()) {
                 return Err(Error::refused(format!(
-                    "the log would end at {}, but shard {} holds changes up to {}: create a branch at the log's end instead",
+                    "the log would end at {}, but shard {} holds changes up to {}: bring back a log server that \
+                     has them, or create a branch at an earlier time",
                     end.get_lsn(),
                     manifest.shard,
                     manifest.durable_lsn

@@ -37,7 +37,7 @@ fn check_clock(clock: WallClock, time: Option<Timestamp>, quorum_clock: WallCloc
     let (skew, direction) = (clock.get_lag_behind(quorum_clock), "behind").max((lead, "ahead of"));
     if skew > MAX_CLOCK_SKEW {
         return Err(Error::refused(format!(
-            "this machine's clock is {skew:.1?} {direction} the log servers' clocks, and the limit is {MAX_CLOCK_SKEW:?}"
+            "this machine's clock is {skew:.1?} {direction} the log servers' clocks; the limit is {MAX_CLOCK_SKEW:?}"
         )));
     }
     Ok(())

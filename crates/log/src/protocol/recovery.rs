@@ -67,8 +67,9 @@ impl Survey {
         }
         let states: Vec<_> = (0..self.replicas.len()).map(|index| self.describe_replica(index)).collect();
         Err(Error::unavailable(format!(
-            "no safe quorum of log servers ({}): it needs two that have not restarted, or all with at most one lost disk; \
-             start the missing servers or, if their disks are gone, run `branchline branch recover BRANCH --accept-data-loss`",
+            "no safe quorum of log servers ({}): it needs two that have not restarted, or all with at most one lost \
+             disk; start the missing servers or, if their disks are gone, run \
+             `branchline branch recover BRANCH --accept-data-loss`",
             states.join(", ")
         )))
     }

@@ -146,7 +146,7 @@ impl WriterState {
     }
 
     /// Ends the proposal, unless a server's reply has done so. `is_recorded` is false only if the proposal was never
-    /// submitted, or if the writer stops.
+    /// submitted.
     pub fn decide_proposal(&mut self, is_recorded: bool, now: BootTime) {
         if let Some(proposed) = self.proposed.take().filter(|_| is_recorded) {
             assert!(self.is_submitted, "branch {} recorded an epoch before submitting it", self.branch);

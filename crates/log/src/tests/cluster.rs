@@ -243,6 +243,13 @@ impl Cluster {
         Connection::connect(&node.data_address, credential).await.unwrap()
     }
 
+    pub async fn start_appends(&self, index: usize) -> Connection {
+        let mut connection = self.connect_to_server(index, &self.context.issue_node_credential()).await;
+        connection.writer.send_message(&Request::StartAppends).await.unwrap();
+        connection.reader.receive_frame().await.unwrap();
+        connection
+    }
+
     pub async fn assign_compute(&self, branch: BranchId) -> ComputeId {
         let id = ComputeId(rand::random());
         let primary =

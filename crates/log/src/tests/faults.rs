@@ -8,11 +8,12 @@ use branchline_metadata::records::LogRecord;
 use branchline_types::{ErrorKind, Result, ShardFilter, Timestamp};
 use branchline_wire::{Credential, Scope};
 
-use super::cluster::{Cluster, build_eager_config, limit_time, wait_until};
+use super::cluster::{Cluster, build_eager_config, format_server_name, limit_time, wait_until};
 use super::etcd::Outage;
 use super::workload::START;
 use crate::Config;
-use crate::request::Request;
+use crate::clock::BootTime;
+use crate::protocol::messages::{Append, AppendReply, LeaseRequest, ReplicaAddress};
 
 #[tokio::test(flavor = "multi_thread")]
 async fn an_erased_server_does_not_undo_a_seal() {
@@ -20,6 +21,7 @@ async fn an_erased_server_does_not_undo_a_seal() {
     let branch = cluster.create_branch().await;
     let mut writer = cluster.open_writer(branch).await;
     let end = writer.commit_transactions(3, 100).await;
+    let epoch = cluster.get_open_epoch(branch).await;
     cluster.set_paused(2, true);
     cluster.client.fence_branch(branch).await.unwrap();
     cluster.erase_server(0).await;
@@ -30,6 +32,45 @@ async fn an_erased_server_does_not_undo_a_seal() {
     let observed = writer.wait_for(|observed| observed.failure.is_some()).await;
     assert_eq!((observed.commit, observed.failure.unwrap().kind), (end, ErrorKind::Fenced));
     assert_eq!(cluster.client.get_head(branch).await.unwrap(), end);
+
+    // A writer that never heard of the seal gets no acknowledgement from the servers that forgot it.
+    for index in 0..2 {
+        let replica_index = epoch.replicas.iter().position(|replica| replica.node == format_server_name(index));
+        let address = ReplicaAddress::new(branch, &epoch, replica_index.unwrap());
+        let append = Append { address, chunk: None, commit_lsn: end.lsn, lease: LeaseRequest::Renew(BootTime::now()) };
+        let mut connection = cluster.start_appends(index).await;
+        connection.writer.send_message(&append).await.unwrap();
+        assert!(connection.reader.receive_message::<AppendReply>().await.unwrap().result.is_err());
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_head_of_a_dead_writer_is_a_recorded_end() {
+    let cluster = Cluster::start(3).await;
+    let branch = cluster.create_branch().await;
+    let mut writer = cluster.open_writer(branch).await;
+    writer.commit_transactions(1, 100).await;
+    (0..3).for_each(|index| cluster.set_paused(index, true));
+    writer.encode_transaction(100);
+    let end = writer.append_encoded();
+    drop(writer);
+    (0..3).for_each(|index| cluster.set_paused(index, false));
+    // The last transaction reaches the servers, but no writer announces it as committed.
+    wait_until(async || cluster.client.get_head(branch).await.unwrap() == end).await;
+    assert_eq!(cluster.get_log(branch).await.get_closed_end(), end);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_abandoned_epoch_is_closed_once_its_lease_has_ended() {
+    let cluster = Cluster::start(3).await;
+    let branch = cluster.create_branch().await;
+    let end = cluster.open_writer(branch).await.commit_transactions(1, 100).await;
+    let log = cluster.context.metadata.get_required::<LogRecord>(&branch).await.unwrap();
+    wait_until(async || {
+        cluster.client.close_abandoned_epoch(&log).await.unwrap();
+        cluster.get_log(branch).await.get_closed_end() == end
+    })
+    .await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -204,12 +245,8 @@ async fn a_server_refuses_compute_credentials_and_malformed_requests() {
         connection.reader.receive_message::<Result<()>>().await.unwrap().unwrap_err().kind,
         ErrorKind::Unauthorized
     );
-    for is_append in [false, true] {
-        let mut connection = cluster.connect_to_server(0, &cluster.context.issue_node_credential()).await;
-        if is_append {
-            connection.writer.send_message(&Request::StartAppends).await.unwrap();
-            connection.reader.receive_frame().await.unwrap();
-        }
+    let credential = cluster.context.issue_node_credential();
+    for mut connection in [cluster.connect_to_server(0, &credential).await, cluster.start_appends(0).await] {
         connection.writer.send_message(&[0xFFu8; 32]).await.unwrap();
         assert!(limit_time(connection.reader.receive_frame()).await.is_err());
     }

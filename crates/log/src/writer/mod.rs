@@ -1,6 +1,8 @@
 //! The writer of a branch's log, which runs in the compute agent.
 
+mod connector;
 mod placement;
+mod recorder;
 mod supervisor;
 mod transport;
 
@@ -17,8 +19,10 @@ use tokio::sync::Mutex;
 use tokio::time::timeout;
 use tokio_util::task::AbortOnDropHandle;
 
+use self::connector::{Connector, select_replicas};
 use self::placement::rank_servers;
-use self::supervisor::{Connector, Supervisor, select_replicas};
+use self::recorder::Recorder;
+use self::supervisor::Supervisor;
 use self::transport::{Link, State, Transport};
 use crate::LogClient;
 use crate::client::Backoff;
@@ -26,9 +30,6 @@ use crate::clock::{BootTime, WallClock};
 use crate::protocol::writer::WriterState;
 use crate::protocol::{MAX_CLOCK_SKEW, QUORUM_SIZE};
 
-/// The supervisor looks for better log servers at this interval, and at once after a failure.
-const REPAIR_INTERVAL: Duration = Duration::from_millis(500);
-const MIN_REPAIR_INTERVAL: Duration = Duration::from_millis(20);
 /// Bounds the waits for a first lease and for the last commits.
 const QUORUM_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -107,22 +108,28 @@ impl PreparedWriter {
 
         let protocol = WriterState::new(branch, start, SegmentSize::new(log.wal_segment_bytes)?);
         let transport = StopOnDrop(Transport::start(protocol, observer)?);
-        let failed_servers = HashMap::new();
-        let mut supervisor =
-            Supervisor { client, compute, transport: transport.0.clone(), connector, log, failed_servers };
+        let mut recorder = Recorder { client: client.clone(), compute, log };
         // The request for the first lease travels while etcd records the epoch.
         let proposal = transport.0.update_state(|state| {
             links.into_iter().for_each(|(node, link)| state.insert_link(node, link));
-            let proposal = supervisor.propose_epoch(state, closed, replicas);
+            let proposal = recorder.propose_epoch(state, closed, replicas);
             assert!(state.protocol.submit_proposal(), "a first epoch needs no lease before it is recorded");
             proposal
         });
-        supervisor.record_log(proposal, authority, true).await?;
+        recorder.record_log(&proposal, authority).await?;
         transport.0.update_state(|state| state.protocol.decide_proposal(true, BootTime::now()));
 
-        let supervisor = Arc::new(Mutex::new(supervisor));
-        let repair_task = AbortOnDropHandle::new(tokio::spawn(repair_epochs(transport.0.clone(), supervisor.clone())));
-        let writer = LogWriter { start: start.position, transport, supervisor, _repair_task: repair_task };
+        let recorder = Arc::new(Mutex::new(recorder));
+        let supervisor = Supervisor {
+            client,
+            branch,
+            transport: transport.0.clone(),
+            connector,
+            recorder: recorder.clone(),
+            failed_servers: HashMap::new(),
+        };
+        let supervisor = AbortOnDropHandle::new(tokio::spawn(supervisor.supervise_epochs()));
+        let writer = LogWriter { start: start.position, transport, recorder, _supervisor: supervisor };
         writer.wait_for_quorum("a lease", |state| state.reported.lease_expiry > BootTime::ZERO).await?;
         Ok(writer)
     }
@@ -140,23 +147,6 @@ async fn wait_for_clock(commit_time: Timestamp) -> Result<()> {
         tokio::time::sleep(lag).await;
     }
     Ok(())
-}
-
-async fn repair_epochs(transport: Arc<Transport>, supervisor: Arc<Mutex<Supervisor>>) {
-    loop {
-        if transport.state.lock().protocol.get_failure().is_some() {
-            return;
-        }
-        let result = supervisor.lock().await.repair_epoch().await;
-        match result {
-            Ok(()) => tokio::time::sleep(MIN_REPAIR_INTERVAL).await,
-            Err(error) if error.kind == ErrorKind::Fenced => {
-                return transport.update_state(|state| state.protocol.record_failure(error));
-            }
-            Err(error) => tracing::warn!(%error, "cannot move to other log servers"),
-        }
-        timeout(REPAIR_INTERVAL, transport.degraded.notified()).await.ok();
-    }
 }
 
 fn stop_writer(state: &mut State) {
@@ -178,8 +168,9 @@ impl Drop for StopOnDrop {
 pub struct LogWriter {
     start: LogPosition,
     transport: StopOnDrop,
-    supervisor: Arc<Mutex<Supervisor>>,
-    _repair_task: AbortOnDropHandle<()>,
+    /// Locked while a replacement is undecided.
+    recorder: Arc<Mutex<Recorder>>,
+    _supervisor: AbortOnDropHandle<()>,
 }
 
 impl LogWriter {
@@ -272,21 +263,21 @@ impl LogWriter {
         let end_lsn = transport.state.lock().protocol.get_appended_cursor().get_lsn();
         self.wait_for_quorum("the last commits", |state| state.protocol.get_promises().commit.get_lsn() >= end_lsn)
             .await?;
-        let supervisor = timeout(QUORUM_TIMEOUT, self.supervisor.lock()).await;
-        let supervisor = supervisor.map_err(|_| Error::unavailable("a change of log servers is undecided"))?;
+        let recorder = timeout(QUORUM_TIMEOUT, self.recorder.lock()).await;
+        let recorder = recorder.map_err(|_| Error::unavailable("a change of log servers is undecided"))?;
         transport.update_state(stop_writer);
         self.wait_for_quorum("a release", |state| {
             state.links.is_empty() && state.reported.lease_expiry == BootTime::ZERO
         })
         .await?;
         let end = transport.state.lock().protocol.get_promises().commit;
-        Ok(Handover { log: supervisor.log.value.clone(), revision: supervisor.log.revision, end })
+        Ok(Handover { log: recorder.log.value.clone(), revision: recorder.log.revision, end })
     }
 
     /// Releases the log and records its end, so that the next writer needs no recovery.
     pub async fn close(&self) -> Result<LogPosition> {
         let handover = self.release().await?;
-        self.supervisor.lock().await.record_log(handover.build_closed_log(), Transaction::new(), true).await?;
+        self.recorder.lock().await.record_log(&handover.build_closed_log(), Transaction::new()).await?;
         Ok(handover.get_end())
     }
 }

@@ -7,7 +7,7 @@ use branchline_types::{BranchId, NodeName};
 
 use crate::protocol::REPLICA_COUNT;
 
-/// Orders the log servers for `branch`, best first. `members` are the healthy replicas of its current epoch.
+/// Orders the log servers for `branch`, best first. `members` can stay in its current epoch.
 ///
 /// Rendezvous hashing spreads branches over the servers, and gives a branch's successive writers the same choice.
 pub fn rank_servers<'a>(

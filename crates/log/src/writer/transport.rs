@@ -262,7 +262,7 @@ impl IoThread {
             }
             for reply in replies {
                 if let Err(error) = &reply.result {
-                    tracing::warn!(branch = %reply.epoch.branch, node = %reader.node, %error, "a replica refused an append");
+                    tracing::warn!(branch = %reply.epoch.branch, node = %reader.node, %error, "an append was refused");
                     self.transport.degraded.notify_one();
                 }
                 state.protocol.handle_reply(&reader.node, reply, now);

@@ -1,0 +1,94 @@
+//! Connects a writer to the log servers that it may use.
+
+use std::time::Duration;
+
+use branchline_metadata::records::{EpochReplica, NodeRecord};
+use branchline_types::{BranchId, Error, NodeName, Result};
+use futures::StreamExt;
+use futures::future::BoxFuture;
+use futures::stream::FuturesUnordered;
+use tokio::sync::oneshot;
+use tokio::time::{Instant, timeout_at};
+
+use super::placement::{Score, spread_servers};
+use super::transport::Link;
+use crate::LogClient;
+use crate::protocol::{QUORUM_SIZE, REPLICA_COUNT};
+
+/// How long a choice of servers waits for connections: in all, and for the rest once a quorum is connected.
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
+const CONNECT_GRACE_PERIOD: Duration = Duration::from_millis(100);
+
+/// Opens connections on threads of their own, because a paused server blocks the handshake.
+pub struct Connector {
+    client: LogClient,
+    branch: BranchId,
+    attempts: FuturesUnordered<BoxFuture<'static, (NodeName, Result<Link>)>>,
+    pending_nodes: Vec<NodeName>,
+}
+
+impl Connector {
+    pub fn new(client: &LogClient, branch: BranchId) -> Self {
+        Self { client: client.clone(), branch, attempts: FuturesUnordered::new(), pending_nodes: Vec::new() }
+    }
+
+    fn start_attempt(&mut self, server: &NodeRecord) -> Result<()> {
+        if !self.pending_nodes.contains(&server.name) {
+            let (name, address) = (server.name.clone(), server.data_address.clone());
+            let credential = self.client.get_context().issue_node_credential();
+            let (sender, receiver) = oneshot::channel();
+            std::thread::Builder::new().spawn(move || sender.send(Link::connect(&address, &credential)).ok())?;
+            self.pending_nodes.push(name.clone());
+            self.attempts.push(Box::pin(async { (name, receiver.await.map_err(Error::internal).flatten()) }));
+        }
+        Ok(())
+    }
+
+    /// Connects to the best servers in `ranked` that are not among `connected`, and passes each link to `accept`.
+    pub async fn connect_servers(
+        &mut self,
+        ranked: &[&NodeRecord],
+        mut connected: Vec<NodeName>,
+        mut accept: impl FnMut(NodeName, Link),
+    ) -> Result<()> {
+        let (mut candidates, mut deadline) = (ranked.to_vec(), Instant::now() + CONNECT_TIMEOUT);
+        // An attempt from an earlier round that is still pending suggests a paused server.
+        candidates.sort_by_key(|server| self.pending_nodes.contains(&server.name));
+        loop {
+            let mut missing = spread_servers(&candidates, REPLICA_COUNT);
+            missing.retain(|server| !connected.contains(&server.name));
+            missing.iter().try_for_each(|server| self.start_attempt(server))?;
+            if connected.len() >= QUORUM_SIZE {
+                deadline = deadline.min(Instant::now() + CONNECT_GRACE_PERIOD);
+            }
+            if missing.is_empty() {
+                return Ok(());
+            }
+            let Ok(Some((node, result))) = timeout_at(deadline, self.attempts.next()).await else { return Ok(()) };
+            self.pending_nodes.retain(|pending| *pending != node);
+            match result {
+                Ok(link) => {
+                    connected.push(node.clone());
+                    accept(node, link);
+                }
+                Err(error) => {
+                    tracing::debug!(branch = %self.branch, %node, %error, "cannot connect to a log server");
+                    candidates.retain(|server| server.name != node);
+                }
+            }
+        }
+    }
+}
+
+/// Returns the best replica set among the servers in `ranked` that `find_link` knows.
+pub fn select_replicas<'a>(
+    ranked: &[&NodeRecord],
+    find_link: impl Fn(&NodeName) -> Option<&'a Link>,
+) -> (Vec<EpochReplica>, Score) {
+    let connected: Vec<_> = ranked.iter().copied().filter(|server| find_link(&server.name).is_some()).collect();
+    let servers = spread_servers(&connected, REPLICA_COUNT);
+    let build_replica = |server: &&NodeRecord| {
+        Some(EpochReplica { node: server.name.clone(), identity: find_link(&server.name)?.identity })
+    };
+    (servers.iter().filter_map(build_replica).collect(), Score::new(&servers))
+}
