@@ -113,7 +113,7 @@ pub struct Backend {
     pub cancel_target: CancelTarget,
     /// The last value of each `ParameterStatus`.
     pub parameters: BTreeMap<Vec<u8>, Vec<u8>>,
-    /// Notifications and login notices that arrived while the gateway was reading, and that the client must get.
+    /// Messages, such as notifications, that arrived while the gateway was reading, and that the client must get.
     pub undelivered: Messages,
     /// What the gateway has restored on this backend before the client first uses it.
     pub restored_state: SessionState,
@@ -186,10 +186,14 @@ impl Backend {
     pub async fn run_requests(&mut self, requests: &InternalRequests) -> SqlResult<InternalResult> {
         let mut result = InternalResult::default();
         let (mut remaining_batches, mut remaining_bytes, mut sent_bytes) = (requests.batch_count, MAX_RESULT_BYTES, 0);
+        let mut is_unanswered = !requests.messages.0.is_empty();
         while remaining_batches > 0 {
             let (tag, body) = self.peer.exchange_message(&requests.messages, &mut sent_bytes, remaining_bytes).await?;
             remaining_bytes -= body.len();
+            is_unanswered &= matches!(tag, response::READY_FOR_QUERY | response::NOTIFICATION);
             match tag {
+                // This is for the client's `Sync` in a failed copy, because each internal batch has another response first.
+                response::READY_FOR_QUERY if is_unanswered => drop(self.undelivered.put_message(tag, &[&body])),
                 response::READY_FOR_QUERY if body == b"I" => remaining_batches -= 1,
                 response::READY_FOR_QUERY => return Err(SqlError::create_protocol_violation("a transaction is open")),
                 response::ERROR if is_fatal_error(&body) => return Err(SqlError(body)),

@@ -46,6 +46,8 @@ pub struct Relay {
     pub has_lost_statements: bool,
     /// The client has received part of a message, so no error can be appended to its stream.
     pub is_mid_response: bool,
+    /// The client has sent `Terminate`, and still gets the responses to its earlier requests.
+    pub is_terminated: bool,
     max_message_bytes: usize,
     capture_timer: Pin<Box<Sleep>>,
     /// The tracker's state change count when `capture_timer` was started.
@@ -63,6 +65,7 @@ impl Relay {
             client,
             has_lost_statements: false,
             is_mid_response: false,
+            is_terminated: false,
             max_message_bytes,
             capture_timer: Box::pin(sleep(Duration::ZERO)),
             timed_change_count: 0,
@@ -121,11 +124,12 @@ impl Relay {
                     Poll::Pending => {}
                 }
                 if self.exit.is_none() {
-                    let is_terminated = self.accept_requests(handle, mode)?;
+                    self.accept_requests(handle, mode)?;
                     // After a write error the read side reports the closure, with the backend's last responses.
-                    if self.client.poll_forward(context, &mut backend.peer).is_ready() && is_terminated {
-                        return Poll::Ready(Ok(RelayExit::ClientClosed));
-                    }
+                    drop(self.client.poll_forward(context, &mut backend.peer));
+                }
+                if self.is_terminated && !self.tracker.has_pending_requests() && backend.peer.is_forwarded() {
+                    return Poll::Ready(Ok(RelayExit::ClientClosed));
                 }
 
                 if self.is_idle(backend) && (mode == RelayMode::Drain || self.poll_capture_timer(context).is_ready()) {
@@ -152,8 +156,7 @@ impl Relay {
         Poll::Pending
     }
 
-    /// Returns true if the client has ended the connection.
-    fn accept_requests(&mut self, handle: &SessionHandle, mode: RelayMode) -> SqlResult<bool> {
+    fn accept_requests(&mut self, handle: &SessionHandle, mode: RelayMode) -> SqlResult<()> {
         while let Some(message) = self.client.peek_message()? {
             let (tag, size) = (message.tag, message.size);
             if size > self.max_message_bytes {
@@ -165,14 +168,12 @@ impl Relay {
             }
             self.tracker.record_request(message, self.client.get_accepted_position() + size as u64);
             self.client.accept_message(size);
-            if tag == request::TERMINATE {
-                return Ok(true);
-            }
+            self.is_terminated |= tag == request::TERMINATE;
         }
         if !self.tracker.is_idle() {
             handle.times.record_activity();
         }
-        Ok(false)
+        Ok(())
     }
 
     fn accept_responses(

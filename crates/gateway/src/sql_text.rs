@@ -70,7 +70,7 @@ fn normalize_identifier(token: &[u8]) -> Vec<u8> {
     name
 }
 
-/// Returns the statement that prepares `name`, without leading comments, if `text` has exactly one.
+/// Returns the statement that prepares `name`, without leading comments, unless `text` has different ones.
 ///
 /// `pg_prepared_statements` shows the whole query string that created a statement. Running all of it again would repeat
 /// its other statements.
@@ -91,11 +91,12 @@ pub fn find_prepare_statement<'a>(text: &'a [u8], name: &[u8]) -> Option<&'a [u8
                 && normalize_identifier(identifier) == name
                 && (next == b"(" || next.eq_ignore_ascii_case(b"as"))
             {
-                matches.push(&text[statement_start..index]);
+                matches.push(&text[statement_start..index - usize::from(token == b";")]);
             }
             tokens.clear();
         }
     }
+    matches.dedup();
     (matches.len() == 1).then(|| matches[0])
 }
 
@@ -114,10 +115,11 @@ mod tests {
     #[test]
     fn only_the_named_statement_is_returned() {
         for (before, statement, after, name) in [
+            ("prepare a as select;", "prepare a as select", "", "a"),
             ("", "PREPARE A AS SELECT 1", "", "a"),
-            ("delete from t; ", "prepare a(int) as select $1, ';', e'\\';', $x$;$$;$x$;", " drop table t", "a"),
+            ("delete from t; ", "prepare a(int) as select $1, ';', e'\\';', $x$;$$;$x$", "; drop table t", "a"),
             ("select 'prepare a as select 2;'; /* /* ; */ ; */ ", "prepare -- ;\n a as select 1", "", "a"),
-            ("prepare a as select 1;", r#"prepare "B"";" as select 2;"#, "prepare c as select 3", "B\";"),
+            ("prepare a as select 1;", r#"prepare "B"";" as select 2"#, ";prepare c as select 3", "B\";"),
         ] {
             let text = [before, statement, after].concat();
             assert_eq!(find_prepare_statement(text.as_bytes(), name.as_bytes()), Some(statement.as_bytes()), "{text}");

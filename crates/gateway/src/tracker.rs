@@ -13,13 +13,15 @@ use crate::protocol::{request, response};
 enum PendingRequest {
     /// A `Parse`, `Bind`, `Describe`, `Execute` or `Close`. Each has one final response.
     Extended,
-    UnnamedParse,
+    /// A `Parse` or a `Close` of the unnamed statement, with the length of its entry in `pending_definitions`.
+    UnnamedReplacement(usize),
     UnnamedDescribe,
     /// A `CopyDone` or `CopyFail` that was sent before its `CopyInResponse` arrived.
     CopyEnd,
     /// The last request of a batch, with its end position in the client's stream.
     Sync(u64),
     Query(u64),
+    FunctionCall(u64),
 }
 
 /// The part of the session state that may differ from its last capture.
@@ -54,6 +56,8 @@ pub struct RequestTracker {
     is_batch_open: bool,
     is_skipping_to_sync: bool,
     is_copying_in: bool,
+    /// A `Sync` was removed from `pending` for the current copy.
+    has_dropped_sync: bool,
     /// The status of the last `ReadyForQuery` was not idle.
     is_in_transaction: bool,
     /// The oldest pending batch has a response that only its execution can give.
@@ -61,8 +65,10 @@ pub struct RequestTracker {
     /// The end of the last answered batch in the client's stream.
     answered_position: u64,
     unnamed_statement: UnnamedStatement,
-    /// The end of its `Parse` in the client's stream.
-    unnamed_statement_position: u64,
+    /// The oldest pending batch has replaced `unnamed_statement`.
+    has_replaced_unnamed: bool,
+    /// The bodies of the pending `Parse` messages of the unnamed statement.
+    pending_definitions: VecDeque<u8>,
     state_change: StateChange,
     state_change_count: u64,
 }
@@ -126,46 +132,38 @@ impl RequestTracker {
 
     /// Forgets the pending requests, which the caller will send again, and returns the number of their batches.
     pub fn discard_pending(&mut self) -> usize {
-        if self.unnamed_statement_position > self.answered_position {
+        if self.has_replaced_unnamed {
             self.unnamed_statement.clear();
         }
+        self.pending_definitions.clear();
         self.pending.drain(..).filter(|request| request.get_batch_end().is_some()).count()
     }
 
     /// `end_position` is where the message ends in the client's stream.
     #[inline]
     pub fn record_request(&mut self, message: MessageView<'_>, end_position: u64) {
-        let pending = match message.tag {
-            request::SYNC if self.is_copying_in => return,
-            request::SYNC => {
+        let pending = match (message.tag, message.body) {
+            (request::SYNC, _) if self.is_copying_in => return,
+            (request::SYNC, _) => {
                 self.is_skipping_to_sync = false;
                 PendingRequest::Sync(end_position)
             }
             _ if self.is_skipping_to_sync => return,
-            request::DESCRIBE if message.body == b"S\0" => PendingRequest::UnnamedDescribe,
-            request::BIND | request::DESCRIBE | request::EXECUTE => PendingRequest::Extended,
-            request::QUERY => {
-                self.unnamed_statement.clear();
-                PendingRequest::Query(end_position)
+            (request::DESCRIBE, b"S\0") => PendingRequest::UnnamedDescribe,
+            (request::BIND | request::DESCRIBE | request::EXECUTE, _) => PendingRequest::Extended,
+            (request::QUERY, _) => PendingRequest::Query(end_position),
+            (request::FUNCTION_CALL, _) => PendingRequest::FunctionCall(end_position),
+            (request::PARSE, [0, ..]) if message.is_whole() => {
+                self.pending_definitions.extend(message.body);
+                PendingRequest::UnnamedReplacement(message.body.len())
             }
-            request::FUNCTION_CALL => PendingRequest::Query(end_position),
-            request::PARSE if message.body.first() == Some(&0) => {
-                self.unnamed_statement.clear();
-                if message.is_whole() {
-                    self.unnamed_statement.definition.extend(message.body);
-                    self.unnamed_statement_position = end_position;
-                }
-                PendingRequest::UnnamedParse
-            }
-            request::PARSE | request::CLOSE => {
-                match (message.tag, message.body) {
-                    (request::CLOSE, b"S\0") => self.unnamed_statement.clear(),
-                    (request::CLOSE, [b'P', ..]) => {}
-                    _ => self.record_state_change(StateChange::PreparedStatements),
-                }
+            (request::PARSE, [0, ..]) | (request::CLOSE, b"S\0") => PendingRequest::UnnamedReplacement(0),
+            (request::CLOSE, [b'P', ..]) => PendingRequest::Extended,
+            (request::PARSE | request::CLOSE, _) => {
+                self.record_state_change(StateChange::PreparedStatements);
                 PendingRequest::Extended
             }
-            request::COPY_DONE | request::COPY_FAIL => {
+            (request::COPY_DONE | request::COPY_FAIL, _) => {
                 if !std::mem::take(&mut self.is_copying_in) && !self.pending.is_empty() {
                     self.pending.push_back(PendingRequest::CopyEnd);
                 }
@@ -180,28 +178,27 @@ impl RequestTracker {
     #[inline]
     pub fn record_response(&mut self, message: MessageView<'_>) {
         use response::*;
+        let is_describing_unnamed = self.pending.front() == Some(&PendingRequest::UnnamedDescribe);
         match message.tag {
             DATA_ROW => self.has_executed = true,
             PARSE_COMPLETE | BIND_COMPLETE | CLOSE_COMPLETE | NO_DATA => self.complete_extended(),
-            PARAMETER_DESCRIPTION if self.is_describing_unnamed() => {
-                message.body.clone_into(&mut self.unnamed_statement.description);
+            PARAMETER_DESCRIPTION if is_describing_unnamed => {
+                message.body.clone_into(&mut self.unnamed_statement.description)
             }
             ROW_DESCRIPTION => {
-                if self.is_describing_unnamed() {
+                if is_describing_unnamed {
                     self.unnamed_statement.description.extend(message.body);
                 }
                 self.complete_extended();
             }
             COMMAND_COMPLETE | EMPTY_QUERY | PORTAL_SUSPENDED => {
-                self.has_executed = true;
+                (self.has_executed, self.has_dropped_sync) = (true, false);
                 self.complete_extended();
             }
             READY_FOR_QUERY => {
-                let end_position = std::iter::from_fn(|| self.pending.pop_front()).find_map(|r| r.get_batch_end());
-                self.answered_position = end_position.unwrap_or(self.answered_position);
+                self.complete_batch();
                 self.is_in_transaction = message.body != b"I";
-                self.has_executed = false;
-                self.remove_unmatched_copy_ends();
+                (self.has_executed, self.has_replaced_unnamed) = (false, false);
             }
             ERROR => self.record_error(),
             COPY_IN => self.start_copy(),
@@ -209,34 +206,58 @@ impl RequestTracker {
         }
     }
 
-    fn is_describing_unnamed(&self) -> bool {
-        self.pending.front() == Some(&PendingRequest::UnnamedDescribe)
-    }
-
     fn is_answering_extended(&self) -> bool {
         use PendingRequest::*;
-        matches!(self.pending.front(), Some(Extended | UnnamedParse | UnnamedDescribe))
+        matches!(self.pending.front(), Some(Extended | UnnamedReplacement(_) | UnnamedDescribe))
     }
 
-    fn complete_extended(&mut self) {
-        if self.is_answering_extended() {
-            self.pending.pop_front();
-            self.remove_unmatched_copy_ends();
+    fn remove_oldest_request(&mut self) {
+        if let Some(PendingRequest::UnnamedReplacement(length)) = self.pending.pop_front() {
+            self.pending_definitions.drain(..length);
         }
-    }
-
-    fn remove_unmatched_copy_ends(&mut self) {
         while self.pending.pop_front_if(|request| *request == PendingRequest::CopyEnd).is_some() {}
     }
 
-    fn record_error(&mut self) {
-        self.is_copying_in = false;
-        self.has_executed = true;
+    fn complete_extended(&mut self) {
+        if let Some(&PendingRequest::UnnamedReplacement(length)) = self.pending.front() {
+            self.unnamed_statement.clear();
+            self.unnamed_statement.definition.extend(&self.pending_definitions.make_contiguous()[..length]);
+            self.has_replaced_unnamed = true;
+        }
         if self.is_answering_extended() {
-            while let Some(skipped) = self.pending.pop_front_if(|request| !matches!(request, PendingRequest::Sync(_))) {
-                if skipped == PendingRequest::UnnamedParse {
-                    self.unnamed_statement.clear();
-                }
+            self.remove_oldest_request();
+        }
+    }
+
+    /// A `ReadyForQuery` that the oldest request cannot have caused answers a `Sync` that `start_copy` dropped.
+    fn complete_batch(&mut self) {
+        match self.pending.front() {
+            Some(&PendingRequest::Query(end_position)) if self.has_executed => {
+                self.unnamed_statement.clear();
+                self.answered_position = end_position;
+            }
+            Some(&PendingRequest::FunctionCall(end_position)) if self.has_executed => {
+                self.answered_position = end_position
+            }
+            Some(&PendingRequest::Sync(end_position)) => self.answered_position = end_position,
+            Some(_) => return,
+            None => (self.is_skipping_to_sync, self.is_batch_open) = (false, false),
+        }
+        self.remove_oldest_request();
+    }
+
+    fn record_error(&mut self) {
+        (self.is_copying_in, self.has_executed) = (false, true);
+        // A copy that fails before its first read does answer that `Sync`. A capture waits for any such answer.
+        if std::mem::take(&mut self.has_dropped_sync) {
+            self.record_state_change(StateChange::PreparedStatements);
+        }
+        if matches!(self.pending.front(), Some(PendingRequest::UnnamedReplacement(_))) {
+            self.unnamed_statement.clear();
+        }
+        if self.is_answering_extended() {
+            while self.pending.front().is_some_and(|request| !matches!(request, PendingRequest::Sync(_))) {
+                self.remove_oldest_request();
             }
             self.is_skipping_to_sync = self.pending.is_empty();
         }
@@ -248,7 +269,9 @@ impl RequestTracker {
         let copy_end = self.pending.iter().position(|request| *request == PendingRequest::CopyEnd);
         self.is_copying_in = copy_end.is_none();
         let ignored_end = copy_end.map_or(self.pending.len(), |index| index + 1);
-        self.pending.drain(ignored_end.min(1)..ignored_end);
+        let mut ignored = self.pending.drain(ignored_end.min(1)..ignored_end);
+        self.has_dropped_sync = ignored.any(|request| matches!(request, PendingRequest::Sync(_)));
+        drop(ignored);
         self.is_batch_open = self.pending.back().is_some_and(|request| request.get_batch_end().is_none());
     }
 }
@@ -256,7 +279,7 @@ impl RequestTracker {
 impl PendingRequest {
     fn get_batch_end(self) -> Option<u64> {
         match self {
-            Self::Sync(position) | Self::Query(position) => Some(position),
+            Self::Sync(position) | Self::Query(position) | Self::FunctionCall(position) => Some(position),
             _ => None,
         }
     }
@@ -303,6 +326,8 @@ mod tests {
             ">BES <2G >ddc >S <CZ",
             ">BES <2G >d <E >dc >S <Z",
             ">BESdfS <2GE <Z",
+            ">BES <2GE <Z",
+            ">BESdcSQ <2GEZZ <CZ",
         ] {
             assert!(run_script(script).is_idle(), "{script}");
             for (index, _) in script.match_indices(' ') {

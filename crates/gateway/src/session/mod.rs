@@ -152,6 +152,7 @@ impl<'a> Session<'a> {
                 RelayExit::Signalled => {}
                 RelayExit::Idle => self.is_capture_due = true,
                 RelayExit::ClientClosed => return Ok(None),
+                RelayExit::BackendClosed(None) if self.relay.is_terminated => return Ok(None),
                 RelayExit::StaleRoute => self.take_back_requests(&mut backend).await?,
                 RelayExit::BackendClosed(error) => return self.leave_closed_backend(backend, error).map(Some),
             }

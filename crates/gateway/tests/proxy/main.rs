@@ -3,5 +3,6 @@
 mod connecting;
 mod harness;
 mod moving;
+mod random_requests;
 mod raw_client;
 mod swapping;

@@ -2,17 +2,38 @@
 
 use std::os::fd::AsFd;
 
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
 use crate::harness::{Setup, WRITES_OPTION};
 
-pub struct RawClient(TcpStream);
+pub struct RawClient(pub TcpStream);
+
+pub fn encode_message(tag: u8, body: &[u8]) -> Vec<u8> {
+    [&[tag][..], &(body.len() as u32 + 4).to_be_bytes(), body].concat()
+}
+
+/// Returns the tag and the body, or `None` at the end of the stream. An error's body is its SQLSTATE and message.
+pub async fn receive_message(stream: &mut (impl AsyncRead + Unpin)) -> Option<(char, String)> {
+    let tag = stream.read_u8().await.ok()?.into();
+    let mut body = vec![0; stream.read_u32().await.unwrap() as usize - 4];
+    stream.read_exact(&mut body).await.unwrap();
+    if tag == 'E' {
+        let fields = body.split(|&byte| byte == 0).filter(|field| matches!(field, [b'C' | b'M', ..]));
+        body = fields.map(|field| &field[1..]).collect::<Vec<_>>().join(&b' ');
+    }
+    Some((tag, body.escape_ascii().to_string()))
+}
 
 impl RawClient {
-    /// `tokio_postgres` logs in on a duplicate of the socket.
     pub async fn connect(setup: &Setup) -> Self {
-        let socket = TcpStream::connect(&setup.gateway.data_address).await.unwrap();
+        Self::connect_to(setup, &setup.gateway.data_address).await
+    }
+
+    /// `tokio_postgres` logs in on a duplicate of the socket.
+    pub async fn connect_to(setup: &Setup, address: &str) -> Self {
+        let socket = TcpStream::connect(address).await.unwrap();
+        socket.set_nodelay(true).unwrap();
         let duplicate = socket.as_fd().try_clone_to_owned().unwrap();
         drop(setup.build_config(WRITES_OPTION).connect_raw(socket, tokio_postgres::NoTls).await.unwrap());
         Self(TcpStream::from_std(duplicate.into()).unwrap())
@@ -20,18 +41,16 @@ impl RawClient {
 
     /// Sends `messages` and a `Sync`. Returns the tags of all their responses, or up to an error and its SQLSTATE.
     pub async fn exchange_batch(&mut self, messages: &[(u8, &[u8])]) -> String {
-        for &(tag, body) in [messages, &[(b'S', b"")]].concat().iter() {
-            self.0.write_all(&[&[tag][..], &(body.len() as u32 + 4).to_be_bytes(), body].concat()).await.unwrap();
+        for (tag, body) in [messages, &[(b'S', b"")]].concat() {
+            self.0.write_all(&encode_message(tag, body)).await.unwrap();
         }
         let ready_count = 1 + messages.iter().filter(|(tag, _)| *tag == b'Q').count();
         let mut tags = String::new();
         while tags.matches('Z').count() < ready_count {
-            tags.push(self.0.read_u8().await.unwrap().into());
-            let mut body = vec![0; self.0.read_u32().await.unwrap() as usize - 4];
-            self.0.read_exact(&mut body).await.unwrap();
-            if tags.ends_with('E') {
-                let code = body.split(|&byte| byte == 0).find_map(|field| field.strip_prefix(b"C")).unwrap();
-                return tags + str::from_utf8(code).unwrap();
+            let (tag, body) = receive_message(&mut self.0).await.unwrap();
+            tags.push(tag);
+            if tag == 'E' {
+                return tags + &body[..5];
             }
         }
         tags
