@@ -1,18 +1,18 @@
 #!/usr/bin/env bash
-# Compares the gateway with PgBouncer in session mode and with direct connections, all in front of one compute.
+# Compares gateways of several thread counts with PgBouncer in session mode, which has one thread, and with direct
+# connections, all in front of one compute.
 # PGBOUNCER selects that program, which Debian's pgbouncer package provides.
 # shellcheck source=benchmarks/common.sh
 source "$(dirname "$0")/common.sh"
 shopt -s extglob
-duration=${DURATION:-5s}
+duration=${DURATION:-4s}
 pgbouncer_port=${BASE_PORT:-26432}
 
 start_cluster --object-latency s3
 load_database shop 500MB
 declare -A uris pids
-uris[gateway]=$("$BRANCHLINE" uri shop --endpoint writes)
+gateway_uri=$("$BRANCHLINE" uri shop --endpoint writes)
 uris[direct]=$("$BRANCHLINE" --json branch show shop | jq -r .compute.direct_uri)
-pids[gateway]=$("$BRANCHLINE" --json cluster status | jq '.nodes[] | select(.role == "gateway") | .pid')
 
 [[ ${uris[direct]} =~ ://([^:]+):([^@]+)@([^:]+):([0-9]+) ]]
 read -r _ user password host port <<<"${BASH_REMATCH[*]}"
@@ -38,12 +38,16 @@ fi
 "${PGBOUNCER:-/usr/sbin/pgbouncer}" --quiet "$pgbouncer_directory/config" &
 pids[pgbouncer]=$!
 
-# PgBouncer has one thread.
-"$BRANCHLINE" serve gateway --name one-thread --config "$BRANCHLINE_CLUSTER_DIR/branchline.toml" --forwarding-threads 1 \
-  --data-directory "$BRANCHLINE_CLUSTER_DIR/one-thread" --data-port $((pgbouncer_port + 1)) \
-  --control-port $((pgbouncer_port + 2)) &>/dev/null &
-pids[one_thread]=$!
-uris[one_thread]=${uris[gateway]/:+([0-9])\//:$((pgbouncer_port + 1))/}
+paths=(direct pgbouncer)
+for thread_count in ${THREAD_COUNTS:-1 4 8 16}; do
+  name=gateway-threads-$thread_count port=$((pgbouncer_port + 2 * ${#paths[@]}))
+  "$BRANCHLINE" serve gateway --name "$name" --config "$BRANCHLINE_CLUSTER_DIR/branchline.toml" \
+    --data-directory "$BRANCHLINE_CLUSTER_DIR/$name" --forwarding-threads "$thread_count" \
+    --data-port $port --control-port $((port + 1)) &>/dev/null &
+  pids[$name]=$!
+  uris[$name]=${gateway_uri/:+([0-9])\//:$port/}
+  paths+=("$name")
+done
 
 # Prints the user and system time of the process in front of path $1, in microseconds.
 read_cpu_time() {
@@ -55,11 +59,11 @@ read_cpu_time() {
 compare_paths() {
   local path start_time report
   echo "== $1"
-  for path in direct gateway one_thread pgbouncer; do
-    start_time=$(read_cpu_time $path)
+  for path in "${paths[@]}"; do
+    start_time=$(read_cpu_time "$path")
     report=$(BRANCHLINE_BENCH_URI=${uris[$path]} "$BRANCHLINE" --json bench run --warmup 1s --duration "$duration" \
       --no-verify "${@:2}")
-    jq -r --arg path $path --argjson cpu $(($(read_cpu_time $path) - start_time)) '.runs[0]
+    jq -r --arg path "$path" --argjson cpu $(($(read_cpu_time "$path") - start_time)) '.runs[0]
       | (.control.writes // .control.reads) as $summary | (.counters.commit_count + .counters.read_count) as $count
       | "\($path): \($summary.rate | round)/s, p50 \($summary.p50_ms * 1000 | round) us, p99 \($summary.p99_ms * 1000
       | round) us, proxy CPU \($cpu / $count * 10 | round / 10) us each"' <<<"$report"
@@ -67,6 +71,5 @@ compare_paths() {
 }
 
 compare_paths "pipelined writes, 12,000 offered" --write-rate 12000
-compare_paths "statement writes, 4,000 offered" --write-rate 4000 --mode statement
 compare_paths "statement writes, closed loop" --write-rate 0 --mode statement
-compare_paths "reads, closed loop" --writers 0 --readers 32
+compare_paths "pipelined writes, closed loop" --write-rate 0 --writers 200
