@@ -1,7 +1,5 @@
 #!/usr/bin/env bash
 # Measures a parent at 12,000 offered TPS during branch churn and cleanup, and branch creation among 10,000 branches.
-# shellcheck source=benchmarks/common.sh
-source "$(dirname "$0")/common.sh"
 
 # For 30 s, creates nested branches, writes to them and deletes them, while `gc` runs back to back.
 churn_branches() {
@@ -17,12 +15,19 @@ churn_branches() {
   wait "$gc_pid"
   echo "created $((index * 2)) branches"
 }
-export -f churn_branches
 
+# The benchmark calls this script again as its event.
+if [[ ${1:-} == churn ]]; then
+  churn_branches
+  exit
+fi
+
+# shellcheck source=benchmarks/common.sh
+source "$(dirname "$0")/common.sh"
 start_cluster --object-latency s3
 load_database shop "${SIZE:-1GB}" --retention 20s
 echo "== churn and cleanup"
-run_orders shop --duration "${DURATION:-10s}" --event "bash -ec churn_branches" 2>&1 | grep -vE '^target|after'
+run_orders shop --duration "${DURATION:-10s}" --event "bash -e '$0' churn" 2>&1 | grep -vE '^target|after'
 
 load_database many 50MB
 time_branch_creation many 300

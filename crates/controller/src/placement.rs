@@ -1,8 +1,8 @@
 //! Chooses nodes for computes and shards.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 
-use branchline_metadata::records::{NodeRole, Shard};
+use branchline_metadata::records::{ComputeState, NodeRole, Shard};
 use branchline_types::{Error, NodeName, Result};
 use rand::seq::SliceRandom;
 
@@ -71,7 +71,7 @@ impl Candidates {
     }
 }
 
-/// Returns the least loaded agent, which is `avoided_node` only if no other has capacity.
+/// Returns the least loaded agent. `avoided_node`, and then an agent with a failed server, are the last choices.
 pub fn choose_compute_agent(
     controller: &Controller,
     priority: Priority,
@@ -86,8 +86,11 @@ pub fn choose_compute_agent(
         return Err(Error::unavailable("no compute agent is reachable; see `branchline node list`"));
     }
     let agents_with_capacity = agents.into_iter().filter(|(_, compute_count)| *compute_count < capacity);
-    let best_agent =
-        agents_with_capacity.min_by_key(|(node, compute_count)| (avoided_node == Some(node), *compute_count));
+    let statuses = controller.compute_statuses.list_records(&());
+    let failed_statuses = statuses.iter().filter(|status| matches!(status.state, ComputeState::Failed { .. }));
+    let failing_nodes: HashSet<_> = failed_statuses.map(|status| &status.node).collect();
+    let best_agent = agents_with_capacity
+        .min_by_key(|(node, compute_count)| (avoided_node == Some(node), failing_nodes.contains(node), *compute_count));
     best_agent.map(|(node, _)| node).ok_or_else(|| {
         Error::refused(format!(
             "every compute agent runs its limit of {capacity} servers; delete branches or add an agent"

@@ -4,6 +4,7 @@ pub mod cleanup;
 mod computes;
 mod expiry;
 mod leader;
+mod metrics;
 mod probes;
 mod shards;
 mod splits;
@@ -42,7 +43,15 @@ pub async fn run_reconcilers(controller: Arc<Controller>) -> Infallible {
         expiry_reconciler.start_steps();
         cleanup_reconciler.start_steps();
     };
+    let gauges = metrics::HealthGauges::register(&controller);
+    let update_gauges = async {
+        loop {
+            gauges.update_values(&controller);
+            tokio::time::sleep(SLOW_INTERVAL).await;
+        }
+    };
     tokio::select! {
+        never = update_gauges => never,
         never = leadership.run_election(&controller) => never,
         never = probes::run_probes(&controller, &leadership) => never,
         never = repeat_as_leader(&leadership, FAST_INTERVAL, heal_cluster) => never,
