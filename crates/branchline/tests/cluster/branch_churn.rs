@@ -16,8 +16,9 @@ use crate::harness::{Signal, TestCluster, get_text, wait_until};
 const ROW_COUNT: u32 = 20_000;
 const CHECKSUM: &str = "SELECT count(*), md5(string_agg(value::text, '' ORDER BY id)) FROM items";
 const MAX_LIVE_BRANCHES: usize = 12;
-/// Every branch with an index that is a multiple of this is never deleted.
-const SURVIVOR_INTERVAL: usize = 16;
+/// Every fifth branch in the first third of a run is never deleted. Each pins its own version of the table, so storage
+/// can reach a plateau only once their number stops growing.
+const SURVIVOR_INTERVAL: usize = 5;
 
 async fn create_items(cluster: &TestCluster, retention: &str) {
     cluster.create_database("shop", &["--retention", retention, "--cache-size", "16MB"]).await;
@@ -73,7 +74,7 @@ async fn churn_branches(cluster: &TestCluster, branch_count: usize, duration: Du
         let (inherited, checksum) = output.split_once('\n').unwrap();
         assert!(parent.is_none_or(|parent| parent.checksum == inherited), "{name} differs from its parent");
         let branch = TestBranch { name, checksum: checksum.to_owned() };
-        if index % SURVIVOR_INTERVAL == 0 {
+        if index < branch_count / 3 && index % SURVIVOR_INTERVAL == 0 {
             survivors.push(branch)
         } else {
             live.push(branch)
@@ -125,7 +126,7 @@ async fn branches_keep_their_checksums_through_churn_and_cleanup() {
         println!("storage_bytes every 10 s: {storage_samples:?}");
         let thirds = storage_samples.chunks(storage_samples.len().div_ceil(3));
         let peaks: Vec<u64> = thirds.map(|third| *third.iter().max().unwrap()).collect();
-        // Without cleanup the ratio is 1.5. The survivors, which keep accumulating, need some growth.
+        // Without cleanup the ratio is 1.5.
         assert!(peaks[2] < peaks[1] * 5 / 4, "the peaks of each third of the run are {peaks:?}");
     }
 
