@@ -16,6 +16,7 @@ mod computes;
 mod controller;
 mod databases;
 mod endpoints;
+mod history;
 mod http;
 mod imports;
 mod names;

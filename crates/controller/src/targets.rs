@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use branchline_log::MAX_CLOCK_SKEW;
+use branchline_log::{CommitLocation, MAX_CLOCK_SKEW};
 use branchline_metadata::records::{BranchRecord, DatabaseRecord};
 use branchline_rpc::calls::agent::WriteTimeBarrier;
 use branchline_types::{BranchId, Error, ErrorKind, ForkPoint, LogPosition, Lsn, Result, Timestamp};
@@ -42,6 +42,18 @@ pub async fn resolve_target(
         }
     };
     retry_until_timeout(LOG_TIMEOUT, resolve).await
+}
+
+/// Returns the commits of `xid` in the retained history of `source`.
+pub async fn list_commits(
+    controller: &Controller,
+    database: &DatabaseRecord,
+    source: &BranchRecord,
+    xid: u32,
+) -> Result<Vec<CommitLocation>> {
+    let now = controller.clock.get_time();
+    let history = History { controller, source, oldest_time: get_oldest_restorable_time(database, now), now };
+    Ok(history.find_commits(xid.into()).await?.into_iter().map(|(_, commit)| commit).collect())
 }
 
 /// What to do about a writer that does not append a barrier.
@@ -139,7 +151,8 @@ impl History<'_> {
         Ok(self.build_ancestry(depth, position))
     }
 
-    async fn resolve_xid(&self, xid: u64) -> Result<Vec<ForkPoint>> {
+    /// Returns each commit with the depth of its log.
+    async fn find_commits(&self, xid: u64) -> Result<Vec<(usize, CommitLocation)>> {
         let mut candidates = Vec::new();
         for depth in 0..=self.find_depth(|start| start.commit_time > self.oldest_time) {
             let end_lsn = depth.checked_sub(1).map_or(Lsn::MAX, |index| self.source.ancestry[index].position.lsn);
@@ -149,6 +162,11 @@ impl History<'_> {
                 commits.filter(|commit| commit.end.lsn <= end_lsn && commit.end.commit_time > self.oldest_time);
             candidates.extend(visible_commits.map(|commit| (depth, commit)));
         }
+        Ok(candidates)
+    }
+
+    async fn resolve_xid(&self, xid: u64) -> Result<Vec<ForkPoint>> {
+        let candidates = self.find_commits(xid).await?;
         match &candidates[..] {
             [] => Err(self.build_refusal(format!("transaction {xid} has no commit in the retained history"))),
             [(depth, commit)] => Ok(self.build_ancestry(*depth, commit.before)),

@@ -23,6 +23,7 @@ mod routes;
 mod slru;
 mod small_file;
 mod start_state;
+mod summary;
 
 pub use connection::PageConnection;
 pub use import::{Importer, import_data_directory};
@@ -32,3 +33,4 @@ pub use routes::{ShardRoute, ShardRoutes};
 pub use slru::{SLRU_KEY_KIND, SLRU_SEGMENT_PAGES, SlruSegment, get_slru_key, parse_slru_path};
 pub use small_file::{FileChange, MAX_SMALL_FILE_BYTES, SmallFile, decode_file_change, encode_file_change};
 pub use start_state::{ClusterState, DirectoryListing, ForkSize, ShardStartState, StartState, fetch_start_state};
+pub use summary::{decode_transaction_summary, encode_transaction_summary};

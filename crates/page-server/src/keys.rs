@@ -6,6 +6,7 @@
 //! | 2 | SLRU page | The first |
 //! | 3 | The `Relations` document | Each has its own |
 //! | 4 | The `Transactions` and `Files` documents | The first |
+//! | 5 | The index of `history` | The first |
 
 use std::ops::RangeInclusive;
 

@@ -11,6 +11,7 @@
 
 mod attachment;
 mod control;
+mod history;
 mod ingest;
 mod keys;
 mod maintenance;

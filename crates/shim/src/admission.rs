@@ -197,6 +197,7 @@ unsafe extern "C" fn process_utility(
     // SAFETY: the arguments are PostgreSQL's.
     unsafe {
         restrictions::check_utility_statement(sys::PlannedStmt::utilityStmt.read_value(statement));
+        crate::history::record_statement(sys::PlannedStmt::utilityStmt.read_value(statement), context);
         next_hook(statement, text, is_tree_read_only, context, parameters, environment, destination, completion);
     }
 }

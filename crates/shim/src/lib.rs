@@ -19,6 +19,7 @@ mod admission;
 mod commit;
 mod errors;
 mod files;
+mod history;
 mod pipeline;
 mod postgres;
 mod restrictions;

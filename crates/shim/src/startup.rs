@@ -13,7 +13,7 @@ use rustix::io::{FdFlags, fcntl_setfd};
 
 use crate::errors::{FEATURE_NOT_SUPPORTED, raise_error};
 use crate::postgres::{borrow_text, get_setting, sys};
-use crate::{admission, commit, errors, pipeline, session_state, tasks};
+use crate::{admission, commit, errors, history, pipeline, session_state, tasks};
 
 static SERVER: OnceLock<SharedServer> = OnceLock::new();
 
@@ -57,6 +57,7 @@ extern "C" fn attach_postmaster() {
     admission::install_hooks();
     commit::install_callback();
     pipeline::configure_mode();
+    history::install_hooks();
     session_state::install_hooks();
     tasks::define_task_setting();
 }

@@ -10,7 +10,8 @@ const HEADERS: &str = "postgres.h postmaster/postmaster.h replication/syncrep.h 
     access/xact.h access/xlog.h access/xlog_internal.h access/xloginsert.h \
     access/xlogrecovery.h catalog/pg_control.h executor/executor.h libpq/libpq-be.h miscadmin.h pgstat.h \
     storage/buf_internals.h storage/ipc.h storage/procarray.h tcop/pquery.h tcop/utility.h utils/guc_tables.h \
-    catalog/objectaccess.h utils/fmgroids.h";
+    catalog/dependency.h catalog/partition.h commands/dbcommands.h utils/lsyscache.h utils/pgstat_internal.h \
+    catalog/objectaccess.h utils/fmgroids.h utils/rel.h";
 
 /// Translates a Rust type such as `*mut *const c_char`. The empty string stands for no return type.
 fn translate_type(rust_type: &str) -> String {
@@ -27,6 +28,7 @@ fn translate_type(rust_type: &str) -> String {
         "u8" => "uint8",
         "u32" => "uint32",
         "u64" => "uint64",
+        "i64" => "int64",
         "usize" => "size_t",
         "config_generic" => "struct config_generic",
         name => name,

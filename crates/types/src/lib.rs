@@ -8,6 +8,7 @@
 //! ```
 
 mod error;
+mod history;
 mod id;
 mod key;
 mod position;
@@ -17,6 +18,7 @@ mod shard;
 mod timestamp;
 
 pub use error::{Error, ErrorKind, Result, ResultExt};
+pub use history::{TableChange, TransactionSummary};
 pub use id::{BranchId, ComputeId, DatabaseId, EpochNumber, Generation, NodeName, ShardId};
 pub use key::{Fork, Key, KeyKind, RelationFork, RelationId};
 pub use position::{ForkPoint, LogPosition, Lsn};

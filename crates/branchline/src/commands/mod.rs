@@ -6,6 +6,7 @@ mod connect;
 mod database;
 mod demo;
 mod endpoint;
+mod history;
 mod import;
 mod node;
 mod restore;
@@ -52,6 +53,8 @@ pub enum Command {
     /// List endpoints and point them to branches
     #[command(subcommand)]
     Endpoint(endpoint::EndpointCommand),
+    /// List a branch's dropped and truncated tables, other DDL, and large updates and deletes
+    History(history::HistoryArguments),
     /// Create a branch at an earlier moment, warm its server and route endpoints to it
     Restore(restore::RestoreArguments),
     /// Replace a branch's server, even one that is dead or hung
@@ -89,6 +92,7 @@ impl Command {
             Self::Uri(destination) => destination.print_uri(session).await,
             Self::Psql(arguments) => arguments.run_command(session).await,
             Self::Endpoint(command) => command.run_command(session).await,
+            Self::History(arguments) => arguments.run_command(session).await,
             Self::Restore(arguments) => arguments.run_command(session).await,
             Self::Swap(arguments) => arguments.run_command(session).await,
             Self::Gc { database } => database::collect_garbage(session, &database).await,

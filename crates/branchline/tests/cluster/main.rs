@@ -18,6 +18,7 @@ mod eviction;
 mod fencing;
 mod harness;
 mod healing;
+mod history;
 mod history_checker;
 mod import;
 mod large_relations;

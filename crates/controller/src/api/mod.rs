@@ -6,12 +6,14 @@
 mod branch;
 mod cluster;
 mod database;
+mod history;
 mod import;
 
 pub use branch::*;
 use branchline_types::Error;
 pub use cluster::*;
 pub use database::*;
+pub use history::*;
 pub use import::*;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;

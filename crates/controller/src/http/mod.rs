@@ -2,6 +2,7 @@
 
 mod branches;
 mod databases;
+mod history;
 mod imports;
 mod nodes;
 
@@ -45,6 +46,7 @@ pub fn build_routes(controller: Arc<Controller>) -> Result<Router> {
     let (routes, document) = OpenApiRouter::with_openapi(ApiDocument::openapi())
         .merge(databases::build_routes())
         .merge(branches::build_routes())
+        .merge(history::build_routes())
         .merge(imports::build_routes())
         .merge(nodes::build_routes())
         .split_for_parts();

@@ -10,6 +10,7 @@ use branchline_postgres_format::{
 use branchline_types::{Lsn, Result};
 
 use super::slru::SlruWriter;
+use crate::history::HistoryRecorder;
 use crate::state::document::VersionedDocument;
 use crate::state::files::{Files, FilesChange};
 use crate::state::slru_patch::{ABORTED_STATUS, COMMITTED_STATUS, SlruEntry, get_entries_per_page};
@@ -23,6 +24,7 @@ const RELATION_MAP_FILE_NAME: &str = "pg_filenode.map";
 pub(super) struct ClusterIngester {
     transactions: VersionedDocument<Transactions>,
     files: VersionedDocument<Files>,
+    history: HistoryRecorder,
     slru_delta: Vec<u8>,
 }
 
@@ -45,9 +47,12 @@ fn advance_oldest_multixact(counters: &mut CheckPoint, multixact: u32, database:
 
 impl ClusterIngester {
     pub async fn load(branch: &Branch, lsn: Lsn) -> Result<Self> {
-        let (transactions, files) =
-            tokio::try_join!(VersionedDocument::load(branch, lsn), VersionedDocument::load(branch, lsn))?;
-        Ok(Self { transactions, files, slru_delta: Vec::new() })
+        let (transactions, files, history) = tokio::try_join!(
+            VersionedDocument::load(branch, lsn),
+            VersionedDocument::load(branch, lsn),
+            HistoryRecorder::load(branch, lsn)
+        )?;
+        Ok(Self { transactions, files, history, slru_delta: Vec::new() })
     }
 
     pub fn write_changes(&mut self, batch: &mut WriteBatch, lsn: Lsn) {
@@ -81,6 +86,7 @@ impl ClusterIngester {
     pub fn apply_event(&mut self, record: &Record, event: Event, batch: &mut WriteBatch) -> Result<()> {
         let lsn = record.end_lsn;
         self.observe_xid(record.header.xid);
+        self.history.apply_event(record, &event, |xid| self.transactions.is_running(xid), batch);
         match event {
             Event::None if record.header.resource_manager == ResourceManager::XLOG => self.apply_file_change(record)?,
             Event::Completion(completion) => self.complete_transaction(record, &completion, batch),

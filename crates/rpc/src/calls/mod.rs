@@ -3,6 +3,7 @@
 pub mod agent;
 pub mod controller;
 pub mod gateway;
+pub mod history;
 pub mod import;
 pub mod page_server;
 

@@ -6,6 +6,7 @@ declare_postgres_interface! {
         BackendType = c_uint; BlockNumber = u32; CommandTag = c_uint; Datum = usize; ForkNumber = c_int;
         GucContext = c_uint; GucSource = c_uint; ProcessUtilityContext = c_uint; RmgrId = u8; TimeLineID = u32;
         GucAction = c_uint; ObjectAccessType = c_uint; Oid = u32; TransactionId = u32; XLogRecPtr = u64; XactEvent = c_uint;
+        LogStmtLevel = c_uint; SubTransactionId = u32; SubXactEvent = c_uint;
     }
 
     constants {
@@ -36,6 +37,16 @@ declare_postgres_interface! {
         GUC_ACTION_SET: GucAction = 0;
         GUC_REPORT: c_int = 0x40;
         GUC_SUPERUSER_ONLY: c_int = 0x400;
+        FirstNormalObjectId: Oid = 16384;
+        LOGSTMT_DDL: LogStmtLevel = 1;
+        PERFORM_DELETION_INTERNAL: c_int = 1;
+        PROCESS_UTILITY_SUBCOMMAND: ProcessUtilityContext = 3;
+        RelationRelationId: Oid = 1259;
+        SUBXACT_EVENT_ABORT_SUB: SubXactEvent = 2;
+        OAT_POST_CREATE: ObjectAccessType = 0;
+        OAT_DROP: ObjectAccessType = 1;
+        OAT_POST_ALTER: ObjectAccessType = 2;
+        OAT_TRUNCATE: ObjectAccessType = 5;
         OAT_FUNCTION_EXECUTE: ObjectAccessType = 4;
         PGC_INTERNAL: GucContext = 0;
         PGC_POSTMASTER: GucContext = 1;
@@ -66,6 +77,7 @@ declare_postgres_interface! {
         BUFFER_TAG_OFFSET = 0 => "offsetof(BufferDesc, tag)";
         BUFFER_STATE_OFFSET = 24 => "offsetof(BufferDesc, state.value)";
         NONDEFAULT_LINK_OFFSET = 88 => "offsetof(struct config_generic, nondef_link)";
+        RELATION_NAME_OFFSET = 4 => "offsetof(FormData_pg_class, relname)";
         RMGR_DATA_SIZE = 64 => "sizeof(RmgrData)";
     }
 
@@ -77,11 +89,21 @@ declare_postgres_interface! {
         DestReceiver {}
         ErrorContextCallback {}
         ErrorData { elevel: c_int = 0, sqlerrcode: c_int = 48, message: *mut c_char = 56, detail: *mut c_char = 64 }
+        FormData_pg_class { relnamespace: Oid = 68, relpersistence: c_char = 118, relkind: c_char = 119 }
         LWLock {}
         LWLockPadded {}
         Node {}
+        ObjectAccessDrop { dropflags: c_int = 0 }
+        ObjectAccessPostCreate { is_internal: bool = 0 }
         PGPROC { waitLSN: XLogRecPtr = 152, syncRepState: c_int = 160 }
         ParamListInfoData {}
+        PgStat_StatTabEntry { live_tuples: i64 = 72 }
+        PgStat_SubXactStatus { first: *mut PgStat_TableXactStatus = 40 }
+        PgStat_TableStatus { id: Oid = 0 }
+        PgStat_TableXactStatus {
+            tuples_updated: i64 = 8, tuples_deleted: i64 = 16, parent: *mut PgStat_TableStatus = 72,
+            next: *mut PgStat_TableXactStatus = 80
+        }
         PlannedStmt { utilityStmt: *mut Node = 144 }
         Port { sock: c_int = 0 }
         PortalData {}
@@ -89,6 +111,7 @@ declare_postgres_interface! {
         QueryDesc {}
         QueryEnvironment {}
         RelFileLocator {}
+        RelationData { rd_rel: *mut FormData_pg_class = 56 }
         RmgrData { rm_name: *const c_char = 0 }
         RunningTransactionsData {
             xcnt: c_int = 0, subxcnt: c_int = 4, subxid_status: c_uint = 8, nextXid: TransactionId = 12,
@@ -113,6 +136,7 @@ declare_postgres_interface! {
             parameters: *mut ParamListInfoData, environment: *mut QueryEnvironment, destination: *mut DestReceiver,
             completion: *mut QueryCompletion
         );
+        fn SubXactCallback(event: SubXactEvent, id: SubTransactionId, parent: SubTransactionId, argument: *mut c_void);
         fn XactCallback(event: XactEvent, argument: *mut c_void);
         fn emit_log_hook_type(error: *mut ErrorData);
         fn object_access_hook_type(access: ObjectAccessType, class: Oid, object: Oid, column: c_int, argument: *mut c_void);
@@ -133,6 +157,7 @@ declare_postgres_interface! {
         InterruptPending: c_int;
         MainLWLockArray: *mut LWLockPadded;
         MyBackendType: BackendType;
+        MyDatabaseId: Oid;
         MyProc: *mut PGPROC;
         MyProcPort: *mut Port;
         NBuffers: c_int;
@@ -164,9 +189,11 @@ declare_postgres_interface! {
         );
         fn EvictUnpinnedBuffer(buffer: c_int, was_flushed: *mut bool) -> bool;
         fn ForceSyncCommit();
+        fn GetCommandLogLevel(statement: *mut Node) -> LogStmtLevel;
         fn GetCommandTagName(tag: CommandTag) -> *const c_char;
         fn GetConfigOption(name: *const c_char, is_missing_allowed: bool, is_restricted: bool) -> *const c_char;
         fn GetCurrentReplayRecPtr(timeline: *mut TimeLineID) -> XLogRecPtr;
+        fn GetCurrentSubTransactionId() -> SubTransactionId;
         fn GetFlushRecPtr(timeline: *mut TimeLineID) -> XLogRecPtr;
         fn GetRunningTransactionData() -> *mut RunningTransactionsData;
         fn GetTopTransactionIdIfAny() -> TransactionId;
@@ -174,7 +201,10 @@ declare_postgres_interface! {
         fn IsAbortedTransactionBlockState() -> bool;
         fn LWLockRelease(lock: *mut LWLock);
         fn RecoveryInProgress() -> bool;
+        fn RegisterSubXactCallback(callback: SubXactCallback, argument: *mut c_void);
         fn RegisterXactCallback(callback: XactCallback, argument: *mut c_void);
+        fn RelationClose(relation: *mut RelationData);
+        fn RelationIdGetRelation(relation: Oid) -> *mut RelationData;
         fn SetConfigOption(name: *const c_char, value: *const c_char, context: GucContext, source: GucSource);
         fn SyncRepCleanupAtProcExit();
         fn XLogBeginInsert();
@@ -187,11 +217,22 @@ declare_postgres_interface! {
         fn errstart(level: c_int, domain: *const c_char) -> bool;
         fn find_option(name: *const c_char, should_create: bool, is_missing_allowed: bool, level: c_int) -> *mut config_generic;
         fn get_guc_variables(count: *mut c_int) -> *mut *mut config_generic;
+        fn get_database_name(database: Oid) -> *mut c_char;
+        fn get_namespace_name(schema: Oid) -> *mut c_char;
+        fn get_partition_parent(partition: Oid, is_detach_ignored: bool) -> Oid;
+        fn get_rel_name(relation: Oid) -> *mut c_char;
+        fn get_rel_namespace(relation: Oid) -> Oid;
+        fn get_rel_persistence(relation: Oid) -> c_char;
+        fn get_rel_relispartition(relation: Oid) -> bool;
+        fn get_rel_relkind(relation: Oid) -> c_char;
         fn log_newpage(
             relation: *mut RelFileLocator, fork: ForkNumber, block: BlockNumber, page: *mut c_char, is_standard: bool
         ) -> XLogRecPtr;
         fn on_proc_exit(callback: pg_on_exit_callback, argument: Datum);
         fn pgstat_before_server_shutdown(exit_code: c_int, argument: Datum);
+        fn pgstat_fetch_stat_tabentry(table: Oid) -> *mut PgStat_StatTabEntry;
+        fn pgstat_get_xact_stack_level(level: c_int) -> *mut PgStat_SubXactStatus;
+        fn pstrdup(text: *const c_char) -> *mut c_char;
         fn pnstrdup(text: *const c_char, length: usize) -> *mut c_char;
         fn set_config_option(
             name: *const c_char, value: *const c_char, context: GucContext, source: GucSource, action: GucAction,

@@ -1,0 +1,97 @@
+//! Lists a branch's notable transactions. It needs the log and the first shard, but not the branch's server.
+
+use std::time::Duration;
+
+use branchline_log::{CommitLocation, MAX_CLOCK_SKEW};
+use branchline_metadata::records::{BranchRecord, DatabaseRecord, ShardMapRecord};
+use branchline_rpc::calls::history::{CommitRate, HistoryPage, NotableCommit, SearchHistory};
+use branchline_types::{Error, ErrorKind, Result, TableChange};
+
+use crate::api::{CommitRateChart, History, HistoryChange, HistoryEntry, HistoryQuery};
+use crate::controller::{Controller, retry_until_timeout};
+use crate::targets;
+
+const DEFAULT_LIMIT: usize = 50;
+const MAX_LIMIT: usize = 1000;
+const SEARCH_TIMEOUT: Duration = Duration::from_secs(30);
+
+pub async fn search_history(
+    controller: &Controller,
+    database: &DatabaseRecord,
+    branch: &BranchRecord,
+    query: HistoryQuery,
+) -> Result<History> {
+    let max_count = query.limit.unwrap_or(DEFAULT_LIMIT);
+    if !(1..=MAX_LIMIT).contains(&max_count) {
+        return Err(Error::invalid_input(format!("limit={max_count} is not between 1 and {MAX_LIMIT}")));
+    }
+    if let Some((since, until)) = query.since.zip(query.until).filter(|(since, until)| since > until) {
+        return Err(Error::invalid_input(format!("since={since} is after until={until}")));
+    }
+    let now = controller.clock.get_time();
+    let (oldest_time, latest_time) = (targets::get_oldest_restorable_time(database, now), now + MAX_CLOCK_SKEW);
+    let commit_times = query.since.map_or(oldest_time, |since| since.clamp(oldest_time, latest_time.max(oldest_time)))
+        ..=query.until.map_or(latest_time, |until| until.min(latest_time));
+    let xid = query.xid.map(|xid| xid as u32);
+    let search = SearchHistory { branch: branch.id, commit_times, table: query.table, xid, max_count };
+    let Some(xid) = xid else {
+        let HistoryPage { commits, continue_until, rate } = call_first_shard(controller, &search).await?;
+        let transactions = commits.into_iter().map(convert_commit).collect();
+        return Ok(History { transactions, continue_until, commit_rate: convert_rate(rate) });
+    };
+
+    // The log's index finds any XID, and its commit time then locates the summary.
+    let mut transactions = Vec::new();
+    for CommitLocation { end, .. } in targets::list_commits(controller, database, branch, xid).await? {
+        if !search.commit_times.contains(&end.commit_time) {
+            continue;
+        }
+        let commit_times = end.commit_time - MAX_CLOCK_SKEW..=end.commit_time;
+        match call_first_shard(controller, &SearchHistory { commit_times, ..search.clone() }).await?.commits.pop() {
+            Some(commit) => transactions.push(convert_commit(NotableCommit { commit_time: end.commit_time, ..commit })),
+            None if search.table.is_some() => {}
+            None => transactions.push(HistoryEntry {
+                commit_time: end.commit_time,
+                xid,
+                lsn: end.lsn,
+                database: None,
+                role: None,
+                application_name: None,
+                changes: Vec::new(),
+                incomplete: true,
+            }),
+        }
+    }
+    transactions.sort_by_key(|entry| std::cmp::Reverse(entry.lsn));
+    let rate =
+        call_first_shard(controller, &SearchHistory { xid: None, table: None, max_count: 0, ..search }).await?.rate;
+    Ok(History { transactions, continue_until: None, commit_rate: convert_rate(rate) })
+}
+
+async fn call_first_shard(controller: &Controller, search: &SearchHistory) -> Result<HistoryPage> {
+    let call_owner = || async {
+        let map = controller.metadata.get_required::<ShardMapRecord>(&search.branch.get_database()).await?;
+        let result = controller.call_node(&map.shards[0].node, search, SEARCH_TIMEOUT).await;
+        // The shard is moving.
+        result.map_err(|error| if error.kind == ErrorKind::Fenced { Error::unavailable(error) } else { error })
+    };
+    retry_until_timeout(SEARCH_TIMEOUT, call_owner).await
+}
+
+fn convert_commit(NotableCommit { commit_time, xid, lsn, summary }: NotableCommit) -> HistoryEntry {
+    let convert_change = |TableChange { action, table, row_count }| HistoryChange { action, table, row_count };
+    HistoryEntry {
+        commit_time,
+        xid,
+        lsn,
+        database: Some(summary.database),
+        role: Some(summary.role),
+        application_name: Some(summary.application_name),
+        changes: summary.changes.into_iter().map(convert_change).collect(),
+        incomplete: summary.is_incomplete,
+    }
+}
+
+fn convert_rate(CommitRate { start_time, interval_seconds, commit_counts }: CommitRate) -> CommitRateChart {
+    CommitRateChart { start_time, interval_seconds, commit_counts }
+}

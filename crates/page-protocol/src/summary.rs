@@ -1,0 +1,17 @@
+//! The WAL record with which a notable transaction describes itself just before it commits or prepares.
+//!
+//! It is an `XLOG_NOOP` record with the transaction's XID. Its main data is [`MAGIC`], whose last byte is the format
+//! version, then `postcard` of a `TransactionSummary`. Stock PostgreSQL ignores it, and SQL cannot forge it.
+
+use branchline_types::TransactionSummary;
+
+const MAGIC: &[u8] = b"BLSUMRY\x01";
+
+pub fn encode_transaction_summary(summary: &TransactionSummary) -> Vec<u8> {
+    postcard::to_extend(summary, MAGIC.to_vec()).expect("a summary serializes into memory")
+}
+
+/// Returns `None` for another record, and for an unreadable one: a lost summary must not stop ingest.
+pub fn decode_transaction_summary(main_data: &[u8]) -> Option<TransactionSummary> {
+    postcard::from_bytes(main_data.strip_prefix(MAGIC)?).ok()
+}

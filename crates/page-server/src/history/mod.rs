@@ -1,0 +1,80 @@
+//! The first shard's index of notable commits and of the commit rate.
+//!
+//! It consists of ordinary versioned values, so a branch inherits exactly the commits before its fork point. Each table
+//! is a ring of keys, which bounds its size with no cleanup. Values are `postcard`, after a format version byte.
+//!
+//! | `relation` | `block` | Value |
+//! |---|---|---|
+//! | 0 | 0 | [`Counters`] |
+//! | 0 | 1 | The summaries of transactions that have not ended, by XID |
+//! | 1 | A sequence number, modulo `COMMIT_CAPACITY` | `NotableCommit`, in log order |
+//! | 2, 3, 4 | An interval's number, modulo `INTERVAL_CAPACITY` | [`Interval`] of a second, a minute and an hour |
+
+mod recorder;
+mod search;
+
+use branchline_page_store::{Branch, ValueKind, WriteBatch};
+use branchline_types::{Error, Key, KeyKind, Lsn, Result, Timestamp};
+pub use recorder::HistoryRecorder;
+pub use search::search_history;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+const HISTORY_KIND: KeyKind = KeyKind(5);
+const FORMAT_VERSION: u8 = 1;
+const COMMIT_CAPACITY: u64 = 1 << 20;
+const INTERVAL_CAPACITY: i64 = 1 << 14;
+const INTERVAL_SECONDS: [i64; 3] = [1, 60, 3600];
+const MICROS_PER_SECOND: i64 = 1_000_000;
+
+const COUNTERS_KEY: Key = build_key(0, 0);
+const PENDING_KEY: Key = build_key(0, 1);
+
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+struct Counters {
+    /// The running maximum of commit and abort stamps.
+    commit_time: Timestamp,
+    notable_count: u64,
+    /// The latest interval of each length.
+    intervals: [Interval; 3],
+}
+
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+struct Interval {
+    number: i64,
+    commit_count: u64,
+}
+
+const fn build_key(relation: u32, block: u32) -> Key {
+    Key { kind: HISTORY_KIND, tablespace: 0, database: 0, relation, fork: 0, block }
+}
+
+fn get_commit_key(sequence_number: u64) -> Key {
+    build_key(1, (sequence_number % COMMIT_CAPACITY) as u32)
+}
+
+fn get_interval_key(level: usize, number: i64) -> Key {
+    build_key(2 + level as u32, number.rem_euclid(INTERVAL_CAPACITY) as u32)
+}
+
+fn get_interval_number(level: usize, time: Timestamp) -> i64 {
+    time.0.div_euclid(INTERVAL_SECONDS[level] * MICROS_PER_SECOND)
+}
+
+fn put_value(batch: &mut WriteBatch, key: Key, lsn: Lsn, value: &impl Serialize) {
+    let bytes = postcard::to_extend(value, vec![FORMAT_VERSION]).expect("a value serializes into memory");
+    batch.put_value(key, lsn, ValueKind::Image, &bytes);
+}
+
+async fn read_values<T: DeserializeOwned>(branch: &Branch, keys: &[Key], lsn: Lsn) -> Result<Vec<Option<T>>> {
+    let decode_value = |key: &Key, bytes: &[u8]| {
+        let value = bytes.strip_prefix(&[FORMAT_VERSION]).and_then(|bytes| postcard::from_bytes(bytes).ok());
+        value.ok_or_else(|| Error::corruption(format!("history value {key:?} is not of format {FORMAT_VERSION}")))
+    };
+    let values = branch.read_values(keys, lsn).await?;
+    keys.iter().zip(values).map(|(key, value)| value.map(|value| decode_value(key, &value.bytes)).transpose()).collect()
+}
+
+async fn read_or_default<T: DeserializeOwned + Default>(branch: &Branch, key: Key, lsn: Lsn) -> Result<T> {
+    Ok(read_values(branch, &[key], lsn).await?.pop().flatten().unwrap_or_default())
+}

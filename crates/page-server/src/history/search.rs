@@ -1,0 +1,126 @@
+//! Searches the index. Each round of reads is parallel, and a search takes a few rounds whatever the history's length.
+
+use std::ops::{Range, RangeInclusive};
+use std::sync::Arc;
+
+use branchline_page_store::Branch;
+use branchline_rpc::calls::history::{CommitRate, HistoryPage, NotableCommit, SearchHistory};
+use branchline_types::{Error, Lsn, Result, Timestamp};
+
+use super::*;
+use crate::attachment::Attachments;
+
+const PROBES_PER_ROUND: u64 = 128;
+const FIRST_SCAN_LENGTH: u64 = 64;
+const MAX_SCAN_LENGTH: u64 = 16_384;
+/// A search for a table that matches rarely stops after this many commits.
+const MAX_SCANNED_COMMITS: u64 = 100_000;
+const MAX_CHART_INTERVALS: i64 = 60;
+const MAX_READ_INTERVALS: i64 = 3600;
+
+pub async fn search_history(attachments: Arc<Attachments>, request: SearchHistory) -> Result<HistoryPage> {
+    let shard = attachments.find_shard(request.branch.get_database(), |shard| shard.filter.is_first_shard()).await?;
+    let lsn = attachments.node.log.get_head(request.branch).await?.lsn;
+    let search_branch = async {
+        let branch = shard.open_branch(request.branch).await?;
+        shard.wait_for_lsn(&branch, lsn).await?;
+        Index::open(&branch.store, lsn).await?.build_page(&request).await
+    };
+    shard.run_while_attached(search_branch).await
+}
+
+struct Index<'a> {
+    branch: &'a Branch,
+    lsn: Lsn,
+    counters: Counters,
+}
+
+impl<'a> Index<'a> {
+    async fn open(branch: &'a Branch, lsn: Lsn) -> Result<Self> {
+        Ok(Self { branch, lsn, counters: read_or_default(branch, COUNTERS_KEY, lsn).await? })
+    }
+
+    async fn build_page(&self, request: &SearchHistory) -> Result<HistoryPage> {
+        let ((commits, continue_until), rate) =
+            tokio::try_join!(self.find_commits(request), self.read_commit_rate(&request.commit_times))?;
+        Ok(HistoryPage { commits, continue_until, rate })
+    }
+
+    async fn read_commits(&self, sequence_numbers: impl Iterator<Item = u64>) -> Result<Vec<NotableCommit>> {
+        let keys: Vec<_> = sequence_numbers.map(get_commit_key).collect();
+        let commits = read_values(self.branch, &keys, self.lsn).await?.into_iter().collect::<Option<_>>();
+        commits.ok_or_else(|| Error::corruption(format!("the history lacks a commit near {:?}", keys.first())))
+    }
+
+    /// Returns the sequence numbers of the stored commits up to `time`.
+    async fn find_range_until(&self, time: Timestamp) -> Result<Range<u64>> {
+        let (first_number, count) =
+            (self.counters.notable_count.saturating_sub(COMMIT_CAPACITY), self.counters.notable_count);
+        // Every commit before `unknown` is at or before `time`, and every one after it is later.
+        let mut unknown = if time >= self.counters.commit_time { count..count } else { first_number..count };
+        while !unknown.is_empty() {
+            let step = (unknown.end - unknown.start).div_ceil(PROBES_PER_ROUND);
+            let numbers: Vec<u64> = unknown.clone().step_by(step as usize).collect();
+            let index =
+                self.read_commits(numbers.iter().copied()).await?.partition_point(|commit| commit.commit_time <= time);
+            let start = index.checked_sub(1).map_or(unknown.start, |previous| numbers[previous] + 1);
+            unknown = start..numbers.get(index).copied().unwrap_or(unknown.end);
+        }
+        Ok(first_number..unknown.start)
+    }
+
+    async fn find_commits(&self, request: &SearchHistory) -> Result<(Vec<NotableCommit>, Option<Timestamp>)> {
+        let is_match = |commit: &NotableCommit| {
+            request.xid.is_none_or(|xid| xid == commit.xid)
+                && request.table.as_ref().is_none_or(|table| commit.summary.may_change_table(table))
+        };
+        let mut remaining = self.find_range_until(*request.commit_times.end()).await?.rev();
+        let (mut matches, mut scan_length, mut scanned_count) = (Vec::new(), FIRST_SCAN_LENGTH, 0);
+        loop {
+            let commits = self.read_commits(remaining.by_ref().take(scan_length as usize)).await?;
+            if commits.is_empty() {
+                return Ok((matches, None));
+            }
+            for commit in commits {
+                scanned_count += 1;
+                if commit.commit_time < *request.commit_times.start() {
+                    return Ok((matches, None));
+                } else if scanned_count > MAX_SCANNED_COMMITS
+                    || (matches.len() == request.max_count && is_match(&commit))
+                {
+                    return Ok((matches, Some(commit.commit_time)));
+                } else if is_match(&commit) {
+                    matches.push(commit);
+                }
+            }
+            scan_length = MAX_SCAN_LENGTH.min(scan_length * 16);
+        }
+    }
+
+    /// Sums the shortest stored intervals that cover `times` into at most `MAX_CHART_INTERVALS`.
+    async fn read_commit_rate(&self, times: &RangeInclusive<Timestamp>) -> Result<CommitRate> {
+        let get_numbers =
+            |level| get_interval_number(level, *times.start())..get_interval_number(level, *times.end()) + 1;
+        let is_usable = |&level: &usize| {
+            let numbers = get_numbers(level);
+            numbers.end - numbers.start <= MAX_READ_INTERVALS
+                && numbers.start > self.counters.intervals[level].number - INTERVAL_CAPACITY
+        };
+        let level = (0..INTERVAL_SECONDS.len()).find(is_usable).unwrap_or(INTERVAL_SECONDS.len() - 1);
+        let numbers = get_numbers(level);
+        let numbers = numbers.start.max(numbers.end - INTERVAL_CAPACITY)..numbers.end;
+        let keys: Vec<_> = numbers.clone().map(|number| get_interval_key(level, number)).collect();
+        let stored_intervals = read_values::<Interval>(self.branch, &keys, self.lsn).await?;
+        let get_count = |(number, stored): (i64, Option<Interval>)| {
+            let mut candidates = [Some(self.counters.intervals[level]), stored].into_iter().flatten();
+            candidates.find(|interval| interval.number == number).map_or(0, |interval| interval.commit_count)
+        };
+        let counts: Vec<u64> = numbers.clone().zip(stored_intervals).map(get_count).collect();
+        let group_length = counts.len().div_ceil(MAX_CHART_INTERVALS as usize).max(1);
+        Ok(CommitRate {
+            start_time: Timestamp(numbers.start * INTERVAL_SECONDS[level] * MICROS_PER_SECOND),
+            interval_seconds: group_length as u64 * INTERVAL_SECONDS[level] as u64,
+            commit_counts: counts.chunks(group_length).map(|group| group.iter().sum()).collect(),
+        })
+    }
+}

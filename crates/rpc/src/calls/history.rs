@@ -1,0 +1,45 @@
+//! The search of a branch's notable transactions, which the page server of the first shard serves.
+
+use std::ops::RangeInclusive;
+
+use branchline_types::{BranchId, Lsn, Timestamp, TransactionSummary};
+use serde::{Deserialize, Serialize};
+
+use crate::define_call;
+
+/// Covers the branch's ancestors up to its fork points, and every commit that was acknowledged before the call.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SearchHistory {
+    pub branch: BranchId,
+    pub commit_times: RangeInclusive<Timestamp>,
+    pub table: Option<String>,
+    pub xid: Option<u32>,
+    pub max_count: usize,
+}
+define_call!(SearchHistory => HistoryPage);
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct HistoryPage {
+    /// Newest first.
+    pub commits: Vec<NotableCommit>,
+    /// The search stopped early, at a commit of this time that it did not return.
+    pub continue_until: Option<Timestamp>,
+    pub rate: CommitRate,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct NotableCommit {
+    pub commit_time: Timestamp,
+    pub xid: u32,
+    /// End of the commit record.
+    pub lsn: Lsn,
+    pub summary: TransactionSummary,
+}
+
+/// Counts of all write transactions' commits, in consecutive intervals that cover the searched times.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct CommitRate {
+    pub start_time: Timestamp,
+    pub interval_seconds: u64,
+    pub commit_counts: Vec<u64>,
+}

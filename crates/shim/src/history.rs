@@ -1,0 +1,317 @@
+//! Makes each notable transaction log a summary of itself just before it commits or prepares.
+//!
+//! DDL is collected as it runs. Row counts come from PostgreSQL's own statistics of the transaction, which include
+//! triggers and cascades and exclude rolled-back subtransactions. An ordinary transaction costs one walk over the
+//! tables that it wrote, and logs nothing.
+
+#![allow(unsafe_code)]
+
+use std::ffi::{c_char, c_int, c_void};
+use std::ptr;
+use std::sync::{Mutex, MutexGuard, OnceLock};
+
+use branchline_page_protocol::encode_transaction_summary;
+use branchline_types::{TableChange, TransactionSummary};
+
+use crate::postgres::{borrow_text, get_setting, has_transaction_id, read_global, sys};
+
+/// A transaction that updates and deletes this many rows is notable.
+const LARGE_ROW_COUNT: i64 = 1000;
+/// So is one that updates and deletes this many rows of one table, if they are at least half of it.
+const MIN_ROW_COUNT: i64 = 100;
+/// Applies separately to changes that lose rows and to other DDL, so that the latter cannot displace the former.
+const MAX_CHANGES: usize = 100;
+const TABLE_KINDS: &[u8] = b"rpm";
+
+struct Change {
+    subtransaction: sys::SubTransactionId,
+    action: &'static str,
+    table: Option<String>,
+    row_count: Option<u64>,
+}
+
+struct Collector {
+    /// The tag of the DDL statement that is running, or else of the last one.
+    command: &'static str,
+    changes: Vec<Change>,
+    is_incomplete: bool,
+}
+
+static COLLECTOR: Mutex<Collector> = Mutex::new(Collector { command: "", changes: Vec::new(), is_incomplete: false });
+static NEXT_ACCESS_HOOK: OnceLock<sys::object_access_hook_type> = OnceLock::new();
+
+/// The guard must not live across a call that can raise an error.
+fn lock_collector() -> MutexGuard<'static, Collector> {
+    COLLECTOR.lock().expect("a panic aborts")
+}
+
+fn is_destructive(action: &str) -> bool {
+    matches!(action, "DROP TABLE" | "TRUNCATE" | "UPDATE" | "DELETE")
+}
+
+impl Collector {
+    fn add_change(&mut self, action: &'static str, table: Option<String>, row_count: Option<u64>) {
+        // SAFETY: it only reads a variable.
+        let subtransaction = unsafe { sys::GetCurrentSubTransactionId() };
+        let similar_count =
+            self.changes.iter().filter(|change| is_destructive(change.action) == is_destructive(action)).count();
+        // An existing entry is at least as old, so it is rolled back only together with this change.
+        if let Some(change) = self.changes.iter_mut().find(|change| change.action == action && change.table == table) {
+            if matches!(action, "UPDATE" | "DELETE") {
+                change.row_count = change.row_count.zip(row_count).map(|(left, right)| left + right);
+            }
+        } else if similar_count < MAX_CHANGES {
+            self.changes.push(Change { subtransaction, action, table, row_count });
+        } else {
+            self.is_incomplete = true;
+        }
+    }
+
+    /// Removes the entry without a table that the running statement added at its start.
+    fn remove_statement_entry(&mut self) {
+        let command = self.command;
+        self.changes.pop_if(|change| change.action == command && change.table.is_none());
+    }
+}
+
+pub fn install_hooks() {
+    NEXT_ACCESS_HOOK.get_or_init(|| read_global!(object_access_hook));
+    // SAFETY: the postmaster has one thread, and the callbacks ignore their argument.
+    unsafe {
+        sys::object_access_hook = Some(observe_access);
+        sys::RegisterXactCallback(Some(handle_transaction_event), ptr::null_mut());
+        sys::RegisterSubXactCallback(Some(handle_subtransaction_event), ptr::null_mut());
+    }
+}
+
+/// # Safety
+/// `statement` is the parse tree of a utility statement that is about to run.
+pub unsafe fn record_statement(statement: *mut sys::Node, context: sys::ProcessUtilityContext) {
+    // SAFETY: the caller guarantees it, and a command's name is static.
+    unsafe {
+        if context == sys::PROCESS_UTILITY_SUBCOMMAND {
+            return;
+        }
+        let command =
+            str::from_utf8(borrow_text(sys::GetCommandTagName(sys::CreateCommandTag(statement)))).unwrap_or("");
+        // For these, PostgreSQL answers for the inner statement, which it may have to analyze.
+        if !matches!(command, "EXECUTE" | "EXPLAIN" | "PREPARE")
+            && sys::GetCommandLogLevel(statement) == sys::LOGSTMT_DDL
+        {
+            let mut collector = lock_collector();
+            collector.command = command;
+            collector.add_change(command, None, None);
+        }
+    }
+}
+
+unsafe extern "C" fn observe_access(
+    access: sys::ObjectAccessType,
+    class: sys::Oid,
+    object: sys::Oid,
+    column: c_int,
+    argument: *mut c_void,
+) {
+    // SAFETY: the arguments are PostgreSQL's, and `argument` has the type that belongs to `access`.
+    unsafe {
+        if let Some(Some(next_hook)) = NEXT_ACCESS_HOOK.get() {
+            next_hook(access, class, object, column, argument);
+        }
+        let is_requested = match access {
+            sys::OAT_POST_CREATE => !sys::ObjectAccessPostCreate::is_internal.read_value(argument.cast()),
+            sys::OAT_DROP => {
+                sys::ObjectAccessDrop::dropflags.read_value(argument.cast()) & sys::PERFORM_DELETION_INTERNAL == 0
+            }
+            sys::OAT_POST_ALTER | sys::OAT_TRUNCATE => true,
+            _ => false,
+        };
+        if is_requested && class == sys::RelationRelationId {
+            record_relation(access, object, column);
+        }
+    }
+}
+
+/// The statement holds a lock on `relation`. Only the relation cache has one that it has just created.
+unsafe fn record_relation(access: sys::ObjectAccessType, relation: sys::Oid, column: c_int) {
+    // SAFETY: the entry and its catalog row are valid until it is closed.
+    unsafe {
+        let entry = sys::RelationIdGetRelation(relation);
+        if entry.is_null() {
+            return;
+        }
+        let row = sys::RelationData::rd_rel.read_value(entry);
+        let kind = sys::FormData_pg_class::relkind.read_value(row) as u8;
+        let is_temporary = sys::FormData_pg_class::relpersistence.read_value(row) as u8 == b't';
+        let schema_id = sys::FormData_pg_class::relnamespace.read_value(row);
+        let name = sys::pstrdup(row.byte_add(sys::RELATION_NAME_OFFSET).cast());
+        sys::RelationClose(entry);
+
+        let command = lock_collector().command;
+        let action = match access {
+            sys::OAT_TRUNCATE => "TRUNCATE",
+            sys::OAT_DROP if column == 0 && b"rp".contains(&kind) => "DROP TABLE",
+            _ => command,
+        };
+        // Indexes and sequences that come and go with their table are not listed.
+        let is_subject = match kind {
+            b'i' | b'I' => action.ends_with("INDEX"),
+            b'S' => action.ends_with("SEQUENCE"),
+            _ => b"rpmvf".contains(&kind) && !action.is_empty(),
+        };
+        if is_temporary {
+            lock_collector().remove_statement_entry();
+        } else if is_subject {
+            let row_count =
+                Some(estimate_row_count(relation) as u64).filter(|count| *count > 0 && is_destructive(action));
+            let schema = sys::get_namespace_name(schema_id);
+            let mut collector = lock_collector();
+            if action == command {
+                collector.remove_statement_entry();
+            }
+            collector.add_change(action, Some(format_table(schema, name)), row_count);
+        }
+    }
+}
+
+/// Returns 0 if there are no statistics.
+fn estimate_row_count(table: sys::Oid) -> i64 {
+    // SAFETY: the entry is null or lives as long as the transaction.
+    unsafe {
+        let entry = sys::pgstat_fetch_stat_tabentry(table);
+        if entry.is_null() { 0 } else { sys::PgStat_StatTabEntry::live_tuples.read_value(entry).max(0) }
+    }
+}
+
+unsafe fn copy_text(text: *const c_char) -> String {
+    // SAFETY: the caller passes null or a C string.
+    String::from_utf8_lossy(unsafe { borrow_text(text) }).into_owned()
+}
+
+unsafe fn format_table(schema: *const c_char, name: *const c_char) -> String {
+    // SAFETY: the caller passes null or C strings.
+    unsafe { format!("{}.{}", copy_text(schema), copy_text(name)) }
+}
+
+#[derive(Clone, Copy)]
+struct RowCounts {
+    table: sys::Oid,
+    updated: i64,
+    deleted: i64,
+}
+
+impl RowCounts {
+    fn get_total(self) -> i64 {
+        self.updated + self.deleted
+    }
+
+    /// Excludes catalogs, TOAST tables, temporary tables, and tables that the transaction has dropped.
+    fn is_user_table(self) -> bool {
+        // SAFETY: the transaction is still in progress. The kind of a missing relation is 0.
+        unsafe {
+            self.table >= sys::FirstNormalObjectId
+                && TABLE_KINDS.contains(&(sys::get_rel_relkind(self.table) as u8))
+                && sys::get_rel_persistence(self.table) as u8 != b't'
+        }
+    }
+}
+
+/// All subtransactions have ended, so the first level has every count.
+fn iterate_row_counts() -> impl Iterator<Item = RowCounts> + Clone {
+    // SAFETY: the list and the entries that it points to live until the transaction has ended.
+    unsafe {
+        let first = sys::PgStat_SubXactStatus::first.read_value(sys::pgstat_get_xact_stack_level(1));
+        let get_next =
+            |entry: &ptr::NonNull<_>| ptr::NonNull::new(sys::PgStat_TableXactStatus::next.read_value(entry.as_ptr()));
+        let read_counts = |entry: ptr::NonNull<_>| RowCounts {
+            table: sys::PgStat_TableStatus::id
+                .read_value(sys::PgStat_TableXactStatus::parent.read_value(entry.as_ptr())),
+            updated: sys::PgStat_TableXactStatus::tuples_updated.read_value(entry.as_ptr()),
+            deleted: sys::PgStat_TableXactStatus::tuples_deleted.read_value(entry.as_ptr()),
+        };
+        std::iter::successors(ptr::NonNull::new(first), get_next)
+            .map(read_counts)
+            .filter(|counts| counts.get_total() > 0)
+    }
+}
+
+fn record_row_counts() {
+    if iterate_row_counts().map(RowCounts::get_total).sum::<i64>() < MIN_ROW_COUNT {
+        return;
+    }
+    let tables = iterate_row_counts().filter(|counts| counts.is_user_table());
+    let is_most_of_table = |counts: RowCounts| {
+        counts.get_total() >= MIN_ROW_COUNT && 2 * counts.get_total() >= estimate_row_count(counts.table)
+    };
+    if tables.clone().map(RowCounts::get_total).sum::<i64>() < LARGE_ROW_COUNT && !tables.clone().any(is_most_of_table)
+    {
+        return;
+    }
+    for RowCounts { mut table, updated, deleted } in tables {
+        // SAFETY: the transaction is still in progress, and has a lock on the table.
+        unsafe {
+            // Users know a partition's rows by the name of the partitioned table.
+            while sys::get_rel_relispartition(table) {
+                table = sys::get_partition_parent(table, true);
+            }
+            let (schema, name) = (sys::get_namespace_name(sys::get_rel_namespace(table)), sys::get_rel_name(table));
+            for (action, row_count) in
+                [("UPDATE", updated), ("DELETE", deleted)].into_iter().filter(|(_, count)| *count > 0)
+            {
+                lock_collector().add_change(action, Some(format_table(schema, name)), Some(row_count as u64));
+            }
+        }
+    }
+}
+
+fn log_summary() {
+    record_row_counts();
+    if lock_collector().changes.is_empty() {
+        return;
+    }
+    // SAFETY: the transaction has an XID, so the process can write WAL. The record's data outlives its insertion, and
+    // the commit's flush covers it.
+    unsafe {
+        let record = encode_summary(sys::get_database_name(read_global!(MyDatabaseId)));
+        let record = std::mem::ManuallyDrop::new(record);
+        sys::XLogBeginInsert();
+        sys::XLogRegisterData(record.as_ptr().cast(), record.len() as u32);
+        sys::XLogInsert(sys::RM_XLOG_ID, sys::XLOG_NOOP);
+        drop(std::mem::ManuallyDrop::into_inner(record));
+    }
+}
+
+unsafe fn encode_summary(database: *const c_char) -> Vec<u8> {
+    let mut collector = lock_collector();
+    let convert_change =
+        |Change { action, table, row_count, .. }| TableChange { action: action.to_owned(), table, row_count };
+    encode_transaction_summary(&TransactionSummary {
+        // SAFETY: the caller passes null or a C string.
+        database: unsafe { copy_text(database) },
+        role: get_setting("session_authorization"),
+        application_name: get_setting("application_name"),
+        changes: collector.changes.drain(..).map(convert_change).collect(),
+        is_incomplete: collector.is_incomplete,
+    })
+}
+
+extern "C" fn handle_transaction_event(event: sys::XactEvent, _: *mut c_void) {
+    match event {
+        sys::XACT_EVENT_PRE_COMMIT | sys::XACT_EVENT_PRE_PREPARE if has_transaction_id() => log_summary(),
+        sys::XACT_EVENT_COMMIT | sys::XACT_EVENT_ABORT | sys::XACT_EVENT_PREPARE => {
+            *lock_collector() = Collector { command: "", changes: Vec::new(), is_incomplete: false };
+        }
+        _ => {}
+    }
+}
+
+/// Subtransaction IDs increase, so every change from `subtransaction` on is its own or a descendant's.
+extern "C" fn handle_subtransaction_event(
+    event: sys::SubXactEvent,
+    subtransaction: sys::SubTransactionId,
+    _: sys::SubTransactionId,
+    _: *mut c_void,
+) {
+    if event == sys::SUBXACT_EVENT_ABORT_SUB {
+        lock_collector().changes.retain(|change| change.subtransaction < subtransaction);
+    }
+}

@@ -1,0 +1,37 @@
+//! What a notable transaction did. These types are part of the WAL and layer formats.
+
+use serde::{Deserialize, Serialize};
+
+/// It holds names and counts, and never a statement's text or values.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TransactionSummary {
+    /// The PostgreSQL database.
+    pub database: String,
+    /// The session's role.
+    pub role: String,
+    pub application_name: String,
+    pub changes: Vec<TableChange>,
+    /// The transaction made more changes than are listed.
+    pub is_incomplete: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TableChange {
+    /// A command tag, such as `DROP TABLE` or `UPDATE`.
+    pub action: String,
+    /// `SCHEMA.NAME` of a relation, without quotes. `None` for DDL on another kind of object.
+    pub table: Option<String>,
+    /// Exact for `UPDATE` and `DELETE`. For a dropped or truncated table it is the statistics' estimate, if any.
+    pub row_count: Option<u64>,
+}
+
+impl TransactionSummary {
+    /// `name` may omit the schema, and its case is ignored. An incomplete summary matches every name.
+    pub fn may_change_table(&self, name: &str) -> bool {
+        let is_match = |table: &str| {
+            table.eq_ignore_ascii_case(name)
+                || table.split_once('.').is_some_and(|(_, table)| table.eq_ignore_ascii_case(name))
+        };
+        self.is_incomplete || self.changes.iter().filter_map(|change| change.table.as_deref()).any(is_match)
+    }
+}
