@@ -88,7 +88,7 @@ async fn flush_database(attachments: Arc<Attachments>, database: DatabaseId) -> 
     let logs = node.context.metadata.list_records::<LogRecord>(&database).await?;
     let written_logs =
         logs.iter().filter(|log| log.get_open_epoch().is_some() || log.get_closed_end().lsn > log.start.lsn);
-    visit_branches(written_logs.map(|log| log.branch).collect(), |branch| async move {
+    visit_branches(node, written_logs.map(|log| log.branch).collect(), |branch| async move {
         let head = node.log.get_head(branch).await?;
         try_join_all(shards.iter().map(|shard| shard.run_while_attached(shard.flush_branch(branch, head.lsn))))
             .await

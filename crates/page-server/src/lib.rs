@@ -31,7 +31,7 @@ use branchline_metadata::records::{BranchRecord, HorizonRecord, ReaderPinRecord,
 use branchline_node::{Listeners, NodeContext};
 pub use branchline_page_store::Config;
 use branchline_page_store::PageStore;
-use branchline_types::Result;
+use branchline_types::{BranchId, Result};
 
 use crate::attachment::Attachments;
 use crate::metrics::Metrics;
@@ -46,6 +46,13 @@ struct Node {
     horizons: TableCache<HorizonRecord>,
     reader_pins: TableCache<ReaderPinRecord>,
     metrics: Metrics,
+}
+
+impl Node {
+    /// Asks etcd, because a purge makes operations fail before the caches show it.
+    async fn is_branch_purged(&self, branch: BranchId) -> bool {
+        matches!(self.context.metadata.get_record::<BranchRecord>(&branch).await, Ok(None))
+    }
 }
 
 /// Returns only on failure.

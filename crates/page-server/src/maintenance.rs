@@ -7,10 +7,11 @@ use std::time::Duration;
 use branchline_metadata::pins::load_cleanup_limits;
 use branchline_metadata::records::ManifestRecord;
 use branchline_page_store::CleanupEffort;
-use branchline_types::{BranchId, ErrorKind, Lsn, Result, ResultExt};
+use branchline_types::{BranchId, Lsn, Result};
 use futures::StreamExt;
 use tokio::time::Instant;
 
+use crate::Node;
 use crate::shard::AttachedShard;
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(5);
@@ -45,18 +46,20 @@ pub async fn run_maintenance(shard: Arc<AttachedShard>) {
 
 /// Visits every branch even if one fails, and returns the first error. A branch that is purged meanwhile is no error.
 pub async fn visit_branches<F: Future<Output = Result<()>>>(
+    node: &Node,
     branches: Vec<BranchId>,
     visit_branch: impl Fn(BranchId) -> F,
 ) -> Result<()> {
     let visits = futures::stream::iter(branches).map(|id| {
         let visit = visit_branch(id);
-        async move { visit.await.add_context(|| format!("branch {id}")) }
+        async move {
+            match visit.await {
+                Err(error) if !node.is_branch_purged(id).await => Err(error.add_context(format!("branch {id}"))),
+                _ => Ok(()),
+            }
+        }
     });
-    let results: Vec<_> = visits.buffer_unordered(MAX_CONCURRENT_BRANCHES).collect().await;
-    results
-        .into_iter()
-        .find(|result| result.as_ref().is_err_and(|error| error.kind != ErrorKind::NotFound))
-        .unwrap_or(Ok(()))
+    visits.buffer_unordered(MAX_CONCURRENT_BRANCHES).collect::<Vec<_>>().await.into_iter().collect()
 }
 
 impl AttachedShard {
@@ -96,7 +99,7 @@ impl AttachedShard {
 
     pub async fn clean_history(self: &Arc<Self>, effort: CleanupEffort) -> Result<()> {
         let limits = &load_cleanup_limits(&self.node.context.metadata, self.registry.database).await?;
-        visit_branches(self.list_stored_branches().await?, |id| async move {
+        visit_branches(&self.node, self.list_stored_branches().await?, |id| async move {
             let limit = limits.get(&id).cloned().unwrap_or_default();
             let branch = self.open_branch(id).await?;
             // Reads and a resumed ingest use the last LSN, which falls back to the durable one after a move.
@@ -108,7 +111,7 @@ impl AttachedShard {
     }
 
     pub async fn remove_orphans(&self) -> Result<()> {
-        visit_branches(self.list_stored_branches().await?, |id| async move {
+        visit_branches(&self.node, self.list_stored_branches().await?, |id| async move {
             let (branch, mut attempt_count) = (self.open_branch(id).await?, 1);
             loop {
                 match branch.store.remove_orphans().await {

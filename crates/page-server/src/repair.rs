@@ -32,6 +32,7 @@ impl AttachedShard {
         let delay = match self.repair_branch(branch).await {
             Ok(true) => Duration::ZERO,
             Ok(false) => VERIFICATION_INTERVAL,
+            Err(_) if self.node.is_branch_purged(branch).await => Duration::ZERO,
             Err(error) => {
                 self.node.metrics.failed_repairs.inc();
                 tracing::error!(%branch, shard = %self.get_record().id, %error, "damaged layers were not rebuilt");

@@ -8,7 +8,7 @@ use std::time::Duration;
 use branchline_metadata::records::LogRecord;
 use branchline_page_store::ManifestRegistry;
 use branchline_postgres_format::SegmentSize;
-use branchline_types::{BranchId, Error, Lsn, Result};
+use branchline_types::{BranchId, Error, ErrorKind, Lsn, Result};
 use parking_lot::Mutex;
 use prometheus_client::metrics::gauge::Gauge;
 use tokio::sync::watch;
@@ -110,6 +110,15 @@ impl AttachedShard {
             if error.is_retryable() {
                 tracing::warn!(%branch, %shard, %error, "restarting ingest");
                 tokio::time::sleep(RETRY_DELAY).await;
+                continue;
+            }
+            if self.node.is_branch_purged(branch).await {
+                return self.discard_branch(branch);
+            }
+            // Detachment follows, and readers already receive this error from the page store.
+            if error.kind == ErrorKind::Fenced {
+                tracing::info!(%branch, %shard, %error, "ingest was fenced");
+                tokio::time::sleep(FAILURE_RETRY_DELAY).await;
                 continue;
             }
             self.inspect_error(branch, &error);

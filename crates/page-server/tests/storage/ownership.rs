@@ -1,6 +1,7 @@
 //! Restarts, moves, splits and cleanup keep every retained version.
 
-use branchline_metadata::records::HorizonRecord;
+use branchline_metadata::Transaction;
+use branchline_metadata::records::{BranchRecord, HorizonRecord, LogRecord};
 use branchline_rpc::calls::page_server::{CleanUpDatabase, FlushDatabase, PreloadShard};
 use branchline_types::*;
 use futures::TryStreamExt;
@@ -132,6 +133,28 @@ fn cleanup_runs_by_itself_when_the_horizon_advances() {
         assert_eq!(error.kind, ErrorKind::Refused);
         history.0.remove(0);
         history.check_versions(&storage);
+    }
+}
+
+#[test]
+fn purge_of_a_branch_does_not_fail_a_concurrent_cleanup() {
+    let storage = Storage::start(2);
+    let position = ImageWriter::start_root(&storage).commit_images(0..BLOCK_COUNT, 1);
+    let children = [(); 12].map(|()| storage.create_branch(ROOT, position));
+    for child in children {
+        let mut writer = ImageWriter::open(&storage, child);
+        writer.commit_images(0..BLOCK_COUNT, 2);
+        writer.writer.close_log();
+    }
+    for child in children {
+        let purge = Transaction::new().delete_record::<BranchRecord>(&child).delete_record::<LogRecord>(&child);
+        std::thread::scope(|scope| {
+            scope.spawn(|| storage.broadcast_call(&CleanUpDatabase { database: DATABASE }));
+            storage.fetch_state(child, position.lsn).unwrap();
+            storage.runtime.block_on(storage.context.metadata.commit_transaction(purge)).unwrap();
+        });
+        let error = wait_until("the branch is gone", || storage.fetch_state(child, position.lsn).err());
+        assert_eq!(error.kind, ErrorKind::NotFound);
     }
 }
 
