@@ -1,0 +1,32 @@
+# Prometheus alert rules. Scrape /metrics on every node's control port. docs/operations.md explains each alert.
+groups:
+  - name: branchline
+    rules:
+      - alert: EndpointUnavailable
+        expr: min(branchline_unavailable_endpoints) > 0
+        for: 30s
+        labels: { severity: page }
+      - alert: NodeUnreachable
+        expr: min(branchline_unreachable_nodes) > 0
+        for: 5m
+        labels: { severity: ticket }
+      - alert: LogRedundancyReduced
+        expr: branchline_log_degraded_epochs > 0
+        for: 2m
+        labels: { severity: page }
+      - alert: ArchiveLagging
+        expr: branchline_log_journal_bytes > 0.5 * branchline_log_max_journal_bytes
+        for: 1m
+        labels: { severity: page }
+      - alert: WritesThrottled
+        expr: rate(branchline_backpressure_seconds_total[5m]) > 0.1
+        for: 5m
+        labels: { severity: ticket }
+      - alert: RestoresAtRisk
+        expr: branchline_page_server_stopped_ingests > 0 or increase(branchline_page_server_failed_repairs_total[10m]) > 0
+        for: 1m
+        labels: { severity: page }
+      - alert: CleanupFailing
+        expr: increase(branchline_page_server_failed_cleanups_total[10m]) > 0
+        for: 1h
+        labels: { severity: ticket }
