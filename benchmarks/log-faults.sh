@@ -25,3 +25,4 @@ done
 measure_fault "each paused for 4 s" "$pause_each"
 measure_fault "each running for 20 ms in every 120 ms" "$slow_each"
 measure_fault "each killed and restarted" "$kill_each"
+measure_fault "one killed" "kill -KILL $(get_node_pid log-server-1)"

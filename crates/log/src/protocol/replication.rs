@@ -33,6 +33,8 @@ pub struct Progress {
     pub node: NodeName,
     pub address: ReplicaAddress,
     pub state: ReplicaState,
+    /// True if the server answered with an error. A replica that only lagged may rejoin at once.
+    pub has_refused: bool,
     pub acknowledged_lsn: Lsn,
     /// At least `acknowledged_lsn`. It falls back to it when the connection breaks.
     sent_lsn: Lsn,
@@ -145,6 +147,7 @@ impl Replication {
             node: epoch.replicas[index].node.clone(),
             address: ReplicaAddress::new(branch, epoch, index),
             state: ReplicaState::Connected,
+            has_refused: false,
             acknowledged_lsn: epoch.start.get_lsn(),
             sent_lsn: epoch.start.get_lsn(),
             announced_lsn: Lsn::ZERO,

@@ -180,6 +180,7 @@ impl WriterState {
             }
             Err(error) => {
                 replica.set_state(ReplicaState::Failed);
+                replica.has_refused = true;
                 // Servers seal an epoch that etcd shows as closed, which this writer's own proposal may have caused.
                 let is_current = self.current.as_ref().is_some_and(|current| current.key == reply.epoch);
                 if error.kind == ErrorKind::Fenced && !(is_current && self.is_submitted) {

@@ -17,7 +17,7 @@ pub struct Metrics {
 
 impl Metrics {
     pub fn register_in(registry: &mut Registry) -> Self {
-        let registry = registry.sub_registry_with_prefix("branchline_log");
+        let registry = registry.sub_registry_with_prefix("log");
         let mut register_gauge = |name, help| {
             let gauge = Gauge::default();
             registry.register(name, help, gauge.clone());

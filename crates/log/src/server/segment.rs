@@ -33,6 +33,8 @@ const ENTRY_HEADER_BYTES: usize = 8;
 /// A larger write gives the file large page cache folios, and every later fdatasync would walk a whole folio. See
 /// journal/log-commit-path.md.
 const PREALLOCATION_WRITE_BYTES: usize = 4096;
+/// Bounds the zeros that a commit's fdatasync can find ahead of it in the disk's queue.
+const PREALLOCATION_SYNC_BYTES: u64 = 512 << 10;
 
 /// A segment is free once no `Location` refers to it.
 #[derive(Debug)]
@@ -98,18 +100,19 @@ impl Segment {
 
     fn write_zeros(&self) -> Result<()> {
         let length = if self.is_preallocated { SEGMENT_BYTES } else { 0 };
-        (0..length)
-            .step_by(PREALLOCATION_WRITE_BYTES)
-            .try_for_each(|offset| self.file.write_all_at(&[0; PREALLOCATION_WRITE_BYTES], offset))
-            .add_context(|| format!("preallocating {}", self.path.display()))
+        let write_block = |offset: u64| {
+            self.file.write_all_at(&[0; PREALLOCATION_WRITE_BYTES], offset)?;
+            if offset.is_multiple_of(PREALLOCATION_SYNC_BYTES) { self.file.sync_data() } else { Ok(()) }
+        };
+        let mut offsets = (0..length).step_by(PREALLOCATION_WRITE_BYTES);
+        offsets.try_for_each(write_block).add_context(|| format!("preallocating {}", self.path.display()))
     }
 
     /// Opens a segment of an earlier process, and passes its entries to `visit` once they are durable.
     pub fn replay_file(path: PathBuf, mut visit: impl FnMut(EpochKey, StoredChunk<Location>)) -> Result<Arc<Self>> {
         let file = File::options().read(true).write(true).open(&path)?;
-        // The page cache can hold bytes that the disk lacks: unsynced ones, or ones whose fsync failed.
+        // A killed process leaves bytes in the page cache that the disk lacks.
         file.sync_data()?;
-        rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::DontNeed).map_err(std::io::Error::from)?;
         let contents = Bytes::from(std::fs::read(&path)?);
         let (salt, mut rest) = match contents.strip_prefix(MAGIC_PREFIX) {
             Some([FORMAT_VERSION, tail @ ..]) if tail.len() >= 4 => {
@@ -149,9 +152,12 @@ impl Segment {
             true => Err(std::io::Error::other("an earlier write failed")),
             false => self.file.write_all_at(bytes, offset).and_then(|()| self.file.sync_data()),
         };
-        result
-            .inspect_err(|_| self.has_failed.store(true, Ordering::Relaxed))
-            .add_context(|| format!("writing {} at offset {offset}", self.path.display()))
+        if result.is_err() {
+            self.has_failed.store(true, Ordering::Relaxed);
+            // After a failed fsync, the page cache shows bytes that the disk lacks. A restart must not replay them.
+            rustix::fs::fadvise(&self.file, 0, None, rustix::fs::Advice::DontNeed).ok();
+        }
+        result.add_context(|| format!("writing {} at offset {offset}", self.path.display()))
     }
 
     /// Removes the first entry from `input`, if it is valid.

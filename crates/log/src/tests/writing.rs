@@ -72,10 +72,11 @@ async fn a_paused_replica_blocks_neither_commits_nor_readers() {
     assert_eq!(cluster.client.get_head(branch).await.unwrap(), end);
     cluster.verify_wal(branch, &writer.wal).await;
 
+    // It rejoins in a new epoch, and can then stand in for another.
     cluster.set_paused(members[0], false);
+    wait_until(async || cluster.get_open_epoch(branch).await.number > epoch.number).await;
     cluster.set_paused(members[1], true);
     writer.commit_transactions(3, 100).await;
-    assert!(cluster.get_open_epoch(branch).await.number > epoch.number);
     cluster.verify_wal(branch, &writer.wal).await;
 }
 

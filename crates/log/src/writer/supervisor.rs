@@ -20,9 +20,9 @@ use crate::protocol::messages::EpochKey;
 use crate::protocol::writer::ReplicaState;
 
 /// The supervisor looks for better log servers at this interval, and soon after a failure.
-const REPAIR_INTERVAL: Duration = Duration::from_millis(500);
+const REPAIR_INTERVAL: Duration = Duration::from_millis(250);
 const MIN_REPAIR_INTERVAL: Duration = Duration::from_millis(20);
-/// A running server whose replica failed is not chosen for this long, unless the quorum needs it.
+/// A server that refused appends is not chosen for this long, unless the quorum needs it.
 const FAILED_SERVER_DELAY: Duration = Duration::from_secs(10);
 
 /// The servers of the current epoch, by their state.
@@ -33,6 +33,8 @@ struct Members {
     resumable: Vec<NodeName>,
     /// Connected but not answering. They would not answer in a new epoch either.
     silent: Vec<NodeName>,
+    /// Any other server is preferred to them.
+    failed: Vec<NodeName>,
 }
 
 pub struct Supervisor {
@@ -41,7 +43,7 @@ pub struct Supervisor {
     pub transport: Arc<Transport>,
     pub connector: Connector,
     pub recorder: Arc<Mutex<Recorder>>,
-    /// The epoch in which each server last failed without a restart, and when.
+    /// The epoch in which each server last refused appends, and when.
     pub failed_servers: HashMap<NodeName, (EpochKey, Instant)>,
 }
 
@@ -74,8 +76,6 @@ impl Supervisor {
         let mut members = Members::default();
         for replica in state.protocol.get_replicas() {
             let (node, epoch) = (replica.node.clone(), replica.address.epoch);
-            let is_same_process =
-                state.links.get(&node).is_some_and(|link| link.identity.process == replica.address.process);
             match replica.state {
                 ReplicaState::Connected if replica.is_healthy(now) => {
                     members.healthy.push(node.clone());
@@ -83,12 +83,12 @@ impl Supervisor {
                 }
                 ReplicaState::Connected => members.silent.push(node),
                 ReplicaState::Disconnected => members.resumable.push(node),
-                ReplicaState::Failed
-                    if is_same_process && self.failed_servers.get(&node).is_none_or(|(failed, _)| *failed != epoch) =>
-                {
-                    self.failed_servers.insert(node, (epoch, Instant::now()));
+                ReplicaState::Failed => {
+                    if replica.has_refused && self.failed_servers.get(&node).is_none_or(|(last, _)| *last != epoch) {
+                        self.failed_servers.insert(node.clone(), (epoch, Instant::now()));
+                    }
+                    members.failed.push(node);
                 }
-                ReplicaState::Failed => {}
             }
         }
         let unused_nodes: Vec<_> =
@@ -114,6 +114,7 @@ impl Supervisor {
         let records = nodes.list_records(&());
         let mut ranked = rank_servers(self.branch, records.iter().map(|record| &record.value), &members.resumable);
         ranked.retain(|server| self.is_candidate(&server.name, &members));
+        ranked.sort_by_key(|server| members.failed.contains(&server.name));
         let connected = transport.state.lock().links.keys().cloned().collect();
         let insert_link = |node, link| transport.update_state(|state| state.insert_link(node, link));
         self.connector.connect_servers(&ranked, connected, insert_link).await?;
