@@ -48,6 +48,11 @@ identity makes that case stop with an error.
   Acknowledgements now say whether the server has seen their epoch in etcd, which decides the proposal.
 - **An epoch can begin with two servers** when the third takes over 100 ms to accept. At a load average near 90, that made
   at least 3 of 25 test runs fail on their assumption of three. The writer now looks for the third at once rather than after 500 ms.
+- **A server was known only by its address.** One test run in 20 recovered an epoch that had no safe quorum: a stopped
+  server's port had been reused, and another server answered for it. The same would let a writer count one disk twice.
+  Every request now names the server that it is for.
+- **A replica that fell 64 MB behind was excluded for 10 s,** like one with a failed disk. A benchmark that paused each
+  server for 4 s, 2 s apart, then stopped commits for 1.9 s. Only a server that refuses appends is excluded now.
 
 ## Clocks
 

@@ -1,4 +1,7 @@
-//! Requests on a log server's data port. Each is one `postcard` frame, and its reply is a `Result` of the named type.
+//! Requests on a log server's data port.
+//!
+//! Each is one `postcard` frame of `(NodeName, Request)`, and its reply is a `Result` of the named type. The name keeps
+//! a server that took over another's address from counting as that server too.
 
 use std::ops::Range;
 

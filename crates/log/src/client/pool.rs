@@ -78,7 +78,7 @@ impl ServerPool {
                 Connection::connect(&record.data_address, &self.credential).await?
             }
         };
-        connection.writer.send_message(request).await?;
+        connection.writer.send_message(&(node, request)).await?;
         let reply = connection.reader.receive_message().await?;
         self.update_server(node, |server| server.idle_connections.push((Instant::now(), connection)));
         Ok(reply)

@@ -4,7 +4,8 @@ use std::net::{Shutdown, TcpListener, TcpStream};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use branchline_types::{Error, Result, Secret, Timestamp};
+use branchline_node::NodeContext;
+use branchline_types::{Error, NodeName, Result, Timestamp};
 use branchline_wire::Scope;
 use branchline_wire::blocking::Connection;
 use parking_lot::Mutex;
@@ -37,7 +38,7 @@ impl Drop for Connections {
 }
 
 /// Serves until the future is dropped.
-pub async fn accept_connections(listener: TcpListener, store: Arc<Store>, cluster_secret: Secret) -> Result<()> {
+pub async fn accept_connections(listener: TcpListener, store: Arc<Store>, context: NodeContext) -> Result<()> {
     listener.set_nonblocking(true)?;
     let listener = tokio::net::TcpListener::from_std(listener)?;
     let connections = Connections::default();
@@ -52,9 +53,9 @@ pub async fn accept_connections(listener: TcpListener, store: Arc<Store>, cluste
                 return Err(Error::unavailable(format!("the limit of {MAX_CONNECTIONS} connections is reached")));
             }
             sockets.push(Arc::downgrade(&handle));
-            let (store, cluster_secret) = (store.clone(), cluster_secret.clone());
+            let (store, context) = (store.clone(), context.clone());
             Ok(std::thread::Builder::new().name("log-connection".into()).spawn(move || {
-                if let Err(error) = serve_connection(socket, &store, &cluster_secret) {
+                if let Err(error) = serve_connection(socket, &store, &context) {
                     tracing::debug!(peer = ?handle.peer_addr().ok(), %error, "a connection ended");
                 }
             })?)
@@ -66,9 +67,9 @@ pub async fn accept_connections(listener: TcpListener, store: Arc<Store>, cluste
     }
 }
 
-fn serve_connection(socket: TcpStream, store: &Store, cluster_secret: &Secret) -> Result<()> {
+fn serve_connection(socket: TcpStream, store: &Store, context: &NodeContext) -> Result<()> {
     socket.set_write_timeout(Some(IDLE_TIMEOUT))?;
-    let (mut connection, scope) = Connection::accept(socket, cluster_secret)?;
+    let (mut connection, scope) = Connection::accept(socket, &context.cluster_secret)?;
     connection.get_socket().set_read_timeout(Some(IDLE_TIMEOUT))?;
     if scope != Scope::Node {
         return connection
@@ -76,7 +77,12 @@ fn serve_connection(socket: TcpStream, store: &Store, cluster_secret: &Secret) -
             .send_message(&Err::<(), _>(Error::unauthorized("log servers need a node credential")));
     }
     loop {
-        match connection.reader.receive_message()? {
+        let (node, request): (NodeName, Request) = connection.reader.receive_message()?;
+        if node != context.name {
+            let error = Error::unavailable(format!("its address now belongs to log server {}", context.name));
+            return connection.writer.send_message(&Err::<(), _>(error));
+        }
+        match request {
             Request::StartAppends => {
                 connection.writer.send_message(&Ok::<_, Error>(store.get_identity()))?;
                 return serve_appends(connection, store);

@@ -52,9 +52,8 @@ pub async fn run_service(context: NodeContext, listeners: Listeners, config: Con
     let archives = client.get_archives().clone();
     let metrics = Arc::new(metrics::Metrics::register_in(&mut context.metrics.lock()));
     let store = Arc::new(run_blocking(move || store::Store::open(directory, max_bytes, archives, metrics)).await?);
-    let secret = context.cluster_secret.clone();
     tokio::select! {
-        result = connection::accept_connections(listeners.data, store.clone(), secret) => result,
+        result = connection::accept_connections(listeners.data, store.clone(), context.clone()) => result,
         result = context.serve_control(listeners.control, axum::Router::new()) => result,
         never = maintenance::maintain_branches(&client, &store, config) => match never {},
         never = maintenance::maintain_journal(&store) => match never {},

@@ -100,7 +100,7 @@ impl Cluster {
             Arc::new(FaultyStore::default()),
             Arc::new(ThrottledStore::new(InMemory::new(), ThrottleConfig::default())),
         );
-        let (directory, cluster_secret) = (TempDir::new().unwrap(), Secret::new("test"));
+        let (directory, cluster_secret) = (TempDir::new().unwrap(), Secret::new(rand::random::<u64>().to_string()));
         let context = NodeContext {
             name: "client".into(),
             role: NodeRole::LogServer,
@@ -232,7 +232,7 @@ impl Cluster {
         let mut connection = self.connect_to_server(index, &self.context.issue_node_credential()).await;
         connection
             .writer
-            .send_message(&Request::Replica(ReplicaAddress::new(branch, &epoch, replica_index), request))
+            .send_message(&(name, Request::Replica(ReplicaAddress::new(branch, &epoch, replica_index), request)))
             .await
             .unwrap();
         connection.reader.receive_message::<Result<ReplicaStatus>>().await.unwrap().unwrap()
@@ -245,7 +245,7 @@ impl Cluster {
 
     pub async fn start_appends(&self, index: usize) -> Connection {
         let mut connection = self.connect_to_server(index, &self.context.issue_node_credential()).await;
-        connection.writer.send_message(&Request::StartAppends).await.unwrap();
+        connection.writer.send_message(&(format_server_name(index), Request::StartAppends)).await.unwrap();
         connection.reader.receive_frame().await.unwrap();
         connection
     }

@@ -4,7 +4,7 @@ use std::os::unix::fs::FileExt;
 use std::time::Duration;
 
 use branchline_metadata::Transaction;
-use branchline_metadata::records::LogRecord;
+use branchline_metadata::records::{LogRecord, NodeRecord};
 use branchline_types::{ErrorKind, Result, ShardFilter, Timestamp};
 use branchline_wire::{Credential, Scope};
 
@@ -112,6 +112,20 @@ async fn takeover_waits_for_the_server_that_an_old_disk_cannot_replace() {
     assert!(error.is_retryable() && error.message.contains("log-1 did not answer"), "{error}");
     cluster.start_server(1).await;
     assert_eq!(cluster.open_writer(branch).await.writer.get_start(), end);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_server_at_the_address_of_another_does_not_count_twice() {
+    let mut cluster = Cluster::start(3).await;
+    cluster.stop_server(1).await;
+    cluster.stop_server(2).await;
+    let nodes = cluster.client.get_nodes();
+    let running = nodes.get_record(&format_server_name(0)).unwrap();
+    let stale = NodeRecord { name: format_server_name(1), ..running.value.clone() };
+    cluster.context.metadata.put_record(&stale).await.unwrap();
+    nodes.wait_until(|nodes| nodes.get_record(&stale.name).filter(|node| node.value == stale)).await;
+    let error = cluster.try_open_writer(cluster.create_branch().await).await.err().unwrap();
+    assert!(error.message.contains("1 of 3 log servers"), "{error}");
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -34,10 +34,10 @@ impl Connector {
 
     fn start_attempt(&mut self, server: &NodeRecord) -> Result<()> {
         if !self.pending_nodes.contains(&server.name) {
-            let (name, address) = (server.name.clone(), server.data_address.clone());
+            let (name, node, address) = (server.name.clone(), server.name.clone(), server.data_address.clone());
             let credential = self.client.get_context().issue_node_credential();
             let (sender, receiver) = oneshot::channel();
-            std::thread::Builder::new().spawn(move || sender.send(Link::connect(&address, &credential)).ok())?;
+            std::thread::Builder::new().spawn(move || sender.send(Link::connect(&node, &address, &credential)).ok())?;
             self.pending_nodes.push(name.clone());
             self.attempts.push(Box::pin(async { (name, receiver.await.map_err(Error::internal).flatten()) }));
         }

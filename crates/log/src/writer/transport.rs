@@ -42,11 +42,11 @@ pub struct Link {
 }
 
 impl Link {
-    pub fn connect(address: &str, credential: &Credential) -> Result<Self> {
+    pub fn connect(node: &NodeName, address: &str, credential: &Credential) -> Result<Self> {
         let mut connection = Connection::connect(address, credential)?;
         let socket = connection.get_socket().clone();
         socket.set_read_timeout(Some(LINK_TIMEOUT))?;
-        connection.writer.send_message(&Request::StartAppends)?;
+        connection.writer.send_message(&(node, Request::StartAppends))?;
         let identity = connection.reader.receive_message::<Result<LogServerIdentity>>()??;
         socket.set_nonblocking(true)?;
         let (reader, backlog) = (Some(connection.reader), BytesMut::new());
