@@ -17,6 +17,7 @@ use parking_lot::Mutex;
 use tokio_util::task::TaskTracker;
 use tracing::Instrument;
 
+use crate::cache_memory::CacheMemory;
 use crate::compute::{Assignment, Compute};
 use crate::directory::{ServerDirectory, reset_directory};
 use crate::installation::check_installation;
@@ -32,6 +33,7 @@ pub struct Agent {
     pub context: NodeContext,
     pub log: LogClient,
     pub metrics: Metrics,
+    pub cache_memory: CacheMemory,
     pub routes: RouteTable,
     pub databases: TableCache<DatabaseRecord>,
     pub assignments: TableCache<ComputeRecord>,
@@ -66,6 +68,7 @@ impl Agent {
         let metrics = Metrics::register(&mut context.metrics.lock());
         let agent = Self {
             metrics,
+            cache_memory: CacheMemory::new(config.cache_memory_megabytes),
             routes: RouteTable { shard_maps: metadata.watch_table().await?, nodes: log.get_nodes().clone() },
             databases: metadata.watch_table().await?,
             assignments: metadata.watch_table().await?,

@@ -18,6 +18,7 @@
 mod admin;
 mod agent;
 mod backpressure;
+mod cache_memory;
 mod calls;
 mod compute;
 mod directory;
@@ -55,6 +56,9 @@ pub struct Config {
     /// Stock PostgreSQL 18 installation for servers that name none [default: the pinned release]
     #[arg(long, value_name = "DIRECTORY")]
     pub postgres_directory: Option<PathBuf>,
+    /// Memory for the page caches of servers other than test branches; caches beyond it go to disk [default: a quarter of the memory]
+    #[arg(long, value_name = "MEGABYTES")]
+    pub cache_memory_megabytes: Option<u32>,
     /// Have servers offer TLS on a loopback address, as they do on any other
     // It hides queries from whoever can capture this machine's packets. It is off because it costs CPU for each
     // connection and message (journal/gateway-tls.md). Turn it on to test or measure TLS on one machine.

@@ -11,10 +11,12 @@ use branchline_runtime::PostgresInstallation;
 use branchline_shim_launcher::{configure_command, split_cache_bytes};
 use branchline_types::{Lsn, Result};
 use branchline_wire::{Credential, Scope};
+use tokio::sync::OwnedSemaphorePermit;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::admin::AdminSessions;
 use crate::agent::Agent;
+use crate::cache_memory::release_cache;
 use crate::compute::Compute;
 use crate::directory::ServerDirectory;
 use crate::hot_set::{Warmer, WarmingLimits};
@@ -38,17 +40,24 @@ pub struct PreparedServer {
     warmer: Warmer,
     database: DatabaseRecord,
     installation: PostgresInstallation,
-    route_follower: RouteFollower,
+    shared_guard: SharedServerGuard,
 }
 
-/// Keeps a server's shard addresses current. Dropping it fails the reads that wait for a page server.
-struct RouteFollower {
+/// Keeps a server's shard addresses current. Dropping it fails the reads that wait for a page server, and frees the cache.
+struct SharedServerGuard {
     shared: Arc<SharedServer>,
+    cache_reservation: Option<OwnedSemaphorePermit>,
     _task: AbortOnDropHandle<()>,
 }
 
-impl RouteFollower {
-    fn start(table: RouteTable, database: &DatabaseRecord, mut routes: ShardRoutes, shared: Arc<SharedServer>) -> Self {
+impl SharedServerGuard {
+    fn start(
+        table: RouteTable,
+        database: &DatabaseRecord,
+        mut routes: ShardRoutes,
+        shared: Arc<SharedServer>,
+        cache_reservation: Option<OwnedSemaphorePermit>,
+    ) -> Self {
         let (database, server) = (database.id, shared.clone());
         let task = tokio::spawn(async move {
             loop {
@@ -58,13 +67,14 @@ impl RouteFollower {
                 }
             }
         });
-        Self { shared, _task: AbortOnDropHandle::new(task) }
+        Self { shared, cache_reservation, _task: AbortOnDropHandle::new(task) }
     }
 }
 
-impl Drop for RouteFollower {
+impl Drop for SharedServerGuard {
     fn drop(&mut self) {
         self.shared.close();
+        release_cache(self.shared.clone(), self.cache_reservation.take());
     }
 }
 
@@ -84,13 +94,16 @@ impl PreparedServer {
             None => agent.default_installation.clone(),
         };
         let routes = agent.routes.wait_for_routes(database.id, None).await;
+        let page_cache_bytes = split_cache_bytes(database.cache_bytes).page_cache_bytes;
+        let reservation = agent.cache_memory.reserve_bytes(page_cache_bytes).filter(|_| !compute.spec.is_test_branch);
         let config = ServerConfig {
             branch,
             credential: Credential::issue(&agent.context.cluster_secret, Scope::Branch(branch)),
             routes: routes.clone(),
             start_lsn: read_lsn,
             segment_size: state.cluster.control.segment_size,
-            page_cache_bytes: split_cache_bytes(database.cache_bytes).page_cache_bytes,
+            page_cache_bytes,
+            is_cache_in_memory: reservation.is_some(),
         };
         let directory = Arc::new(agent.create_server_directory()?);
         let shared = Arc::new(SharedServer::create(&directory.get_shared_path(), config)?);
@@ -98,7 +111,8 @@ impl PreparedServer {
         let has_remote_shards = routes.shards.iter().any(|shard| get_host(&shard.address) != own_host);
         let limits = WarmingLimits::choose(&compute.spec, compute.is_standby());
         let warmer = Warmer::start(agent, branch, read_lsn, &state, shared.clone(), limits, has_remote_shards);
-        let route_follower = RouteFollower::start(agent.routes.clone(), &database, routes, shared.clone());
+        let shared_guard =
+            SharedServerGuard::start(agent.routes.clone(), &database, routes, shared.clone(), reservation);
         let (new_directory, user_settings) = (directory.clone(), database.settings.clone());
         let state = run_blocking(move || {
             new_directory.write_start_files(&state.cluster, &start_files)?;
@@ -106,7 +120,7 @@ impl PreparedServer {
             Ok(state)
         })
         .await?;
-        Ok(Self { shared, directory, has_remote_shards, state, warmer, database, installation, route_follower })
+        Ok(Self { shared, directory, has_remote_shards, state, warmer, database, installation, shared_guard })
     }
 
     /// Returns once PostgreSQL accepts connections. Users cannot override `extra_settings`.
@@ -116,7 +130,7 @@ impl PreparedServer {
         extra_settings: &[(&str, &str)],
         unlogged_snapshot: Option<&Snapshot>,
     ) -> Result<Server> {
-        let Self { shared, directory, state, warmer, database, installation, route_follower, .. } = self;
+        let Self { shared, directory, state, warmer, database, installation, shared_guard, .. } = self;
         // Another process can take the port before PostgreSQL binds it. The start then fails, and is retried.
         let port = TcpListener::bind((agent.listen_address, 0))?.local_addr()?.port();
         let shared_buffer_bytes = split_cache_bytes(database.cache_bytes).shared_buffer_bytes;
@@ -154,7 +168,7 @@ impl PreparedServer {
             postmaster,
             shared,
             directory,
-            _route_follower: route_follower,
+            _shared_guard: shared_guard,
         })
     }
 }
@@ -170,7 +184,7 @@ pub struct Server {
     pub postmaster: Postmaster,
     pub shared: Arc<SharedServer>,
     pub directory: Arc<ServerDirectory>,
-    _route_follower: RouteFollower,
+    _shared_guard: SharedServerGuard,
 }
 
 impl Server {

@@ -46,8 +46,8 @@ pub use settings::{ENFORCED_SETTINGS, PIPELINED_COMMIT_SETTING};
 
 /// The name of a server's shared directory, which is a sibling of its data directory.
 pub const SHARED_DIRECTORY_NAME: &str = "shim";
-/// The environment variable that tells the shim which inherited descriptor is the shared memory.
-pub const MEMORY_DESCRIPTOR_VARIABLE: &str = "BRANCHLINE_MEMORY_DESCRIPTOR";
+/// The environment variable that tells the shim its inherited descriptors, separated by commas.
+pub const DESCRIPTORS_VARIABLE: &str = "BRANCHLINE_DESCRIPTORS";
 /// Makes a primary log the changed pages of its free-space maps, without the cost of a checkpoint. It requires a superuser.
 pub const LOG_FREE_SPACE_SQL: &str = "SET branchline.run_task = log_free_space";
 /// Makes a primary write and log `pg_stat/pgstat.stat`. It requires a superuser.

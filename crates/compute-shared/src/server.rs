@@ -10,7 +10,7 @@ use std::sync::{Arc, Mutex};
 
 use branchline_page_protocol::ShardRoutes;
 use branchline_postgres_format::SegmentSize;
-use branchline_types::{BranchId, Lsn, Result, ResultExt};
+use branchline_types::{BranchId, Error, Lsn, Result, ResultExt};
 use branchline_wire::Credential;
 use zerocopy::FromBytes;
 
@@ -34,6 +34,8 @@ pub struct ServerConfig {
     pub start_lsn: Lsn,
     pub segment_size: SegmentSize,
     pub page_cache_bytes: u64,
+    /// Otherwise the page cache is in files of the shared directory.
+    pub is_cache_in_memory: bool,
 }
 
 /// The start of the shared memory. The write records and then the cache sets follow it.
@@ -82,7 +84,8 @@ pub struct SharedServer {
 impl SharedServer {
     /// Creates the shared memory, and `directory` with the cache files. The time does not depend on the cache size.
     pub fn create(directory: &Path, config: ServerConfig) -> Result<Self> {
-        let ServerConfig { branch, credential, routes, start_lsn, segment_size, page_cache_bytes } = config;
+        let ServerConfig { branch, credential, routes, start_lsn, segment_size, page_cache_bytes, is_cache_in_memory } =
+            config;
         let layout = Layout { cache_set_count: (page_cache_bytes / CacheSet::BYTE_COUNT).max(1) as usize };
         let memory = SharedMemory::create(layout.get_byte_count()).add_context(|| "creating shared memory")?;
         let header = &memory.get_slice::<Header>(0, 1)[0];
@@ -96,24 +99,33 @@ impl SharedServer {
             .mode(0o700)
             .create(directory.join(SPILL_DIRECTORY_NAME))
             .add_context(|| format!("creating {}", directory.display()))?;
-        Self::open_memory(directory, memory, RoutingCache::Writer(Mutex::new(Arc::new(routing))))
+        let cache_files =
+            if is_cache_in_memory { CacheFiles::create_in_memory() } else { CacheFiles::create_on_disk(directory) };
+        let cache_files = cache_files.add_context(|| "creating the page cache")?;
+        Self::open_memory(directory, memory, cache_files, RoutingCache::Writer(Mutex::new(Arc::new(routing))))
     }
 
-    /// Attaches to the server whose [`Self::get_memory_descriptor`] this process inherited.
-    pub fn open(directory: &Path, memory_descriptor: OwnedFd) -> Result<Self> {
+    /// Attaches to the server whose [`Self::iterate_descriptors`] this process inherited.
+    pub fn open(directory: &Path, mut descriptors: Vec<OwnedFd>) -> Result<Self> {
+        let (memory_descriptor, cache_files) = (descriptors.pop().zip(CacheFiles::from_descriptors(descriptors)))
+            .ok_or_else(|| Error::invalid_input("the number of inherited descriptors is wrong"))?;
         let memory = SharedMemory::map_descriptor(memory_descriptor).add_context(|| "mapping shared memory")?;
-        Self::open_memory(directory, memory, RoutingCache::Reader(Mutex::default()))
+        Self::open_memory(directory, memory, cache_files, RoutingCache::Reader(Mutex::default()))
     }
 
-    fn open_memory(directory: &Path, memory: SharedMemory, routing_cache: RoutingCache) -> Result<Self> {
+    fn open_memory(
+        directory: &Path,
+        memory: SharedMemory,
+        cache_files: CacheFiles,
+        routing_cache: RoutingCache,
+    ) -> Result<Self> {
         let header = &memory.get_slice::<Header>(0, 1)[0];
         Ok(Self {
             layout: Layout { cache_set_count: header.cache_set_count.load(Relaxed) as usize },
             segment_size: SegmentSize::new(header.segment_bytes.load(Relaxed))?,
             directory: directory.to_owned(),
             routing_cache,
-            cache_files: CacheFiles::open(directory)
-                .add_context(|| format!("page cache in {}", directory.display()))?,
+            cache_files,
             last_spill_file: LastSpillFile::default(),
             memory,
         })
@@ -127,8 +139,9 @@ impl SharedServer {
         header.wal.notify_waiters();
     }
 
-    pub fn get_memory_descriptor(&self) -> BorrowedFd<'_> {
-        self.memory.get_descriptor()
+    /// Returns the page cache's files, and then the shared memory.
+    pub fn iterate_descriptors(&self) -> impl Iterator<Item = BorrowedFd<'_>> {
+        self.cache_files.iterate_descriptors().chain([self.memory.get_descriptor()])
     }
 
     pub fn get_directory(&self) -> &Path {

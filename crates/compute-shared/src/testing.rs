@@ -118,6 +118,7 @@ impl TestServer {
     pub fn start() -> Self {
         let (page_server, directory) = (MockPageServer::start(), TempDir::new().unwrap());
         let config = ServerConfig {
+            is_cache_in_memory: false,
             branch: BRANCH,
             credential: Credential::issue(&get_secret(), Scope::Branch(BRANCH)),
             routes: page_server.get_routes(),

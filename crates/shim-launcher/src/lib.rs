@@ -16,14 +16,14 @@
 
 mod imports;
 
-use std::fs;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::PermissionsExt;
 use std::os::unix::process::CommandExt;
 use std::process::Command;
+use std::{fs, io};
 
 pub use branchline_compute_shared::ENFORCED_SETTINGS;
-use branchline_compute_shared::{MEMORY_DESCRIPTOR_VARIABLE, SHARED_DIRECTORY_NAME, SharedServer};
+use branchline_compute_shared::{DESCRIPTORS_VARIABLE, SHARED_DIRECTORY_NAME, SharedServer};
 use branchline_types::{Result, ResultExt};
 pub use imports::check_imports;
 use rustix::io::{FdFlags, fcntl_setfd};
@@ -48,12 +48,16 @@ pub fn configure_command(command: &mut Command, server: &SharedServer) -> Result
     for (name, value) in ENFORCED_SETTINGS {
         command.arg("-c").arg(format!("{name}={value}"));
     }
-    let memory = server.get_memory_descriptor().try_clone_to_owned().add_context(|| "duplicating the shared memory")?;
-    command.env(MEMORY_DESCRIPTOR_VARIABLE, memory.as_raw_fd().to_string());
+    let descriptors: io::Result<Vec<_>> =
+        server.iterate_descriptors().map(|shared| shared.try_clone_to_owned()).collect();
+    let descriptors = descriptors.add_context(|| "duplicating the shared descriptors")?;
+    let numbers: Vec<_> = descriptors.iter().map(|descriptor| descriptor.as_raw_fd().to_string()).collect();
+    command.env(DESCRIPTORS_VARIABLE, numbers.join(","));
     #[allow(unsafe_code)]
-    // SAFETY: the closure makes one system call, and does not allocate.
+    // SAFETY: the closure only makes system calls, and does not allocate.
     unsafe {
-        command.pre_exec(move || Ok(fcntl_setfd(&memory, FdFlags::empty())?));
+        command
+            .pre_exec(move || Ok(descriptors.iter().try_for_each(|shared| fcntl_setfd(shared, FdFlags::empty()))?));
     }
     Ok(())
 }

@@ -7,7 +7,7 @@ use std::os::fd::{FromRawFd, OwnedFd};
 use std::path::Path;
 use std::sync::OnceLock;
 
-use branchline_compute_shared::{ENFORCED_SETTINGS, MEMORY_DESCRIPTOR_VARIABLE, SHARED_DIRECTORY_NAME, SharedServer};
+use branchline_compute_shared::{DESCRIPTORS_VARIABLE, ENFORCED_SETTINGS, SHARED_DIRECTORY_NAME, SharedServer};
 use branchline_types::{Error, PAGE_SIZE, Result};
 use rustix::io::{FdFlags, fcntl_setfd};
 
@@ -63,12 +63,17 @@ extern "C" fn attach_postmaster() {
 }
 
 fn open_server() -> Result<()> {
-    let number = env::var(MEMORY_DESCRIPTOR_VARIABLE).ok().and_then(|text| text.parse::<u16>().ok());
-    let number = number.ok_or_else(|| Error::invalid_input(format!("{MEMORY_DESCRIPTOR_VARIABLE} is not set")))?;
-    // SAFETY: the agent passed this descriptor to the shim alone.
-    let descriptor = unsafe { OwnedFd::from_raw_fd(number.into()) };
-    fcntl_setfd(&descriptor, FdFlags::CLOEXEC).map_err(std::io::Error::from)?;
-    let server = SharedServer::open(&Path::new("..").join(SHARED_DIRECTORY_NAME), descriptor)?;
+    let build_error = || Error::invalid_input(format!("{DESCRIPTORS_VARIABLE} is not a list of descriptors"));
+    let take_descriptor = |text: &str| {
+        let number: u32 = text.parse().map_err(|_| build_error())?;
+        // SAFETY: the agent passed this descriptor to the shim alone.
+        let descriptor = unsafe { OwnedFd::from_raw_fd(number as i32) };
+        fcntl_setfd(&descriptor, FdFlags::CLOEXEC).map_err(std::io::Error::from)?;
+        Ok(descriptor)
+    };
+    let numbers = env::var(DESCRIPTORS_VARIABLE).map_err(|_| build_error())?;
+    let descriptors = numbers.split(',').map(take_descriptor).collect::<Result<_>>()?;
+    let server = SharedServer::open(&Path::new("..").join(SHARED_DIRECTORY_NAME), descriptors)?;
     SERVER.set(server).map_err(|_| Error::internal("the postmaster attached twice"))
 }
 

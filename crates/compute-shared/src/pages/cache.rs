@@ -6,6 +6,7 @@
 
 use std::fs::File;
 use std::io;
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::Path;
 use std::sync::atomic::Ordering::Relaxed;
@@ -13,6 +14,7 @@ use std::sync::atomic::{AtomicU8, AtomicU32};
 
 use branchline_postgres_format::Page;
 use branchline_types::{Key, KeyKind, PAGE_SIZE, Result};
+use rustix::fs::{MemfdFlags, memfd_create};
 use zerocopy::FromBytes;
 
 use crate::SharedServer;
@@ -89,11 +91,25 @@ impl CacheSet {
 pub(crate) struct CacheFiles(Vec<File>);
 
 impl CacheFiles {
-    pub fn open(directory: &Path) -> io::Result<Self> {
+    pub fn create_on_disk(directory: &Path) -> io::Result<Self> {
         let mut options = File::options();
         options.read(true).write(true).create(true).mode(0o600);
         let open_file = |index| options.open(directory.join(format!("cache.{index}")));
         (0..FILE_COUNT).map(open_file).collect::<io::Result<_>>().map(Self)
+    }
+
+    pub fn create_in_memory() -> io::Result<Self> {
+        let create_file = |_| Ok(memfd_create("branchline-page-cache", MemfdFlags::CLOEXEC)?.into());
+        (0..FILE_COUNT).map(create_file).collect::<io::Result<_>>().map(Self)
+    }
+
+    /// Returns `None` unless `descriptors` are as many as `iterate_descriptors` yields.
+    pub fn from_descriptors(descriptors: Vec<OwnedFd>) -> Option<Self> {
+        (descriptors.len() == FILE_COUNT).then(|| Self(descriptors.into_iter().map(File::from).collect()))
+    }
+
+    pub fn iterate_descriptors(&self) -> impl Iterator<Item = BorrowedFd<'_>> {
+        self.0.iter().map(File::as_fd)
     }
 }
 
