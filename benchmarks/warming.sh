@@ -1,5 +1,6 @@
 #!/usr/bin/env bash
 # Measures the start of a stopped branch, and then a restore and a swap with a large hot set at 12,000 offered TPS.
+# Arguments are those of `cluster up`.
 # shellcheck source=benchmarks/common.sh
 source "$(dirname "$0")/common.sh"
 
@@ -22,7 +23,7 @@ time_starts() {
   echo "first row on $1, ms: stopped ${stopped[*]}; running ${running[*]}"
 }
 
-start_cluster --object-latency s3
+start_cluster --object-latency s3 "$@"
 load_database small 50MB
 time_starts small 10
 load_database shop "${SIZE:-4GB}" --cache-size "${CACHE_SIZE:-6GB}"
