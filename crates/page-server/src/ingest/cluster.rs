@@ -7,7 +7,7 @@ use branchline_postgres_format::{
     PackedArray, Prepare, Record, ResourceManager, ServerParameters, Slru, Xid, encode_two_phase_file,
     format_two_phase_path, is_before_wrapping,
 };
-use branchline_types::{Lsn, Result};
+use branchline_types::{Error, Lsn, Result};
 
 use super::slru::SlruWriter;
 use crate::history::HistoryRecorder;
@@ -22,8 +22,8 @@ const VERSION_FILE_NAME: &str = "PG_VERSION";
 const RELATION_MAP_FILE_NAME: &str = "pg_filenode.map";
 
 pub(super) struct ClusterIngester {
-    transactions: VersionedDocument<Transactions>,
-    files: VersionedDocument<Files>,
+    pub transactions: VersionedDocument<Transactions>,
+    pub files: VersionedDocument<Files>,
     history: HistoryRecorder,
     slru_delta: Vec<u8>,
 }
@@ -108,7 +108,7 @@ impl ClusterIngester {
                     self.transactions.record_change(TransactionChange::AbortOlder(oldest_xid));
                 }
             }
-            Event::Checkpoint { checkpoint, is_shutdown } => self.apply_checkpoint(checkpoint, is_shutdown),
+            Event::Checkpoint { checkpoint, is_shutdown } => self.apply_checkpoint(checkpoint, is_shutdown)?,
             Event::EndOfRecovery { timeline, .. } => {
                 self.update_counters(|counters| (counters.timeline, counters.previous_timeline) = (timeline, timeline));
                 self.transactions.record_change(TransactionChange::AbortUnprepared);
@@ -255,14 +255,22 @@ impl ClusterIngester {
         }
     }
 
-    fn apply_checkpoint(&mut self, checkpoint: CheckPoint, is_shutdown: bool) {
+    fn apply_checkpoint(&mut self, checkpoint: CheckPoint, is_shutdown: bool) -> Result<()> {
+        // This bound also keeps the 64-bit counter from overflowing.
+        let known_xid = self.transactions.counters.next_xid;
+        if checkpoint.next_xid.saturating_sub(known_xid) > Xid::MAX.into() {
+            let next_xid = checkpoint.next_xid;
+            return Err(Error::corruption(format!(
+                "checkpoint next_xid={next_xid} is over an epoch after {known_xid}"
+            )));
+        }
         self.advance_next_xid(checkpoint.next_xid);
         if is_shutdown {
             self.update_counters(|counters| {
                 *counters = CheckPoint { previous_timeline: checkpoint.timeline, ..checkpoint }
             });
             self.transactions.record_change(TransactionChange::AbortUnprepared);
-            return;
+            return Ok(());
         }
         // An online checkpoint sampled its counters earlier, so they are lower bounds, and its next OID is obsolete.
         self.advance_next_multixact(checkpoint.next_multixact, checkpoint.next_multixact_offset);
@@ -272,6 +280,7 @@ impl ClusterIngester {
             advance_oldest_multixact(counters, checkpoint.oldest_multixact, checkpoint.oldest_multixact_database);
             (counters.time, counters.full_page_writes) = (checkpoint.time, checkpoint.full_page_writes);
         });
+        Ok(())
     }
 
     fn change_parameters(&mut self, parameters: ServerParameters, batch: &mut WriteBatch, lsn: Lsn) -> Result<()> {

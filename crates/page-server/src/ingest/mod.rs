@@ -9,6 +9,8 @@ pub mod import;
 mod relations;
 mod slru;
 pub mod task;
+#[cfg(test)]
+mod tests;
 
 use branchline_log::ShardRecord;
 use branchline_page_store::{Branch, WriteBatch};

@@ -123,6 +123,8 @@ impl Ingester {
             if keys.is_empty() {
                 break;
             }
+            // Absent pages cause no I/O, and a long run of them must not keep the thread or prevent a detachment.
+            tokio::task::yield_now().await;
             for (key, page) in keys.iter().zip(self.branch.read_values(&keys, self.last_lsn).await?) {
                 if let Some(page) = page {
                     writer

@@ -1,0 +1,100 @@
+//! Ingest of arbitrary records. A node aborts on a panic, so one database's WAL must never cause one.
+
+use std::sync::Arc;
+
+use branchline_page_store::memory_registry::MemoryRegistry;
+use branchline_page_store::{PageStore, ValueKind};
+use branchline_postgres_format::{CheckPoint, RecordBuilder, ResourceManager};
+use branchline_types::{BranchId, DatabaseId, ShardId};
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
+
+use super::*;
+use crate::keys::ShardMaterializer;
+use crate::state::document::Document;
+use crate::state::files::Files;
+use crate::state::transactions::Transactions;
+
+const SEED_COUNT: u64 = 20;
+const RECORDS_PER_SEED: usize = 3000;
+const RESOURCE_MANAGERS: [ResourceManager; 11] = [
+    ResourceManager::XLOG,
+    ResourceManager::XACT,
+    ResourceManager::STORAGE,
+    ResourceManager::CLOG,
+    ResourceManager::DATABASE,
+    ResourceManager::TABLESPACE,
+    ResourceManager::MULTIXACT,
+    ResourceManager::RELATION_MAP,
+    ResourceManager::STANDBY,
+    ResourceManager::COMMIT_TS,
+    ResourceManager::REPLICATION_ORIGIN,
+];
+/// Small values make counts consistent and identifiers collide. The others are at the edges of wraparound.
+const WORDS: [u32; 12] = [0, 0, 0, 1, 1, 2, 3, 800, (1 << 31) - 1, 1 << 31, u32::MAX - 1, u32::MAX];
+/// Covers the fixed lengths of most records without block references.
+const WORD_COUNTS: [usize; 14] = [1, 2, 3, 4, 4, 5, 5, 6, 7, 8, 10, 12, 16, 22];
+
+fn generate_record(random: &mut StdRng) -> Vec<u8> {
+    let word_count = *WORD_COUNTS.choose(random).unwrap();
+    let main_data: Vec<_> = (0..word_count).flat_map(|_| WORDS.choose(random).unwrap().to_le_bytes()).collect();
+    let info = random.random_range(0..4) << 4 | [0, 0, 0x40, 0x80].choose(random).unwrap();
+    RecordBuilder::new(*RESOURCE_MANAGERS.choose(random).unwrap(), info, *WORDS.choose(random).unwrap())
+        .build(&main_data)
+}
+
+fn is_directory_copy(bytes: &[u8]) -> bool {
+    let event = Record::parse(bytes, Lsn::ZERO, Lsn::ZERO).and_then(|record| record.decode_event());
+    matches!(event, Ok(Event::CreateDatabase { copy_from: Some(_), .. }))
+}
+
+fn create_documents(branch: &Branch) {
+    let mut transactions = Transactions::default();
+    transactions.counters = CheckPoint { next_xid: 750, next_multixact: 1, ..Default::default() };
+    transactions.has_commit_timestamps = true;
+    let mut files = Files::default();
+    files.contents.insert("PG_VERSION".to_owned(), b"18\n".to_vec());
+    let (mut batch, lsn) = (WriteBatch::default(), Lsn(1 << 20));
+    batch.put_value(Relations::KEY, lsn, ValueKind::Image, &Relations::default().encode_snapshot());
+    batch.put_value(Transactions::KEY, lsn, ValueKind::Image, &transactions.encode_snapshot());
+    batch.put_value(Files::KEY, lsn, ValueKind::Image, &files.encode_snapshot());
+    branch.write_batch(&batch, lsn).unwrap();
+}
+
+fn encode_documents(ingester: &Ingester) -> [Vec<u8>; 3] {
+    let cluster = ingester.cluster.as_ref().unwrap();
+    [ingester.relations.encode_snapshot(), cluster.transactions.encode_snapshot(), cluster.files.encode_snapshot()]
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn arbitrary_records_never_panic_and_stored_documents_equal_those_in_memory() {
+    let directory = tempfile::tempdir().unwrap();
+    let store =
+        PageStore::open(Default::default(), directory.path(), Arc::new(object_store::memory::InMemory::new())).unwrap();
+    for seed in 0..SEED_COUNT {
+        eprintln!("seed={seed}");
+        let (generation, registry) = MemoryRegistry::default().assign_shard(ShardId(0));
+        let shard = store.open_shard(ShardId(0), generation, registry, Arc::new(ShardMaterializer(ShardFilter::ALL)));
+        let branch = shard.open_branch(BranchId::new(DatabaseId(seed), 1), &[]).await.unwrap();
+        create_documents(&branch);
+        let load_ingester = async || Ingester::load(branch.clone(), ShardFilter::ALL).await.unwrap();
+        let (mut ingester, mut random, mut accepted_count) = (load_ingester().await, StdRng::seed_from_u64(seed), 0);
+        for _ in 0..RECORDS_PER_SEED {
+            let (bytes, documents) = (generate_record(&mut random), encode_documents(&ingester));
+            // A copy takes time in proportion to the fork sizes, and random ones reach terabytes.
+            if is_directory_copy(&bytes) {
+                continue;
+            }
+            let (start_lsn, end_lsn) = (ingester.last_lsn, ingester.last_lsn + 256);
+            let record = ShardRecord { start_lsn, end_lsn, bytes: &bytes, is_header_only: false };
+            let result = ingester.ingest_records(&[record], end_lsn, SegmentSize::DEFAULT).await;
+            accepted_count += usize::from(result.is_ok());
+            let expected = result.as_ref().map_or(documents, encode_documents);
+            let reloaded = load_ingester().await;
+            assert!(encode_documents(&reloaded) == expected, "record {bytes:?}");
+            ingester = result.unwrap_or(reloaded);
+        }
+        assert!(accepted_count > RECORDS_PER_SEED / 20, "only {accepted_count} records were well-formed");
+    }
+}
