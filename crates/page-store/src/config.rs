@@ -21,7 +21,7 @@ pub struct Config {
     #[arg(long, default_value_t = Self::default().disk_cache_mb)]
     pub disk_cache_mb: u64,
     /// Compress compacted layers with zstd instead of LZ4.
-    // It stores about 15% fewer bytes. It is off because a read from the disk cache then takes up to 1.5 times the CPU.
+    // It stores about 14% fewer bytes. It is off because reads of history then took about 1.4 times as long.
     // Turn it on where storage costs more than page-server CPU. See journal/layer-format.md.
     #[arg(long)]
     pub compact_with_zstd: bool,
