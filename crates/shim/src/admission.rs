@@ -162,6 +162,14 @@ pub fn is_read_only() -> bool {
 
 /// Stops what a read-only transaction can still write, such as statistics or a large object through the fast path.
 pub fn check_transaction_may_write() {
+    // An exiting backend drops its temporary tables in a transaction.
+    if read_global!(proc_exit_inprogress) {
+        return;
+    }
+    // A fast-path call passes no statement hook.
+    if let Some(message) = describe_stale_route() {
+        raise_error(sys::ERROR, STALE_ROUTE, message);
+    }
     if is_read_only() {
         let message = "cannot commit a transaction that has written through a read-only endpoint";
         raise_error(sys::ERROR, READ_ONLY_SQL_TRANSACTION, message.to_owned());

@@ -171,6 +171,7 @@ declare_postgres_interface! {
         emit_log_hook: emit_log_hook_type;
         object_access_hook: object_access_hook_type;
         error_context_stack: *mut ErrorContextCallback;
+        proc_exit_inprogress: bool;
         shmem_request_hook: shmem_request_hook_type;
         shmem_startup_hook: shmem_startup_hook_type;
         synchronous_commit: c_int;

@@ -1,0 +1,47 @@
+# The compute's page cache and read path
+
+All figures are from a 32-core machine at a load average of 90 to 105, so they are the backend's CPU time, which varied
+by about 15% between runs.
+
+## Structure
+
+|Choice|Alternative|Reason|
+|---|---|---|
+|32-way sets, each with a lock and a clock|One hash table with an LRU list|No global lock or list that a killed process could leave half-changed. Every per-page rule runs under one lock.|
+|`pread` and `pwrite` on 16 files|One mapped file|A full disk is an error and not `SIGBUS`, hundreds of backends need no page tables for it, and Linux serializes writes to one file.|
+|`io_method=sync`, with the shim's own prefetch|PostgreSQL's I/O workers|A miss involves no second process, and a few workers would bound the reads in flight.|
+|The fetcher forgets the requests of a failed connection|A retry queue|The caller asks again for what it still lacks, so no reply can outlive its connection.|
+
+In a profile of random reads that miss, over two thirds of the backend's time was in the kernel, mostly in sending and
+waking up. Storing the page took 4%.
+
+## Scans
+
+A serial scan of 640 MB with 96 MB of cache in all, four alternating runs for each row:
+
+|Version|Backend CPU, ms|The version before staging, in the same runs|
+|---|---|---|
+|Readahead staged in the backend, and mostly not cached|755–1,024|776–950|
+|Also reusing the staging buffers, and counting spill files|518–671|958–1,119|
+
+The first profile had 28% of the time in writing readahead to the cache and reading it back, which also displaced the
+hot set. Removing that gained nothing at first. The second profile showed why. Freeing each staged page made glibc
+return the memory after every reply (14% in page faults). And an earlier `CREATE TABLE AS` had set 41% of the hashed
+"has spilled" flags, so the scan made 33,594 failing `open` calls (12%). The two fixes were measured only together.
+
+A full set admits one scan page in 16. Admitting none would keep a table that is only ever scanned out of the cache for
+good.
+
+## Bulk writes
+
+`CREATE TABLE AS` of 1.5 million rows spent 7% in `open` and 5% in testing XIDs, because its rows have a non-zero
+command ID. Keeping the last spill file open and remembering the last XID's answer gave 860–1,137 ms against
+1,054–1,407 ms in one series. A second series showed no difference beyond its noise (911–1,530 against 1,013–1,353).
+
+## Placeholders
+
+A 40 TB relation has 40,000 segment files. Creating each on first use only moves that cost to the first query, because
+PostgreSQL opens every segment to learn the size. Hard links to one inode would still fill the directory, which every
+promotion lists. So the full segments in the middle have no directory entry: `open` and `stat` go to one shared 1 GB
+placeholder. A listing or a truncation creates the real ones first. The listings that the postmaster and the startup
+process make for temporary and unlogged relations are exempt. This was tested with a 3 GB relation, not with 40 TB.
