@@ -13,7 +13,7 @@ get_compute() {
 }
 
 start_cluster "$@"
-"$BRANCHLINE" database create shop --cache-size $((data_mb * 6))MB --set max_logical_replication_workers=0 &>/dev/null
+"$BRANCHLINE" database create shop --cache-size $((data_mb * 6))MB &>/dev/null
 PATH=$(dirname "$(readlink "/proc/$(get_compute shop pid)/exe")"):$PATH
 work_directory=$(mktemp -d)
 as_server=()
@@ -68,15 +68,15 @@ for server in stock direct; do
   run_pgbench "$server connect" "$server_uri" -c 1 -j 1 -T 1 --connect --select-only
 done
 
-restart_with --set branchline.pipelined_commit=on
+restart_with --set branchline.pipelined_commit=off
 time_statements "cached scans" "$uri" "$scan" "$scan"
 time_statements "stock scans" "$stock_uri" "$scan" "$scan"
 pgbench -n -S -M prepared -c 16 -j 8 -T 2 "$uri" >/dev/null
 psql -Xq -c "SELECT pg_prewarm('pgbench_accounts')" "$uri" >/dev/null
-run_pgbench "pipelined tpcb" "$uri"
-run_pgbench "pipelined tpcb at 12000" "$uri" --rate 12000
+run_pgbench "one flush tpcb" "$uri"
+run_pgbench "one flush tpcb at 12000" "$uri" --rate 12000
 
-restart_with --set branchline.pipelined_commit=off --cache-size $((data_mb / 8))MB
+restart_with --set branchline.pipelined_commit=on --cache-size $((data_mb / 8))MB
 time_statements "1/8 cache scans, serial scan, index build" "$uri" "$scan" "$scan" \
   "SET max_parallel_workers_per_gather = 0; $scan" "CREATE INDEX second_index ON pgbench_accounts (aid)"
 time_statements "stock serial scan, index build" "$stock_uri" \

@@ -21,5 +21,6 @@ pub const ENFORCED_SETTINGS: &[(&str, &str)] = &[
     ("recovery_init_sync_method", "syncfs"),
 ];
 
-/// With the value `on`, several WAL flushes can be in flight. It takes effect at the next start or swap.
+/// With the value `off`, only one WAL flush is in flight. That about doubles commit latency, and sends fewer and larger
+/// messages to the log servers, which suits a host that is short of CPU. See journal/pipelined-commit.md.
 pub const PIPELINED_COMMIT_SETTING: &str = "branchline.pipelined_commit";

@@ -1,6 +1,6 @@
 //! Makes every commit wait for the quorum.
 //!
-//! A synchronous commit waits in `fdatasync`, inside a critical section that no cancel interrupts, and before other
+//! A synchronous commit waits in `fdatasync` or in the [`pipeline`], where no cancel interrupts it, and before other
 //! sessions can see it. This module makes the remaining commits synchronous, and checks the result.
 
 #![allow(unsafe_code)]
@@ -20,6 +20,11 @@ pub fn install_callback() {
 }
 
 extern "C" fn handle_transaction_event(event: sys::XactEvent, _: *mut c_void) {
+    // A subscription's worker reads the catalog in a transaction before it applies anything.
+    // SAFETY: it only reads a variable.
+    if event == sys::XACT_EVENT_PRE_COMMIT && unsafe { sys::IsLogicalWorker() } {
+        pipeline::suspend_for_process();
+    }
     match event {
         sys::XACT_EVENT_PRE_COMMIT | sys::XACT_EVENT_PRE_PREPARE if has_transaction_id() => {
             admission::check_transaction_may_write();

@@ -10,7 +10,8 @@
 //! - WAL senders and logical decoding read up to the flush position, so flushes wait again while any process that has
 //!   read WAL is alive.
 //! - `pg_prepared_xacts` shows a transaction before that wait, so flushes also wait during two-phase commands.
-//! - The archiver, and subscriptions that commit prepared transactions, bypass these guards, so they exclude this mode.
+//! - A subscription's worker finishes prepared transactions without any hook, so flushes wait while one is alive.
+//! - The archiver bypasses these guards, and a user's synchronous standby needs the real wait, so both exclude this mode.
 
 #![allow(unsafe_code)]
 
@@ -23,7 +24,7 @@ use std::{mem, ptr};
 use branchline_compute_shared::{Backend, PIPELINED_COMMIT_SETTING};
 use branchline_types::{Lsn, Result};
 
-use crate::errors::{FEATURE_NOT_SUPPORTED, IO_ERROR, raise_error, report_message};
+use crate::errors::{IO_ERROR, raise_error};
 use crate::postgres::{CurrentProcess, get_setting, read_global, sys};
 use crate::startup::get_server;
 
@@ -46,26 +47,12 @@ pub fn is_enabled() -> bool {
     IS_ENABLED.load(Relaxed)
 }
 
-fn find_conflicting_setting() -> Option<&'static str> {
-    let requirements = [
-        ("synchronous_standby_names", get_setting("synchronous_standby_names").is_empty()),
-        ("max_wal_senders", get_setting("max_wal_senders") != "0"),
-        ("archive_mode", get_setting("archive_mode") == "off"),
-        (
-            "max_logical_replication_workers",
-            get_setting("max_logical_replication_workers") == "0" || get_setting("max_prepared_transactions") == "0",
-        ),
-    ];
-    requirements.into_iter().find(|(_, is_satisfied)| !is_satisfied).map(|(name, _)| name)
-}
-
 pub fn configure_mode() {
-    if get_setting(PIPELINED_COMMIT_SETTING) != "on" {
+    let is_possible = get_setting("synchronous_standby_names").is_empty()
+        && get_setting("max_wal_senders") != "0"
+        && get_setting("archive_mode") == "off";
+    if !is_possible || get_setting(PIPELINED_COMMIT_SETTING) == "off" {
         return;
-    }
-    if let Some(name) = find_conflicting_setting() {
-        let message = format!("{PIPELINED_COMMIT_SETTING} has no effect with this value of {name}");
-        return report_message(sys::WARNING, FEATURE_NOT_SUPPORTED, message);
     }
     // A standby with this name would receive only committed WAL, so its replies could not end a wait early.
     let (name, value) = (c"synchronous_standby_names".as_ptr(), c"branchline_log_servers".as_ptr());
@@ -76,7 +63,13 @@ pub fn configure_mode() {
 
 /// Implements `fdatasync` of a WAL segment.
 pub fn finish_flush() -> Result<()> {
-    if is_enabled() && !get_server().is_pipelining_suspended() { Ok(()) } else { get_server().wait_for_quorum() }
+    // The agent continues the log after the shutdown checkpoint, during which this variable is set.
+    let is_shutting_down = read_global!(ExitOnAnyError);
+    if is_enabled() && !is_shutting_down && !get_server().is_pipelining_suspended() {
+        Ok(())
+    } else {
+        get_server().wait_for_quorum()
+    }
 }
 
 fn suspend_pipelining() {
@@ -85,7 +78,7 @@ fn suspend_pipelining() {
     }
 }
 
-/// Makes the flush position trustworthy for the rest of the life of a process that reads WAL.
+/// Makes the flush position trustworthy for the rest of the life of this process.
 pub fn suspend_for_process() {
     extern "C" fn resume_pipelining(_: c_int, _: sys::Datum) {
         get_server().resume_pipelining();

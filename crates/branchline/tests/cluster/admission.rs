@@ -9,8 +9,6 @@ use tokio_postgres::{Client, NoTls};
 use crate::harness::{Signal, TestCluster, connect_to_uri};
 
 const FLUSH_WAIT_EVENTS: &str = "'WalSync', 'WALWrite'";
-const PIPELINED_SETTINGS: &[&str] =
-    &["--set=branchline.pipelined_commit=on", "--set=max_logical_replication_workers=0", "--set=wal_level=logical"];
 
 async fn expect_error(client: &Client, sql: &str) -> String {
     let error = client.batch_execute(sql).await.expect_err(sql);
@@ -40,12 +38,13 @@ async fn start_with_settings(settings: &[&str]) -> TestCluster {
 
 #[tokio::test]
 async fn no_setting_or_cancel_exposes_a_commit_before_the_quorum_has_it() {
-    check_commits_without_quorum(&start_with_table().await, FLUSH_WAIT_EVENTS).await;
+    let cluster = start_with_settings(&["--set=branchline.pipelined_commit=off"]).await;
+    check_commits_without_quorum(&cluster, FLUSH_WAIT_EVENTS).await;
 }
 
 #[tokio::test]
 async fn pipelined_commit_exposes_nothing_before_the_quorum_has_it() {
-    let cluster = start_with_settings(PIPELINED_SETTINGS).await;
+    let cluster = start_with_settings(&["--set=wal_level=logical"]).await;
     check_commits_without_quorum(&cluster, "'SyncRep'").await;
 
     // While a process that has decoded WAL lives, the flush position is never ahead of the quorum.

@@ -28,7 +28,6 @@ declare_postgres_interface! {
         F_SETSEED: Oid = 1599;
         LOG: c_int = 15;
         LOG_SERVER_ONLY: c_int = 16;
-        WARNING: c_int = 19;
         ERROR: c_int = 21;
         FATAL: c_int = 22;
         PANIC: c_int = 23;
@@ -200,6 +199,7 @@ declare_postgres_interface! {
         fn GetTopTransactionIdIfAny() -> TransactionId;
         fn GetXLogInsertRecPtr() -> XLogRecPtr;
         fn IsAbortedTransactionBlockState() -> bool;
+        fn IsLogicalWorker() -> bool;
         fn LWLockRelease(lock: *mut LWLock);
         fn RecoveryInProgress() -> bool;
         fn RegisterSubXactCallback(callback: SubXactCallback, argument: *mut c_void);
