@@ -134,6 +134,24 @@ impl AdminSessions {
         Ok(self.get_shared_session().await?.query_typed(query, &[]).await.map_err(convert_sql_error)?.is_empty())
     }
 
+    /// Returns once the clients' transactions that are open now have ended. It has no timeout.
+    pub async fn wait_for_open_transactions(&self) -> Result<()> {
+        const POLL_INTERVAL: Duration = Duration::from_millis(5);
+        // Every transaction holds a lock on its virtual ID, which is never reused.
+        let query = "SELECT virtualxid FROM pg_locks JOIN pg_stat_get_activity(NULL) USING (pid) \
+            WHERE virtualxid = virtualtransaction AND client_addr IS NOT NULL";
+        let list_transactions = async || {
+            let rows = self.get_shared_session().await?.query_typed(query, &[]).await.map_err(convert_sql_error)?;
+            Ok::<std::collections::HashSet<String>, Error>(rows.iter().map(|row| row.get(0)).collect())
+        };
+        let mut open_transactions = list_transactions().await?;
+        while !open_transactions.is_empty() {
+            tokio::time::sleep(POLL_INTERVAL).await;
+            open_transactions = &open_transactions & &list_transactions().await?;
+        }
+        Ok(())
+    }
+
     /// Returns `None` for an absent role, and for one without a current SCRAM verifier.
     pub async fn get_role_verifier(&self, role: &str) -> Result<Option<Secret>> {
         self.has_new_client.store(true, Ordering::Relaxed);

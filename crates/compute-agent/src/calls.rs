@@ -32,6 +32,12 @@ pub fn build_routes(agent: &Arc<Agent>) -> Router {
         .add_handler(|agent, FenceRoute { branch, endpoint, min_version }| async move {
             agent.get_primary(branch).await?.server.shared.set_min_route_version(&endpoint, min_version)
         })
+        .add_handler(|agent, FenceCommits { branch, endpoint, min_version, timeout: duration }| async move {
+            let server = &agent.get_primary(branch).await?.server;
+            // The fence is what guarantees safety, so a failure to wait only makes it earlier.
+            timeout(duration, server.admin.wait_for_open_transactions()).await.ok();
+            server.shared.set_min_commit_version(&endpoint, min_version)
+        })
         .add_handler(|agent, StopCompute { compute }| async move {
             let Ok(compute) = agent.find_compute(compute) else { return Ok(true) };
             compute.set_assignment(Assignment::Superseded);

@@ -24,11 +24,17 @@ pub struct Routing {
     pub(crate) routes: ShardRoutes,
     /// The lowest route version that may start a transaction, by endpoint name.
     pub(crate) min_versions: BTreeMap<String, u64>,
+    /// The lowest route version that may commit a write.
+    pub(crate) min_commit_versions: BTreeMap<String, u64>,
 }
 
 impl Routing {
     pub fn is_route_current(&self, endpoint: &str, version: u64) -> bool {
         self.min_versions.get(endpoint).is_none_or(|min_version| version >= *min_version)
+    }
+
+    pub fn may_route_commit(&self, endpoint: &str, version: u64) -> bool {
+        self.min_commit_versions.get(endpoint).is_none_or(|min_version| version >= *min_version)
     }
 }
 
@@ -119,9 +125,16 @@ impl SharedServer {
 
     /// After this returns, no backend with a lower version starts a transaction. The minimum never decreases.
     pub fn set_min_route_version(&self, endpoint: &str, min_version: u64) -> Result<()> {
-        self.update_routing(|routing| {
-            let version = routing.min_versions.entry(endpoint.to_owned()).or_default();
-            *version = min_version.max(*version);
-        })
+        self.update_routing(|routing| raise_version(&mut routing.min_versions, endpoint, min_version))
     }
+
+    /// After this returns, no backend with a lower version begins to commit a write.
+    pub fn set_min_commit_version(&self, endpoint: &str, min_version: u64) -> Result<()> {
+        self.update_routing(|routing| raise_version(&mut routing.min_commit_versions, endpoint, min_version))
+    }
+}
+
+fn raise_version(versions: &mut BTreeMap<String, u64>, endpoint: &str, min_version: u64) {
+    let version = versions.entry(endpoint.to_owned()).or_default();
+    *version = min_version.max(*version);
 }

@@ -92,7 +92,13 @@ impl SharedServer {
         header.cache_set_count.store(layout.cache_set_count as u32, Relaxed);
         header.segment_bytes.store(segment_size.get_byte_count() as u32, Relaxed);
         header.pages.min_lsn.advance_to(start_lsn);
-        let routing = Routing { branch, credential, routes, min_versions: Default::default() };
+        let routing = Routing {
+            branch,
+            credential,
+            routes,
+            min_versions: Default::default(),
+            min_commit_versions: Default::default(),
+        };
         header.routing.store_routing(&routing)?;
         DirBuilder::new()
             .recursive(true)

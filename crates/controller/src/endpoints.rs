@@ -5,22 +5,28 @@
 
 use std::time::Duration;
 
-use branchline_metadata::records::{ComputeRecord, DatabaseRecord, EndpointRecord, NodeRole};
+use branchline_metadata::records::{BranchRecord, ComputeRecord, DatabaseRecord, EndpointRecord, NodeRole};
 use branchline_metadata::{Transaction, Versioned};
-use branchline_rpc::calls::agent::FenceRoute;
+use branchline_rpc::Call;
+use branchline_rpc::calls::agent::{FenceCommits, FenceRoute};
 use branchline_rpc::calls::gateway::SyncRoute;
 use branchline_types::{BranchId, Error, Result};
 use futures::future::join_all;
 
+use crate::api::{LeftBehind, SetEndpoint};
 use crate::controller::{Controller, retry_until_timeout};
 use crate::placement::Priority;
 use crate::request::RequestId;
-use crate::{computes, names};
+use crate::{computes, history, names};
 
 pub const WRITES_ENDPOINT: &str = "writes";
 const GATEWAY_TIMEOUT: Duration = Duration::from_secs(1);
 /// A server that does not confirm a route change within this time is fenced and restarted.
 const AGENT_TIMEOUT: Duration = Duration::from_secs(3);
+/// How long open transactions can commit on the branch that a read-write endpoint has left.
+const DEFAULT_COMMIT_TIMEOUT: Duration = Duration::from_secs(5);
+const MAX_COMMIT_TIMEOUT: Duration = Duration::from_secs(3600);
+const COUNT_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub async fn find_endpoint(
     controller: &Controller,
@@ -42,11 +48,11 @@ pub async fn set_endpoint(
     request: &RequestId,
     database: &DatabaseRecord,
     name: &str,
-    branch_name: &str,
-) -> Result<()> {
+    options: &SetEndpoint,
+) -> Result<Option<LeftBehind>> {
     let build_transaction = || async {
         find_endpoint(controller, database, name).await?;
-        let branch = names::find_branch(controller, database, branch_name).await?;
+        let branch = names::find_branch(controller, database, &options.branch).await?;
         computes::assign_compute(controller, branch.id, Priority::Production).await?;
         computes::wait_for_compute(controller, branch.id).await?;
         let current = find_endpoint(controller, database, name).await?;
@@ -58,10 +64,30 @@ pub async fn set_endpoint(
             endpoint.version += 1;
         }
         let transaction = Transaction::new().require_unchanged(&current).put_record(&endpoint);
-        Ok((transaction.require_unchanged(&branch).put_record(&branch.value), ()))
+        Ok((transaction.require_unchanged(&branch).put_record(&branch.value), (current.branch, endpoint)))
     };
-    request.commit_once(controller, &format!("route-{name}"), build_transaction).await?;
-    complete_route_change(controller, &find_endpoint(controller, database, name).await?.value).await
+    let (previous_branch, endpoint) =
+        request.commit_once(controller, &format!("route-{name}"), build_transaction).await?;
+    complete_route_change(controller, &find_endpoint(controller, database, name).await?.value).await?;
+    if endpoint.is_read_only || previous_branch == endpoint.branch {
+        return Ok(None);
+    }
+    let timeout = options.timeout_millis.map_or(DEFAULT_COMMIT_TIMEOUT, Duration::from_millis).min(MAX_COMMIT_TIMEOUT);
+    let fence =
+        FenceCommits { branch: previous_branch, endpoint: endpoint.name, min_version: endpoint.version, timeout };
+    fence_server(controller, previous_branch, &fence, timeout + AGENT_TIMEOUT).await?;
+    describe_left_behind(controller, previous_branch, endpoint.branch).await.map(Some)
+}
+
+async fn describe_left_behind(controller: &Controller, previous: BranchId, current: BranchId) -> Result<LeftBehind> {
+    let previous = controller.metadata.get_required::<BranchRecord>(&previous).await?.value;
+    let current = controller.metadata.get_required::<BranchRecord>(&current).await?.value;
+    // The move is complete, so it succeeds even without the count.
+    let result =
+        tokio::time::timeout(COUNT_TIMEOUT, history::count_missing_commits(controller, &previous, &current)).await;
+    let result = result.map_err(Error::unavailable).flatten();
+    let commit_count = result.inspect_err(|error| tracing::warn!(%error, "cannot count the commits left behind")).ok();
+    Ok(LeftBehind { branch: previous.name, commit_count })
 }
 
 pub async fn complete_route_change(controller: &Controller, endpoint: &EndpointRecord) -> Result<()> {
@@ -79,7 +105,8 @@ pub async fn complete_route_change(controller: &Controller, endpoint: &EndpointR
         }
     }
     for branch in &endpoint.unfenced_branches {
-        fence_route(controller, endpoint, *branch).await?;
+        let fence = FenceRoute { branch: *branch, endpoint: endpoint.name.clone(), min_version: endpoint.version };
+        fence_server(controller, *branch, &fence, AGENT_TIMEOUT).await?;
     }
     let clear_unfenced = |current: &mut EndpointRecord| {
         if current.version == endpoint.version {
@@ -90,9 +117,14 @@ pub async fn complete_route_change(controller: &Controller, endpoint: &EndpointR
     controller.metadata.update_record(&(database, endpoint.name.clone()), clear_unfenced).await.map(drop)
 }
 
-async fn fence_route(controller: &Controller, endpoint: &EndpointRecord, branch: BranchId) -> Result<()> {
-    let fence = FenceRoute { branch, endpoint: endpoint.name.clone(), min_version: endpoint.version };
-    match retry_until_timeout(AGENT_TIMEOUT, || computes::call_agent(controller, branch, &fence, AGENT_TIMEOUT)).await {
+/// Has the branch's server confirm `fence`, or else fences the whole server.
+async fn fence_server(
+    controller: &Controller,
+    branch: BranchId,
+    fence: &impl Call<Response = ()>,
+    timeout: Duration,
+) -> Result<()> {
+    match retry_until_timeout(AGENT_TIMEOUT, || computes::call_agent(controller, branch, fence, timeout)).await {
         Ok(Some(())) => return Ok(()),
         Ok(None) => {}
         Err(error) => {

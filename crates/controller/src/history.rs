@@ -1,11 +1,13 @@
 //! Lists a branch's notable transactions. It needs the log and the first shard, but not the branch's server.
 
+use std::collections::HashMap;
 use std::time::Duration;
 
 use branchline_log::{CommitLocation, MAX_CLOCK_SKEW};
 use branchline_metadata::records::{BranchRecord, DatabaseRecord, ShardMapRecord};
-use branchline_rpc::calls::history::{CommitRate, HistoryPage, NotableCommit, SearchHistory};
-use branchline_types::{Error, ErrorKind, Result, TableChange};
+use branchline_rpc::Call;
+use branchline_rpc::calls::history::{CommitRate, CountCommits, HistoryPage, NotableCommit, SearchHistory};
+use branchline_types::{BranchId, DatabaseId, Error, ErrorKind, Lsn, Result, TableChange};
 
 use crate::api::{CommitRateChart, History, HistoryChange, HistoryEntry, HistoryQuery};
 use crate::controller::{Controller, retry_until_timeout};
@@ -35,7 +37,7 @@ pub async fn search_history(
     let xid = query.xid.map(|xid| xid as u32);
     let search = SearchHistory { branch: branch.id, commit_times, table: query.table, xid, max_count };
     let Some(xid) = xid else {
-        let HistoryPage { commits, continue_until, rate } = call_first_shard(controller, &search).await?;
+        let HistoryPage { commits, continue_until, rate } = call_first_shard(controller, database.id, &search).await?;
         let transactions = commits.into_iter().map(convert_commit).collect();
         return Ok(History { transactions, continue_until, commit_rate: convert_rate(rate) });
     };
@@ -47,7 +49,11 @@ pub async fn search_history(
             continue;
         }
         let commit_times = end.commit_time - MAX_CLOCK_SKEW..=end.commit_time;
-        match call_first_shard(controller, &SearchHistory { commit_times, ..search.clone() }).await?.commits.pop() {
+        match call_first_shard(controller, database.id, &SearchHistory { commit_times, ..search.clone() })
+            .await?
+            .commits
+            .pop()
+        {
             Some(commit) => transactions.push(convert_commit(NotableCommit { commit_time: end.commit_time, ..commit })),
             None if search.table.is_some() => {}
             None => transactions.push(HistoryEntry {
@@ -64,14 +70,42 @@ pub async fn search_history(
     }
     transactions.sort_by_key(|entry| std::cmp::Reverse(entry.lsn));
     let rate =
-        call_first_shard(controller, &SearchHistory { xid: None, table: None, max_count: 0, ..search }).await?.rate;
+        call_first_shard(controller, database.id, &SearchHistory { xid: None, table: None, max_count: 0, ..search })
+            .await?
+            .rate;
     Ok(History { transactions, continue_until: None, commit_rate: convert_rate(rate) })
 }
 
-async fn call_first_shard(controller: &Controller, search: &SearchHistory) -> Result<HistoryPage> {
+/// Returns the number of commits that the history of `branch` has and that of `other` lacks.
+pub async fn count_missing_commits(
+    controller: &Controller,
+    branch: &BranchRecord,
+    other: &BranchRecord,
+) -> Result<u64> {
+    let head_lsn = controller.log.get_head(branch.id).await?.lsn;
+    let list_logs = |record: &BranchRecord, end_lsn| -> Vec<(BranchId, Lsn)> {
+        std::iter::once((record.id, end_lsn))
+            .chain(record.ancestry.iter().map(|fork| (fork.branch, fork.position.lsn)))
+            .collect()
+    };
+    let other_logs: HashMap<_, _> = list_logs(other, Lsn::MAX).into_iter().collect();
+    let find_shared_end =
+        |(log, lsn): (BranchId, Lsn)| Some(CountCommits { branch: log, lsn: lsn.min(*other_logs.get(&log)?) });
+    let shared_end = list_logs(branch, head_lsn).into_iter().find_map(find_shared_end);
+    let shared_end =
+        shared_end.ok_or_else(|| Error::internal(format!("{} and {} have no common ancestor", branch.id, other.id)))?;
+    let (database, head) = (branch.id.get_database(), CountCommits { branch: branch.id, lsn: head_lsn });
+    let (count, shared_count) = tokio::try_join!(
+        call_first_shard(controller, database, &head),
+        call_first_shard(controller, database, &shared_end)
+    )?;
+    Ok(count.saturating_sub(shared_count))
+}
+
+async fn call_first_shard<C: Call>(controller: &Controller, database: DatabaseId, call: &C) -> Result<C::Response> {
     let call_owner = || async {
-        let map = controller.metadata.get_required::<ShardMapRecord>(&search.branch.get_database()).await?;
-        let result = controller.call_node(&map.shards[0].node, search, SEARCH_TIMEOUT).await;
+        let map = controller.metadata.get_required::<ShardMapRecord>(&database).await?;
+        let result = controller.call_node(&map.shards[0].node, call, SEARCH_TIMEOUT).await;
         // The shard is moving.
         result.map_err(|error| if error.kind == ErrorKind::Fenced { Error::unavailable(error) } else { error })
     };

@@ -6,7 +6,7 @@ use branchline_metadata::Transaction;
 use branchline_metadata::records::{BranchRecord, DatabaseRecord};
 use branchline_types::{BranchId, Error, Result};
 
-use crate::api::{CreateBranch, RecoverBranch, RestoreBranch};
+use crate::api::{CreateBranch, LeftBehind, RecoverBranch, RestoreBranch, SetEndpoint};
 use crate::controller::Controller;
 use crate::placement::Priority;
 use crate::request::RequestId;
@@ -21,7 +21,7 @@ pub async fn restore_branch(
     database: &DatabaseRecord,
     source_name: &str,
     options: &RestoreBranch,
-) -> Result<BranchId> {
+) -> Result<(BranchId, Option<LeftBehind>)> {
     for endpoint in &options.endpoints {
         endpoints::find_endpoint(controller, database, endpoint).await?;
     }
@@ -40,10 +40,15 @@ pub async fn restore_branch(
         tracing::info!(%branch, "completing a restore while its server is still warming");
     }
     let name = controller.metadata.get_required::<BranchRecord>(&branch).await?.value.name;
-    for endpoint in &options.endpoints {
-        endpoints::set_endpoint(controller, request, database, endpoint, &name).await?;
+    let route = SetEndpoint { branch: name, timeout_millis: None };
+    let mut endpoints = options.endpoints.clone();
+    // Moving the writes waits for open transactions, which must not delay the reads.
+    endpoints.sort_by_key(|endpoint| endpoint == endpoints::WRITES_ENDPOINT);
+    let mut left_behind = None;
+    for endpoint in &endpoints {
+        left_behind = endpoints::set_endpoint(controller, request, database, endpoint, &route).await?.or(left_behind);
     }
-    Ok(branch)
+    Ok((branch, left_behind))
 }
 
 /// Makes a branch writable again after more log disks were lost than a takeover tolerates.

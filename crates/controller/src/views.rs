@@ -124,6 +124,7 @@ pub async fn list_branches(
             }),
             swap_progress: replacements.get(&branch.id).map(|replacement| replacement.progress.clone()),
             swap: None,
+            left_behind: None,
         });
     }
     Ok(views)
@@ -138,7 +139,12 @@ pub async fn build_branch(controller: &Controller, database: &DatabaseRecord, br
 
 pub async fn build_endpoint(controller: &Controller, endpoint: &EndpointRecord) -> Result<api::Endpoint> {
     let branch = controller.metadata.get_required::<BranchRecord>(&endpoint.branch).await?;
-    Ok(api::Endpoint { name: endpoint.name.clone(), branch: branch.value.name, read_only: endpoint.is_read_only })
+    Ok(api::Endpoint {
+        name: endpoint.name.clone(),
+        branch: branch.value.name,
+        read_only: endpoint.is_read_only,
+        left_behind: None,
+    })
 }
 
 pub fn build_nodes(controller: &Controller, nodes: &[Versioned<NodeRecord>]) -> Vec<api::Node> {

@@ -23,6 +23,7 @@ use crate::state::relations::Relations;
 pub fn build_routes(attachments: Arc<Attachments>) -> Router {
     let cluster_secret = attachments.node.context.cluster_secret.clone();
     RpcRouter::new(attachments)
+        .add_handler(crate::history::count_commits)
         .add_handler(crate::history::search_history)
         .add_handler(|attachments, GetLogicalSize { branch }| get_logical_size(attachments, branch))
         .add_handler(|attachments, EstimateLogicalSize { branch }| estimate_logical_size(attachments, branch))

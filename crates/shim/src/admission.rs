@@ -11,7 +11,9 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Mutex, OnceLock};
 use std::time::Duration;
 
-use crate::errors::{ADMIN_SHUTDOWN, READ_ONLY_SQL_TRANSACTION, STALE_ROUTE, raise_error, take_io_error};
+use crate::errors::{
+    ADMIN_SHUTDOWN, READ_ONLY_SQL_TRANSACTION, SERIALIZATION_FAILURE, STALE_ROUTE, raise_error, take_io_error,
+};
 use crate::pipeline;
 use crate::postgres::{borrow_text, define_setting, finish_setting_check, read_global, sys};
 use crate::restrictions;
@@ -174,6 +176,18 @@ pub fn check_transaction_may_write() {
         let message = "cannot commit a transaction that has written through a read-only endpoint";
         raise_error(sys::ERROR, READ_ONLY_SQL_TRANSACTION, message.to_owned());
     }
+    if !may_route_commit() {
+        let message = "cannot commit: the endpoint has moved to another branch since the transaction began";
+        raise_error(sys::ERROR, SERIALIZATION_FAILURE, message.to_owned());
+    }
+}
+
+/// A session that ends drops its temporary tables in a transaction of its own, which is not admitted.
+fn may_route_commit() -> bool {
+    let (endpoint, version) = (ENDPOINT.lock().expect("a panic aborts"), ROUTE_VERSION.load(Relaxed));
+    endpoint.is_empty()
+        || !IS_ADMITTED.load(Relaxed)
+        || get_server().get_routing().is_ok_and(|routing| routing.may_route_commit(&endpoint, version))
 }
 
 pub fn finish_transaction() {

@@ -31,6 +31,7 @@ pub const CANT_CHANGE_RUNTIME_PARAM: SqlState = SqlState::new(b"55P02");
 pub const FEATURE_NOT_SUPPORTED: SqlState = SqlState::new(b"0A000");
 pub const IO_ERROR: SqlState = SqlState::new(b"58030");
 pub const QUERY_CANCELED: SqlState = SqlState::new(b"57014");
+pub const SERIALIZATION_FAILURE: SqlState = SqlState::new(b"40001");
 pub const READ_ONLY_SQL_TRANSACTION: SqlState = SqlState::new(b"25006");
 /// Branchline's own code. A gateway that receives it sends the request to the endpoint's new server.
 pub const STALE_ROUTE: SqlState = SqlState::new(b"BL001");

@@ -216,7 +216,7 @@ impl Demo {
     async fn swap_under_load(&self) -> Result<SwapReport> {
         self.output.print_note("7. Swap");
         self.print_detail(&format!("$ branchline endpoint set {DATABASE} writes --branch {RESTORED_BRANCH}"));
-        let route = SetEndpoint { branch: RESTORED_BRANCH.to_owned() };
+        let route = SetEndpoint { branch: RESTORED_BRANCH.to_owned(), timeout_millis: None };
         let _: Endpoint =
             self.client.send_body(Method::PUT, &["databases", DATABASE, "endpoints", "writes"], &route).await?;
         let traffic = Traffic::start(&self.write_uri, &self.read_uri, &self.traffic).await?;

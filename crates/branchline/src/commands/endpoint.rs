@@ -1,12 +1,14 @@
 //! `branchline endpoint`.
 
-use branchline_controller::api::{Endpoint, SetEndpoint};
+use std::time::Duration;
+
+use branchline_controller::api::{Endpoint, LeftBehind, SetEndpoint};
 use branchline_types::Result;
 use reqwest::Method;
 
 use super::Session;
 use crate::output::{format_table, show_spinner};
-use crate::values::{parse_name, strip_database};
+use crate::values::{parse_duration, parse_name, strip_database};
 
 #[derive(clap::Subcommand)]
 pub enum EndpointCommand {
@@ -25,7 +27,17 @@ pub enum EndpointCommand {
         /// Branch of the same database
         #[arg(long, value_name = "NAME")]
         branch: String,
+        /// How long open transactions can still commit on the previous branch [default: 5s]
+        #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
+        timeout: Option<Duration>,
     },
+}
+
+/// Returns a sentence on a new line, or nothing.
+pub fn format_left_behind(database: &str, left_behind: &Option<LeftBehind>) -> String {
+    let Some(LeftBehind { branch, commit_count }) = left_behind else { return String::new() };
+    let count = commit_count.map_or("unknown".to_owned(), |count| count.to_string());
+    format!("\nThe endpoint can no longer write to {database}/{branch}. Commits that stay behind there: {count}.")
 }
 
 impl EndpointCommand {
@@ -43,14 +55,21 @@ impl EndpointCommand {
                     .output
                     .print_result(&endpoints, |endpoints| format_table(header, endpoints.iter().map(format_row)))
             }
-            Self::Set { database, name, branch } => {
-                let request = SetEndpoint { branch: strip_database(&database, &branch)? };
+            Self::Set { database, name, branch, timeout } => {
+                let request = SetEndpoint {
+                    branch: strip_database(&database, &branch)?,
+                    timeout_millis: timeout.map(|timeout| timeout.as_millis() as u64),
+                };
                 let path = ["databases", &database, "endpoints", &name];
                 let endpoint: Endpoint =
                     show_spinner(format!("Moving {name}"), client.send_body(Method::PUT, &path, &request)).await?;
-                session
-                    .output
-                    .print_result(&endpoint, |endpoint| format!("{name} points to {database}/{}.", endpoint.branch))
+                session.output.print_result(&endpoint, |endpoint| {
+                    format!(
+                        "{name} points to {database}/{}.{}",
+                        endpoint.branch,
+                        format_left_behind(&database, &endpoint.left_behind)
+                    )
+                })
             }
         }
     }

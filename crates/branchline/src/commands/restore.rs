@@ -2,12 +2,13 @@
 
 use std::time::Instant;
 
-use branchline_controller::api::RestoreBranch;
+use branchline_controller::api::{Branch, RestoreBranch};
 use branchline_types::Result;
 use reqwest::Method;
 
 use super::Session;
 use super::branch::{TargetArguments, format_branch, format_target};
+use super::endpoint::format_left_behind;
 use crate::output::show_spinner;
 use crate::values::{BranchName, parse_name, strip_database};
 
@@ -33,10 +34,15 @@ impl RestoreArguments {
         let request = RestoreBranch { target: self.target.get_target(), name, endpoints: self.route };
         let origin = format!("{} {}", self.branch, format_target(request.target));
         let (path, start_time) = (self.branch.build_path(&["restore"]), Instant::now());
-        let branch =
+        let branch: Branch =
             show_spinner(format!("Restoring {origin}"), client.send_body(Method::POST, &path, &request)).await?;
         session.output.print_result(&branch, |branch| {
-            format!("Restored {origin} in {:.2} s.\n\n{}", start_time.elapsed().as_secs_f64(), format_branch(branch))
+            format!(
+                "Restored {origin} in {:.2} s.{}\n\n{}",
+                start_time.elapsed().as_secs_f64(),
+                format_left_behind(&branch.database, &branch.left_behind),
+                format_branch(branch)
+            )
         })
     }
 }

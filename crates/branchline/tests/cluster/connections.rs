@@ -4,6 +4,7 @@ use std::cell::Cell;
 use std::future::poll_fn;
 
 use branchline_local_cluster::Role;
+use branchline_metadata::records::EndpointRecord;
 use branchline_runtime::{StockServer, install_postgres};
 use branchline_workload::{ClientMode, Traffic, TrafficConfig, load_orders};
 use tokio::sync::watch;
@@ -23,7 +24,7 @@ fn remove_first_gateway(uri: &str) -> String {
 }
 
 async fn route_endpoint(cluster: &TestCluster, endpoint: &str, branch: &str) {
-    cluster.run_json(&["endpoint", "set", "shop", endpoint, "--branch", branch]).await;
+    cluster.run_json(&["endpoint", "set", "shop", endpoint, "--branch", branch, "--timeout=5m"]).await;
 }
 
 async fn start_with_copy(schema: &str) -> (TestCluster, String) {
@@ -99,8 +100,15 @@ async fn requests_pipelined_behind_a_long_transaction_run_once_on_the_new_branch
     let change_route = async {
         let is_waiting = "SELECT count(*) FROM pg_locks WHERE NOT granted";
         wait_until("the insert waits", async || cluster.run_sql("shop", is_waiting).await == "1").await;
-        route_endpoint(&cluster, "writes", "copy").await;
-        locker.batch_execute("COMMIT").await.unwrap();
+        let release_lock = async {
+            let has_moved = async || {
+                let endpoints = cluster.open_metadata().list_records::<EndpointRecord>(&()).await.unwrap();
+                endpoints.iter().any(|endpoint| endpoint.version > 1 && endpoint.unfenced_branches.is_empty())
+            };
+            wait_until("the route has changed", has_moved).await;
+            locker.batch_execute("COMMIT").await.unwrap();
+        };
+        tokio::join!(route_endpoint(&cluster, "writes", "copy"), release_lock);
     };
     let (first, second, name, ()) = tokio::join!(
         biased;

@@ -105,7 +105,7 @@ async fn history_is_searchable_and_follows_fork_points() {
     let page = cluster.run_json(&["history", "shop", "--limit=7"]).await;
     assert_eq!(page["continue_until"], all[7]["commit_time"]);
     let counts: Vec<u64> = serde_json::from_value(page["commit_rate"]["commit_counts"].clone()).unwrap();
-    assert!(counts.iter().sum::<u64>() >= 300, "{counts:?}");
+    assert!(counts.iter().sum::<u64>() >= 301, "{counts:?}");
     for table in ["table_10", "public.table_10", "\"TABLE_10\""] {
         assert_eq!(list_transactions(&cluster, &["shop", "--table", table]).await, all[289..290]);
     }

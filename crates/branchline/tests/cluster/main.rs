@@ -21,6 +21,7 @@ mod healing;
 mod history;
 mod history_checker;
 mod import;
+mod incident;
 mod large_relations;
 mod local_cluster;
 mod log_faults;

@@ -84,6 +84,9 @@ pub struct Branch {
     /// Only in the response to a swap of a running server.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub swap: Option<SwapSummary>,
+    /// Only in the response to a restore that moved a read-write endpoint.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub left_behind: Option<super::LeftBehind>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]

@@ -67,6 +67,17 @@ pub struct Endpoint {
     pub name: String,
     pub branch: String,
     pub read_only: bool,
+    /// Only in the response to a move of a read-write endpoint.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub left_behind: Option<LeftBehind>,
+}
+
+/// What stays on the branch that a read-write endpoint has left. The endpoint's connections cannot add to it.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct LeftBehind {
+    pub branch: String,
+    /// Commits that the endpoint's new branch lacks. Null if the page servers did not answer in time.
+    pub commit_count: Option<u64>,
 }
 
 /// `PUT /v1/databases/{database}/endpoints/{endpoint}` returns an [`Endpoint`] once none of its connections can start a
@@ -75,6 +86,9 @@ pub struct Endpoint {
 #[serde(deny_unknown_fields)]
 pub struct SetEndpoint {
     pub branch: String,
+    /// For this long, by default 5 s, open transactions can still commit on the previous branch. Later commits fail with
+    /// SQLSTATE 40001.
+    pub timeout_millis: Option<u64>,
 }
 
 /// `GET /v1/databases/{database}/branches/{branch}/uri` and `GET /v1/databases/{database}/endpoints/{endpoint}/uri`.

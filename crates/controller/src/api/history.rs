@@ -61,7 +61,7 @@ pub struct HistoryChange {
     pub row_count: Option<u64>,
 }
 
-/// Commits of write transactions in consecutive intervals. The count of the latest second can be low.
+/// Commits of write transactions in consecutive intervals.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct CommitRateChart {
     #[schema(value_type = String, format = DateTime)]

@@ -107,8 +107,8 @@ async fn restore_branch(
     Body(options): Body<RestoreBranch>,
 ) -> ApiResult<Branch> {
     let database = find_database(&controller, &database).await?;
-    let branch = restore::restore_branch(&controller, &request, &database, &branch, &options).await?;
-    Ok(Json(views::build_branch(&controller, &database, branch).await?))
+    let (branch, left_behind) = restore::restore_branch(&controller, &request, &database, &branch, &options).await?;
+    Ok(Json(Branch { left_behind, ..views::build_branch(&controller, &database, branch).await? }))
 }
 
 #[utoipa::path(

@@ -97,9 +97,9 @@ async fn set_endpoint(
     Body(options): Body<SetEndpoint>,
 ) -> ApiResult<Endpoint> {
     let database = find_database(&controller, &database).await?;
-    endpoints::set_endpoint(&controller, &request, &database, &endpoint, &options.branch).await?;
+    let left_behind = endpoints::set_endpoint(&controller, &request, &database, &endpoint, &options).await?;
     let endpoint = endpoints::find_endpoint(&controller, &database, &endpoint).await?;
-    Ok(Json(views::build_endpoint(&controller, &endpoint).await?))
+    Ok(Json(Endpoint { left_behind, ..views::build_endpoint(&controller, &endpoint).await? }))
 }
 
 #[utoipa::path(get, path = "/v1/databases/{database}/endpoints/{endpoint}/uri", responses((status = OK, body = Uri)))]

@@ -16,7 +16,7 @@ mod search;
 use branchline_page_store::{Branch, ValueKind, WriteBatch};
 use branchline_types::{Error, Key, KeyKind, Lsn, Result, Timestamp};
 pub use recorder::HistoryRecorder;
-pub use search::search_history;
+pub use search::{count_commits, search_history};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -34,6 +34,7 @@ const PENDING_KEY: Key = build_key(0, 1);
 struct Counters {
     /// The running maximum of commit and abort stamps.
     commit_time: Timestamp,
+    commit_count: u64,
     notable_count: u64,
     /// The latest interval of each length.
     intervals: [Interval; 3],

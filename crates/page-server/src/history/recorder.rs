@@ -1,7 +1,4 @@
 //! Pairs each transaction's summary with its commit, and counts commits.
-//!
-//! Storing the counters at every commit would add a value to each transaction. They are stored a few times a second and
-//! with each notable commit, so a restart of ingest can lose part of one second's commit count.
 
 use std::collections::BTreeMap;
 
@@ -12,9 +9,6 @@ use branchline_rpc::calls::history::NotableCommit;
 use branchline_types::{Lsn, Result, TransactionSummary};
 
 use super::*;
-
-/// Counts up to this are always stored exactly. Larger ones are stored when they double, and when their second ends.
-const MAX_EXACT_COUNT: u64 = 8;
 
 pub struct HistoryRecorder {
     counters: Counters,
@@ -57,26 +51,26 @@ impl HistoryRecorder {
         let commit_time = self.counters.commit_time.max(completion.time);
         self.counters.commit_time = commit_time;
         let summary = self.pending.remove(&completion.xid);
-        if !completion.is_commit || completion.xid < FIRST_NORMAL_XID {
-            return;
+        if completion.is_commit && completion.xid >= FIRST_NORMAL_XID {
+            self.count_commit(lsn, batch);
+            if let Some(summary) = summary {
+                let commit = NotableCommit { commit_time, xid: completion.xid, lsn, summary };
+                put_value(batch, get_commit_key(self.counters.notable_count), lsn, &commit);
+                self.counters.notable_count += 1;
+            }
         }
+        put_value(batch, COUNTERS_KEY, lsn, &self.counters);
+    }
+
+    fn count_commit(&mut self, lsn: Lsn, batch: &mut WriteBatch) {
+        self.counters.commit_count += 1;
         for (level, interval) in self.counters.intervals.iter_mut().enumerate() {
-            let number = get_interval_number(level, commit_time);
+            let number = get_interval_number(level, self.counters.commit_time);
             if number != interval.number {
                 put_value(batch, get_interval_key(level, interval.number), lsn, interval);
                 *interval = Interval { number, commit_count: 0 };
             }
             interval.commit_count += 1;
-        }
-        let count = self.counters.intervals[0].commit_count;
-        let should_store_counters = summary.is_some() || count <= MAX_EXACT_COUNT || count.is_power_of_two();
-        if let Some(summary) = summary {
-            let commit = NotableCommit { commit_time, xid: completion.xid, lsn, summary };
-            put_value(batch, get_commit_key(self.counters.notable_count), lsn, &commit);
-            self.counters.notable_count += 1;
-        }
-        if should_store_counters {
-            put_value(batch, COUNTERS_KEY, lsn, &self.counters);
         }
     }
 }

@@ -4,8 +4,8 @@ use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
 use branchline_page_store::Branch;
-use branchline_rpc::calls::history::{CommitRate, HistoryPage, NotableCommit, SearchHistory};
-use branchline_types::{Error, Lsn, Result, Timestamp};
+use branchline_rpc::calls::history::{CommitRate, CountCommits, HistoryPage, NotableCommit, SearchHistory};
+use branchline_types::{BranchId, Error, Lsn, Result, Timestamp};
 
 use super::*;
 use crate::attachment::Attachments;
@@ -19,25 +19,27 @@ const MAX_CHART_INTERVALS: i64 = 60;
 const MAX_READ_INTERVALS: i64 = 3600;
 
 pub async fn search_history(attachments: Arc<Attachments>, request: SearchHistory) -> Result<HistoryPage> {
-    let shard = attachments.find_shard(request.branch.get_database(), |shard| shard.filter.is_first_shard()).await?;
     let lsn = attachments.node.log.get_head(request.branch).await?.lsn;
-    let search_branch = async {
-        let branch = shard.open_branch(request.branch).await?;
-        shard.wait_for_lsn(&branch, lsn).await?;
-        Index::open(&branch.store, lsn).await?.build_page(&request).await
-    };
-    shard.run_while_attached(search_branch).await
+    Index::open(&attachments, request.branch, lsn).await?.build_page(&request).await
 }
 
-struct Index<'a> {
-    branch: &'a Branch,
+pub async fn count_commits(attachments: Arc<Attachments>, CountCommits { branch, lsn }: CountCommits) -> Result<u64> {
+    Ok(Index::open(&attachments, branch, lsn).await?.counters.commit_count)
+}
+
+struct Index {
+    branch: Branch,
     lsn: Lsn,
     counters: Counters,
 }
 
-impl<'a> Index<'a> {
-    async fn open(branch: &'a Branch, lsn: Lsn) -> Result<Self> {
-        Ok(Self { branch, lsn, counters: read_or_default(branch, COUNTERS_KEY, lsn).await? })
+impl Index {
+    async fn open(attachments: &Attachments, id: BranchId, lsn: Lsn) -> Result<Self> {
+        let shard = attachments.find_shard(id.get_database(), |shard| shard.filter.is_first_shard()).await?;
+        let branch = shard.open_branch(id).await?;
+        shard.run_while_attached(shard.wait_for_lsn(&branch, lsn)).await?;
+        let counters = read_or_default(&branch.store, COUNTERS_KEY, lsn).await?;
+        Ok(Self { branch: branch.store.clone(), lsn, counters })
     }
 
     async fn build_page(&self, request: &SearchHistory) -> Result<HistoryPage> {
@@ -48,7 +50,7 @@ impl<'a> Index<'a> {
 
     async fn read_commits(&self, sequence_numbers: impl Iterator<Item = u64>) -> Result<Vec<NotableCommit>> {
         let keys: Vec<_> = sequence_numbers.map(get_commit_key).collect();
-        let commits = read_values(self.branch, &keys, self.lsn).await?.into_iter().collect::<Option<_>>();
+        let commits = read_values(&self.branch, &keys, self.lsn).await?.into_iter().collect::<Option<_>>();
         commits.ok_or_else(|| Error::corruption(format!("the history lacks a commit near {:?}", keys.first())))
     }
 
@@ -110,7 +112,7 @@ impl<'a> Index<'a> {
         let numbers = get_numbers(level);
         let numbers = numbers.start.max(numbers.end - INTERVAL_CAPACITY)..numbers.end;
         let keys: Vec<_> = numbers.clone().map(|number| get_interval_key(level, number)).collect();
-        let stored_intervals = read_values::<Interval>(self.branch, &keys, self.lsn).await?;
+        let stored_intervals = read_values::<Interval>(&self.branch, &keys, self.lsn).await?;
         let get_count = |(number, stored): (i64, Option<Interval>)| {
             let mut candidates = [Some(self.counters.intervals[level]), stored].into_iter().flatten();
             candidates.find(|interval| interval.number == number).map_or(0, |interval| interval.commit_count)

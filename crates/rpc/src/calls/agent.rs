@@ -48,6 +48,17 @@ pub struct FenceRoute {
 }
 define_call!(FenceRoute => ());
 
+/// Follows `FenceRoute`. Waits until the open transactions have ended, for at most `timeout`, and returns once no backend
+/// with an older version of the endpoint's route can begin to commit a write.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct FenceCommits {
+    pub branch: BranchId,
+    pub endpoint: String,
+    pub min_version: u64,
+    pub timeout: std::time::Duration,
+}
+define_call!(FenceCommits => ());
+
 /// Stops a compute that its branch's record no longer names, and waits briefly for it to give up the log. Returns true
 /// once it has, or if the agent does not run it. A clean shutdown that is in progress continues.
 #[derive(Debug, Serialize, Deserialize)]

@@ -1,4 +1,4 @@
-//! The search of a branch's notable transactions, which the page server of the first shard serves.
+//! Questions about a branch's commits, which the page server of the first shard answers.
 
 use std::ops::RangeInclusive;
 
@@ -6,6 +6,14 @@ use branchline_types::{BranchId, Lsn, Timestamp, TransactionSummary};
 use serde::{Deserialize, Serialize};
 
 use crate::define_call;
+
+/// Returns the number of commits up to `lsn` in the branch and its ancestors. `lsn` is the branch's head or a fork point.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct CountCommits {
+    pub branch: BranchId,
+    pub lsn: Lsn,
+}
+define_call!(CountCommits => u64);
 
 /// Covers the branch's ancestors up to its fork points, and every commit that was acknowledged before the call.
 #[derive(Clone, Debug, Serialize, Deserialize)]

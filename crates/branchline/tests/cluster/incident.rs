@@ -1,0 +1,78 @@
+//! Runs the commands of docs/incident-runbook.md.
+
+use std::path::Path;
+
+use branchline_runtime::install_postgres;
+use tokio::process::Command;
+use tokio_postgres::Client;
+use tokio_postgres::error::SqlState;
+
+use crate::harness::{PROGRAM, TestCluster, capture_output, connect_to_uri};
+
+const RUNBOOK: &str = include_str!("../../../../docs/incident-runbook.md");
+
+/// Runs the `sh` blocks of the section whose heading starts with `heading`, and returns their output.
+async fn run_section(cluster: &TestCluster, heading: &str, xid: &str) -> String {
+    let section = RUNBOOK.split("\n## ").find(|section| section.starts_with(heading)).unwrap();
+    let script: String = section.split("```").filter_map(|block| block.strip_prefix("sh\n")).collect();
+    let program_directory = Path::new(PROGRAM).parent().unwrap().display();
+    let path = format!("{program_directory}:{}", install_postgres().unwrap().get_program_path("").display());
+    let mut command = Command::new("/bin/sh");
+    command.args(["-ec", &script]).current_dir(cluster.get_directory()).env_clear().env("PATH", path).env("XID", xid);
+    command.env("BRANCHLINE_CLUSTER_DIR", cluster.get_directory());
+    command.env("BRANCHLINE_RUNTIME_DIR", install_postgres().unwrap().get_prefix().parent().unwrap());
+    let output = capture_output(&mut command).await;
+    assert_eq!(output.exit_code, Some(0), "{script}\n{output:?}");
+    output.stdout
+}
+
+async fn count_rows(client: &Client, table: &str) -> i64 {
+    client.query_typed_one(&format!("SELECT count(*) FROM {table}"), &[]).await.unwrap().get(0)
+}
+
+/// Returns with the reads restored, and with open connections of `writes` and `reads`. `main` has three commits more.
+async fn restore_after_mistake() -> (TestCluster, Client, Client) {
+    let cluster = TestCluster::start().await;
+    cluster.create_database("shop", &["--set=autovacuum=off"]).await;
+    let writer = connect_to_uri(&cluster.get_endpoint_uri("shop", "writes").await).await.unwrap();
+    let reader = connect_to_uri(&cluster.get_endpoint_uri("shop", "reads").await).await.unwrap();
+    for statement in [
+        "CREATE TABLE orders AS SELECT generate_series(1, 4999) AS id; CREATE TABLE visits ()",
+        "INSERT INTO orders VALUES (5000)",
+        "DROP TABLE orders",
+        "INSERT INTO visits DEFAULT VALUES",
+        "BEGIN; INSERT INTO visits DEFAULT VALUES; ROLLBACK",
+        "BEGIN; SAVEPOINT s; INSERT INTO visits DEFAULT VALUES; COMMIT",
+    ] {
+        writer.batch_execute(statement).await.unwrap();
+    }
+    let history = run_section(&cluster, "1.", "").await;
+    let mistake = history.lines().find(|line| line.contains("DROP TABLE")).unwrap();
+    assert!(run_section(&cluster, "2.", mistake.split_whitespace().nth(1).unwrap()).await.contains("5000"));
+    assert_eq!((count_rows(&reader, "orders").await, count_rows(&reader, "visits").await), (5000, 0));
+    (cluster, writer, reader)
+}
+
+#[tokio::test]
+async fn copying_the_rows_back_keeps_later_commits() {
+    let (cluster, writer, reader) = restore_after_mistake().await;
+    run_section(&cluster, "Ending A", "").await;
+    for client in [&writer, &reader] {
+        assert_eq!((count_rows(client, "orders").await, count_rows(client, "visits").await), (5000, 2));
+    }
+}
+
+#[tokio::test]
+async fn moving_the_writes_fences_the_old_branch_and_counts_what_stays_behind() {
+    let (cluster, writer, reader) = restore_after_mistake().await;
+    writer.batch_execute("BEGIN; INSERT INTO visits DEFAULT VALUES").await.unwrap();
+    let report = run_section(&cluster, "Ending B", "").await;
+    assert!(report.contains("stay behind there: 3."), "{report}");
+    assert_eq!(writer.batch_execute("COMMIT").await.unwrap_err().code(), Some(&SqlState::T_R_SERIALIZATION_FAILURE));
+    assert_eq!(cluster.run_sql("shop/main", "SELECT count(*) FROM visits").await, "2");
+
+    writer.batch_execute("INSERT INTO orders VALUES (5001)").await.unwrap();
+    assert_eq!(count_rows(&reader, "orders").await, 5001);
+    let sibling = cluster.run_json(&["restore", "shop/main", "--at=now", "--route=writes"]).await;
+    assert_eq!(sibling["left_behind"], serde_json::json!({"branch": "before-incident", "commit_count": 1}));
+}
