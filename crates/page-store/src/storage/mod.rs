@@ -120,10 +120,13 @@ impl Storage {
         let bytes = match self.objects.get_opts(path, options).await {
             Ok(response) => response.bytes().await.map_err(convert_error)?,
             // A range beyond the end of a truncated object fails with no distinct error, and must not look transient.
-            Err(error) => match (range, self.objects.head(path).await) {
-                (Some(range), Ok(object)) if object.size <= range.start => Bytes::new(),
-                _ => return Err(convert_error(error)),
-            },
+            Err(object_store::Error::Generic { .. })
+                if let Some(range) = range
+                    && self.objects.head(path).await.is_ok_and(|object| object.size <= range.start) =>
+            {
+                Bytes::new()
+            }
+            Err(error) => return Err(convert_error(error)),
         };
         self.metrics.object_read_bytes.inc_by(bytes.len() as u64);
         Ok(bytes)
