@@ -51,6 +51,7 @@ pub async fn record_history(options: RunOptions, faults: Faults) -> Result<()> {
         last_commit: Default::default(),
         target_times: Default::default(),
         stop: Default::default(),
+        has_hung: false.into(),
     });
     create_database(&clients).await?;
     let mut random = StdRng::seed_from_u64(options.seed);
@@ -65,7 +66,7 @@ pub async fn record_history(options: RunOptions, faults: Faults) -> Result<()> {
         match faults {
             Faults::External => _ = tokio::time::timeout(options.duration, clients.run_swap_client(fault_random)).await,
             Faults::Injected { ref nodes, ref kinds } => {
-                Injector { clients: &clients, nodes, random: fault_random }
+                Injector { clients: &clients, nodes, random: fault_random, awaits_healing: true }
                     .run_schedule(kinds, options.duration)
                     .await?
             }

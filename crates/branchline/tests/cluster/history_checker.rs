@@ -13,6 +13,7 @@ const FAULT_KINDS: &[FaultKind] = &[
     KillPostmaster,
     PauseHost,
     PauseAgent,
+    StallCommits,
     RollBackLogServer,
     LoseUnreplicatedWrites,
     EraseAllPageServers,

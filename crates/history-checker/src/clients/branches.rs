@@ -54,16 +54,19 @@ impl Clients {
     }
 
     /// Requests the current time at a steady rate, so that requests meet the commits that a fault has left in flight.
-    /// A second branch at the same time shows whether the first answer was final.
     pub async fn run_recent_time_client(&self, mut random: StdRng) {
         while self.sleep_randomly(&mut random, 0..1000).await {
-            let target = Target::Time(self.recorder.get_time() + random.random_range(0..20_000));
-            for _ in 0..2 {
-                if let Some(name) = self.create_branch(BranchCommand::Create, MAIN_BRANCH, &target).await {
-                    self.record_snapshot(&name).await;
-                    self.delete_branch(&name).await;
-                }
-            }
+            self.record_target_twice(&Target::Time(self.recorder.get_time() + random.random_range(0..20_000))).await;
+        }
+    }
+
+    /// A second branch, after later commits, shows whether the first answer was final.
+    pub async fn record_target_twice(&self, target: &Target) {
+        for _ in 0..2 {
+            let Some(name) = self.create_branch(BranchCommand::Create, MAIN_BRANCH, target).await else { return };
+            self.record_snapshot(&name).await;
+            self.delete_branch(&name).await;
+            self.receive_new_commit().await;
         }
     }
 

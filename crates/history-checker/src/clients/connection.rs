@@ -8,6 +8,8 @@ use tokio_postgres::{Client, Config, NoTls, Row, Statement};
 
 use crate::history::{COUNTER_COUNT, ClientError, Counter, Interval, Snapshot, TransactionId};
 
+/// After this time without a TCP connection, the driver tries the next gateway of the URI.
+const HOST_TIMEOUT: Duration = Duration::from_secs(1);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 /// Longer than a fault lasts, so that a paused server gets to answer the requests that waited for it.
 const STATEMENT_TIMEOUT: Duration = Duration::from_secs(30);
@@ -44,7 +46,7 @@ pub(crate) struct Session {
 impl Connection {
     pub async fn connect_to_uri(uri: &str) -> Result<Self, ClientError> {
         let mut config: Config = uri.parse().map_err(convert_error)?;
-        config.load_balance_hosts(LoadBalanceHosts::Random);
+        config.load_balance_hosts(LoadBalanceHosts::Random).connect_timeout(HOST_TIMEOUT);
         let (client, connection) = run_with_timeout(CONNECT_TIMEOUT, config.connect(NoTls)).await?;
         Ok(Self { client, task: tokio::spawn(connection) })
     }

@@ -8,7 +8,7 @@ pub(crate) mod operator;
 pub(crate) mod traffic;
 
 use std::ops::Range;
-use std::sync::atomic::AtomicI64;
+use std::sync::atomic::{AtomicBool, AtomicI64, Ordering};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
@@ -36,6 +36,8 @@ pub(crate) struct Clients {
     /// The times that were used as targets.
     pub target_times: Mutex<Vec<Micros>>,
     pub stop: CancellationToken,
+    /// The run has failed, so nothing is retried any more.
+    pub has_hung: AtomicBool,
 }
 
 impl Clients {
@@ -52,6 +54,9 @@ impl Clients {
                 Err(error) => error,
             };
             self.recorder.record_failure(operation, error.clone());
+            if self.has_hung.load(Ordering::Relaxed) {
+                return None;
+            }
             if Instant::now() > deadline {
                 self.record_hang(format!("{operation} keeps failing with {}: {}", error.code, error.message));
                 return None;
@@ -60,23 +65,25 @@ impl Clients {
         }
     }
 
-    /// Waits until a COMMIT that is sent after this call has been acknowledged. Otherwise it records a hang.
-    pub async fn wait_for_new_commit(&self, situation: &str) {
+    /// Waits until a COMMIT that is sent after this call has been acknowledged, or the run has stopped. Returns false
+    /// after the recovery timeout.
+    pub async fn receive_new_commit(&self) -> bool {
         let time = self.recorder.get_time();
         let mut commits = self.last_commit.subscribe();
         let new_commit = commits.wait_for(|commit| commit.as_ref().is_some_and(|commit| commit.interval.start > time));
-        if self
-            .stop
-            .run_until_cancelled(tokio::time::timeout(self.recovery_timeout, new_commit))
-            .await
-            .is_some_and(|result| result.is_err())
-        {
+        tokio::time::timeout(self.recovery_timeout, self.stop.run_until_cancelled(new_commit)).await.is_ok()
+    }
+
+    /// Records a hang unless a new commit arrives.
+    pub async fn wait_for_new_commit(&self, situation: &str) {
+        if !self.receive_new_commit().await {
             self.record_hang(format!("no commit was acknowledged for {:?} {situation}", self.recovery_timeout));
         }
     }
 
-    fn record_hang(&self, operation: String) {
+    pub fn record_hang(&self, operation: String) {
         self.recorder.record_event(Event::Hang { operation, time: self.recorder.get_time() });
+        self.has_hung.store(true, Ordering::Relaxed);
         self.stop.cancel();
     }
 

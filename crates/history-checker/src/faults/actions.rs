@@ -109,30 +109,25 @@ impl Injector<'_> {
 
     pub(super) async fn apply_repairs(&self, repairs: Vec<Repair>) -> Result<()> {
         eprintln!("{} Repair", format_time(self.clients.recorder.get_time()));
-        // Other nodes wait for etcd and the object store, so these start first.
-        for is_storage in [true, false] {
-            let starts = repairs.iter().filter_map(|repair| match repair {
-                Repair::Start(node) if matches!(node.role, Role::Etcd | Role::ObjectStore) == is_storage => {
-                    Some(self.nodes.start_node(node))
-                }
-                _ => None,
-            });
-            try_join_all(starts).await?;
-        }
-        for repair in &repairs {
+        let (mut stopped_nodes, mut copied_nodes) = (Vec::new(), Vec::new());
+        for repair in repairs {
             match repair {
-                Repair::Start(_) => {}
+                Repair::Start(node) => stopped_nodes.push(node),
+                Repair::CopyDisk(node) => copied_nodes.push(node),
                 // Children resume first, so that a server runs before its agent can stop it.
                 Repair::Resume(processes) => {
                     processes.iter().rev().for_each(|process| process.send_signal(Signal::CONT))
                 }
-                Repair::CopyDisk(node) => self.copy_disk(node).await?,
-                Repair::Unblock(links) => {
-                    self.nodes.network.as_ref().context("no network")?.unblock_links(links).await?
-                }
+                Repair::Unblock(links) => self.nodes.get_network()?.unblock_links(&links).await?,
             }
         }
-        Ok(())
+        // Other nodes wait for etcd and the object store, so these start first.
+        let (storage_nodes, other_nodes): (Vec<_>, Vec<_>) =
+            stopped_nodes.iter().partition(|node| matches!(node.role, Role::Etcd | Role::ObjectStore));
+        for nodes in [storage_nodes, other_nodes] {
+            try_join_all(nodes.into_iter().map(|node| self.nodes.start_node(node))).await?;
+        }
+        try_join_all(copied_nodes.iter().map(|node| self.copy_disk(node))).await.map(drop)
     }
 
     /// Copies the node's disk as a crash would leave it.

@@ -11,6 +11,8 @@ pub enum FaultKind {
     PauseHost,
     /// Pauses the host's agent, while its servers run
     PauseAgent,
+    /// Pauses the agent too briefly for a failover, and branches at a time when commits are in flight
+    StallCommits,
     /// Sends SIGTERM to the host's agent
     RestartHost,
     EraseHost,
@@ -41,9 +43,11 @@ pub enum FaultKind {
     KillAllNodes,
     /// Kills or pauses a participant of a swap at one of its steps
     InterruptSwap,
+    /// Overlaps faults of the host, of log servers and of a third role, so that they interrupt each other's healing
+    CombineFaults,
     /// Cuts the host off from all other nodes, in one direction or both
     PartitionHost,
-    /// Cuts the host off from etcd and the controllers, while it reaches the log servers
+    /// Cuts the host off from etcd, the controllers and the other agents, while it reaches the log servers
     PartitionHostFromControlPlane,
     /// Cuts the host off from the log servers only
     PartitionHostFromLog,
@@ -85,6 +89,7 @@ impl FaultKind {
                 | KillObjectStore
                 | KillAllNodes
                 | InterruptSwap
+                | CombineFaults
                 | PartitionRandomLinks
         )
     }

@@ -20,16 +20,19 @@ use rand::seq::{IndexedRandom, SliceRandom};
 
 use self::actions::{Action, Repair};
 pub use self::kinds::FaultKind;
-use self::network::{Network, STORAGE_ADDRESS};
+use self::network::STORAGE_ADDRESS;
 use self::nodes::Node;
 pub use self::nodes::Nodes;
 use crate::clients::Clients;
 use crate::clients::direct::Server;
+use crate::history::Target;
 
 pub(crate) struct Injector<'a> {
     pub clients: &'a Clients,
     pub nodes: &'a Nodes,
     pub random: StdRng,
+    /// Otherwise a fault can end at any stage of its healing.
+    pub awaits_healing: bool,
 }
 
 impl Injector<'_> {
@@ -45,6 +48,7 @@ impl Injector<'_> {
                 if self.clients.stop.is_cancelled() || (pass_index > 0 && Instant::now() > deadline) {
                     return Ok(());
                 }
+                self.awaits_healing = pass_index == 0 || self.random.random_bool(0.5);
                 self.run_round(kind, &unreliable_log_server).await.with_context(|| format!("injecting {kind:?}"))?;
             }
         }
@@ -56,22 +60,83 @@ impl Injector<'_> {
         let Some(server) = clients.retry_until_success("branch show", || clients.fetch_main_server()).await else {
             return Ok(());
         };
-        if kind == FaultKind::InterruptSwap {
-            self.interrupt_swap(&server).await?;
-        } else {
-            let repairs = self.inject_fault(kind, &server, unreliable_log_server).await?;
-            self.hold_fault(kind, repairs).await?;
+        match kind {
+            FaultKind::InterruptSwap => self.interrupt_swap(&server).await?,
+            FaultKind::StallCommits => self.stall_commits(&server).await?,
+            FaultKind::CombineFaults => self.combine_faults(&server, unreliable_log_server).await?,
+            FaultKind::KillControlPlane => self.kill_control_plane(&server, unreliable_log_server).await?,
+            _ => {
+                let repairs = self.inject_fault(kind, &server, unreliable_log_server).await?;
+                self.hold_fault(kind, repairs).await?;
+            }
         }
         clients.wait_for_new_commit(&format!("after {kind:?}")).await;
         clients.sleep_randomly(&mut self.random, 0..1500).await;
         Ok(())
     }
 
+    /// The stalled commits have stamps before the target, but reach the log only after the first request has arrived.
+    async fn stall_commits(&mut self, server: &Server) -> Result<()> {
+        let clients = self.clients;
+        let repairs = self.apply_action(Action::PauseWithoutChildren, &[self.find_node(&server.node)?]).await?;
+        clients.sleep_randomly(&mut self.random, 100..200).await;
+        let target = Target::Time(clients.recorder.get_time());
+        let end_stall = async {
+            clients.sleep_randomly(&mut self.random, 400..800).await;
+            self.apply_repairs(repairs).await
+        };
+        tokio::join!(end_stall, clients.record_target_twice(&target)).0
+    }
+
+    async fn combine_faults(&mut self, server: &Server, unreliable_log_server: &Node) -> Result<()> {
+        use FaultKind::*;
+        let mut groups = [
+            vec![KillPostmaster, KillHost, PauseHost, PauseAgent, EraseHost, PartitionHost],
+            vec![KillLogServer, PauseLogServer, EraseLogServer, RollBackLogServer, KillAllLogServers],
+            vec![
+                EraseAllPageServers,
+                PausePageServer,
+                PauseController,
+                PauseGateway,
+                PauseEtcdMember,
+                PauseObjectStore,
+            ],
+        ];
+        groups.shuffle(&mut self.random);
+        let mut repairs = Vec::new();
+        for mut kinds in groups {
+            kinds.retain(|kind| self.nodes.network.is_some() || !kind.is_partition());
+            let kind = *kinds.choose(&mut self.random).expect("not empty");
+            repairs.extend(self.inject_fault(kind, server, unreliable_log_server).await?);
+            self.clients.sleep_randomly(&mut self.random, 0..2500).await;
+        }
+        self.hold_fault(CombineFaults, repairs).await
+    }
+
+    /// A running server must keep committing. One that was being replaced when etcd went down cannot, and it shows in
+    /// two ways: nothing commits after the fault, and `main` has another server after the repair.
+    async fn kill_control_plane(&mut self, server: &Server, unreliable_log_server: &Node) -> Result<()> {
+        let (clients, kind) = (self.clients, FaultKind::KillControlPlane);
+        let repairs = self.inject_fault(kind, server, unreliable_log_server).await?;
+        if clients.receive_new_commit().await {
+            return self.hold_fault(kind, repairs).await;
+        }
+        self.apply_repairs(repairs).await?;
+        clients.wait_for_new_commit(&format!("after {kind:?}")).await;
+        if clients.fetch_main_server().await.is_ok_and(|current_server| current_server == *server) {
+            clients.record_hang(format!("a running server committed nothing during {kind:?}"));
+        }
+        Ok(())
+    }
+
     async fn hold_fault(&mut self, kind: FaultKind, repairs: Vec<Repair>) -> Result<()> {
         // Both sides of the lease duration and of the failure timeout matter.
         self.clients.sleep_randomly(&mut self.random, 0..3000).await;
-        let awaits_healing = self.random.random_ratio(3, 4);
-        if kind.is_tolerated() && awaits_healing {
+        if kind.is_tolerated() && self.awaits_healing {
+            if kind.is_partition() {
+                // Commits can continue on a server that is about to be replaced, so they do not show healing.
+                self.clients.sleep_randomly(&mut self.random, 4000..5000).await;
+            }
             self.clients.wait_for_new_commit(&format!("during {kind:?}")).await;
             // Gives the direct clients time to send requests to a replaced server.
             self.clients.sleep_randomly(&mut self.random, 500..1000).await;
@@ -119,7 +184,7 @@ impl Injector<'_> {
             PauseObjectStore => (Action::Pause, list_nodes(&[Role::ObjectStore])),
             KillObjectStore => (Action::Kill, list_nodes(&[Role::ObjectStore])),
             KillAllNodes => (Action::Kill, self.nodes.nodes.clone()),
-            InterruptSwap => unreachable!("{kind:?} is injected during a swap"),
+            InterruptSwap | CombineFaults | StallCommits => unreachable!("{kind:?} consists of other faults"),
             PartitionHost
             | PartitionHostFromControlPlane
             | PartitionHostFromLog
@@ -144,7 +209,7 @@ impl Injector<'_> {
     }
 
     async fn inject_partition(&mut self, kind: FaultKind, host: Node) -> Result<Vec<Repair>> {
-        let network: &Network = self.nodes.network.as_ref().context("partitions need --namespaces")?;
+        let network = self.nodes.get_network()?;
         let list_addresses = |has_role: &dyn Fn(Role) -> bool| {
             let nodes = self.nodes.nodes.iter().filter(|node| has_role(node.role));
             let mut addresses: Vec<Ipv4Addr> = nodes.map(|node| network.get_address(&node.name)).collect();
@@ -155,7 +220,9 @@ impl Injector<'_> {
         let control_plane = [list_addresses(&|role| role == Role::Controller), vec![STORAGE_ADDRESS]].concat();
         let (node, peers) = match kind {
             FaultKind::PartitionHost => (host, all_addresses),
-            FaultKind::PartitionHostFromControlPlane => (host, control_plane),
+            FaultKind::PartitionHostFromControlPlane => {
+                (host, [control_plane, list_addresses(&|role| role == Role::ComputeAgent)].concat())
+            }
             FaultKind::PartitionHostFromLog => (host, list_addresses(&|role| role == Role::LogServer)),
             FaultKind::PartitionGateway => (self.choose_node(Role::Gateway)?, control_plane),
             FaultKind::PartitionNode => {

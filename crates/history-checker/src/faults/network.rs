@@ -46,10 +46,9 @@ pub(super) struct Network {
 
 impl Network {
     pub async fn create_namespaces(program: &Path, cluster_directory: &Path, nodes: &[Node]) -> Result<Self> {
-        let interfaces = fs::read_to_string("/proc/net/dev")?;
         let routes = fs::read_to_string("/proc/net/route")?;
         ensure!(
-            routes.lines().count() <= 1 && !interfaces.contains("node-"),
+            routes.lines().count() <= 1,
             "partitions change the routing rules: run the cluster and the checker in a new namespace (`unshare --net`)"
         );
         fs::write("/proc/sys/net/ipv4/ip_forward", "1")?;
@@ -123,6 +122,7 @@ impl Network {
         ]);
         command.arg(format!("--listen-address={}", namespace.address)).arg("--config").arg(self.get_config_path());
         command.arg("--data-directory").arg(&node.data_directory).process_group(0);
+        command.args((node.role == Role::Gateway).then_some("--allow-plaintext"));
         command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
         *namespace.node_process.lock() = Some(Command::from(command).spawn().context("running nsenter")?);
         Ok(())

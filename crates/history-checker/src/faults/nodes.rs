@@ -52,7 +52,7 @@ impl Nodes {
         for node in &services {
             self.start_node(node).await?;
         }
-        self.network.as_ref().expect("set above").wait_for_nodes().await?;
+        self.get_network()?.wait_for_nodes().await?;
         Ok(self)
     }
 
@@ -62,6 +62,10 @@ impl Nodes {
 
     pub(super) fn list_nodes(&self, role: Role) -> Vec<Node> {
         self.nodes.iter().filter(|node| node.role == role).cloned().collect()
+    }
+
+    pub(super) fn get_network(&self) -> Result<&Network> {
+        self.network.as_ref().context("partitions need --namespaces")
     }
 
     fn get_network_of(&self, node: &Node) -> Option<&Network> {
