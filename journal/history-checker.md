@@ -1,0 +1,89 @@
+# The history checker
+
+**Problem.** The model check and the simulation cover the log's protocol, but not sockets, PostgreSQL, the shim, gateways
+or the controller's targets. The checker had to test the whole from outside. It was written from the brief and the user
+documents; the implementation was read only for its launch options, and afterwards to seed defects.
+
+All local runs were on a shared 32-core machine at a load average of 80 to 110, so no figure here is a measure of speed.
+
+## The workload
+
+|Option|Why not|
+|---|---|
+|Insert unique rows|Shows lost commits, but two writers never conflict, and each observation is as large as the history|
+|Bank transfers with a constant sum|Shows partial transactions, but a stale or wrongly cut state also has the right sum|
+|General list-append with a cycle search|Tests PostgreSQL's isolation, which is not ours. It says nothing about times|
+|Two of 16 counters, and an entry for each new value (chosen)||
+
+These were compared by reasoning; only the last was built. Row locks put each counter's commits in a total order, so 16
+values name an exact set of transactions. A read or a branch is then 16 numbers, and a prefix maximum of send times and
+a suffix minimum of acknowledgement times check it in constant time. A second writer gives out a value twice. A checksum
+over the entries ties the hot counter page to the rest of the table.
+
+Choices that keep it free of false alarms:
+
+- A direct connection verifies the postmaster's PID, because another branch's server can reuse the port.
+- A route change that failed stays possible for ever, since a paused controller can still apply it.
+- Only one log server of a run loses its disk. A client cannot see when an epoch has been archived.
+- A server that was already being replaced when etcd was killed is not required to commit.
+
+## Partitions on one machine
+
+A TCP proxy needs no root, but servers listen on ephemeral ports that it cannot know in advance, and it cannot drop one
+direction's packets. Each node therefore gets a network namespace, and the checker's namespace routes between them with
+`blackhole` rules. That needs root, so the short form has no partitions. It pauses an agent without its servers instead,
+which also leaves a replaced server running.
+
+## Seeded defects
+
+Each was patched into the product without being committed. Each cell is one run.
+
+|Defect|First schedule|Final schedule|Reported as|
+|---|---|---|---|
+|Acknowledge on one replica|Caught|Not repeated|201 duplicate values, corrupt index pages, then a hang|
+|Skip the lease check|Caught|Not repeated|146 stale reads on direct connections|
+|Skip the route version check|Caught with a partitioned gateway|Not repeated|1,615 reads on the wrong branch|
+|Accept a time older than retention|Caught|Not repeated|2 accepted requests|
+|Ignore a seal|**Missed**, also with partitions|Caught by the short form, and with partitions|4 duplicate values and a stale read; 1,128 duplicates|
+|Resolve an open time|**Missed**|Caught by the short form|3 pairs of branches that contradict each other|
+
+Both misses were faults of the schedule, not of the checks:
+
+- Faults lasted 0 to 3 s, or until a new commit. A host that is cut off only from the controllers keeps committing, so
+  the partition ended before any takeover. It could also still reach its successor's agent, and hand over the log. Now
+  the first pass always waits for healing, a partition lasts 4 s longer, and it includes the other agents.
+- An open time is visible only if commits are in flight during one request and land before a second one. The client
+  repeated its target at once, inside the same stall, and longer stalls ended in a failover that discarded those commits.
+  Now a pause of under 1 s has its own request, and the repetition waits for a new commit.
+
+## What it found
+
+No run of the unmodified product lost a commit, or gave a stale read or a wrong branch.
+
+|Finding|Fault|
+|---|---|
+|`main` stayed down for as long as its host could reach the controllers but no log server. The server counted as running, without a lease|Partition from the log only|
+|A swap failed because a recovery conflict cancelled the agent's query on the standby|None; updates of hot rows|
+|`gc` failed with `not_found`, and once with `corruption`, for a branch that was purged meanwhile|Branch churn; a paused object store|
+|`gc` failed with `fenced` when a shard moved meanwhile|Page-server faults|
+|A client blocks on a destroyed gateway, because the URI sets no `connect_timeout`|A destroyed machine|
+
+## Runs
+
+|Where|Commit|Faults|Commits|Branches read|Violations|
+|---|---|---|---|---|---|
+|One machine|824df60|32, no partitions|29,186|296|0|
+|One machine|824df60|6 partitions and swap faults|3,308|60|1 hang, the first finding|
+|One machine, two seeds|824df60|96 partitions and swap faults|75,676|665|0|
+|One machine|768a980|125, all kinds but that partition|86,309|788|0|
+|One machine|029d4f5|132, overlapping|40,490|406|1, the false `corruption`|
+|16 machines|824df60|Power loss of one log server, of all, and of all nodes but the object store|14,678|169|0|
+|16 machines|824df60|24 partitions, some one-way, and pauses|29,311|258|0|
+|16 machines|824df60|Skew of ±0.4 s; steps of ±3 s, ±1 h and +40 days|25,410|318|0|
+|16 machines|824df60|8 destroyed machines, 2 of them replaced|36,671|110|0|
+
+On separate machines the time checks allowed 100 ms of skew, and 1 s in the runs with clock faults. While all compute
+hosts' clocks were wrong by an hour, commits stopped, and they resumed within a second of the correction.
+
+**Not covered:** moving the `writes` endpoint, `--at-lsn`, shard splits, full disks, client TLS, power loss of the object
+store, and rates above a few hundred commits a second.
