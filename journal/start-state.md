@@ -19,9 +19,9 @@ With the chosen form, applying a delta is an append, and the reader decodes once
 it writes a new snapshot when the changes outgrow the last one. A read then costs at most about twice the snapshot, and a
 change costs at most about twice its own bytes. Ingest and reads share one `apply_change`.
 
-There are three documents, split by rate of change, because a snapshot of a large cold part would otherwise be paid for
-by a hot one's changes only slowly, and lengthen its reads: `Relations` (each shard), `Transactions` and `Files` (first
-shard). A start is one look-up on every shard and two more on the first, all concurrent.
+There are three documents: `Relations` on each shard, and `Transactions` and `Files` on the first. The last two are
+separate because a large, rarely changing snapshot would let a long chain of per-transaction changes build up behind it.
+A start is one look-up on every shard and two more on the first, all concurrent.
 
 ## Details that were decided by PostgreSQL's behavior
 
@@ -50,8 +50,13 @@ byte, before and after truncation and on branches on both sides of the wraparoun
   empty blocks that it adds ahead of a bulk insert.
 - After a bad record, ingest first stopped at the last record that its own shard had received. A branch between that
   record and the bad one was then unreadable. It now advances to the boundary just before the bad record.
+- A test that ingests arbitrary records found a panic: a checkpoint with a next XID near 2^64 overflowed the counter. It
+  also showed that copying a directory of absent pages never yielded its thread.
+
+The suite cuts each operation at three records. A longer run with `BRANCHLINE_TEST_CUTS_PER_STEP=25` passed too.
 
 ## Limit
 
-`Relations` is read and sent whole, at about 6 bytes per fork, so a start grows with the number of relations, as creating
-their placeholder files does. It does not grow with their sizes.
+`Relations` is read and sent whole, so a start grows with the number of relations, and not with their sizes. With cached
+layers, one shard and a development build on a heavily loaded machine, fetching the start state took a median of 6.6 ms for
+a pgbench database, 6.2 ms with 1,000 more relations that total 40 TB, and 35 ms with 100,000.

@@ -15,14 +15,16 @@ use std::ops::RangeInclusive;
 use std::time::{Duration, Instant};
 
 use branchline_page_protocol::{MAX_BATCH_PAGES, PageConnection, ReadRequest};
+use branchline_postgres_format::{DEFAULT_TABLESPACE, ResourceManager, WalEncoder};
 use branchline_rpc::calls::page_server::FlushDatabase;
 use branchline_runtime::run_command;
-use branchline_types::{Key, Lsn};
+use branchline_types::{Key, Lsn, PAGE_SIZE};
 
 use crate::harness::{DATABASE, ROOT, Storage};
 use crate::server::{Server, initialize_postgres, list_paged_files};
 
 const PAGE_SERVER: &str = "pages-0";
+const TRUNCATE_OPCODE: u8 = 0x20;
 const REPETITION_COUNT: usize = 2;
 const TRANSACTION_COUNT: usize = 200_000;
 const READ_DURATION: Duration = Duration::from_secs(1);
@@ -90,6 +92,30 @@ fn measure_reads(storage: &Storage, name: &str, keys: &[Key], lsns: RangeInclusi
     harness::wait_until("the connection's thread has ended", || get_cpu_time("page-reads").is_zero().then_some(()));
 }
 
+/// Adds relations whose recorded sizes total 40 TB, and times the start state's three look-ups and their transfer.
+fn measure_start_state(storage: &Storage, server: &mut Server) {
+    let identity = storage.fetch_state(ROOT, server.writer.position.lsn).unwrap().cluster.control.get_wal_identity();
+    let mut encoder = WalEncoder::new(identity, server.writer.position);
+    for relation_count in [0, 1000, 100_000] {
+        for index in 0..relation_count {
+            // A truncation record sets the main fork's size: block count, relation, and the flag of that fork.
+            let block_count = ((40 << 40) / PAGE_SIZE / relation_count) as u32;
+            let main_data = [block_count, DEFAULT_TABLESPACE, 5, 1_000_000 + index as u32, 1].map(u32::to_le_bytes);
+            encoder.append_record(ResourceManager::STORAGE, TRUNCATE_OPCODE, 0, main_data.as_flattened());
+        }
+        if relation_count > 0 {
+            server.writer.commit_wal(&encoder.take_bytes());
+        }
+        let mut durations = [(); 21].map(|()| {
+            let start_time = Instant::now();
+            storage.fetch_state(ROOT, server.writer.position.lsn).unwrap();
+            start_time.elapsed()
+        });
+        durations.sort();
+        println!("start state with {relation_count} more relations: p50 {:.1?}", durations[durations.len() / 2]);
+    }
+}
+
 fn main() {
     let storage = Storage::start_with_config(1, Default::default());
     let mut server = Server::start_root(&storage, initialize_postgres());
@@ -116,4 +142,5 @@ fn main() {
         measure_reads(&storage, "past, few updates", accounts, start_lsn..=end_lsn, 1);
         measure_reads(&storage, "past, hottest page", &list_keys("pgbench_branches")[..1], start_lsn..=end_lsn, 1);
     }
+    measure_start_state(&storage, &mut server);
 }
