@@ -11,7 +11,7 @@ use branchline_rpc::RpcRouter;
 use branchline_rpc::calls::page_server::{
     CleanUpDatabase, EstimateLogicalSize, FlushDatabase, GetIngestStatus, GetLogicalSize, IngestStatus, PreloadShard,
 };
-use branchline_types::{BranchId, DatabaseId, Error, PAGE_SIZE, Result, ShardId};
+use branchline_types::{BranchId, DatabaseId, Error, ErrorKind, PAGE_SIZE, Result, ShardId};
 use futures::future::try_join_all;
 
 use crate::attachment::Attachments;
@@ -46,8 +46,12 @@ async fn get_logical_size(attachments: Arc<Attachments>, branch: BranchId) -> Re
     let routes = ShardRoutes { stripe_size: map.stripe_size, shards: routes.collect::<Result<_>>()? };
     let (credential, lsn) = (node.context.issue_node_credential(), node.log.get_head(branch).await?.lsn);
     let state = tokio::task::spawn_blocking(move || fetch_start_state(&routes, &credential, branch, lsn));
-    let state = state.await.map_err(Error::internal)??;
-    Ok(sum_fork_bytes(&state.directories))
+    match state.await.map_err(Error::internal)? {
+        Ok(state) => Ok(sum_fork_bytes(&state.directories)),
+        // A shard has moved. The caller holds no stale state, so it only has to retry.
+        Err(error) if error.kind == ErrorKind::Fenced => Err(Error::unavailable(error)),
+        Err(error) => Err(error),
+    }
 }
 
 async fn estimate_logical_size(attachments: Arc<Attachments>, branch: BranchId) -> Result<u64> {
