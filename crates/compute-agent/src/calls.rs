@@ -29,6 +29,7 @@ pub fn build_routes(agent: &Arc<Agent>) -> Router {
         .add_handler(|agent, GetRoleVerifier { branch, role }| async move {
             agent.get_primary(branch).await?.server.admin.get_role_verifier(&role).await
         })
+        .add_handler(|agent, call| async move { crate::owner_role::create_owner_role(&agent, call).await })
         .add_handler(|agent, FenceRoute { branch, endpoint, min_version }| async move {
             agent.get_primary(branch).await?.server.shared.set_min_route_version(&endpoint, min_version)
         })

@@ -28,6 +28,7 @@ mod initialize;
 mod installation;
 mod metrics;
 mod monitor;
+mod owner_role;
 mod postmaster;
 mod primary;
 mod routes;

@@ -9,6 +9,7 @@ use branchline_types::{BranchId, Error, Result, Timestamp};
 use crate::api::{CreateBranch, MAIN_BRANCH, Target};
 use crate::controller::Controller;
 use crate::request::RequestId;
+use crate::tokens::{self, Caller};
 use crate::{computes, names, targets};
 
 const MAX_UNDELETE_WINDOW: Duration = Duration::from_secs(86_400);
@@ -39,6 +40,9 @@ pub async fn build_creation(
 ) -> Result<(Transaction, BranchId)> {
     if options.ttl_seconds.is_some_and(|ttl| !(1..=MAX_TTL_SECONDS).contains(&ttl)) {
         return Err(Error::invalid_input(format!("ttl_seconds must be between 1 and {MAX_TTL_SECONDS}")));
+    }
+    if owner.is_some() && options.name == MAIN_BRANCH {
+        return Err(Error::refused(format!("only an admin token can create a branch named {MAIN_BRANCH}")));
     }
     let id = BranchId::new(database.id, rand::random());
     let mut transaction = reserve_name(controller, database, &options.name, id).await?;
@@ -102,11 +106,13 @@ pub async fn build_deletion(
 pub async fn delete_branch(
     controller: &Controller,
     request: &RequestId,
+    caller: &Caller,
     database: &DatabaseRecord,
     name: &str,
 ) -> Result<()> {
     let build_transaction = || async {
         let branch = names::find_branch(controller, database, name).await?;
+        caller.check_owner(&branch)?;
         Ok((build_deletion(controller, database, &branch).await?, branch.id))
     };
     let branch = request.commit_once(controller, "delete", build_transaction).await?;
@@ -156,6 +162,9 @@ pub async fn set_protection(
     let build_transaction = || async {
         let database = names::find_database(controller, database_name).await?;
         let branch = names::find_branch(controller, &database, name).await?;
+        if is_protected {
+            tokens::check_unowned(&database, &branch)?;
+        }
         let transaction = Transaction::new()
             .require_unchanged(&database)
             .put_record(&database.value)

@@ -53,6 +53,7 @@ pub async fn set_endpoint(
     let build_transaction = || async {
         find_endpoint(controller, database, name).await?;
         let branch = names::find_branch(controller, database, &options.branch).await?;
+        crate::tokens::check_unowned(database, &branch)?;
         computes::assign_compute(controller, branch.id, Priority::Production).await?;
         computes::wait_for_compute(controller, branch.id).await?;
         let current = find_endpoint(controller, database, name).await?;

@@ -10,6 +10,7 @@
 //! and fences the old one.
 
 pub mod api;
+mod audit;
 mod branches;
 mod clock;
 mod computes;
@@ -30,6 +31,7 @@ mod shard_handover;
 mod splits;
 mod swap;
 mod targets;
+mod tokens;
 mod views;
 
 use std::path::PathBuf;

@@ -7,7 +7,7 @@ use branchline_gateway::RouteName;
 use branchline_metadata::records::*;
 use branchline_metadata::{RecordKey, Versioned};
 use branchline_rpc::calls::page_server::GetLogicalSize;
-use branchline_types::{BranchId, Error, Result};
+use branchline_types::{BranchId, Error, Result, Secret};
 use futures::TryStreamExt;
 
 use crate::computes::RunningCompute;
@@ -17,21 +17,28 @@ use crate::{api, endpoints, targets};
 
 const SIZE_TIMEOUT: Duration = Duration::from_secs(30);
 
-fn format_uri(database: &DatabaseRecord, hosts: &str) -> String {
+/// A role and its password.
+type Login<'a> = (&'a str, Secret);
+
+pub fn get_superuser_login(database: &DatabaseRecord) -> Login<'_> {
+    (&database.superuser, database.superuser_password.clone())
+}
+
+fn format_uri((user, password): Login<'_>, hosts: &str) -> String {
     let encode = |text| percent_encoding::utf8_percent_encode(text, percent_encoding::NON_ALPHANUMERIC);
-    let (user, password) = (encode(&database.superuser), encode(database.superuser_password.expose_value()));
+    let (user, password) = (encode(user), encode(password.expose_value()));
     format!("postgresql://{user}:{password}@{hosts}/postgres")
 }
 
 /// Lists every gateway that is not draining, so that libpq fails over between them.
-pub fn build_gateway_uri(controller: &Controller, database: &DatabaseRecord, route: &RouteName) -> Result<api::Uri> {
+pub fn build_gateway_uri(controller: &Controller, login: Login<'_>, route: &RouteName) -> Result<api::Uri> {
     let nodes = controller.nodes.list_records(&());
     let gateways = nodes.iter().filter(|node| node.role == NodeRole::Gateway && !node.is_draining);
     let hosts = gateways.map(|gateway| gateway.data_address.as_str()).collect::<Vec<_>>().join(",");
     if hosts.is_empty() {
         return Err(Error::unavailable("the cluster has no gateway; start one with `branchline serve gateway`"));
     }
-    Ok(api::Uri { uri: format!("{}?{}", format_uri(database, &hosts), route.format_uri_query()) })
+    Ok(api::Uri { uri: format!("{}?{}", format_uri(login, &hosts), route.format_uri_query()) })
 }
 
 pub async fn build_database_summary(
@@ -113,11 +120,12 @@ pub async fn list_branches(
             created_at: branch.created_at,
             expires_at: branch.expires_at,
             protected: branch.is_protected,
+            owner: branch.owner.clone(),
             endpoints: endpoints.iter().filter(|e| e.branch == branch.id).map(|e| e.name.clone()).collect(),
             compute: running_computes.get(&branch.id).map(|(compute, backpressure)| api::Compute {
                 node: compute.node.to_string(),
                 pid: compute.pid,
-                direct_uri: format_uri(database, &compute.address),
+                direct_uri: format_uri(get_superuser_login(database), &compute.address),
                 started_at: compute.started_at,
                 postgres_version: compute.postgres_version.clone(),
                 backpressure: backpressure.clone(),

@@ -139,6 +139,7 @@ pub fn format_branch(branch: &Branch) -> String {
         ("Created", branch.created_at.to_string()),
         ("Expires", format_optional(branch.expires_at)),
         ("Protected", if branch.protected { "yes" } else { "no" }.to_owned()),
+        ("Owner", format_optional(branch.owner.as_ref())),
         ("Endpoints", format_list(&branch.endpoints)),
         ("Server", format_server(branch)),
     ])

@@ -1,5 +1,6 @@
 //! The commands, one module for each group.
 
+mod access;
 mod branch;
 mod cluster;
 mod connect;
@@ -64,6 +65,11 @@ pub enum Command {
         #[arg(value_parser = parse_name)]
         database: String,
     },
+    /// Create, list and revoke API tokens
+    #[command(subcommand)]
+    Token(access::TokenCommand),
+    /// List the API requests that could change state
+    Audit(access::AuditArguments),
     /// Run the order workload against any PostgreSQL server
     #[command(subcommand)]
     Bench(BenchCommand),
@@ -96,6 +102,8 @@ impl Command {
             Self::Restore(arguments) => arguments.run_command(session).await,
             Self::Swap(arguments) => arguments.run_command(session).await,
             Self::Gc { database } => database::collect_garbage(session, &database).await,
+            Self::Token(command) => command.run_command(session).await,
+            Self::Audit(arguments) => arguments.run_command(session).await,
             Self::Bench(command) => run_bench(command, session.output == Output::Json).await,
             Self::Completions { shell } => {
                 let mut script = Vec::new();

@@ -1,6 +1,7 @@
 //! Tests that drive the `branchline` binary and real clusters. They share one executable, which links once and bounds
 //! the number of clusters that run at a time.
 
+mod access;
 mod admission;
 mod base_backup;
 mod branch_churn;

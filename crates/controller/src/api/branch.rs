@@ -74,6 +74,8 @@ pub struct Branch {
     #[schema(value_type = Option<String>, format = DateTime)]
     pub expires_at: Option<Timestamp>,
     pub protected: bool,
+    /// The token with the scope `branches` that created it.
+    pub owner: Option<String>,
     /// The endpoints that point to this branch.
     pub endpoints: Vec<String>,
     /// Null unless a server is running.
@@ -94,7 +96,7 @@ pub struct Compute {
     pub node: String,
     /// Process ID of the postmaster.
     pub pid: u32,
-    /// Bypasses the gateway.
+    /// Bypasses the gateway. Only an admin token gets it with credentials.
     pub direct_uri: String,
     #[schema(value_type = String, format = DateTime)]
     pub started_at: Timestamp,

@@ -3,12 +3,14 @@
 //! Requests carry `Authorization: Bearer TOKEN`. A request that changes state and repeats an earlier request's
 //! [`IDEMPOTENCY_KEY_HEADER`] continues that request and never acts twice. A failure has the body [`ErrorBody`].
 
+mod access;
 mod branch;
 mod cluster;
 mod database;
 mod history;
 mod import;
 
+pub use access::*;
 pub use branch::*;
 use branchline_types::Error;
 pub use cluster::*;

@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use axum::Json;
 use axum::extract::{Path, State};
+use axum::{Extension, Json};
 use branchline_gateway::RouteName;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
@@ -13,6 +13,7 @@ use crate::api::*;
 use crate::controller::Controller;
 use crate::names::{find_branch, find_database};
 use crate::request::RequestId;
+use crate::tokens::{self, Caller};
 use crate::{branches, restore, swap, views};
 
 pub fn build_routes() -> OpenApiRouter<Arc<Controller>> {
@@ -28,40 +29,59 @@ pub fn build_routes() -> OpenApiRouter<Arc<Controller>> {
         .routes(routes!(get_branch_uri))
 }
 
+/// Removes the superuser's credentials, unless the caller may have them.
+fn redact_branch(caller: &Caller, mut branch: Branch) -> Branch {
+    if let Some(compute) = branch.compute.as_mut().filter(|_| caller.get_limited_token().is_some()) {
+        compute.direct_uri = format!("postgresql://{}", compute.direct_uri.rsplit('@').next().unwrap_or_default());
+    }
+    branch
+}
+
 #[utoipa::path(get, path = "/v1/databases/{database}/branches", responses((status = OK, body = [Branch])))]
-async fn list_branches(State(controller): Shared, Path(database): Path<String>) -> ApiResult<Vec<Branch>> {
+async fn list_branches(
+    State(controller): Shared,
+    Extension(caller): Extension<Caller>,
+    Path(database): Path<String>,
+) -> ApiResult<Vec<Branch>> {
     let database = find_database(&controller, &database).await?;
-    Ok(Json(views::list_branches(&controller, &database, &database.id).await?))
+    let branches = views::list_branches(&controller, &database, &database.id).await?;
+    Ok(Json(branches.into_iter().map(|branch| redact_branch(&caller, branch)).collect()))
 }
 
 #[utoipa::path(post, path = "/v1/databases/{database}/branches", request_body = CreateBranch, responses((status = OK, body = Branch)))]
 async fn create_branch(
+    Extension(caller): Extension<Caller>,
     State(controller): Shared,
     request: RequestId,
     Path(database): Path<String>,
     Body(options): Body<CreateBranch>,
 ) -> ApiResult<Branch> {
     let database = find_database(&controller, &database).await?;
-    let build_transaction = || branches::build_creation(&controller, &database, &options, None);
+    let build_transaction = || branches::build_creation(&controller, &database, &options, caller.get_owner_name());
     let branch = request.commit_once(&controller, "create", build_transaction).await?;
-    Ok(Json(views::build_branch(&controller, &database, branch).await?))
+    Ok(Json(redact_branch(&caller, views::build_branch(&controller, &database, branch).await?)))
 }
 
 #[utoipa::path(get, path = "/v1/databases/{database}/branches/{branch}", responses((status = OK, body = Branch)))]
-async fn show_branch(State(controller): Shared, Path((database, branch)): Path<(String, String)>) -> ApiResult<Branch> {
+async fn show_branch(
+    State(controller): Shared,
+    Extension(caller): Extension<Caller>,
+    Path((database, branch)): Path<(String, String)>,
+) -> ApiResult<Branch> {
     let database = find_database(&controller, &database).await?;
     let branch = find_branch(&controller, &database, &branch).await?;
-    Ok(Json(views::build_branch(&controller, &database, branch.id).await?))
+    Ok(Json(redact_branch(&caller, views::build_branch(&controller, &database, branch.id).await?)))
 }
 
 #[utoipa::path(delete, path = "/v1/databases/{database}/branches/{branch}", responses((status = OK, body = Deleted)))]
 async fn delete_branch(
+    Extension(caller): Extension<Caller>,
     State(controller): Shared,
     request: RequestId,
     Path((database, branch)): Path<(String, String)>,
 ) -> ApiResult<Deleted> {
     let database = find_database(&controller, &database).await?;
-    branches::delete_branch(&controller, &request, &database, &branch).await?;
+    branches::delete_branch(&controller, &request, &caller, &database, &branch).await?;
     Ok(Json(Deleted { name: branch }))
 }
 
@@ -78,22 +98,24 @@ async fn undelete_branch(
 
 #[utoipa::path(post, path = "/v1/databases/{database}/branches/{branch}/protect", responses((status = OK, body = Branch)))]
 async fn protect_branch(
+    caller: Extension<Caller>,
     State(controller): Shared,
     request: RequestId,
     Path((database, branch)): Path<(String, String)>,
 ) -> ApiResult<Branch> {
     branches::set_protection(&controller, &request, &database, &branch, true).await?;
-    show_branch(State(controller), Path((database, branch))).await
+    show_branch(State(controller), caller, Path((database, branch))).await
 }
 
 #[utoipa::path(post, path = "/v1/databases/{database}/branches/{branch}/unprotect", responses((status = OK, body = Branch)))]
 async fn unprotect_branch(
+    caller: Extension<Caller>,
     State(controller): Shared,
     request: RequestId,
     Path((database, branch)): Path<(String, String)>,
 ) -> ApiResult<Branch> {
     branches::set_protection(&controller, &request, &database, &branch, false).await?;
-    show_branch(State(controller), Path((database, branch))).await
+    show_branch(State(controller), caller, Path((database, branch))).await
 }
 
 #[utoipa::path(
@@ -128,10 +150,19 @@ async fn swap_compute(
 }
 
 #[utoipa::path(get, path = "/v1/databases/{database}/branches/{branch}/uri", responses((status = OK, body = Uri)))]
-async fn get_branch_uri(State(controller): Shared, Path((database, branch)): Path<(String, String)>) -> ApiResult<Uri> {
+async fn get_branch_uri(
+    State(controller): Shared,
+    Extension(caller): Extension<Caller>,
+    Path((database, branch)): Path<(String, String)>,
+) -> ApiResult<Uri> {
     let record = find_database(&controller, &database).await?;
-    find_branch(&controller, &record, &branch).await?;
-    Ok(Json(views::build_gateway_uri(&controller, &record, &RouteName::Branch { database, branch })?))
+    let branch_record = find_branch(&controller, &record, &branch).await?;
+    caller.check_owner(&branch_record)?;
+    let login = match caller.get_limited_token() {
+        Some(_) => tokens::issue_owner_login(&controller, &branch_record).await?,
+        None => views::get_superuser_login(&record),
+    };
+    Ok(Json(views::build_gateway_uri(&controller, login, &RouteName::Branch { database, branch })?))
 }
 
 #[utoipa::path(

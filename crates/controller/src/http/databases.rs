@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use axum::Json;
 use axum::extract::{Path, State};
+use axum::{Extension, Json};
 use branchline_gateway::RouteName;
 use branchline_metadata::records::{DatabaseRecord, EndpointRecord};
 use futures::future::try_join_all;
@@ -16,6 +16,7 @@ use crate::controller::Controller;
 use crate::names::find_database;
 use crate::reconcile::cleanup;
 use crate::request::RequestId;
+use crate::tokens::Caller;
 use crate::{databases, endpoints, views};
 
 pub fn build_routes() -> OpenApiRouter<Arc<Controller>> {
@@ -29,9 +30,12 @@ pub fn build_routes() -> OpenApiRouter<Arc<Controller>> {
 }
 
 #[utoipa::path(get, path = "/v1/databases", responses((status = OK, body = [DatabaseSummary])))]
-async fn list_databases(State(controller): Shared) -> ApiResult<Vec<DatabaseSummary>> {
+async fn list_databases(
+    State(controller): Shared,
+    Extension(caller): Extension<Caller>,
+) -> ApiResult<Vec<DatabaseSummary>> {
     let mut records = controller.metadata.list_records::<DatabaseRecord>(&()).await?;
-    records.retain(|database| database.is_ready);
+    records.retain(|database| database.is_ready && caller.may_reach_database(&database.name));
     records.sort_by(|left, right| left.name.cmp(&right.name));
     Ok(Json(try_join_all(records.iter().map(|database| views::build_database_summary(&controller, database))).await?))
 }
@@ -109,5 +113,9 @@ async fn get_endpoint_uri(
 ) -> ApiResult<Uri> {
     let record = find_database(&controller, &database).await?;
     endpoints::find_endpoint(&controller, &record, &endpoint).await?;
-    Ok(Json(views::build_gateway_uri(&controller, &record, &RouteName::Endpoint { database, endpoint })?))
+    Ok(Json(views::build_gateway_uri(
+        &controller,
+        views::get_superuser_login(&record),
+        &RouteName::Endpoint { database, endpoint },
+    )?))
 }

@@ -1,5 +1,6 @@
-//! Routes, authentication and error mapping. Handlers only translate between HTTP and the operations.
+//! Routes and error mapping. Handlers only translate between HTTP and the operations.
 
+mod access;
 mod branches;
 mod databases;
 mod history;
@@ -9,11 +10,10 @@ mod nodes;
 use std::sync::Arc;
 
 use axum::extract::rejection::JsonRejection;
-use axum::extract::{FromRequest, FromRequestParts, Request, State};
-use axum::http::header::AUTHORIZATION;
+use axum::extract::{FromRequest, FromRequestParts, State};
+use axum::http::StatusCode;
 use axum::http::request::Parts;
-use axum::http::{Method, StatusCode};
-use axum::middleware::{self, Next};
+use axum::middleware;
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use axum::{Json, Router};
@@ -24,6 +24,7 @@ use utoipa_axum::router::OpenApiRouter;
 use crate::api::{ErrorBody, IDEMPOTENCY_KEY_HEADER};
 use crate::controller::Controller;
 use crate::request::RequestId;
+use crate::tokens::Caller;
 
 const MIN_TOKEN_BYTES: usize = 16;
 
@@ -44,41 +45,18 @@ pub fn build_routes(controller: Arc<Controller>) -> Result<Router> {
         )));
     }
     let (routes, document) = OpenApiRouter::with_openapi(ApiDocument::openapi())
+        .merge(access::build_routes())
         .merge(databases::build_routes())
         .merge(branches::build_routes())
         .merge(history::build_routes())
         .merge(imports::build_routes())
         .merge(nodes::build_routes())
         .split_for_parts();
+    let access_state = (controller.clone(), blake3::hash(token.trim().as_bytes()));
     Ok(routes
-        .layer(middleware::from_fn_with_state(blake3::hash(token.trim().as_bytes()), serve_request))
+        .route_layer(middleware::from_fn_with_state(access_state, access::serve_request))
         .route("/v1/openapi.json", get(|| async { Json(document) }))
         .with_state(controller))
-}
-
-async fn serve_request(
-    State(token_hash): State<blake3::Hash>,
-    request: Request,
-    next: Next,
-) -> Result<Response, ApiError> {
-    let header = request.headers().get(AUTHORIZATION).and_then(|value| value.to_str().ok());
-    let token = header.and_then(|value| value.strip_prefix("Bearer ")).unwrap_or_default();
-    // `blake3::Hash` compares in constant time.
-    if blake3::hash(token.as_bytes()) != token_hash {
-        return Err(
-            Error::unauthorized("the API token is missing or wrong; check --token-file or BRANCHLINE_TOKEN").into()
-        );
-    }
-    let (method, path) = (request.method().clone(), request.uri().path().to_owned());
-    // A separate task finishes the operation even if the client disconnects.
-    let operation = tokio::spawn(async move {
-        let response = next.run(request).await;
-        if method != Method::GET {
-            tracing::info!(%method, path, status = response.status().as_u16(), "served an API request");
-        }
-        response
-    });
-    Ok(operation.await.map_err(Error::internal)?)
 }
 
 struct ApiError(Error);
@@ -119,7 +97,8 @@ impl<S: Sync> FromRequestParts<S> for RequestId {
 
     async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, Self::Rejection> {
         let Some(key) = parts.headers.get(IDEMPOTENCY_KEY_HEADER) else { return Ok(Self::generate()) };
-        let identity = [parts.method.as_str().as_bytes(), parts.uri.path().as_bytes(), key.as_bytes()].join(&b' ');
+        let caller = parts.extensions.get::<Caller>().and_then(Caller::get_name).unwrap_or_default();
+        let identity = [format!("{caller} {} {} ", parts.method, parts.uri.path()).as_bytes(), key.as_bytes()].concat();
         Ok(Self(blake3::hash(&identity).to_hex().to_string()))
     }
 }

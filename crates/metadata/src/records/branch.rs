@@ -23,7 +23,7 @@ pub struct BranchRecord {
     pub created_at: Timestamp,
     pub expires_at: Option<Timestamp>,
     pub is_protected: bool,
-    /// Name of the API token that created the branch, unless that was the cluster's own token.
+    /// Name of the API token that created the branch, unless that token may do everything.
     pub owner: Option<String>,
     /// The PostgreSQL installation that a swap chose for this branch or its source, or `None` for each agent's default.
     pub postgres_directory: Option<PathBuf>,

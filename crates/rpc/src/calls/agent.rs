@@ -144,3 +144,13 @@ pub struct PromoteStandby {
     pub record_revision: i64,
 }
 define_call!(PromoteStandby => ());
+
+pub const BRANCH_OWNER_ROLE: &str = "branch_owner";
+
+/// Makes [`BRANCH_OWNER_ROLE`] accept `password` on this branch. Later calls for the branch change nothing.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct CreateOwnerRole {
+    pub branch: BranchId,
+    pub password: Secret,
+}
+define_call!(CreateOwnerRole => ());

@@ -1,0 +1,87 @@
+//! `branchline token` and `branchline audit`.
+
+use branchline_controller::api::{AuditEntry, AuditQuery, CreateToken, Deleted, NewToken, Token, TokenScope};
+use branchline_types::{Result, Timestamp};
+use reqwest::Method;
+
+use super::Session;
+use crate::output::{format_list, format_optional, format_table};
+use crate::values::{parse_name, parse_time};
+
+#[derive(clap::Subcommand)]
+pub enum TokenCommand {
+    /// Create an API token and print it, which happens only once
+    Create {
+        #[arg(value_parser = parse_name)]
+        name: String,
+        /// What the token may do
+        #[arg(long, value_enum)]
+        scope: TokenScope,
+        /// Limit it to this database; repeatable [default: all databases]
+        #[arg(long = "database", value_name = "NAME", value_parser = parse_name)]
+        databases: Vec<String>,
+    },
+    /// List the tokens
+    List,
+    /// Revoke a token. Its branches stay, and belong to any later token of that name
+    Delete {
+        #[arg(value_parser = parse_name)]
+        name: String,
+    },
+}
+
+impl TokenCommand {
+    pub async fn run_command(self, session: &Session) -> Result<()> {
+        let client = session.location.create_api_client()?;
+        match self {
+            Self::Create { name, scope, databases } => {
+                let options = CreateToken { name, scope, databases };
+                let created: NewToken = client.send_body(Method::POST, &["tokens"], &options).await?;
+                session.output.print_result(&created, |created| created.token.expose_value().to_owned())
+            }
+            Self::List => {
+                let tokens: Vec<Token> = client.get_resource(&["tokens"]).await?;
+                let header = ["NAME", "SCOPE", "DATABASES", "CREATED"];
+                session.output.print_result(&tokens, |tokens| format_table(header, tokens.iter().map(format_token)))
+            }
+            Self::Delete { name } => {
+                let deleted: Deleted = client.delete_resource(&["tokens", &name]).await?;
+                session.output.print_result(&deleted, |_| format!("Revoked {name}."))
+            }
+        }
+    }
+}
+
+fn format_token(token: &Token) -> [String; 4] {
+    let databases = if token.databases.is_empty() { "all".to_owned() } else { format_list(&token.databases) };
+    [token.name.clone(), format!("{:?}", token.scope).to_lowercase(), databases, token.created_at.to_string()]
+}
+
+#[derive(clap::Args)]
+pub struct AuditArguments {
+    /// Start at this time
+    #[arg(long, value_name = "TIME", value_parser = parse_time, default_value = "24h ago")]
+    since: Timestamp,
+    /// The most requests to list
+    #[arg(long, default_value_t = 1000)]
+    limit: usize,
+}
+
+impl AuditArguments {
+    pub async fn run_command(self, session: &Session) -> Result<()> {
+        let (client, query) =
+            (session.location.create_api_client()?, AuditQuery { since: self.since, limit: self.limit });
+        let entries: Vec<AuditEntry> =
+            client.send_request(Method::GET, &["audit"], |request| request.query(&query)).await?;
+        if entries.len() == self.limit {
+            session.output.print_note("The list ends at --limit. Use a later --since for the rest.");
+        }
+        let header = ["TIME", "TOKEN", "STATUS", "REQUEST"];
+        session.output.print_result(&entries, |entries| format_table(header, entries.iter().map(format_entry)))
+    }
+}
+
+fn format_entry(entry: &AuditEntry) -> [String; 4] {
+    let request = format!("{} {} {}", entry.method, entry.path, serde_json::Value::from(entry.parameters.clone()));
+    [entry.time.to_string(), format_optional(entry.token.as_ref()), format_optional(entry.status), request]
+}

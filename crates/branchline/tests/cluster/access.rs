@@ -1,0 +1,130 @@
+//! Scoped API tokens and the audit log.
+
+use serde_json::{Value, json};
+use tokio_postgres::error::SqlState;
+
+use crate::harness::{TestCluster, connect_to_uri, get_text, wait_until};
+
+/// Runs commands with one token.
+struct TokenUser<'a> {
+    cluster: &'a TestCluster,
+    token_option: String,
+}
+
+impl<'a> TokenUser<'a> {
+    async fn create(cluster: &'a TestCluster, name: &str, options: &[&str]) -> Self {
+        let created = cluster.run_json(&[&["token", "create", name], options].concat()).await;
+        let path = cluster.get_directory().join(format!("{name}.token"));
+        std::fs::write(&path, get_text(&created["token"])).unwrap();
+        Self { cluster, token_option: format!("--token-file={}", path.display()) }
+    }
+
+    fn split_command<'s>(&'s self, command: &'s str) -> Vec<&'s str> {
+        command.split(' ').chain([&*self.token_option]).collect()
+    }
+
+    async fn run_json(&self, command: &str) -> Value {
+        self.cluster.run_json(&self.split_command(command)).await
+    }
+
+    async fn expect_failure(&self, exit_code: i32, command: &str) -> String {
+        self.cluster.expect_failure(exit_code, &self.split_command(command)).await
+    }
+}
+
+#[tokio::test]
+async fn test_bot_reaches_only_its_own_branches() {
+    let cluster = TestCluster::start().await;
+    tokio::join!(cluster.create_database("shop", &[]), cluster.create_database("payroll", &[]));
+    let schema = "CREATE ROLE app; CREATE TABLE orders AS SELECT 1 AS id; ALTER TABLE orders OWNER TO app;
+                  CREATE ROLE operator IN ROLE pg_execute_server_program; CREATE ROLE deputy IN ROLE postgres";
+    cluster.run_sql("shop", schema).await;
+    let bot = TokenUser::create(&cluster, "bot", &["--scope", "branches", "--database", "shop"]).await;
+    let other_bot = TokenUser::create(&cluster, "other-bot", &["--scope", "branches"]).await;
+    assert_eq!(bot.run_json("branch create shop/mine").await["owner"], "bot");
+    other_bot.run_json("branch create shop/theirs --from mine").await;
+
+    for command in [
+        "uri shop",
+        "uri shop/theirs",
+        "uri shop --endpoint reads",
+        "branch delete shop/main",
+        "branch delete shop/theirs",
+        "branch create payroll/copy",
+        "branch protect shop/mine",
+        "endpoint set shop reads --branch mine",
+        "restore shop --at-lsn 1/0",
+        "swap shop",
+        "database delete shop",
+        "node drain gateway-1",
+        "token create mine --scope admin",
+        "audit",
+    ] {
+        assert!(bot.expect_failure(3, command).await.contains("token bot"), "{command}");
+    }
+    assert_eq!(bot.run_json("database list").await.as_array().unwrap().len(), 1);
+    let superuser_uri = cluster.get_uri("shop").await;
+    let password = superuser_uri.split([':', '@']).nth(2).unwrap();
+    for command in ["branch show shop/main", "branch list shop"] {
+        let output = bot.run_json(command).await.to_string();
+        assert!(output.contains("direct_uri") && !output.contains(password), "{output}");
+    }
+    for command in [&["branch", "protect", "shop/mine"][..], &["endpoint", "set", "shop", "reads", "--branch", "mine"]]
+    {
+        assert!(cluster.expect_failure(3, command).await.contains("belongs to token bot"));
+    }
+
+    let uri = get_text(&bot.run_json("uri shop/mine").await["uri"]);
+    let client = connect_to_uri(&uri).await.unwrap();
+    client.batch_execute("ALTER TABLE orders ADD note text; DELETE FROM orders; CREATE TABLE extra ()").await.unwrap();
+    for sql in ["SET ROLE postgres", "SET ROLE operator", "SET ROLE deputy", "COPY orders TO PROGRAM 'true'"] {
+        assert_eq!(
+            client.batch_execute(sql).await.unwrap_err().code(),
+            Some(&SqlState::INSUFFICIENT_PRIVILEGE),
+            "{sql}"
+        );
+    }
+    other_bot.run_json("branch create shop/child --from mine").await;
+    connect_to_uri(&get_text(&other_bot.run_json("uri shop/child").await["uri"])).await.unwrap();
+    for branch in ["main", "theirs", "child"] {
+        let error = connect_to_uri(&uri.replace("mine", branch)).await.unwrap_err();
+        assert_eq!(error.code(), Some(&SqlState::INVALID_PASSWORD), "{branch}");
+    }
+    assert_eq!(bot.run_json("uri shop/mine").await["uri"], uri);
+    cluster.run_json(&["swap", "shop/mine"]).await;
+    client.batch_execute("TABLE extra").await.unwrap();
+
+    bot.run_json("branch delete shop/mine").await;
+    cluster.run_json(&["token", "delete", "bot"]).await;
+    assert!(bot.expect_failure(1, "branch list shop").await.contains("missing or wrong"));
+    assert_eq!(cluster.run_sql("shop", "TABLE orders").await, "1");
+}
+
+#[tokio::test]
+async fn audit_log_has_changes_and_refusals_without_secrets_and_outlives_its_controller() {
+    let cluster = TestCluster::start().await;
+    let reader = TokenUser::create(&cluster, "dashboard", &["--scope", "read"]).await;
+    let admin = TokenUser::create(&cluster, "ada", &["--scope", "admin"]).await;
+    admin.run_json("database create shop --cache-size 64MB --set app.key=hidden").await;
+    reader.run_json("branch list shop").await;
+    reader.expect_failure(3, "branch create shop/test").await;
+
+    let expected = json!([
+        [null, "/v1/tokens", "dashboard", 200],
+        [null, "/v1/tokens", "ada", 200],
+        ["ada", "/v1/databases", "shop", 200],
+        ["dashboard", "/v1/databases/shop/branches", "test", 409],
+    ]);
+    let summarize_entries = async || {
+        let entries = admin.run_json("audit").await;
+        assert!(!entries.to_string().contains("hidden"), "{entries}");
+        let summarize =
+            |entry: &Value| json!([entry["token"], entry["path"], entry["parameters"]["name"], entry["status"]]);
+        entries.as_array().unwrap().iter().map(summarize).collect::<Value>()
+    };
+    wait_until("the entries are stored", async || summarize_entries().await == expected).await;
+    cluster.erase_node("controller-1").await;
+    cluster.start_node("controller-1").await;
+    assert_eq!(summarize_entries().await, expected);
+    assert_eq!(cluster.run_json(&["audit", "--since", "0s ago"]).await, json!([]));
+}

@@ -1,0 +1,72 @@
+//! API tokens and the audit log.
+
+use branchline_types::{Secret, Timestamp};
+use serde::{Deserialize, Serialize};
+use utoipa::{IntoParams, ToSchema};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema, clap::ValueEnum)]
+#[serde(rename_all = "snake_case")]
+pub enum TokenScope {
+    /// Inspect databases, branches, endpoints and nodes, without any credentials
+    Read,
+    /// Also create branches, and connect to and delete those that this token created
+    Branches,
+    /// Everything
+    Admin,
+}
+
+/// `POST /v1/tokens` returns a [`NewToken`].
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct CreateToken {
+    pub name: String,
+    pub scope: TokenScope,
+    /// Names of the databases that the token reaches. Empty means all.
+    #[serde(default)]
+    pub databases: Vec<String>,
+}
+
+/// `GET /v1/tokens` returns an array of these.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Token {
+    pub name: String,
+    pub scope: TokenScope,
+    pub databases: Vec<String>,
+    #[schema(value_type = String, format = DateTime)]
+    pub created_at: Timestamp,
+}
+
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct NewToken {
+    pub name: String,
+    /// The bearer token. No other response has it.
+    #[schema(value_type = String)]
+    pub token: Secret,
+}
+
+/// The query of `GET /v1/audit`, which returns an array of [`AuditEntry`], oldest first.
+#[derive(Debug, Serialize, Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+pub struct AuditQuery {
+    #[param(value_type = String, format = DateTime)]
+    pub since: Timestamp,
+    /// The most entries to return, up to 10,000.
+    pub limit: usize,
+}
+
+/// One request that could change state.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct AuditEntry {
+    #[schema(value_type = String, format = DateTime)]
+    pub time: Timestamp,
+    /// The token's name, or null for the cluster's own token.
+    pub token: Option<String>,
+    pub controller: String,
+    pub method: String,
+    pub path: String,
+    /// The fields of the request's body that cannot hold a secret.
+    #[schema(value_type = Object)]
+    pub parameters: serde_json::Map<String, serde_json::Value>,
+    /// The HTTP status, or null if the request is running or its controller failed.
+    pub status: Option<u16>,
+}

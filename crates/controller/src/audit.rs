@@ -1,0 +1,75 @@
+//! The audit log: one JSON object for each request that could change state, named `audit/v1/TIME-RANDOM.json`.
+//!
+//! It is in the object store because a controller's disk is disposable. No request waits for it, so an outage of the
+//! object store cannot delay a restore. The controller's own log gets each entry too.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use branchline_types::{Error, Result};
+use futures::{StreamExt, TryStreamExt};
+use object_store::path::Path;
+use object_store::{ObjectMeta, ObjectStoreExt};
+use tokio::sync::oneshot;
+
+use crate::api::{AuditEntry, AuditQuery};
+use crate::controller::{Controller, retry_until_timeout};
+
+const PREFIX: &str = "audit/v1";
+const WRITE_TIMEOUT: Duration = Duration::from_secs(300);
+const MAX_LISTED_ENTRIES: usize = 10_000;
+const MAX_CONCURRENT_READS: usize = 64;
+const MAX_PARAMETER_BYTES: usize = 1000;
+/// Other fields, such as an import's URI and a database's settings, can hold passwords.
+const RECORDED_FIELDS: &str = "branch cache_bytes databases endpoints force name node parent postgres_directory \
+                               retention_seconds scope shard_count target ttl_seconds";
+
+pub fn extract_parameters(body: &[u8]) -> serde_json::Map<String, serde_json::Value> {
+    let mut fields: serde_json::Map<_, _> = serde_json::from_slice(body).unwrap_or_default();
+    let is_recorded = |name: &str| RECORDED_FIELDS.split(' ').any(|recorded| recorded == name);
+    fields
+        .retain(|name, value| is_recorded(name) && !value.is_null() && value.to_string().len() <= MAX_PARAMETER_BYTES);
+    fields
+}
+
+async fn write_entry(controller: &Controller, path: &Path, entry: &AuditEntry) {
+    let json = serde_json::to_string(entry).expect("an entry serializes as JSON");
+    tracing::info!(target: "audit", entry = json);
+    let put_object =
+        || async { controller.context.objects.put(path, json.clone().into()).await.map_err(Error::unavailable) };
+    if let Err(error) = retry_until_timeout(WRITE_TIMEOUT, put_object).await {
+        tracing::error!(%path, %error, "an audit entry was not stored");
+    }
+}
+
+/// Writes `entry` now, and again once the result receives the request's status.
+pub fn record_request(controller: Arc<Controller>, entry: AuditEntry) -> oneshot::Sender<u16> {
+    let (status_sender, status) = oneshot::channel();
+    tokio::spawn(async move {
+        let path = Path::from(format!("{PREFIX}/{}-{:016x}.json", entry.time, rand::random::<u64>()));
+        write_entry(&controller, &path, &entry).await;
+        write_entry(&controller, &path, &AuditEntry { status: status.await.ok(), ..entry }).await;
+    });
+    status_sender
+}
+
+/// S3 lists names in order, and RFC 3339 times in UTC sort as text.
+pub async fn list_entries(controller: &Controller, query: &AuditQuery) -> Result<Vec<AuditEntry>> {
+    if query.limit > MAX_LISTED_ENTRIES {
+        return Err(Error::invalid_input(format!("limit={} exceeds {MAX_LISTED_ENTRIES}", query.limit)));
+    }
+    let objects = &controller.context.objects;
+    let read_entry = |object: ObjectMeta| async move {
+        let read_bytes = async { objects.get(&object.location).await?.bytes().await };
+        let bytes = read_bytes.await.map_err(Error::unavailable)?;
+        serde_json::from_slice(&bytes).map_err(|error| Error::corruption(format!("{}: {error}", object.location)))
+    };
+    let listed = objects.list_with_offset(Some(&PREFIX.into()), &format!("{PREFIX}/{}", query.since).into());
+    listed
+        .take(query.limit)
+        .map_err(Error::unavailable)
+        .map_ok(read_entry)
+        .try_buffered(MAX_CONCURRENT_READS)
+        .try_collect()
+        .await
+}

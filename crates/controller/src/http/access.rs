@@ -1,0 +1,139 @@
+//! Authentication, authorization and auditing of every request, and the routes of tokens and the audit log.
+
+use std::sync::Arc;
+
+use axum::Json;
+use axum::body::Bytes;
+use axum::extract::{FromRequest, MatchedPath, Path, Query, RawPathParams, Request, State};
+use axum::http::Method;
+use axum::http::header::AUTHORIZATION;
+use axum::middleware::Next;
+use axum::response::{IntoResponse, Response};
+use branchline_types::{Error, Result};
+use utoipa_axum::router::OpenApiRouter;
+use utoipa_axum::routes;
+
+use super::{ApiError, ApiResult, Body, Shared};
+use crate::api::*;
+use crate::controller::Controller;
+use crate::request::RequestId;
+use crate::tokens::{Caller, TokenRecord};
+use crate::{audit, tokens};
+
+/// The least scope of each route that does not need `admin`. The handlers check who owns a branch.
+const ROUTE_SCOPES: [(Method, &str, TokenScope); 10] = [
+    (Method::GET, "/v1/nodes", TokenScope::Read),
+    (Method::GET, "/v1/databases", TokenScope::Read),
+    (Method::GET, "/v1/databases/{database}", TokenScope::Read),
+    (Method::GET, "/v1/databases/{database}/endpoints", TokenScope::Read),
+    (Method::GET, "/v1/databases/{database}/branches", TokenScope::Read),
+    (Method::GET, "/v1/databases/{database}/branches/{branch}", TokenScope::Read),
+    (Method::GET, "/v1/databases/{database}/branches/{branch}/history", TokenScope::Read),
+    (Method::POST, "/v1/databases/{database}/branches", TokenScope::Branches),
+    (Method::GET, "/v1/databases/{database}/branches/{branch}/uri", TokenScope::Branches),
+    (Method::DELETE, "/v1/databases/{database}/branches/{branch}", TokenScope::Branches),
+];
+
+pub fn build_routes() -> OpenApiRouter<Arc<Controller>> {
+    OpenApiRouter::new()
+        .routes(routes!(list_tokens, create_token))
+        .routes(routes!(delete_token))
+        .routes(routes!(list_audit_entries))
+}
+
+async fn authenticate_caller(
+    controller: &Controller,
+    cluster_token_hash: blake3::Hash,
+    bearer: &str,
+) -> Result<Caller> {
+    // `blake3::Hash` compares in constant time.
+    if blake3::hash(bearer.as_bytes()) == cluster_token_hash {
+        return Ok(Caller(None));
+    }
+    let build_error =
+        || Error::unauthorized("the API token is missing or wrong; check --token-file or BRANCHLINE_TOKEN");
+    Ok(Caller(Some(tokens::find_token(controller, bearer).await?.ok_or_else(build_error)?)))
+}
+
+fn authorize_request(caller: &Caller, method: &Method, route: &str, parameters: &RawPathParams) -> Result<()> {
+    let Some(Token { name, scope, .. }) = caller.get_limited_token() else { return Ok(()) };
+    let is_allowed = |(allowed_method, allowed_route, min_scope): &(Method, &str, TokenScope)| {
+        allowed_method == method && *allowed_route == route && [TokenScope::Read, *scope].contains(min_scope)
+    };
+    if !ROUTE_SCOPES.iter().any(is_allowed) {
+        return Err(Error::refused(format!("the scope of token {name} does not allow {method} {route}")));
+    }
+    match parameters.iter().find(|&(key, value)| key == "database" && !caller.may_reach_database(value)) {
+        Some((_, database)) => Err(Error::refused(format!("token {name} does not reach database {database}"))),
+        None => Ok(()),
+    }
+}
+
+pub async fn serve_request(
+    State((controller, cluster_token_hash)): State<(Arc<Controller>, blake3::Hash)>,
+    route: MatchedPath,
+    path_parameters: RawPathParams,
+    request: Request,
+    next: Next,
+) -> Result<Response, ApiError> {
+    let (mut parts, body) = request.into_parts();
+    let header = parts.headers.get(AUTHORIZATION).and_then(|value| value.to_str().ok());
+    let bearer = header.and_then(|value| value.strip_prefix("Bearer ")).unwrap_or_default();
+    let caller = authenticate_caller(&controller, cluster_token_hash, bearer).await?;
+    let body =
+        Bytes::from_request(Request::new(body), &()).await.map_err(|error| Error::invalid_input(error.body_text()))?;
+    let status_sender = (!parts.method.is_safe()).then(|| {
+        let entry = AuditEntry {
+            time: controller.clock.get_time(),
+            token: caller.get_name(),
+            controller: controller.context.name.to_string(),
+            method: parts.method.to_string(),
+            path: parts.uri.path().to_owned(),
+            parameters: audit::extract_parameters(&body),
+            status: None,
+        };
+        audit::record_request(controller.clone(), entry)
+    });
+    let authorization = authorize_request(&caller, &parts.method, route.as_str(), &path_parameters);
+    parts.extensions.insert(caller);
+    // A separate task finishes the operation even if the client disconnects.
+    let operation = tokio::spawn(async move {
+        let response = match authorization {
+            Ok(()) => next.run(Request::from_parts(parts, body.into())).await,
+            Err(error) => ApiError(error).into_response(),
+        };
+        status_sender.map(|sender| sender.send(response.status().as_u16()));
+        response
+    });
+    Ok(operation.await.map_err(Error::internal)?)
+}
+
+#[utoipa::path(get, path = "/v1/tokens", responses((status = OK, body = [Token])))]
+async fn list_tokens(State(controller): Shared) -> ApiResult<Vec<Token>> {
+    let records = controller.metadata.list_records::<TokenRecord>(&()).await?;
+    Ok(Json(records.into_iter().map(|record| record.value.token).collect()))
+}
+
+#[utoipa::path(post, path = "/v1/tokens", request_body = CreateToken, responses((status = OK, body = NewToken)))]
+async fn create_token(
+    State(controller): Shared,
+    request: RequestId,
+    Body(options): Body<CreateToken>,
+) -> ApiResult<NewToken> {
+    Ok(Json(tokens::create_token(&controller, &request, &options).await?))
+}
+
+#[utoipa::path(delete, path = "/v1/tokens/{name}", responses((status = OK, body = Deleted)))]
+async fn delete_token(State(controller): Shared, request: RequestId, Path(name): Path<String>) -> ApiResult<Deleted> {
+    tokens::delete_token(&controller, &request, &name).await?;
+    Ok(Json(Deleted { name }))
+}
+
+#[utoipa::path(get, path = "/v1/audit", params(AuditQuery), responses((status = OK, body = [AuditEntry])))]
+async fn list_audit_entries(
+    State(controller): Shared,
+    query: Result<Query<AuditQuery>, axum::extract::rejection::QueryRejection>,
+) -> ApiResult<Vec<AuditEntry>> {
+    let Query(query) = query.map_err(|rejection| Error::invalid_input(rejection.body_text()))?;
+    Ok(Json(audit::list_entries(&controller, &query).await?))
+}

@@ -1,0 +1,131 @@
+//! Scoped API tokens. A token is `NAME:SECRET`, and etcd holds only its hash.
+
+use branchline_metadata::records::{BranchRecord, DatabaseRecord};
+use branchline_metadata::{Transaction, define_record};
+use branchline_rpc::calls::agent::{BRANCH_OWNER_ROLE, CreateOwnerRole};
+use branchline_types::{Error, Result, Secret};
+use serde::{Deserialize, Serialize};
+
+use crate::api::{CreateToken, NewToken, Token, TokenScope};
+use crate::controller::Controller;
+use crate::placement::Priority;
+use crate::request::RequestId;
+use crate::{computes, names};
+
+const CREATE_ROLE_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(30);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct TokenRecord {
+    pub token: Token,
+    /// BLAKE3 of the whole token, in hexadecimal.
+    hash: String,
+}
+define_record!(TokenRecord, "tokens", String, |record| record.token.name.clone());
+
+/// Who sent a request: a named token, or `None` for the cluster's own.
+#[derive(Clone)]
+pub struct Caller(pub Option<Token>);
+
+impl Caller {
+    pub fn get_name(&self) -> Option<String> {
+        self.0.as_ref().map(|token| token.name.clone())
+    }
+
+    /// Returns the token, unless it may do everything.
+    pub fn get_limited_token(&self) -> Option<&Token> {
+        self.0.as_ref().filter(|token| token.scope != TokenScope::Admin)
+    }
+
+    /// Returns the value of `BranchRecord::owner` for the branches that the caller creates.
+    pub fn get_owner_name(&self) -> Option<String> {
+        self.get_limited_token().map(|token| token.name.clone())
+    }
+
+    pub fn may_reach_database(&self, name: &str) -> bool {
+        let is_listed =
+            |token: &Token| token.databases.is_empty() || token.databases.iter().any(|listed| listed == name);
+        self.get_limited_token().is_none_or(is_listed)
+    }
+
+    pub fn check_owner(&self, branch: &BranchRecord) -> Result<()> {
+        match self.get_owner_name() {
+            Some(name) if branch.owner.as_ref() != Some(&name) => Err(Error::refused(format!(
+                "token {name} may use only its own branches, and did not create {}",
+                branch.name
+            ))),
+            _ => Ok(()),
+        }
+    }
+}
+
+/// A token can log in to the branches that it created, so they must stay test branches.
+pub fn check_unowned(database: &DatabaseRecord, branch: &BranchRecord) -> Result<()> {
+    let Some(owner) = &branch.owner else { return Ok(()) };
+    Err(Error::refused(format!(
+        "branch {0}/{1} belongs to token {owner}; use `branchline branch create {0}/NAME --from {1}` for a copy that does not",
+        database.name, branch.name
+    )))
+}
+
+/// The secret never enters etcd, and every controller derives the same one from `seed`.
+fn derive_secret(controller: &Controller, purpose: &str, seed: &str) -> String {
+    let key = blake3::derive_key(purpose, controller.context.cluster_secret.expose_value().as_bytes());
+    blake3::keyed_hash(&key, seed.as_bytes()).to_hex().to_string()
+}
+
+pub async fn create_token(controller: &Controller, request: &RequestId, options: &CreateToken) -> Result<NewToken> {
+    let CreateToken { name, scope, databases } = options;
+    names::validate_name("token", name)?;
+    databases.iter().try_for_each(|database| names::validate_name("database", database))?;
+    if *scope == TokenScope::Admin && !databases.is_empty() {
+        return Err(Error::invalid_input("an admin token cannot be limited to databases"));
+    }
+    let format_token = |seed: &str| format!("{name}:{}", derive_secret(controller, "branchline API token v1", seed));
+    let build_transaction = || async {
+        if controller.metadata.get_record::<TokenRecord>(name).await?.is_some() {
+            return Err(Error::refused(format!("token {name} already exists")));
+        }
+        let (seed, created_at) = (RequestId::generate().0, controller.clock.get_time());
+        let token = Token { name: name.clone(), scope: *scope, databases: databases.clone(), created_at };
+        let record = TokenRecord { token, hash: blake3::hash(format_token(&seed).as_bytes()).to_string() };
+        Ok((Transaction::new().require_absent::<TokenRecord>(name).put_record(&record), seed))
+    };
+    let seed: String = request.commit_once(controller, "create", build_transaction).await?;
+    Ok(NewToken { name: name.clone(), token: Secret::new(format_token(&seed)) })
+}
+
+pub async fn delete_token(controller: &Controller, request: &RequestId, name: &String) -> Result<()> {
+    names::validate_name("token", name)?;
+    let build_transaction = || async {
+        let record = controller.metadata.get_record::<TokenRecord>(name).await?;
+        let build_error = || Error::not_found(format!("token {name} does not exist; see `branchline token list`"));
+        Ok((
+            Transaction::new().require_unchanged(&record.ok_or_else(build_error)?).delete_record::<TokenRecord>(name),
+            (),
+        ))
+    };
+    request.commit_once(controller, "delete", build_transaction).await
+}
+
+/// The read is linearizable, so a deleted token stops working at once.
+pub async fn find_token(controller: &Controller, bearer: &str) -> Result<Option<Token>> {
+    let Some((name, _)) = bearer.split_once(':').filter(|(name, _)| names::validate_name("token", name).is_ok()) else {
+        return Ok(None);
+    };
+    let record = controller.metadata.get_record::<TokenRecord>(&name.to_owned()).await?;
+    // `blake3::Hash` compares in constant time.
+    let is_match =
+        |record: &TokenRecord| record.hash.parse::<blake3::Hash>().ok() == Some(blake3::hash(bearer.as_bytes()));
+    Ok(record.map(|record| record.value).filter(is_match).map(|record| record.token))
+}
+
+/// Starts the branch's server, and returns the name and the password of a role that exists only on this branch. The
+/// superuser's password would also work on `main`.
+pub async fn issue_owner_login(controller: &Controller, branch: &BranchRecord) -> Result<(&'static str, Secret)> {
+    let password = Secret::new(derive_secret(controller, "branchline branch owner v1", &branch.id.to_string()));
+    computes::assign_compute(controller, branch.id, Priority::TestBranch).await?;
+    let node = computes::wait_for_compute(controller, branch.id).await?.node;
+    let call = CreateOwnerRole { branch: branch.id, password: password.clone() };
+    controller.call_node(&node, &call, CREATE_ROLE_TIMEOUT).await?;
+    Ok((BRANCH_OWNER_ROLE, password))
+}
