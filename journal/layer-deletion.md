@@ -41,6 +41,12 @@ It found no wrong page. To show that it can, two defects are seeded in every run
 does not require an unchanged horizon, and a cleanup that is given no pins. Both end in a refused read of a live branch,
 because the store records its horizon and pins and never guesses below them.
 
+I also removed nine guards from the store, one at a time. The default 16 seeds caught seven: deletion before publication,
+deletion of a layer from before a split, a cached page from below the horizon, a summary without range deletions, a
+dropped deletion that a pin needs, and two conditions for reusing a layer. An image that ignored a range deletion showed
+only in a run with a seeded defect, and now has its own test. The ninth, an orphan scan that also considers later
+generations, changes nothing, because the scan publishes a manifest before it deletes and is fenced there.
+
 A seed fixes the steps but not the interleaving of background threads, so a failure may need several runs of its seed. A
 deterministic executor would need merges to run as tasks instead of on blocking threads.
 

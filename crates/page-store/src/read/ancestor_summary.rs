@@ -6,10 +6,11 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use branchline_types::{Error, Key, Lsn, Result};
+use branchline_types::{Key, Lsn, Result};
 use foldhash::{HashMap, HashSet};
 use futures::future::try_join_all;
 
+use super::attempt::check_lsn;
 use crate::deletions::{DeletionSet, RangeDeletion};
 use crate::format::index::Index;
 use crate::state::BranchState;
@@ -76,9 +77,7 @@ async fn build_summary(branch: &BranchState) -> Result<AncestorSummary> {
     let mut candidates = Vec::new();
     for (index, (ancestor, fork_lsn)) in (0..).zip(&ancestors) {
         let mut view = View::clone(&ancestor.view.load());
-        if view.get_last_lsn() < *fork_lsn {
-            return Err(Error::unavailable(format!("branch {} has not reached LSN {fork_lsn}", ancestor.id)));
-        }
+        check_lsn(ancestor.id, &view, *fork_lsn)?;
         view.runs.retain(|run| run.descriptor.start_lsn < *fork_lsn);
         candidates.push((view.get_stored_bytes() + view.get_memory_bytes() as u64, index, view));
     }

@@ -248,7 +248,7 @@ impl<'a> Attempt<'a> {
     }
 }
 
-fn check_lsn(branch: BranchId, view: &View, lsn: Lsn) -> Result<()> {
+pub(super) fn check_lsn(branch: BranchId, view: &View, lsn: Lsn) -> Result<()> {
     let (last_lsn, horizon) = (view.get_last_lsn(), view.retention.horizon);
     if lsn > last_lsn {
         Err(Error::unavailable(format!("branch {branch} is ingested up to LSN {last_lsn}, before {lsn}")))

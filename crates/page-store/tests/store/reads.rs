@@ -47,6 +47,20 @@ async fn a_page_with_few_updates_per_flush_gets_images_without_compaction() {
 }
 
 #[tokio::test]
+async fn an_image_after_a_range_deletion_holds_nothing_from_before_it() {
+    let (_node, root) = Cluster::default().start_root(&Config::default()).await;
+    let deletion_lsn = flush_blocks(&root, 0..1, Delta, 7000).await + 1;
+    let mut batch = WriteBatch::default();
+    batch.delete_range(build_key(1, 0)..=build_key(1, 9), deletion_lsn);
+    root.write_batch(&batch, deletion_lsn).unwrap();
+    // Together with the delta before the deletion, this one exceeds the image threshold.
+    let lsn = write_blocks(&root, 0..1, Delta, 7000);
+    let expected = read_blocks(&root, 0..1, lsn).await;
+    root.flush_changes().await.unwrap();
+    assert_eq!(read_blocks(&root, 0..1, lsn).await, expected);
+}
+
+#[tokio::test]
 async fn cold_reads_take_one_round_once_indexes_are_cached() {
     let (cluster, config) = (Cluster::default(), Config { disk_cache_mb: 0, ..Config::default() });
     let (_node, root) = cluster.start_root(&config).await;
