@@ -27,8 +27,8 @@ pub const STOP_POLL_INTERVAL: Duration = Duration::from_millis(150);
 const TERMINATION_TIMEOUT: Duration = Duration::from_millis(100);
 /// How long a released server waits for its replacement to become the primary, before it restarts.
 const HANDOVER_TIMEOUT: Duration = Duration::from_secs(5);
-/// How long a replaced server's backends stay open, so that gateways move their clients before they see them close.
-const REPLACED_SERVER_LIFETIME: Duration = Duration::from_secs(1);
+/// How long a replaced server's backends stay open. Gateways move their clients, and then close them gradually.
+const REPLACED_SERVER_LIFETIME: Duration = Duration::from_millis(3500);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Assignment {

@@ -21,6 +21,8 @@ use crate::run_blocking;
 
 /// 256 MB. A test branch rarely needs its parent's working set, and hundreds of them share a host and the page servers.
 const MAX_TEST_BRANCH_PAGE_COUNT: usize = 1 << 15;
+const MIN_THREAD_COUNT: usize = 4;
+const MAX_THREAD_COUNT: usize = 8;
 const CHUNK_PAGE_COUNT: usize = 2048;
 /// The OIDs of the shared catalogs' directory and of the database `postgres`.
 const FIRST_DATABASES: [u32; 2] = [0, 5];
@@ -39,9 +41,12 @@ impl WarmingLimits {
         let core_count = std::thread::available_parallelism().map_or(1, usize::from);
         match (spec.is_test_branch, is_standby) {
             (true, _) => Self { thread_count: 1, max_page_count: MAX_TEST_BRANCH_PAGE_COUNT },
-            // The old server still serves the clients, so nobody waits.
-            (false, true) => Self { thread_count: 2, max_page_count: usize::MAX },
-            (false, false) => Self { thread_count: (core_count / 4).clamp(4, 8), max_page_count: usize::MAX },
+            // The old server still serves the clients, and its throughput matters more.
+            (false, true) => Self { thread_count: MIN_THREAD_COUNT, max_page_count: usize::MAX },
+            (false, false) => Self {
+                thread_count: (core_count / 4).clamp(MIN_THREAD_COUNT, MAX_THREAD_COUNT),
+                max_page_count: usize::MAX,
+            },
         }
     }
 }

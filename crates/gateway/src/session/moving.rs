@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::{Departure, Session};
 use crate::backend::Backend;
@@ -11,6 +11,9 @@ use crate::directory::Target;
 use crate::protocol::{Messages, SqlError, SqlResult, request, response, sqlstate};
 
 const NOTIFICATION_DRAIN_TIMEOUT: Duration = Duration::from_secs(1);
+/// A backend's exit unmaps the shared buffers, which can take over 10 ms of CPU. After a swap the old backends
+/// close at random times within this delay, so that they do not compete with the new server's first second.
+const MAX_CLOSE_DELAY: Duration = Duration::from_secs(3);
 
 /// A backend with the session's state, and the names of the prepared statements that it lacks.
 type Arrival = (Backend, Vec<String>);
@@ -125,12 +128,20 @@ impl Session<'_> {
         (mut backend, lost_names): Arrival,
     ) -> SqlResult<Backend> {
         let mut messages = Messages::default();
-        if let Some(mut previous) = departure.backend.take().filter(|_| self.state.is_listening()) {
+        if let Some(previous) = departure.backend.as_mut().filter(|_| self.state.is_listening()) {
             let drained = timeout(NOTIFICATION_DRAIN_TIMEOUT, previous.drain_notifications()).await;
             if previous.target.branch == backend.target.branch && !matches!(drained, Ok(Ok(()))) {
                 return Err(self.build_move_error("it could miss notifications"));
             }
-            messages = previous.undelivered;
+            messages = std::mem::take(&mut previous.undelivered);
+        }
+        if let Some(previous) =
+            departure.backend.take().filter(|previous| previous.target.branch == backend.target.branch)
+        {
+            tokio::spawn(async move {
+                sleep(MAX_CLOSE_DELAY.mul_f64(rand::random())).await;
+                drop(previous);
+            });
         }
         messages.0.append(&mut backend.undelivered.0);
         // A backend that was opened before the promotion reports its end with the next response.
