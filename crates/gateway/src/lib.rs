@@ -73,7 +73,7 @@ pub async fn run_service(context: NodeContext, listeners: Listeners, config: Con
         _ => {
             return Err(Error::invalid_input(
                 "the gateway needs client_tls_certificate_file and client_tls_key_file, or neither with a loopback \
-                 address or allow_plaintext",
+                 address or allow_plaintext; `branchline certificates create` makes them",
             ));
         }
     };

@@ -2,6 +2,7 @@
 
 mod access;
 mod branch;
+mod certificates;
 mod cluster;
 mod connect;
 mod database;
@@ -65,6 +66,9 @@ pub enum Command {
         #[arg(value_parser = parse_name)]
         database: String,
     },
+    /// Create TLS certificates
+    #[command(subcommand)]
+    Certificates(certificates::CertificatesCommand),
     /// Create, list and revoke API tokens
     #[command(subcommand)]
     Token(access::TokenCommand),
@@ -102,6 +106,7 @@ impl Command {
             Self::Restore(arguments) => arguments.run_command(session).await,
             Self::Swap(arguments) => arguments.run_command(session).await,
             Self::Gc { database } => database::collect_garbage(session, &database).await,
+            Self::Certificates(command) => command.run_command(session),
             Self::Token(command) => command.run_command(session).await,
             Self::Audit(arguments) => arguments.run_command(session).await,
             Self::Bench(command) => run_bench(command, session.output == Output::Json).await,
