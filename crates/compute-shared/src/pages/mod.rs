@@ -61,8 +61,6 @@ pub struct Statistics {
     pub hit_count: u64,
     /// Pages for which a backend waited for a page server.
     pub miss_count: u64,
-    /// Backends that are waiting for a page server now.
-    pub pending_demand_reads: u32,
 }
 
 #[derive(FromBytes)]
@@ -70,7 +68,6 @@ pub struct Statistics {
 struct ReadCounters {
     hit_count: AtomicU64,
     miss_count: AtomicU64,
-    pending_demand_reads: AtomicU32,
 }
 
 #[derive(FromBytes)]
@@ -218,33 +215,9 @@ impl SharedServer {
             .try_for_each(|block| self.lock_slot(&Key::for_page(path.file, block)).map(|mut slot| slot.remove_page()))
     }
 
-    /// Follows the log before PostgreSQL starts. Call it for every page change; `apply` runs if the page is cached.
-    pub fn update_page(&self, key: &Key, end_lsn: Lsn, apply: impl FnOnce(&mut Page) -> Result<()>) -> Result<()> {
-        let mut slot = self.lock_slot(key)?;
-        self.get_write_record(&slot).lsn.advance_to(end_lsn);
-        let mut page = [0; PAGE_SIZE];
-        if slot.load_page(&mut page) {
-            apply(&mut page).inspect_err(|_| slot.remove_page())?;
-            slot.store_page(&page);
-        }
-        Ok(())
-    }
-
-    /// Follows a truncation or drop before PostgreSQL starts. `None` stands for all relations.
-    pub fn invalidate_pages(&self, relation: Option<RelationId>, end_lsn: Lsn) -> Result<()> {
-        let min_lsn = &self.get_header().pages.min_lsn;
-        relation.map_or(min_lsn, |relation| self.get_relation_lsn(relation)).advance_to(end_lsn);
-        self.remove_pages(|key| relation.is_none() || key.get_relation_fork().map(|file| file.relation) == relation)
-    }
-
     /// Empties the page cache, which changes no result.
     pub fn evict_all_pages(&self) -> Result<()> {
         self.remove_pages(|_| true)
-    }
-
-    /// Raises `ServerConfig::start_lsn` to where PostgreSQL will start, after the cache followed the log up to there.
-    pub fn advance_start_lsn(&self, lsn: Lsn) {
-        self.get_header().pages.min_lsn.advance_to(lsn);
     }
 
     pub fn get_statistics(&self) -> Statistics {
@@ -253,7 +226,6 @@ impl SharedServer {
             capacity_pages: self.get_cache_sets().len() as u64 * CacheSet::BYTE_COUNT / PAGE_SIZE as u64,
             hit_count: counters.hit_count.load(Relaxed),
             miss_count: counters.miss_count.load(Relaxed),
-            pending_demand_reads: counters.pending_demand_reads.load(Relaxed),
         }
     }
 }

@@ -132,10 +132,7 @@ impl<'a> PageReader<'a> {
             return Ok(());
         }
         counters.miss_count.fetch_add(miss_count as u64, Relaxed);
-        counters.pending_demand_reads.fetch_add(1, Relaxed);
-        let result = fetch_goal(&mut self.fetcher, &mut read, || backend.is_cancelled());
-        counters.pending_demand_reads.fetch_sub(1, Relaxed);
-        result
+        fetch_goal(&mut self.fetcher, &mut read, || backend.is_cancelled())
     }
 
     /// Returns how many pages may be prefetched ahead of their use.

@@ -235,17 +235,13 @@ fn blocked_read_follows_its_shard() {
 }
 
 #[test]
-fn loader_fills_the_cache_that_redo_then_updates() {
+fn loader_fills_the_cache() {
     let server = start_with_pages(2000);
     let mut loader = server.create_page_loader(true);
     assert_eq!(loader.load_pages(&(0..2100).map(get_key).collect::<Vec<_>>()).unwrap(), 2000);
-    let updated_page = build_page(START_LSN + 64, 77);
-    let apply_change = |page: &mut Page| {
-        *page = updated_page;
-        Ok(())
-    };
-    server.update_page(&get_key(1999), START_LSN + 64, apply_change).unwrap();
-    assert!(read_page(&mut PageReader::new(&server), 1999, &MockBackend::new(&server)).unwrap() == updated_page);
+    let page = read_page(&mut PageReader::new(&server), 1999, &MockBackend::new(&server)).unwrap();
+    assert!(page == build_page(START_LSN, 1999));
+    assert_eq!(server.get_statistics().miss_count, 0);
 }
 
 #[test]
