@@ -1,16 +1,17 @@
-//! `branchline cluster`.
+//! `branchline cluster` and `branchline install-runtime`.
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 
 use branchline_local_cluster::{ClusterOptions, LocalCluster, NodeStatus, Role};
 use branchline_objects::LatencyProfile;
+use branchline_runtime::{install_postgres, install_services};
 use branchline_types::{Error, Result, ResultExt};
 use clap::builder::RangedU64ValueParser;
 use serde::Serialize;
 
 use super::Session;
-use crate::output::{format_optional, format_table, start_spinner};
+use crate::output::{format_fields, format_optional, format_table, start_spinner};
 use crate::serve::{OptionalSections, parse_value};
 use crate::values::parse_setting;
 
@@ -94,6 +95,17 @@ impl UpArguments {
             settings,
         })
     }
+}
+
+pub fn install_runtime(session: &Session) -> Result<()> {
+    let spinner = start_spinner("Installing PostgreSQL, etcd and MinIO");
+    let (postgres, services) = (install_postgres()?, install_services()?);
+    drop(spinner);
+    let paths =
+        BTreeMap::from([("postgres", postgres.get_prefix()), ("etcd", &services.etcd), ("minio", &services.minio)]);
+    session.output.print_result(&paths, |paths| {
+        format_fields(paths.iter().map(|(name, path)| (*name, path.display().to_string())))
+    })
 }
 
 #[derive(Serialize)]

@@ -4,7 +4,8 @@ use std::ffi::OsStr;
 use std::time::{Duration, Instant};
 
 use branchline_controller::api::{
-    Branch, CreateDatabase, Database, Endpoint, RestoreBranch, SetEndpoint, SwapCompute, Target, Uri,
+    self, Branch, CreateDatabase, Database, Endpoint, HistoryEntry, HistoryQuery, RestoreBranch, SetEndpoint,
+    SwapCompute, Target, Uri,
 };
 use branchline_local_cluster::{ClusterOptions, LocalCluster};
 use branchline_runtime::CleanupGuard;
@@ -158,11 +159,14 @@ impl Demo {
         ));
 
         self.output.print_note("4. Mistake");
-        let target_time = Timestamp::now();
         self.execute_statement(MISTAKE).await?;
         self.print_detail(&format!("{MISTAKE} committed. Reads and writes now fail."));
 
         self.output.print_note("5. Restore");
+        self.print_detail(&format!("$ branchline history {DATABASE} --table order_lines"));
+        let mistake = self.find_mistake().await?;
+        self.print_detail(&format!("Transaction {} dropped the table at {}.", mistake.xid, mistake.commit_time));
+        let target_time = mistake.commit_time - Duration::from_micros(1);
         self.print_detail(&format!("$ branchline restore {DATABASE} --at {target_time} --route reads"));
         let request = RestoreBranch {
             target: Target::Time(target_time),
@@ -246,6 +250,16 @@ impl Demo {
         self.print_detail(&format!("With the swap:  {}.", format_writes(&report.writes)));
         self.print_detail(&format!("The new server has all {} acknowledged orders.", report.verified_order_count));
         Ok(report)
+    }
+
+    async fn find_mistake(&self) -> Result<HistoryEntry> {
+        let path = ["databases", DATABASE, "branches", "main", "history"];
+        let query = HistoryQuery { table: Some("order_lines".to_owned()), limit: Some(1), ..HistoryQuery::default() };
+        let mut history: api::History =
+            self.client.send_request(Method::GET, &path, |request| request.query(&query)).await?;
+        let mistake =
+            history.transactions.pop().filter(|entry| entry.changes.iter().any(|change| change.action == "DROP TABLE"));
+        mistake.ok_or_else(|| Error::internal(format!("the history does not end with {MISTAKE}")))
     }
 
     async fn execute_statement(&self, sql: &str) -> Result<()> {

@@ -77,6 +77,8 @@ pub enum Command {
     /// Run the order workload against any PostgreSQL server
     #[command(subcommand)]
     Bench(BenchCommand),
+    /// Download the pinned PostgreSQL, etcd and MinIO now instead of at their first use, and print their paths
+    InstallRuntime,
     /// Print a shell's completion script
     Completions { shell: clap_complete::Shell },
 }
@@ -110,6 +112,7 @@ impl Command {
             Self::Token(command) => command.run_command(session).await,
             Self::Audit(arguments) => arguments.run_command(session).await,
             Self::Bench(command) => run_bench(command, session.output == Output::Json).await,
+            Self::InstallRuntime => cluster::install_runtime(session),
             Self::Completions { shell } => {
                 let mut script = Vec::new();
                 clap_complete::generate(shell, &mut crate::Arguments::command(), "branchline", &mut script);

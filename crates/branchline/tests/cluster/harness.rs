@@ -3,8 +3,6 @@
 //! A cluster is destroyed when its test ends, panics or is killed. A failed test keeps the nodes' logs under
 //! `target/tmp/cluster-logs/`. A panic in any node fails the test.
 
-#![allow(dead_code)]
-
 use std::collections::BTreeSet;
 use std::ffi::OsStr;
 use std::fs;
@@ -60,7 +58,6 @@ pub struct CommandOutput {
 
 pub struct TestCluster {
     directory: PathBuf,
-    environment: Vec<(String, String)>,
     _cleanup: CleanupGuard,
     _permit: SemaphorePermit<'static>,
 }
@@ -85,12 +82,7 @@ impl TestCluster {
         let script = r#""$0" cluster down --destroy --cluster-dir "$1"; rm -rf "$1""#;
         let command_line = ["/bin/sh", "-c", script, PROGRAM, directory.to_str().unwrap()].map(OsStr::new);
         let cleanup = CleanupGuard::spawn(&command_line).unwrap();
-        Self { directory, environment: Vec::new(), _cleanup: cleanup, _permit: permit }
-    }
-
-    /// Applies to later commands, and so to the nodes that they start.
-    pub fn set_environment_variable(&mut self, name: &str, value: &str) {
-        self.environment.push((name.to_owned(), value.to_owned()));
+        Self { directory, _cleanup: cleanup, _permit: permit }
     }
 
     pub fn get_directory(&self) -> &Path {
@@ -100,7 +92,7 @@ impl TestCluster {
     pub fn build_command(&self, arguments: &[&str]) -> Command {
         let mut command = Command::new(PROGRAM);
         command.env("BRANCHLINE_CLUSTER_DIR", &self.directory).env_remove("BRANCHLINE_API");
-        command.env("TOKIO_WORKER_THREADS", CORES_PER_CLUSTER.to_string()).envs(self.environment.iter().cloned());
+        command.env("TOKIO_WORKER_THREADS", CORES_PER_CLUSTER.to_string());
         command.args(arguments);
         command
     }
