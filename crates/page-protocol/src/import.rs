@@ -59,7 +59,7 @@ fn is_stored_file(path: &str) -> bool {
 
 impl Importer {
     /// `lsn` is where the branch's log will start. `credential` has the scope of a node.
-    pub fn begin(routes: &ShardRoutes, credential: &Credential, branch: BranchId, lsn: Lsn) -> Result<Self> {
+    pub fn begin_import(routes: &ShardRoutes, credential: &Credential, branch: BranchId, lsn: Lsn) -> Result<Self> {
         let mut shards = Vec::new();
         for route in &routes.shards {
             let mut shard =
@@ -137,7 +137,7 @@ impl Importer {
     }
 
     /// Returns once every shard has published its layers.
-    pub fn finish(mut self) -> Result<()> {
+    pub fn finish_import(mut self) -> Result<()> {
         self.broadcast_request(&Request::FinishImport)?;
         self.shards.iter_mut().try_for_each(|shard| shard.receive_replies(0))
     }
@@ -164,7 +164,7 @@ pub fn import_data_directory(
     lsn: Lsn,
     directory: &Path,
 ) -> Result<()> {
-    let mut importer = Importer::begin(routes, credential, branch, lsn)?;
+    let mut importer = Importer::begin_import(routes, credential, branch, lsn)?;
     importer.add_directory(directory, "")?;
-    importer.finish()
+    importer.finish_import()
 }

@@ -7,7 +7,7 @@
 //! ```no_run
 //! # use branchline_page_protocol::*;
 //! # use branchline_types::*;
-//! # fn read(routes: ShardRoutes, credential: branchline_wire::Credential, branch: BranchId, key: Key) -> Result<()> {
+//! # fn read_page(routes: ShardRoutes, credential: branchline_wire::Credential, branch: BranchId, key: Key) -> Result<()> {
 //! let mut connection = PageConnection::connect(routes.get_address(&key), &credential)?;
 //! let lsn = Lsn(0x100_0028);
 //! connection.send_read(ReadRequest { branch, lsn, not_modified_since: lsn, keys: vec![key], is_compressed: false })?;

@@ -96,16 +96,16 @@ impl Attachments {
         let shards: Arc<[_]> = own_shards
             .map(|shard| match old_shards.iter().find(|old| old.get_record() == shard) {
                 Some(old) => old.clone(),
-                None => AttachedShard::attach(self.node.clone(), map, shard),
+                None => AttachedShard::attach_shard(self.node.clone(), map, shard),
             })
             .collect();
         let attached = AttachedDatabase { revision: map.revision, shards };
         self.databases.send_modify(|databases| drop(databases.insert(map.database, attached)));
-        old_shards.iter().filter(|old| !map.shards.contains(old.get_record())).for_each(|old| old.detach());
+        old_shards.iter().filter(|old| !map.shards.contains(old.get_record())).for_each(|old| old.detach_shard());
     }
 
     fn detach_database(&self, database: DatabaseId) {
-        self.get_shards(database).iter().for_each(|shard| shard.detach());
+        self.get_shards(database).iter().for_each(|shard| shard.detach_shard());
         self.databases.send_modify(|databases| drop(databases.remove(&database)));
     }
 
@@ -138,6 +138,6 @@ struct DetachOnDrop<'a>(&'a Attachments);
 impl Drop for DetachOnDrop<'_> {
     fn drop(&mut self) {
         let databases = self.0.databases.send_replace(HashMap::new());
-        databases.values().flat_map(|attached| attached.shards.iter()).for_each(|shard| shard.detach());
+        databases.values().flat_map(|attached| attached.shards.iter()).for_each(|shard| shard.detach_shard());
     }
 }

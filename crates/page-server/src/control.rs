@@ -57,7 +57,7 @@ async fn get_logical_size(attachments: Arc<Attachments>, branch: BranchId) -> Re
 async fn estimate_logical_size(attachments: Arc<Attachments>, branch: BranchId) -> Result<u64> {
     let shard = attachments.find_shard(branch.get_database(), |_| true).await?;
     let store = &shard.open_branch(branch).await?.store;
-    Ok(sum_fork_bytes(&VersionedDocument::<Relations>::load(store, store.get_last_lsn()).await?.list_forks()))
+    Ok(sum_fork_bytes(&VersionedDocument::<Relations>::load_document(store, store.get_last_lsn()).await?.list_forks()))
 }
 
 fn sum_fork_bytes(directories: &[DirectoryListing]) -> u64 {

@@ -60,7 +60,7 @@ pub async fn run_service(context: NodeContext, listeners: Listeners, config: Con
     attachment::take_new_generations(&context).await?;
     let store = PageStore::open(config, &context.data_directory.join("cache"), context.objects.clone())?;
     store.register_metrics(&mut context.metrics.lock());
-    let metrics = Metrics::register(&mut context.metrics.lock());
+    let metrics = Metrics::register_metrics(&mut context.metrics.lock());
     let metadata = &context.metadata;
     let (log, branches, shard_maps, horizons, reader_pins) = tokio::try_join!(
         LogClient::start(&context),

@@ -19,7 +19,7 @@ pub struct Metrics {
 }
 
 impl Metrics {
-    pub fn register(registry: &mut Registry) -> Self {
+    pub fn register_metrics(registry: &mut Registry) -> Self {
         let registry = registry.sub_registry_with_prefix("page_server");
         fn add_metric<M: prometheus_client::registry::Metric + Clone>(
             registry: &mut Registry,

@@ -43,7 +43,7 @@ pub struct AttachedShard {
 }
 
 impl AttachedShard {
-    pub fn attach(node: Arc<Node>, map: &ShardMapRecord, shard: &Shard) -> Arc<Self> {
+    pub fn attach_shard(node: Arc<Node>, map: &ShardMapRecord, shard: &Shard) -> Arc<Self> {
         tracing::info!(database = %map.database, shard = %shard.id, generation = %shard.generation, "attaching a shard");
         let (database, filter) = (map.database, map.get_filter(shard));
         let registry =
@@ -62,7 +62,7 @@ impl AttachedShard {
     }
 
     /// Unpublished changes are discarded. The next owner ingests them again.
-    pub fn detach(&self) {
+    pub fn detach_shard(&self) {
         tracing::info!(database = %self.registry.database, shard = %self.get_record().id, "detaching a shard");
         self.node.metrics.attached_shards.dec();
         self.lifetime.cancel();

@@ -46,7 +46,7 @@ pub async fn copy_base_backup(
     let page_lsn = Lsn(redo_lsn.0 - redo_lsn.0 % PAGE_SIZE as u64);
     let start_lsn = if segment_size.skip_page_header(page_lsn) == redo_lsn { page_lsn } else { redo_lsn };
     let (credential, branch) = (import.agent.context.issue_node_credential(), import.branch);
-    let begin_import = move |routes: &_| Importer::begin(routes, &credential, branch, start_lsn);
+    let begin_import = move |routes: &_| Importer::begin_import(routes, &credential, branch, start_lsn);
     let importer = import.agent.routes.call_page_servers(branch.get_database(), begin_import).await?;
 
     let (sender, receiver) = mpsc::channel(MAX_QUEUED_CHUNKS);
@@ -70,7 +70,7 @@ pub async fn copy_base_backup(
     let (importer, unlogged_relation_count) = extraction.await.map_err(Error::internal)??;
     // The source reports wrong checksums only now, so nothing is published earlier.
     let end_lsn = parse_column(connection.receive_rows().await?.first(), 0)?;
-    run_blocking(move || importer.finish()).await?;
+    run_blocking(move || importer.finish_import()).await?;
     let state = FollowState {
         system_identifier,
         timeline,

@@ -46,10 +46,10 @@ fn advance_oldest_multixact(counters: &mut CheckPoint, multixact: u32, database:
 }
 
 impl ClusterIngester {
-    pub async fn load(branch: &Branch, lsn: Lsn) -> Result<Self> {
+    pub async fn load_state(branch: &Branch, lsn: Lsn) -> Result<Self> {
         let (transactions, files, history) = tokio::try_join!(
-            VersionedDocument::load(branch, lsn),
-            VersionedDocument::load(branch, lsn),
+            VersionedDocument::load_document(branch, lsn),
+            VersionedDocument::load_document(branch, lsn),
             HistoryRecorder::load(branch, lsn)
         )?;
         Ok(Self { transactions, files, history, slru_delta: Vec::new() })

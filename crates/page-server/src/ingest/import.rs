@@ -29,7 +29,7 @@ pub struct ShardImport {
 }
 
 impl ShardImport {
-    pub fn begin(branch: &Branch, filter: ShardFilter, lsn: Lsn) -> Result<Self> {
+    pub fn begin_import(branch: &Branch, filter: ShardFilter, lsn: Lsn) -> Result<Self> {
         let last_lsn = branch.get_last_lsn();
         if last_lsn != Lsn::ZERO || lsn == Lsn::ZERO {
             return Err(Error::refused(format!("cannot import at {lsn} into a branch whose last LSN is {last_lsn}")));

@@ -43,15 +43,15 @@ fn find_previous_end(start_lsn: Lsn, segment_size: SegmentSize) -> Lsn {
 
 impl Ingester {
     /// Resumes at the branch's last LSN, which its ancestors must have reached.
-    pub async fn load(branch: Branch, filter: ShardFilter) -> Result<Self> {
+    pub async fn load_state(branch: Branch, filter: ShardFilter) -> Result<Self> {
         let last_lsn = branch.get_last_lsn();
         let load_cluster = async {
             match filter.is_first_shard() {
-                true => ClusterIngester::load(&branch, last_lsn).await.map(Some),
+                true => ClusterIngester::load_state(&branch, last_lsn).await.map(Some),
                 false => Ok(None),
             }
         };
-        let (relations, cluster) = tokio::try_join!(VersionedDocument::load(&branch, last_lsn), load_cluster)?;
+        let (relations, cluster) = tokio::try_join!(VersionedDocument::load_document(&branch, last_lsn), load_cluster)?;
         let (batch, splitter) = Default::default();
         Ok(Self { branch, filter, batch, last_lsn, splitter, relations, cluster })
     }
@@ -73,7 +73,7 @@ impl Ingester {
             // The batch and the documents may hold a part of the failed record, so start again from the stored state.
             let count_records = |lsn| records.partition_point(|record| record.end_lsn <= lsn);
             let failed_index = count_records(self.last_lsn);
-            let mut ingester = Self::load(self.branch, self.filter).await?;
+            let mut ingester = Self::load_state(self.branch, self.filter).await?;
             if let Some(good_records) = records.get(count_records(ingester.last_lsn)..failed_index) {
                 ingester.apply_records(good_records).await?;
                 ingester.last_lsn = find_previous_end(records[failed_index].start_lsn, segment_size);

@@ -150,7 +150,7 @@ impl AttachedShard {
         let _writer_guard = branch.writer_lock.lock().await;
         let mut subscription = self.node.log.subscribe_records(id, branch.store.get_last_lsn(), self.filter);
         self.wait_for_lsn(&branch, branch.store.get_last_lsn()).await?;
-        let mut ingester = Ingester::load(branch.store.clone(), self.filter).await?;
+        let mut ingester = Ingester::load_state(branch.store.clone(), self.filter).await?;
         let mut is_first_batch = true;
         loop {
             let start_lsn = ingester.get_last_lsn();

@@ -125,7 +125,7 @@ fn serve_import(
     let shard = runtime
         .block_on(attachments.find_shard(target.branch.get_database(), |shard| shard.filter.range == target.range))?;
     let branch = runtime.block_on(shard.open_branch(target.branch))?;
-    let mut import = ShardImport::begin(&branch.store, shard.filter, target.lsn)?;
+    let mut import = ShardImport::begin_import(&branch.store, shard.filter, target.lsn)?;
     loop {
         replies.send_frame(|frame| encode_message(frame, &Ok::<_, Error>(())))?;
         match reader.receive_message()? {

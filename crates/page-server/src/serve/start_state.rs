@@ -33,12 +33,13 @@ async fn load_start_state(branch: &Branch, filter: &ShardFilter, lsn: Lsn) -> Re
             return Ok(None);
         }
         let (transactions, files) = tokio::try_join!(
-            VersionedDocument::<Transactions>::load(branch, lsn),
-            VersionedDocument::<Files>::load(branch, lsn)
+            VersionedDocument::<Transactions>::load_document(branch, lsn),
+            VersionedDocument::<Files>::load_document(branch, lsn)
         )?;
         build_cluster_state(&transactions, files.into_document()).map(Some)
     };
-    let (relations, cluster) = tokio::try_join!(VersionedDocument::<Relations>::load(branch, lsn), load_cluster)?;
+    let (relations, cluster) =
+        tokio::try_join!(VersionedDocument::<Relations>::load_document(branch, lsn), load_cluster)?;
     Ok(ShardStartState {
         directories: relations.list_forks(),
         cluster,

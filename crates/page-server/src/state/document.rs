@@ -47,18 +47,18 @@ impl<D> Deref for VersionedDocument<D> {
 }
 
 impl<D: Document> VersionedDocument<D> {
-    pub async fn load(branch: &Branch, lsn: Lsn) -> Result<Self> {
+    pub async fn load_document(branch: &Branch, lsn: Lsn) -> Result<Self> {
         let value = branch.read_value(&D::KEY, lsn).await?;
         let value = value.ok_or_else(|| Error::not_found(format!("storage holds no PostgreSQL cluster at {lsn}")))?;
         let Some((&FORMAT_VERSION, bytes)) = value.bytes.split_first() else {
             let version = value.bytes.first();
             return Err(Error::corruption(format!("document {:?} has unknown format version {version:?}", D::KEY)));
         };
-        Self::decode(bytes)
+        Self::decode_value(bytes)
             .map_err(|error| Error::corruption(format!("document {:?} at {lsn} is malformed: {error}", D::KEY)))
     }
 
-    fn decode(bytes: &[u8]) -> postcard::Result<Self> {
+    fn decode_value(bytes: &[u8]) -> postcard::Result<Self> {
         let (mut document, mut changes) = postcard::take_from_bytes::<D>(bytes)?;
         let change_length = changes.len();
         while !changes.is_empty() {

@@ -54,7 +54,7 @@ fn restarted_server_ingests_a_chain_of_stopped_ancestors() {
         writer.writer.close_log();
         branch = storage.create_branch(branch, position);
         history.0.push((branch, position.lsn, history.0.len() as u8));
-        writer = ImageWriter::open(&storage, branch);
+        writer = ImageWriter::open_branch(&storage, branch);
     }
     ["pages-0", "pages-1"].iter().for_each(|name| storage.start_page_server(name));
     history.0.reverse();
@@ -66,7 +66,7 @@ fn moved_and_split_shards_keep_history_and_branches() {
     let (storage, mut history) = (Storage::start(1), History::default());
     let mut parent = ImageWriter::start_root(&storage);
     let child = storage.create_branch(ROOT, history.write_version(&mut parent, ROOT));
-    let mut child_writer = ImageWriter::open(&storage, child);
+    let mut child_writer = ImageWriter::open_branch(&storage, child);
     storage.start_page_server("pages-1");
     for round in 0..6 {
         history.write_version(&mut parent, ROOT);
@@ -142,7 +142,7 @@ fn purge_of_a_branch_does_not_fail_a_concurrent_cleanup() {
     let position = ImageWriter::start_root(&storage).commit_images(0..BLOCK_COUNT, 1);
     let children = [(); 12].map(|()| storage.create_branch(ROOT, position));
     for child in children {
-        let mut writer = ImageWriter::open(&storage, child);
+        let mut writer = ImageWriter::open_branch(&storage, child);
         writer.commit_images(0..BLOCK_COUNT, 2);
         writer.writer.close_log();
     }

@@ -23,10 +23,10 @@ pub struct ImageWriter {
 impl ImageWriter {
     pub fn start_root(storage: &Storage) -> Self {
         import_postgres(storage, &initialize_postgres());
-        Self::open(storage, ROOT)
+        Self::open_branch(storage, ROOT)
     }
 
-    pub fn open(storage: &Storage, branch: BranchId) -> Self {
+    pub fn open_branch(storage: &Storage, branch: BranchId) -> Self {
         let writer = storage.open_writer(branch);
         let identity = storage.fetch_state(branch, writer.position.lsn).unwrap().cluster.control.get_wal_identity();
         Self { encoder: WalEncoder::new(identity, writer.position), writer }
@@ -139,7 +139,7 @@ fn bad_record_stops_only_the_reads_that_need_it() {
     let storage = Storage::start(2);
     let mut parent = ImageWriter::start_root(&storage);
     let child = storage.create_branch(ROOT, parent.commit_images(0..8, 1));
-    let mut writer = ImageWriter::open(&storage, child);
+    let mut writer = ImageWriter::open_branch(&storage, child);
     let good_position = writer.append_images(0..8, 2);
     writer.encoder.append_record(ResourceManager::XLOG, 0xC0, 0, &[]);
     let bad_position = writer.commit_images(0..8, 3);
