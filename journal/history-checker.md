@@ -78,12 +78,12 @@ No run of the unmodified product lost a commit, or gave a stale read or a wrong 
 |One machine|768a980|125, all kinds but that partition|86,309|788|0|
 |One machine|029d4f5|132, overlapping|40,490|406|1, the false `corruption`|
 |16 machines|824df60|Power loss of one log server, of all, and of all nodes but the object store|14,678|169|0|
-|16 machines|824df60|24 partitions, some one-way, and pauses|29,311|258|0|
+|16 machines|824df60|24: partitions, some one-way, and pauses|29,311|258|0|
 |16 machines|824df60|Skew of ±0.4 s; steps of ±3 s, ±1 h and +40 days|25,410|318|0|
 |16 machines|824df60|8 destroyed machines, 2 of them replaced|36,671|110|0|
 
 On separate machines the time checks allowed 100 ms of skew, and 1 s in the runs with clock faults. While all compute
 hosts' clocks were wrong by an hour, commits stopped, and they resumed within a second of the correction.
 
-**Not covered:** moving the `writes` endpoint, `--at-lsn`, shard splits, full disks, client TLS, power loss of the object
+**Not covered:** moving the `writes` endpoint, `--at-lsn`, full disks, client TLS, power loss of the object
 store, and rates above a few hundred commits a second.

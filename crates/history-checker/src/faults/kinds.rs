@@ -43,6 +43,10 @@ pub enum FaultKind {
     KillAllNodes,
     /// Kills or pauses a participant of a swap at one of its steps
     InterruptSwap,
+    /// Kills a page server while a shard splits
+    InterruptSplit,
+    /// Drains the host, a log server or a page server, and returns it to service
+    DrainNode,
     /// Overlaps faults of the host, of log servers and of a third role, so that they interrupt each other's healing
     CombineFaults,
     /// Cuts the host off from all other nodes, in one direction or both

@@ -5,6 +5,7 @@
 
 mod actions;
 mod kinds;
+mod maintenance;
 mod network;
 mod nodes;
 mod swap;
@@ -63,6 +64,8 @@ impl Injector<'_> {
         match kind {
             FaultKind::InterruptSwap => self.interrupt_swap(&server).await?,
             FaultKind::StallCommits => self.stall_commits(&server).await?,
+            FaultKind::InterruptSplit => self.interrupt_split().await?,
+            FaultKind::DrainNode => self.drain_node(&server).await?,
             FaultKind::CombineFaults => self.combine_faults(&server, unreliable_log_server).await?,
             FaultKind::KillControlPlane => self.kill_control_plane(&server, unreliable_log_server).await?,
             _ => {
@@ -184,7 +187,9 @@ impl Injector<'_> {
             PauseObjectStore => (Action::Pause, list_nodes(&[Role::ObjectStore])),
             KillObjectStore => (Action::Kill, list_nodes(&[Role::ObjectStore])),
             KillAllNodes => (Action::Kill, self.nodes.nodes.clone()),
-            InterruptSwap | CombineFaults | StallCommits => unreachable!("{kind:?} consists of other faults"),
+            InterruptSwap | InterruptSplit | DrainNode | CombineFaults | StallCommits => {
+                unreachable!("{kind:?} has several steps")
+            }
             PartitionHost
             | PartitionHostFromControlPlane
             | PartitionHostFromLog
