@@ -58,7 +58,7 @@ mod tests {
         let mut object = encode_hot_set(expected.clone()).unwrap();
         expected.chunks_mut(TIER_PAGE_COUNT).for_each(<[Key]>::sort);
         assert!(decode_hot_set(&object).unwrap() == expected);
-        object[1000] ^= 1;
+        *object.last_mut().unwrap() ^= 1;
         assert!(decode_hot_set(&object).is_err());
     }
 }
