@@ -38,7 +38,9 @@ pub fn build_gateway_uri(controller: &Controller, login: Login<'_>, route: &Rout
     if hosts.is_empty() {
         return Err(Error::unavailable("the cluster has no gateway; start one with `branchline serve gateway`"));
     }
-    Ok(api::Uri { uri: format!("{}?{}", format_uri(login, &hosts), route.format_uri_query()) })
+    // Without a timeout, a client waits on a silent gateway instead of trying the next.
+    let timeout = if hosts.contains(',') { "&connect_timeout=10" } else { "" };
+    Ok(api::Uri { uri: format!("{}?{}{timeout}", format_uri(login, &hosts), route.format_uri_query()) })
 }
 
 pub async fn build_database_summary(
