@@ -93,7 +93,8 @@ pub fn classify_new_file(
     backend: &impl Backend,
 ) -> Result<FileClass> {
     let RelationFork { relation, fork } = path.file;
-    match (fork, copy_source) {
+    // A copy keeps the relation's number, so any other file is open for an unrelated reason.
+    match (fork, copy_source.filter(|source| source.file.relation.number == relation.number)) {
         (Fork::Init, _) => Ok(FileClass::Remote),
         // The end of recovery resets unlogged relations from their init forks.
         (_, Some(source)) if source.file.fork == Fork::Init => Ok(FileClass::Local),

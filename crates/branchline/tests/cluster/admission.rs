@@ -7,6 +7,7 @@ use tokio_postgres::error::SqlState;
 use tokio_postgres::{Client, NoTls};
 
 use crate::harness::{Signal, TestCluster, connect_to_uri};
+use crate::postgres_suites::compile_server_library;
 
 const FLUSH_WAIT_EVENTS: &str = "'WalSync', 'WALWrite'";
 
@@ -203,4 +204,25 @@ async fn read_waits_for_page_servers_and_can_be_cancelled() {
     assert_eq!(error.code(), Some(&SqlState::QUERY_CANCELED), "{error:?}");
     let (row_count, ()) = tokio::join!(count_rows(), cluster.start_all_nodes());
     assert_eq!(row_count.unwrap(), 60000);
+}
+
+#[tokio::test]
+async fn custom_resource_manager_keeps_the_server_from_starting() {
+    let source = r#"
+        #include "postgres.h"
+        #include "access/xlog_internal.h"
+        #include "fmgr.h"
+        PG_MODULE_MAGIC;
+        static const RmgrData manager = {.rm_name = "example"};
+        void _PG_init(void) { RegisterCustomRmgr(RM_EXPERIMENTAL_ID, &manager); }"#;
+    let directory = create_postgres_temp_directory().unwrap();
+    let source_path = directory.path().join("example.c");
+    std::fs::write(&source_path, source).unwrap();
+    let library = compile_server_library(&source_path, directory.path());
+    let setting = format!("--set=shared_preload_libraries={}", library.display());
+    let cluster = start_with_table().await;
+    cluster.run_json(&["database", "update", "shop", &setting]).await;
+    let output = cluster.run_command(&["swap", "shop"]).await;
+    assert_ne!(output.exit_code, Some(0));
+    assert!(output.stderr.contains("cannot replay the custom resource manager \"example\""), "{}", output.stderr);
 }

@@ -2,13 +2,13 @@
 
 use crate::harness::TestCluster;
 
-/// Puts one row at the start of each of four segments, without writing the 3 GB of empty pages between them.
+/// Puts one row at the start of each of three segments, without writing the 2 GB of empty pages between them.
 async fn create_sparse_table(cluster: &TestCluster) {
     let create_table = "CREATE TABLE sparse (id int PRIMARY KEY, label text) WITH (autovacuum_enabled = off);
         INSERT INTO sparse VALUES (0); SELECT pg_relation_filepath('sparse')";
     let mut path = cluster.run_sql("shop", create_table).await;
     let first_path = path.clone();
-    for segment in 1..=3 {
+    for segment in 1..=2 {
         let next_path = format!("{first_path}.{segment}");
         let extend_files = format!("truncate -s 1G {path} && truncate -s 8K {next_path} && chmod 200 {next_path}");
         cluster.run_sql("shop", &format!("COPY (SELECT WHERE false) TO PROGRAM '{extend_files}'")).await;
@@ -26,18 +26,16 @@ async fn virtual_segments_behave_as_files() {
     // `ls` runs without the shim, so it sees which placeholders exist.
     let count_files = r"SELECT format('ls %1$s %1$s.* 2>/dev/null | wc -l', pg_relation_filepath('sparse')) AS command \gset
         CREATE TEMPORARY TABLE output (line text); COPY output FROM PROGRAM :'command'; TABLE output;";
-    let size = (3u64 << 30) + 8192;
+    let size = (2u64 << 30) + 8192;
+    let update_middle = "UPDATE sparse SET label = 'new' WHERE id = 1; CHECKPOINT;";
+    let describe_table = format!("{list_rows} SELECT pg_relation_size('sparse'); {count_files}");
+    let description = format!("(0,1)|0|\n(131072,2)|1|new\n(262144,1)|2|\n{size}\n2");
     let cases = [
+        (format!("{update_middle} {describe_table}"), description.clone()),
+        (format!("SELECT pg_database_size('postgres') > {size}; {count_files}"), "t\n3".to_owned()),
         (
             format!(
-                "UPDATE sparse SET label = 'new' WHERE id = 2; CHECKPOINT; {list_rows} SELECT pg_relation_size('sparse'); {count_files}"
-            ),
-            format!("(0,1)|0|\n(131072,1)|1|\n(262144,2)|2|new\n(393216,1)|3|\n{size}\n2"),
-        ),
-        (format!("SELECT pg_database_size('postgres') > {size}; {count_files}"), "t\n4".to_owned()),
-        (
-            format!(
-                "DELETE FROM sparse WHERE id >= 2; VACUUM (INDEX_CLEANUP ON) sparse; {list_rows} SELECT pg_relation_size('sparse');"
+                "DELETE FROM sparse WHERE id = 2; VACUUM (INDEX_CLEANUP ON) sparse; {list_rows} SELECT pg_relation_size('sparse');"
             ),
             format!("(0,1)|0|\n(131072,1)|1|\n{}", (1 << 30) + 8192),
         ),
@@ -48,4 +46,7 @@ async fn virtual_segments_behave_as_files() {
         cluster.run_json(&["branch", "create", &branch]).await;
         assert_eq!(cluster.run_sql(&branch, sql).await, *expected, "{sql}");
     }
+    // Neither a standby's start nor its promotion creates the middle segment.
+    cluster.run_json(&["swap", "shop/case-0"]).await;
+    assert_eq!(cluster.run_sql("shop/case-0", &describe_table).await, description);
 }

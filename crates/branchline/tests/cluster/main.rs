@@ -26,6 +26,7 @@ mod incident;
 mod large_relations;
 mod local_cluster;
 mod log_faults;
+mod logical_replication;
 mod orders;
 mod postgres_suites;
 mod random_sql;

@@ -29,16 +29,25 @@ const ISOLATION: Suite = Suite {
     database: "isolation_regression",
 };
 
+/// Returns the path of the library, which has the source file's stem.
+pub fn compile_server_library(source: &Path, output_directory: &Path) -> PathBuf {
+    let include_directory = install_postgres().unwrap().get_prefix().join("include");
+    let library = output_directory.join(source.file_name().unwrap()).with_extension("so");
+    fs::write(output_directory.join("xlocale.h"), "#include <locale.h>\n").unwrap();
+    let mut compiler = Command::new("cc");
+    compiler.args(["-O1", "-fPIC", "-shared", "-D_GNU_SOURCE", "-o"]).arg(&library).arg(source);
+    for directory in [output_directory, &include_directory.join("server"), &include_directory] {
+        compiler.arg("-I").arg(directory);
+    }
+    run_command(&mut compiler).unwrap();
+    library
+}
+
 /// Copies the suite's inputs, because the server reads some of them and its user may not reach the source tree.
 fn prepare_inputs(source: &Path, suite: Suite, directory: &Path) {
     let mut copy = Command::new("cp");
     run_command(copy.arg("-R").arg(source.join("src/test").join(suite.directory).join(".")).arg(directory)).unwrap();
-    let include_directory = install_postgres().unwrap().get_prefix().join("include");
-    fs::write(directory.join("xlocale.h"), "#include <locale.h>\n").unwrap();
-    let mut compiler = Command::new("cc");
-    compiler.current_dir(directory).args(["-O1", "-fPIC", "-shared", "-D_GNU_SOURCE", "-o", "regress.so", "-I."]);
-    compiler.arg("-I").arg(include_directory.join("server")).arg("-I").arg(include_directory);
-    run_command(compiler.arg(source.join("src/test/regress/regress.c"))).unwrap();
+    compile_server_library(&source.join("src/test/regress/regress.c"), directory);
     fs::create_dir_all(directory.join("results")).unwrap();
     transfer_to_postgres_user(directory).unwrap();
 }

@@ -8,3 +8,7 @@ UPDATE wide_rows SET version = version + 1, padding = '';
 FETCH before_update;
 COMMIT;
 SELECT count(*), sum(version) FROM wide_rows;
+
+-- One record is longer than the WAL ring, and a segment switch pads the log.
+SELECT pg_logical_emit_message(true, 'test', repeat('m', 20 << 20)) IS NOT NULL, pg_switch_wal() IS NOT NULL;
+DELETE FROM wide_rows WHERE id > 10;

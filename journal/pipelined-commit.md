@@ -1,0 +1,66 @@
+# One flush in flight, or a pipelined commit
+
+## Problem
+
+PostgreSQL holds `WALWriteLock` during `fdatasync`. A commit that arrives during a flush waits for it, and then for its
+own. With a local disk that is cheap. Here a flush is four thread wake-ups and two remote fsyncs. In a sample of 64
+writers at their limit, 54 were waiting for that lock.
+
+## Options
+
+|Option|Verdict|
+|---|---|
+|Release `WALWriteLock` inside `fdatasync`, and take it again|Keeps PostgreSQL's flush position true. Rejected on reading `XLogWrite`: it then stores its private write position, which the shim cannot see, and an older value would let a recycled WAL buffer be written.|
+|Let waiters send their records early, from `sem_wait`|The next leader flushes everything inserted so far, which includes a commit that is microseconds old. It still waits a full round trip. Not built.|
+|Make commits visible at once, and hold each reply until the log has caught up|Every read would wait for the quorum under write load, and `dblink` would leak. Not built.|
+|Stock synchronous replication|A cancel reports success and exposes the row.|
+|Return from `fdatasync` at once, and wait for the quorum inside PostgreSQL's wait for a standby|Built, and the default.|
+
+## Making it safe
+
+The flush position is then ahead of the quorum, so every caller of `XLogFlush` and `GetFlushRecPtr` was checked. Most
+protect local files, which a crash discards.
+
+|Exposure|Guard|
+|---|---|
+|A cancel or a termination ends the wait|SIGINT and SIGTERM are blocked from the pre-commit callback on, and flags that are already set are put aside.|
+|`synchronous_commit = local` or `off` skips the wait|The setting is overridden for the commit.|
+|WAL senders and decoding read to the flush position|Flushes wait again while such a process lives. Delaying its `send` calls was the first plan; it would limit a base backup to one buffer for each round trip.|
+|Two-phase commands|Flushes wait again during them.|
+|The shutdown checkpoint, after which the agent appends|Its flush waits.|
+
+The first version treated `PREPARE TRANSACTION` like a commit. The test with two paused log servers then saw it in
+`pg_prepared_xacts`, because PostgreSQL lists it before that wait. A transaction manager could have decided to commit on
+a prepare that was then lost.
+
+## Measurements
+
+`benchmarks/data-path.sh`: pgbench at scale 100, 64 clients, on a 32-core machine that ran nothing else, with all nodes
+on one disk. This is **one run** of 6 s for each cell, and its host was noisy.
+
+|Server|Closed loop, TPS|p50, p99 there|p50, p99 at 12,000 TPS|
+|---|---|---|---|
+|Stock, local fsync|14,613|3.8, 10.0 ms|4.3, 32 ms|
+|One flush in flight|9,416|5.6, 21.9 ms|7.5, 46 ms|
+|Pipelined|12,884|4.3, 12.2 ms|4.3, 30 ms|
+|Pipelined, cache 1/8 of the data|13,083|4.3, 11.2 ms||
+
+The order workload on a machine at a load average of 80 to 100, alternately, with 64 writers:
+
+|Measure|One flush in flight|Pipelined|
+|---|---|---|
+|Closed loop, TPS, one run|11,604|20,332|
+|p50 at 12,000 offered, four runs|6.0, 2.4, 2.0, 5.0 ms|2.6, 1.3, 2.5, 5.8 ms|
+|p99 in those runs|28, 53, 10, 62 ms|14, 5.7, 12, 28 ms|
+|Flushes in a run|2,400–8,000|32,000–69,000|
+|Agent CPU for each transaction, two runs|22, 11 µs|42, 22 µs|
+
+The medians there follow the shared disk more than the mode. The cost of pipelining is twice the agent's CPU; the log
+servers' did not change. `branchline.pipelined_commit=off` keeps the other design.
+
+## What remains
+
+Pipelined is at 88% of stock, and the target is 95%. A single client's commit takes 720 µs against stock's 344 µs,
+which pipelining cannot help: it wakes the agent's sender, the log servers, the agent's receiver and the backend in
+turn. Sending from the backend itself would remove two of those, and would put the log protocol into every backend. It
+was not tried. A hot row still allows one commit for each round trip.
