@@ -37,8 +37,9 @@ deletion. Each read is compared with a replay of the log.
 |The compaction task did the same, in about one run in four|It reserved a merge whose task was dropped at once|
 |A missing layer was reported as corruption, in about one run in 20|It matched a fenced owner whose successor had deleted the layer. An owner now checks the registry before it reports corruption, and the model no longer tolerates that error from stale owners|
 
-It found no wrong page. To show that it can, two defects are seeded in every run of the suite: a branch creation that
-does not require an unchanged horizon, and a cleanup that is given no pins. Both end in a refused read of a live branch,
+It found no wrong page, also in a run of seeds 1000 to 1999, and 10 million mutated inputs for each decoder caused no
+panic. To show that the model can fail, two defects are seeded in every run of the suite: a branch creation that does
+not require an unchanged horizon, and a cleanup that is given no pins. Both end in a refused read of a live branch,
 because the store records its horizon and pins and never guesses below them.
 
 I also removed nine guards from the store, one at a time. The default 16 seeds caught seven: deletion before publication,
