@@ -31,3 +31,18 @@ the limit. A restore now uses up to eight threads.
 
 At first every start loaded the whole list. For 400 test branches a day with a 4 GB list, that is 1.6 TB read from the
 page servers that production uses, mostly for branches that run a few queries. They now load 256 MB with one thread.
+
+## Where the cache lives
+
+On a quiet machine at 12,000 TPS, warming 4 GB took 7.6 and 8.8 s, and a restore reached full speed after 9.8 s. Some
+time after the warming, the writer's worst second fell to 2.0% in the restore and to 5.9% in the swap (one run each of
+`benchmarks/warming.sh`, commit 1a57df6). The log servers shared the disk with the cache files, so the suspected cause is
+the writeback or deletion of 4 GB of dirty pages, which an `fsync` waits behind. We did not trace it.
+
+Production caches are now `memfd` files, within a budget for each agent. Memory, unlike file pages, cannot be reclaimed,
+so test branches and whatever exceeds the budget stay on disk. `--cache-memory-megabytes 0` gives the old behavior.
+
+With eight threads and the cache in memory, three successive restores of 395,515 pages (3 GB) loaded them in 4.8, 3.4 and
+2.6 s (development build, load average 85; only the first had write traffic). In the first, the page servers' largest cost
+was the zeroing of new huge pages as their own caches grew. The last made no object-store request. The agent's time is
+spread over copying and the kernel's page allocation, with no single cause.

@@ -65,3 +65,28 @@ trips of 3.5 ms. Successive attempts use 20, 20, 40 and then 70 ms, at least 2 s
   control file holds zeros instead.
 - **Unlogged tables** would have to be copied inside the pause, at a cost in proportion to their size. The swap refuses.
   It does so for empty ones too, since they can gain rows between the check and the switch.
+
+## Measurements
+
+One run each on a quiet 32-core AMD EPYC, with a release build.
+
+|Run|Result|
+|---|---|
+|`benchmarks/swap.sh`, 12 swaps at 12,000 TPS, commit 1a57df6|Pauses of 12 to 59 ms, median 17 ms; no abandoned attempt, error or disconnect|
+|The same run's worst second|84.6%, beside 93.2% in the control window: a miss|
+|`benchmarks/fleet.sh`, 300 databases, commit 9e72944|20.0 s; every client kept its connection; pause median 10.7 ms, worst 83.8 ms|
+
+Of a typical 13 ms pause, draining took 2 ms, the release 2 ms and the promotion 8 ms. The first run's longest stall was
+151 ms, so the pauses did not cause its worst second. Two other suspects were addressed afterwards. One is the cache
+file's writeback (hot-sets.md). The other is the old server's exit.
+
+A profile around a switch, at 6,000 TPS with 200 connections and 1.5 GB of shared buffers, showed the old backends in
+`__zap_vma_range`. The gateways closed them all at once, and each unmapped the buffers that it had touched. Gateways now
+close them at random times within 3 s. Samples in that function per 250 ms, at 199 Hz on a busy machine:
+
+|Closing|Samples|
+|---|---|
+|At once (3 GB database)|159, 245, then none|
+|Within 3 s (1.5 GB database)|25 to 40 in each of twelve intervals|
+
+The total is the same. The peak fell from about five cores to under one. Its effect on throughput was not measured alone.
