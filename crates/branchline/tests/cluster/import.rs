@@ -1,11 +1,13 @@
 //! `database import` from a running stock server.
 
 use std::process::Stdio;
+use std::sync::Arc;
 
 use branchline_local_cluster::Role;
 use branchline_runtime::{StockServer, StopMode, install_postgres, run_command};
 use tokio::process::{Child, Command};
 
+use crate::cold_branch::check_cold_branch;
 use crate::harness::{TestCluster, get_text, wait_until};
 
 const CONTENTS_QUERY: &str = "
@@ -104,6 +106,51 @@ async fn import_under_load_has_every_commit_and_is_invisible_until_the_cutover()
     assert_eq!(cluster.run_sql("shop/first", CONTENTS_QUERY).await, expected);
     let source_lsn = source.run_sql("SELECT redo_lsn FROM pg_control_checkpoint()").unwrap();
     cluster.expect_failure(3, &["branch", "create", "shop/torn", "--at-lsn", &source_lsn]).await;
+}
+
+/// Each leaves the source as the next round expects it, and changes files that the copy may have read or not.
+const FILE_CHANGES: &[&str] = &[
+    "CREATE DATABASE copied STRATEGY file_copy; CREATE DATABASE logged STRATEGY wal_log; \
+    DROP DATABASE IF EXISTS kept; ALTER DATABASE copied RENAME TO kept; DROP DATABASE logged",
+    "CREATE TABLE fresh AS SELECT generate_series(1, 20000) AS id; CREATE INDEX ON fresh (id); \
+    DROP TABLE IF EXISTS replaced; ALTER TABLE fresh RENAME TO replaced; VACUUM FULL replaced",
+    "CREATE TABLE IF NOT EXISTS resized (id int PRIMARY KEY); INSERT INTO resized SELECT generate_series(1, 20000) \
+    ON CONFLICT DO NOTHING; VACUUM resized; DELETE FROM resized WHERE id > 100; VACUUM resized; CHECKPOINT",
+    "BEGIN; SELECT FROM pgbench_accounts WHERE aid < 500 FOR SHARE; SAVEPOINT s; \
+    UPDATE pgbench_accounts SET abalance = abalance + 1 WHERE aid < 500; PREPARE TRANSACTION 'round'; \
+    CHECKPOINT; COMMIT PREPARED 'round'",
+];
+
+#[tokio::test]
+async fn files_that_change_during_the_copy_end_as_on_the_source() {
+    let cluster = TestCluster::start().await;
+    let source = Arc::new(start_source(&[]));
+    // The changes repeat until this is dropped, also by a panic.
+    let copy_in_progress = Arc::new(());
+    let start_changes = |script: &'static &str| {
+        let (source, copy_in_progress) = (source.clone(), Arc::downgrade(&copy_in_progress));
+        tokio::task::spawn_blocking(move || {
+            loop {
+                source.run_sql(script).unwrap();
+                if copy_in_progress.strong_count() == 0 {
+                    break;
+                }
+            }
+        })
+    };
+    let changes: Vec<_> = FILE_CHANGES.iter().map(start_changes).collect();
+    cluster.run_json(&["database", "import", "shop", "--from", &source.get_uri(), "--cache-size=32MB"]).await;
+    drop(copy_in_progress);
+    futures::future::try_join_all(changes).await.unwrap();
+    cluster.run_json(&["database", "cutover", "shop"]).await;
+
+    let query = format!(
+        "{CONTENTS_QUERY}; SELECT count(*), sum(id) FROM replaced UNION ALL SELECT count(*), sum(id) FROM resized;
+        SELECT datname, datconnlimit FROM pg_database ORDER BY 1; TABLE pg_prepared_xacts;
+        \\connect kept\nSELECT count(*) FROM pg_class"
+    );
+    assert_eq!(cluster.run_sql("shop", &query).await, source.run_sql(&query).unwrap());
+    check_cold_branch(&cluster, "shop/main", "shop/cold", "postgres").await;
 }
 
 #[tokio::test]
