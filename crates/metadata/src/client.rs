@@ -31,6 +31,11 @@ impl Metadata {
         Self::new(Arc::new(MemoryStore::default()))
     }
 
+    /// For backups, which copy keys of every table.
+    pub fn get_store(&self) -> &dyn Store {
+        &*self.store
+    }
+
     pub async fn get_record<R: Record>(&self, key: &R::Key) -> Result<Option<Versioned<R>>> {
         let entry = self.store.get_entry(&format_key::<R>(key)).await?;
         entry.as_ref().map(Versioned::decode_entry).transpose()

@@ -28,6 +28,6 @@ mod transaction;
 
 pub use cache::{Change, TableCache};
 pub use client::Metadata;
-pub use record::{Record, RecordKey, Revision, Versioned};
+pub use record::{KEY_ROOT, Record, RecordKey, Revision, Versioned, format_key};
 pub use store::etcd::EtcdConfig;
 pub use transaction::Transaction;

@@ -10,7 +10,7 @@ use serde::de::DeserializeOwned;
 use crate::store::Entry;
 
 /// The stored format's version is part of every key.
-const KEY_ROOT: &str = "branchline/v1";
+pub const KEY_ROOT: &str = "branchline/v1/";
 
 /// etcd's cluster-wide modification counter. It is positive.
 pub type Revision = i64;
@@ -57,8 +57,8 @@ impl<A: RecordKey, B: RecordKey> RecordKey for (A, B) {
     }
 }
 
-pub(crate) fn format_key<R: Record>(key: &impl RecordKey) -> String {
-    format!("{KEY_ROOT}/{}/{}", R::TABLE, key.format_path())
+pub fn format_key<R: Record>(key: &impl RecordKey) -> String {
+    format!("{KEY_ROOT}{}/{}", R::TABLE, key.format_path())
 }
 
 /// A record with the revision of its last modification.

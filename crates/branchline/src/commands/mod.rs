@@ -10,6 +10,7 @@ mod demo;
 mod endpoint;
 mod history;
 mod import;
+mod metadata;
 mod node;
 mod restore;
 mod swap;
@@ -42,6 +43,9 @@ pub enum Command {
     /// List, drain and remove nodes
     #[command(subcommand)]
     Node(node::NodeCommand),
+    /// Recover from the loss of etcd
+    #[command(subcommand)]
+    Metadata(metadata::MetadataCommand),
     /// Create, import, inspect and delete databases
     #[command(subcommand)]
     Database(DatabaseGroup),
@@ -98,6 +102,7 @@ impl Command {
             Self::Cluster(command) => command.run_command(session).await,
             Self::Serve(command) => command.run_command().await,
             Self::Node(command) => command.run_command(session).await,
+            Self::Metadata(command) => command.run_command(session).await,
             Self::Database(DatabaseGroup::Manage(command)) => command.run_command(session).await,
             Self::Database(DatabaseGroup::Import(command)) => command.run_command(session).await,
             Self::Branch(command) => command.run_command(session).await,

@@ -14,16 +14,17 @@ use branchline_metadata::records::{NodeRecord, NodeRole};
 use branchline_node::{Listeners, NodeContext};
 use branchline_rpc::RpcClient;
 use branchline_types::{Error, NodeName, Result, ResultExt};
-pub use config::{OptionalSections, parse_value};
+pub use config::{ConfigFile, OptionalSections, parse_value};
 use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::net::TcpSocket;
 use tracing_subscriber::EnvFilter;
 
-use self::config::{ConfigFile, NodeConfig, Overrides};
+use self::config::{NodeConfig, Overrides};
 use crate::values::parse_name;
 
+pub const DEFAULT_CONFIG_PATH: &str = "/etc/branchline/branchline.toml";
 const ETCD_RETRY_INTERVAL: Duration = Duration::from_millis(250);
 /// All clients of a lost gateway or server reconnect at once.
 const LISTEN_BACKLOG: u32 = 4096;
@@ -73,7 +74,7 @@ impl ServeCommand {
 #[derive(clap::Args)]
 pub struct ServeArguments<C: clap::Args> {
     /// Configuration file with the cluster's secret, etcd and object store; each flag below overrides an entry of it
-    #[arg(long, value_name = "FILE", default_value = "/etc/branchline/branchline.toml")]
+    #[arg(long, value_name = "FILE", default_value = DEFAULT_CONFIG_PATH)]
     config: PathBuf,
     #[command(flatten)]
     node: Overrides<NodeConfig>,

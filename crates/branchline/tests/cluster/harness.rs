@@ -241,8 +241,9 @@ impl TestCluster {
         branchline_objects::open_object_store(&config, &mut Default::default()).unwrap()
     }
 
+    /// Omits the metadata backup.
     pub async fn list_objects(&self) -> Vec<ObjectMeta> {
-        self.open_object_store().list(None).try_collect().await.unwrap()
+        self.open_object_store().list(Some(&"databases".into())).try_collect().await.unwrap()
     }
 
     /// Returns the `BranchId::get_object_prefix` of each branch that has an object.

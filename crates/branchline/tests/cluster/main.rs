@@ -27,6 +27,7 @@ mod large_relations;
 mod local_cluster;
 mod log_faults;
 mod logical_replication;
+mod metadata_backup;
 mod orders;
 mod postgres_suites;
 mod random_sql;

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use branchline_metadata::Versioned;
-use branchline_metadata::records::{Epoch, LogCursor, LogRecord};
+use branchline_metadata::records::{ClusterRecord, Epoch, LogCursor, LogRecord};
 use branchline_types::{BranchId, Result};
 use tokio::sync::Semaphore;
 use tokio_util::task::AbortOnDropHandle;
@@ -193,8 +193,10 @@ impl Maintainer {
 }
 
 async fn discard_if_purged(client: LogClient, id: BranchId, branch: Arc<Branch>) -> Result<()> {
-    // The cache may not have seen a new branch yet.
-    if client.get_context().metadata.get_record::<LogRecord>(&id).await?.is_none() {
+    // The cache may not have seen a new branch yet, and an etcd that lost its contents lacks every branch.
+    let metadata = client.get_metadata();
+    metadata.get_required::<ClusterRecord>(&()).await?;
+    if metadata.get_record::<LogRecord>(&id).await?.is_none() {
         branch.replicas.lock().discard_branch();
     }
     Ok(())

@@ -1,6 +1,7 @@
 //! The schema. Each record's documentation names the roles that write it.
 
 mod branch;
+mod cluster;
 mod compute;
 mod database;
 mod import;
@@ -9,6 +10,7 @@ mod node;
 mod shard;
 
 pub use branch::*;
+pub use cluster::*;
 pub use compute::*;
 pub use database::*;
 pub use import::*;

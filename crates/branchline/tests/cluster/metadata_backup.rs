@@ -1,0 +1,55 @@
+//! Recovery after the loss of etcd's disk.
+
+use branchline_local_cluster::Role;
+use branchline_metadata::Metadata;
+use branchline_metadata::records::LogRecord;
+use branchline_workload::verify_orders;
+
+use crate::harness::{TestCluster, wait_until};
+use crate::orders::{start_orders, wait_for_commits};
+
+#[tokio::test]
+async fn commits_and_branches_survive_the_loss_of_etcd() {
+    let cluster = TestCluster::start().await;
+    let traffic = start_orders(&cluster, "shop", &[]).await;
+    cluster.run_json(&["gc", "shop"]).await;
+    cluster.run_json(&["branch", "create", "shop/child"]).await;
+    cluster.run_sql("shop/child", "CREATE TABLE notes AS SELECT 'kept' AS note").await;
+    cluster.run_json(&["swap", "shop"]).await;
+    let list_logs = async |metadata: &Metadata| -> Vec<LogRecord> {
+        metadata.list_records(&()).await.unwrap().into_iter().map(|log| log.value).collect()
+    };
+    let logs = list_logs(&cluster.open_metadata()).await;
+
+    // The servers keep committing, and the controller finishes its backup.
+    let etcd_nodes = cluster.list_node_names(Role::Etcd);
+    cluster.kill_nodes(&etcd_nodes).await;
+    wait_for_commits(&traffic, 300).await;
+    wait_until("the backup has the last epochs", async || {
+        let copy = Metadata::create_in_memory();
+        let is_restored = branchline_controller::restore_metadata(&copy, &cluster.open_object_store()).await.is_ok();
+        let get_epoch_numbers = |logs: &[LogRecord]| logs.iter().map(LogRecord::get_next_number).collect::<Vec<_>>();
+        is_restored && get_epoch_numbers(&list_logs(&copy).await) >= get_epoch_numbers(&logs)
+    })
+    .await;
+    cluster.kill_all_nodes().await;
+    cluster.erase_node(&etcd_nodes[0]).await;
+
+    // Nodes that start on the empty etcd by mistake destroy nothing.
+    assert!(cluster.expect_failure(1, &["cluster", "up"]).await.contains("branchline metadata restore"));
+    cluster.kill_all_nodes().await;
+    for node in etcd_nodes.iter().chain(&cluster.list_node_names(Role::ObjectStore)) {
+        cluster.start_node(node).await;
+    }
+    let config = cluster.get_directory().join("branchline.toml");
+    let restore = ["metadata", "restore", "--config", config.to_str().unwrap()];
+    cluster.run_json(&restore).await;
+    cluster.expect_failure(3, &restore).await;
+    cluster.start_all_nodes().await;
+
+    wait_for_commits(&traffic, 300).await;
+    let history = traffic.stop().await;
+    assert_eq!(history.counters.wrong_answer_count, 0);
+    verify_orders(&cluster.get_uri("shop").await, &history, None).await.unwrap();
+    assert_eq!(cluster.run_sql("shop/child", "SELECT note FROM notes").await, "kept");
+}

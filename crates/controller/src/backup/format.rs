@@ -1,0 +1,76 @@
+//! The objects of a metadata backup.
+//!
+//! An object is one zstd frame with a checksum, which holds a [`Backup`] as JSON. Its name is
+//! `metadata/RESTORE_COUNT-REVISION-DELETE_COUNT-NONCE` in fixed-width hexadecimal, so the greatest name is the latest
+//! state, whichever controller wrote it.
+
+use std::collections::BTreeMap;
+use std::io::Write;
+
+use branchline_metadata::Revision;
+use branchline_types::{Error, Result, ResultExt, Timestamp};
+use futures::TryStreamExt;
+use object_store::path::Path;
+use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt};
+use serde::{Deserialize, Serialize};
+
+const PREFIX: &str = "metadata";
+pub const FORMAT_VERSION: u32 = 1;
+
+/// Orders the states of etcd.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Sequence {
+    pub restore_count: u32,
+    pub revision: Revision,
+    /// Deletions after `revision`. Their events carry no revision.
+    pub delete_count: u32,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Backup {
+    pub format_version: u32,
+    pub restore_count: u32,
+    pub created_at: Timestamp,
+    /// The full backup that `entries` modify, or `None` if this is one.
+    pub base: Option<String>,
+    /// etcd's keys and values. `None` deletes a key of the base.
+    pub entries: BTreeMap<String, Option<String>>,
+}
+
+impl Backup {
+    pub async fn write_object(self, objects: &dyn ObjectStore, sequence: Sequence) -> Result<Path> {
+        let encode_json = move || {
+            let mut encoder = zstd::Encoder::new(Vec::new(), 1)?;
+            encoder.include_checksum(true)?;
+            encoder.write_all(&serde_json::to_vec(&self)?)?;
+            encoder.finish()
+        };
+        let bytes = tokio::task::spawn_blocking(encode_json).await.map_err(Error::internal)??;
+        let (Sequence { restore_count, revision, delete_count }, nonce) = (sequence, rand::random::<u64>());
+        let path = Path::from(format!("{PREFIX}/{restore_count:08x}-{revision:016x}-{delete_count:08x}-{nonce:016x}"));
+        objects.put(&path, bytes.into()).await.map_err(Error::unavailable)?;
+        Ok(path)
+    }
+
+    pub async fn read_object(objects: &dyn ObjectStore, path: &Path) -> Result<Self> {
+        let read_backup = async {
+            let object = objects.get(path).await.map_err(Error::unavailable)?;
+            let json =
+                zstd::decode_all(&object.bytes().await.map_err(Error::unavailable)?[..]).map_err(Error::corruption)?;
+            match serde_json::from_slice::<Self>(&json).map_err(Error::corruption)? {
+                backup if backup.format_version == FORMAT_VERSION => Ok(backup),
+                Self { format_version, .. } => {
+                    Err(Error::refused(format!("format_version={format_version} is not {FORMAT_VERSION}")))
+                }
+            }
+        };
+        read_backup.await.add_context(|| format!("reading the backup {path}"))
+    }
+}
+
+/// Returns the backups, oldest state first.
+pub async fn list_backups(objects: &dyn ObjectStore) -> Result<Vec<ObjectMeta>> {
+    let mut backups: Vec<_> = objects.list(Some(&PREFIX.into())).try_collect().await.map_err(Error::unavailable)?;
+    backups.sort_by(|left, right| left.location.cmp(&right.location));
+    Ok(backups)
+}

@@ -1,0 +1,81 @@
+//! Backups and restores between metadata stores in memory.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use branchline_metadata::records::DatabaseNameRecord;
+use branchline_metadata::{Metadata, Transaction};
+use branchline_types::{DatabaseId, ErrorKind};
+use object_store::ObjectStoreExt;
+use object_store::memory::InMemory;
+use tokio::task::JoinSet;
+
+use super::format::list_backups;
+use super::{back_up_metadata, claim_metadata, restore_metadata};
+
+async fn start_uploader(tasks: &mut JoinSet<()>, metadata: &Metadata, objects: &Arc<InMemory>) {
+    let (metadata, objects) = (metadata.clone(), objects.clone());
+    let cluster = claim_metadata(&metadata, &objects).await.unwrap();
+    tasks.spawn(async move { match back_up_metadata(&metadata, &objects, cluster).await {} });
+}
+
+async fn list_names(metadata: &Metadata) -> Vec<(String, DatabaseId)> {
+    let records = metadata.list_records::<DatabaseNameRecord>(&()).await.unwrap();
+    records.into_iter().map(|record| (record.value.name, record.value.id)).collect()
+}
+
+/// Returns a restored copy of `metadata`, once the backup has caught up with it.
+async fn wait_for_backup(metadata: &Metadata, objects: &InMemory) -> Metadata {
+    let restore_repeatedly = async {
+        loop {
+            let restored = Metadata::create_in_memory();
+            if restore_metadata(&restored, objects).await.is_ok()
+                && list_names(&restored).await == list_names(metadata).await
+            {
+                return restored;
+            }
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(60), restore_repeatedly).await.expect("the backup never caught up")
+}
+
+#[tokio::test]
+async fn the_backup_follows_puts_and_deletions_across_restores() {
+    let (mut metadata, objects) = (Metadata::create_in_memory(), Arc::new(InMemory::new()));
+    for record_count in [1500, 10] {
+        let mut tasks = JoinSet::new();
+        start_uploader(&mut tasks, &metadata, &objects).await;
+        start_uploader(&mut tasks, &metadata, &objects).await;
+        for round in 0..3 {
+            for index in 0..record_count {
+                let record = DatabaseNameRecord { name: format!("name-{index}"), id: DatabaseId(round) };
+                metadata.put_record(&record).await.unwrap();
+            }
+            wait_for_backup(&metadata, &objects).await;
+            let deletion = Transaction::new().delete_record::<DatabaseNameRecord>(&format!("name-{round}"));
+            metadata.commit_transaction(deletion).await.unwrap();
+            wait_for_backup(&metadata, &objects).await;
+        }
+        // The restored store has lower revisions than the backups of the first one.
+        metadata = wait_for_backup(&metadata, &objects).await;
+    }
+    // Each of the four uploaders leaves a full backup and its changes, and may have been stopped before a deletion.
+    assert!(list_backups(&objects).await.unwrap().len() <= 4 * 3);
+}
+
+#[tokio::test]
+async fn only_a_restore_fills_an_etcd_that_lost_its_contents() {
+    let (metadata, objects, mut tasks) = (Metadata::create_in_memory(), Arc::new(InMemory::new()), JoinSet::new());
+    assert_eq!(restore_metadata(&metadata, &objects).await.unwrap_err().kind, ErrorKind::Refused);
+    start_uploader(&mut tasks, &metadata, &objects).await;
+    wait_for_backup(&metadata, &objects).await;
+    tasks.shutdown().await;
+    assert_eq!(restore_metadata(&metadata, &objects).await.unwrap_err().kind, ErrorKind::Refused);
+
+    let empty = Metadata::create_in_memory();
+    assert_eq!(claim_metadata(&empty, &objects).await.unwrap_err().kind, ErrorKind::Refused);
+    let latest = list_backups(&objects).await.unwrap().pop().unwrap();
+    objects.put(&latest.location, "damaged".into()).await.unwrap();
+    assert_eq!(restore_metadata(&empty, &objects).await.unwrap_err().kind, ErrorKind::Corruption);
+}

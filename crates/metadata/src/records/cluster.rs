@@ -1,0 +1,15 @@
+//! The identity of the metadata as a whole.
+
+use serde::{Deserialize, Serialize};
+
+use crate::define_record;
+
+/// Proves that etcd holds the cluster's metadata, so that a missing record was deleted and not lost.
+///
+/// The first controller of a new cluster writes it, and a restore from a backup writes it last.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClusterRecord {
+    /// Revisions start again after each restore.
+    pub restore_count: u32,
+}
+define_record!(ClusterRecord, "cluster", (), |_cluster| ());
