@@ -31,7 +31,7 @@ order workload agreed, with 15% of their time in `ext4_block_write_begin`, `mpag
 `O_DIRECT` would save another 7 to 11% of that CPU time. It was not built: subscribers and the archiver read the journal
 from the page cache, so it would need a cache of its own.
 
-In the same profile, 75% of the time was in the kernel. Compression took about 6%, filtering for three shards 3% and
+In the same profile, 75% of the time was in the kernel. Compression took about 5%, filtering for three shards 3% and
 decoding 2%. The number of flushes decides the cost, not the work for each record.
 
 ## Batching the third replica
@@ -52,5 +52,5 @@ that released its log left the last commits unsent to that replica, where a stan
 ## Compression on the wire
 
 One 8 MB journal segment of the order workload compresses 1.44 times with LZ4 in 4 kB blocks, 1.52 times in 256 kB
-blocks, and 1.83 times with zstd at level 1, which the archive uses. At 12,000 TPS a writer sends about 48 MB/s in all,
+blocks, and 1.83 times with zstd at level 1, which the archive uses. At 12,000 TPS a writer sends an estimated 48 MB/s in all,
 which a 1 Gbit/s link carries. Appends are therefore not compressed. A bulk load on such a link would gain up to half.

@@ -47,7 +47,8 @@ identity makes that case stop with an error.
   transaction and answering it, the writer still needed the old quorum, and stalled. A test with a lost reply showed it.
   Acknowledgements now say whether the server has seen their epoch in etcd, which decides the proposal.
 - **An epoch can begin with two servers** when the third takes over 100 ms to accept. At a load average near 90, that made
-  at least 3 of 25 test runs fail on their assumption of three. The writer now looks for the third at once rather than after 500 ms.
+  at least 3 of 25 test runs fail on their assumption of three. The writer now looks for the third at
+  once.
 - **A server was known only by its address.** One test run in 20 recovered an epoch that had no safe quorum: a stopped
   server's port had been reused, and another server answered for it. The same would let a writer count one disk twice.
   Every request now names the server that it is for.

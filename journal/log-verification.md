@@ -19,9 +19,17 @@ together was not attempted; each run combines two or three of them.
 |0|3|3|no|739,198|
 |0|2|0|yes|523,692|
 
-Those four and the seeded defects took 65 s of CPU time, so the default run allows one restart fewer in the first three,
-and the long run has these bounds and larger ones. The model found no violation. It catches all nine seeded defects, with
-traces of 5 to 10 steps.
+Those four and the seeded defects took 65 s of CPU time, so the default run allows one restart fewer in the first three.
+The long run took 8 minutes on a busy machine:
+
+|Records|Clock ticks|Restarts|Replacement|States|
+|---|---|---|---|---|
+|3|0|3|no|18,832,384|
+|1|0|3|yes|42,550,692|
+|2|0|0|yes|6,617,615|
+|0|2|1|yes|5,232,270|
+
+The model found no violation. It catches all nine seeded defects, with traces of 5 to 10 steps.
 
 ## Simulation
 
