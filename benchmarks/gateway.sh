@@ -29,7 +29,8 @@ listen_port = $pgbouncer_port
 unix_socket_dir =
 auth_type = scram-sha-256
 auth_file = $pgbouncer_directory/users
-default_pool_size = 100
+default_pool_size = 200
+max_client_conn = 250
 END
 if ((EUID == 0)); then
   echo "user = nobody" >>"$pgbouncer_directory/config"

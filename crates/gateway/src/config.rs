@@ -5,6 +5,9 @@ use std::path::PathBuf;
 
 use serde::Deserialize;
 
+/// See journal/gateway-forwarding.md.
+const CORES_PER_THREAD: NonZeroUsize = NonZeroUsize::new(4).unwrap();
+
 #[derive(Clone, Debug, Deserialize, clap::Args)]
 #[group(skip)]
 #[serde(default, deny_unknown_fields)]
@@ -32,7 +35,7 @@ pub struct Config {
     /// Time that a client waits for its branch to have a running server.
     #[arg(long, default_value_t = Self::default().server_timeout_seconds)]
     pub server_timeout_seconds: u32,
-    /// Threads that forward messages. The default is one for every 8 cores.
+    /// Threads that forward messages. The default is one for every 4 cores; fewer use less CPU and add latency.
     #[arg(long, default_value_t = Self::default().forwarding_threads)]
     pub forwarding_threads: NonZeroUsize,
 }
@@ -48,7 +51,7 @@ impl Default for Config {
             max_message_bytes: 1 << 30,
             login_timeout_seconds: 15,
             server_timeout_seconds: 60,
-            forwarding_threads: core_count.div_ceil(NonZeroUsize::new(8).expect("8 is not zero")),
+            forwarding_threads: core_count.div_ceil(CORES_PER_THREAD),
         }
     }
 }

@@ -1,7 +1,7 @@
 //! Accepts clients, and assigns each to one forwarding thread for its whole life.
 //!
-//! Each thread has its own runtime. A work-stealing runtime would wake a second thread for many of the messages
-//! (journal/gateway-forwarding.md).
+//! Each thread has its own runtime. One work-stealing runtime with as many threads reached about
+//! a quarter of the throughput (journal/gateway-forwarding.md).
 
 use std::sync::Arc;
 use std::time::Duration;

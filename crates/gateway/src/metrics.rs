@@ -17,7 +17,7 @@ pub struct Metrics {
 }
 
 fn register_metric<M: Metric + Clone>(registry: &mut Registry, name: &str, help: &str, metric: M) -> M {
-    registry.register(format!("branchline_gateway_{name}"), help, metric.clone());
+    registry.register(format!("gateway_{name}"), help, metric.clone());
     metric
 }
 

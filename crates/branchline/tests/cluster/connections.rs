@@ -119,6 +119,7 @@ async fn requests_pipelined_behind_a_long_transaction_run_once_on_the_new_branch
     );
     first.and(second).unwrap();
     assert_eq!(name, "founda");
+    assert_eq!(cluster.read_metric(Role::Gateway, "branchline_gateway_resent_batches_total").await, 2.0);
     assert_eq!(cluster.run_sql("shop", "TABLE items").await, "1");
     assert_eq!(cluster.run_sql("shop/copy", "TABLE items").await, "2");
 }
