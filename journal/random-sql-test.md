@@ -15,6 +15,7 @@ statement on one side only. There is one session at a time, so the test says not
 |---|---|---|---|---|---|
 |101–103|1,500|24,529|318|196|0|
 |201, 202|3,000|30,224|431|253|0|
+|301|1,500|7,676|89|75|0|
 
 A fault is a swap, a killed server, a killed or erased storage node, a garbage collection, or a kill of every node. To
 repeat a run:
