@@ -1,6 +1,6 @@
 # The compute's page cache and read path
 
-All figures are from a 32-core machine at a load average of 90 to 105, so they are the backend's CPU time, which varied
+Unless stated otherwise, figures are from a 32-core machine at a load average of 90 to 105, so they are the backend's CPU time, which varied
 by about 15% between runs.
 
 ## Structure
@@ -38,10 +38,35 @@ good.
 command ID. Keeping the last spill file open and remembering the last XID's answer gave 860–1,137 ms against
 1,054–1,407 ms in one series. A second series showed no difference beyond its noise (911–1,530 against 1,013–1,353).
 
+In a `COPY`, 28% of the wait-event samples were in WAL writes. The load filled the WAL buffers between the WAL writer's
+rounds, and the backend then captured and wrote its WAL page by page. Each extension of a relation now wakes the WAL
+writer if 1 MB is waiting. Four alternating runs, on tmpfs:
+
+|Work|Before|After|
+|---|---|---|
+|`COPY` of 2 million rows, elapsed|1.38, 0.97, 1.15, 0.86 s|0.98, 0.82, 0.89, 0.96 s|
+|`CREATE TABLE AS`, backend CPU|925, 1,088, 848, 845 ms|676, 709, 641, 822 ms|
+
+## Against stock PostgreSQL
+
+One run of `benchmarks/data-path.sh` at scale 100, on a machine that ran nothing else but had a noisy host. It predates
+the WAL writer change and pipelining by default. Stock PostgreSQL has all of the data in memory.
+
+|Work|Stock|Branchline|
+|---|---|---|
+|Load, vacuum, primary key|6.6, 0.2, 2.3 s|11.5, 0.3, 3.2 s|
+|Parallel scan, cached|293 ms|351 ms|
+|Serial scan, cache 1/8 of the data|779 ms|2,132 ms|
+|Index build, cache 1/8 of the data|2,459 ms|5,161 ms|
+|New connection and one query, p50|1.7 ms|1.6 ms|
+
+The serial scan takes 13 µs for each page, about twice the backend's CPU time in the runs above. The rest is waiting for
+the page server, which was not profiled.
+
 ## Placeholders
 
 A 40 TB relation has 40,000 segment files. Creating each on first use only moves that cost to the first query, because
 PostgreSQL opens every segment to learn the size. Hard links to one inode would still fill the directory, which every
 promotion lists. So the full segments in the middle have no directory entry: `open` and `stat` go to one shared 1 GB
 placeholder. A listing or a truncation creates the real ones first. The listings that the postmaster and the startup
-process make for temporary and unlogged relations are exempt. This was tested with a 3 GB relation, not with 40 TB.
+process make for temporary and unlogged relations are exempt. This was tested with a 2 GB relation, not with 40 TB.

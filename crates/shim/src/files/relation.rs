@@ -11,7 +11,7 @@ use rustix::fs::{self, FallocateFlags, Mode, OFlags, Stat};
 
 use super::descriptors::{Descriptor, set_descriptor};
 use super::{CallResult, use_page_reader};
-use crate::postgres::{CurrentProcess, log_page_image};
+use crate::postgres::{CurrentProcess, log_page_image, request_background_flush};
 use crate::startup::get_server;
 
 const PAGE_BYTES: u64 = PAGE_SIZE as u64;
@@ -164,6 +164,7 @@ impl RelationFile {
         // Only the holder of the relation's extension lock gets here, so the file cannot have grown meanwhile.
         if blocks.end > block_count {
             fs::ftruncate(file, u64::from(blocks.end) * PAGE_BYTES)?;
+            request_background_flush();
         }
         Ok(pages.len() * PAGE_SIZE)
     }

@@ -212,6 +212,7 @@ declare_postgres_interface! {
         fn XLogFlush(lsn: XLogRecPtr);
         fn XLogInsert(resource_manager: RmgrId, info: u8) -> XLogRecPtr;
         fn XLogRegisterData(data: *const c_void, length: u32);
+        fn XLogSetAsyncXactLSN(lsn: XLogRecPtr);
         fn assign_synchronous_commit(level: c_int, extra: *mut c_void);
         fn errcode(code: c_int) -> c_int;
         fn errfinish(file: *const c_char, line: c_int, function: *const c_char);

@@ -111,6 +111,15 @@ pub fn log_page_image(key: &Key, page: &Page) {
     };
 }
 
+/// Wakes the WAL writer if `wal_writer_flush_after` bytes are waiting. A bulk write would otherwise fill the WAL buffers
+/// between the writer's rounds, and then capture and write its own WAL one page at a time.
+pub fn request_background_flush() {
+    if !is_in_recovery() {
+        // SAFETY: the position is the end of a record.
+        unsafe { sys::XLogSetAsyncXactLSN(CurrentProcess.get_wal_position().0) };
+    }
+}
+
 /// Logs a record that stock PostgreSQL ignores, and returns once it is committed.
 pub fn log_noop_record(main_data: &[u8]) {
     // SAFETY: the caller is a primary's backend, and `main_data` outlives the insertion.
