@@ -2,7 +2,7 @@
 
 /// These go on the command line, which overrides every configuration file. The shim refuses to start without them.
 pub const ENFORCED_SETTINGS: &[(&str, &str)] = &[
-    // A WAL flush waits for the quorum in `fdatasync`.
+    // The shim sees a WAL flush as a call of `fdatasync`.
     ("fsync", "on"),
     ("wal_sync_method", "fdatasync"),
     // The alternatives bypass libc, or hand each read to another process.

@@ -10,7 +10,7 @@
 //!
 //! ```text
 //! SELECT -> preadv("base/5/16384") -> page cache -> page server
-//! COMMIT -> pwrite("pg_wal/...") -> WAL ring -> agent -> log servers; fdatasync returns on their acknowledgement
+//! COMMIT -> pwrite("pg_wal/...") -> WAL ring -> agent -> log servers, whose acknowledgement ends the wait
 //! ```
 //!
 //! PostgreSQL raises errors with `longjmp`, so no value with a destructor may be live across a call that can raise one.

@@ -231,7 +231,7 @@ export_functions! {
     fn [lstat, lstat64] (path: *const c_char, status: *mut libc::stat) -> c_int {
         let result = syscall(libc::SYS_newfstatat, AT_FDCWD, path, status, libc::AT_SYMLINK_NOFOLLOW);
         if result == 0 && parse_data_path(path).is_some() {
-            (*status).st_mode = paths::disguise_mode((*status).st_mode);
+            (*status).st_mode = paths::get_backup_mode((*status).st_mode);
         }
         result
     }

@@ -149,7 +149,7 @@ pub fn log_replacement(source: DataPath, target: DataPath) -> CallResult<()> {
 }
 
 /// Returns the mode that a base backup should give its copy of a file.
-pub fn disguise_mode(mode: u32) -> u32 {
+pub fn get_backup_mode(mode: u32) -> u32 {
     let is_placeholder = fs::FileType::from_raw_mode(mode).is_file() && FileClass::from_mode(mode) != FileClass::Local;
     if is_placeholder { mode & !0o777 | FileClass::Local.get_mode() } else { mode }
 }
