@@ -54,3 +54,21 @@ that released its log left the last commits unsent to that replica, where a stan
 One 8 MB journal segment of the order workload compresses 1.44 times with LZ4 in 4 kB blocks, 1.52 times in 256 kB
 blocks, and 1.83 times with zstd at level 1, which the archive uses. At 12,000 TPS a writer sends an estimated 48 MB/s in all,
 which a 1 Gbit/s link carries. Appends are therefore not compressed. A bulk load on such a link would gain up to half.
+
+## Where the time goes
+
+`examples/log_benchmark.rs` with its journals on tmpfs, in the development profile, at a load average of 125, one run:
+
+|Measure|Result|
+|---|---|
+|Commit, one in flight|p50 80 µs, p99 169 µs|
+|300 idle writers with their three servers|0.19 cores|
+|Bulk append, and a subscription beside it|253 MB/s|
+|Archiving, with 200 ms for each upload|176 MB/s|
+|Time to LSN in the journal|p50 40 µs, without etcd's three reads|
+|Time or XID to LSN in a 512 MB archive, with 25 ms for each read|80 ms cold; 0.35 ms warm for a time|
+
+So the software adds about 80 µs to a commit, and the rest is the disk. On one machine the three servers share it: on
+the real disk, `fdatasync` had a median of 273 µs alone and 413 µs when three ran at once, and a commit 506 µs. Archiving
+is slower than appending, because one thread compresses a branch's WAL. A long bulk load at full speed therefore fills
+the journal and then waits for the archive.
