@@ -29,8 +29,26 @@ build, one after the other, on a machine with a load average of 80 to 100 on 32 
 |A page server killed|On demand|302|0%|0%|not within the run|
 ||Preloaded after|2,796|0%|0%|2.0 s|
 
-The last row shows the preload after attachment by itself. Its pause of 1.9 s is mostly the controller's failure timeout of
-1.5 s.
+The last row shows the preload after attachment by itself. Its pause of 1.9 s is mostly the controller's failure timeout,
+which was then 1.5 s for a refused connection too.
+
+## Bounding the WAL to ingest again
+
+At 12,000 TPS on a quiet machine, a killed page server still paused traffic for 1.9 to 3.1 s, against a target of 2 s. The
+new owner's metrics, sampled every 150 ms, showed it ingesting about 200 MB/s of WAL, which by then is in the archive. The
+page store flushes at 128 MB of a shard's own changes, which with three shards can span over 300 MB of WAL.
+
+Ingest now also flushes after 160 MB of WAL, if the shard holds at least 16 MB and did not do so in the last 5 s. The two
+conditions leave a database with many shards, and a bulk load, at their former run sizes. Between those cases runs are
+smaller, which I estimate at under half a compaction tier more; write amplification was not measured again.
+
+|Longest pause, kill 13 s after a flush; alternating runs as the machine's load fell|Writes|Reads|
+|---|---|---|
+|By size and age only|1.00, 1.46, 2.06 s|0.72, 0.89, 1.14 s|
+|Also by WAL distance|1.03, 0.99, 0.82 s|0.91, 1.02, 0.90 s|
+
+Detecting the failure takes about 0.5 s of each. The worst write pause halves, and reads show no clear change: most of them
+need no recent WAL.
 
 ## Limits and smaller decisions
 

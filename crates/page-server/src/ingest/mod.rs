@@ -5,6 +5,7 @@
 
 mod cluster;
 mod database_drop;
+mod flush_trigger;
 pub mod import;
 mod relations;
 mod slru;

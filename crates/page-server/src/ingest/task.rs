@@ -15,6 +15,7 @@ use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 
 use super::Ingester;
+use super::flush_trigger::FlushTrigger;
 use crate::shard::{AttachedShard, OpenBranch};
 
 /// A task outlives its log's last epoch by about this long, so that a restart or a swap finds it subscribed.
@@ -151,7 +152,7 @@ impl AttachedShard {
         let mut subscription = self.node.log.subscribe_records(id, branch.store.get_last_lsn(), self.filter);
         self.wait_for_lsn(&branch, branch.store.get_last_lsn()).await?;
         let mut ingester = Ingester::load_state(branch.store.clone(), self.filter).await?;
-        let mut is_first_batch = true;
+        let (mut is_first_batch, mut flush_trigger) = (true, FlushTrigger::default());
         loop {
             let start_lsn = ingester.get_last_lsn();
             let batch = match tokio::time::timeout(IDLE_TIMEOUT, subscription.receive_batch()).await {
@@ -165,6 +166,7 @@ impl AttachedShard {
             capacity?;
             let records: Vec<_> = batch.iterate_records().collect();
             ingester = ingester.ingest_records(&records, batch.end_lsn, segment_size).await?;
+            flush_trigger.start_flush_if_due(&branch.store);
             self.node.metrics.ingested_wal_bytes.inc_by(batch.end_lsn - start_lsn);
             if std::mem::take(&mut is_first_batch) {
                 self.ingest.clear_failure(id);

@@ -2,7 +2,7 @@
 
 use branchline_metadata::Transaction;
 use branchline_metadata::records::{BranchRecord, HorizonRecord, LogRecord};
-use branchline_rpc::calls::page_server::{CleanUpDatabase, FlushDatabase, PreloadShard};
+use branchline_rpc::calls::page_server::{CleanUpDatabase, FlushDatabase, GetIngestStatus, PreloadShard};
 use branchline_types::*;
 use futures::TryStreamExt;
 use object_store::{ObjectMeta, ObjectStoreExt};
@@ -59,6 +59,18 @@ fn restarted_server_ingests_a_chain_of_stopped_ancestors() {
     ["pages-0", "pages-1"].iter().for_each(|name| storage.start_page_server(name));
     history.0.reverse();
     history.check_versions(&storage);
+}
+
+#[test]
+fn shard_flushes_after_much_wal_although_its_own_changes_are_few() {
+    let mut config = branchline_page_server::Config::default();
+    config.tuning.memory_layer_age = std::time::Duration::from_secs(3600);
+    let storage = Storage::start_with_config(3, config);
+    let mut writer = ImageWriter::start_root(&storage);
+    let start_lsn = writer.writer.position.lsn;
+    while writer.commit_images(0..500, 1).lsn - start_lsn < 170 << 20 {}
+    let get_durable_lsn = || storage.send_call("pages-1", &GetIngestStatus { branch: ROOT }).unwrap()[0].durable_lsn;
+    wait_until("the shard has flushed", || (get_durable_lsn() > start_lsn).then_some(()));
 }
 
 #[test]
