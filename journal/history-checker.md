@@ -44,6 +44,7 @@ Each was patched into the product without being committed. Each cell is one run.
 |Skip the lease check|Caught|Not repeated|146 stale reads on direct connections|
 |Skip the route version check|Caught with a partitioned gateway|Not repeated|1,615 reads on the wrong branch|
 |Accept a time older than retention|Caught|Not repeated|2 accepted requests|
+|Skip the journal's `fdatasync`|Not run|Caught by a power loss on separate machines|3,303 duplicate values, and lost commits|
 |Ignore a seal|**Missed**, also with partitions|Caught by the short form, and with partitions|4 duplicate values and a stale read; 1,128 duplicates|
 |Resolve an open time|**Missed**|Caught by the short form|3 pairs of branches that contradict each other|
 
@@ -77,10 +78,16 @@ No run of the unmodified product lost a commit, or gave a stale read or a wrong 
 |One machine, two seeds|824df60|96 partitions and swap faults|75,676|665|0|
 |One machine|768a980|125, all kinds but that partition|86,309|788|0|
 |One machine|029d4f5|132, overlapping|40,490|406|1, the false `corruption`|
+|One machine|9e72944|3 partitions from the log, healed within 21 s|1,863|45|0|
+|One machine|9e72944|152, overlapping or during swaps|61,374|646|0|
+|One machine|341a66f|70: drains, splits, overlapping|36,747|342|0|
+|One machine, 3 log servers|bebf981|34|25,976|203|0|
 |16 machines|824df60|Power loss of one log server, of all, and of all nodes but the object store|14,678|169|0|
 |16 machines|824df60|24: partitions, some one-way, and pauses|29,311|258|0|
 |16 machines|824df60|Skew of ±0.4 s; steps of ±3 s, ±1 h and +40 days|25,410|318|0|
 |16 machines|824df60|8 destroyed machines, 2 of them replaced|36,671|110|0|
+
+The short form took 48 s, and 102 s when confined to 2 cores.
 
 On separate machines the time checks allowed 100 ms of skew, and 1 s in the runs with clock faults. While all compute
 hosts' clocks were wrong by an hour, commits stopped, and they resumed within a second of the correction.
