@@ -67,7 +67,7 @@ No run of the unmodified product lost a commit, or gave a stale read or a wrong 
 |A swap failed because a recovery conflict cancelled the agent's query on the standby|None; updates of hot rows|
 |`gc` failed with `not_found`, and once with `corruption`, for a branch that was purged meanwhile|Branch churn; a paused object store|
 |`gc` failed with `fenced` when a shard moved meanwhile|Page-server faults|
-|A client blocks on a destroyed gateway, because the URI sets no `connect_timeout`|A destroyed machine|
+|A client blocked on a destroyed gateway, because the URI set no `connect_timeout`|A destroyed machine|
 
 ## Runs
 
