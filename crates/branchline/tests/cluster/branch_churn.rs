@@ -125,9 +125,9 @@ async fn branches_keep_their_checksums_through_churn_and_cleanup() {
     if is_long {
         println!("storage_bytes every 10 s: {storage_samples:?}");
         let thirds = storage_samples.chunks(storage_samples.len().div_ceil(3));
-        let peaks: Vec<u64> = thirds.map(|third| *third.iter().max().unwrap()).collect();
-        // Without cleanup the ratio is 1.5.
-        assert!(peaks[2] < peaks[1] * 5 / 4, "the peaks of each third of the run are {peaks:?}");
+        let means: Vec<u64> = thirds.map(|third| third.iter().sum::<u64>() / third.len() as u64).collect();
+        // Without cleanup the ratio is 1.67.
+        assert!(means[2] < means[1] * 11 / 10, "the means of each third of the run are {means:?}");
     }
 
     expire_history(&cluster).await;
