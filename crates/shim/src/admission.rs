@@ -29,6 +29,8 @@ static ROUTE_VERSION: AtomicU64 = AtomicU64::new(0);
 static IS_READ_ONLY: AtomicBool = AtomicBool::new(false);
 /// The current transaction has passed the route check.
 static IS_ADMITTED: AtomicBool = AtomicBool::new(false);
+/// The current statement, such as CALL, has ended a transaction, and its next one has not passed the route check.
+static HAS_COMMITTED_INTERNALLY: AtomicBool = AtomicBool::new(false);
 static HAS_UNCHECKED_INPUT: AtomicBool = AtomicBool::new(false);
 static NEXT_HOOKS: OnceLock<(sys::ExecutorStart_hook_type, sys::ProcessUtility_hook_type)> = OnceLock::new();
 
@@ -120,6 +122,10 @@ fn describe_stale_route() -> Option<String> {
     if IS_ADMITTED.load(Relaxed) || !is_serving_client() || unsafe { sys::IsAbortedTransactionBlockState() } {
         return None;
     }
+    describe_route_change()
+}
+
+fn describe_route_change() -> Option<String> {
     let (endpoint, version) = (ENDPOINT.lock().expect("a panic aborts"), ROUTE_VERSION.load(Relaxed));
     let is_current = || get_server().get_routing().is_ok_and(|routing| routing.is_route_current(&endpoint, version));
     (!endpoint.is_empty() && !is_current())
@@ -145,6 +151,13 @@ fn admit_statement() {
     take_io_error();
     if HAS_UNCHECKED_INPUT.swap(false, Relaxed) {
         wait_for_lease();
+    }
+    if HAS_COMMITTED_INTERNALLY.load(Relaxed) {
+        // The statement has had effects, so this is not the error that makes a gateway repeat it elsewhere.
+        if let Some(message) = describe_route_change() {
+            raise_error(sys::ERROR, SERIALIZATION_FAILURE, format!("cannot start another transaction: {message}"));
+        }
+        HAS_COMMITTED_INTERNALLY.store(false, Relaxed);
     }
     match describe_stale_route() {
         // SAFETY: it only reads a variable.
@@ -192,7 +205,9 @@ fn may_route_commit() -> bool {
 
 pub fn finish_transaction() {
     // A statement that commits internally, such as CALL, has had effects, so it cannot move to another server.
-    if read_global!(ActivePortal).is_null() {
+    let is_internal = !read_global!(ActivePortal).is_null();
+    HAS_COMMITTED_INTERNALLY.store(is_internal, Relaxed);
+    if !is_internal {
         IS_ADMITTED.store(false, Relaxed);
     }
 }

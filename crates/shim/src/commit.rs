@@ -29,9 +29,11 @@ extern "C" fn handle_transaction_event(event: sys::XactEvent, _: *mut c_void) {
         sys::XACT_EVENT_PRE_COMMIT | sys::XACT_EVENT_PRE_PREPARE if has_transaction_id() => {
             admission::check_transaction_may_write();
             if event == sys::XACT_EVENT_PRE_COMMIT {
-                pipeline::begin_commit()
-            } else {
-                pipeline::suspend_for_transaction()
+                pipeline::begin_commit();
+            }
+            // PostgreSQL waits for no standby if the transaction has written no WAL, so its flush must wait.
+            if event == sys::XACT_EVENT_PRE_PREPARE || read_global!(XactLastRecEnd) == 0 {
+                pipeline::suspend_for_transaction();
             }
             // PostgreSQL also skips the flush if the transaction has written no WAL so far. The flag is not set
             // always, because it makes a standby update its control file.

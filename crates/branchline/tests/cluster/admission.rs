@@ -51,12 +51,13 @@ async fn pipelined_commit_exposes_nothing_before_the_quorum_has_it() {
     // While a process that has decoded WAL lives, the flush position is never ahead of the quorum.
     let decoder = cluster.connect_to_branch("shop").await;
     decoder.batch_execute("SELECT pg_create_logical_replication_slot('changes', 'test_decoding', true)").await.unwrap();
-    cluster.run_sql("shop", "DELETE FROM orders WHERE id > 1").await;
+    cluster.run_sql("shop", "DELETE FROM orders WHERE id > 1; DROP TABLE drafts").await;
     check_commits_without_quorum(&cluster, FLUSH_WAIT_EVENTS).await;
 }
 
 /// Each commit must block in one of `wait_events`, and stay invisible after a cancel.
 async fn check_commits_without_quorum(cluster: &TestCluster, wait_events: &str) {
+    cluster.run_sql("shop", "CREATE UNLOGGED TABLE drafts (id int)").await;
     let direct_uri = cluster.get_compute("shop").await.unwrap().direct_uri;
     let connect = async || connect_to_uri(&direct_uri).await.unwrap();
     let (writer, observer, monitor) = (connect().await, connect().await, connect().await);
@@ -71,6 +72,7 @@ async fn check_commits_without_quorum(cluster: &TestCluster, wait_events: &str) 
         "SET synchronous_commit = off; INSERT INTO orders VALUES (3)",
         "SET synchronous_commit = local; INSERT INTO orders VALUES (4)",
         "BEGIN; INSERT INTO orders VALUES (5); SET LOCAL synchronous_commit = off; COMMIT",
+        "INSERT INTO drafts VALUES (1)",
         "BEGIN; INSERT INTO orders VALUES (6); SET LOCAL synchronous_commit = off; PREPARE TRANSACTION 'order'",
     ];
     for (committed_count, commit) in (1..).zip(commits) {
@@ -81,13 +83,19 @@ async fn check_commits_without_quorum(cluster: &TestCluster, wait_events: &str) 
         let wait_for_gate =
             build_wait_loop(&format!("pg_stat_file('{}', true) IS DISTINCT FROM NULL", gate_path.display()));
         let commit_sql = format!("{wait_for_gate}; {commit}");
-        let wait_events = if commit.contains("PREPARE") { FLUSH_WAIT_EVENTS } else { wait_events };
+        let wait_events = match commit {
+            _ if commit.contains("PREPARE") => FLUSH_WAIT_EVENTS,
+            // The transaction has no WAL of its own unless it prunes a catalog page.
+            _ if commit.contains("drafts") => &format!("{FLUSH_WAIT_EVENTS}, {wait_events}"),
+            _ => wait_events,
+        };
         let wait_for_flush = build_wait_loop(&format!(
             "EXISTS (SELECT FROM pg_stat_activity WHERE pid = {writer_pid} AND wait_event IN ({wait_events}))"
         ));
         let observer_sql = format!(
             "{wait_for_gate}; {wait_for_flush}; SELECT pg_cancel_backend({writer_pid}), pg_sleep(0.1);
-            DO $$ BEGIN RAISE '%', (SELECT count(*) FROM orders) + (SELECT count(*) FROM pg_prepared_xacts); END $$"
+            DO $$ BEGIN RAISE '%', (SELECT count(*) FROM orders) + (SELECT count(*) FROM drafts)
+                + (SELECT count(*) FROM pg_prepared_xacts); END $$"
         );
         let observation = async {
             let error = observer.batch_execute(&observer_sql).await.unwrap_err();
@@ -161,6 +169,24 @@ async fn stale_route_starts_no_transaction() {
     idle.batch_execute("/* branchline session state */ SELECT count(*) FROM pg_prepared_statements").await.unwrap();
     let error = connect_with_route(&cluster, &["branch_id=1-2"]).await.err().unwrap();
     assert!(error.as_db_error().unwrap().message().starts_with("this server runs branch"), "{error:?}");
+}
+
+#[tokio::test]
+async fn procedure_starts_no_further_transaction_after_its_route_has_moved() {
+    let cluster = start_with_table().await;
+    cluster.run_json(&["branch", "create", "shop/other"]).await;
+    let client = connect_to_uri(&cluster.get_endpoint_uri("shop", "reads").await).await.unwrap();
+    let read_until_insert = "DO $$ BEGIN
+        WHILE (SELECT count(*) FROM orders) = 1 LOOP PERFORM pg_sleep(0.005); COMMIT; END LOOP; END $$";
+    let move_route = async {
+        let is_sleeping = "EXISTS (SELECT FROM pg_stat_activity WHERE wait_event = 'PgSleep')";
+        cluster.run_sql("shop", &build_wait_loop(is_sleeping)).await;
+        cluster.run_json(&["endpoint", "set", "shop", "reads", "--branch", "other"]).await;
+        cluster.run_sql("shop", "INSERT INTO orders DEFAULT VALUES").await;
+    };
+    let (result, ()) = tokio::join!(client.batch_execute(read_until_insert), move_route);
+    assert_eq!(result.unwrap_err().code(), Some(&SqlState::T_R_SERIALIZATION_FAILURE));
+    assert_eq!(client.query_one("SELECT count(*) FROM orders", &[]).await.unwrap().get::<_, i64>(0), 1);
 }
 
 #[tokio::test]
