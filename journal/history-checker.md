@@ -68,6 +68,7 @@ No run of the unmodified product lost a commit, or gave a stale read or a wrong 
 |`gc` failed with `not_found`, and once with `corruption`, for a branch that was purged meanwhile|Branch churn; a paused object store|
 |`gc` failed with `fenced` when a shard moved meanwhile|Page-server faults|
 |A client blocked on a destroyed gateway, because the URI set no `connect_timeout`|A destroyed machine|
+|Not fixed: with one dead controller in `--api`, a command reports that connection error, which hides the live controllers' error|A destroyed machine|
 
 ## Runs
 
@@ -82,12 +83,24 @@ No run of the unmodified product lost a commit, or gave a stale read or a wrong 
 |One machine|9e72944|152, overlapping or during swaps|61,374|646|0|
 |One machine|341a66f|70: drains, splits, overlapping|36,747|342|0|
 |One machine, 3 log servers|bebf981|34|25,976|203|0|
+|One machine|ab03512|45, all kinds|51,633|486|0|
+|One machine, two seeds|652ab60|267, all kinds|242,840|2,145|0|
+|One machine, two seeds|76ee05b|97, all kinds|90,149|808|0|
 |16 machines|824df60|Power loss of one log server, of all, and of all nodes but the object store|14,678|169|0|
 |16 machines|824df60|24: partitions, some one-way, and pauses|29,311|258|0|
 |16 machines|824df60|Skew of ±0.4 s; steps of ±3 s, ±1 h and +40 days|25,410|318|0|
 |16 machines|824df60|8 destroyed machines, 2 of them replaced|36,671|110|0|
+|16 machines|652ab60|4 power losses, 7 partitions, 5 pauses|24,770|289|0|
+|16 machines|652ab60|Skew of ±0.4 s; steps of +3 s, ±1 h and +40 days|19,042|211|0|
+|16 machines|652ab60|7 destroyed machines, none replaced|11,425|105|1 hang, below|
+|16 machines|76ee05b|Power loss, a one-way partition, a pause, a step of +1 h, 3 destroyed machines|11,017|141|0|
 
-The short form took 48 s, and 102 s when confined to 2 cores.
+In the run with the hang, the final `gc` failed for two minutes. Seven of the 14 nodes were gone, and cleanup needs the
+clocks of most nodes, as docs/operations.md says. After `node remove` of two of them it succeeded in 3 s. All data checks
+passed, but that run did not reach its last branches. The later run destroyed fewer machines, so it is no repetition.
+
+The short form took 48 s and 64 s, and 102 s when confined to 2 cores. The slowest healing of a single fault is the
+partition from the log: commits pause for 19.5 s.
 
 On separate machines the time checks allowed 100 ms of skew, and 1 s in the runs with clock faults. While all compute
 hosts' clocks were wrong by an hour, commits stopped, and they resumed within a second of the correction.
