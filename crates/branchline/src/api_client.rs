@@ -3,6 +3,7 @@
 //! Every attempt of a request carries the same idempotency key, so the client can repeat a request whose outcome is
 //! unknown, on any controller, and it still acts only once.
 
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
@@ -138,6 +139,8 @@ impl ApiClient {
     ) -> Result<R> {
         let idempotency_key = generate_secret();
         let mut deadline = None;
+        // A dead controller's error must not hide the cause that a live one gave.
+        let mut last_messages = BTreeMap::new();
         loop {
             let index = self.controller_index.load(Ordering::Relaxed);
             let controller = &self.controllers[index];
@@ -151,8 +154,11 @@ impl ApiClient {
                 },
                 error = self.wait_for_controller_failure(controller) => error,
             };
+            last_messages.insert(index, error.message);
             if Instant::now() > *deadline.get_or_insert_with(|| Instant::now() + RETRY_TIMEOUT) {
-                return Err(error);
+                let mut messages: Vec<String> = last_messages.into_values().collect();
+                messages.dedup();
+                return Err(Error::unavailable(messages.join("; ")));
             }
             self.controller_index.store((index + 1) % self.controllers.len(), Ordering::Relaxed);
             tokio::time::sleep(RETRY_INTERVAL).await;
