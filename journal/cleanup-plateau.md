@@ -29,5 +29,6 @@ which a leak could now take. The test therefore compares means, with a limit of 
 
 `benchmarks/branches.sh` creates about three branches a second, which is 600 times the expected rate, and runs `gc` back
 to back. The parent's worst second was 89.5% with page caches in files and one WAL flush in flight. With caches in memory
-and pipelined commits it was 96.9%. The two changes were not measured separately. One run on an overloaded host had 39%,
-with a control of 78%.
+and pipelined commits three runs gave 96.9%, 74.3% and 39%, in order of how long the machine waited for its host's
+CPUs (9, 122 and 603 s). So the gain of those changes is not established, and the dip has not been profiled. The next
+thing to try is a lower CPU and I/O priority for compaction.
