@@ -48,7 +48,7 @@ pub struct MockPageServer {
 }
 
 fn serve_connection(socket: TcpStream, storage: &Mutex<MockStorage>) -> Result<()> {
-    let (mut connection, _) = Connection::accept(socket, &get_secret())?;
+    let (mut connection, _) = Connection::accept(socket, &get_secret(), None)?;
     loop {
         let Request::ReadPages(mut request) = connection.reader.receive_message()? else { panic!("expected a read") };
         let mut storage = storage.lock().unwrap();

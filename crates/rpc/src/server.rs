@@ -7,7 +7,7 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::post;
 use axum::{Json, Router};
 use branchline_types::{Error, Result, Secret};
-use branchline_wire::{Credential, Scope};
+use branchline_wire::Scope;
 
 use crate::Call;
 
@@ -45,8 +45,8 @@ impl<S: Clone + Send + Sync + 'static> RpcRouter<S> {
 async fn authenticate_request(State(cluster_secret): State<Secret>, request: Request, next: Next) -> Response {
     let header = request.headers().get(AUTHORIZATION).and_then(|value| value.to_str().ok());
     let token = Secret::new(header.and_then(|value| value.strip_prefix("Bearer ")).unwrap_or_default());
-    match (Credential { scope: Scope::Node, token }).verify_token(&cluster_secret) {
-        Ok(_) => next.run(request).await,
+    match Scope::Node.verify_token(&token, &cluster_secret) {
+        Ok(()) => next.run(request).await,
         Err(error) => Json(Err::<(), _>(error)).into_response(),
     }
 }

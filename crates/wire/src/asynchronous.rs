@@ -1,13 +1,13 @@
-//! Connections for Tokio tasks.
+//! Client connections for Tokio tasks.
 
-use branchline_types::{Error, Result, ResultExt, Secret};
+use branchline_types::{Result, ResultExt};
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
 
 use crate::frame::{ReceiveBuffer, SendBuffer};
-use crate::handshake::{HANDSHAKE_TIMEOUT, Hello, MAX_HELLO_BYTES};
+use crate::handshake::{HANDSHAKE_TIMEOUT, Hello, MAX_HELLO_BYTES, build_timeout_error};
 use crate::{Credential, MAX_FRAME_BYTES, Scope, decode_message};
 
 /// The halves can move to different tasks.
@@ -16,40 +16,27 @@ pub struct Connection {
     pub writer: FrameWriter,
 }
 
-async fn limit_handshake<T>(handshake: impl Future<Output = Result<T>>) -> Result<T> {
-    tokio::time::timeout(HANDSHAKE_TIMEOUT, handshake)
-        .await
-        .map_err(|_| Error::unavailable(format!("no handshake within {HANDSHAKE_TIMEOUT:?}")))?
-}
-
 impl Connection {
     pub async fn connect(address: &str, credential: &Credential) -> Result<Self> {
         let handshake = async {
-            let mut connection = Self::start_handshake(TcpStream::connect(address).await?)?;
-            connection.writer.send_message(&Hello::new(credential)).await?;
-            connection.reader.receive_message::<Result<Scope>>().await??;
-            connection.reader.buffer.max_frame_bytes = MAX_FRAME_BYTES;
-            Ok(connection)
+            let socket = TcpStream::connect(address).await?;
+            socket.set_nodelay(true)?;
+            let ((read_half, write_half), session) = (socket.into_split(), credential.start_session(address)?);
+            let buffer = ReceiveBuffer::new(MAX_HELLO_BYTES, session.clone());
+            let mut reader = FrameReader { socket: read_half, buffer };
+            let mut writer = FrameWriter { socket: write_half, buffer: SendBuffer::new(session) };
+            writer.queue_message(&Hello::new(credential));
+            while !reader.has_frame() {
+                // This also sends the messages of the TLS handshake.
+                writer.flush_frames().await?;
+                reader.read_socket().await?;
+            }
+            reader.receive_message::<Result<Scope>>().await??;
+            reader.buffer.max_frame_bytes = MAX_FRAME_BYTES;
+            Ok(Self { reader, writer })
         };
-        limit_handshake(handshake).await.add_context(|| format!("connecting to {address}"))
-    }
-
-    pub async fn accept(socket: TcpStream, cluster_secret: &Secret) -> Result<(Self, Scope)> {
-        let mut connection = Self::start_handshake(socket)?;
-        let hello = limit_handshake(connection.reader.receive_message::<Hello>()).await;
-        let scope = hello.and_then(|hello| hello.verify_client(cluster_secret));
-        connection.writer.send_message(&scope).await?;
-        connection.reader.buffer.max_frame_bytes = MAX_FRAME_BYTES;
-        Ok((connection, scope?))
-    }
-
-    fn start_handshake(socket: TcpStream) -> Result<Self> {
-        socket.set_nodelay(true)?;
-        let (read_half, write_half) = socket.into_split();
-        Ok(Self {
-            reader: FrameReader { socket: read_half, buffer: ReceiveBuffer::new(MAX_HELLO_BYTES) },
-            writer: FrameWriter { socket: write_half, buffer: SendBuffer::default() },
-        })
+        let result = tokio::time::timeout(HANDSHAKE_TIMEOUT, handshake).await.map_err(|_| build_timeout_error());
+        result.flatten().add_context(|| format!("connecting to {address}"))
     }
 }
 
@@ -64,11 +51,15 @@ impl FrameReader {
         self.buffer.has_frame()
     }
 
+    async fn read_socket(&mut self) -> Result<()> {
+        let byte_count = self.socket.read(self.buffer.get_free_space()?).await?;
+        self.buffer.record_read(byte_count)
+    }
+
     /// Cancellation loses no data.
     pub async fn receive_frame(&mut self) -> Result<&[u8]> {
         while !self.buffer.has_frame() {
-            let byte_count = self.socket.read(self.buffer.get_free_space()?).await?;
-            self.buffer.record_read(byte_count)?;
+            self.read_socket().await?;
         }
         Ok(self.buffer.take_frame())
     }
@@ -93,10 +84,13 @@ impl FrameWriter {
         self.buffer.push_message(message);
     }
 
-    /// After an error or a cancellation, the connection is unusable.
+    /// After an error, the connection is unusable.
     pub async fn flush_frames(&mut self) -> Result<()> {
-        self.socket.write_all(&self.buffer.0).await?;
-        self.buffer.0.clear();
+        self.buffer.prepare_output();
+        while let Some(bytes) = self.buffer.get_unsent_bytes() {
+            let byte_count = self.socket.write(bytes).await?;
+            self.buffer.record_write(byte_count);
+        }
         Ok(())
     }
 

@@ -3,13 +3,19 @@
 use std::io::{self, Read, Write};
 use std::net::{TcpStream, ToSocketAddrs};
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use branchline_types::{Error, Result, ResultExt, Secret};
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::io::Errno;
+use rustix::net::{AddressFamily, SocketFlags, SocketType, socket_with};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::frame::{ReceiveBuffer, SendBuffer};
-use crate::handshake::{HANDSHAKE_TIMEOUT, Hello, MAX_HELLO_BYTES};
-use crate::{Credential, MAX_FRAME_BYTES, Scope, decode_message};
+use crate::handshake::{HANDSHAKE_TIMEOUT, Hello, MAX_HELLO_BYTES, build_timeout_error};
+use crate::session::TlsSession;
+use crate::{Credential, MAX_FRAME_BYTES, NodeTls, Scope, decode_message};
 
 /// The halves can move to different threads. After the handshake, the socket has no timeouts.
 pub struct Connection {
@@ -17,39 +23,111 @@ pub struct Connection {
     pub writer: FrameWriter,
 }
 
+/// Bounds a handshake's time, and lets the caller end it early.
+struct HandshakeWait<'a> {
+    deadline: Instant,
+    poll_interval: Duration,
+    check_wait: &'a dyn Fn() -> Result<()>,
+}
+
+impl<'a> HandshakeWait<'a> {
+    fn start(poll_interval: Duration, check_wait: &'a dyn Fn() -> Result<()>) -> Self {
+        Self { deadline: Instant::now() + HANDSHAKE_TIMEOUT, poll_interval, check_wait }
+    }
+
+    /// Repeats `attempt`, which may block for the time that it is given, until it returns true.
+    fn retry_attempt(&self, mut attempt: impl FnMut(Duration) -> Result<bool>) -> Result<()> {
+        loop {
+            let timeout = self.deadline.saturating_duration_since(Instant::now()).min(self.poll_interval);
+            if timeout.is_zero() {
+                return Err(build_timeout_error());
+            }
+            if attempt(timeout)? {
+                return Ok(());
+            }
+            (self.check_wait)()?;
+        }
+    }
+}
+
+fn connect_socket(address: &str, wait: &HandshakeWait<'_>) -> Result<TcpStream> {
+    let address = address.to_socket_addrs()?.next().ok_or_else(|| Error::unavailable("no address"))?;
+    let family = if address.is_ipv4() { AddressFamily::INET } else { AddressFamily::INET6 };
+    let socket = socket_with(family, SocketType::STREAM, SocketFlags::CLOEXEC | SocketFlags::NONBLOCK, None);
+    let socket = TcpStream::from(socket.map_err(io::Error::from)?);
+    match rustix::net::connect(&socket, &address) {
+        Ok(()) | Err(Errno::INPROGRESS) => {}
+        Err(error) => return Err(io::Error::from(error).into()),
+    }
+    // The first write reports a failed connection.
+    wait.retry_attempt(|timeout| {
+        let timeout = Timespec::try_from(timeout).expect("the timeout is at most HANDSHAKE_TIMEOUT");
+        Ok(poll(&mut [PollFd::new(&socket, PollFlags::OUT)], Some(&timeout)) == Ok(1))
+    })?;
+    socket.set_nonblocking(false)?;
+    Ok(socket)
+}
+
 impl Connection {
     pub fn connect(address: &str, credential: &Credential) -> Result<Self> {
+        Self::connect_while(address, credential, HANDSHAKE_TIMEOUT, &|| Ok(()))
+    }
+
+    /// Calls `check_wait` whenever the server is silent for `poll_interval` or a signal arrives, and returns its error.
+    pub fn connect_while(
+        address: &str,
+        credential: &Credential,
+        poll_interval: Duration,
+        check_wait: &dyn Fn() -> Result<()>,
+    ) -> Result<Self> {
+        let wait = HandshakeWait::start(poll_interval, check_wait);
         let run_handshake = || {
-            let socket_address = address.to_socket_addrs()?.next().ok_or_else(|| Error::unavailable("no address"))?;
-            let mut connection =
-                Self::start_handshake(TcpStream::connect_timeout(&socket_address, HANDSHAKE_TIMEOUT)?)?;
-            connection.writer.send_message(&Hello::new(credential))?;
-            connection.reader.receive_message::<Result<Scope>>()??;
-            connection.finish_handshake()
+            let socket = connect_socket(address, &wait)?;
+            let mut connection = Self::start_handshake(socket, credential.start_session(address)?)?;
+            connection.writer.queue_message(&Hello::new(credential));
+            connection.receive_first_message::<Result<Scope>>(&wait)??;
+            connection.finish_handshake(MAX_FRAME_BYTES)
         };
         run_handshake().add_context(|| format!("connecting to {address}"))
     }
 
-    pub fn accept(socket: TcpStream, cluster_secret: &Secret) -> Result<(Self, Scope)> {
-        let mut connection = Self::start_handshake(socket)?;
-        let scope = connection.reader.receive_message::<Hello>().and_then(|hello| hello.verify_client(cluster_secret));
-        connection.writer.send_message(&scope)?;
-        Ok((connection.finish_handshake()?, scope?))
+    pub fn accept(socket: TcpStream, cluster_secret: &Secret, tls: Option<&NodeTls>) -> Result<(Self, Scope)> {
+        let session = tls.map(TlsSession::start_server).transpose()?;
+        let mut connection = Self::start_handshake(socket, session.clone())?;
+        let hello = connection.receive_first_message::<Hello>(&HandshakeWait::start(HANDSHAKE_TIMEOUT, &|| Ok(())));
+        let scope = hello.and_then(|hello| hello.verify_client(cluster_secret, session.as_ref()));
+        let sent = connection.writer.send_message(&scope);
+        let scope = scope.and_then(|scope| sent.map(|()| scope))?;
+        Ok((connection.finish_handshake(scope.get_max_request_bytes())?, scope))
     }
 
-    fn start_handshake(socket: TcpStream) -> Result<Self> {
+    fn start_handshake(socket: TcpStream, session: Option<TlsSession>) -> Result<Self> {
         socket.set_nodelay(true)?;
-        socket.set_read_timeout(Some(HANDSHAKE_TIMEOUT))?;
         let socket = Arc::new(socket);
         Ok(Self {
-            reader: FrameReader { socket: socket.clone(), buffer: ReceiveBuffer::new(MAX_HELLO_BYTES) },
-            writer: FrameWriter { socket, buffer: SendBuffer::default() },
+            reader: FrameReader {
+                socket: socket.clone(),
+                buffer: ReceiveBuffer::new(MAX_HELLO_BYTES, session.clone()),
+            },
+            writer: FrameWriter { socket, buffer: SendBuffer::new(session) },
         })
     }
 
-    fn finish_handshake(mut self) -> Result<Self> {
+    /// Meanwhile it sends the queued frames, and the messages of the TLS handshake.
+    fn receive_first_message<T: DeserializeOwned>(&mut self, wait: &HandshakeWait<'_>) -> Result<T> {
+        while !self.reader.has_frame() {
+            self.writer.flush_frames()?;
+            wait.retry_attempt(|timeout| {
+                self.reader.socket.set_read_timeout(Some(timeout))?;
+                self.reader.read_socket()
+            })?;
+        }
+        self.reader.receive_message()
+    }
+
+    fn finish_handshake(mut self, max_frame_bytes: usize) -> Result<Self> {
         self.reader.socket.set_read_timeout(None)?;
-        self.reader.buffer.max_frame_bytes = MAX_FRAME_BYTES;
+        self.reader.buffer.max_frame_bytes = max_frame_bytes;
         Ok(self)
     }
 
@@ -74,15 +152,20 @@ impl FrameReader {
     /// signal interrupts the read, or a non-blocking socket has no more data.
     pub fn wait_for_frame(&mut self) -> Result<bool> {
         while !self.buffer.has_frame() {
-            match (&*self.socket).read(self.buffer.get_free_space()?) {
-                Ok(byte_count) => self.buffer.record_read(byte_count)?,
-                Err(error) if matches!(error.kind(), io::ErrorKind::WouldBlock | io::ErrorKind::Interrupted) => {
-                    return Ok(false);
-                }
-                Err(error) => return Err(error.into()),
+            if !self.read_socket()? {
+                return Ok(false);
             }
         }
         Ok(true)
+    }
+
+    /// Returns false if the read timed out, was interrupted or would block.
+    fn read_socket(&mut self) -> Result<bool> {
+        match (&*self.socket).read(self.buffer.get_free_space()?) {
+            Ok(byte_count) => self.buffer.record_read(byte_count).map(|()| true),
+            Err(error) if matches!(error.kind(), io::ErrorKind::WouldBlock | io::ErrorKind::Interrupted) => Ok(false),
+            Err(error) => Err(error.into()),
+        }
     }
 
     pub fn receive_frame(&mut self) -> Result<&[u8]> {
@@ -115,11 +198,29 @@ impl FrameWriter {
         self.buffer.push_message(message);
     }
 
+    /// Returns the size of the queued frames that the socket has not taken.
+    pub fn get_backlog_bytes(&self) -> usize {
+        self.buffer.get_backlog_bytes()
+    }
+
+    /// Writes what the socket takes. Returns false, and loses no data, if a non-blocking socket is full or the write
+    /// timeout expires. After an error, the connection is unusable.
+    pub fn try_flush_frames(&mut self) -> Result<bool> {
+        self.buffer.prepare_output();
+        while let Some(bytes) = self.buffer.get_unsent_bytes() {
+            match (&*self.socket).write(bytes) {
+                Ok(byte_count) => self.buffer.record_write(byte_count),
+                Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => return Ok(false),
+                Err(error) => return Err(error.into()),
+            }
+        }
+        Ok(true)
+    }
+
     /// After an error, the connection is unusable.
     pub fn flush_frames(&mut self) -> Result<()> {
-        (&*self.socket).write_all(&self.buffer.0)?;
-        self.buffer.0.clear();
-        Ok(())
+        self.try_flush_frames()?.then_some(()).ok_or_else(|| Error::unavailable("the write timeout expired"))
     }
 
     pub fn send_message(&mut self, message: &impl Serialize) -> Result<()> {

@@ -5,8 +5,14 @@ use std::time::Duration;
 use branchline_types::{BranchId, Error, Result, Secret};
 use serde::{Deserialize, Serialize};
 
+use crate::session::TlsSession;
+use crate::tls::ClientTls;
+use crate::{MAX_FRAME_BYTES, NodeTls};
+
 const PROTOCOL_VERSION: u32 = 1;
 pub(crate) const MAX_HELLO_BYTES: usize = 512;
+/// A compute sends only read requests.
+const MAX_BRANCH_REQUEST_BYTES: usize = 1 << 20;
 pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// What the holder of a credential may reach.
@@ -26,13 +32,27 @@ impl Scope {
             _ => Ok(()),
         }
     }
+
+    pub(crate) fn get_max_request_bytes(self) -> usize {
+        if self == Self::Node { MAX_FRAME_BYTES } else { MAX_BRANCH_REQUEST_BYTES }
+    }
+
+    /// Checks that `token` was issued for this scope.
+    pub fn verify_token(self, token: &Secret, cluster_secret: &Secret) -> Result<()> {
+        // `blake3::Hash` compares in constant time.
+        match blake3::Hash::from_hex(token.expose_value()) {
+            Ok(token) if token == sign_scope(cluster_secret, self) => Ok(()),
+            _ => Err(Error::unauthorized("the credential was not issued with this cluster's secret")),
+        }
+    }
 }
 
-/// A scope signed with the cluster secret. It does not reveal the secret.
+/// A scope signed with the cluster secret. Its serialized form reveals neither that secret nor a node's key.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Credential {
     pub scope: Scope,
     pub token: Secret,
+    tls: Option<ClientTls>,
 }
 
 fn sign_scope(cluster_secret: &Secret, scope: Scope) -> blake3::Hash {
@@ -41,35 +61,45 @@ fn sign_scope(cluster_secret: &Secret, scope: Scope) -> blake3::Hash {
 }
 
 impl Credential {
+    /// Its connections are plaintext.
     pub fn issue(cluster_secret: &Secret, scope: Scope) -> Self {
-        Self { scope, token: Secret::new(sign_scope(cluster_secret, scope).to_hex().as_str()) }
+        Self { scope, token: Secret::new(sign_scope(cluster_secret, scope).to_hex().as_str()), tls: None }
     }
 
-    pub fn verify_token(&self, cluster_secret: &Secret) -> Result<Scope> {
-        // `blake3::Hash` compares in constant time.
-        match blake3::Hash::from_hex(self.token.expose_value()) {
-            Ok(token) if token == sign_scope(cluster_secret, self.scope) => Ok(self.scope),
-            _ => Err(Error::unauthorized("the credential was not issued with this cluster's secret")),
-        }
+    /// Makes its connections use TLS. Only `Scope::Node` presents the node's certificate.
+    pub fn add_tls(self, tls: Option<&NodeTls>) -> Self {
+        Self { tls: tls.map(|tls| tls.build_client(self.scope == Scope::Node)), ..self }
+    }
+
+    pub(crate) fn start_session(&self, address: &str) -> Result<Option<TlsSession>> {
+        self.tls.as_ref().map(|tls| TlsSession::start_client(tls, address)).transpose()
     }
 }
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Hello {
     protocol_version: u32,
-    credential: Credential,
+    scope: Scope,
+    token: Secret,
 }
 
 impl Hello {
     pub fn new(credential: &Credential) -> Self {
-        Self { protocol_version: PROTOCOL_VERSION, credential: credential.clone() }
+        Self { protocol_version: PROTOCOL_VERSION, scope: credential.scope, token: credential.token.clone() }
     }
 
-    pub fn verify_client(self, cluster_secret: &Secret) -> Result<Scope> {
+    pub fn verify_client(self, cluster_secret: &Secret, session: Option<&TlsSession>) -> Result<Scope> {
         if self.protocol_version != PROTOCOL_VERSION {
             let version = self.protocol_version;
             return Err(Error::invalid_input(format!("protocol_version={version} is not {PROTOCOL_VERSION}")));
         }
-        self.credential.verify_token(cluster_secret)
+        if self.scope == Scope::Node && session.is_some_and(|session| !session.has_peer_certificate()) {
+            return Err(Error::unauthorized("a node's credential requires a certificate of the cluster's authority"));
+        }
+        self.scope.verify_token(&self.token, cluster_secret).map(|()| self.scope)
     }
+}
+
+pub(crate) fn build_timeout_error() -> Error {
+    Error::unavailable(format!("no handshake within {HANDSHAKE_TIMEOUT:?}"))
 }

@@ -4,6 +4,9 @@
 //! and a [`Credential`], and the server's first frame accepts or refuses them. Later frames belong to the caller:
 //! either `postcard` messages, or raw bytes where a copy would cost too much.
 //!
+//! With [`NodeTls`], the frames travel in TLS. The client verifies the server's certificate before it sends its token,
+//! and the server requires a certificate with a node's token. A compute has a branch's token and no key.
+//!
 //! ```no_run
 //! # use branchline_wire::{Credential, Scope, blocking::Connection};
 //! # let secret = branchline_types::Secret::new("example");
@@ -19,6 +22,9 @@ pub mod asynchronous;
 pub mod blocking;
 mod frame;
 mod handshake;
+mod session;
+mod tls;
 
 pub use frame::{MAX_FRAME_BYTES, decode_message};
 pub use handshake::{Credential, Scope};
+pub use tls::{NodeTls, TlsFiles, read_certificates};

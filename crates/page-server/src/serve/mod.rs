@@ -60,7 +60,7 @@ fn serve_connection(attachments: &Arc<Attachments>, socket: TcpStream) -> Result
     socket.set_nonblocking(false)?;
     socket.set_write_timeout(Some(WRITE_TIMEOUT))?;
     SockRef::from(&socket).set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE_TIME))?;
-    let (connection, scope) = Connection::accept(socket, &attachments.node.context.cluster_secret)?;
+    let (connection, scope) = Connection::accept(socket, &attachments.node.context.cluster_secret, None)?;
     let socket = connection.get_socket().clone();
     let Connection { mut reader, writer } = connection;
     let mut replies = ReplyQueue::new(writer, socket, attachments.node.metrics.failed_requests.clone());
