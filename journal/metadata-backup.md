@@ -16,7 +16,7 @@ points to deleted data, and silently cuts off later epochs.
 |Write to the object store before each etcd transaction|Exact, but it puts an upload of at least 25 ms into every swap's pause and every branch creation.|
 |Follow etcd's watch and upload after each change|Chosen. Nothing waits for it, and since no record changes once etcd is gone, a surviving controller ends with the final state.|
 
-Only the last was built. Its gap is the loss of etcd together with all controllers, within one upload of a change.
+Only the last was built.
 
 Every controller uploads, not only the leader, because leadership needs etcd. Names sort by revision, so they need no
 coordination. An upload holds only the keys that changed since that controller's last full backup: 10,000 branches would
@@ -28,3 +28,22 @@ A log server discarded a branch's WAL once etcd had no record of the branch. Sta
 would have discarded every unarchived commit before anybody could restore. A cluster record now proves that etcd is the
 right one. Log servers require it before they discard, a restore writes it last, and controllers create it only if the
 object store has no backup.
+
+## Controllers die with etcd
+
+The first version left one gap, which looked improbable: etcd and all controllers lost within one upload of a change. That
+was a wrong guess. The deployment guide puts controllers on etcd's machines, so losing both is the usual way to lose etcd.
+With 300 databases that each archive every 30 s, some record changes ten times a second. And the loss was not bounded by
+that moment: a writer whose new epoch missed the backup keeps committing for as long as the outage lasts.
+
+|Option|Verdict|
+|---|---|
+|Each node uploads its own recent transactions when it loses etcd|Exact for epochs, but the union is not a prefix of etcd's history: an epoch could arrive without its branch.|
+|Log servers upload after each change too|Multiplies uploads by the number of log servers, for a case that almost never occurs.|
+|Log servers follow etcd, and upload only when their watch fails|Chosen. It costs a watch and a copy in memory. Commits stop without log servers, so if none outlives etcd, the loss is bounded by the last moment.|
+
+A cluster test kills the controllers, forces new epochs, and then erases etcd. What remains is the instant between etcd's
+reply to a transaction and its delivery to any watcher.
+
+Reading the uploader again showed a second fault. A process that was cut off for an hour, and then uploaded its old state,
+deleted every older backup, which can include the base of the latest one. Now only the writer of the latest state deletes.

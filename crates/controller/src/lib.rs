@@ -11,7 +11,6 @@
 
 pub mod api;
 mod audit;
-mod backup;
 mod branches;
 mod clock;
 mod computes;
@@ -37,13 +36,13 @@ mod views;
 
 use std::path::PathBuf;
 
+use branchline_metadata_backup::{UploadTrigger, back_up_metadata, claim_metadata};
 use branchline_node::{Listeners, NodeContext};
 use branchline_rpc::RpcRouter;
 use branchline_rpc::calls::controller::EnsureCompute;
 use branchline_types::Result;
 use serde::Deserialize;
 
-pub use crate::backup::{RestoredMetadata, restore_metadata};
 use crate::controller::Controller;
 
 #[derive(Clone, Debug, Deserialize, clap::Args)]
@@ -80,7 +79,7 @@ impl Default for Config {
 
 pub async fn run_service(context: NodeContext, listeners: Listeners, config: Config) -> Result<()> {
     drop(listeners.data);
-    let cluster = backup::claim_metadata(&context.metadata, &context.objects).await?;
+    claim_metadata(&context.metadata, &context.objects).await?;
     let controller = Controller::start(context.clone(), config).await?;
     let calls = RpcRouter::new(controller.clone()).add_handler(|controller, EnsureCompute { branch }| async move {
         computes::assign_compute(&controller, branch, placement::Priority::TestBranch).await?;
@@ -89,7 +88,7 @@ pub async fn run_service(context: NodeContext, listeners: Listeners, config: Con
     let routes = http::build_routes(controller.clone())?.merge(calls.into_routes(&context.cluster_secret));
     tokio::select! {
         result = context.serve_control(listeners.control, routes) => result,
-        never = backup::back_up_metadata(&context.metadata, &context.objects, cluster) => match never {},
+        never = back_up_metadata(&context.metadata, &context.objects, UploadTrigger::EachChange) => match never {},
         never = reconcile::run_reconcilers(controller) => match never {},
     }
 }

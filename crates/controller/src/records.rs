@@ -1,7 +1,7 @@
 //! Records that only controllers read.
 
 use branchline_metadata::define_record;
-use branchline_types::{DatabaseId, NodeName, Timestamp};
+use branchline_types::{DatabaseId, Timestamp};
 use serde::{Deserialize, Serialize};
 
 /// Proves that one step of an API request took effect.
@@ -12,13 +12,6 @@ pub struct RequestRecord {
     pub outcome: serde_json::Value,
 }
 define_record!(RequestRecord, "requests", String, |request| request.key.clone());
-
-/// The leader rewrites this record regularly. Another controller takes it once its revision stops changing.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct LeaderRecord {
-    pub controller: NodeName,
-}
-define_record!(LeaderRecord, "leader", (), |_leader| ());
 
 /// Exists while a database is not ready. After `deadline`, its creator counts as dead and the database is deleted.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -15,6 +15,9 @@
 //!
 //! PostgreSQL raises errors with `longjmp`, so no value with a destructor may be live across a call that can raise one.
 
+// The library links only inside PostgreSQL, and `cargo test NAME` builds it as a test although `test = false`.
+#![cfg(not(test))]
+
 mod admission;
 mod commit;
 mod errors;

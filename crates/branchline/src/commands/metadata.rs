@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 
 use branchline_metadata::Metadata;
+use branchline_metadata_backup::restore_metadata;
 use branchline_types::Result;
 
 use super::Session;
@@ -23,7 +24,7 @@ impl MetadataCommand {
         let Self::Restore { config } = self;
         let ConfigFile { etcd, object_store, .. } = ConfigFile::read_file(&config)?;
         let objects = branchline_objects::open_object_store(&object_store, &mut Default::default())?;
-        let restored = branchline_controller::restore_metadata(&Metadata::connect_to_etcd(etcd)?, &objects).await?;
+        let restored = restore_metadata(&Metadata::connect_to_etcd(etcd)?, &objects).await?;
         session.output.print_result(&restored, |restored| {
             let (count, time) = (restored.record_count, restored.backup_time);
             format!("Restored {count} records from the backup of {time}. Start all nodes now.")

@@ -3,6 +3,8 @@
 use branchline_local_cluster::Role;
 use branchline_metadata::Metadata;
 use branchline_metadata::records::LogRecord;
+use branchline_metadata_backup::restore_metadata;
+use branchline_types::EpochNumber;
 use branchline_workload::verify_orders;
 
 use crate::harness::{TestCluster, wait_until};
@@ -10,26 +12,47 @@ use crate::orders::{start_orders, wait_for_commits};
 
 #[tokio::test]
 async fn commits_and_branches_survive_the_loss_of_etcd() {
+    lose_and_restore_etcd(false).await;
+}
+
+#[tokio::test]
+async fn commits_and_branches_survive_the_loss_of_etcd_and_all_controllers() {
+    lose_and_restore_etcd(true).await;
+}
+
+async fn list_epoch_numbers(metadata: &Metadata) -> Vec<EpochNumber> {
+    metadata.list_records::<LogRecord>(&()).await.unwrap().iter().map(|log| log.get_next_number()).collect()
+}
+
+async fn lose_and_restore_etcd(are_controllers_lost: bool) {
     let cluster = TestCluster::start().await;
     let traffic = start_orders(&cluster, "shop", &[]).await;
     cluster.run_json(&["gc", "shop"]).await;
     cluster.run_json(&["branch", "create", "shop/child"]).await;
     cluster.run_sql("shop/child", "CREATE TABLE notes AS SELECT 'kept' AS note").await;
     cluster.run_json(&["swap", "shop"]).await;
-    let list_logs = async |metadata: &Metadata| -> Vec<LogRecord> {
-        metadata.list_records(&()).await.unwrap().into_iter().map(|log| log.value).collect()
-    };
-    let logs = list_logs(&cluster.open_metadata()).await;
+    if are_controllers_lost {
+        // The epochs that replace a restarted log server are in no controller's backup.
+        cluster.kill_nodes(&cluster.list_node_names(Role::Controller)).await;
+        let metadata = cluster.open_metadata();
+        let old_numbers = list_epoch_numbers(&metadata).await;
+        cluster.kill_nodes(&["log-server-1"]).await;
+        cluster.start_node("log-server-1").await;
+        wait_until("every writer has a new epoch", async || {
+            list_epoch_numbers(&metadata).await.iter().zip(&old_numbers).all(|(new, old)| new > old)
+        })
+        .await;
+    }
+    let epoch_numbers = list_epoch_numbers(&cluster.open_metadata()).await;
 
-    // The servers keep committing, and the controller finishes its backup.
+    // The servers keep committing, and the surviving nodes finish the backup.
     let etcd_nodes = cluster.list_node_names(Role::Etcd);
     cluster.kill_nodes(&etcd_nodes).await;
     wait_for_commits(&traffic, 300).await;
     wait_until("the backup has the last epochs", async || {
         let copy = Metadata::create_in_memory();
-        let is_restored = branchline_controller::restore_metadata(&copy, &cluster.open_object_store()).await.is_ok();
-        let get_epoch_numbers = |logs: &[LogRecord]| logs.iter().map(LogRecord::get_next_number).collect::<Vec<_>>();
-        is_restored && get_epoch_numbers(&list_logs(&copy).await) >= get_epoch_numbers(&logs)
+        let is_restored = restore_metadata(&copy, &cluster.open_object_store()).await.is_ok();
+        is_restored && list_epoch_numbers(&copy).await >= epoch_numbers
     })
     .await;
     cluster.kill_all_nodes().await;

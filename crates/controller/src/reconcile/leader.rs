@@ -4,12 +4,12 @@
 use std::convert::Infallible;
 use std::time::{Duration, Instant};
 
+use branchline_metadata::records::LeaderRecord;
 use branchline_metadata::{Revision, Transaction};
 use branchline_types::Result;
 use parking_lot::Mutex;
 
 use crate::controller::Controller;
-use crate::records::LeaderRecord;
 
 const RENEWAL_INTERVAL: Duration = Duration::from_millis(500);
 const LEADER_TIMEOUT: Duration = Duration::from_secs(2);

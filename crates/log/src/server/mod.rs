@@ -14,6 +14,7 @@ mod tests;
 
 use std::sync::Arc;
 
+use branchline_metadata_backup::{UploadTrigger, back_up_metadata};
 use branchline_node::{Listeners, NodeContext};
 use branchline_types::Result;
 use clap::Parser;
@@ -57,5 +58,6 @@ pub async fn run_service(context: NodeContext, listeners: Listeners, config: Con
         result = context.serve_control(listeners.control, axum::Router::new()) => result,
         never = maintenance::maintain_branches(&client, &store, config) => match never {},
         never = maintenance::maintain_journal(&store) => match never {},
+        never = back_up_metadata(&context.metadata, &context.objects, UploadTrigger::LostConnection) => match never {},
     }
 }

@@ -1,5 +1,6 @@
-//! The identity of the metadata as a whole.
+//! Records of the cluster as a whole.
 
+use branchline_types::NodeName;
 use serde::{Deserialize, Serialize};
 
 use crate::define_record;
@@ -13,3 +14,10 @@ pub struct ClusterRecord {
     pub restore_count: u32,
 }
 define_record!(ClusterRecord, "cluster", (), |_cluster| ());
+
+/// The leading controller rewrites this record regularly. Another takes it once its revision stops changing.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LeaderRecord {
+    pub controller: NodeName,
+}
+define_record!(LeaderRecord, "leader", (), |_leader| ());

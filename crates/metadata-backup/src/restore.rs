@@ -9,18 +9,18 @@ use branchline_types::{Error, Result, Timestamp};
 use object_store::ObjectStore;
 use serde::Serialize;
 
-use super::format::{Backup, list_backups};
+use crate::format::{Backup, list_backups};
 
 /// etcd allows 128 operations and 1.5 MB in a transaction.
 const KEYS_PER_TRANSACTION: usize = 64;
 const RETRY_DELAY: Duration = Duration::from_millis(250);
 
-async fn try_claim_metadata(metadata: &Metadata, objects: &dyn ObjectStore) -> Result<ClusterRecord> {
+async fn try_claim_metadata(metadata: &Metadata, objects: &dyn ObjectStore) -> Result<()> {
     if metadata.get_record::<ClusterRecord>(&()).await?.is_none() && list_backups(objects).await?.is_empty() {
         let transaction = Transaction::new().require_absent::<ClusterRecord>(&());
         metadata.commit_transaction(transaction.put_record(&ClusterRecord { restore_count: 0 })).await?;
     }
-    metadata.get_record(&()).await?.map(|cluster| cluster.value).ok_or_else(|| {
+    metadata.get_record::<ClusterRecord>(&()).await?.map(drop).ok_or_else(|| {
         Error::refused(
             "etcd is empty, but the object store belongs to an existing cluster: check the etcd endpoints or, if etcd \
              was lost, run `branchline metadata restore`",
@@ -28,8 +28,8 @@ async fn try_claim_metadata(metadata: &Metadata, objects: &dyn ObjectStore) -> R
     })
 }
 
-/// Returns the cluster's record, and creates it for a new cluster. It refuses an etcd that has lost its contents.
-pub async fn claim_metadata(metadata: &Metadata, objects: &dyn ObjectStore) -> Result<ClusterRecord> {
+/// Creates a new cluster's record. It refuses an etcd that has lost its contents.
+pub async fn claim_metadata(metadata: &Metadata, objects: &dyn ObjectStore) -> Result<()> {
     loop {
         match try_claim_metadata(metadata, objects).await {
             Err(error) if error.is_retryable() => tracing::warn!(%error, "waiting for etcd and the object store"),
@@ -42,7 +42,7 @@ pub async fn claim_metadata(metadata: &Metadata, objects: &dyn ObjectStore) -> R
 #[derive(Debug, Serialize)]
 pub struct RestoredMetadata {
     pub record_count: usize,
-    /// When a controller wrote the backup, which is just after the last change that it saw.
+    /// When a node wrote the backup, which is after the last change that it saw.
     pub backup_time: Timestamp,
 }
 

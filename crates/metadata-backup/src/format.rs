@@ -2,7 +2,7 @@
 //!
 //! An object is one zstd frame with a checksum, which holds a [`Backup`] as JSON. Its name is
 //! `metadata/RESTORE_COUNT-REVISION-DELETE_COUNT-NONCE` in fixed-width hexadecimal, so the greatest name is the latest
-//! state, whichever controller wrote it.
+//! state, whichever node wrote it.
 
 use std::collections::BTreeMap;
 use std::io::Write;

@@ -10,13 +10,13 @@ use object_store::ObjectStoreExt;
 use object_store::memory::InMemory;
 use tokio::task::JoinSet;
 
-use super::format::list_backups;
-use super::{back_up_metadata, claim_metadata, restore_metadata};
+use crate::format::list_backups;
+use crate::{UploadTrigger, back_up_metadata, claim_metadata, restore_metadata};
 
 async fn start_uploader(tasks: &mut JoinSet<()>, metadata: &Metadata, objects: &Arc<InMemory>) {
     let (metadata, objects) = (metadata.clone(), objects.clone());
-    let cluster = claim_metadata(&metadata, &objects).await.unwrap();
-    tasks.spawn(async move { match back_up_metadata(&metadata, &objects, cluster).await {} });
+    claim_metadata(&metadata, &objects).await.unwrap();
+    tasks.spawn(async move { match back_up_metadata(&metadata, &objects, UploadTrigger::EachChange).await {} });
 }
 
 async fn list_names(metadata: &Metadata) -> Vec<(String, DatabaseId)> {
