@@ -9,6 +9,8 @@ use branchline_types::{Error, Lsn, Result, ShardFilter};
 use bytes::{Buf, BufMut, Bytes};
 use serde::{Deserialize, Serialize};
 
+use crate::payload::{Encoding, Payload};
+
 /// Raw WAL, page headers included, from one record boundary to another.
 #[derive(Clone, Debug)]
 pub struct WalBatch {
@@ -46,14 +48,14 @@ impl ShardRecord<'_> {
 pub struct RecordBatch {
     /// This batch and its predecessors hold every matching record that ends at or before this record boundary.
     pub end_lsn: Lsn,
-    entries: Bytes,
+    entries: Payload,
     /// Covers `entries` in transit: subscribers do not check the records' own checksums again.
     checksum: u32,
 }
 
 impl RecordBatch {
-    pub(crate) fn new(end_lsn: Lsn, entries: Vec<u8>) -> Self {
-        Self { end_lsn, checksum: compute_crc32c(&entries), entries: entries.into() }
+    pub(crate) fn new(end_lsn: Lsn, entries: Vec<u8>, encoding: Encoding) -> Self {
+        Self { end_lsn, checksum: compute_crc32c(&entries), entries: Payload::encode_bytes(entries.into(), encoding) }
     }
 
     /// Checks and reassembles every record of `wal`.
@@ -67,7 +69,7 @@ impl RecordBatch {
         if decoded_lsn != end_lsn {
             return Err(Error::corruption(format!("the last record ends at {decoded_lsn}, expected {end_lsn}")));
         }
-        Ok(Self::new(end_lsn, entries))
+        Ok(Self::new(end_lsn, entries, Encoding::Raw))
     }
 
     /// Appends to `entries` the records after `from` that `filter` needs. `self` must hold whole records.

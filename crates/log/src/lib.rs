@@ -30,6 +30,7 @@ mod archive;
 mod batch;
 mod client;
 mod clock;
+mod payload;
 mod protocol;
 mod request;
 mod scan;

@@ -8,10 +8,10 @@ use std::ops::Range;
 use branchline_metadata::records::LogCursor;
 use branchline_postgres_format::{SegmentSize, Xid};
 use branchline_types::{Lsn, ShardFilter};
-use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::batch::RecordBatch;
+use crate::payload::Payload;
 use crate::protocol::messages::{Chunk, ReplicaAddress};
 use crate::scan::Target;
 
@@ -57,7 +57,7 @@ pub struct Fetch {
 pub enum Fetched {
     /// The next bytes, possibly none. They end inside a record only if that record is too long for one reply.
     Wal {
-        bytes: Bytes,
+        bytes: Payload,
         ends_at_boundary: bool,
     },
     Records(RecordBatch),

@@ -15,6 +15,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::{Backoff, LogClient};
 use crate::batch::{RecordBatch, WalBatch};
+use crate::payload::Encoding;
 use crate::protocol::messages::ReplicaAddress;
 use crate::request::{Fetch, Fetched, ReplicaRequest, Request};
 use crate::run_blocking;
@@ -118,8 +119,11 @@ impl Follower {
                 Ok(vec![Batch::Records(batch)])
             }
             Fetched::Wal { bytes, ends_at_boundary: true } => {
-                let bytes =
-                    if self.partial_wal.is_empty() { bytes } else { [&self.partial_wal, &bytes[..]].concat().into() };
+                let bytes = if self.partial_wal.is_empty() {
+                    (*bytes).clone()
+                } else {
+                    [&self.partial_wal, &bytes[..]].concat().into()
+                };
                 Ok(vec![self.build_wal_batch(WalBatch { start_lsn: self.lsn, bytes }, segment_size)])
             }
             Fetched::Wal { bytes, ends_at_boundary: false } => {
@@ -258,7 +262,7 @@ impl LogClient {
                             &filter,
                             &mut entries,
                         )?;
-                        Ok(RecordBatch::new(wal.get_end_lsn(), entries))
+                        Ok(RecordBatch::new(wal.get_end_lsn(), entries, Encoding::Raw))
                     })
                     .await
                 }

@@ -4,10 +4,10 @@ use std::time::Duration;
 
 use branchline_metadata::records::{Epoch, LogCursor, LogServerIdentity};
 use branchline_types::{BranchId, EpochNumber, Lsn, Result, Timestamp};
-use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::clock::BootTime;
+use crate::payload::Payload;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct EpochKey {
@@ -40,12 +40,12 @@ impl ReplicaAddress {
 }
 
 /// The unit of replication and storage. It can begin and end inside a record.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Chunk {
     pub start_lsn: Lsn,
     /// After the last record that ends in this chunk or before it.
     pub cursor: LogCursor,
-    pub bytes: Bytes,
+    pub bytes: Payload,
 }
 
 impl Chunk {

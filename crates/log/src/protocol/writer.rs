@@ -10,13 +10,13 @@ use std::time::Duration;
 use branchline_metadata::records::{Epoch, LogCursor, LogServerIdentity};
 use branchline_postgres_format::SegmentSize;
 use branchline_types::{BranchId, Error, ErrorKind, Lsn, NodeName, Result};
-use bytes::Bytes;
 
 use super::clock_guard::ClockGuard;
 use super::messages::{Append, AppendReply, Chunk};
 use super::replication::{Outbox, Replication};
 pub use super::replication::{Progress, ReplicaState};
 use crate::clock::{BootTime, WallClock};
+use crate::payload::Payload;
 use crate::scan::WalScanner;
 
 pub const MAX_CHUNK_BYTES: usize = 256 << 10;
@@ -108,23 +108,21 @@ impl WriterState {
         self.failure.get_or_insert(error);
     }
 
-    /// `clock` is the wall clock that stamped the commits in `bytes`.
-    pub fn append_wal(&mut self, lsn: Lsn, bytes: &[u8], clock: WallClock) -> Result<()> {
+    /// Appends 1 to `MAX_CHUNK_BYTES` bytes. `clock` is the wall clock that stamped the commits in them.
+    pub fn append_chunk(&mut self, lsn: Lsn, bytes: Payload, clock: WallClock) -> Result<()> {
         self.failure.clone().map_or(Ok(()), Err)?;
         if lsn != self.end_lsn {
             return Err(Error::invalid_input(format!("append at lsn={lsn}, but the log ends at {}", self.end_lsn)));
         }
-        for part in bytes.chunks(MAX_CHUNK_BYTES) {
-            let before = self.scanner.get_cursor();
-            if let Err(error) = self.scanner.scan_bytes(part, |_, _, _| Ok(())) {
-                self.record_failure(error.clone());
-                return Err(error);
-            }
-            let (start_lsn, cursor) = (self.end_lsn, self.scanner.get_cursor());
-            self.clock_guard.record_chunk(start_lsn, &before, &cursor, clock);
-            self.chunks.push_back(Chunk { start_lsn, cursor, bytes: Bytes::copy_from_slice(part) });
-            self.end_lsn += part.len() as u64;
+        let before = self.scanner.get_cursor();
+        if let Err(error) = self.scanner.scan_bytes(&bytes, |_, _, _| Ok(())) {
+            self.record_failure(error.clone());
+            return Err(error);
         }
+        let cursor = self.scanner.get_cursor();
+        self.clock_guard.record_chunk(lsn, &before, &cursor, clock);
+        self.end_lsn += bytes.len() as u64;
+        self.chunks.push_back(Chunk { start_lsn: lsn, cursor, bytes });
         Ok(())
     }
 

@@ -14,6 +14,7 @@ use super::journal::Origin;
 use super::reads::serve_replica_request;
 use super::store::Store;
 use crate::clock::BootTime;
+use crate::payload::Encoding;
 use crate::protocol::messages::{Append, Chunk, LeaseRequest};
 use crate::protocol::writer::MAX_CHUNK_BYTES;
 use crate::request::Request;
@@ -76,6 +77,7 @@ fn serve_connection(socket: TcpStream, store: &Store, context: &NodeContext) -> 
             .writer
             .send_message(&Err::<(), _>(Error::unauthorized("log servers need a node credential")));
     }
+    let encoding = Encoding::select_for_link(connection.get_socket())?;
     loop {
         let (node, request): (NodeName, Request) = connection.reader.receive_message()?;
         if node != context.name {
@@ -89,7 +91,7 @@ fn serve_connection(socket: TcpStream, store: &Store, context: &NodeContext) -> 
             }
             Request::GetTime => connection.writer.queue_message(&Ok::<_, Error>(Timestamp::now())),
             Request::Replica(address, request) => {
-                serve_replica_request(store, &address, request, &mut connection.writer)
+                serve_replica_request(store, &address, request, encoding, &mut connection.writer)
             }
         }
         connection.writer.flush_frames()?;

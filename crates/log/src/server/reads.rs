@@ -14,6 +14,7 @@ use super::journal::Origin;
 use super::store::{Branch, Store};
 use crate::batch::RecordBatch;
 use crate::clock::BootTime;
+use crate::payload::{Encoding, Payload};
 use crate::protocol::messages::{Chunk, ReplicaAddress, ReplicaStatus};
 use crate::request::{Fetch, Fetched, ReplicaRequest, Scan};
 use crate::scan::{CommitLocation, Target, WalScanner, find_commits};
@@ -30,6 +31,7 @@ pub fn serve_replica_request(
     store: &Store,
     address: &ReplicaAddress,
     request: ReplicaRequest,
+    encoding: Encoding,
     writer: &mut FrameWriter,
 ) {
     let branch = store.open_branch(address.epoch.branch);
@@ -48,7 +50,7 @@ pub fn serve_replica_request(
             writer.queue_message(&write_chunks(store, &reader, &chunks).and_then(|()| reader.get_status()));
         }
         ReplicaRequest::WaitForWal { lsn } => writer.queue_message(&Ok::<_, Error>(reader.wait_for_wal(lsn) > lsn)),
-        ReplicaRequest::Fetch(fetch) => writer.queue_message(&reader.fetch_wal(fetch)),
+        ReplicaRequest::Fetch(fetch) => writer.queue_message(&reader.fetch_wal(fetch, encoding)),
         ReplicaRequest::FindCursor(scan, target) => writer.queue_message(&reader.find_cursor(scan, target)),
         ReplicaRequest::FindCommits(scan, xid) => writer.queue_message(&reader.find_commits(scan, xid)),
     }
@@ -93,7 +95,7 @@ impl ReplicaReader<'_> {
         boundary.map_or(limit, |cursor| cursor.get_lsn().min(limit))
     }
 
-    fn fetch_wal(&self, Fetch { from, end, segment_size, filter }: Fetch) -> Result<Fetched> {
+    fn fetch_wal(&self, Fetch { from, end, segment_size, filter }: Fetch, encoding: Encoding) -> Result<Fetched> {
         let readable_lsn = match end {
             Some(_) => self.branch.lock_replica(self.address).get_readable_lsn(end),
             None => self.wait_for_wal(from),
@@ -101,14 +103,15 @@ impl ReplicaReader<'_> {
         if readable_lsn <= from {
             return match end {
                 Some(_) => Err(Error::not_found(format!("the replica ends at {readable_lsn}, before from={from}"))),
-                None => Ok(Fetched::Wal { bytes: Bytes::new(), ends_at_boundary: false }),
+                None => Ok(Fetched::Wal { bytes: Bytes::new().into(), ends_at_boundary: false }),
             };
         }
         let boundary = self.find_boundary(from, TARGET_REPLY_BYTES, readable_lsn);
         let ends_at_boundary = boundary - from <= MAX_REPLY_BYTES;
         let Some(filter) = filter.filter(|_| ends_at_boundary) else {
             let range = if ends_at_boundary { from..boundary } else { limit_range(from, boundary) };
-            return Ok(Fetched::Wal { bytes: self.branch.read_wal(self.address, range)?.bytes, ends_at_boundary });
+            let bytes = Payload::encode_bytes(self.branch.read_wal(self.address, range)?.bytes, encoding);
+            return Ok(Fetched::Wal { bytes, ends_at_boundary });
         };
         let (mut lsn, mut entries) = (from, Vec::new());
         while lsn < boundary {
@@ -117,7 +120,7 @@ impl ReplicaReader<'_> {
             batch.filter_records(lsn, &filter, &mut entries)?;
             lsn = batch.end_lsn;
         }
-        Ok(Fetched::Records(RecordBatch::new(lsn, entries)))
+        Ok(Fetched::Records(RecordBatch::new(lsn, entries, encoding)))
     }
 
     fn get_scan_end(&self, scan: &Scan) -> Result<Lsn> {

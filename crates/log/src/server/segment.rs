@@ -170,7 +170,7 @@ impl Segment {
         }
         let ((epoch, start_lsn, cursor), bytes) =
             postcard::take_from_bytes::<(EpochKey, Lsn, LogCursor)>(payload).ok()?;
-        let chunk = Chunk { start_lsn, cursor, bytes: input.slice_ref(bytes) };
+        let chunk = Chunk { start_lsn, cursor, bytes: input.slice_ref(bytes).into() };
         input.advance(ENTRY_HEADER_BYTES + length);
         Some((epoch, chunk))
     }

@@ -15,7 +15,11 @@ use crate::protocol::messages::{Chunk, EpochKey};
 const EPOCH: EpochKey = EpochKey { branch: BranchId::new(DatabaseId(1), 2), number: EpochNumber(3), nonce: 4 };
 
 fn build_chunk(index: u64, length: usize) -> Chunk {
-    Chunk { start_lsn: Lsn(index << 20), cursor: LogCursor::default(), bytes: vec![index as u8; length].into() }
+    Chunk {
+        start_lsn: Lsn(index << 20),
+        cursor: LogCursor::default(),
+        bytes: bytes::Bytes::from(vec![index as u8; length]).into(),
+    }
 }
 
 fn store_chunk(journal: &Journal, chunk: &Chunk) -> Location {

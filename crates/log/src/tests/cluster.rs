@@ -1,8 +1,10 @@
 //! Log servers behind proxies that a test can pause, with metadata and objects in memory.
 
-use std::net::TcpListener;
+use std::net::{Ipv4Addr, TcpListener};
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use branchline_metadata::Metadata;
@@ -46,23 +48,31 @@ async fn copy_unless_paused(
     mut input: OwnedReadHalf,
     mut output: OwnedWriteHalf,
     mut is_paused: watch::Receiver<bool>,
+    copied_bytes: Arc<AtomicUsize>,
 ) {
     let mut buffer = vec![0; 256 << 10];
     while let Ok(length @ 1..) = input.read(&mut buffer).await
         && is_paused.wait_for(|is_paused| !is_paused).await.is_ok()
         && output.write_all(&buffer[..length]).await.is_ok()
-    {}
+    {
+        copied_bytes.fetch_add(length, Relaxed);
+    }
 }
 
-async fn run_proxy(listener: tokio::net::TcpListener, target: String, is_paused: watch::Receiver<bool>) {
+async fn run_proxy(
+    listener: tokio::net::TcpListener,
+    target: String,
+    is_paused: watch::Receiver<bool>,
+    copied_bytes: Arc<AtomicUsize>,
+) {
     let mut copies = JoinSet::new();
     while let Ok((client, _)) = listener.accept().await
         && let Ok(server) = tokio::net::TcpStream::connect(&target).await
     {
         client.set_nodelay(true).and(server.set_nodelay(true)).unwrap();
         let ((client_input, client_output), (server_input, server_output)) = (client.into_split(), server.into_split());
-        copies.spawn(copy_unless_paused(client_input, server_output, is_paused.clone()));
-        copies.spawn(copy_unless_paused(server_input, client_output, is_paused.clone()));
+        copies.spawn(copy_unless_paused(client_input, server_output, is_paused.clone(), copied_bytes.clone()));
+        copies.spawn(copy_unless_paused(server_input, client_output, is_paused.clone(), copied_bytes.clone()));
     }
 }
 
@@ -75,6 +85,10 @@ pub struct Cluster {
     pub context: NodeContext,
     pub client: LogClient,
     config: Config,
+    /// Servers that start from now on listen on this address.
+    pub host: Ipv4Addr,
+    /// Counts the traffic of all proxies.
+    pub copied_bytes: Arc<AtomicUsize>,
     pub etcd: Arc<FaultyStore>,
     pub objects: Arc<ThrottledStore<InMemory>>,
     servers: Vec<Option<Server>>,
@@ -115,7 +129,17 @@ impl Cluster {
             metrics: Arc::default(),
         };
         let client = LogClient::start(&context).await.unwrap();
-        let mut cluster = Self { context, client, config, etcd, objects, servers: Vec::new(), directory };
+        let mut cluster = Self {
+            context,
+            client,
+            config,
+            host: Ipv4Addr::LOCALHOST,
+            copied_bytes: Arc::default(),
+            etcd,
+            objects,
+            servers: Vec::new(),
+            directory,
+        };
         cluster.servers.resize_with(server_count, || None);
         for index in 0..server_count {
             cluster.start_server(index).await;
@@ -137,10 +161,11 @@ impl Cluster {
 
     /// Threads of a stopped server can hold its directory for a moment, so this retries.
     pub async fn start_server(&mut self, index: usize) {
-        let bind_listener = || TcpListener::bind("127.0.0.1:0").unwrap();
+        let host = self.host;
+        let bind_listener = || TcpListener::bind((host, 0)).unwrap();
         let name = format_server_name(index);
         loop {
-            let proxy = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+            let proxy = tokio::net::TcpListener::bind((host, 0)).await.unwrap();
             let listeners = Listeners { control: bind_listener(), data: bind_listener() };
             let (address, target) =
                 (proxy.local_addr().unwrap().to_string(), listeners.data.local_addr().unwrap().to_string());
@@ -153,10 +178,11 @@ impl Cluster {
                 ..self.context.clone()
             };
             let ((is_paused, receiver), config) = (watch::channel(false), self.config.clone());
+            let copied_bytes = self.copied_bytes.clone();
             let mut task = AbortOnDropHandle::new(tokio::spawn(async move {
                 tokio::select! {
                     result = run_service(context, listeners, config) => result,
-                    () = run_proxy(proxy, target, receiver) => Ok(()),
+                    () = run_proxy(proxy, target, receiver, copied_bytes) => Ok(()),
                 }
             }));
             let registration = self

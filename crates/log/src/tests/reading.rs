@@ -1,5 +1,7 @@
 //! Subscriptions and searches, each against the journal and against the archive.
 
+use std::net::Ipv4Addr;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use branchline_postgres_format::{RecordBuilder, ResourceManager};
@@ -9,7 +11,7 @@ use branchline_types::{
 use futures::TryStreamExt;
 
 use super::cluster::{Cluster, build_eager_config, limit_time, wait_until};
-use super::workload::{START, append_filler};
+use super::workload::{START, XLOG_NOOP, append_filler};
 use crate::CommitLocation;
 
 /// Waits until the archive reaches `end`, then stops the log servers, so that only the archive can answer.
@@ -62,6 +64,29 @@ async fn each_shard_receives_exactly_its_records() {
             leave_only_the_archive(&mut cluster, branch, end.lsn).await;
         }
         subscriptions = subscribe_shards(&cluster);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn wal_is_compressed_only_between_hosts() {
+    const RECORD_BYTES: usize = 1 << 20;
+    let mut cluster = Cluster::start(3).await;
+    // Connections to the second address come from 127.0.0.1, so their ends appear to be on two hosts.
+    for (host, is_compressed) in [(Ipv4Addr::LOCALHOST, false), (Ipv4Addr::new(127, 0, 0, 2), true)] {
+        cluster.host = host;
+        for index in 0..3 {
+            cluster.restart_server(index).await;
+        }
+        let branch = cluster.create_branch().await;
+        let mut writer = cluster.open_writer(branch).await;
+        cluster.copied_bytes.store(0, Relaxed);
+        let record = RecordBuilder::new(ResourceManager::XLOG, XLOG_NOOP, 0).build(&vec![7; RECORD_BYTES]);
+        writer.encoder.append_encoded_record(record);
+        let end = writer.commit_encoded().await;
+        cluster.verify_wal(branch, &writer.wal).await;
+        let mut subscription = cluster.client.subscribe_records(branch, START.lsn, ShardFilter::ALL);
+        assert_eq!(limit_time(subscription.receive_batch()).await.unwrap().end_lsn, end.lsn);
+        assert_eq!(cluster.copied_bytes.load(Relaxed) < RECORD_BYTES / 2, is_compressed);
     }
 }
 

@@ -13,7 +13,7 @@ use crate::{LogWriter, WriterObserver};
 pub const SEGMENT_SIZE: SegmentSize = SegmentSize::DEFAULT;
 pub const START: LogPosition =
     LogPosition { lsn: Lsn(0x10_0100), last_record_lsn: Lsn(0x10_0080), commit_time: Timestamp(1) };
-const XLOG_NOOP: u8 = 0x20;
+pub const XLOG_NOOP: u8 = 0x20;
 
 pub fn create_encoder(position: LogPosition) -> WalEncoder {
     WalEncoder::new(WalIdentity { system_identifier: 7, timeline: 1, segment_size: SEGMENT_SIZE }, position)

@@ -14,6 +14,7 @@ use branchline_metadata::records::{ComputeRecord, LogCursor, LogRecord};
 use branchline_metadata::{Revision, Transaction, Versioned};
 use branchline_postgres_format::SegmentSize;
 use branchline_types::{BranchId, ComputeId, Error, ErrorKind, LogPosition, Lsn, NodeName, Result, Timestamp};
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Mutex;
 use tokio::time::timeout;
@@ -27,7 +28,8 @@ use self::transport::{Link, State, Transport};
 use crate::LogClient;
 use crate::client::Backoff;
 use crate::clock::{BootTime, WallClock};
-use crate::protocol::writer::WriterState;
+use crate::payload::Payload;
+use crate::protocol::writer::{MAX_CHUNK_BYTES, WriterState};
 use crate::protocol::{MAX_CLOCK_SKEW, QUORUM_SIZE};
 
 /// Bounds the waits for a first lease and for the last commits.
@@ -243,7 +245,14 @@ impl LogWriter {
     /// Sends raw WAL from the calling thread, without blocking. `lsn` is the end of the previous append, and `bytes`
     /// may end inside a record. The caller bounds its uncommitted bytes.
     pub fn append_wal(&self, lsn: Lsn, bytes: &[u8]) -> Result<()> {
-        self.transport.0.append_wal(|protocol| protocol.append_wal(lsn, bytes, WallClock::read_local()))
+        let transport = &self.transport.0;
+        let encoding = transport.state.lock().get_encoding();
+        for (index, part) in bytes.chunks(MAX_CHUNK_BYTES).enumerate() {
+            let lsn = lsn + (index * MAX_CHUNK_BYTES) as u64;
+            let payload = Payload::encode_bytes(Bytes::copy_from_slice(part), encoding);
+            transport.append_wal(|protocol| protocol.append_chunk(lsn, payload, WallClock::read_local()))?;
+        }
+        Ok(())
     }
 
     async fn wait_for_quorum(&self, description: &str, is_done: impl Fn(&State) -> bool) -> Result<()> {

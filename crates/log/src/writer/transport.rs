@@ -21,6 +21,7 @@ use tokio::sync::Notify;
 
 use super::WriterObserver;
 use crate::clock::BootTime;
+use crate::payload::Encoding;
 use crate::protocol::messages::{Append, AppendReply};
 use crate::protocol::writer::{Promises, WriterState};
 use crate::request::Request;
@@ -33,6 +34,7 @@ const MAX_POLL_TIME: Duration = Duration::from_secs(1);
 pub struct Link {
     pub identity: LogServerIdentity,
     socket: Arc<TcpStream>,
+    encoding: Encoding,
     /// Until the I/O thread takes it.
     reader: Option<FrameReader>,
     /// Frames that the socket has not taken yet.
@@ -50,7 +52,8 @@ impl Link {
         let identity = connection.reader.receive_message::<Result<LogServerIdentity>>()??;
         socket.set_nonblocking(true)?;
         let (reader, backlog) = (Some(connection.reader), BytesMut::new());
-        Ok(Self { identity, socket, reader, backlog, is_blocked: false, last_received_at: BootTime::now() })
+        let encoding = Encoding::select_for_link(&socket)?;
+        Ok(Self { identity, socket, encoding, reader, backlog, is_blocked: false, last_received_at: BootTime::now() })
     }
 
     /// Uses the frame format of `branchline_wire`, whose writers cannot resume a partial write.
@@ -88,6 +91,11 @@ pub struct State {
 }
 
 impl State {
+    /// A chunk is encoded once for all replicas, so the slowest link decides.
+    pub fn get_encoding(&self) -> Encoding {
+        self.links.values().map(|link| link.encoding).max().unwrap_or(Encoding::Raw)
+    }
+
     fn count_blocked_links(&self) -> usize {
         self.links.values().filter(|link| link.is_blocked).count()
     }

@@ -137,8 +137,10 @@ impl Writer {
         process.wal.extend(process.encoder.take_bytes());
         let unsent = &process.wal[(process.appended_lsn - process.committed_lsn) as usize..];
         let cut = world.random.random_range(0..=unsent.len());
-        for part in [&unsent[..cut], &unsent[cut..]] {
-            if process.protocol.append_wal(process.appended_lsn, part, WallClock::from_reading(stamp, now)).is_ok() {
+        for part in [&unsent[..cut], &unsent[cut..]].into_iter().filter(|part| !part.is_empty()) {
+            let payload = bytes::Bytes::copy_from_slice(part).into();
+            if process.protocol.append_chunk(process.appended_lsn, payload, WallClock::from_reading(stamp, now)).is_ok()
+            {
                 process.appended_lsn += part.len() as u64;
             }
         }
