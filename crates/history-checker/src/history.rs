@@ -14,7 +14,8 @@ pub type Micros = i64;
 /// Chosen by the client, and unique in a history. Zero means none.
 pub type TransactionId = i64;
 
-pub const COUNTER_COUNT: usize = 16;
+/// The two counters of a transaction belong to one group of this many consecutive counters.
+pub const COUNTERS_PER_GROUP: usize = 16;
 pub const MAIN_BRANCH: &str = "main";
 
 /// From just before a request was sent until just after its response arrived or the client gave up.
@@ -31,7 +32,15 @@ pub enum Event {
         retention_micros: Micros,
     },
     Commit(Commit),
+    /// The answer of `history --xid`.
+    CommitTime {
+        commit: Commit,
+        time: Micros,
+    },
     Read(Read),
+    Append(Append),
+    AppendedRows(AppendedRows),
+    SessionCheck(SessionCheck),
     BranchRequest(BranchRequest),
     Snapshot(Snapshot),
     /// A branch other than `main` acknowledged the insertion of a row that holds its own name.
@@ -39,7 +48,12 @@ pub enum Event {
         branch: String,
         time: Micros,
     },
+    /// Of the endpoint `reads`.
     RouteChange(RouteChange),
+    /// Of the endpoint `writes` of the second database.
+    WriterMove(RouteChange),
+    /// Throughout the interval, every fsync failed on all log servers but one.
+    QuorumOutage(Interval),
     Swap {
         interval: Interval,
     },
@@ -68,16 +82,81 @@ pub struct Commit {
     pub xid: i64,
     /// The two counters that it incremented, in ascending order, with their new values.
     pub updates: [(usize, usize); 2],
+    /// When the updates were sent.
+    pub update_time: Micros,
+    /// The end of the WAL during the second update, which precedes the commit record.
+    pub update_lsn: u64,
     /// Covers only the COMMIT statement.
     pub interval: Interval,
     /// If false, the outcome is unknown.
     pub is_acknowledged: bool,
 }
 
+/// Stored as a pair, because counters are most of a history's bytes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(from = "(usize, TransactionId)", into = "(usize, TransactionId)")]
 pub struct Counter {
     pub value: usize,
     pub last_transaction: TransactionId,
+}
+
+impl From<(usize, TransactionId)> for Counter {
+    fn from((value, last_transaction): (usize, TransactionId)) -> Self {
+        Self { value, last_transaction }
+    }
+}
+
+impl From<Counter> for (usize, TransactionId) {
+    fn from(counter: Counter) -> Self {
+        (counter.value, counter.last_transaction)
+    }
+}
+
+/// A transaction that inserts its ID into a table without a key.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Append {
+    pub id: TransactionId,
+    pub path: AppendPath,
+    /// Covers only the query that commits.
+    pub interval: Interval,
+    pub outcome: Outcome,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum AppendPath {
+    Main,
+    ReadsEndpoint,
+    /// The endpoint `writes` of the second database.
+    MovingEndpoint,
+}
+
+/// The appends on `main` of the first database, or on another branch of the second, in ascending order.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AppendedRows {
+    pub branch: String,
+    pub interval: Interval,
+    pub ids: Vec<TransactionId>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SessionState {
+    pub custom_setting: i32,
+    pub work_mem: i32,
+    /// The result of an SQL prepared statement.
+    pub prepared_value: i32,
+    pub has_role: bool,
+    pub has_lock: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SessionCheck {
+    /// The effect of the connection's acknowledged queries.
+    pub expected: SessionState,
+    pub actual: SessionState,
+    /// Another backend answered the connection's previous check.
+    pub has_moved: bool,
+    pub time: Micros,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -104,13 +183,15 @@ pub enum Target {
     Head,
     Time(Micros),
     BeforeCommit(Commit),
+    /// The transaction's `update_lsn`.
+    LsnOfUpdate(Commit),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Outcome {
     Succeeded,
-    /// Exit code 3: nothing changed.
+    /// Exit code 3, or a rollback: nothing changed.
     Refused,
     /// The request may have taken effect, or may still do so.
     Unknown,
@@ -122,6 +203,8 @@ pub struct BranchRequest {
     pub name: String,
     pub parent: String,
     pub target: Target,
+    /// The `parent_lsn` of the answer.
+    pub fork_lsn: Option<u64>,
     pub interval: Interval,
     pub outcome: Outcome,
 }
@@ -134,10 +217,12 @@ pub struct Snapshot {
     pub counters: Vec<Counter>,
     /// For each counter: the number of its entries, and the XOR of value times transaction ID over them.
     pub entry_digests: Vec<(usize, i64)>,
+    /// The slots that are missing, or whose update count does not follow from their counter's value.
+    pub wrong_slot_count: i64,
     pub markers: Vec<String>,
 }
 
-/// A request to point the endpoint `reads` to `branch`. One client makes these, one at a time.
+/// A request to point an endpoint to `branch`. One client makes those of an endpoint, one at a time.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RouteChange {
     pub branch: String,
@@ -205,4 +290,13 @@ pub fn read_history(path: &Path) -> Result<Vec<Event>> {
 
 pub fn format_time(time: Micros) -> String {
     jiff::Timestamp::from_microsecond(time).map_or_else(|_| time.to_string(), |timestamp| format!("{timestamp:.6}"))
+}
+
+pub fn format_lsn(lsn: u64) -> String {
+    format!("{:X}/{:X}", lsn >> 32, lsn as u32)
+}
+
+pub fn parse_lsn(text: &str) -> Option<u64> {
+    let (high, low) = text.split_once('/')?;
+    Some(u64::from_str_radix(high, 16).ok()? << 32 | u64::from_str_radix(low, 16).ok()?)
 }

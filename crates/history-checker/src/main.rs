@@ -32,7 +32,8 @@ enum Command {
         run: RunArguments,
         #[arg(long, value_name = "DIRECTORY")]
         cluster_dir: PathBuf,
-        /// Move the nodes into network namespaces, for partitions. Needs root, and a namespace of its own
+        /// Give each node a network namespace and a tmpfs, for partitions and disk faults. Needs root, strace and
+        /// `unshare --net --mount`
         #[arg(long)]
         namespaces: bool,
         /// Faults to inject [default: all that are possible]
@@ -48,6 +49,9 @@ enum Command {
         api: String,
         #[arg(long, value_name = "FILE")]
         token_file: PathBuf,
+        /// CA certificate of the controllers, which is passed to the branchline executable
+        #[arg(long, value_name = "FILE")]
+        ca_file: Option<PathBuf>,
     },
     /// Check an existing record
     Check,
@@ -58,6 +62,15 @@ struct RunArguments {
     /// The branchline executable
     #[arg(long, default_value = "branchline")]
     program: PathBuf,
+    /// Require TLS from the gateways, and verify their certificates with this CA certificate
+    #[arg(long, value_name = "FILE")]
+    gateway_ca_file: Option<PathBuf>,
+    /// Writers that do not pause, in addition to the other clients' few hundred commits a second
+    #[arg(long, default_value_t = 0, value_name = "COUNT")]
+    writers: usize,
+    /// Size of the table that the writers update at random. The cache has 32 MB
+    #[arg(long, default_value_t = 1, value_name = "MEGABYTES")]
+    data_mb: usize,
     #[arg(long, default_value_t = 1)]
     seed: u64,
     #[arg(long, default_value = "5m", value_parser = parse_duration)]
@@ -71,12 +84,15 @@ fn parse_duration(text: &str) -> Result<Duration> {
     Ok(text.parse::<SignedDuration>()?.try_into()?)
 }
 
-#[tokio::main(worker_threads = 2)]
+#[tokio::main(worker_threads = 4)]
 async fn main() -> Result<ExitCode> {
     let Arguments { history, clock_skew, command } = Arguments::parse();
     let build_options = |run: RunArguments, command_line| RunOptions {
         command_line,
         history_path: history.clone(),
+        gateway_ca_file: run.gateway_ca_file,
+        continuous_writer_count: run.writers,
+        data_megabytes: run.data_mb,
         seed: run.seed,
         duration: run.duration,
         recovery_timeout: run.recovery_timeout,
@@ -89,12 +105,13 @@ async fn main() -> Result<ExitCode> {
             }
             if kinds.is_empty() {
                 kinds = FaultKind::list_all();
-                kinds.retain(|kind| namespaces || !kind.is_partition());
+                kinds.retain(|kind| namespaces || !kind.needs_namespaces());
             }
             record_history(build_options(run, nodes.get_command_line()), Faults::Injected { nodes, kinds }).await?;
         }
-        Command::External { run, api, token_file } => {
-            let cluster_arguments = vec!["--api".into(), api.into(), "--token-file".into(), token_file.into()];
+        Command::External { run, api, token_file, ca_file } => {
+            let mut cluster_arguments = vec!["--api".into(), api.into(), "--token-file".into(), token_file.into()];
+            cluster_arguments.extend(ca_file.into_iter().flat_map(|path| ["--ca-file".into(), path.into()]));
             let command_line = CommandLine { program: run.program.clone(), cluster_arguments };
             record_history(build_options(run, command_line), Faults::External).await?;
         }

@@ -11,18 +11,28 @@ use rand::rngs::StdRng;
 use tokio::task::JoinSet;
 
 use crate::clients::Clients;
+use crate::clients::appends::AppendStyle::{Autocommit, LongTransaction, MultiStatement};
 use crate::clients::branches::BranchCommand;
 use crate::clients::command_line::CommandLine;
+use crate::clients::tls::TlsSettings;
 use crate::clients::traffic::Workload;
 use crate::faults::{FaultKind, Injector, Nodes};
-use crate::history::{ConnectionPath, Event, MAIN_BRANCH, Micros, Recorder, Target};
+use crate::history::{AppendPath, COUNTERS_PER_GROUP, ConnectionPath, Event, MAIN_BRANCH, Micros, Recorder, Target};
 
 /// Short, so that cleanup passes fork points and targets within a run.
 const RETENTION: Duration = Duration::from_secs(20);
+/// More would spend most of their time waiting for row locks.
+const CONTINUOUS_WRITERS_PER_GROUP: usize = 4;
 
 pub struct RunOptions {
     pub command_line: CommandLine,
+    /// Requires TLS from the gateways, and verifies their certificates with this PEM file.
+    pub gateway_ca_file: Option<PathBuf>,
     pub history_path: PathBuf,
+    /// Writers that do not pause, in addition to the other clients' few hundred commits a second.
+    pub continuous_writer_count: usize,
+    /// The approximate size of the table that the writers update at random. The cache has 32 MB.
+    pub data_megabytes: usize,
     /// Determines the faults and the clients' choices, but not their timing.
     pub seed: u64,
     pub duration: Duration,
@@ -40,22 +50,30 @@ pub enum Faults {
 /// Records a history in `options.history_path`. It leaves its database in the cluster, for inspection.
 pub async fn record_history(options: RunOptions, faults: Faults) -> Result<()> {
     let recorder = Recorder::create_file(&options.history_path)?;
+    let database = format!("history-{}", recorder.get_time());
     let clients = Arc::new(Clients {
         command_line: options.command_line,
-        database: format!("history-{}", recorder.get_time()),
+        gateway_tls: TlsSettings::build_settings(options.gateway_ca_file.as_deref())?,
+        direct_tls: TlsSettings::build_settings(None)?,
+        move_database: format!("{database}-moves"),
+        database,
+        group_count: 1 + options.continuous_writer_count / CONTINUOUS_WRITERS_PER_GROUP,
         recorder,
         retention_micros: RETENTION.as_micros() as Micros,
         recovery_timeout: options.recovery_timeout,
         setup_time: 0.into(),
         next_id: 1.into(),
-        last_commit: Default::default(),
+        recent_commits: Default::default(),
         target_times: Default::default(),
         stop: Default::default(),
         has_hung: false.into(),
     });
-    create_database(&clients).await?;
+    create_database(&clients, &clients.move_database, 0).await?;
+    create_database(&clients, &clients.database, options.data_megabytes).await?;
+    let first_move_target = clients.move_writes_to_new_branch().await.context("moving the endpoint `writes`")?;
+    record_setup(&clients).await;
     let mut random = StdRng::seed_from_u64(options.seed);
-    let mut tasks = spawn_traffic(&clients, &mut random).await?;
+    let mut tasks = spawn_traffic(&clients, options.continuous_writer_count, &mut random).await?;
     let mut fork_random = || StdRng::from_rng(&mut random);
     tasks.spawn(clients.clone().run_direct_clients(fork_random()));
 
@@ -75,49 +93,69 @@ pub async fn record_history(options: RunOptions, faults: Faults) -> Result<()> {
         clients.retry_until_success("swap after the last fault", || clients.swap_server(&[])).await;
         anyhow::Ok(())
     };
-    let (fault_result, kept_branches, ..) = tokio::join!(
+    let (fault_result, kept_branches, move_targets, ..) = tokio::join!(
         inject_faults,
         clients.run_branch_client(fork_random()),
+        clients.run_writer_move_client(first_move_target, fork_random()),
+        clients.run_commit_time_client(fork_random()),
         clients.run_recent_time_client(fork_random()),
         clients.run_restore_client(fork_random()),
         clients.run_cleanup_client(fork_random()),
     );
     tasks.join_all().await;
     fault_result?;
+    clients.record_appended_rows(&clients.database, MAIN_BRANCH).await;
+    for branch in move_targets {
+        clients.record_appended_rows(&clients.move_database, &branch).await;
+    }
     record_final_state(&clients, &kept_branches).await.ok();
     Ok(())
 }
 
-async fn create_database(clients: &Clients) -> Result<()> {
+async fn create_database(clients: &Clients, name: &str, data_megabytes: usize) -> Result<()> {
     let retention_flag = format!("--retention={}s", RETENTION.as_secs());
     // A transaction that a paused or partitioned gateway left open would otherwise keep its row locks.
     let timeout_flag = "--set=idle_in_transaction_session_timeout=5s";
-    let arguments = ["database", "create", &clients.database, &retention_flag, "--cache-size=32MB", timeout_flag];
+    let arguments = ["database", "create", name, &retention_flag, "--cache-size=32MB", timeout_flag];
     let result = clients.command_line.run_json(&arguments).await;
     result.map_err(|error| anyhow!("creating the database: {}", error.message))?;
-    let create_schema = || async { clients.connect_to_branch(MAIN_BRANCH).await?.create_schema().await };
-    clients.retry_until_success("schema creation", create_schema).await.context("creating the schema")?;
+    let counter_count = clients.group_count * COUNTERS_PER_GROUP;
+    let slots_per_counter = (data_megabytes * 1000 / counter_count).max(1);
+    let create_schema = || async {
+        clients.connect_to_qualified_branch(name).await?.create_schema(counter_count, slots_per_counter).await
+    };
+    clients.retry_until_success("schema creation", create_schema).await.context("creating the schema")
+}
+
+async fn record_setup(clients: &Clients) {
     // The margin covers the skew of the clock that stamped the schema's commit.
     tokio::time::sleep(Duration::from_secs(1)).await;
     clients.setup_time.store(clients.recorder.get_time(), Ordering::Relaxed);
     clients.recorder.record_event(Event::Setup { retention_micros: clients.retention_micros });
-    Ok(())
 }
 
-async fn spawn_traffic(clients: &Arc<Clients>, random: &mut StdRng) -> Result<JoinSet<()>> {
+async fn spawn_traffic(
+    clients: &Arc<Clients>,
+    continuous_writer_count: usize,
+    random: &mut StdRng,
+) -> Result<JoinSet<()>> {
+    use Workload::*;
     let database = clients.database.as_str();
-    let (main_reads, endpoint_reads) =
-        [ConnectionPath::Gateway, ConnectionPath::ReadsEndpoint].map(Workload::Reads).into();
-    let workloads_by_uri: [(&[&str], &[Workload]); 3] = [
-        (
-            &[database],
-            &[Workload::Writes, Workload::AsynchronousWrites, Workload::SlowWrites, Workload::clone(&main_reads)],
-        ),
-        (&[database, "--endpoint=writes"], &[Workload::Writes, Workload::Writes, Workload::Writes, main_reads]),
+    let (main_reads, endpoint_reads) = [ConnectionPath::Gateway, ConnectionPath::ReadsEndpoint].map(Reads).into();
+    let build_appends = |path| [Autocommit, MultiStatement].map(|style| Appends(path, style));
+    let moving_appends = [Autocommit, MultiStatement, LongTransaction, LongTransaction]
+        .map(|style| Appends(AppendPath::MovingEndpoint, style));
+    let workloads_by_uri: [(&[&str], &[Workload]); 7] = [
+        (&[database], &[Writes, AsynchronousWrites, SlowWrites, Workload::clone(&main_reads), SessionState]),
+        (&[database], &build_appends(AppendPath::Main)),
+        (&[database, "--endpoint=writes"], &[Writes, Writes, Writes, main_reads, SessionState]),
+        (&[database, "--endpoint=writes"], &vec![ContinuousWrites; continuous_writer_count]),
         (
             &[database, "--endpoint=reads"],
-            &[Workload::clone(&endpoint_reads), Workload::clone(&endpoint_reads), endpoint_reads],
+            &[Workload::clone(&endpoint_reads), Workload::clone(&endpoint_reads), endpoint_reads, SessionState],
         ),
+        (&[database, "--endpoint=reads"], &build_appends(AppendPath::ReadsEndpoint)),
+        (&[&clients.move_database, "--endpoint=writes"], &moving_appends),
     ];
     let mut tasks = JoinSet::new();
     for (arguments, workloads) in workloads_by_uri {

@@ -15,6 +15,7 @@ const FAULT_KINDS: &[FaultKind] = &[
     PauseAgent,
     StallCommits,
     RollBackLogServer,
+    CorruptJournal,
     LoseUnreplicatedWrites,
     EraseAllPageServers,
     PauseGateway,
@@ -34,6 +35,9 @@ async fn guarantees_hold_while_nodes_fail() {
     let options = RunOptions {
         command_line: nodes.get_command_line(),
         history_path: history_path.clone(),
+        gateway_ca_file: None,
+        continuous_writer_count: 0,
+        data_megabytes: 1,
         seed: SEED,
         duration: Duration::ZERO,
         recovery_timeout: TIMEOUT,

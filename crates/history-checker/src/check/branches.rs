@@ -3,7 +3,10 @@
 use std::collections::BTreeMap;
 
 use super::{CommitOrder, Guarantee, Report};
-use crate::history::{BranchRequest, Counter, Event, Interval, Micros, Outcome, Snapshot, Target, format_time};
+use crate::history::{
+    BranchRequest, Commit, Counter, Event, Interval, MAIN_BRANCH, Micros, Outcome, Snapshot, Target, format_lsn,
+    format_time,
+};
 
 pub(super) struct Branches<'a> {
     order: &'a CommitOrder,
@@ -12,18 +15,20 @@ pub(super) struct Branches<'a> {
     requests: BTreeMap<&'a str, &'a BranchRequest>,
     snapshots: BTreeMap<&'a str, Vec<&'a Snapshot>>,
     marker_times: BTreeMap<&'a str, Micros>,
+    commit_times: Vec<(&'a Commit, Micros)>,
 }
 
 impl<'a> Branches<'a> {
     pub fn collect_from_history(events: &'a [Event], order: &'a CommitOrder, clock_skew: Micros) -> Self {
-        let (requests, snapshots, marker_times) = Default::default();
-        let mut branches = Self { order, clock_skew, retention: 0, requests, snapshots, marker_times };
+        let (requests, snapshots, marker_times, commit_times) = Default::default();
+        let mut branches = Self { order, clock_skew, retention: 0, requests, snapshots, marker_times, commit_times };
         for event in events {
             match event {
                 Event::Setup { retention_micros } => branches.retention = *retention_micros,
                 Event::BranchRequest(request) => _ = branches.requests.insert(&request.name, request),
                 Event::Snapshot(snapshot) => branches.snapshots.entry(&snapshot.branch).or_default().push(snapshot),
                 Event::Marker { branch, time } => _ = branches.marker_times.entry(branch).or_insert(*time),
+                Event::CommitTime { commit, time } => branches.commit_times.push((commit, *time)),
                 _ => {}
             }
         }
@@ -43,7 +48,14 @@ impl<'a> Branches<'a> {
                 report.add_violation(guarantee, format!("{branch}, read at {time}: {problem}"));
             }
         }
-        self.check_monotonicity(report);
+        for &(commit, time) in &self.commit_times {
+            if time < commit.interval.start - self.clock_skew || time > commit.interval.end + self.clock_skew {
+                let message = format!("the commit time {} lies outside the COMMIT of {commit:?}", format_time(time));
+                report.add_violation(Guarantee::ExactBranches, message);
+            }
+        }
+        self.check_monotonicity(|request| self.resolve_time(request), report);
+        self.check_monotonicity(|request| request.fork_lsn.filter(|_| request.parent == MAIN_BRANCH), report);
     }
 
     /// Requires that `counters` are the content of the branch `name`, which no client changes.
@@ -54,12 +66,11 @@ impl<'a> Branches<'a> {
         let request = self.requests.get(name).ok_or("no request created the branch")?;
         let bounds = match (self.resolve_time(request), &request.target) {
             (Some(time), _) => Interval { start: time - self.clock_skew, end: time + self.clock_skew },
-            (None, Target::BeforeCommit(commit)) => {
-                if commit.updates.iter().any(|&(index, value)| counters.get(index).is_some_and(|c| c.value >= value)) {
-                    return Err(format!("it has transaction {}", commit.id));
-                }
-                commit.interval
+            (None, Target::BeforeCommit(commit) | Target::LsnOfUpdate(commit)) if has_commit(counters, commit) => {
+                return Err(format!("it has transaction {}", commit.id));
             }
+            (None, Target::BeforeCommit(commit)) => commit.interval,
+            (None, Target::LsnOfUpdate(commit)) => Interval { start: commit.update_time, end: commit.interval.start },
             (None, _) => request.interval,
         };
         self.order.check_time_bounds(counters, bounds)
@@ -82,6 +93,7 @@ impl<'a> Branches<'a> {
             Target::Head => return Ok(()),
             Target::Time(time) => Interval { start: *time, end: *time },
             Target::BeforeCommit(commit) => commit.interval,
+            Target::LsnOfUpdate(commit) => Interval { start: commit.update_time, end: commit.interval.end },
         };
         let (start, end) = (request.interval.start - self.clock_skew, request.interval.end + self.clock_skew);
         match request.outcome {
@@ -99,6 +111,9 @@ impl<'a> Branches<'a> {
         self.order.check_consistency(counters)?;
         let digest_result = self.order.check_entry_digests(counters, &snapshot.entry_digests);
         digest_result.map_err(|problem| (Guarantee::Atomicity, problem))?;
+        if snapshot.wrong_slot_count != 0 {
+            return Err((Guarantee::Atomicity, format!("{} slots contradict its counters", snapshot.wrong_slot_count)));
+        }
         let has_marker = |marker: &str| snapshot.markers.iter().any(|other| other == marker);
         let was_written_before = |marker: &str, time| self.marker_times.get(marker).is_some_and(|&other| other < time);
         if was_written_before(name, snapshot.interval.start) && !has_marker(name) {
@@ -117,20 +132,47 @@ impl<'a> Branches<'a> {
         if was_written_before(&request.parent, fork_time) && !has_marker(&request.parent) {
             return Err((Guarantee::ExactBranches, "it lacks its parent's marker".to_owned()));
         }
-        self.check_counters(name, counters).map_err(|problem| (Guarantee::ExactBranches, problem))
+        let result = self.check_counters(name, counters).and_then(|()| self.check_commit_times(request, counters));
+        result.map_err(|problem| (Guarantee::ExactBranches, problem))
     }
 
-    /// Holds on any clocks: equal times give equal branches, and a later time gives a superset.
-    fn check_monotonicity(&self, report: &mut Report) {
-        let pair_with_time = |snapshots: &Vec<&'a Snapshot>| {
-            Some((self.resolve_time(self.requests.get(snapshots[0].branch.as_str())?)?, snapshots[0]))
+    /// Compares the target with the cluster's own commit times, so it is exact also for the commits in flight.
+    fn check_commit_times(&self, request: &BranchRequest, counters: &[Counter]) -> Result<(), String> {
+        // Transactions with one commit time can lie on both sides of an XID target.
+        let (last_included_time, last_possible_time) = match (self.resolve_time(request), &request.target) {
+            (Some(time), _) => (time, time),
+            (None, Target::BeforeCommit(target)) => {
+                match self.commit_times.iter().find(|(commit, _)| commit.id == target.id) {
+                    Some(&(_, time)) => (time - 1, time),
+                    None => return Ok(()),
+                }
+            }
+            _ => return Ok(()),
         };
-        let mut timed_snapshots: Vec<(Micros, &Snapshot)> =
-            self.snapshots.values().filter_map(pair_with_time).collect();
-        timed_snapshots.sort_by_key(|(time, _)| *time);
-        for [(first_time, first), (second_time, second)] in timed_snapshots.array_windows() {
+        for &(commit, time) in &self.commit_times {
+            let is_included = has_commit(counters, commit);
+            if (is_included && time > last_possible_time) || (!is_included && time <= last_included_time) {
+                let verb = if is_included { "has" } else { "lacks" };
+                return Err(format!("it {verb} transaction {}, whose commit time is {}", commit.id, format_time(time)));
+            }
+        }
+        Ok(())
+    }
+
+    /// Holds on any clocks: equal times or LSNs give equal branches, and a later one gives a superset.
+    fn check_monotonicity<P: Copy + Ord>(
+        &self,
+        get_position: impl Fn(&BranchRequest) -> Option<P>,
+        report: &mut Report,
+    ) {
+        let pair_with_position = |snapshots: &Vec<&'a Snapshot>| {
+            Some((get_position(self.requests.get(snapshots[0].branch.as_str())?)?, snapshots[0]))
+        };
+        let mut snapshots: Vec<(P, &Snapshot)> = self.snapshots.values().filter_map(pair_with_position).collect();
+        snapshots.sort_by_key(|(position, _)| *position);
+        for [(first_position, first), (second_position, second)] in snapshots.array_windows() {
             let is_subset = first.counters.iter().zip(&second.counters).all(|(left, right)| left.value <= right.value);
-            if !is_subset || (first_time == second_time && first.counters != second.counters) {
+            if !is_subset || (first_position == second_position && first.counters != second.counters) {
                 let [first, second] = [first, second].map(|snapshot| self.describe_branch(&snapshot.branch));
                 report.add_violation(Guarantee::ExactBranches, format!("{first} contradicts {second}"));
             }
@@ -143,7 +185,12 @@ impl<'a> Branches<'a> {
             Target::Head => "the head".to_owned(),
             Target::Time(time) => format_time(*time),
             Target::BeforeCommit(commit) => format!("before XID {}", commit.xid),
+            Target::LsnOfUpdate(commit) => format!("LSN {}", format_lsn(commit.update_lsn)),
         };
         format!("{name} ({target} of {}, requested at {})", request.parent, format_time(request.interval.start))
     }
+}
+
+fn has_commit(counters: &[Counter], commit: &Commit) -> bool {
+    commit.updates.iter().any(|&(index, value)| counters.get(index).is_some_and(|counter| counter.value >= value))
 }

@@ -6,15 +6,15 @@
 use std::collections::HashMap;
 
 use super::{Guarantee, Report};
-use crate::history::{COUNTER_COUNT, Commit, Counter, Event, Interval, Micros, TransactionId, format_time};
+use crate::history::{COUNTERS_PER_GROUP, Commit, Counter, Event, Interval, Micros, TransactionId, format_time};
 
 /// Describes one value of one counter.
 #[derive(Clone, Copy)]
 struct Version {
     transaction: TransactionId,
     entry_checksum: i64,
-    /// The values of all counters that the transactions up to this one wrote.
-    required_values: [usize; COUNTER_COUNT],
+    /// The values of the group's counters that the transactions up to this one wrote.
+    required_values: [usize; COUNTERS_PER_GROUP],
     /// The latest sending of a COMMIT among the transactions up to this one.
     latest_send: (Micros, TransactionId),
     /// The earliest acknowledgement among the transactions after this one.
@@ -24,7 +24,7 @@ struct Version {
 const INITIAL_VERSION: Version = Version {
     transaction: 0,
     entry_checksum: 0,
-    required_values: [0; COUNTER_COUNT],
+    required_values: [0; COUNTERS_PER_GROUP],
     latest_send: (Micros::MIN, 0),
     next_acknowledgement: (Micros::MAX, 0),
 };
@@ -76,15 +76,17 @@ impl CommitOrder {
     /// Requires that `counters` show only whole transactions that `main` still has at the end. The other checks
     /// assume that this one passed.
     pub fn check_consistency(&self, counters: &[Counter]) -> Result<(), (Guarantee, String)> {
-        if counters.len() != COUNTER_COUNT {
-            return Err((Guarantee::Atomicity, format!("it has {} counters, not {COUNTER_COUNT}", counters.len())));
+        let expected_count = self.versions.len();
+        if counters.len() != expected_count {
+            return Err((Guarantee::Atomicity, format!("it has {} counters, not {expected_count}", counters.len())));
         }
         for (index, counter) in counters.iter().enumerate() {
             let version = self.get_version(index, counter.value);
             let Some(version) = version.filter(|version| version.transaction == counter.last_transaction) else {
                 return Err((Guarantee::Durability, format!("counter {index} is {counter:?}, which main later lacks")));
             };
-            if let Some(other) = (0..COUNTER_COUNT).find(|&i| counters[i].value < version.required_values[i]) {
+            let mut requirements = (index - index % COUNTERS_PER_GROUP..).zip(version.required_values);
+            if let Some((other, _)) = requirements.find(|&(other, value)| counters[other].value < value) {
                 let message = format!("a transaction is visible in counter {index} but not in counter {other}");
                 return Err((Guarantee::Atomicity, message));
             }
@@ -150,7 +152,8 @@ fn build_versions(
             Some(commit) => {
                 version.latest_send = version.latest_send.max((commit.interval.start, id));
                 for (index, value) in commit.updates {
-                    version.required_values[index] = version.required_values[index].max(value);
+                    let required_value = &mut version.required_values[index % COUNTERS_PER_GROUP];
+                    *required_value = value.max(*required_value);
                 }
             }
             None => report.add_violation(

@@ -1,5 +1,6 @@
 //! Tests a history against the guarantees. It does no I/O.
 
+mod appends;
 mod branches;
 mod commit_order;
 mod report;
@@ -12,11 +13,13 @@ use std::time::Duration;
 use self::branches::Branches;
 use self::commit_order::CommitOrder;
 pub use self::report::{Guarantee, Report, Violation};
-use crate::history::{ConnectionPath, Event, Micros, format_time};
+use crate::history::{ConnectionPath, Event, Interval, Micros, Outcome, format_time};
 
 /// PostgreSQL's `data_corrupted`, `index_corrupted` and `unique_violation`, and the command line's code. The workload
 /// causes none of them on correct storage.
 const CORRUPTION_CODES: [&str; 4] = ["XX001", "XX002", "23505", "corruption"];
+/// `invalid_sql_statement_name`. No client uses a statement that it has not prepared.
+const LOST_STATEMENT_CODE: &str = "26000";
 
 /// `clock_skew` is the largest difference between the recorder's clock and the cluster's. It widens only the checks of
 /// time targets; all others compare times of the recorder with each other.
@@ -31,6 +34,15 @@ pub fn check_history(events: &[Event], clock_skew: Duration) -> Report {
                 let message = format!("{operation} at {}: {}", format_time(*time), error.message);
                 report.add_violation(Guarantee::Durability, message);
             }
+            Event::Failure { operation, error, time } if error.code == LOST_STATEMENT_CODE => {
+                let message = format!("{operation} at {}: {}", format_time(*time), error.message);
+                report.add_violation(Guarantee::Sessions, message);
+            }
+            Event::SessionCheck(check) if check.actual != check.expected => {
+                let (time, actual, expected) = (format_time(check.time), check.actual, check.expected);
+                report.add_violation(Guarantee::Sessions, format!("at {time}: {actual:?}, expected {expected:?}"));
+            }
+            Event::QuorumOutage(outage) => check_quorum_outage(events, *outage, &mut report),
             _ => {}
         }
     }
@@ -40,6 +52,7 @@ pub fn check_history(events: &[Event], clock_skew: Duration) -> Report {
     };
     let branches = Branches::collect_from_history(events, &order, clock_skew.as_micros() as Micros);
     branches.check_requests_and_snapshots(&mut report);
+    appends::check_appends(events, &mut report);
     routes::check_endpoint_reads(events, &order, &branches, &mut report);
     for event in events {
         let Event::Read(read) = event else { continue };
@@ -54,4 +67,19 @@ pub fn check_history(events: &[Event], clock_skew: Duration) -> Report {
         }
     }
     report
+}
+
+fn check_quorum_outage(events: &[Event], outage: Interval, report: &mut Report) {
+    for event in events {
+        let (id, interval) = match event {
+            Event::Commit(commit) if commit.is_acknowledged => (commit.id, commit.interval),
+            Event::Append(append) if append.outcome == Outcome::Succeeded => (append.id, append.interval),
+            _ => continue,
+        };
+        if outage.start < interval.start && interval.end < outage.end {
+            let message =
+                format!("transaction {id} was acknowledged at {} without two fsyncs", format_time(interval.end));
+            report.add_violation(Guarantee::Durability, message);
+        }
+    }
 }

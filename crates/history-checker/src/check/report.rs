@@ -15,6 +15,8 @@ pub enum Guarantee {
     OneWriter,
     FreshReads,
     Routes,
+    Sessions,
+    AtMostOnce,
     Retention,
     Recovery,
 }
@@ -44,10 +46,20 @@ impl Report {
                 Event::BranchRequest(request) => format!("branch requests, {:?}", request.outcome),
                 Event::Snapshot(_) => "branch snapshots".to_owned(),
                 Event::RouteChange(change) => format!("route changes, {:?}", change.outcome),
+                Event::WriterMove(change) => format!("moves of writes, {:?}", change.outcome),
+                Event::CommitTime { .. } => "commit times".to_owned(),
+                Event::Append(append) => format!("appends, {:?}, {:?}", append.path, append.outcome),
+                Event::SessionCheck(check) if check.has_moved => "session checks after a move".to_owned(),
+                Event::SessionCheck(_) => "session checks".to_owned(),
                 Event::Swap { .. } => "swaps".to_owned(),
                 Event::Fault { .. } => "faults".to_owned(),
                 Event::Failure { error, .. } => format!("errors, {}", error.code),
-                Event::Setup { .. } | Event::Marker { .. } | Event::FinalEntries(_) | Event::Hang { .. } => continue,
+                Event::AppendedRows(_)
+                | Event::QuorumOutage(_)
+                | Event::Setup { .. }
+                | Event::Marker { .. }
+                | Event::FinalEntries(_)
+                | Event::Hang { .. } => continue,
             };
             *report.event_counts.entry(label).or_default() += 1;
         }

@@ -12,7 +12,15 @@ const RETENTION: Micros = 1000;
 /// Transaction N sets the counters 0 and 1 to N. Its COMMIT is sent at 100 N, and acknowledged at 100 N + 10.
 fn build_commit(id: TransactionId) -> Commit {
     let (updates, interval) = ([(0, id as usize), (1, id as usize)], build_interval(100 * id));
-    Commit { id, xid: id, updates, interval, is_acknowledged: true }
+    Commit {
+        id,
+        xid: id,
+        updates,
+        update_time: interval.start - 20,
+        update_lsn: id as u64,
+        interval,
+        is_acknowledged: true,
+    }
 }
 
 fn build_interval(start: Micros) -> Interval {
@@ -21,14 +29,14 @@ fn build_interval(start: Micros) -> Interval {
 
 /// The state after the transactions up to `last_id`.
 fn build_counters(last_id: TransactionId) -> Vec<Counter> {
-    let mut counters = vec![Counter::default(); COUNTER_COUNT];
+    let mut counters = vec![Counter::default(); COUNTERS_PER_GROUP];
     counters[..2].fill(Counter { value: last_id as usize, last_transaction: last_id });
     counters
 }
 
 fn build_final_entries(first: &[TransactionId], second: &[TransactionId]) -> Event {
     let mut entries = vec![first.to_vec(), second.to_vec()];
-    entries.resize(COUNTER_COUNT, Vec::new());
+    entries.resize(COUNTERS_PER_GROUP, Vec::new());
     Event::FinalEntries(entries)
 }
 
@@ -38,14 +46,28 @@ fn build_read(path: ConnectionPath, start: Micros, last_id: TransactionId) -> Ev
 
 fn build_request(name: &str, parent: &str, target: Target, start: Micros, outcome: Outcome) -> Event {
     let (name, parent) = (name.to_owned(), parent.to_owned());
-    Event::BranchRequest(BranchRequest { name, parent, target, interval: build_interval(start), outcome })
+    Event::BranchRequest(BranchRequest {
+        name,
+        parent,
+        target,
+        fork_lsn: None,
+        interval: build_interval(start),
+        outcome,
+    })
 }
 
 fn build_snapshot(branch: &str, last_id: TransactionId) -> Snapshot {
-    let mut entry_digests = vec![(0, 0); COUNTER_COUNT];
+    let mut entry_digests = vec![(0, 0); COUNTERS_PER_GROUP];
     entry_digests[..2].fill((last_id as usize, (1..=last_id).fold(0, |checksum, id| checksum ^ (id * id))));
     let (branch, counters) = (branch.to_owned(), build_counters(last_id));
-    Snapshot { branch, interval: build_interval(900), counters, entry_digests, markers: Vec::new() }
+    Snapshot {
+        branch,
+        interval: build_interval(900),
+        counters,
+        entry_digests,
+        wrong_slot_count: 0,
+        markers: Vec::new(),
+    }
 }
 
 /// A branch of `main` that is requested at 500 and holds the transactions up to `last_id`.
@@ -234,4 +256,88 @@ fn hangs_corruption_and_an_incomplete_history_are_violations() {
     assert_violations(vec![build_failure("57P01")], &[]);
     assert_violations(vec![build_failure("XX001")], &[Durability]);
     assert_eq!(check_history(&[], Duration::ZERO).violations[0].guarantee, Recovery);
+}
+
+#[test]
+fn lsn_target_precedes_its_transaction() {
+    for (last_id, expected) in [(1, &[ExactBranches][..]), (2, &[]), (3, &[ExactBranches])] {
+        assert_violations(build_branch("b", Target::LsnOfUpdate(build_commit(3)), last_id), expected);
+    }
+}
+
+#[test]
+fn commit_time_decides_a_commit_in_flight() {
+    let build_timed = |commit_time, last_id| {
+        let event = Event::CommitTime { commit: build_commit(2), time: commit_time };
+        [vec![event], build_branch("b", Target::Time(205), last_id)].concat()
+    };
+    assert_violations(build_timed(205, 2), &[]);
+    assert_violations(build_timed(206, 1), &[]);
+    for (commit_time, last_id) in [(205, 1), (206, 2), (199, 2), (211, 1)] {
+        assert_violations(build_timed(commit_time, last_id), &[ExactBranches]);
+    }
+}
+
+#[test]
+fn slots_must_match_the_counters() {
+    let snapshot = Snapshot { wrong_slot_count: 1, ..build_snapshot(MAIN_BRANCH, 3) };
+    assert_violations(vec![Event::Snapshot(snapshot)], &[Atomicity]);
+}
+
+#[test]
+fn no_commit_is_acknowledged_without_a_quorum_of_fsyncs() {
+    assert_violations(vec![Event::QuorumOutage(Interval { start: 205, end: 305 })], &[]);
+    assert_violations(vec![Event::QuorumOutage(Interval { start: 195, end: 305 })], &[Durability]);
+}
+
+#[test]
+fn session_keeps_its_state() {
+    let expected = SessionState { custom_setting: 1, work_mem: 64, prepared_value: 2, has_role: true, has_lock: true };
+    let build_check = |actual| Event::SessionCheck(SessionCheck { expected, actual, has_moved: true, time: 0 });
+    assert_violations(vec![build_check(expected)], &[]);
+    assert_violations(vec![build_check(SessionState { has_lock: false, ..expected })], &[Sessions]);
+}
+
+fn build_append(path: AppendPath, start: Micros, outcome: Outcome) -> Event {
+    Event::Append(Append { id: 7, path, interval: build_interval(start), outcome })
+}
+
+fn build_appended_rows(branch: &str, start: Micros, ids: &[TransactionId]) -> Event {
+    Event::AppendedRows(AppendedRows { branch: branch.to_owned(), interval: build_interval(start), ids: ids.to_vec() })
+}
+
+#[test]
+fn append_is_saved_at_most_once() {
+    for (path, outcome, ids, expected) in [
+        (AppendPath::Main, Outcome::Succeeded, &[7][..], &[][..]),
+        (AppendPath::Main, Outcome::Succeeded, &[], &[Durability]),
+        (AppendPath::Main, Outcome::Unknown, &[], &[]),
+        (AppendPath::Main, Outcome::Unknown, &[7], &[]),
+        (AppendPath::Main, Outcome::Unknown, &[7, 7], &[AtMostOnce]),
+        (AppendPath::Main, Outcome::Refused, &[7], &[Atomicity]),
+        (AppendPath::ReadsEndpoint, Outcome::Succeeded, &[], &[Routes]),
+    ] {
+        assert_violations(vec![build_append(path, 100, outcome), build_appended_rows(MAIN_BRANCH, 900, ids)], expected);
+    }
+}
+
+#[test]
+fn moving_writes_fences_the_previous_branch() {
+    // The move from a to b returns at 510.
+    let build_moved = |first_outcome, append_start, first_ids: &[TransactionId]| {
+        let build_move = |branch: &str, start, outcome| {
+            Event::WriterMove(RouteChange { branch: branch.to_owned(), interval: build_interval(start), outcome })
+        };
+        vec![
+            build_move("a", 100, first_outcome),
+            build_move("b", 500, Outcome::Succeeded),
+            build_append(AppendPath::MovingEndpoint, append_start, Outcome::Succeeded),
+            build_appended_rows("a", 600, first_ids),
+            build_appended_rows("a", 700, &[7]),
+        ]
+    };
+    assert_violations(build_moved(Outcome::Succeeded, 505, &[7]), &[]);
+    assert_violations(build_moved(Outcome::Succeeded, 505, &[]), &[Routes]);
+    assert_violations(build_moved(Outcome::Succeeded, 511, &[7]), &[Routes]);
+    assert_violations(build_moved(Outcome::Unknown, 511, &[]), &[]);
 }

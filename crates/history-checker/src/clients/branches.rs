@@ -7,10 +7,11 @@ use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 
 use super::Clients;
-use super::command_line::classify_result;
+use super::command_line::{classify_result, get_text};
 use super::connection::Connection;
 use crate::history::{
-    BranchRequest, ClientError, Event, MAIN_BRANCH, Micros, Outcome, RouteChange, Target, format_time,
+    BranchRequest, ClientError, Event, MAIN_BRANCH, Micros, Outcome, RouteChange, Target, format_lsn, format_time,
+    parse_lsn,
 };
 
 /// Each has a running server.
@@ -33,7 +34,7 @@ impl Clients {
             if let Some(branch) = kept_branches.choose(&mut random).filter(|_| random.random_ratio(1, 4)) {
                 self.record_snapshot(branch).await;
                 parent = branch;
-                if matches!(target, Target::BeforeCommit(_)) {
+                if matches!(target, Target::BeforeCommit(_) | Target::LsnOfUpdate(_)) {
                     target = Target::Head;
                 }
             }
@@ -72,10 +73,10 @@ impl Clients {
 
     pub fn choose_target(&self, random: &mut StdRng) -> Target {
         let now = self.recorder.get_time();
-        let last_commit = self.last_commit.borrow().clone();
+        let last_commit = self.recent_commits.borrow().get_last().cloned();
         let mut target_times = self.target_times.lock();
         let recent_times = &target_times[target_times.len().saturating_sub(REPEATED_TARGET_COUNT)..];
-        let time: Micros = match (random.random_range(0..12), last_commit, recent_times.choose(random)) {
+        let time: Micros = match (random.random_range(0..14), last_commit, recent_times.choose(random)) {
             (0, ..) => return Target::Head,
             (1, Some(commit), _) => return Target::BeforeCommit(commit),
             (2, Some(commit), _) => random.random_range(commit.interval.start..=commit.interval.end),
@@ -84,6 +85,7 @@ impl Clients {
             (6 | 7, ..) => now - self.retention_micros + random.random_range(-500_000..1_500_000),
             (8, ..) => now + random.random_range(0..3_000_000),
             (9, ..) => now,
+            (10 | 11, Some(commit), _) => return Target::LsnOfUpdate(commit),
             _ => now - random.random_range(0..self.retention_micros),
         };
         let time = time.max(self.setup_time.load(Ordering::Relaxed));
@@ -103,7 +105,7 @@ impl Clients {
         parent: &str,
         target: &Target,
     ) -> Result<Option<String>, ClientError> {
-        let name = format!("b{}", self.next_id.fetch_add(1, Ordering::Relaxed));
+        let name = self.generate_branch_name();
         let (qualified_name, qualified_parent) = (self.qualify_branch(&name), self.qualify_branch(parent));
         let mut arguments = match command {
             BranchCommand::Create => vec!["branch", "create", &qualified_name, "--from", parent],
@@ -113,12 +115,20 @@ impl Clients {
             Target::Head => None,
             Target::Time(time) => Some(format!("--at={}", format_time(*time))),
             Target::BeforeCommit(commit) => Some(format!("--before-xid={}", commit.xid)),
+            Target::LsnOfUpdate(commit) => Some(format!("--at-lsn={}", format_lsn(commit.update_lsn))),
         };
         arguments.extend(target_flag.as_deref());
         let (interval, result) = self.recorder.measure_interval(self.command_line.run_json(&arguments)).await;
         let outcome = classify_result(&result);
-        let request =
-            BranchRequest { name: name.clone(), parent: parent.to_owned(), target: target.clone(), interval, outcome };
+        let fork_lsn = result.as_ref().ok().and_then(|branch| parse_lsn(get_text(&branch["parent_lsn"])));
+        let request = BranchRequest {
+            name: name.clone(),
+            parent: parent.to_owned(),
+            target: target.clone(),
+            fork_lsn,
+            interval,
+            outcome,
+        };
         self.recorder.record_event(Event::BranchRequest(request));
         if command == BranchCommand::RestoreWithRoute {
             self.recorder.record_event(Event::RouteChange(RouteChange { branch: name.clone(), interval, outcome }));
@@ -132,8 +142,16 @@ impl Clients {
         }
     }
 
+    pub fn generate_branch_name(&self) -> String {
+        format!("b{}", self.next_id.fetch_add(1, Ordering::Relaxed))
+    }
+
     pub async fn connect_to_branch(&self, branch: &str) -> Result<Connection, ClientError> {
-        Connection::connect_to_uri(&self.command_line.fetch_uri(&[&self.qualify_branch(branch)]).await?).await
+        self.connect_to_qualified_branch(&self.qualify_branch(branch)).await
+    }
+
+    pub async fn connect_to_qualified_branch(&self, qualified_name: &str) -> Result<Connection, ClientError> {
+        Connection::connect_to_uri(&self.command_line.fetch_uri(&[qualified_name]).await?, &self.gateway_tls).await
     }
 
     pub async fn record_snapshot(&self, branch: &str) {
@@ -152,7 +170,11 @@ impl Clients {
     }
 
     pub async fn delete_branch(&self, branch: &str) {
-        if let Err(error) = self.command_line.run_json(&["branch", "delete", &self.qualify_branch(branch)]).await {
+        self.delete_qualified_branch(&self.qualify_branch(branch)).await
+    }
+
+    pub async fn delete_qualified_branch(&self, qualified_name: &str) {
+        if let Err(error) = self.command_line.run_json(&["branch", "delete", qualified_name]).await {
             self.recorder.record_failure("branch delete", error);
         }
     }

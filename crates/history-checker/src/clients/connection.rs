@@ -4,9 +4,10 @@ use std::time::Duration;
 
 use tokio::task::JoinHandle;
 use tokio_postgres::config::LoadBalanceHosts;
-use tokio_postgres::{Client, Config, NoTls, Row, Statement};
+use tokio_postgres::{Client, Row, SimpleQueryMessage, Statement};
 
-use crate::history::{COUNTER_COUNT, ClientError, Counter, Interval, Snapshot, TransactionId};
+use super::tls::TlsSettings;
+use crate::history::{ClientError, Counter, Interval, SessionState, Snapshot, TransactionId};
 
 /// After this time without a TCP connection, the driver tries the next gateway of the URI.
 const HOST_TIMEOUT: Duration = Duration::from_secs(1);
@@ -15,18 +16,35 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 const STATEMENT_TIMEOUT: Duration = Duration::from_secs(30);
 const SCAN_TIMEOUT: Duration = Duration::from_secs(120);
 
+/// Each value of a counter updates one of its slots, in rotation. The slots are scattered over their table, so these
+/// updates reach pages outside the cache, and an update of a stale page leaves a wrong count for ever.
 const INCREMENT_COUNTER: &str = "
-    WITH updated AS (UPDATE counters SET value = value + 1, transaction_id = $2 WHERE id = $1 RETURNING value)
-    INSERT INTO entries SELECT $1, value, $2, repeat(md5(value::text), 4) FROM updated
-    RETURNING value, pg_current_xact_id()::xid::text::bigint";
+    WITH updated AS (
+        UPDATE counters SET value = value + 1, transaction_id = $2 WHERE id = $1 RETURNING value, slot_count
+    ), updated_slot AS (
+        UPDATE slots SET update_count = update_count + 1
+        WHERE counter_id = $1 AND slot_index = (SELECT (value - 1) % slot_count FROM updated)
+    )
+    INSERT INTO entries SELECT $1, value, $2, md5(value::text) FROM updated
+    RETURNING value, pg_current_xact_id()::xid::text::bigint, (pg_current_wal_insert_lsn() - '0/0')::bigint";
 const READ_COUNTERS: &str = "SELECT value, transaction_id FROM counters ORDER BY id";
 const READ_SNAPSHOT: &str = "
-    SELECT value, transaction_id, coalesce(entry_count, 0), coalesce(checksum, 0), ARRAY(SELECT branch FROM markers)
+    SELECT value, transaction_id, coalesce(entry_count, 0), coalesce(checksum, 0), ARRAY(SELECT branch FROM markers),
+        abs(slot_count - coalesce(correct_slot_count, 0))
     FROM counters LEFT JOIN (
-        SELECT counter_id, count(*) AS entry_count, bit_xor(value * transaction_id) AS checksum FROM entries
-        WHERE payload = repeat(md5(value::text), 4) GROUP BY counter_id
-    ) AS digests ON counter_id = id
+        SELECT counter_id AS id, count(*) AS entry_count, bit_xor(value * transaction_id) AS checksum FROM entries
+        WHERE payload = md5(value::text) GROUP BY counter_id
+    ) AS digests USING (id) LEFT JOIN (
+        SELECT id, count(*) AS correct_slot_count FROM slots JOIN counters ON counter_id = id
+        WHERE update_count = (value + slot_count - 1 - slot_index) / slot_count AND padding = repeat('x', 960)
+        GROUP BY id
+    ) AS correct_slots USING (id)
     ORDER BY id";
+const READ_SESSION_STATE: &str = "
+    SELECT current_setting('checker.value', true), (SELECT setting FROM pg_settings WHERE name = 'work_mem'),
+        current_user <> session_user,
+        EXISTS (SELECT FROM pg_locks WHERE locktype = 'advisory' AND pid = pg_backend_pid()), pg_backend_pid();
+    EXECUTE read_value";
 const READ_ENTRIES: &str = "
     SELECT ARRAY(SELECT transaction_id FROM entries WHERE counter_id = id ORDER BY value) FROM counters ORDER BY id";
 
@@ -44,10 +62,10 @@ pub(crate) struct Session {
 }
 
 impl Connection {
-    pub async fn connect_to_uri(uri: &str) -> Result<Self, ClientError> {
-        let mut config: Config = uri.parse().map_err(convert_error)?;
+    pub async fn connect_to_uri(uri: &str, tls: &TlsSettings) -> Result<Self, ClientError> {
+        let mut config = tls.parse_uri(uri).map_err(convert_error)?;
         config.load_balance_hosts(LoadBalanceHosts::Random).connect_timeout(HOST_TIMEOUT);
-        let (client, connection) = run_with_timeout(CONNECT_TIMEOUT, config.connect(NoTls)).await?;
+        let (client, connection) = run_with_timeout(CONNECT_TIMEOUT, config.connect(tls.connector.clone())).await?;
         Ok(Self { client, task: tokio::spawn(connection) })
     }
 
@@ -59,15 +77,48 @@ impl Connection {
         run_with_timeout(STATEMENT_TIMEOUT, self.client.batch_execute(sql)).await
     }
 
-    pub async fn create_schema(&self) -> Result<(), ClientError> {
-        self.execute_sql(&format!(
-            "CREATE TABLE IF NOT EXISTS counters (id bigint PRIMARY KEY, value bigint, transaction_id bigint);
+    /// A slot takes about 1 kB.
+    pub async fn create_schema(&self, counter_count: usize, slots_per_counter: usize) -> Result<(), ClientError> {
+        let sql = format!(
+            "CREATE TABLE IF NOT EXISTS counters (
+                 id bigint PRIMARY KEY, value bigint, transaction_id bigint, slot_count bigint) WITH (fillfactor = 10);
              CREATE TABLE IF NOT EXISTS entries (
                  counter_id bigint, value bigint, transaction_id bigint, payload text, PRIMARY KEY (counter_id, value));
+             CREATE TABLE IF NOT EXISTS slots (
+                 counter_id bigint, slot_index bigint, update_count bigint, padding text,
+                 PRIMARY KEY (counter_id, slot_index)) WITH (fillfactor = 90);
              CREATE TABLE IF NOT EXISTS markers (branch text);
-             INSERT INTO counters SELECT generate_series(0, {COUNTER_COUNT} - 1), 0, 0 ON CONFLICT DO NOTHING"
-        ))
-        .await
+             CREATE TABLE IF NOT EXISTS appends (id bigint);
+             INSERT INTO counters SELECT generate_series(0, {counter_count} - 1), 0, 0, {slots_per_counter}
+                 ON CONFLICT DO NOTHING;
+             INSERT INTO slots SELECT id, slot_index, 0, repeat('x', 960)
+                 FROM (SELECT id, generate_series(0, slot_count - 1) AS slot_index FROM counters ORDER BY random())
+                 ON CONFLICT DO NOTHING;
+             ANALYZE counters, slots"
+        );
+        run_with_timeout(SCAN_TIMEOUT, self.client.batch_execute(&sql)).await
+    }
+
+    pub async fn read_appends(&self) -> Result<Vec<TransactionId>, ClientError> {
+        let sql = "SELECT ARRAY(SELECT id FROM appends ORDER BY id)";
+        Ok(run_with_timeout(SCAN_TIMEOUT, self.client.query_one(sql, &[])).await?.get(0))
+    }
+
+    /// Also returns the backend's process ID. A setting that is absent reads as -1.
+    pub async fn read_session_state(&self) -> Result<(SessionState, i32), ClientError> {
+        let messages = run_with_timeout(STATEMENT_TIMEOUT, self.client.simple_query(READ_SESSION_STATE)).await?;
+        let rows = messages.iter().filter_map(|message| match message {
+            SimpleQueryMessage::Row(row) => Some(row),
+            _ => None,
+        });
+        let values: Vec<&str> = rows.flat_map(|row| (0..row.len()).map(|index| row.get(index).unwrap_or(""))).collect();
+        let [custom_setting, work_mem, has_role, has_lock, pid, prepared_value] = values[..] else {
+            return Err(ClientError::new("output", format!("the session state is {values:?}")));
+        };
+        let [custom_setting, work_mem, prepared_value, pid] =
+            [custom_setting, work_mem, prepared_value, pid].map(|text| text.parse().unwrap_or(-1));
+        let (has_role, has_lock) = (has_role == "t", has_lock == "t");
+        Ok((SessionState { custom_setting, work_mem, prepared_value, has_role, has_lock }, pid))
     }
 
     pub async fn insert_marker(&self, branch: &str) -> Result<(), ClientError> {
@@ -89,6 +140,7 @@ impl Connection {
             interval: Interval { start, end: get_time() },
             counters: rows.iter().map(parse_counter).collect(),
             entry_digests: rows.iter().map(|row| (row.get::<_, i64>(2) as usize, row.get(3))).collect(),
+            wrong_slot_count: rows.iter().map(|row| row.get::<_, i64>(5)).sum(),
             markers: rows.first().map(|row| row.get(4)).unwrap_or_default(),
         })
     }
@@ -113,13 +165,13 @@ impl Drop for Connection {
 }
 
 impl Session {
-    /// Returns the counter's new value and the transaction's XID.
-    pub async fn increment_counter(&self, index: usize, id: TransactionId) -> Result<(usize, i64), ClientError> {
+    /// Returns the counter's new value, the transaction's XID and the end of the WAL.
+    pub async fn increment_counter(&self, index: usize, id: TransactionId) -> Result<(usize, i64, u64), ClientError> {
         let client = &self.connection.client;
         let index = index as i64;
         let row =
             run_with_timeout(STATEMENT_TIMEOUT, client.query_one(&self.increment_counter, &[&index, &id])).await?;
-        Ok((row.get::<_, i64>(0) as usize, row.get(1)))
+        Ok((row.get::<_, i64>(0) as usize, row.get(1), row.get::<_, i64>(2) as u64))
     }
 
     pub async fn read_counters(&self) -> Result<Vec<Counter>, ClientError> {

@@ -86,7 +86,7 @@ impl DirectClient {
     }
 
     async fn open_session(&self) -> Result<Session, ClientError> {
-        let connection = Connection::connect_to_uri(&self.server.direct_uri).await?;
+        let connection = Connection::connect_to_uri(&self.server.direct_uri, &self.clients.direct_tls).await?;
         // Another branch's server can have reused the port.
         if connection.read_postmaster_pid().await? != self.server.pid {
             return Err(ClientError::new("connection", "another server listens on the port"));

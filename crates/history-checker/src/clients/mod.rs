@@ -1,10 +1,14 @@
 //! The clients. They use only a PostgreSQL driver and the command line, and record without judging.
 
+pub(crate) mod appends;
 pub(crate) mod branches;
 pub(crate) mod command_line;
+pub(crate) mod commit_times;
 pub(crate) mod connection;
 pub(crate) mod direct;
 pub(crate) mod operator;
+pub(crate) mod session_state;
+pub(crate) mod tls;
 pub(crate) mod traffic;
 
 use std::ops::Range;
@@ -18,7 +22,9 @@ use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 
 use self::command_line::CommandLine;
-use crate::history::{ClientError, Commit, Event, Micros, Recorder};
+use self::commit_times::RecentCommits;
+use self::tls::TlsSettings;
+use crate::history::{ClientError, Event, Micros, Recorder};
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -26,13 +32,19 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 pub(crate) struct Clients {
     pub command_line: CommandLine,
     pub recorder: Recorder,
+    pub gateway_tls: TlsSettings,
+    /// Servers have self-signed certificates.
+    pub direct_tls: TlsSettings,
     pub database: String,
+    /// The database whose endpoint `writes` moves.
+    pub move_database: String,
+    pub group_count: usize,
     pub retention_micros: Micros,
     pub recovery_timeout: Duration,
     /// When the schema was committed. No target is earlier.
     pub setup_time: AtomicI64,
     pub next_id: AtomicI64,
-    pub last_commit: watch::Sender<Option<Commit>>,
+    pub recent_commits: watch::Sender<RecentCommits>,
     /// The times that were used as targets.
     pub target_times: Mutex<Vec<Micros>>,
     pub stop: CancellationToken,
@@ -69,8 +81,9 @@ impl Clients {
     /// after the recovery timeout.
     pub async fn receive_new_commit(&self) -> bool {
         let time = self.recorder.get_time();
-        let mut commits = self.last_commit.subscribe();
-        let new_commit = commits.wait_for(|commit| commit.as_ref().is_some_and(|commit| commit.interval.start > time));
+        let mut commits = self.recent_commits.subscribe();
+        let new_commit =
+            commits.wait_for(|commits| commits.get_last().is_some_and(|commit| commit.interval.start > time));
         tokio::time::timeout(self.recovery_timeout, self.stop.run_until_cancelled(new_commit)).await.is_ok()
     }
 

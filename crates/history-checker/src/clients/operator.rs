@@ -37,9 +37,19 @@ impl Clients {
 
     async fn route_reads_to_main(&self) -> Result<(), ClientError> {
         let arguments = ["endpoint", "set", &self.database, "reads", "--branch", MAIN_BRANCH];
-        let (interval, result) = self.recorder.measure_interval(self.command_line.run_json(&arguments)).await;
-        let change = RouteChange { branch: MAIN_BRANCH.to_owned(), interval, outcome: classify_result(&result) };
-        self.recorder.record_event(Event::RouteChange(change));
+        self.change_route(&arguments, MAIN_BRANCH, Event::RouteChange).await
+    }
+
+    /// Runs the command with `arguments`, which points an endpoint to `branch`.
+    pub async fn change_route(
+        &self,
+        arguments: &[&str],
+        branch: &str,
+        build_event: fn(RouteChange) -> Event,
+    ) -> Result<(), ClientError> {
+        let (interval, result) = self.recorder.measure_interval(self.command_line.run_json(arguments)).await;
+        let change = RouteChange { branch: branch.to_owned(), interval, outcome: classify_result(&result) };
+        self.recorder.record_event(build_event(change));
         result.map(drop)
     }
 

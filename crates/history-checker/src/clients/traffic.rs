@@ -7,8 +7,9 @@ use rand::RngExt;
 use rand::rngs::StdRng;
 
 use super::Clients;
+use super::appends::AppendStyle;
 use super::connection::{Connection, Session};
-use crate::history::{COUNTER_COUNT, ClientError, Commit, ConnectionPath, Event, Read};
+use crate::history::{AppendPath, COUNTERS_PER_GROUP, ClientError, Commit, ConnectionPath, Event, Read};
 
 /// A connection ends after one in this many requests, so that new connections are checked along with old ones.
 const MEAN_REQUESTS_PER_CONNECTION: u32 = 2000;
@@ -20,7 +21,12 @@ pub(crate) enum Workload {
     AsynchronousWrites,
     /// Keeps transactions open, so that a swap spends time holding connections.
     SlowWrites,
+    /// Does not pause between transactions.
+    ContinuousWrites,
     Reads(ConnectionPath),
+    Appends(AppendPath, AppendStyle),
+    /// Changes and reads the state of its session.
+    SessionState,
 }
 
 impl Clients {
@@ -38,12 +44,17 @@ impl Clients {
         workload: &Workload,
         random: &mut StdRng,
     ) -> Result<(), ClientError> {
-        let session = Connection::connect_to_uri(uri).await?.prepare_session().await?;
+        let session = Connection::connect_to_uri(uri, &self.gateway_tls).await?.prepare_session().await?;
         if matches!(workload, Workload::AsynchronousWrites) {
             session.connection.execute_sql("SET synchronous_commit = off").await?;
         }
-        while self.sleep_randomly(random, 0..20).await && !random.random_ratio(1, MEAN_REQUESTS_PER_CONNECTION) {
+        while !self.stop.is_cancelled() && !random.random_ratio(1, MEAN_REQUESTS_PER_CONNECTION) {
             self.run_request(&session, workload, random).await?;
+            match workload {
+                Workload::SessionState => break,
+                Workload::ContinuousWrites | Workload::Appends(AppendPath::Main, AppendStyle::Autocommit) => {}
+                _ => _ = self.sleep_randomly(random, 0..20).await,
+            }
         }
         Ok(())
     }
@@ -55,27 +66,46 @@ impl Clients {
         workload: &Workload,
         random: &mut StdRng,
     ) -> Result<(), ClientError> {
-        if let Workload::Reads(path) = workload {
-            let (interval, counters) = self.recorder.measure_interval(session.read_counters()).await;
-            self.recorder.record_event(Event::Read(Read { path: path.clone(), interval, counters: counters? }));
-            return Ok(());
+        match workload {
+            Workload::Reads(path) => {
+                let (interval, counters) = self.recorder.measure_interval(session.read_counters()).await;
+                self.recorder.record_event(Event::Read(Read { path: path.clone(), interval, counters: counters? }));
+                Ok(())
+            }
+            Workload::Appends(path, style) => self.record_append(&session.connection, *path, *style, random).await,
+            Workload::SessionState => self.run_state_session(&session.connection, random).await,
+            _ => self.record_commit(session, workload, random).await,
         }
+    }
+
+    async fn record_commit(
+        &self,
+        session: &Session,
+        workload: &Workload,
+        random: &mut StdRng,
+    ) -> Result<(), ClientError> {
         session.connection.execute_sql("BEGIN").await?;
         if matches!(workload, Workload::SlowWrites) {
             tokio::time::sleep(Duration::from_millis(random.random_range(0..300))).await;
         }
         let id = self.next_id.fetch_add(1, Ordering::Relaxed);
-        // Ascending order prevents deadlocks.
-        let first_index = random.random_range(0..COUNTER_COUNT - 1);
-        let second_index = random.random_range(first_index + 1..COUNTER_COUNT);
-        let (first_value, xid) = session.increment_counter(first_index, id).await?;
-        let (second_value, _) = session.increment_counter(second_index, id).await?;
+        let group_start = random.random_range(0..self.group_count) * COUNTERS_PER_GROUP;
+        let group_end = group_start + COUNTERS_PER_GROUP;
+        let first_index = random.random_range(group_start..group_end - 1);
+        let second_index = random.random_range(first_index + 1..group_end);
+        let update_time = self.recorder.get_time();
+        // The driver pipelines the updates in the order of their first polls. Ascending order prevents deadlocks.
+        let ((first_value, xid, _), (second_value, _, update_lsn)) = tokio::try_join!(
+            biased;
+            session.increment_counter(first_index, id),
+            session.increment_counter(second_index, id)
+        )?;
         let (interval, result) = self.recorder.measure_interval(session.connection.execute_sql("COMMIT")).await;
         let updates = [(first_index, first_value), (second_index, second_value)];
-        let commit = Commit { id, xid, updates, interval, is_acknowledged: result.is_ok() };
+        let commit = Commit { id, xid, updates, update_time, update_lsn, interval, is_acknowledged: result.is_ok() };
         self.recorder.record_event(Event::Commit(commit.clone()));
         result?;
-        self.last_commit.send_replace(Some(commit));
+        self.recent_commits.send_modify(|commits| commits.add_commit(commit));
         Ok(())
     }
 }

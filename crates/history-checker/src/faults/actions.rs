@@ -1,6 +1,7 @@
 //! What a fault does to nodes, and how it is undone.
 
 use std::fs;
+use std::io::ErrorKind;
 use std::net::Ipv4Addr;
 use std::path::PathBuf;
 
@@ -8,10 +9,13 @@ use anyhow::{Context, Result};
 use branchline_local_cluster::{Process, ProcessState, Role, list_process_tree};
 use futures::future::try_join_all;
 use rustix::process::Signal;
+use tokio::process::Child;
 
 use super::Injector;
+use super::disks::{copy_directory, enlarge_disk};
 use super::network::Network;
-use super::nodes::{Node, POLL_INTERVAL, run_program, signal_processes, wait_for_state};
+use super::nodes::{Node, POLL_INTERVAL, signal_processes, wait_for_state};
+use super::proxy::{Proxy, ResponseFault};
 use crate::clients::direct::Server;
 use crate::history::{Event, format_time};
 
@@ -31,6 +35,9 @@ pub(super) enum Repair {
     /// Saves a new copy for the next rollback, after the node has started.
     CopyDisk(Node),
     Unblock(Vec<(Ipv4Addr, Ipv4Addr)>),
+    EnlargeDisk(Node),
+    StopTracer(Child),
+    ResetProxy(Proxy),
 }
 
 impl Injector<'_> {
@@ -74,7 +81,7 @@ impl Injector<'_> {
                 self.erase_disk(node).await?;
             }
             if action == Action::RollBack {
-                fs::rename(get_copy_path(node), &node.data_directory)?;
+                copy_directory(&get_copy_path(node), &node.data_directory).await?;
                 repairs.push(Repair::CopyDisk(node.clone()));
             }
         }
@@ -107,6 +114,13 @@ impl Injector<'_> {
         Ok(vec![Repair::Unblock(links)])
     }
 
+    pub(super) fn disturb_responses(&self, role: Role, fault: ResponseFault) -> Result<Vec<Repair>> {
+        let proxy = self.nodes.get_network()?.get_proxy(role);
+        self.record_fault(format!("{fault:?} responses of {role}"));
+        proxy.set_fault(Some(fault));
+        Ok(vec![Repair::ResetProxy(proxy.clone())])
+    }
+
     pub(super) async fn apply_repairs(&self, repairs: Vec<Repair>) -> Result<()> {
         eprintln!("{} Repair", format_time(self.clients.recorder.get_time()));
         let (mut stopped_nodes, mut copied_nodes) = (Vec::new(), Vec::new());
@@ -119,6 +133,14 @@ impl Injector<'_> {
                     processes.iter().rev().for_each(|process| process.send_signal(Signal::CONT))
                 }
                 Repair::Unblock(links) => self.nodes.get_network()?.unblock_links(&links).await?,
+                Repair::EnlargeDisk(node) => enlarge_disk(&node).await?,
+                Repair::ResetProxy(proxy) => proxy.set_fault(None),
+                // SIGKILL could leave a thread inside a system call that strace has replaced.
+                Repair::StopTracer(mut tracer) => {
+                    let processes = tracer.id().map(|pid| list_process_tree(pid as i32));
+                    signal_processes(&processes.unwrap_or_default(), Signal::TERM);
+                    tracer.wait().await?;
+                }
             }
         }
         // Other nodes wait for etcd and the object store, so these start first.
@@ -137,16 +159,16 @@ impl Injector<'_> {
         wait_for_state(&processes, ProcessState::Paused, self.clients.recovery_timeout).await?;
         let copy_path = get_copy_path(node);
         fs::remove_dir_all(&copy_path).ok();
-        let arguments = ["--archive".as_ref(), "--sparse=always".as_ref(), node.data_directory.as_path(), &copy_path];
-        let result = run_program("cp", &arguments).await;
+        let result = copy_directory(&node.data_directory, &copy_path).await;
         signal_processes(&processes, Signal::CONT);
         result
     }
 
     async fn erase_disk(&self, node: &Node) -> Result<()> {
-        // A backend that was forked during the kill may still be creating files.
+        // A backend that was forked during the kill may still be creating files. A mount point is only emptied.
+        let is_erased = |kind| matches!(kind, ErrorKind::NotFound | ErrorKind::ResourceBusy);
         let remove_directory = async {
-            while tokio::fs::remove_dir_all(&node.data_directory).await.is_err() && node.data_directory.exists() {
+            while tokio::fs::remove_dir_all(&node.data_directory).await.is_err_and(|error| !is_erased(error.kind())) {
                 tokio::time::sleep(POLL_INTERVAL).await;
             }
         };

@@ -25,6 +25,10 @@ pub enum FaultKind {
     KillAllLogServers,
     /// Pauses all log servers but one, kills the host, then erases that one
     LoseUnreplicatedWrites,
+    /// Changes bytes in a running log server's journal, then kills some of the nodes that will read it
+    CorruptJournal,
+    /// Changes bytes in the disk caches of all page servers
+    CorruptPageCaches,
     KillPageServer,
     PausePageServer,
     RestartPageServer,
@@ -41,6 +45,8 @@ pub enum FaultKind {
     PauseObjectStore,
     KillObjectStore,
     KillAllNodes,
+    /// A swap without a fault
+    SwapServer,
     /// Kills or pauses a participant of a swap at one of its steps
     InterruptSwap,
     /// Kills a page server while a shard splits
@@ -61,6 +67,20 @@ pub enum FaultKind {
     PartitionNode,
     /// Blocks a random tenth of all directed links
     PartitionRandomLinks,
+    FillHostDisk,
+    FillLogDisk,
+    FillAllLogDisks,
+    FillAllPageServerDisks,
+    /// Fails every fsync of one log server
+    FailFsyncs,
+    /// Fails every fsync of all log servers but one
+    FailQuorumFsyncs,
+    /// Delays each part of the object store's responses by up to 2 s
+    DelayObjectStore,
+    /// Closes connections after the object store has received a request, before or during its response
+    DropObjectStoreResponses,
+    /// Closes connections after etcd has received a request, before or during its response
+    DropEtcdResponses,
 }
 
 impl FaultKind {
@@ -68,7 +88,26 @@ impl FaultKind {
         Self::value_variants().to_vec()
     }
 
-    pub fn is_partition(self) -> bool {
+    pub fn needs_namespaces(self) -> bool {
+        self.is_partition() || self.is_gradual() || matches!(self, Self::FailFsyncs | Self::FailQuorumFsyncs)
+    }
+
+    /// Tells whether the fault takes effect only once preallocated space, a cache or a retry budget is used up.
+    pub(super) fn is_gradual(self) -> bool {
+        use FaultKind::*;
+        matches!(
+            self,
+            FillHostDisk
+                | FillLogDisk
+                | FillAllLogDisks
+                | FillAllPageServerDisks
+                | DelayObjectStore
+                | DropObjectStoreResponses
+                | DropEtcdResponses
+        )
+    }
+
+    pub(super) fn is_partition(self) -> bool {
         use FaultKind::*;
         matches!(
             self,
@@ -94,6 +133,12 @@ impl FaultKind {
                 | KillAllNodes
                 | InterruptSwap
                 | CombineFaults
+                | CorruptJournal
+                | FillHostDisk
+                | FillAllLogDisks
+                | DelayObjectStore
+                | DropObjectStoreResponses
+                | DropEtcdResponses
                 | PartitionRandomLinks
         )
     }

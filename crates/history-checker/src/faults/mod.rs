@@ -1,13 +1,15 @@
 //! Seeded faults on a local cluster.
 //!
-//! They stay within the stated limits: one log server of a run loses its disk, as often as the schedule says, and etcd
+//! They stay within the stated limits: one log server of a run loses or corrupts its disk, as often as the schedule says, and etcd
 //! keeps a quorum of disks. The object store is never erased.
 
 mod actions;
+mod disks;
 mod kinds;
 mod maintenance;
 mod network;
 mod nodes;
+mod proxy;
 mod swap;
 
 use std::net::Ipv4Addr;
@@ -24,6 +26,7 @@ pub use self::kinds::FaultKind;
 use self::network::STORAGE_ADDRESS;
 use self::nodes::Node;
 pub use self::nodes::Nodes;
+use self::proxy::ResponseFault;
 use crate::clients::Clients;
 use crate::clients::direct::Server;
 use crate::history::Target;
@@ -63,6 +66,8 @@ impl Injector<'_> {
         };
         match kind {
             FaultKind::InterruptSwap => self.interrupt_swap(&server).await?,
+            FaultKind::SwapServer => clients.attempt_swap(&[]).await,
+            FaultKind::FailQuorumFsyncs => self.fail_quorum_fsyncs().await?,
             FaultKind::StallCommits => self.stall_commits(&server).await?,
             FaultKind::InterruptSplit => self.interrupt_split().await?,
             FaultKind::DrainNode => self.drain_node(&server).await?,
@@ -95,7 +100,7 @@ impl Injector<'_> {
         use FaultKind::*;
         let mut groups = [
             vec![KillPostmaster, KillHost, PauseHost, PauseAgent, EraseHost, PartitionHost],
-            vec![KillLogServer, PauseLogServer, EraseLogServer, RollBackLogServer, KillAllLogServers],
+            vec![KillLogServer, PauseLogServer, EraseLogServer, RollBackLogServer, KillAllLogServers, FillLogDisk],
             vec![
                 EraseAllPageServers,
                 PausePageServer,
@@ -103,12 +108,14 @@ impl Injector<'_> {
                 PauseGateway,
                 PauseEtcdMember,
                 PauseObjectStore,
+                DropObjectStoreResponses,
+                DropEtcdResponses,
             ],
         ];
         groups.shuffle(&mut self.random);
         let mut repairs = Vec::new();
         for mut kinds in groups {
-            kinds.retain(|kind| self.nodes.network.is_some() || !kind.is_partition());
+            kinds.retain(|kind| self.nodes.network.is_some() || !kind.needs_namespaces());
             let kind = *kinds.choose(&mut self.random).expect("not empty");
             repairs.extend(self.inject_fault(kind, server, unreliable_log_server).await?);
             self.clients.sleep_randomly(&mut self.random, 0..2500).await;
@@ -135,6 +142,9 @@ impl Injector<'_> {
     async fn hold_fault(&mut self, kind: FaultKind, repairs: Vec<Repair>) -> Result<()> {
         // Both sides of the lease duration and of the failure timeout matter.
         self.clients.sleep_randomly(&mut self.random, 0..3000).await;
+        if kind.is_gradual() {
+            self.clients.sleep_randomly(&mut self.random, 3000..12_000).await;
+        }
         if kind.is_tolerated() && self.awaits_healing {
             if kind.is_partition() {
                 // Commits can continue on a server that is about to be replaced, so they do not show healing.
@@ -187,7 +197,20 @@ impl Injector<'_> {
             PauseObjectStore => (Action::Pause, list_nodes(&[Role::ObjectStore])),
             KillObjectStore => (Action::Kill, list_nodes(&[Role::ObjectStore])),
             KillAllNodes => (Action::Kill, self.nodes.nodes.clone()),
-            InterruptSwap | InterruptSplit | DrainNode | CombineFaults | StallCommits => {
+            CorruptJournal => return self.corrupt_journal(unreliable_log_server, host).await,
+            CorruptPageCaches => return self.corrupt_page_caches(),
+            FillHostDisk => return self.fill_disks(vec![host]).await,
+            FillLogDisk | FailFsyncs => {
+                let nodes = vec![self.choose_node(Role::LogServer)?];
+                return if kind == FailFsyncs { self.fail_fsyncs(&nodes).await } else { self.fill_disks(nodes).await };
+            }
+            FillAllLogDisks => return self.fill_disks(list_nodes(&[Role::LogServer])).await,
+            FillAllPageServerDisks => return self.fill_disks(list_nodes(&[Role::PageServer])).await,
+            DelayObjectStore => return self.disturb_responses(Role::ObjectStore, ResponseFault::Delay),
+            DropObjectStoreResponses => return self.disturb_responses(Role::ObjectStore, ResponseFault::Drop),
+            DropEtcdResponses => return self.disturb_responses(Role::Etcd, ResponseFault::Drop),
+            SwapServer | FailQuorumFsyncs | InterruptSwap | InterruptSplit | DrainNode | CombineFaults
+            | StallCommits => {
                 unreachable!("{kind:?} has several steps")
             }
             PartitionHost

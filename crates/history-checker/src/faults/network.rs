@@ -16,11 +16,12 @@ use anyhow::{Context, Result, ensure};
 use branchline_local_cluster::{Role, list_process_tree};
 use parking_lot::Mutex;
 use rustix::process::Signal;
-use tokio::io::{AsyncReadExt, copy_bidirectional};
+use tokio::io::AsyncReadExt;
 use tokio::net::TcpStream;
 use tokio::process::{Child, Command};
 
 use super::nodes::{Node, POLL_INTERVAL, run_program, signal_processes};
+use super::proxy::Proxy;
 use crate::clients::command_line::CommandLine;
 
 /// The address at which the nodes reach etcd and the object store. The clients use another one, so that a partition can
@@ -42,6 +43,8 @@ pub(super) struct Network {
     program: PathBuf,
     cluster_directory: PathBuf,
     namespaces: BTreeMap<String, Namespace>,
+    etcd_proxy: Proxy,
+    object_store_proxy: Proxy,
 }
 
 impl Network {
@@ -63,7 +66,14 @@ impl Network {
         for (index, node) in (10..).zip(services) {
             namespaces.insert(node.name.clone(), Namespace::create_linked(index, node.role).await?);
         }
-        let network = Self { program: program.to_owned(), cluster_directory: cluster_directory.to_owned(), namespaces };
+        let (etcd_proxy, object_store_proxy) = Default::default();
+        let network = Self {
+            program: program.to_owned(),
+            cluster_directory: cluster_directory.to_owned(),
+            namespaces,
+            etcd_proxy,
+            object_store_proxy,
+        };
         network.forward_storage_ports()?;
         Ok(network)
     }
@@ -71,16 +81,24 @@ impl Network {
     /// Forwards the loopback ports that the configuration file names, and writes a copy of it with the new addresses.
     fn forward_storage_ports(&self) -> Result<()> {
         let config = fs::read_to_string(self.cluster_directory.join("branchline.toml"))?;
-        for suffix in config.split("://127.0.0.1:").skip(1) {
-            let port: u16 = suffix.split('"').next().unwrap_or_default().parse()?;
-            let listener = TcpListener::bind((STORAGE_ADDRESS, port))?;
-            listener.set_nonblocking(true)?;
-            tokio::spawn(forward_connections(tokio::net::TcpListener::from_std(listener)?, port));
+        let sections: toml::Table = config.parse()?;
+        for (section, proxy) in [("etcd", &self.etcd_proxy), ("object_store", &self.object_store_proxy)] {
+            for url in sections[section]["endpoints"].clone().try_into::<Vec<String>>()? {
+                let port: u16 = url.rsplit(':').next().unwrap_or_default().parse()?;
+                let listener = TcpListener::bind((STORAGE_ADDRESS, port))?;
+                listener.set_nonblocking(true)?;
+                tokio::spawn(proxy.clone().forward_connections(tokio::net::TcpListener::from_std(listener)?, port));
+            }
         }
         let mut file =
             File::options().write(true).create(true).truncate(true).mode(0o600).open(self.get_config_path())?;
         let config = config.replace("://127.0.0.1:", &format!("://{STORAGE_ADDRESS}:"));
         Ok(std::io::Write::write_all(&mut file, config.as_bytes())?)
+    }
+
+    /// `role` is that of etcd or of the object store.
+    pub fn get_proxy(&self, role: Role) -> &Proxy {
+        if role == Role::Etcd { &self.etcd_proxy } else { &self.object_store_proxy }
     }
 
     fn get_config_path(&self) -> PathBuf {
@@ -193,16 +211,5 @@ async fn run_ip(target_pid: Option<&str>, command: &str) -> Result<()> {
     match target_pid {
         Some(pid) => run_program("nsenter", &[&["--net", "--target", pid, "ip"], &arguments[..]].concat()).await,
         None => run_program("ip", &arguments).await,
-    }
-}
-
-async fn forward_connections(listener: tokio::net::TcpListener, port: u16) {
-    while let Ok((mut incoming, _)) = listener.accept().await {
-        tokio::spawn(async move {
-            let mut outgoing = TcpStream::connect((Ipv4Addr::LOCALHOST, port)).await?;
-            incoming.set_nodelay(true)?;
-            outgoing.set_nodelay(true)?;
-            copy_bidirectional(&mut incoming, &mut outgoing).await
-        });
     }
 }

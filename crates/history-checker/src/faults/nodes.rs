@@ -10,6 +10,7 @@ use rustix::process::Signal;
 use serde::Deserialize;
 use tokio::process::Command;
 
+use super::disks::Mount;
 use super::network::Network;
 use crate::clients::command_line::CommandLine;
 
@@ -29,6 +30,8 @@ pub struct Nodes {
     local_command_line: CommandLine,
     pub(super) nodes: Vec<Node>,
     pub(super) network: Option<Network>,
+    /// Dropped after `network`, which stops the nodes.
+    mounts: Vec<Mount>,
 }
 
 impl Nodes {
@@ -36,17 +39,25 @@ impl Nodes {
     pub async fn open_cluster(program: &Path, cluster_directory: &Path) -> Result<Self> {
         let cluster_arguments = vec!["--cluster-dir".into(), cluster_directory.into()];
         let local_command_line = CommandLine { program: program.to_owned(), cluster_arguments };
-        Ok(Self { nodes: fetch_nodes(&local_command_line).await?, local_command_line, network: None })
+        Ok(Self {
+            nodes: fetch_nodes(&local_command_line).await?,
+            local_command_line,
+            network: None,
+            mounts: Vec::new(),
+        })
     }
 
-    /// Restarts each Branchline node in its own network namespace, which partitions need. The nodes stop when the
-    /// result is dropped.
+    /// Restarts each Branchline node in its own network namespace, and those with data on a tmpfs. The nodes stop and
+    /// lose their disks when the result is dropped.
     pub async fn isolate_nodes(mut self, cluster_directory: &Path) -> Result<Self> {
         let network =
             Network::create_namespaces(&self.local_command_line.program, cluster_directory, &self.nodes).await?;
         let services: Vec<Node> = self.nodes.iter().filter(|node| network.has_node(&node.name)).cloned().collect();
         for node in services.iter().rev() {
             self.run_cluster_command("stop-node", node).await?;
+            if matches!(node.role, Role::LogServer | Role::PageServer | Role::ComputeAgent) {
+                self.mounts.push(Mount::mount_disk(node).await?);
+            }
         }
         self.network = Some(network);
         for node in &services {
@@ -65,7 +76,7 @@ impl Nodes {
     }
 
     pub(super) fn get_network(&self) -> Result<&Network> {
-        self.network.as_ref().context("partitions need --namespaces")
+        self.network.as_ref().context("this fault needs --namespaces")
     }
 
     fn get_network_of(&self, node: &Node) -> Option<&Network> {

@@ -1,0 +1,178 @@
+//! Full, failing and corrupt disks.
+
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::process::Stdio;
+
+use anyhow::{Context, Result, ensure};
+use branchline_local_cluster::Role;
+use rand::RngExt;
+use rand::rngs::StdRng;
+use tokio::io::{AsyncBufReadExt, BufReader};
+use tokio::process::{Child, Command};
+
+use super::Injector;
+use super::actions::{Action, Repair};
+use super::nodes::{Node, run_program};
+use crate::history::{Event, Interval};
+
+/// The capacity of a disk that is not full. A tmpfs takes memory only for its files.
+const DISK_BYTES: u64 = 16 << 30;
+const FILE_BYTES_PER_CORRUPTION: u64 = 32 << 10;
+
+/// A tmpfs on a node's data directory, which is unmounted when this is dropped.
+pub(super) struct Mount(PathBuf);
+
+impl Mount {
+    /// Moves the files of a stopped node to a new tmpfs.
+    pub async fn mount_disk(node: &Node) -> Result<Self> {
+        let directory = &node.data_directory;
+        let original_directory = directory.with_extension("original");
+        fs::rename(directory, &original_directory)?;
+        fs::create_dir(directory)?;
+        let options = format!("size={DISK_BYTES}");
+        run_program(
+            "mount",
+            &["--types=tmpfs".as_ref(), "-o".as_ref(), options.as_ref(), "tmpfs".as_ref(), &**directory],
+        )
+        .await?;
+        let mount = Self(directory.clone());
+        copy_directory(&original_directory, directory).await?;
+        fs::remove_dir_all(original_directory)?;
+        Ok(mount)
+    }
+}
+
+impl Drop for Mount {
+    fn drop(&mut self) {
+        std::process::Command::new("umount").arg("--lazy").arg(&self.0).status().ok();
+    }
+}
+
+impl Injector<'_> {
+    /// Shrinks each node's tmpfs to the size of its files.
+    pub(super) async fn fill_disks(&self, nodes: Vec<Node>) -> Result<Vec<Repair>> {
+        self.nodes.get_network()?;
+        for node in &nodes {
+            self.record_fault(format!("Fill the disk of {}", node.name));
+            let shrink_disk = async {
+                // The kernel refuses the size if the node has written more since it was measured.
+                while resize_disk(node, measure_used_bytes(&node.data_directory)?).await.is_err() {}
+                anyhow::Ok(())
+            };
+            let result = tokio::time::timeout(self.clients.recovery_timeout, shrink_disk).await;
+            result.with_context(|| format!("shrinking the disk of {}", node.name))??;
+        }
+        Ok(nodes.into_iter().map(Repair::EnlargeDisk).collect())
+    }
+
+    /// Makes each `fsync` and `fdatasync` of the nodes fail with EIO, until the repair.
+    pub(super) async fn fail_fsyncs(&self, nodes: &[Node]) -> Result<Vec<Repair>> {
+        let mut repairs = Vec::new();
+        for node in nodes {
+            let pid = self.nodes.list_processes(node).await?[0].pid;
+            repairs.push(Repair::StopTracer(attach_tracer(pid).await?));
+            self.record_fault(format!("Fail the fsyncs of {}", node.name));
+        }
+        Ok(repairs)
+    }
+
+    /// With one log server that can save a commit, none may be acknowledged.
+    pub(super) async fn fail_quorum_fsyncs(&mut self) -> Result<()> {
+        let healthy_server = self.choose_node(Role::LogServer)?;
+        let mut log_servers = self.nodes.list_nodes(Role::LogServer);
+        log_servers.retain(|node| node.name != healthy_server.name);
+        let repairs = self.fail_fsyncs(&log_servers).await?;
+        let start = self.clients.recorder.get_time();
+        self.clients.sleep_randomly(&mut self.random, 500..5000).await;
+        self.clients
+            .recorder
+            .record_event(Event::QuorumOutage(Interval { start, end: self.clients.recorder.get_time() }));
+        self.apply_repairs(repairs).await
+    }
+
+    /// Then makes the cluster read the journal: for ingest, for a takeover, or for the server's restart.
+    pub(super) async fn corrupt_journal(&mut self, log_server: &Node, host: Node) -> Result<Vec<Repair>> {
+        self.corrupt_files(log_server, &log_server.data_directory.join("journal"))?;
+        let mut victims = [self.nodes.list_nodes(Role::PageServer), vec![host], vec![log_server.clone()]].to_vec();
+        victims.retain(|_| self.random.random_bool(0.5));
+        self.apply_action(Action::Kill, &victims.concat()).await
+    }
+
+    pub(super) fn corrupt_page_caches(&mut self) -> Result<Vec<Repair>> {
+        for node in self.nodes.list_nodes(Role::PageServer) {
+            self.corrupt_files(&node, &node.data_directory)?;
+        }
+        Ok(Vec::new())
+    }
+
+    fn corrupt_files(&mut self, node: &Node, directory: &Path) -> Result<()> {
+        let mut random = rand::SeedableRng::from_rng(&mut self.random);
+        let byte_count = tokio::task::block_in_place(|| corrupt_directory(directory, &mut random))?;
+        self.record_fault(format!("Corrupt {byte_count} bytes on {}", node.name));
+        Ok(())
+    }
+}
+
+pub(super) async fn enlarge_disk(node: &Node) -> Result<()> {
+    resize_disk(node, DISK_BYTES).await
+}
+
+async fn resize_disk(node: &Node, byte_count: u64) -> Result<()> {
+    // A size of zero would mean no limit.
+    let options = format!("remount,size={}", byte_count.max(1));
+    run_program("mount", &["-o".as_ref(), options.as_ref(), node.data_directory.as_path()]).await
+}
+
+fn measure_used_bytes(directory: &Path) -> Result<u64> {
+    let statistics = rustix::fs::statvfs(directory)?;
+    Ok((statistics.f_blocks - statistics.f_bfree) * statistics.f_frsize)
+}
+
+/// `destination` may exist.
+pub(super) async fn copy_directory(source: &Path, destination: &Path) -> Result<()> {
+    let flags = ["--archive", "--sparse=always", "--no-target-directory"].map(Path::new);
+    run_program("cp", &[&flags[..], &[source, destination]].concat()).await
+}
+
+/// Returns once strace has attached to all threads of `pid`.
+async fn attach_tracer(pid: i32) -> Result<Child> {
+    let mut command = Command::new("strace");
+    command.args([
+        "--follow-forks",
+        "--output=/dev/null",
+        "--trace=fsync,fdatasync",
+        "--inject=fsync,fdatasync:error=EIO",
+    ]);
+    command.arg(format!("--attach={pid}")).stderr(Stdio::piped()).kill_on_drop(true);
+    let mut tracer = command.spawn().context("running strace")?;
+    let mut messages = BufReader::new(tracer.stderr.take().expect("piped above")).lines();
+    let message = messages.next_line().await?.unwrap_or_default();
+    ensure!(message.contains(&format!("Process {pid} attached")), "strace did not attach to {pid}: {message}");
+    tokio::spawn(async move { while let Ok(Some(_)) = messages.next_line().await {} });
+    Ok(tracer)
+}
+
+/// Changes random bytes of all files below `directory`, and returns their number. The node keeps running, so files can
+/// disappear or shrink meanwhile.
+fn corrupt_directory(directory: &Path, random: &mut StdRng) -> Result<usize> {
+    let mut byte_count = 0;
+    for entry in fs::read_dir(directory).with_context(|| format!("listing {}", directory.display()))? {
+        let path = entry?.path();
+        if path.is_dir() {
+            byte_count += corrupt_directory(&path, random)?;
+        } else if let Ok(file) = File::options().read(true).write(true).open(&path) {
+            let length = file.metadata()?.len();
+            for _ in 0..length / FILE_BYTES_PER_CORRUPTION {
+                let (offset, mut byte) = (random.random_range(0..length), [0]);
+                // Zeros are mostly unused space, where a write would only allocate blocks.
+                if file.read_exact_at(&mut byte, offset).is_ok() && byte != [0] {
+                    file.write_all_at(&[byte[0] ^ random.random_range(1..=u8::MAX)], offset)?;
+                    byte_count += 1;
+                }
+            }
+        }
+    }
+    Ok(byte_count)
+}
