@@ -185,6 +185,12 @@ pub enum Target {
     BeforeCommit(Commit),
     /// The transaction's `update_lsn`.
     LsnOfUpdate(Commit),
+    /// The end of the commit record as `history --xid` reports it, or else the position one byte earlier.
+    LsnOfCommit {
+        commit: Commit,
+        lsn: u64,
+        is_included: bool,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

@@ -7,7 +7,7 @@
 //!
 //! # Example
 //!
-//! Each transaction increments two of 16 counters, and inserts an entry with its ID for each new value. Transaction 7
+//! Each transaction increments two counters of a group of 16, and inserts an entry with its ID for each new value. Transaction 7
 //! sets counter 0 to 3 and counter 5 to 2, and its COMMIT is acknowledged at 12:00:01. Then:
 //!
 //! - `main` must have both entries at the end, and no other transaction may be acknowledged with one of these values.

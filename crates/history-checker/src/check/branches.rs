@@ -69,7 +69,10 @@ impl<'a> Branches<'a> {
             (None, Target::BeforeCommit(commit) | Target::LsnOfUpdate(commit)) if has_commit(counters, commit) => {
                 return Err(format!("it has transaction {}", commit.id));
             }
-            (None, Target::BeforeCommit(commit)) => commit.interval,
+            (None, Target::LsnOfCommit { commit, is_included, .. }) if has_commit(counters, commit) != *is_included => {
+                return Err(format!("it is on the wrong side of transaction {}", commit.id));
+            }
+            (None, Target::BeforeCommit(commit) | Target::LsnOfCommit { commit, .. }) => commit.interval,
             (None, Target::LsnOfUpdate(commit)) => Interval { start: commit.update_time, end: commit.interval.start },
             (None, _) => request.interval,
         };
@@ -92,7 +95,9 @@ impl<'a> Branches<'a> {
             Target::Head if request.outcome == Outcome::Refused => return Err("the head was refused"),
             Target::Head => return Ok(()),
             Target::Time(time) => Interval { start: *time, end: *time },
-            Target::BeforeCommit(commit) => commit.interval,
+            // Its state lasts until the next commit, which an outage can delay into the retention window.
+            Target::LsnOfCommit { is_included: true, .. } if request.outcome == Outcome::Succeeded => return Ok(()),
+            Target::BeforeCommit(commit) | Target::LsnOfCommit { commit, .. } => commit.interval,
             Target::LsnOfUpdate(commit) => Interval { start: commit.update_time, end: commit.interval.end },
         };
         let (start, end) = (request.interval.start - self.clock_skew, request.interval.end + self.clock_skew);
@@ -186,6 +191,7 @@ impl<'a> Branches<'a> {
             Target::Time(time) => format_time(*time),
             Target::BeforeCommit(commit) => format!("before XID {}", commit.xid),
             Target::LsnOfUpdate(commit) => format!("LSN {}", format_lsn(commit.update_lsn)),
+            Target::LsnOfCommit { lsn, .. } => format!("LSN {}", format_lsn(*lsn)),
         };
         format!("{name} ({target} of {}, requested at {})", request.parent, format_time(request.interval.start))
     }

@@ -266,6 +266,17 @@ fn lsn_target_precedes_its_transaction() {
 }
 
 #[test]
+fn commit_lsn_includes_its_transaction_and_the_byte_before_does_not() {
+    for (is_included, valid_last_id) in [(true, 2), (false, 1)] {
+        for last_id in 0..=3 {
+            let target = Target::LsnOfCommit { commit: build_commit(2), lsn: 0, is_included };
+            let expected: &[Guarantee] = if last_id == valid_last_id { &[] } else { &[ExactBranches] };
+            assert_violations(build_branch("b", target, last_id), expected);
+        }
+    }
+}
+
+#[test]
 fn commit_time_decides_a_commit_in_flight() {
     let build_timed = |commit_time, last_id| {
         let event = Event::CommitTime { commit: build_commit(2), time: commit_time };

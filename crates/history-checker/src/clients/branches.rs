@@ -116,6 +116,7 @@ impl Clients {
             Target::Time(time) => Some(format!("--at={}", format_time(*time))),
             Target::BeforeCommit(commit) => Some(format!("--before-xid={}", commit.xid)),
             Target::LsnOfUpdate(commit) => Some(format!("--at-lsn={}", format_lsn(commit.update_lsn))),
+            Target::LsnOfCommit { lsn, .. } => Some(format!("--at-lsn={}", format_lsn(*lsn))),
         };
         arguments.extend(target_flag.as_deref());
         let (interval, result) = self.recorder.measure_interval(self.command_line.run_json(&arguments)).await;

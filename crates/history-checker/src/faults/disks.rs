@@ -1,14 +1,15 @@
 //! Full, failing and corrupt disks.
 
 use std::fs::{self, File};
+use std::os::fd::AsRawFd;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
 
 use anyhow::{Context, Result, ensure};
 use branchline_local_cluster::Role;
-use rand::RngExt;
 use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
 use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::process::{Child, Command};
 
@@ -94,22 +95,27 @@ impl Injector<'_> {
 
     /// Then makes the cluster read the journal: for ingest, for a takeover, or for the server's restart.
     pub(super) async fn corrupt_journal(&mut self, log_server: &Node, host: Node) -> Result<Vec<Repair>> {
-        self.corrupt_files(log_server, &log_server.data_directory.join("journal"))?;
+        self.corrupt_files(log_server).await?;
         let mut victims = [self.nodes.list_nodes(Role::PageServer), vec![host], vec![log_server.clone()]].to_vec();
         victims.retain(|_| self.random.random_bool(0.5));
+        if victims.is_empty() {
+            return Ok(Vec::new());
+        }
         self.apply_action(Action::Kill, &victims.concat()).await
     }
 
-    pub(super) fn corrupt_page_caches(&mut self) -> Result<Vec<Repair>> {
+    pub(super) async fn corrupt_page_caches(&mut self) -> Result<Vec<Repair>> {
         for node in self.nodes.list_nodes(Role::PageServer) {
-            self.corrupt_files(&node, &node.data_directory)?;
+            self.corrupt_files(&node).await?;
         }
         Ok(Vec::new())
     }
 
-    fn corrupt_files(&mut self, node: &Node, directory: &Path) -> Result<()> {
-        let mut random = rand::SeedableRng::from_rng(&mut self.random);
-        let byte_count = tokio::task::block_in_place(|| corrupt_directory(directory, &mut random))?;
+    async fn corrupt_files(&mut self, node: &Node) -> Result<()> {
+        let (pid, directory) = (self.nodes.list_processes(node).await?[0].pid, node.data_directory.canonicalize()?);
+        let mut random = StdRng::from_rng(&mut self.random);
+        let byte_count =
+            tokio::task::spawn_blocking(move || corrupt_open_files(pid, &directory, &mut random)).await??;
         self.record_fault(format!("Corrupt {byte_count} bytes on {}", node.name));
         Ok(())
     }
@@ -154,25 +160,31 @@ async fn attach_tracer(pid: i32) -> Result<Child> {
     Ok(tracer)
 }
 
-/// Changes random bytes of all files below `directory`, and returns their number. The node keeps running, so files can
-/// disappear or shrink meanwhile.
-fn corrupt_directory(directory: &Path, random: &mut StdRng) -> Result<usize> {
+/// Changes random bytes of the files below `directory` that `pid` has open, and returns their number. A cache file has
+/// no name, so only its descriptor reaches it. The process keeps running, and can close or shrink a file meanwhile.
+fn corrupt_open_files(pid: i32, directory: &Path, random: &mut StdRng) -> Result<usize> {
     let mut byte_count = 0;
-    for entry in fs::read_dir(directory).with_context(|| format!("listing {}", directory.display()))? {
-        let path = entry?.path();
-        if path.is_dir() {
-            byte_count += corrupt_directory(&path, random)?;
-        } else if let Ok(file) = File::options().read(true).write(true).open(&path) {
-            let length = file.metadata()?.len();
-            for _ in 0..length / FILE_BYTES_PER_CORRUPTION {
-                let (offset, mut byte) = (random.random_range(0..length), [0]);
-                // Zeros are mostly unused space, where a write would only allocate blocks.
-                if file.read_exact_at(&mut byte, offset).is_ok() && byte != [0] {
-                    file.write_all_at(&[byte[0] ^ random.random_range(1..=u8::MAX)], offset)?;
-                    byte_count += 1;
-                }
+    for entry in fs::read_dir(format!("/proc/{pid}/fd"))? {
+        let Some(file) = reopen_data_file(&entry?.path(), directory) else { continue };
+        let length = file.metadata()?.len();
+        for _ in 0..length / FILE_BYTES_PER_CORRUPTION {
+            let (offset, mut byte) = (random.random_range(0..length), [0]);
+            // Zeros are mostly unused space, where a write would only allocate blocks.
+            if file.read_exact_at(&mut byte, offset).is_ok() && byte != [0] {
+                file.write_all_at(&[byte[0] ^ random.random_range(1..=u8::MAX)], offset)?;
+                byte_count += 1;
             }
         }
     }
     Ok(byte_count)
+}
+
+fn reopen_data_file(descriptor_path: &Path, directory: &Path) -> Option<File> {
+    let is_data_file = |path: &Path| fs::read_link(path).is_ok_and(|target| target.starts_with(directory));
+    if !is_data_file(descriptor_path) {
+        return None;
+    }
+    let file = File::options().read(true).write(true).open(descriptor_path).ok()?;
+    // The process can have reused the descriptor since the first test.
+    is_data_file(Path::new(&format!("/proc/self/fd/{}", file.as_raw_fd()))).then_some(file)
 }

@@ -69,6 +69,7 @@ pub enum FaultKind {
     PartitionRandomLinks,
     FillHostDisk,
     FillLogDisk,
+    /// Also pauses the object store, so that no journal segment is freed
     FillAllLogDisks,
     FillAllPageServerDisks,
     /// Fails every fsync of one log server

@@ -198,13 +198,17 @@ impl Injector<'_> {
             KillObjectStore => (Action::Kill, list_nodes(&[Role::ObjectStore])),
             KillAllNodes => (Action::Kill, self.nodes.nodes.clone()),
             CorruptJournal => return self.corrupt_journal(unreliable_log_server, host).await,
-            CorruptPageCaches => return self.corrupt_page_caches(),
+            CorruptPageCaches => return self.corrupt_page_caches().await,
             FillHostDisk => return self.fill_disks(vec![host]).await,
             FillLogDisk | FailFsyncs => {
                 let nodes = vec![self.choose_node(Role::LogServer)?];
                 return if kind == FailFsyncs { self.fail_fsyncs(&nodes).await } else { self.fill_disks(nodes).await };
             }
-            FillAllLogDisks => return self.fill_disks(list_nodes(&[Role::LogServer])).await,
+            FillAllLogDisks => {
+                let mut repairs = self.apply_action(Action::Pause, &list_nodes(&[Role::ObjectStore])).await?;
+                repairs.extend(self.fill_disks(list_nodes(&[Role::LogServer])).await?);
+                return Ok(repairs);
+            }
             FillAllPageServerDisks => return self.fill_disks(list_nodes(&[Role::PageServer])).await,
             DelayObjectStore => return self.disturb_responses(Role::ObjectStore, ResponseFault::Delay),
             DropObjectStoreResponses => return self.disturb_responses(Role::ObjectStore, ResponseFault::Drop),
