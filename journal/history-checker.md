@@ -105,5 +105,61 @@ partition from the log: commits pause for 19.5 s.
 On separate machines the time checks allowed 100 ms of skew, and 1 s in the runs with clock faults. While all compute
 hosts' clocks were wrong by an hour, commits stopped, and they resumed within a second of the correction.
 
-**Not covered:** moving the `writes` endpoint, `--at-lsn`, full disks, client TLS, power loss of the object
-store, and rates above a few hundred commits a second.
+## Closing the gaps
+
+A second comparison of the documents' promises with the checks gave this list.
+
+|Promise|Gap|What checks it now|
+|---|---|---|
+|Exact branches at high rates|16 counters allowed a few hundred commits a second, and commits in flight could fall on either side|Groups of 16 counters, one for every four writers. `history --xid` gives the time and LSN of 16 consecutive commits, and branches are made at one of them, a microsecond earlier and a byte earlier|
+|Reads from page servers|All updated pages fit in the cache|Each increment also updates a 1 kB row at a scattered position. The row's count follows from the counter, so one update of a stale page shows in every later snapshot|
+|No request runs twice|Every write had a unique key and its own COMMIT|Inserts into a table without a key, in autocommit and in multi-statement queries|
+|Moving `writes`; read-only endpoints|Not used|A second database whose `writes` moves between empty branches; writes through `reads`|
+|Session state|Only protocol-level statements|Settings, role, an SQL prepared statement and an advisory lock, changed and read back|
+|Disk and object-store faults|Only kills, pauses and erased disks|A tmpfs that shrinks, EIO from strace, changed bytes, and a proxy that delays or drops responses|
+
+The commit times are the product's own, so that check shows that `history` and `restore` agree and that each time lies
+inside its COMMIT. The `commit_time` test compares them with the WAL.
+
+An injected EIO leaves the data in the page cache, so a server that ignored it would lose nothing here. The check is
+therefore on the acknowledgement: none may arrive while all log servers but one fail their fsyncs.
+
+Three first attempts tested nothing, although their runs passed:
+
+- Corrupting the files in a page server's directory changed 0 bytes, because the cache file has no name. The fault now
+  reaches it through the process's descriptors, and its first run then gave the finding below.
+- Full log disks did not stop commits at 4,000 a second, because archived segments are reused. The fault now also pauses
+  the object store. Commits then stopped in two of four rounds, after about 11 s.
+- An LSN taken inside a transaction missed a target that was 400 bytes too high, in a run with two such targets.
+
+|Seeded defect, one run each|Reported as|
+|---|---|
+|Resolve a time 1 µs early|15 violations; a branch lacks the commit at its time|
+|Resolve an LSN 1 byte late|5 branches on the wrong side of a commit|
+|Ignore the error of `fdatasync`|6,970 acknowledgements without a quorum|
+|Send an unanswered INSERT again after a crash|4 duplicate rows|
+|Lose a custom setting in a move|84 wrong session states|
+|Let an open transaction commit after `writes` has moved|11 and 4 violations in two runs|
+|Skip the layers' checksums|98 errors, such as a corrupt index, and a crash of a page server|
+|Skip the journal's checksums|**Not reported.** The log shows that the WAL records' own CRCs rejected the damaged bytes|
+
+These runs used the product at 97e2122, on a shared machine at a load average of 45 to 80.
+
+|Seed, options|Faults|Commits|Busiest second|Branches read|Violations|
+|---|---|---|---|---|---|
+|1, 24 writers, 96 MB|21: the new kinds, before the corrections above|189,003|8,305|150|0|
+|3, 64 MB|66: all kinds, before the corrections above|58,229|515|543|0|
+|6, 12 writers, 96 MB|67: all kinds|238,097|5,943|364|14, below|
+|7, 8 writers|62: disks, overlapping, during swaps|92,126|3,435|353|10, below|
+
+**Finding.** All 24 violations are one defect. After a page server's disk cache was corrupted, `gc` failed with
+`corruption` although the object was intact, once for each damaged chunk. Page reads fell back to the object store, but
+compaction's reads did not. No commit was lost, and no read was wrong.
+
+The slowest healings were 19 s for a host cut off from the log, 9 s and 14 s for a paused postmaster under a running
+agent, and 11 s for a compute host with a full disk.
+
+With TLS at the gateway and the servers, two short runs passed, and a wrong CA certificate was refused.
+
+**Not covered:** power loss of the object store, error statuses from it (only delays and broken connections), corrupt
+caches on compute hosts, `restore --route writes`, and `LISTEN`.

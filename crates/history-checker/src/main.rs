@@ -107,7 +107,11 @@ async fn main() -> Result<ExitCode> {
                 kinds = FaultKind::list_all();
                 kinds.retain(|kind| namespaces || !kind.needs_namespaces());
             }
-            record_history(build_options(run, nodes.get_command_line()), Faults::Injected { nodes, kinds }).await?;
+            record_history(
+                build_options(run, nodes.get_command_line()),
+                Faults::Injected { nodes: Box::new(nodes), kinds },
+            )
+            .await?;
         }
         Command::External { run, api, token_file, ca_file } => {
             let mut cluster_arguments = vec!["--api".into(), api.into(), "--token-file".into(), token_file.into()];

@@ -44,7 +44,7 @@ pub enum Faults {
     /// Something else injects faults, and ends them before the run's duration is over.
     External,
     /// Each kind is injected at least once, even if that takes longer than the run's duration.
-    Injected { nodes: Nodes, kinds: Vec<FaultKind> },
+    Injected { nodes: Box<Nodes>, kinds: Vec<FaultKind> },
 }
 
 /// Records a history in `options.history_path`. It leaves its database in the cluster, for inspection.

@@ -42,7 +42,7 @@ async fn guarantees_hold_while_nodes_fail() {
         duration: Duration::ZERO,
         recovery_timeout: TIMEOUT,
     };
-    record_history(options, Faults::Injected { nodes, kinds: FAULT_KINDS.to_vec() }).await.unwrap();
+    record_history(options, Faults::Injected { nodes: Box::new(nodes), kinds: FAULT_KINDS.to_vec() }).await.unwrap();
     let report = check_history(&read_history(&history_path).unwrap(), Duration::ZERO);
     assert!(report.violations.is_empty(), "seed {SEED}, history {}:\n{report}", history_path.display());
     std::fs::remove_file(history_path).unwrap();
