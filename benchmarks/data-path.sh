@@ -2,35 +2,17 @@
 # Compares direct connections with stock PostgreSQL on the same disk: pgbench's load, commits, and reads that miss.
 # shellcheck source=benchmarks/common.sh
 source "$(dirname "$0")/common.sh"
+# shellcheck source=benchmarks/stock.sh
+source "$(dirname "$0")/stock.sh"
 scale=${SCALE:-100}
 seconds=${SECONDS_PER_RUN:-6}
 client_count=${CLIENTS:-64}
 # pgbench's tables and indexes take about 15 MB for each unit of scale.
 data_mb=$((scale * 15))
 
-get_compute() {
-  "$BRANCHLINE" --json branch show "$1" | jq -r ".compute.$2"
-}
-
 start_cluster "$@"
 "$BRANCHLINE" database create shop --cache-size $((data_mb * 6))MB &>/dev/null
-PATH=$(dirname "$(readlink "/proc/$(get_compute shop pid)/exe")"):$PATH
-work_directory=$(mktemp -d)
-as_server=()
-if ((EUID == 0)); then
-  chown nobody "$work_directory"
-  as_server=(runuser -u nobody --)
-fi
-cd "$work_directory"
-trap '"${as_server[@]}" pg_ctl -D data -m immediate stop &>/dev/null; rm -r "$work_directory"
-  "$BRANCHLINE" cluster down --destroy &>/dev/null' EXIT
-stock_port=${STOCK_PORT:-26433}
-password=$(od -An -N16 -tx1 /dev/urandom | tr -d ' ')
-echo "$password" >password
-"${as_server[@]}" initdb --no-sync --no-data-checksums -U postgres -A scram-sha-256 --pwfile password data >/dev/null
-"${as_server[@]}" pg_ctl -D data -l log -o "-p $stock_port -k '' -c shared_buffers=$((data_mb * 3 / 2))MB \
-  -c max_wal_size=20GB -c full_page_writes=off -c max_connections=400" start >/dev/null
-stock_uri=postgresql://postgres:$password@127.0.0.1:$stock_port/postgres
+start_stock_server shop $((data_mb * 3 / 2))
 
 # Arguments are a label, a URI, and then those of pgbench.
 run_pgbench() {
