@@ -34,8 +34,6 @@ fn get_host(address: &str) -> &str {
 pub struct PreparedServer {
     pub shared: Arc<SharedServer>,
     pub directory: Arc<ServerDirectory>,
-    /// Pages are compressed on their way from another host.
-    pub has_remote_shards: bool,
     state: StartState,
     warmer: Warmer,
     database: DatabaseRecord,
@@ -107,10 +105,8 @@ impl PreparedServer {
         };
         let directory = Arc::new(agent.create_server_directory()?);
         let shared = Arc::new(SharedServer::create(&directory.get_shared_path(), config)?);
-        let own_host = get_host(&agent.context.data_address);
-        let has_remote_shards = routes.shards.iter().any(|shard| get_host(&shard.address) != own_host);
         let limits = WarmingLimits::choose(&compute.spec, compute.is_standby());
-        let warmer = Warmer::start(agent, branch, read_lsn, &state, shared.clone(), limits, has_remote_shards);
+        let warmer = Warmer::start(agent, branch, read_lsn, &state, shared.clone(), limits);
         let shared_guard =
             SharedServerGuard::start(agent.routes.clone(), &database, routes, shared.clone(), reservation);
         let (new_directory, user_settings) = (directory.clone(), database.settings.clone());
@@ -120,7 +116,7 @@ impl PreparedServer {
             Ok(state)
         })
         .await?;
-        Ok(Self { shared, directory, has_remote_shards, state, warmer, database, installation, shared_guard })
+        Ok(Self { shared, directory, state, warmer, database, installation, shared_guard })
     }
 
     /// Returns once PostgreSQL accepts connections. Users cannot override `extra_settings`.

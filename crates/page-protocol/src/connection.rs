@@ -8,7 +8,7 @@ use branchline_types::{Error, Key, Lsn, Result};
 use branchline_wire::Credential;
 use branchline_wire::blocking::Connection;
 
-use crate::page_reply::decode_page_reply;
+use crate::page_reply::ReplyDecoder;
 use crate::{Page, ReadRequest, Request};
 
 /// The server works on pipelined requests concurrently, and replies in request order.
@@ -17,15 +17,34 @@ pub struct PageConnection {
     /// The keys of each unanswered request, oldest first.
     pending_keys: VecDeque<Vec<Key>>,
     is_broken: bool,
+    is_remote: bool,
+    received_byte_count: u64,
+    decoder: ReplyDecoder,
 }
 
 impl PageConnection {
     pub fn connect(address: &str, credential: &Credential) -> Result<Self> {
+        let connection = Connection::connect(address, credential)?;
+        let (local_ip, peer_ip) =
+            (connection.get_socket().local_addr()?.ip(), connection.get_socket().peer_addr()?.ip());
         Ok(Self {
-            connection: Connection::connect(address, credential)?,
+            connection,
             pending_keys: VecDeque::new(),
             is_broken: false,
+            is_remote: !peer_ip.is_loopback() && peer_ip != local_ip,
+            received_byte_count: 0,
+            decoder: ReplyDecoder::default(),
         })
+    }
+
+    /// True if the server is on another host, so that compression saves time on a network.
+    pub fn is_remote(&self) -> bool {
+        self.is_remote
+    }
+
+    /// Returns the size of all replies as they were sent.
+    pub fn get_received_byte_count(&self) -> u64 {
+        self.received_byte_count
     }
 
     /// For timeouts and polling only.
@@ -42,30 +61,34 @@ impl PageConnection {
         self.is_broken
     }
 
-    fn use_connection<T>(&mut self, operation: impl FnOnce(&mut Connection) -> Result<T>) -> Result<T> {
+    fn use_connection<T>(&mut self, operation: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
         if self.is_broken {
             return Err(Error::unavailable("the page server connection failed earlier"));
         }
-        operation(&mut self.connection).inspect_err(|_| self.is_broken = true)
+        operation(self).inspect_err(|_| self.is_broken = true)
     }
 
     /// The caller keeps at most `MAX_PENDING_REQUESTS` requests unanswered.
     pub fn send_read(&mut self, request: ReadRequest) -> Result<()> {
         let keys = request.keys.clone();
-        self.use_connection(|connection| connection.writer.send_message(&Request::ReadPages(request)))?;
+        self.use_connection(|this| this.connection.writer.send_message(&Request::ReadPages(request)))?;
         self.pending_keys.push_back(keys);
         Ok(())
     }
 
     /// Returns false, and loses no data, if the socket's read timeout expires or a signal arrives.
     pub fn wait_for_reply(&mut self) -> Result<bool> {
-        self.use_connection(|connection| connection.reader.wait_for_frame())
+        self.use_connection(|this| this.connection.reader.wait_for_frame())
     }
 
     /// Receives the reply to the oldest unanswered request, and visits its pages in request order. Returns an LSN up
     /// to which they include every change.
     pub fn receive_pages(&mut self, visit_page: impl FnMut(Page<'_>)) -> Result<Lsn> {
         let keys = self.pending_keys.pop_front().expect("receive_pages requires an unanswered request");
-        self.use_connection(|connection| decode_page_reply(connection.reader.receive_frame()?, &keys, visit_page))?
+        self.use_connection(|this| {
+            let frame = this.connection.reader.receive_frame()?;
+            this.received_byte_count += frame.len() as u64;
+            this.decoder.decode_page_reply(frame, &keys, visit_page)
+        })?
     }
 }

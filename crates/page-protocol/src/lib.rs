@@ -10,7 +10,8 @@
 //! # fn read_page(routes: ShardRoutes, credential: branchline_wire::Credential, branch: BranchId, key: Key) -> Result<()> {
 //! let mut connection = PageConnection::connect(routes.get_address(&key), &credential)?;
 //! let lsn = Lsn(0x100_0028);
-//! connection.send_read(ReadRequest { branch, lsn, not_modified_since: lsn, keys: vec![key], is_compressed: false })?;
+//! let (keys, is_compressed) = (vec![key], connection.is_remote());
+//! connection.send_read(ReadRequest { branch, lsn, not_modified_since: lsn, keys, is_compressed, is_background: false })?;
 //! connection.receive_pages(|page| println!("{:?} last changed at {}", page.key, page.version))?;
 //! # Ok(()) }
 //! ```

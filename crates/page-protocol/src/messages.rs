@@ -19,6 +19,9 @@ pub struct ReadRequest {
     pub keys: Vec<Key>,
     /// Compression pays on links slower than a few hundred MB/s.
     pub is_compressed: bool,
+    /// For warming. The server answers after other reads, does not keep the pages in memory, and serves the connection
+    /// at low priority from then on. Ascending `keys` are cheapest.
+    pub is_background: bool,
 }
 
 /// One shard's state of a branch at a record boundary.

@@ -3,10 +3,19 @@
 //! The frame holds a `postcard` `Result<ReplyHeader>`, then the contents of the present pages in request order. In a
 //! compressed reply, the contents are one zstd frame.
 
+use std::cell::RefCell;
+
 use branchline_types::{Error, Key, Lsn, PAGE_SIZE, Result};
 use serde::{Deserialize, Serialize};
+use zstd::bulk::{Compressor, Decompressor};
 
 const COMPRESSION_LEVEL: i32 = 1;
+
+thread_local! {
+    /// With its output buffer.
+    static COMPRESSOR: RefCell<(Compressor<'static>, Vec<u8>)> =
+        RefCell::new((Compressor::new(COMPRESSION_LEVEL).expect("COMPRESSION_LEVEL is valid"), Vec::new()));
+}
 
 #[derive(Clone, Copy, Debug)]
 pub struct Page<'a> {
@@ -43,47 +52,63 @@ pub fn encode_page_reply(frame: &mut Vec<u8>, lsn: Lsn, pages: &[Page<'_>], is_c
         frame.extend_from_slice(contents);
     }
     if is_compressed {
-        let compressed =
-            zstd::bulk::compress(&frame[contents_start..], COMPRESSION_LEVEL).expect("compressing in memory");
-        frame.truncate(contents_start);
-        frame.extend_from_slice(&compressed);
+        COMPRESSOR.with_borrow_mut(|(compressor, compressed)| {
+            compressed.clear();
+            compressed.reserve(zstd::compress_bound(frame.len() - contents_start));
+            compressor.compress_to_buffer(&frame[contents_start..], compressed).expect("the buffer has the worst size");
+            frame.truncate(contents_start);
+            frame.extend_from_slice(compressed);
+        });
     }
 }
 
-/// The outer error means that the frame is not a valid reply to `expected_keys`; the inner one is the server's.
-pub(crate) fn decode_page_reply(
-    frame: &[u8],
-    expected_keys: &[Key],
-    mut visit_page: impl FnMut(Page<'_>),
-) -> Result<Result<Lsn>> {
-    let (header, mut contents) = postcard::take_from_bytes::<Result<ReplyHeader>>(frame)
-        .map_err(|error| Error::corruption(format!("malformed page reply: {error}")))?;
-    let header = match header {
-        Ok(header) => header,
-        Err(error) => return Ok(Err(error)),
-    };
-    if !header.entries.iter().map(|entry| &entry.key).eq(expected_keys) {
-        let first_key = expected_keys.first();
-        return Err(Error::corruption(format!(
-            "a page reply does not match the request that starts with {first_key:?}"
-        )));
+/// Reuses the zstd context and the buffer of a connection's compressed replies.
+#[derive(Default)]
+pub(crate) struct ReplyDecoder {
+    decompressor: Option<Decompressor<'static>>,
+    contents: Vec<u8>,
+}
+
+impl ReplyDecoder {
+    /// The outer error means that the frame is not a valid reply to `expected_keys`; the inner one is the server's.
+    pub fn decode_page_reply(
+        &mut self,
+        frame: &[u8],
+        expected_keys: &[Key],
+        mut visit_page: impl FnMut(Page<'_>),
+    ) -> Result<Result<Lsn>> {
+        let (header, mut contents) = postcard::take_from_bytes::<Result<ReplyHeader>>(frame)
+            .map_err(|error| Error::corruption(format!("malformed page reply: {error}")))?;
+        let header = match header {
+            Ok(header) => header,
+            Err(error) => return Ok(Err(error)),
+        };
+        if !header.entries.iter().map(|entry| &entry.key).eq(expected_keys) {
+            let first_key = expected_keys.first();
+            return Err(Error::corruption(format!(
+                "a page reply does not match the request that starts with {first_key:?}"
+            )));
+        }
+        let expected_length = header.entries.iter().filter(|entry| entry.is_present).count() * PAGE_SIZE;
+        if header.is_compressed {
+            self.contents.clear();
+            self.contents.reserve(expected_length);
+            (self.decompressor.get_or_insert_default().decompress_to_buffer(contents, &mut self.contents))
+                .map_err(|error| Error::corruption(format!("malformed compressed page reply: {error}")))?;
+            contents = &self.contents;
+        }
+        if contents.len() != expected_length {
+            let length = contents.len();
+            return Err(Error::corruption(format!(
+                "a page reply has {length} bytes of pages, expected {expected_length}"
+            )));
+        }
+        let mut pages = contents.as_chunks().0.iter();
+        for PageEntry { key, version, is_present } in header.entries {
+            visit_page(Page { key, version, contents: if is_present { pages.next() } else { None } });
+        }
+        Ok(Ok(header.lsn))
     }
-    let expected_length = header.entries.iter().filter(|entry| entry.is_present).count() * PAGE_SIZE;
-    let decompressed;
-    if header.is_compressed {
-        decompressed = zstd::bulk::decompress(contents, expected_length)
-            .map_err(|error| Error::corruption(format!("malformed compressed page reply: {error}")))?;
-        contents = &decompressed;
-    }
-    if contents.len() != expected_length {
-        let length = contents.len();
-        return Err(Error::corruption(format!("a page reply has {length} bytes of pages, expected {expected_length}")));
-    }
-    let mut pages = contents.as_chunks().0.iter();
-    for PageEntry { key, version, is_present } in header.entries {
-        visit_page(Page { key, version, contents: if is_present { pages.next() } else { None } });
-    }
-    Ok(Ok(header.lsn))
 }
 
 #[cfg(test)]
@@ -110,7 +135,8 @@ mod tests {
         for is_compressed in [false, true] {
             let (frame, keys) = encode_two_pages(is_compressed);
             let mut pages = Vec::new();
-            let lsn = decode_page_reply(&frame, &keys, |page| pages.push((page.version, page.contents.copied())));
+            let lsn = ReplyDecoder::default()
+                .decode_page_reply(&frame, &keys, |page| pages.push((page.version, page.contents.copied())));
             assert_eq!(lsn, Ok(Ok(Lsn(16))));
             assert_eq!(pages, [(Lsn::ZERO, None), (Lsn(8), Some([7; PAGE_SIZE]))]);
         }
@@ -120,7 +146,9 @@ mod tests {
     fn mismatched_or_truncated_reply_yields_no_page() {
         let (frame, [first, second]) = encode_two_pages(false);
         for (frame, keys) in [(&frame[..], [second, first]), (&frame[..frame.len() - 1], [first, second])] {
-            let error = decode_page_reply(frame, &keys, |page| panic!("visited {:?}", page.key)).unwrap_err();
+            let error = ReplyDecoder::default()
+                .decode_page_reply(frame, &keys, |page| panic!("visited {:?}", page.key))
+                .unwrap_err();
             assert_eq!(error.kind, ErrorKind::Corruption);
         }
     }

@@ -70,7 +70,14 @@ fn measure_reads(storage: &Storage, name: &str, keys: &[Key], lsns: RangeInclusi
         // Only warming uses the largest batches, and it compresses them.
         let is_compressed = batch_size == MAX_BATCH_PAGES;
         connection
-            .send_read(ReadRequest { branch: ROOT, lsn, not_modified_since: lsn, keys: keys.to_vec(), is_compressed })
+            .send_read(ReadRequest {
+                branch: ROOT,
+                lsn,
+                not_modified_since: lsn,
+                keys: keys.to_vec(),
+                is_compressed,
+                is_background: false,
+            })
             .unwrap();
         connection.receive_pages(|_| ()).unwrap();
     };

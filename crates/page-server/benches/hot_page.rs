@@ -47,6 +47,7 @@ fn main() {
                     not_modified_since: Lsn::ZERO,
                     keys: vec![key],
                     is_compressed: false,
+                    is_background: false,
                 };
                 let start_time = Instant::now();
                 connection.send_read(request).unwrap();

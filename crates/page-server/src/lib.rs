@@ -32,6 +32,7 @@ use branchline_node::{Listeners, NodeContext};
 pub use branchline_page_store::Config;
 use branchline_page_store::PageStore;
 use branchline_types::{BranchId, Result};
+use tokio::sync::Semaphore;
 
 use crate::attachment::Attachments;
 use crate::metrics::Metrics;
@@ -45,6 +46,7 @@ struct Node {
     shard_maps: TableCache<ShardMapRecord>,
     horizons: TableCache<HorizonRecord>,
     reader_pins: TableCache<ReaderPinRecord>,
+    background_read_permits: Semaphore,
     metrics: Metrics,
 }
 
@@ -69,8 +71,17 @@ pub async fn run_service(context: NodeContext, listeners: Listeners, config: Con
         metadata.watch_table(),
         metadata.watch_table()
     )?;
-    let node =
-        Arc::new(Node { context: context.clone(), store, log, branches, shard_maps, horizons, reader_pins, metrics });
+    let node = Arc::new(Node {
+        context: context.clone(),
+        store,
+        log,
+        branches,
+        shard_maps,
+        horizons,
+        reader_pins,
+        background_read_permits: Semaphore::new(serve::MAX_DEFERRED_BACKGROUND_READS),
+        metrics,
+    });
     let attachments = Arc::new(Attachments::new(node));
     tokio::select! {
         () = attachments.follow_metadata() => unreachable!("the node owns the metadata caches"),

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use branchline_types::{Key, Lsn, Result};
 
 use crate::format::history::Change;
-use crate::read::Access;
+use crate::read::{Access, ReadClass};
 use crate::state::BranchState;
 use crate::view::View;
 use crate::{Branch, CachedRead, WriteBatch};
@@ -83,7 +83,9 @@ fn build_image(state: &Arc<BranchState>, key: &Key, delta: Change<'_>, image: &m
         Ok(CachedRead::NotCached) => {
             if let Ok(permit) = state.shard.node.prefetch_permits.clone().try_acquire_owned() {
                 let (reader, key, lsn) = (state.clone(), *key, state.view.load().get_last_lsn());
-                state.spawn_task(async move { drop((reader.read_values(&[key], lsn, Access::Client).await, permit)) });
+                state.spawn_task(async move {
+                    drop((reader.read_values(&[key], lsn, Access::Client, ReadClass::Demand).await, permit))
+                });
             }
             false
         }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Instant;
 
-use branchline_compute_shared::SharedServer;
+use branchline_compute_shared::{ReadClass, SharedServer};
 use branchline_metadata::records::ComputeSpec;
 use branchline_node::NodeContext;
 use branchline_page_protocol::StartState;
@@ -65,18 +65,19 @@ impl Warmer {
         state: &StartState,
         server: Arc<SharedServer>,
         limits: WarmingLimits,
-        is_compressed: bool,
     ) -> Self {
         let progress = watch::Sender::new(WarmingProgress::default());
         let (task_progress, context, warmed_pages) =
             (progress.clone(), agent.context.clone(), agent.metrics.warmed_pages.clone());
         let (catalog_server, catalog_keys) =
             (server.clone(), list_catalog_pages(state, server.get_statistics().capacity_pages as usize / 4));
-        tokio::task::spawn_blocking(move || catalog_server.create_page_loader(is_compressed).load_pages(&catalog_keys));
+        tokio::task::spawn_blocking(move || {
+            catalog_server.create_page_loader(ReadClass::Demand).load_pages(&catalog_keys)
+        });
         let task = async move {
             let start_time = Instant::now();
             // A cold cache is slow but correct.
-            match warm_cache(&context, branch, lsn, server, limits, is_compressed, &task_progress).await {
+            match warm_cache(&context, branch, lsn, server, limits, &task_progress).await {
                 Ok(page_count) => {
                     tracing::info!(page_count, time = ?start_time.elapsed(), "warmed the page cache");
                     warmed_pages.inc_by(page_count as u64);
@@ -120,7 +121,6 @@ async fn warm_cache(
     lsn: Lsn,
     server: Arc<SharedServer>,
     limits: WarmingLimits,
-    is_compressed: bool,
     progress: &watch::Sender<WarmingProgress>,
 ) -> Result<usize> {
     let mut keys = load_hot_set(context, branch, lsn).await?;
@@ -131,7 +131,7 @@ async fn warm_cache(
         let (server, keys, next_chunk_index, progress) =
             (server.clone(), keys.clone(), next_chunk_index.clone(), progress.clone());
         run_blocking(move || {
-            let mut loader = server.create_page_loader(is_compressed);
+            let mut loader = server.create_page_loader(ReadClass::Bulk);
             while let Some(chunk) = keys.chunks(CHUNK_PAGE_COUNT).nth(next_chunk_index.fetch_add(1, Ordering::Relaxed))
             {
                 loader.load_pages(chunk)?;

@@ -8,7 +8,7 @@ use std::collections::HashSet;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 
-use branchline_compute_shared::SharedServer;
+use branchline_compute_shared::{ReadClass, SharedServer};
 use branchline_log::{Subscription, WalBatch};
 use branchline_page_protocol::decode_file_change;
 use branchline_postgres_format::{ControlFile, Record, ResourceManager, WalDecoder};
@@ -45,7 +45,6 @@ pub struct FeedSource {
     pub start: LogPosition,
     pub shared: Arc<SharedServer>,
     pub directory: Arc<ServerDirectory>,
-    pub is_compressed: bool,
 }
 
 /// Dropping it stops the feed.
@@ -114,7 +113,7 @@ async fn run_feed(
     }));
     send_segment_prefix(&source, requested_lsn, &mut sender).await?;
 
-    let mut loader = source.shared.create_page_loader(source.is_compressed);
+    let mut loader = source.shared.create_page_loader(ReadClass::Demand);
     let mut decoder = WalDecoder::resume_at(source.start, source.control.segment_size);
     let (mut recent_keys, mut keys, mut wal) = (HashSet::new(), Vec::new(), Vec::new());
     loop {

@@ -80,7 +80,6 @@ impl Standby {
             start,
             shared: prepared.shared.clone(),
             directory: prepared.directory.clone(),
-            is_compressed: prepared.has_remote_shards,
         })?;
         let source = format!("host={DATA_DIRECTORY_ALIAS}/{SOCKET_DIRECTORY} port={FEED_PORT} user=standby");
         let settings = [&STANDBY_SETTINGS[..], &[("primary_conninfo", &source)]].concat();

@@ -6,7 +6,7 @@
 use std::collections::{HashMap, VecDeque};
 use std::time::{Duration, Instant};
 
-use branchline_page_protocol::{MAX_PENDING_REQUESTS, PageConnection, ReadRequest};
+use branchline_page_protocol::{MAX_BATCH_PAGES, MAX_PENDING_REQUESTS, PageConnection, ReadRequest};
 use branchline_postgres_format::Page;
 use branchline_types::{Error, Key, Lsn, Result, ResultExt};
 
@@ -14,9 +14,17 @@ use crate::sync::POLL_INTERVAL;
 use crate::{Routing, SharedServer};
 
 /// Small enough that a server works on one request while the client consumes the previous reply.
-const MAX_REQUEST_PAGES: usize = 64;
+const MAX_DEMAND_REQUEST_PAGES: usize = 64;
 /// After this long without a reply, the connection may be half-open, and is replaced.
 const REPLY_TIMEOUT: Duration = Duration::from_secs(30);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ReadClass {
+    /// PostgreSQL waits for the pages, or soon will.
+    Demand,
+    /// Warming. Requests are larger, and page servers answer them at low priority.
+    Bulk,
+}
 
 struct PendingRequest {
     keys: Vec<Key>,
@@ -39,20 +47,33 @@ pub(super) struct FetchedPage<'a> {
 
 pub(super) struct Fetcher<'a> {
     server: &'a SharedServer,
-    is_compressed: bool,
+    class: ReadClass,
     links: Vec<Link>,
     /// The index in `links` of each key that has a pending request.
     pending_keys: HashMap<Key, usize>,
     last_failure_time: Option<Instant>,
+    received_byte_count: u64,
 }
 
 impl<'a> Fetcher<'a> {
-    pub fn new(server: &'a SharedServer, is_compressed: bool) -> Self {
-        Self { server, is_compressed, links: Vec::new(), pending_keys: HashMap::new(), last_failure_time: None }
+    pub fn new(server: &'a SharedServer, class: ReadClass) -> Self {
+        Self {
+            server,
+            class,
+            links: Vec::new(),
+            pending_keys: HashMap::new(),
+            last_failure_time: None,
+            received_byte_count: 0,
+        }
     }
 
     pub fn get_server(&self) -> &'a SharedServer {
         self.server
+    }
+
+    /// Returns the size of all replies as they were sent.
+    pub fn get_received_byte_count(&self) -> u64 {
+        self.received_byte_count
     }
 
     pub fn has_failed_within(&self, duration: Duration) -> bool {
@@ -105,7 +126,8 @@ impl<'a> Fetcher<'a> {
         routed_pages.sort_unstable();
         routed_pages.dedup_by_key(|(_, key, _)| *key);
         let links = routed_pages.chunk_by(|left, right| left.0 == right.0);
-        for batch in links.flat_map(|link_pages| link_pages.chunks(MAX_REQUEST_PAGES)) {
+        let max_page_count = if self.class == ReadClass::Bulk { MAX_BATCH_PAGES } else { MAX_DEMAND_REQUEST_PAGES };
+        for batch in links.flat_map(|link_pages| link_pages.chunks(max_page_count)) {
             let link_index = batch[0].0;
             let keys = batch.iter().map(|(_, key, _)| *key).collect();
             let not_modified_since = batch.iter().map(|(_, _, lsn)| *lsn).max().expect("a chunk is not empty");
@@ -132,8 +154,16 @@ impl<'a> Fetcher<'a> {
         // A standby has committed nothing, so it reads at a position that it has replayed. The bound also keeps a
         // deposed primary from reading its successor's changes.
         let lsn = self.server.get_committed_lsn().max(not_modified_since);
-        let (branch, is_compressed) = (routing.branch, self.is_compressed);
-        connection.send_read(ReadRequest { branch, lsn, not_modified_since, keys: keys.clone(), is_compressed })?;
+        let (branch, is_compressed, is_background) =
+            (routing.branch, connection.is_remote(), self.class == ReadClass::Bulk);
+        connection.send_read(ReadRequest {
+            branch,
+            lsn,
+            not_modified_since,
+            keys: keys.clone(),
+            is_compressed,
+            is_background,
+        })?;
         self.pending_keys.extend(keys.iter().map(|key| (*key, link_index)));
         link.requests.push_back(request);
         Ok(())
@@ -164,9 +194,12 @@ impl<'a> Fetcher<'a> {
                 }
             }
             let not_modified_since = requests[0].not_modified_since;
+            let earlier_byte_count = connection.get_received_byte_count();
             connection.receive_pages(|page| {
                 visit_page(&FetchedPage { key: &page.key, contents: page.contents, not_modified_since })
-            })
+            })?;
+            self.received_byte_count += connection.get_received_byte_count() - earlier_byte_count;
+            Ok(())
         };
         if let Err(error) = receive_pages().add_context(|| format!("page server {address}")) {
             self.disconnect_link(link_index);

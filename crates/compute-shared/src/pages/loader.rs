@@ -3,7 +3,7 @@
 use branchline_types::{Key, Lsn, PAGE_SIZE, Result};
 
 use super::Access;
-use super::fetcher::{FetchedPage, Fetcher};
+use super::fetcher::{FetchedPage, Fetcher, ReadClass};
 use super::retry::{FetchGoal, fetch_goal};
 use crate::SharedServer;
 
@@ -45,12 +45,16 @@ pub struct PageLoader<'a> {
 }
 
 impl SharedServer {
-    pub fn create_page_loader(&self, is_compressed: bool) -> PageLoader<'_> {
-        PageLoader { fetcher: Fetcher::new(self, is_compressed) }
+    pub fn create_page_loader(&self, class: ReadClass) -> PageLoader<'_> {
+        PageLoader { fetcher: Fetcher::new(self, class) }
     }
 }
 
 impl PageLoader<'_> {
+    pub fn get_received_byte_count(&self) -> u64 {
+        self.fetcher.get_received_byte_count()
+    }
+
     /// Caches the relation pages `keys`, from all page servers in parallel, and returns how many it added. It skips
     /// pages that PostgreSQL is writing, and waits for unavailable page servers until the server is closed.
     pub fn load_pages(&mut self, keys: &[Key]) -> Result<usize> {

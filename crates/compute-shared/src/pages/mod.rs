@@ -32,6 +32,7 @@ use zerocopy::FromBytes;
 pub(crate) use self::cache::{CacheFiles, CacheSet};
 use self::cache::{LockedSlot, hash_words};
 use self::fetcher::FetchedPage;
+pub use self::fetcher::ReadClass;
 pub use self::hot_set::BufferedPage;
 pub use self::loader::PageLoader;
 use self::local_state::{LocalState, extract_local_state};

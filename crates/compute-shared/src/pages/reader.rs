@@ -7,7 +7,7 @@ use branchline_page_protocol::{MAX_PENDING_REQUESTS, SLRU_SEGMENT_PAGES, SlruSeg
 use branchline_postgres_format::Page;
 use branchline_types::{Key, Lsn, PAGE_SIZE, Result};
 
-use super::fetcher::{FetchedPage, Fetcher};
+use super::fetcher::{FetchedPage, Fetcher, ReadClass};
 use super::retry::{FetchGoal, build_wait_check, cache_prefetched_page, fetch_goal};
 use super::staging::StagedPages;
 use super::{Access, Backend, Lookup};
@@ -103,7 +103,7 @@ pub struct PageReader<'a> {
 
 impl<'a> PageReader<'a> {
     pub fn new(server: &'a SharedServer) -> Self {
-        Self { fetcher: Fetcher::new(server, false), staged_pages: StagedPages::default() }
+        Self { fetcher: Fetcher::new(server, ReadClass::Demand), staged_pages: StagedPages::default() }
     }
 
     /// Reads `first_key` and the blocks after it into `pages`, with one request to each page server involved.

@@ -6,7 +6,7 @@ use branchline_postgres_format::{
 use branchline_types::{Error, ErrorKind, Fork, Key, Lsn, PAGE_SIZE, RelationFork, RelationId, Result};
 
 use super::local_state::{LocalState, extract_local_state};
-use super::{Access, BufferedPage, PageReader};
+use super::{Access, BufferedPage, PageReader, ReadClass};
 use crate::testing::{Fault, MockBackend, MockPageServer, START_LSN, TestServer};
 
 const FILE: RelationFork =
@@ -237,7 +237,7 @@ fn blocked_read_follows_its_shard() {
 #[test]
 fn loader_fills_the_cache() {
     let server = start_with_pages(2000);
-    let mut loader = server.create_page_loader(true);
+    let mut loader = server.create_page_loader(ReadClass::Bulk);
     assert_eq!(loader.load_pages(&(0..2100).map(get_key).collect::<Vec<_>>()).unwrap(), 2000);
     let page = read_page(&mut PageReader::new(&server), 1999, &MockBackend::new(&server)).unwrap();
     assert!(page == build_page(START_LSN, 1999));

@@ -13,7 +13,7 @@
 mod recorder;
 mod search;
 
-use branchline_page_store::{Branch, ValueKind, WriteBatch};
+use branchline_page_store::{Branch, ReadClass, ValueKind, WriteBatch};
 use branchline_types::{Error, Key, KeyKind, Lsn, Result, Timestamp};
 pub use recorder::HistoryRecorder;
 pub use search::{count_commits, search_history};
@@ -72,7 +72,7 @@ async fn read_values<T: DeserializeOwned>(branch: &Branch, keys: &[Key], lsn: Ls
         let value = bytes.strip_prefix(&[FORMAT_VERSION]).and_then(|bytes| postcard::from_bytes(bytes).ok());
         value.ok_or_else(|| Error::corruption(format!("history value {key:?} is not of format {FORMAT_VERSION}")))
     };
-    let values = branch.read_values(keys, lsn).await?;
+    let values = branch.read_values(keys, lsn, ReadClass::Demand).await?;
     keys.iter().zip(values).map(|(key, value)| value.map(|value| decode_value(key, &value.bytes)).transpose()).collect()
 }
 

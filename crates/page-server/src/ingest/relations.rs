@@ -1,6 +1,6 @@
 //! Changes of relation pages, fork sizes and database directories. Every shard applies them to its own pages.
 
-use branchline_page_store::ValueKind;
+use branchline_page_store::{ReadClass, ValueKind};
 use branchline_postgres_format::{DatabaseDirectory, Event, Record, Truncation};
 use branchline_redo::ChangeKind;
 use branchline_types::{Error, Fork, Key, Lsn, RelationFork, RelationId, Result};
@@ -125,7 +125,7 @@ impl Ingester {
             }
             // Absent pages cause no I/O, and a long run of them must not keep the thread or prevent a detachment.
             tokio::task::yield_now().await;
-            for (key, page) in keys.iter().zip(self.branch.read_values(&keys, self.last_lsn).await?) {
+            for (key, page) in keys.iter().zip(self.branch.read_values(&keys, self.last_lsn, ReadClass::Scan).await?) {
                 if let Some(page) = page {
                     writer
                         .put_image(

@@ -13,6 +13,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use branchline_page_protocol::{Request, ShardTarget};
+use branchline_page_store::lower_thread_priority;
 use branchline_types::{Error, Result};
 use branchline_wire::Scope;
 use branchline_wire::blocking::{Connection, FrameReader};
@@ -20,6 +21,7 @@ use socket2::{SockRef, TcpKeepalive};
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 
+pub use self::page_read::MAX_DEFERRED_BACKGROUND_READS;
 use self::page_read::{PageBatch, check_request, read_pages};
 use self::reply_queue::ReplyQueue;
 use crate::attachment::Attachments;
@@ -68,6 +70,9 @@ fn serve_connection(attachments: &Arc<Attachments>, socket: TcpStream) -> Result
     loop {
         match reader.receive_message()? {
             Request::ReadPages(request) => {
+                if request.is_background {
+                    lower_thread_priority();
+                }
                 let validity = check_request(&request, scope);
                 if validity.is_ok() && batch.read_cached_pages(attachments, &request) {
                     replies.send_frame(|frame| batch.encode_reply(frame))?;

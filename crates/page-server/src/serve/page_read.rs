@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use branchline_page_protocol::{MAX_BATCH_PAGES, Page, ReadRequest, encode_page_reply};
-use branchline_page_store::{CachedRead, Value};
+use branchline_page_store::{CachedRead, ReadClass, Value};
 use branchline_types::{Error, Key, Lsn, PAGE_SIZE, Result};
 use branchline_wire::Scope;
 use futures::future::try_join_all;
@@ -12,6 +12,19 @@ use futures::future::try_join_all;
 use crate::attachment::Attachments;
 use crate::keys::{build_length_error, is_key_in_shard, is_page_key};
 use crate::shard::{AttachedShard, OpenBranch};
+
+/// A larger request is readahead. PostgreSQL's own reads have at most this many pages by default.
+const MAX_DEMAND_PAGES: usize = 16;
+/// Background requests that wait for the object store. Each holds a few megabytes.
+pub const MAX_DEFERRED_BACKGROUND_READS: usize = 64;
+
+fn classify_request(request: &ReadRequest) -> ReadClass {
+    match request.keys.len() {
+        _ if request.is_background => ReadClass::Background,
+        ..=MAX_DEMAND_PAGES => ReadClass::Demand,
+        _ => ReadClass::Scan,
+    }
+}
 
 pub fn check_request(request: &ReadRequest, scope: Scope) -> Result<()> {
     let ReadRequest { lsn, not_modified_since, keys, .. } = request;
@@ -69,8 +82,9 @@ impl PageBatch {
                 return false;
             }
             self.lsn = self.lsn.min(lsn);
+            let mut reader = branch.store.create_cached_reader(classify_request(request));
             for ((key, version), buffer) in pages {
-                match branch.store.read_cached_value(key, lsn, buffer) {
+                match reader.read_value(key, lsn, buffer) {
                     Ok(CachedRead::Found(found)) if buffer.len() == PAGE_SIZE => *version = Some(found.lsn),
                     Ok(CachedRead::Absent) => {}
                     _ => return false,
@@ -103,9 +117,10 @@ async fn read_shard_pages(
     let branch = shard.open_branch(request.branch).await?;
     let lsn = select_read_lsn(request, &branch);
     shard.wait_for_lsn(&branch, lsn).await?;
+    let _permit = if request.is_background { shard.node.background_read_permits.acquire().await.ok() } else { None };
     // Cleanup can have passed `not_modified_since` during the wait.
     let lsn = select_read_lsn(request, &branch);
-    let values = branch.store.read_values(keys, lsn).await;
+    let values = branch.store.read_values(keys, lsn, classify_request(request)).await;
     Ok((lsn, values.inspect_err(|error| shard.inspect_error(branch.id, error))?))
 }
 

@@ -241,6 +241,7 @@ impl Storage {
                         not_modified_since: lsn,
                         keys,
                         is_compressed: false,
+                        is_background: false,
                     })?;
                     connection.receive_pages(|page| {
                         drop(pages.insert(page.key, page.contents.unwrap_or(&[0; PAGE_SIZE]).to_vec()))

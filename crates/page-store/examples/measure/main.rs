@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use branchline_page_store::memory_registry::MemoryRegistry;
-use branchline_page_store::{Branch, CachedRead, CleanupEffort, Config, PageStore, Shard};
+use branchline_page_store::{Branch, CachedRead, CleanupEffort, Config, PageStore, ReadClass, Shard};
 use branchline_types::{BranchId, DatabaseId, ForkPoint, Key, LogPosition, Lsn, Result, ShardId};
 use clap::Parser;
 use object_store::memory::InMemory;
@@ -108,7 +108,7 @@ fn get_process_cpu_time() -> Duration {
 async fn time_reads(branch: &Branch, requests: &[(Key, Lsn)]) -> Result<Duration> {
     let (mut value, start) = (Vec::new(), Instant::now());
     for (key, lsn) in requests {
-        if branch.read_cached_value(key, *lsn, &mut value)? == CachedRead::NotCached {
+        if branch.create_cached_reader(ReadClass::Demand).read_value(key, *lsn, &mut value)? == CachedRead::NotCached {
             branch.read_value(key, *lsn).await?;
         }
     }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use branchline_types::{BranchId, Error, Key, Lsn, Result};
 
 use super::ancestor_summary::{MIN_SUMMARIZED_DEPTH, start_summary};
-use super::{Access, CachedValue, Fetches};
+use super::{Access, CachedValue, Fetches, ReadClass};
 use crate::deletions::DeletionSet;
 use crate::format::history::History;
 use crate::run::Run;
@@ -91,6 +91,7 @@ impl<'a> Attempt<'a> {
         }
         if let Some(CachedRead::Found(version)) = self.outcome
             && access == Access::Client
+            && self.fetches.class == ReadClass::Demand
             && let Some(cache_id) = self.own_cache_id
         {
             self.update_value_cache(cache_id, version, lsn);

@@ -3,24 +3,18 @@
 
 mod ancestor_summary;
 mod attempt;
+mod fetches;
 mod value_cache;
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use branchline_types::{Key, Lsn, Result};
-use foldhash::HashMap;
-use futures::future::try_join_all;
 
 pub(crate) use self::ancestor_summary::SummarySlot;
 use self::attempt::Attempt;
+use self::fetches::Fetches;
 pub(crate) use self::value_cache::{CachedValue, ValueKey};
-use crate::format::block::Block;
-use crate::format::index::Index;
-use crate::format::section::SectionAddress;
-use crate::run::Run;
 use crate::state::BranchState;
-use crate::storage::{Extent, LayerSection, Storage};
 use crate::{Branch, CachedRead, Value};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -32,73 +26,15 @@ pub(crate) enum Access {
     Internal,
 }
 
-/// The sections of one kind that a read misses or has fetched. It holds the latter, so that the read completes even if
-/// they do not fit in the cache.
-struct SectionSet<T> {
-    missing: Vec<Extent>,
-    fetched: Option<HashMap<SectionAddress, Arc<T>>>,
-}
-
-impl<T: LayerSection> SectionSet<T> {
-    const EMPTY: Self = Self { missing: Vec::new(), fetched: None };
-
-    #[inline]
-    fn find_section(&mut self, storage: &Storage, extent: Extent) -> Option<Arc<T>> {
-        let fetched = self.fetched.as_ref().and_then(|fetched| fetched.get(&extent.get_address()).cloned());
-        let section = fetched.or_else(|| storage.get_cached_section(&extent));
-        if section.is_none() {
-            self.missing.push(extent);
-        }
-        section
-    }
-
-    async fn fetch_missing(&mut self, storage: &Arc<Storage>) -> Result<()> {
-        let mut extents = std::mem::take(&mut self.missing);
-        if !extents.is_empty() {
-            extents.sort_unstable_by_key(|extent| (extent.object.id, extent.range.start));
-            extents.dedup_by_key(|extent| extent.get_address());
-            let sections = storage.fetch_sections(&extents).await?;
-            self.fetched.get_or_insert_default().extend(extents.iter().map(Extent::get_address).zip(sections));
-        }
-        Ok(())
-    }
-}
-
-/// What the attempts of one read have found missing, and have fetched.
-struct Fetches {
-    /// The runs that miss a directory or a section. Holding them delays the deletion of their objects.
-    runs: Vec<Arc<Run>>,
-    indexes: SectionSet<Index>,
-    blocks: SectionSet<Block>,
-}
-
-impl Fetches {
-    const EMPTY: Self = Self { runs: Vec::new(), indexes: SectionSet::EMPTY, blocks: SectionSet::EMPTY };
-
-    fn hold_run(&mut self, run: &Arc<Run>) {
-        if !self.runs.iter().any(|held| Arc::ptr_eq(held, run)) {
-            self.runs.push(run.clone());
-        }
-    }
-
-    async fn fetch_missing(&mut self, state: &BranchState) -> Result<()> {
-        let storage = state.get_storage();
-        storage.metrics.fetch_rounds.inc();
-        let runs = std::mem::take(&mut self.runs);
-        let directories = try_join_all(runs.iter().map(|run| run.load_directory(storage)));
-        let results =
-            futures::join!(directories, self.indexes.fetch_missing(storage), self.blocks.fetch_missing(storage));
-        let mut result = results.0.and(results.1).and(results.2);
-        // After a split, the other half deletes a shared layer once no manifest names it, without knowing of this read.
-        let is_current = |run| state.iterate_lineage().any(|state| state.view.load().find_run(run).is_some());
-        if result.is_ok() || !runs.iter().all(is_current) {
-            return Ok(());
-        }
-        for branch in BTreeSet::from_iter(runs.iter().map(|run| run.branch)) {
-            result = state.shard.confirm_corruption(branch, result).await;
-        }
-        result
-    }
+/// Decides what a read may take from other readers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ReadClass {
+    /// Fills the memory caches.
+    Demand,
+    /// Many keys in ascending order, which are unlikely to be read again. It adds only indexes to the memory caches.
+    Scan,
+    /// Like `Scan`, and its object reads have their own limit, so that they never queue ahead of another class.
+    Background,
 }
 
 impl BranchState {
@@ -109,8 +45,7 @@ impl BranchState {
         access: Access,
         value: &mut Vec<u8>,
     ) -> Result<CachedRead> {
-        let mut fetches = Fetches::EMPTY;
-        Attempt::new(self, key, &mut fetches, value).read_value(lsn, access)
+        Attempt::new(self, key, &mut Fetches::new(ReadClass::Demand), value).read_value(lsn, access)
     }
 
     pub(crate) async fn read_values(
@@ -118,10 +53,11 @@ impl BranchState {
         keys: &[Key],
         lsn: Lsn,
         access: Access,
+        class: ReadClass,
     ) -> Result<Vec<Option<Value>>> {
         let mut values = vec![None; keys.len()];
         let mut pending: Vec<_> = (0..keys.len()).collect();
-        let mut fetches = Fetches::EMPTY;
+        let mut fetches = Fetches::new(class);
         loop {
             for key_index in std::mem::take(&mut pending) {
                 let mut bytes = Vec::new();
@@ -139,21 +75,33 @@ impl BranchState {
     }
 }
 
+/// Reads on the caller's thread, from memory and the disk cache. Consecutive reads share decoded blocks.
+pub struct CachedReader<'a> {
+    branch: &'a Arc<BranchState>,
+    fetches: Fetches,
+}
+
+impl CachedReader<'_> {
+    /// `value` is empty if the key is absent.
+    pub fn read_value(&mut self, key: &Key, lsn: Lsn, value: &mut Vec<u8>) -> Result<CachedRead> {
+        Attempt::new(self.branch, key, &mut self.fetches, value).read_value(lsn, Access::Client)
+    }
+}
+
 /// Every read fails with `Unavailable` if the branch has not reached `lsn`, with `Refused` if cleanup has passed it,
 /// and with `Corruption` if a layer that it needs is damaged or missing.
 impl Branch {
-    /// Reads on the caller's thread, from memory and the disk cache. `value` is empty if the key is absent.
-    pub fn read_cached_value(&self, key: &Key, lsn: Lsn, value: &mut Vec<u8>) -> Result<CachedRead> {
-        self.state.read_cached_value(key, lsn, Access::Client, value)
+    pub fn create_cached_reader(&self, class: ReadClass) -> CachedReader<'_> {
+        CachedReader { branch: &self.state, fetches: Fetches::new(class) }
     }
 
     /// Does not yield if everything is cached.
     pub async fn read_value(&self, key: &Key, lsn: Lsn) -> Result<Option<Value>> {
-        Ok(self.read_values(std::slice::from_ref(key), lsn).await?.pop().flatten())
+        Ok(self.read_values(std::slice::from_ref(key), lsn, ReadClass::Demand).await?.pop().flatten())
     }
 
     /// Returns the values in the order of `keys`. The object reads of all keys are parallel and coalesced.
-    pub async fn read_values(&self, keys: &[Key], lsn: Lsn) -> Result<Vec<Option<Value>>> {
-        self.state.read_values(keys, lsn, Access::Client).await
+    pub async fn read_values(&self, keys: &[Key], lsn: Lsn, class: ReadClass) -> Result<Vec<Option<Value>>> {
+        self.state.read_values(keys, lsn, Access::Client, class).await
     }
 }

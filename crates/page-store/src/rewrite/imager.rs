@@ -6,7 +6,7 @@ use foldhash::HashMap;
 use super::{Job, RunWriter};
 use crate::deletions::DeletionSet;
 use crate::format::history::{Change, HistoryBuffer};
-use crate::read::Access;
+use crate::read::{Access, ReadClass};
 
 /// What the current key's unapplied changes apply to.
 #[derive(PartialEq, Eq)]
@@ -91,7 +91,8 @@ impl<'a> Imager<'a> {
     }
 
     fn read_earlier_values(&mut self, keys: &[Key]) -> Result<()> {
-        let read = self.job.branch.read_values(keys, self.writer.plan.start_lsn, Access::Internal);
+        let read =
+            self.job.branch.read_values(keys, self.writer.plan.start_lsn, Access::Internal, ReadClass::Background);
         self.earlier_values = match self.job.block_on(async { Ok(read.await) })? {
             Ok(values) => {
                 let values = values.into_iter().map(|value| Some(value.map(|value| value.bytes).unwrap_or_default()));

@@ -1,12 +1,14 @@
-//! Runs CPU-heavy work on a blocking thread, so that it never delays the runtime's reads.
+//! Runs CPU-heavy work on a thread of low priority, so that it delays neither reads nor ingest.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use branchline_types::{Error, Result};
+use tokio::sync::oneshot;
 use tokio::task::JoinError;
 use tokio_util::sync::CancellationToken;
 
+use crate::lower_thread_priority;
 use crate::maintenance::NewObjects;
 use crate::state::BranchState;
 
@@ -49,5 +51,13 @@ pub(crate) async fn run_job<T: Send + 'static>(
     let branch = &objects.branch;
     let job = Job { branch: branch.clone(), objects: objects.clone(), cancellation: branch.cancellation.child_token() };
     let _cancel_on_drop = job.cancellation.clone().drop_guard();
-    branch.get_storage().runtime.spawn_blocking(move || work(&job)).await.map_err(convert_join_error)?
+    // The runtime's threads are reused, and so must keep their priority.
+    let (sender, receiver) = oneshot::channel();
+    std::thread::Builder::new().name("page-jobs".to_owned()).spawn(move || {
+        lower_thread_priority();
+        let result = work(&job);
+        drop(job);
+        drop(sender.send(result));
+    })?;
+    receiver.await.map_err(|_| Error::internal("the job's thread panicked"))?
 }

@@ -206,7 +206,8 @@ impl<'a> RunWriter<'a> {
             (std::mem::take(&mut self.index), self.layer.name.id, self.layer.bytes.len() as u32);
         append_record(&mut self.layer.bytes, object_id, &index)?;
         self.directory.partitions.push(Partition { index_range: offset..self.layer.bytes.len() as u32, ..partition });
-        self.job.branch.get_storage().cache_section(SectionAddress { object_id, offset }, index.build_index(offset)?);
+        let index = Arc::new(index.build_index(offset)?);
+        self.job.branch.get_storage().cache_section(SectionAddress { object_id, offset }, index);
         Ok(())
     }
 

@@ -18,7 +18,7 @@ use tokio::runtime::Handle;
 
 pub(crate) use self::disk_cache::CHUNK_BYTES;
 use self::disk_cache::DiskCache;
-use self::fetch::ChunkReads;
+use self::fetch::{ChunkReads, MAX_BACKGROUND_CHUNKS, MAX_URGENT_CHUNKS};
 pub(crate) use self::memory_cache::{LayerSection, Weighted};
 use self::memory_cache::{MemoryCache, create_memory_cache};
 use crate::Config;
@@ -58,7 +58,8 @@ pub(crate) struct Storage {
     blocks: MemoryCache<SectionAddress, Block>,
     pub values: MemoryCache<ValueKey, CachedValue>,
     disk_cache: DiskCache,
-    chunk_reads: ChunkReads,
+    urgent_reads: Arc<ChunkReads>,
+    background_reads: Arc<ChunkReads>,
     pub runtime: Handle,
     pub metrics: Metrics,
 }
@@ -80,28 +81,32 @@ impl Storage {
             blocks: create_memory_cache(memory_bytes / 8 * 3),
             values: create_memory_cache(memory_bytes / 8 * 3),
             disk_cache: DiskCache::create_cache(cache_directory, config.disk_cache_mb.saturating_mul(MEGABYTE))?,
-            chunk_reads: ChunkReads::default(),
+            urgent_reads: ChunkReads::new(MAX_URGENT_CHUNKS),
+            background_reads: ChunkReads::new(MAX_BACKGROUND_CHUNKS),
             runtime: Handle::current(),
             metrics: Metrics::default(),
         })
     }
 
-    /// Returns a section from memory or from the disk cache.
+    /// Returns a section from memory, or adds it to memory from the disk cache.
     #[inline]
     pub fn get_cached_section<T: LayerSection>(&self, extent: &Extent) -> Option<Arc<T>> {
         T::get_cache(self).get(&extent.get_address()).or_else(|| {
-            let bytes = self.disk_cache.read_range(extent.object.id, &extent.range)?;
-            self.metrics.disk_cache_reads.inc();
-            let section = self.decode_extent(extent, &bytes);
-            let section = section.inspect_err(|error| tracing::warn!(%error, "ignoring the disk cache's copy")).ok()?;
-            Some(self.cache_section(extent.get_address(), section))
+            let section = self.read_disk_section::<T>(extent)?;
+            self.cache_section(extent.get_address(), section.clone());
+            Some(section)
         })
     }
 
-    pub fn cache_section<T: LayerSection>(&self, address: SectionAddress, section: T) -> Arc<T> {
-        let section = Arc::new(section);
-        T::get_cache(self).insert(address, section.clone());
-        section
+    pub fn read_disk_section<T: LayerSection>(&self, extent: &Extent) -> Option<Arc<T>> {
+        let bytes = self.disk_cache.read_range(extent.object.id, &extent.range)?;
+        self.metrics.disk_cache_reads.inc();
+        let section = self.decode_extent(extent, &bytes).map(Arc::new);
+        section.inspect_err(|error| tracing::warn!(%error, "ignoring the disk cache's copy")).ok()
+    }
+
+    pub fn cache_section<T: LayerSection>(&self, address: SectionAddress, section: Arc<T>) {
+        T::get_cache(self).insert(address, section);
     }
 
     /// On failure it evicts the extent from the disk cache, so that the next attempt reads the object store.

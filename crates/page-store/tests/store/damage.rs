@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use branchline_page_store::ValueKind::{Delta, Image};
-use branchline_page_store::{CachedRead, CleanupEffort, Config, WriteBatch};
+use branchline_page_store::{CleanupEffort, Config, WriteBatch};
 use branchline_types::{BranchId, ErrorKind, Lsn, PAGE_SIZE};
 use object_store::ObjectStoreExt;
 use object_store::path::Path;
@@ -135,8 +135,7 @@ async fn a_damaged_disk_cache_costs_only_object_reads() {
     let mut descriptors = std::fs::read_dir("/proc/self/fd").unwrap().map(|entry| entry.unwrap().path());
     let is_cache_file = |path: &PathBuf| path.read_link().is_ok_and(|target| target.starts_with(node.directory.path()));
     let cache_file = descriptors.find(is_cache_file).unwrap();
-    let is_cached =
-        |block| root.read_cached_value(&build_key(1, block), lsn, &mut Vec::new()) != Ok(CachedRead::NotCached);
+    let is_cached = |block| is_block_cached(&root, block, lsn);
     for contents in [vec![0xAB; 1 << 20], Vec::new()] {
         std::fs::write(&cache_file, contents).unwrap();
         assert!(!is_cached(0));

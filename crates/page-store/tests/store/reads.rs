@@ -1,9 +1,10 @@
 //! The cost of reads, counted in applied deltas and object reads, and the handling of bad input.
 
 use branchline_page_store::ValueKind::{Delta, Image};
-use branchline_page_store::{Branch, CachedRead, Config, WriteBatch};
+use branchline_page_store::{Branch, Config, ReadClass, WriteBatch};
 use branchline_types::{BranchId, ErrorKind, Lsn, PAGE_SIZE};
 
+use crate::link::Operation;
 use crate::support::*;
 
 /// Twice the default image threshold, in deltas of 32 bytes.
@@ -75,7 +76,7 @@ async fn cold_reads_take_one_round_once_indexes_are_cached() {
     let metrics = node.store.get_metrics();
     let get_counts = || (metrics.fetch_rounds.get(), metrics.object_reads.get());
     assert_eq!(get_counts(), (0, 1), "opening reads only the manifest");
-    assert_eq!(root.read_cached_value(&build_key(1, 0), lsn, &mut Vec::new()), Ok(CachedRead::NotCached));
+    assert!(!is_block_cached(&root, 0, lsn));
     read_blocks(&root, 0..1, lsn).await.unwrap();
     let (round_count, read_count) = get_counts();
     assert_eq!(round_count, 3, "directories, indexes, blocks");
@@ -84,6 +85,45 @@ async fn cold_reads_take_one_round_once_indexes_are_cached() {
     assert_eq!(get_counts(), (round_count + 1, read_count + 5), "four runs of deltas and the newer image");
     read_blocks(&root, 0..200, lsn).await.unwrap();
     assert_eq!(get_counts(), (round_count + 2, read_count + 10), "one coalesced read per run");
+}
+
+#[tokio::test]
+async fn bulk_reads_decode_each_block_once_and_leave_the_memory_caches_alone() {
+    let (node, root) = Cluster::default().start_root(&Config::default()).await;
+    flush_blocks(&root, 0..100, Image, PAGE_SIZE).await;
+    let lsn = flush_blocks(&root, 0..100, Delta, 10).await;
+    let (keys, disk_reads) =
+        (Vec::from_iter((0..100).map(|block| build_key(1, block))), &node.store.get_metrics().disk_cache_reads);
+    let mut results = Vec::new();
+    for class in [ReadClass::Background, ReadClass::Scan, ReadClass::Demand] {
+        let read_count = disk_reads.get();
+        results.push(root.read_values(&keys, lsn, class).await.unwrap());
+        assert_eq!(disk_reads.get() - read_count, 101, "100 images and one block of deltas, as {class:?}");
+    }
+    assert!(results[0] == results[2] && results[1] == results[2]);
+}
+
+#[tokio::test]
+async fn a_demand_read_does_not_queue_behind_background_reads() {
+    let (cluster, config) = (Cluster::default(), Config::default());
+    let lsn = flush_blocks(&cluster.start_root(&config).await.1, 0..6000, Image, PAGE_SIZE).await;
+    let (node, root) = cluster.start_root(&config).await;
+    let keys = Vec::from_iter((0..6000).map(|block| build_key(1, block)));
+    // This loads the indexes.
+    root.read_values(&Vec::from_iter(keys.iter().copied().step_by(100)), lsn, ReadClass::Demand).await.unwrap();
+    node.link.update_faults(|faults| faults.paused_operations = vec![Operation::Read]);
+    let metrics = node.store.get_metrics();
+    let first_count = metrics.object_reads.get();
+    let mut background_read = Box::pin(root.read_values(&keys, lsn, ReadClass::Background));
+    assert!(futures::poll!(&mut background_read).is_pending());
+    wait_until("the background's requests have started", async || metrics.object_reads.get() > first_count).await;
+
+    let background_count = metrics.object_reads.get();
+    let mut demand_read = Box::pin(read_blocks(&root, 5950..5951, lsn));
+    assert!(futures::poll!(&mut demand_read).is_pending());
+    wait_until("the demand read has its own request", async || metrics.object_reads.get() > background_count).await;
+    node.link.update_faults(|faults| faults.paused_operations.clear());
+    assert_eq!(demand_read.await.unwrap()[0], background_read.await.unwrap()[5950]);
 }
 
 #[tokio::test]

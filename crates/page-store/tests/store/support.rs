@@ -6,7 +6,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use branchline_page_store::memory_registry::MemoryRegistry;
-use branchline_page_store::{Branch, Config, Materializer, PageStore, Shard, Value, ValueKind, WriteBatch};
+use branchline_page_store::{
+    Branch, CachedRead, Config, Materializer, PageStore, ReadClass, Shard, Value, ValueKind, WriteBatch,
+};
 use branchline_types::{
     BranchId, DatabaseId, Error, ForkPoint, Key, KeyKind, LogPosition, Lsn, Result, ShardFilter, ShardId,
 };
@@ -122,7 +124,12 @@ pub async fn flush_blocks(branch: &Branch, blocks: Range<u32>, kind: ValueKind, 
 }
 
 pub async fn read_blocks(branch: &Branch, blocks: Range<u32>, lsn: Lsn) -> Result<Vec<Option<Value>>> {
-    branch.read_values(&Vec::from_iter(blocks.map(|block| build_key(1, block))), lsn).await
+    branch.read_values(&Vec::from_iter(blocks.map(|block| build_key(1, block))), lsn, ReadClass::Demand).await
+}
+
+pub fn is_block_cached(branch: &Branch, block: u32, lsn: Lsn) -> bool {
+    let mut reader = branch.create_cached_reader(ReadClass::Demand);
+    reader.read_value(&build_key(1, block), lsn, &mut Vec::new()) != Ok(CachedRead::NotCached)
 }
 
 pub async fn wait_until(description: &str, mut condition: impl AsyncFnMut() -> bool) {

@@ -16,7 +16,7 @@ use std::time::Duration;
 use branchline_metadata::pins::{CleanupLimit, build_horizon_advance, load_cleanup_limits, require_retained};
 use branchline_metadata::records::{BranchRecord, HorizonRecord};
 use branchline_metadata::{Metadata, Transaction};
-use branchline_page_store::{Branch, CleanupEffort};
+use branchline_page_store::{Branch, CleanupEffort, ReadClass};
 use branchline_types::{
     BranchId, Error, ErrorKind, ForkPoint, HashRange, Lsn, Result, ShardFilter, ShardId, StripeSize, Timestamp,
 };
@@ -313,9 +313,10 @@ impl Model {
     async fn verify_reads(&mut self, server_index: usize, branch: BranchId, lsn: Lsn) -> Result<()> {
         let keys: Vec<_> =
             list_keys().into_iter().filter(|key| self.servers[server_index].filter.contains_page(key)).collect();
-        for chunk in keys.chunks(40) {
+        let classes = [ReadClass::Demand, ReadClass::Scan, ReadClass::Demand, ReadClass::Background];
+        for (chunk, class) in keys.chunks(40).zip(classes.into_iter().cycle().skip(lsn.0 as usize % 4)) {
             let values = loop {
-                match self.ingest_lineage(server_index, branch, lsn).await?.read_values(chunk, lsn).await {
+                match self.ingest_lineage(server_index, branch, lsn).await?.read_values(chunk, lsn, class).await {
                     Err(error) if error.is_retryable() => {}
                     result => break result?,
                 }

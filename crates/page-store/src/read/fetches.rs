@@ -1,0 +1,116 @@
+//! What the attempts of one read have found missing, and what they have fetched.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use branchline_types::Result;
+use foldhash::HashMap;
+use futures::future::try_join_all;
+
+use super::ReadClass;
+use crate::format::block::Block;
+use crate::format::index::Index;
+use crate::format::section::SectionAddress;
+use crate::run::Run;
+use crate::state::BranchState;
+use crate::storage::{Extent, LayerSection, Storage};
+
+/// The sections of one kind that a read misses or has fetched. It holds the latter, so that the read completes even if
+/// they do not fit in the cache.
+pub(super) struct SectionSet<T> {
+    fills_cache: bool,
+    missing: Vec<Extent>,
+    fetched: Option<HashMap<SectionAddress, Arc<T>>>,
+    /// Without `fills_cache`, the last section that was read from each layer. Ascending keys never need an earlier one.
+    last_sections: Vec<(SectionAddress, Arc<T>)>,
+}
+
+impl<T: LayerSection> SectionSet<T> {
+    fn new(fills_cache: bool) -> Self {
+        Self { fills_cache, missing: Vec::new(), fetched: None, last_sections: Vec::new() }
+    }
+
+    #[inline]
+    pub fn find_section(&mut self, storage: &Storage, extent: Extent) -> Option<Arc<T>> {
+        let fetched = self.fetched.as_ref().and_then(|fetched| fetched.get(&extent.get_address()).cloned());
+        let section = fetched.or_else(|| match self.fills_cache {
+            true => storage.get_cached_section(&extent),
+            false => self.read_transient_section(storage, &extent),
+        });
+        if section.is_none() {
+            self.missing.push(extent);
+        }
+        section
+    }
+
+    fn read_transient_section(&mut self, storage: &Storage, extent: &Extent) -> Option<Arc<T>> {
+        let address = extent.get_address();
+        if let Some(index) = self.last_sections.iter().position(|(last, _)| last.object_id == address.object_id) {
+            if self.last_sections[index].0 == address {
+                return Some(self.last_sections[index].1.clone());
+            }
+            self.last_sections.swap_remove(index);
+        }
+        let section = T::get_cache(storage).peek(&address).or_else(|| storage.read_disk_section(extent))?;
+        self.last_sections.push((address, section.clone()));
+        Some(section)
+    }
+
+    async fn fetch_missing(&mut self, storage: &Arc<Storage>, class: ReadClass) -> Result<()> {
+        let mut extents = std::mem::take(&mut self.missing);
+        if !extents.is_empty() {
+            extents.sort_unstable_by_key(|extent| (extent.object.id, extent.range.start));
+            extents.dedup_by_key(|extent| extent.get_address());
+            let sections = storage.fetch_sections::<T>(&extents, class).await?;
+            for (extent, section) in extents.iter().zip(sections) {
+                if self.fills_cache {
+                    storage.cache_section(extent.get_address(), section.clone());
+                }
+                self.fetched.get_or_insert_default().insert(extent.get_address(), section);
+            }
+        }
+        Ok(())
+    }
+}
+
+pub(super) struct Fetches {
+    pub class: ReadClass,
+    /// The runs that miss a directory or a section. Holding them delays the deletion of their objects.
+    runs: Vec<Arc<Run>>,
+    pub indexes: SectionSet<Index>,
+    pub blocks: SectionSet<Block>,
+}
+
+impl Fetches {
+    pub fn new(class: ReadClass) -> Self {
+        let blocks = SectionSet::new(class == ReadClass::Demand);
+        Self { class, runs: Vec::new(), indexes: SectionSet::new(true), blocks }
+    }
+
+    pub fn hold_run(&mut self, run: &Arc<Run>) {
+        if !self.runs.iter().any(|held| Arc::ptr_eq(held, run)) {
+            self.runs.push(run.clone());
+        }
+    }
+
+    pub async fn fetch_missing(&mut self, state: &BranchState) -> Result<()> {
+        let storage = state.get_storage();
+        storage.metrics.fetch_rounds.inc();
+        let runs = std::mem::take(&mut self.runs);
+        let results = futures::join!(
+            try_join_all(runs.iter().map(|run| run.load_directory(storage))),
+            self.indexes.fetch_missing(storage, self.class),
+            self.blocks.fetch_missing(storage, self.class)
+        );
+        let mut result = results.0.and(results.1).and(results.2);
+        // After a split, the other half deletes a shared layer once no manifest names it, without knowing of this read.
+        let is_current = |run| state.iterate_lineage().any(|state| state.view.load().find_run(run).is_some());
+        if result.is_ok() || !runs.iter().all(is_current) {
+            return Ok(());
+        }
+        for branch in BTreeSet::from_iter(runs.iter().map(|run| run.branch)) {
+            result = state.shard.confirm_corruption(branch, result).await;
+        }
+        result
+    }
+}
