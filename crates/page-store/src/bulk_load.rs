@@ -14,7 +14,7 @@ use tokio::task::JoinSet;
 
 use crate::maintenance::{MAX_TIER, NewObjects};
 use crate::retention::Retention;
-use crate::rewrite::{RunPlan, RunWriter, merge_runs, run_job};
+use crate::rewrite::{JobKind, RunPlan, RunWriter, merge_runs, run_job};
 use crate::run::Run;
 use crate::{Branch, ValueKind, WriteBatch};
 
@@ -68,7 +68,7 @@ impl LoadState {
     async fn write_run(&self, mut buffer: WriteBatch) -> Result<()> {
         buffer.validate_changes(self.plan.start_lsn, self.plan.end_lsn)?;
         let plan = RunPlan { input_bytes: buffer.get_byte_count() as u64, ..self.plan };
-        let run = run_job(&self.objects, move |job| {
+        let run = run_job(JobKind::Foreground, &self.objects, move |job| {
             buffer.sort_by_key();
             let mut writer = RunWriter::new(job, plan);
             buffer.iterate_changes().try_for_each(|(key, change)| writer.push_change(key, change))?;
@@ -86,8 +86,11 @@ impl LoadState {
         while runs.len() > 1 {
             let groups: Vec<_> = runs.chunks(MAX_MERGE_INPUTS).map(<[_]>::to_vec).collect();
             let tier = self.plan.tier;
-            let merge_group =
-                |group: Vec<_>| run_job(&self.objects, move |job| merge_runs(job, &group, tier, &Retention::default()));
+            let merge_group = |group: Vec<_>| {
+                run_job(JobKind::Foreground, &self.objects, move |job| {
+                    merge_runs(job, &group, tier, &Retention::default())
+                })
+            };
             runs = stream::iter(groups).map(merge_group).buffered(MAX_CONCURRENT_MERGES).boxed().try_collect().await?;
         }
         Ok(runs.remove(0))

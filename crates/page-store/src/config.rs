@@ -20,6 +20,9 @@ pub struct Config {
     /// Disk space for cached layers, in MB. 0 disables the disk cache.
     #[arg(long, default_value_t = Self::default().disk_cache_mb)]
     pub disk_cache_mb: u64,
+    /// Upload rate of flushes, and that of merges, in MB/s. A branch whose ingest needs more exceeds it. 0 is no limit.
+    #[arg(long, default_value_t = Self::default().upload_mb_per_second)]
+    pub upload_mb_per_second: u32,
     /// Compress compacted layers with zstd instead of LZ4.
     // It stores about 14% fewer bytes. It is off because reads of history then took about 1.4 times as long.
     // Turn it on where storage costs more than page-server CPU. See journal/layer-format.md.
@@ -36,6 +39,7 @@ impl Default for Config {
             memory_layer_limit_mb: 1024,
             memory_cache_mb: 1024,
             disk_cache_mb: 8192,
+            upload_mb_per_second: 32,
             compact_with_zstd: false,
             tuning: Tuning::default(),
         }

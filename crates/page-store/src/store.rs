@@ -13,7 +13,7 @@ use crate::config::MEGABYTE;
 use crate::format::section::Codec;
 use crate::memory_budget::MemoryBudget;
 use crate::preload::MAX_CONCURRENT_PRELOADS;
-use crate::rewrite::CostSketch;
+use crate::rewrite::{CostSketch, Pacer};
 use crate::storage::Storage;
 use crate::{Config, ManifestRegistry, Materializer, Metrics, Shard, Tuning};
 
@@ -22,6 +22,8 @@ const MEMORY_BYTES_PER_SKETCH_SLOT: usize = 256;
 /// Flushes mostly wait for the object store, so they are not limited to the core count.
 const MAX_CONCURRENT_FLUSHES: usize = 32;
 const MAX_CONCURRENT_PREFETCHES: usize = 64;
+/// The layers that all jobs hold in memory while a slow object store receives them.
+pub(crate) const MAX_UPLOAD_BYTES: usize = 256 << 20;
 
 pub(crate) struct Node {
     pub tuning: Tuning,
@@ -34,6 +36,10 @@ pub(crate) struct Node {
     /// Merges have two pools, so that hours-long merges cannot starve those of recent runs.
     pub short_merge_permits: Semaphore,
     pub long_merge_permits: Semaphore,
+    /// Flushes have their own, because they must not wait for the large layers of merges.
+    pub flush_pacer: Pacer,
+    pub merge_pacer: Pacer,
+    pub upload_permits: Arc<Semaphore>,
     pub prefetch_permits: Arc<Semaphore>,
     pub preload_permits: Semaphore,
 }
@@ -71,6 +77,9 @@ impl PageStore {
             flush_permits: Semaphore::new(MAX_CONCURRENT_FLUSHES),
             short_merge_permits: Semaphore::new(merge_count),
             long_merge_permits: Semaphore::new(merge_count),
+            flush_pacer: Pacer::new(config.upload_mb_per_second),
+            merge_pacer: Pacer::new(config.upload_mb_per_second),
+            upload_permits: Arc::new(Semaphore::new(MAX_UPLOAD_BYTES)),
             prefetch_permits: Arc::new(Semaphore::new(MAX_CONCURRENT_PREFETCHES)),
             preload_permits: Semaphore::new(MAX_CONCURRENT_PRELOADS),
         };

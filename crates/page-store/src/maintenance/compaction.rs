@@ -9,7 +9,7 @@ use branchline_types::Result;
 
 use super::ledger::ObsoleteObjects;
 use super::{NewObjects, ObjectLedger, retry_operation, start_task};
-use crate::rewrite::{merge_runs, run_job};
+use crate::rewrite::{JobKind, merge_runs, run_job};
 use crate::run::Run;
 use crate::state::BranchState;
 
@@ -64,7 +64,7 @@ impl ReservedMerge {
 
         let new_objects = NewObjects::new(branch);
         let (inputs, tier, retention) = (self.inputs.clone(), self.output_tier, branch.view.load().retention.clone());
-        let result = run_job(&new_objects, move |job| merge_runs(job, &inputs, tier, &retention)).await;
+        let result = run_job(JobKind::Merge, &new_objects, move |job| merge_runs(job, &inputs, tier, &retention)).await;
         let output = branch.shard.confirm_corruption(branch.id, result).await?;
         let output_objects = output.list_objects(&node.storage).await?;
         let kept_names: HashSet<_> = output_objects.iter().map(|object| object.name).collect();

@@ -7,7 +7,7 @@ use branchline_types::Result;
 
 use super::{NewObjects, retry_operation, start_task};
 use crate::memory_layer::MemoryLayer;
-use crate::rewrite::{run_job, write_memory_layer};
+use crate::rewrite::{JobKind, run_job, write_memory_layer};
 use crate::state::BranchState;
 use crate::view::View;
 
@@ -70,7 +70,7 @@ async fn flush_layer(branch: &Arc<BranchState>, layer: &Arc<MemoryLayer>) -> Res
     if layer.get_byte_count() > 0 {
         let _permit = branch.shard.node.flush_permits.acquire().await;
         let input = layer.clone();
-        let output = run_job(&new_objects, move |job| write_memory_layer(job, &input)).await?;
+        let output = run_job(JobKind::Flush, &new_objects, move |job| write_memory_layer(job, &input)).await?;
         objects = output.list_objects(branch.get_storage()).await?;
         run = Some(output);
         branch.get_storage().metrics.flushes.inc();

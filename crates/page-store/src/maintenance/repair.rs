@@ -7,7 +7,7 @@ use branchline_types::{Error, ErrorKind, Lsn, Result};
 
 use super::NewObjects;
 use crate::Branch;
-use crate::rewrite::{Job, RunCursor, Source, run_job};
+use crate::rewrite::{Job, JobKind, RunCursor, Source, run_job};
 use crate::run::Run;
 
 /// A run with an object that is missing or fails verification.
@@ -27,7 +27,8 @@ impl Branch {
             let is_unverified = |run: &&Arc<Run>| run.descriptor.end_lsn > verified_lsn;
             let Some(run) = branch.view.load().runs.iter().find(is_unverified).cloned() else { break };
             let input = run.clone();
-            let result = run_job(&NewObjects::new(branch), move |job| verify_run(job, &input)).await;
+            let result =
+                run_job(JobKind::Foreground, &NewObjects::new(branch), move |job| verify_run(job, &input)).await;
             match branch.shard.confirm_corruption(branch.id, result).await {
                 Ok(()) => verified_lsn = run.descriptor.end_lsn,
                 Err(error) if error.kind == ErrorKind::Corruption => return Ok(Some(Damage { run, error })),

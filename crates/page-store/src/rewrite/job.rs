@@ -4,23 +4,50 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use branchline_types::{Error, Result};
-use tokio::sync::oneshot;
+use tokio::sync::{OwnedSemaphorePermit, oneshot};
 use tokio::task::JoinError;
 use tokio_util::sync::CancellationToken;
 
 use crate::lower_thread_priority;
 use crate::maintenance::NewObjects;
 use crate::state::BranchState;
+use crate::store::MAX_UPLOAD_BYTES;
 
 const REQUEST_RETRY_DELAYS: [Duration; 2] = [Duration::from_millis(10), Duration::from_millis(200)];
 
+#[derive(Clone, Copy)]
+pub(crate) enum JobKind {
+    Flush,
+    Merge,
+    /// A bulk load or a repair. The database waits for it, so it is not paced.
+    Foreground,
+}
+
 pub(crate) struct Job {
+    kind: JobKind,
     pub branch: Arc<BranchState>,
     pub objects: Arc<NewObjects>,
     cancellation: CancellationToken,
 }
 
 impl Job {
+    /// Blocks until an upload may start. The permit counts its memory.
+    pub fn reserve_upload(&self, byte_count: usize) -> Result<OwnedSemaphorePermit> {
+        let node = &self.branch.shard.node;
+        let pacer = match self.kind {
+            JobKind::Flush => Some(&node.flush_pacer),
+            JobKind::Merge => Some(&node.merge_pacer),
+            JobKind::Foreground => None,
+        };
+        self.block_on(async {
+            if let Some(pacer) = pacer {
+                pacer.wait_for_turn(byte_count, || self.branch.has_backlog()).await;
+            }
+            let permits = node.upload_permits.clone().acquire_many_owned(byte_count.min(MAX_UPLOAD_BYTES) as u32);
+            permits.await.map_err(Error::internal)
+        })
+    }
+
     /// Fails if the branch stops or the job's caller is dropped.
     pub fn block_on<T>(&self, future: impl Future<Output = Result<T>>) -> Result<T> {
         let result = self.branch.get_storage().runtime.block_on(self.cancellation.run_until_cancelled(future));
@@ -45,11 +72,13 @@ pub(super) fn convert_join_error(error: JoinError) -> Error {
 
 /// `objects` records what the job uploads.
 pub(crate) async fn run_job<T: Send + 'static>(
+    kind: JobKind,
     objects: &Arc<NewObjects>,
     work: impl FnOnce(&Job) -> Result<T> + Send + 'static,
 ) -> Result<T> {
     let branch = &objects.branch;
-    let job = Job { branch: branch.clone(), objects: objects.clone(), cancellation: branch.cancellation.child_token() };
+    let job =
+        Job { kind, branch: branch.clone(), objects: objects.clone(), cancellation: branch.cancellation.child_token() };
     let _cancel_on_drop = job.cancellation.clone().drop_guard();
     // The runtime's threads are reused, and so must keep their priority.
     let (sender, receiver) = oneshot::channel();

@@ -1,4 +1,4 @@
-//! Writing runs. A flush, a merge and a bulk load all push key histories through one pipeline on a blocking thread:
+//! Writing runs. A flush, a merge and a bulk load all push key histories through one pipeline on its own thread:
 //!
 //! ```text
 //! Rewriter: Cleaner (drops unretained changes) -> Imager (bounds chains) -> RunWriter (blocks, layers, uploads)
@@ -10,6 +10,7 @@ mod cursor;
 mod imager;
 mod job;
 mod merge;
+mod pacer;
 mod run_writer;
 
 use std::ops::Range;
@@ -21,8 +22,9 @@ use self::cleaner::Cleaner;
 pub(crate) use self::cost_sketch::CostSketch;
 pub(crate) use self::cursor::{RunCursor, Source};
 use self::imager::Imager;
-pub(crate) use self::job::{Job, run_job};
+pub(crate) use self::job::{Job, JobKind, run_job};
 pub(crate) use self::merge::merge_runs;
+pub(crate) use self::pacer::Pacer;
 pub(crate) use self::run_writer::{RunPlan, RunWriter};
 use crate::deletions::DeletionSet;
 use crate::format::history::History;

@@ -234,7 +234,12 @@ impl<'a> RunWriter<'a> {
     fn start_upload(&mut self, object: StoredObject, bytes: Bytes) -> Result<()> {
         self.wait_for_uploads(MAX_CONCURRENT_UPLOADS - 1)?;
         let objects = self.job.objects.clone();
-        let upload = async move { retry_request(|| objects.upload_object(object, bytes.clone())).await };
+        // Directories are small, and the job's result waits for them.
+        let permit = (object.cacheable_bytes > 0).then(|| self.job.reserve_upload(bytes.len())).transpose()?;
+        let upload = async move {
+            let _permit = permit;
+            retry_request(|| objects.upload_object(object, bytes.clone())).await
+        };
         self.uploads.push_back(self.job.branch.get_storage().runtime.spawn(upload));
         Ok(())
     }

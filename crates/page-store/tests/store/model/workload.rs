@@ -23,6 +23,7 @@ pub fn generate_config(random: &mut SmallRng) -> Config {
         memory_layer_limit_mb: 1,
         memory_cache_mb: choose(&[0, 1, 64]) as u64,
         disk_cache_mb: choose(&[0, 1, 64]) as u64,
+        upload_mb_per_second: choose(&[0, 32]) as u32,
         compact_with_zstd: choose(&[0, 1]) == 1,
         tuning: Tuning {
             memory_layer_bytes: choose(&[1, 1000, 4000, 30_000]),
