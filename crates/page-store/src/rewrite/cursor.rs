@@ -84,7 +84,16 @@ impl<'a> RunCursor<'a> {
         let (index_storage, block_storage) = (job.branch.get_storage().clone(), job.branch.get_storage().clone());
         let read_index = move |extent: Extent| {
             let (read, storage) = (source.spawn_read(&index_storage, &extent), index_storage.clone());
-            async move { Ok(stream::iter(group_blocks(Arc::new(storage.decode_extent(&extent, &read.await?)?), &extent))) }
+            async move {
+                let index = match storage.decode_extent(&extent, &read.await?) {
+                    Ok(index) => index,
+                    // The bytes may have come from a damaged disk cache.
+                    Err(_) => {
+                        storage.decode_extent(&extent, &Source::ObjectStore.spawn_read(&storage, &extent).await?)?
+                    }
+                };
+                Ok(stream::iter(group_blocks(Arc::new(index), &extent)))
+            }
         };
         let read_group = move |group: BlockGroup| {
             let read = source.spawn_read(&block_storage, &group.extent);
@@ -125,7 +134,15 @@ impl<'a> RunCursor<'a> {
         let extent = Extent { range: group.index.get_block_range(block_index), ..group.extent };
         let start = (extent.range.start - group.extent.range.start) as usize;
         let section = bytes.get(start..start + extent.range.len()).unwrap_or_default();
-        let block: Block = self.job.branch.get_storage().decode_extent(&extent, section)?;
+        let storage = self.job.branch.get_storage();
+        let block: Block = match storage.decode_extent(&extent, section) {
+            Ok(block) => block,
+            Err(_) => {
+                // The group may have come from a damaged disk cache.
+                *bytes = self.job.block_on(Source::ObjectStore.spawn_read(storage, &group.extent))?;
+                storage.decode_extent(&extent, bytes.get(start..start + extent.range.len()).unwrap_or_default())?
+            }
+        };
         let first_key_index = group.index.get_first_key_index(block_index);
         let last_key =
             block.get_entry_count().checked_sub(1).and_then(|last| group.index.get_key(first_key_index + last));

@@ -1,5 +1,6 @@
 //! Damaged objects and deltas.
 
+use std::os::fd::{FromRawFd, OwnedFd, RawFd};
 use std::path::PathBuf;
 
 use branchline_page_store::ValueKind::{Delta, Image};
@@ -125,16 +126,57 @@ async fn a_damaged_manifest_is_replaced_by_its_copy() {
     }
 }
 
+/// The cache file has no name, so only its descriptor leads to it.
+fn find_cache_file(node: &Node) -> PathBuf {
+    let mut descriptors = std::fs::read_dir("/proc/self/fd").unwrap().map(|entry| entry.unwrap().path());
+    descriptors.find(|path| path.read_link().is_ok_and(|target| target.starts_with(node.directory.path()))).unwrap()
+}
+
+#[tokio::test]
+async fn a_merge_reads_the_object_store_where_the_disk_cache_is_damaged() {
+    // The first damage spares the indexes, which end each layer.
+    for damaged_bytes in [100_000, 2 << 20] {
+        let (node, root) = Cluster::default().start_root(&Config::default()).await;
+        flush_blocks(&root, 0..100, Image, PAGE_SIZE).await;
+        let lsn = flush_blocks(&root, 0..100, Delta, 10).await;
+        let expected = read_blocks(&root, 0..100, lsn).await;
+        let cache_file = std::fs::File::options().write(true).open(find_cache_file(&node)).unwrap();
+        std::os::unix::fs::FileExt::write_all_at(&cache_file, &vec![0xAB; damaged_bytes], 0).unwrap();
+        root.clean_history(lsn, &[], branchline_page_store::CleanupEffort::Full).await.unwrap();
+        assert_eq!(root.get_statistics().run_count, 1);
+        assert_eq!(read_blocks(&root, 0..100, lsn).await, expected);
+    }
+}
+
+#[tokio::test]
+async fn a_disk_cache_that_refuses_writes_costs_only_object_reads() {
+    let (node, root) = Cluster::default().start_root(&Config { memory_cache_mb: 0, ..Config::default() }).await;
+    // Every write to this device fails with `ENOSPC`.
+    let descriptor = find_cache_file(&node).file_name().unwrap().to_str().unwrap().parse().unwrap();
+    replace_descriptor(descriptor, "/dev/full");
+    let lsn = write_blocks(&root, 0..100, Image, PAGE_SIZE);
+    let expected = read_blocks(&root, 0..100, lsn).await;
+    root.flush_changes().await.unwrap();
+    assert_eq!(read_blocks(&root, 0..100, lsn).await, expected);
+    let metrics = node.store.get_metrics();
+    assert!(metrics.disk_cache_failures.get() > 0 && metrics.object_reads.get() > 0);
+}
+
+#[allow(unsafe_code)]
+fn replace_descriptor(descriptor: RawFd, path: &str) {
+    let file = std::fs::File::options().read(true).write(true).open(path).unwrap();
+    // SAFETY: the descriptor stays open, and its owner is idle. `ManuallyDrop` leaves the closing to that owner.
+    let mut target = std::mem::ManuallyDrop::new(unsafe { OwnedFd::from_raw_fd(descriptor) });
+    rustix::io::dup2(file, &mut target).unwrap();
+}
+
 #[tokio::test]
 async fn a_damaged_disk_cache_costs_only_object_reads() {
     let cluster = Cluster::default();
     let (node, root) = cluster.start_root(&Config { memory_cache_mb: 0, ..Config::default() }).await;
     let lsn = flush_blocks(&root, 0..100, Image, PAGE_SIZE).await;
     let expected = read_blocks(&root, 0..100, lsn).await;
-    // The cache file has no name, so only its descriptor leads to it.
-    let mut descriptors = std::fs::read_dir("/proc/self/fd").unwrap().map(|entry| entry.unwrap().path());
-    let is_cache_file = |path: &PathBuf| path.read_link().is_ok_and(|target| target.starts_with(node.directory.path()));
-    let cache_file = descriptors.find(is_cache_file).unwrap();
+    let cache_file = find_cache_file(&node);
     let is_cached = |block| is_block_cached(&root, block, lsn);
     for contents in [vec![0xAB; 1 << 20], Vec::new()] {
         std::fs::write(&cache_file, contents).unwrap();

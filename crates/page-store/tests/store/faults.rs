@@ -79,6 +79,23 @@ async fn ingest_and_compaction_continue_while_the_registry_is_down() {
 }
 
 #[tokio::test]
+async fn a_failing_object_store_fails_only_uncached_reads_and_only_while_it_lasts() {
+    let (cluster, config) = (Cluster::default(), Config::default());
+    let (_node, root) = cluster.start_root(&config).await;
+    let lsn = flush_blocks(&root, 0..100, Image, PAGE_SIZE).await;
+    let expected = read_blocks(&root, 0..100, lsn).await.unwrap();
+    let (node, root) = cluster.start_root(&config).await;
+    read_blocks(&root, 0..1, lsn).await.unwrap();
+
+    node.link.update_faults(|faults| faults.failing_operations = vec![Operation::Read]);
+    assert_eq!(read_blocks(&root, 0..1, lsn).await.unwrap(), expected[..1]);
+    let error = read_blocks(&root, 90..100, lsn).await.unwrap_err();
+    assert!(error.is_retryable() && error.message.contains("object store"), "{error}");
+    node.link.update_faults(|faults| faults.failing_operations.clear());
+    assert_eq!(read_blocks(&root, 0..100, lsn).await.unwrap(), expected);
+}
+
+#[tokio::test]
 async fn an_object_store_outage_throttles_only_the_branch_that_fills_memory() {
     let (node, root) = Cluster::default().start_root(&Config { memory_layer_limit_mb: 4, ..Config::default() }).await;
     let fork = build_fork_point(ROOT, flush_blocks(&root, 0..1, Image, 10).await);
