@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::net::TcpStream;
 use std::sync::Arc;
+use std::time::Duration;
 
 use branchline_types::{Error, Key, Lsn, Result};
 use branchline_wire::Credential;
@@ -24,7 +25,20 @@ pub struct PageConnection {
 
 impl PageConnection {
     pub fn connect(address: &str, credential: &Credential) -> Result<Self> {
-        let connection = Connection::connect(address, credential)?;
+        Self::wrap_connection(Connection::connect(address, credential)?)
+    }
+
+    /// Calls `check_wait` about every `poll_interval` while the server is silent, and returns its error.
+    pub fn connect_while(
+        address: &str,
+        credential: &Credential,
+        poll_interval: Duration,
+        check_wait: &impl Fn() -> Result<()>,
+    ) -> Result<Self> {
+        Self::wrap_connection(Connection::connect_while(address, credential, poll_interval, check_wait)?)
+    }
+
+    fn wrap_connection(connection: Connection) -> Result<Self> {
         let (local_ip, peer_ip) =
             (connection.get_socket().local_addr()?.ip(), connection.get_socket().peer_addr()?.ip());
         Ok(Self {

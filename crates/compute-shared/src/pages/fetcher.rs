@@ -55,6 +55,13 @@ pub(super) struct Fetcher<'a> {
     received_byte_count: u64,
 }
 
+fn check_route(server: &SharedServer, key: &Key, address: &str) -> Result<()> {
+    if server.get_routing()?.routes.get_address(key) != address {
+        return Err(Error::unavailable("the shard has moved"));
+    }
+    Ok(())
+}
+
 impl<'a> Fetcher<'a> {
     pub fn new(server: &'a SharedServer, class: ReadClass) -> Self {
         Self {
@@ -115,8 +122,8 @@ impl<'a> Fetcher<'a> {
     }
 
     /// Requests pages that are not pending, each with its last-written LSN, which is committed. Pages for a connection
-    /// that has `MAX_PENDING_REQUESTS` are left out.
-    pub fn request_pages(&mut self, pages: &[(Key, Lsn)]) -> Result<()> {
+    /// that has `MAX_PENDING_REQUESTS` are left out. `check_wait` is as in `receive_reply`.
+    pub fn request_pages(&mut self, pages: &[(Key, Lsn)], check_wait: impl Fn() -> Result<()>) -> Result<()> {
         if pages.is_empty() {
             return Ok(());
         }
@@ -132,19 +139,28 @@ impl<'a> Fetcher<'a> {
             let keys = batch.iter().map(|(_, key, _)| *key).collect();
             let not_modified_since = batch.iter().map(|(_, _, lsn)| *lsn).max().expect("a chunk is not empty");
             if self.links[link_index].requests.len() < MAX_PENDING_REQUESTS {
-                self.send_request(&routing, link_index, PendingRequest { keys, not_modified_since })
+                self.send_request(&routing, link_index, PendingRequest { keys, not_modified_since }, &check_wait)
                     .inspect_err(|_| self.disconnect_link(link_index))?;
             }
         }
         Ok(())
     }
 
-    fn send_request(&mut self, routing: &Routing, link_index: usize, request: PendingRequest) -> Result<()> {
+    fn send_request(
+        &mut self,
+        routing: &Routing,
+        link_index: usize,
+        request: PendingRequest,
+        check_wait: impl Fn() -> Result<()>,
+    ) -> Result<()> {
         let link = &mut self.links[link_index];
         let connection = match &mut link.connection {
             Some(connection) => connection,
             None => {
-                let connection = PageConnection::connect(&link.address, &routing.credential)?;
+                let check_wait =
+                    || check_wait().and_then(|()| check_route(self.server, &request.keys[0], &link.address));
+                let connection =
+                    PageConnection::connect_while(&link.address, &routing.credential, POLL_INTERVAL, &check_wait)?;
                 connection.get_socket().set_read_timeout(Some(POLL_INTERVAL))?;
                 connection.get_socket().set_write_timeout(Some(REPLY_TIMEOUT))?;
                 link.connection.insert(connection)
@@ -186,9 +202,7 @@ impl<'a> Fetcher<'a> {
             let deadline = Instant::now() + REPLY_TIMEOUT;
             while !connection.wait_for_reply()? {
                 check_wait()?;
-                if self.server.get_routing()?.routes.get_address(&key) != address {
-                    return Err(Error::unavailable("the shard has moved"));
-                }
+                check_route(self.server, &key, address)?;
                 if Instant::now() >= deadline {
                     return Err(Error::unavailable(format!("no reply within {REPLY_TIMEOUT:?}")));
                 }

@@ -166,7 +166,7 @@ impl<'a> PageReader<'a> {
         {
             self.fetcher.receive_reply(&key, &check_wait, |page| cache_prefetched_page(server, page))?;
         }
-        self.fetcher.request_pages(&pages)
+        self.fetcher.request_pages(&pages, &check_wait)
     }
 
     /// Returns the contents of a status file that this server has not opened before, and so has not written.

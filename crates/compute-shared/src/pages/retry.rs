@@ -55,7 +55,7 @@ pub(super) fn fetch_goal(
         let Some(&(awaited_key, _)) = pages.first() else { return Ok(()) };
         pages.retain(|(key, _)| !fetcher.is_pending(key));
         let mut goal_result = Ok(());
-        let fetch_result = fetcher.request_pages(&pages).and_then(|()| {
+        let fetch_result = fetcher.request_pages(&pages, &check_wait).and_then(|()| {
             fetcher.receive_reply(&awaited_key, &check_wait, |page| match goal.accept_page(page) {
                 Ok(true) => {}
                 Ok(false) => cache_prefetched_page(server, page),

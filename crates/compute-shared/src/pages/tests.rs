@@ -235,6 +235,22 @@ fn blocked_read_follows_its_shard() {
 }
 
 #[test]
+fn read_that_connects_to_a_paused_server_follows_its_shard() {
+    let (server, new_owner) = (TestServer::start(), MockPageServer::start());
+    new_owner.add_version(get_key(0), START_LSN, build_page(START_LSN, 7));
+    let paused_server = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let mut routes = new_owner.get_routes();
+    routes.shards[0].address = paused_server.local_addr().unwrap().to_string();
+    server.set_shard_routes(routes).unwrap();
+    let mut fetcher = super::fetcher::Fetcher::new(&server, ReadClass::Demand);
+    let move_shard = || server.set_shard_routes(new_owner.get_routes());
+    let error = fetcher.request_pages(&[(get_key(0), START_LSN)], move_shard).unwrap_err();
+    assert!(error.is_retryable() && error.message.contains("the shard has moved"), "{error}");
+    let page = read_page(&mut PageReader::new(&server), 0, &MockBackend::new(&server)).unwrap();
+    assert!(page == build_page(START_LSN, 7));
+}
+
+#[test]
 fn loader_fills_the_cache() {
     let server = start_with_pages(2000);
     let mut loader = server.create_page_loader(ReadClass::Bulk);
