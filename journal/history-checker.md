@@ -129,7 +129,8 @@ Three first attempts tested nothing, although their runs passed:
 - Corrupting the files in a page server's directory changed 0 bytes, because the cache file has no name. The fault now
   reaches it through the process's descriptors, and its first run then gave the finding below.
 - Full log disks did not stop commits at 4,000 a second, because archived segments are reused. The fault now also pauses
-  the object store. Commits then stopped in two of four rounds, after about 11 s.
+  the object store, and lasts until commits stop, which took 13 to 23 s. With a fixed duration they stopped in one round
+  of four.
 - An LSN taken inside a transaction missed a target that was 400 bytes too high, in a run with two such targets.
 
 |Seeded defect, one run each|Reported as|
@@ -151,10 +152,17 @@ These runs used the product at 97e2122, on a shared machine at a load average of
 |3, 64 MB|66: all kinds, before the corrections above|58,229|515|543|0|
 |6, 12 writers, 96 MB|67: all kinds|238,097|5,943|364|14, below|
 |7, 8 writers|62: disks, overlapping, during swaps|92,126|3,435|353|10, below|
+|8, 24 writers, 96 MB|24: kills, swaps, lost etcd responses, overlapping|136,805|5,014|147|0|
+|9, 8 writers|15: all log disks full, in three rounds|49,499|1,972|187|1, below|
+|10|24: all fsyncs delayed, in six rounds|2,463|345|59|1, below|
 
-**Finding.** All 24 violations are one defect. After a page server's disk cache was corrupted, `gc` failed with
+**First finding.** The 24 violations of seeds 6 and 7 are one defect. After a page server's disk cache was corrupted, `gc` failed with
 `corruption` although the object was intact, once for each damaged chunk. Page reads fell back to the object store, but
 compaction's reads did not. No commit was lost, and no read was wrong.
+
+**Second finding.** A move of `writes` returned at its timeout while two commits on the old branch still waited for a
+stalled log. A read of that branch 45 ms later had 558 rows, and one 11 s later had 560. Delaying every fsync by 800 ms
+was added to make that situation common, and reproduced it in one of nine moves.
 
 The slowest healings were 19 s for a host cut off from the log, 9 s and 14 s for a paused postmaster under a running
 agent, and 11 s for a compute host with a full disk.

@@ -5,6 +5,7 @@ use std::os::fd::AsRawFd;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use branchline_local_cluster::Role;
@@ -12,15 +13,24 @@ use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::process::{Child, Command};
+use tokio::time::timeout;
 
 use super::Injector;
 use super::actions::{Action, Repair};
 use super::nodes::{Node, run_program};
 use crate::history::{Event, Interval};
 
+/// An injection in strace's syntax.
+pub(super) const FSYNC_ERROR: &str = "error=EIO";
+/// Longer than the timeout of a move of `writes`, and shorter than half a lease.
+pub(super) const FSYNC_DELAY: &str = "delay_enter=800ms";
 /// The capacity of a disk that is not full. A tmpfs takes memory only for its files.
 const DISK_BYTES: u64 = 16 << 30;
 const FILE_BYTES_PER_CORRUPTION: u64 = 32 << 10;
+/// Commits count as stopped after this time without one.
+const STALL_DURATION: Duration = Duration::from_secs(1);
+/// A slow workload may never use up the journals. This is well below the recovery timeout of the other clients.
+const EXHAUSTION_TIMEOUT: Duration = Duration::from_secs(40);
 
 /// A tmpfs on a node's data directory, which is unmounted when this is dropped.
 pub(super) struct Mount(PathBuf);
@@ -62,19 +72,31 @@ impl Injector<'_> {
                 while resize_disk(node, measure_used_bytes(&node.data_directory)?).await.is_err() {}
                 anyhow::Ok(())
             };
-            let result = tokio::time::timeout(self.clients.recovery_timeout, shrink_disk).await;
+            let result = timeout(self.clients.recovery_timeout, shrink_disk).await;
             result.with_context(|| format!("shrinking the disk of {}", node.name))??;
         }
         Ok(nodes.into_iter().map(Repair::EnlargeDisk).collect())
     }
 
-    /// Makes each `fsync` and `fdatasync` of the nodes fail with EIO, until the repair.
-    pub(super) async fn fail_fsyncs(&self, nodes: &[Node]) -> Result<Vec<Repair>> {
+    /// Returns once the preallocated journal segments are used up. The object store pauses, so none is freed.
+    pub(super) async fn exhaust_log_disks(&self) -> Result<Vec<Repair>> {
+        let mut repairs = self.apply_action(Action::Pause, &self.nodes.list_nodes(Role::ObjectStore)).await?;
+        repairs.extend(self.fill_disks(self.nodes.list_nodes(Role::LogServer)).await?);
+        let clients = self.clients;
+        let wait_for_stall = async {
+            while !clients.stop.is_cancelled() && timeout(STALL_DURATION, clients.receive_new_commit()).await.is_ok() {}
+        };
+        timeout(EXHAUSTION_TIMEOUT, wait_for_stall).await.ok();
+        Ok(repairs)
+    }
+
+    /// Applies `injection` to each `fsync` and `fdatasync` of the nodes, until the repair.
+    pub(super) async fn disturb_fsyncs(&self, nodes: &[Node], injection: &str) -> Result<Vec<Repair>> {
         let mut repairs = Vec::new();
         for node in nodes {
             let pid = self.nodes.list_processes(node).await?[0].pid;
-            repairs.push(Repair::StopTracer(attach_tracer(pid).await?));
-            self.record_fault(format!("Fail the fsyncs of {}", node.name));
+            repairs.push(Repair::StopTracer(attach_tracer(pid, injection).await?));
+            self.record_fault(format!("Inject {injection} into the fsyncs of {}", node.name));
         }
         Ok(repairs)
     }
@@ -84,7 +106,7 @@ impl Injector<'_> {
         let healthy_server = self.choose_node(Role::LogServer)?;
         let mut log_servers = self.nodes.list_nodes(Role::LogServer);
         log_servers.retain(|node| node.name != healthy_server.name);
-        let repairs = self.fail_fsyncs(&log_servers).await?;
+        let repairs = self.disturb_fsyncs(&log_servers, FSYNC_ERROR).await?;
         let start = self.clients.recorder.get_time();
         self.clients.sleep_randomly(&mut self.random, 500..5000).await;
         self.clients
@@ -143,14 +165,10 @@ pub(super) async fn copy_directory(source: &Path, destination: &Path) -> Result<
 }
 
 /// Returns once strace has attached to all threads of `pid`.
-async fn attach_tracer(pid: i32) -> Result<Child> {
+async fn attach_tracer(pid: i32, injection: &str) -> Result<Child> {
     let mut command = Command::new("strace");
-    command.args([
-        "--follow-forks",
-        "--output=/dev/null",
-        "--trace=fsync,fdatasync",
-        "--inject=fsync,fdatasync:error=EIO",
-    ]);
+    command.args(["--follow-forks", "--output=/dev/null", "--trace=fsync,fdatasync"]);
+    command.arg(format!("--inject=fsync,fdatasync:{injection}"));
     command.arg(format!("--attach={pid}")).stderr(Stdio::piped()).kill_on_drop(true);
     let mut tracer = command.spawn().context("running strace")?;
     let mut messages = BufReader::new(tracer.stderr.take().expect("piped above")).lines();

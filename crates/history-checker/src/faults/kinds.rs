@@ -76,6 +76,8 @@ pub enum FaultKind {
     FailFsyncs,
     /// Fails every fsync of all log servers but one
     FailQuorumFsyncs,
+    /// Delays every fsync of all log servers, so that commits are in flight during other operations
+    DelayAllFsyncs,
     /// Delays each part of the object store's responses by up to 2 s
     DelayObjectStore,
     /// Closes connections after the object store has received a request, before or during its response
@@ -93,7 +95,7 @@ impl FaultKind {
         self.is_partition() || self.is_gradual() || matches!(self, Self::FailFsyncs | Self::FailQuorumFsyncs)
     }
 
-    /// Tells whether the fault takes effect only once preallocated space, a cache or a retry budget is used up.
+    /// Tells whether the fault must last longer: until free space or a cache is used up, or a rare request meets it.
     pub(super) fn is_gradual(self) -> bool {
         use FaultKind::*;
         matches!(
@@ -102,6 +104,7 @@ impl FaultKind {
                 | FillLogDisk
                 | FillAllLogDisks
                 | FillAllPageServerDisks
+                | DelayAllFsyncs
                 | DelayObjectStore
                 | DropObjectStoreResponses
                 | DropEtcdResponses
@@ -137,6 +140,7 @@ impl FaultKind {
                 | CorruptJournal
                 | FillHostDisk
                 | FillAllLogDisks
+                | DelayAllFsyncs
                 | DelayObjectStore
                 | DropObjectStoreResponses
                 | DropEtcdResponses

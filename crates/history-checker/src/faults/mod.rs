@@ -22,6 +22,7 @@ use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, SliceRandom};
 
 use self::actions::{Action, Repair};
+use self::disks::{FSYNC_DELAY, FSYNC_ERROR};
 pub use self::kinds::FaultKind;
 use self::network::STORAGE_ADDRESS;
 use self::nodes::Node;
@@ -200,15 +201,16 @@ impl Injector<'_> {
             CorruptJournal => return self.corrupt_journal(unreliable_log_server, host).await,
             CorruptPageCaches => return self.corrupt_page_caches().await,
             FillHostDisk => return self.fill_disks(vec![host]).await,
-            FillLogDisk | FailFsyncs => {
-                let nodes = vec![self.choose_node(Role::LogServer)?];
-                return if kind == FailFsyncs { self.fail_fsyncs(&nodes).await } else { self.fill_disks(nodes).await };
+            FillLogDisk => {
+                let node = self.choose_node(Role::LogServer)?;
+                return self.fill_disks(vec![node]).await;
             }
-            FillAllLogDisks => {
-                let mut repairs = self.apply_action(Action::Pause, &list_nodes(&[Role::ObjectStore])).await?;
-                repairs.extend(self.fill_disks(list_nodes(&[Role::LogServer])).await?);
-                return Ok(repairs);
+            FailFsyncs => {
+                let node = self.choose_node(Role::LogServer)?;
+                return self.disturb_fsyncs(&[node], FSYNC_ERROR).await;
             }
+            DelayAllFsyncs => return self.disturb_fsyncs(&list_nodes(&[Role::LogServer]), FSYNC_DELAY).await,
+            FillAllLogDisks => return self.exhaust_log_disks().await,
             FillAllPageServerDisks => return self.fill_disks(list_nodes(&[Role::PageServer])).await,
             DelayObjectStore => return self.disturb_responses(Role::ObjectStore, ResponseFault::Delay),
             DropObjectStoreResponses => return self.disturb_responses(Role::ObjectStore, ResponseFault::Drop),
