@@ -69,12 +69,21 @@ impl PsqlArguments {
 /// Passes `uri` in libpq's environment variables. As an argument it would show the password to other users, and the
 /// argument `-d NAME` would discard it.
 pub fn set_connection_variables(command: &mut Command, uri: &str) -> Result<()> {
-    let url = Url::parse(uri).map_err(|error| Error::invalid_input(format!("malformed connection URI: {error}")))?;
-    let decode = |text| percent_decode_str(text).decode_utf8_lossy().into_owned();
+    // A URL has one host, but a connection URI lists every gateway. Each host is therefore parsed as its own URL.
+    let authority = uri.split(['/', '?']).nth(2).unwrap_or_default();
+    let host_list = authority.rsplit('@').next().unwrap_or_default();
+    let (prefix, suffix) = uri.split_once(authority).unwrap_or_default();
+    let credentials = &authority[..authority.len() - host_list.len()];
+    let urls = host_list.split(',').map(|host| Url::parse(&format!("{prefix}{credentials}{host}{suffix}")));
+    let urls: Vec<_> = urls
+        .collect::<Result<_, _>>()
+        .map_err(|error| Error::invalid_input(format!("malformed connection URI: {error}")))?;
+    let join_values = |get_value: fn(&Url) -> String| urls.iter().map(get_value).collect::<Vec<_>>().join(",");
+    let (url, decode) = (&urls[0], |text| percent_decode_str(text).decode_utf8_lossy().into_owned());
     // These would take precedence over the host.
     command.env_remove("PGSERVICE").env_remove("PGHOSTADDR").envs([
-        ("PGHOST", url.host_str().unwrap_or_default().trim_matches(['[', ']']).to_owned()),
-        ("PGPORT", url.port().unwrap_or(5432).to_string()),
+        ("PGHOST", join_values(|url| url.host_str().unwrap_or_default().trim_matches(['[', ']']).to_owned())),
+        ("PGPORT", join_values(|url| url.port().unwrap_or(5432).to_string())),
         ("PGUSER", decode(url.username())),
         ("PGPASSWORD", decode(url.password().unwrap_or_default())),
         ("PGDATABASE", decode(url.path().trim_start_matches('/'))),
@@ -82,7 +91,32 @@ pub fn set_connection_variables(command: &mut Command, uri: &str) -> Result<()> 
     for (name, value) in url.query_pairs() {
         let inherited_options = std::env::var("PGOPTIONS").ok().filter(|_| name == "options");
         let value = inherited_options.map_or_else(|| value.to_string(), |options| format!("{options} {value}"));
-        command.env(format!("PG{}", name.to_uppercase().replace('_', "")), value);
+        let variable = match &*name {
+            "connect_timeout" => "PGCONNECT_TIMEOUT".to_owned(),
+            _ => format!("PG{}", name.to_uppercase().replace('_', "")),
+        };
+        command.env(variable, value);
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn variables_list_every_gateway() {
+        let mut command = Command::new("psql");
+        let uri = "postgresql://admin:a%2Cb@gateway-1:6432,[::1]:6433/postgres?connect_timeout=10&sslmode=require";
+        set_connection_variables(&mut command, uri).unwrap();
+        for (name, expected) in [
+            ("PGHOST", "gateway-1,::1"),
+            ("PGPORT", "6432,6433"),
+            ("PGPASSWORD", "a,b"),
+            ("PGCONNECT_TIMEOUT", "10"),
+            ("PGSSLMODE", "require"),
+        ] {
+            assert!(command.get_envs().any(|entry| entry == (name.as_ref(), Some(expected.as_ref()))), "{name}");
+        }
+    }
 }
