@@ -1,10 +1,13 @@
 //! Compares a database with what the clients were told.
 
 use std::collections::{HashMap, HashSet};
+use std::ops::Range;
 use std::pin::pin;
 
 use branchline_types::{Error, Result, Timestamp};
 use futures::TryStreamExt;
+use postgres_protocol::escape::escape_literal;
+use tokio::task::JoinSet;
 use tokio_postgres::types::{FromSql, Type};
 use tokio_postgres::{Client, Row};
 
@@ -14,6 +17,11 @@ use crate::{History, Outcome, connect_client, convert_error};
 const MAX_REPORTED_VIOLATIONS: usize = 5;
 /// The order, its two lines and its shipment.
 const ROWS_PER_ORDER: usize = 4;
+
+const BEGIN_SQL: &str = "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY";
+/// With stale statistics the planner would fetch millions of rows through an index, waiting for each page in turn.
+/// Bitmap and sequential scans read ahead.
+const PLANNER_SETTINGS_SQL: &str = "SET LOCAL enable_indexscan = off";
 
 /// The loaded orders do not count in the stock, and every written order does.
 const FIND_WRONG_STOCK_SQL: &str = "
@@ -54,38 +62,59 @@ fn match_row(order: &Order, row: &Row) -> Option<usize> {
     [&order.get_order_row()[..], &first_line, &second_line, &order.get_shipment_row()].iter().position(is_equal)
 }
 
-/// Returns how often each order has each of its rows. A row with a wrong value adds a violation.
-async fn count_rows(
-    client: &Client,
+/// The rows of one table that belong to the history's orders.
+#[derive(Default)]
+struct TableRows {
+    /// For each correct row, its order's ID and its index among that order's rows.
+    matches: Vec<(i64, u8)>,
+    violations: Vec<String>,
+}
+
+async fn read_rows(
+    client: Client,
     dataset: Dataset,
-    history: &History,
-    violations: &mut Vec<String>,
-) -> Result<HashMap<i64, [u32; ROWS_PER_ORDER]>, tokio_postgres::Error> {
-    let mut row_counts = HashMap::new();
-    for (table, id_column) in
-        [(Order::ORDER_COLUMNS, "id"), (Order::LINE_COLUMNS, "order_id"), (Order::SHIPMENT_COLUMNS, "order_id")]
-    {
-        let (table, columns) = table.trim_end_matches(')').split_once(" (").expect("a table and its columns");
-        let query = format!("SELECT {columns} FROM {table} WHERE {id_column} >= $1 AND {id_column} < $2");
-        let mut rows = pin!(client.query_raw(&query, [history.order_ids.start, history.order_ids.end]).await?);
-        while let Some(row) = rows.try_next().await? {
-            let order = dataset.build_order(row.try_get(0)?);
-            match match_row(&order, &row) {
-                Some(index) => row_counts.entry(order.id).or_insert([0; ROWS_PER_ORDER])[index] += 1,
-                None => violations.push(format!("order {} has a wrong row in {table}", order.id)),
-            }
+    order_ids: Range<i64>,
+    (table, id_column): (&str, &str),
+) -> Result<TableRows, tokio_postgres::Error> {
+    let (table, columns) = table.trim_end_matches(')').split_once(" (").expect("a table and its columns");
+    let query = format!("SELECT {columns} FROM {table} WHERE {id_column} >= $1 AND {id_column} < $2");
+    let mut rows = pin!(client.query_raw(&query, [order_ids.start, order_ids.end]).await?);
+    let mut result = TableRows::default();
+    while let Some(row) = rows.try_next().await? {
+        let order = dataset.build_order(row.try_get(0)?);
+        match match_row(&order, &row) {
+            Some(index) => result.matches.push((order.id, index as u8)),
+            None => result.violations.push(format!("order {} has a wrong row in {table}", order.id)),
         }
     }
-    Ok(row_counts)
+    Ok(result)
 }
 
 /// Checks in one snapshot that `uri` holds every order acknowledged by `time`, none whose `COMMIT` was sent after it,
 /// none that aborted, and no partial one. `None` is the end of the history. A violation is a `Corruption` error.
 pub async fn verify_orders(uri: &str, history: &History, time: Option<Timestamp>) -> Result<Verification> {
-    let (client, mut violations) = (connect_client(uri).await?, Vec::new());
-    client.batch_execute("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY").await.map_err(convert_error)?;
+    let client = connect_client(uri).await?;
+    client.batch_execute(&format!("{BEGIN_SQL}; {PLANNER_SETTINGS_SQL}")).await.map_err(convert_error)?;
     let dataset = Dataset::read_from(&client).await?;
-    let mut row_counts = count_rows(&client, dataset, history, &mut violations).await.map_err(convert_error)?;
+    let snapshot: String = client.query_one("SELECT pg_export_snapshot()", &[]).await.map_err(convert_error)?.get(0);
+    let mut tasks = JoinSet::new();
+    for table in
+        [(Order::ORDER_COLUMNS, "id"), (Order::LINE_COLUMNS, "order_id"), (Order::SHIPMENT_COLUMNS, "order_id")]
+    {
+        let (client, snapshot) = (connect_client(uri).await?, escape_literal(&snapshot));
+        let begin_sql = format!("{BEGIN_SQL}; SET TRANSACTION SNAPSHOT {snapshot}; {PLANNER_SETTINGS_SQL}");
+        client.batch_execute(&begin_sql).await.map_err(convert_error)?;
+        tasks.spawn(read_rows(client, dataset, history.order_ids.clone(), table));
+    }
+    let wrong_items = client.query(FIND_WRONG_STOCK_SQL, &[&FIRST_WRITTEN_ORDER_ID]).await.map_err(convert_error)?;
+    let (mut row_counts, mut violations) = (HashMap::new(), Vec::new());
+    while let Some(result) = tasks.join_next().await {
+        let rows = result.map_err(Error::internal)?.map_err(convert_error)?;
+        violations.extend(rows.violations);
+        for (id, index) in rows.matches {
+            row_counts.entry(id).or_insert([0u32; ROWS_PER_ORDER])[usize::from(index)] += 1;
+        }
+    }
     let mut verification = Verification { order_ids: HashSet::new(), required_count: 0, forbidden_count: 0 };
     let time = time.unwrap_or(Timestamp(i64::MAX));
     for write in &history.writes {
@@ -102,7 +131,6 @@ pub async fn verify_orders(uri: &str, history: &History, time: Option<Timestamp>
         }
     }
     violations.extend(row_counts.keys().map(|id| format!("order {id} is present and was never sent")));
-    let wrong_items = client.query(FIND_WRONG_STOCK_SQL, &[&FIRST_WRITTEN_ORDER_ID]).await.map_err(convert_error)?;
     let describe_item = |row: &Row| format!("the stock of item {} differs from its order lines", row.get::<_, i64>(0));
     violations.extend(wrong_items.iter().map(describe_item));
     match violations.len() {
