@@ -42,6 +42,17 @@ pub enum BenchCommand {
         #[arg(long, value_name = "TIME")]
         at: Option<Timestamp>,
     },
+    /// Report throughput and latency in a window of a run.
+    Report {
+        #[arg(long, value_name = "FILE")]
+        history_file: PathBuf,
+        /// Start of the window, in RFC 3339. The default is the start of the run.
+        #[arg(long, value_name = "TIME")]
+        from: Option<Timestamp>,
+        /// End of the window. The default is the end of the run.
+        #[arg(long, value_name = "TIME")]
+        to: Option<Timestamp>,
+    },
 }
 
 #[derive(clap::Args)]
@@ -172,6 +183,20 @@ pub async fn run_bench(command: BenchCommand, is_json: bool) -> Result<()> {
             let text =
                 format!("All {required} required orders are whole, and all {forbidden} forbidden ones are absent.");
             (json!({"present_count": present, "required_count": required, "forbidden_count": forbidden}), Some(text))
+        }
+        BenchCommand::Report { history_file, from, to } => {
+            let history = read_history(&history_file)?;
+            let clamp_time = |time: Timestamp| time.clamp(history.started_at, history.stopped_at);
+            let window = from.map_or(history.started_at, clamp_time)..to.map_or(history.stopped_at, clamp_time);
+            if window.is_empty() {
+                let (start, end) = (history.started_at, history.stopped_at);
+                return Err(Error::invalid_input(format!(
+                    "--from and --to select no part of the run, {start} to {end}"
+                )));
+            }
+            let report = WindowReport::new(&history, window);
+            let text = fmt::from_fn(|formatter| report.format_lines("window", formatter)).to_string();
+            (json!(report), Some(text.trim_end().to_owned()))
         }
     };
     if let Some(output) = if is_json { Some(value.to_string()) } else { text } {
