@@ -11,7 +11,7 @@ use branchline_types::Timestamp;
 use crate::connection::{Connection, Statement};
 use crate::orders::{Item, Order, Value};
 use crate::traffic::SharedState;
-use crate::{ClientMode, Failure, FailureKind, Outcome, ReadRecord, WriteRecord};
+use crate::{ClientMode, Failure, FailureKind, Outcome, ReadRecord, ServerUri, WriteRecord};
 
 const RETRY_DELAY: Duration = Duration::from_millis(20);
 const LONG_TRANSACTION_DURATION: Duration = Duration::from_secs(3);
@@ -65,7 +65,7 @@ pub struct Client {
     shared: Arc<SharedState>,
     index: usize,
     role: ClientRole,
-    config: tokio_postgres::Config,
+    uri: ServerUri,
     unused_order_ids: Range<i64>,
     records: ClientRecords,
     /// The rows and the command tags of the current transaction, and the rows that it should return.
@@ -79,16 +79,16 @@ impl Client {
         shared: Arc<SharedState>,
         index: usize,
         role: ClientRole,
-        config: tokio_postgres::Config,
+        uri: ServerUri,
         unused_order_ids: Range<i64>,
     ) -> Self {
         let (records, rows, tags, expected_rows) = Default::default();
-        Self { shared, index, role, config, unused_order_ids, records, rows, tags, expected_rows }
+        Self { shared, index, role, uri, unused_order_ids, records, rows, tags, expected_rows }
     }
 
     pub fn open_connection(&self) -> io::Result<Connection> {
         let statements = if self.role == ClientRole::Reader { &READ_STATEMENTS[..] } else { &WRITE_STATEMENTS };
-        let connection = Connection::open(&self.config, statements)?;
+        let connection = Connection::open(&self.uri, statements)?;
         *self.shared.sockets[self.index].lock() = Some(connection.clone_socket()?);
         Ok(connection)
     }

@@ -4,22 +4,16 @@
 //! one read, which leaves the machine's CPU to the server, and it reads the clock right beside both.
 
 use std::io::{self, BufReader, Read, Write};
-use std::net::{TcpStream, ToSocketAddrs};
-use std::time::Duration;
+use std::net::TcpStream;
 
 use bytes::BytesMut;
 use postgres_protocol::authentication::sasl::{ChannelBinding, SCRAM_SHA_256, ScramSha256};
 use postgres_protocol::message::frontend;
-use rand::seq::SliceRandom;
 use tokio_postgres::Config;
-use tokio_postgres::config::{Host, LoadBalanceHosts};
 
 use crate::orders::Value;
+use crate::server_uri::{ServerUri, Stream};
 
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
-/// After this time without a response, the connection counts as lost.
-const RESPONSE_TIMEOUT: Duration = Duration::from_secs(90);
-const DEFAULT_PORT: u16 = 5432;
 const MAX_MESSAGE_BYTES: usize = 1 << 20;
 
 /// A prepared statement. Its parameters and results are binary.
@@ -40,7 +34,8 @@ pub struct Response {
 }
 
 pub struct Connection {
-    reader: BufReader<TcpStream>,
+    reader: BufReader<Box<dyn Stream>>,
+    socket: TcpStream,
     output: Vec<u8>,
     body: Vec<u8>,
     pub response: Response,
@@ -52,34 +47,12 @@ fn format_error(body: &[u8]) -> String {
     format!("{code}: {message}")
 }
 
-fn connect_socket(host: &str, port: u16) -> io::Result<TcpStream> {
-    let mut socket = Err(io::Error::other(format!("{host} has no address")));
-    for address in (host, port).to_socket_addrs()? {
-        socket = socket.or_else(|_| TcpStream::connect_timeout(&address, CONNECT_TIMEOUT));
-    }
-    socket
-}
-
 impl Connection {
-    /// Tries the URI's hosts as libpq does: in order, or shuffled with `load_balance_hosts=random`.
-    pub fn open(config: &Config, statements: &[Statement]) -> io::Result<Self> {
-        let ports = config.get_ports().iter().copied().cycle().chain(std::iter::repeat(DEFAULT_PORT));
-        let mut hosts: Vec<_> = config.get_hosts().iter().zip(ports).collect();
-        if config.get_load_balance_hosts() == LoadBalanceHosts::Random {
-            hosts.shuffle(&mut rand::rng());
-        }
-        let mut socket = Err(io::Error::other("the URI names no TCP host"));
-        for (host, port) in hosts {
-            if let Host::Tcp(host) = host {
-                socket = socket.or_else(|_| connect_socket(host, port));
-            }
-        }
-        let socket = socket?;
-        socket.set_nodelay(true)?;
-        socket.set_read_timeout(Some(RESPONSE_TIMEOUT))?;
-        let reader = BufReader::new(socket);
-        let mut connection = Self { reader, output: Vec::new(), body: Vec::new(), response: Response::default() };
-        connection.authenticate_user(config)?;
+    pub fn open(uri: &ServerUri, statements: &[Statement]) -> io::Result<Self> {
+        let (stream, socket) = uri.open_stream()?;
+        let (output, body, response) = Default::default();
+        let mut connection = Self { reader: BufReader::new(stream), socket, output, body, response };
+        connection.authenticate_user(&uri.config)?;
         connection.receive_response()?;
         for Statement { name, text } in statements {
             connection.put_encoded(|output| frontend::parse(name, text, [], output))?;
@@ -89,7 +62,7 @@ impl Connection {
     }
 
     pub fn clone_socket(&self) -> io::Result<TcpStream> {
-        self.reader.get_ref().try_clone()
+        self.socket.try_clone()
     }
 
     fn put_encoded(&mut self, encode: impl FnOnce(&mut BytesMut) -> io::Result<()>) -> io::Result<()> {
@@ -154,7 +127,7 @@ impl Connection {
     fn flush_output(&mut self) -> io::Result<()> {
         self.reader.get_mut().write_all(&self.output)?;
         self.output.clear();
-        Ok(())
+        self.reader.get_mut().flush()
     }
 
     /// Returns the tag, and replaces `body`.

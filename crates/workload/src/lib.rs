@@ -22,6 +22,7 @@ mod connection;
 mod history;
 mod load;
 mod orders;
+mod server_uri;
 mod statistics;
 mod traffic;
 mod verify;
@@ -30,6 +31,7 @@ pub use bench::{BenchCommand, run_bench};
 use branchline_types::{Error, Result};
 pub use history::{Counters, Failure, FailureKind, History, Outcome, ReadRecord, WriteRecord};
 pub use load::load_orders;
+pub use server_uri::ServerUri;
 pub use statistics::Summary;
 pub use traffic::{ClientMode, Traffic, TrafficConfig};
 pub use verify::{Verification, verify_orders};
@@ -41,12 +43,6 @@ fn convert_error(error: tokio_postgres::Error) -> Error {
     }
 }
 
-fn parse_uri(uri: &str) -> Result<tokio_postgres::Config> {
-    uri.parse().map_err(|error| Error::invalid_input(convert_error(error)))
-}
-
 async fn connect_client(uri: &str) -> Result<tokio_postgres::Client> {
-    let (client, connection) = parse_uri(uri)?.connect(tokio_postgres::NoTls).await.map_err(convert_error)?;
-    tokio::spawn(connection);
-    Ok(client)
+    ServerUri::parse(uri)?.connect_client().await
 }

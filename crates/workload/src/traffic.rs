@@ -14,7 +14,7 @@ use tokio::sync::mpsc;
 
 use crate::clients::{Client, ClientRecords, ClientRole};
 use crate::orders::{Dataset, MAX_WRITER_COUNT, generate_run_ids, get_writer_ids};
-use crate::{Counters, History, connect_client, parse_uri};
+use crate::{Counters, History, ServerUri};
 
 /// How long `stop` waits for open transactions before it closes their connections.
 const STOP_TIMEOUT: Duration = Duration::from_secs(10);
@@ -141,7 +141,8 @@ impl Traffic {
                 "{all_writer_count} writers exceed the limit of {MAX_WRITER_COUNT}"
             )));
         }
-        let client = connect_client(if all_writer_count > 0 { write_uri } else { read_uri }).await?;
+        let (write_uri, read_uri) = (&ServerUri::parse(write_uri)?, &ServerUri::parse(read_uri)?);
+        let client = if all_writer_count > 0 { write_uri } else { read_uri }.connect_client().await?;
         let client_count = all_writer_count + config.reader_count;
         let shared = Arc::new(SharedState {
             config: config.clone(),
@@ -165,7 +166,7 @@ impl Traffic {
                 _ if index < all_writer_count => (ClientRole::LongWriter, write_uri),
                 _ => (ClientRole::Reader, read_uri),
             };
-            let client = Client::new(traffic.shared.clone(), index, role, parse_uri(uri)?, order_ids);
+            let client = Client::new(traffic.shared.clone(), index, role, uri.clone(), order_ids);
             let (records_sender, connected_sender) = (records_sender.clone(), connected_sender.clone());
             let run_client = move || {
                 let connection = client.open_connection();

@@ -1,5 +1,7 @@
 //! Runs the workload on stock PostgreSQL, and shows that its checks catch each kind of violation.
 
+use std::fs::{self, Permissions};
+use std::os::unix::fs::PermissionsExt;
 use std::time::Duration;
 
 use branchline_runtime::{StockServer, StopMode};
@@ -92,4 +94,38 @@ async fn every_kind_of_violation_is_found() {
     wait_for_counters(&traffic, |counters| counters.wrong_answer_count > 100).await;
     let history = traffic.stop().await;
     assert!(history.check_answers().is_err() && history.counters.read_count == 0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn clients_use_tls_and_verify_the_certificate() {
+    let server = start_loaded_server().await;
+    server.stop_server(StopMode::Fast).unwrap();
+    let directory = server.get_data_directory();
+    let [trusted, other] = [(); 2].map(|()| rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()]).unwrap());
+    let files = [
+        ("server.crt", trusted.cert.pem()),
+        ("server.key", trusted.signing_key.serialize_pem()),
+        ("other.crt", other.cert.pem()),
+        ("pg_hba.conf", "local all all trust\nhostssl all all 127.0.0.1/32 scram-sha-256\n".to_owned()),
+    ];
+    for (name, contents) in files {
+        fs::write(directory.join(name), contents).unwrap();
+        fs::set_permissions(directory.join(name), Permissions::from_mode(0o600)).unwrap();
+    }
+    server.start_server(&[("fsync", "off"), ("ssl", "on")]).unwrap();
+    let build_uri =
+        |root| format!("{}?sslmode=verify-full&sslrootcert={}", server.get_uri(), directory.join(root).display());
+    let config = TrafficConfig { write_rate: 1000, writer_count: 2, reader_count: 1, ..Default::default() };
+
+    let uri = build_uri("server.crt");
+    let traffic = Traffic::start(&uri, &uri, &config).await.unwrap();
+    wait_for_progress(&traffic).await;
+    let history = traffic.stop().await;
+    history.check_answers().unwrap();
+    verify_orders(&uri, &history, None).await.unwrap();
+
+    let error = Traffic::start(&uri, &build_uri("other.crt"), &config).await.err().unwrap();
+    assert!(error.to_string().contains("invalid peer certificate"), "{error}");
+    let error = verify_orders(&build_uri("missing.crt"), &history, None).await.unwrap_err();
+    assert_eq!(error.kind, ErrorKind::InvalidInput);
 }
