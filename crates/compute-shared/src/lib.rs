@@ -38,7 +38,7 @@ mod wal;
 #[cfg(test)]
 mod testing;
 
-pub use pages::{Access, Backend, BufferedPage, PageLoader, PageReader, ReadClass, Statistics};
+pub use pages::{Access, Backend, BufferedPage, PageLoader, PageReader, ReadClass, Readahead, Statistics};
 pub use placeholder::{FileClass, classify_new_file, load_slru_file, mark_relation_logged, resolve_file_class};
 pub use routing::Routing;
 pub use server::{ServerConfig, SharedServer};

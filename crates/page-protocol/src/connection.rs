@@ -97,8 +97,13 @@ impl PageConnection {
 
     /// Receives the reply to the oldest unanswered request, and visits its pages in request order. Returns an LSN up
     /// to which they include every change.
-    pub fn receive_pages(&mut self, visit_page: impl FnMut(Page<'_>)) -> Result<Lsn> {
-        let keys = self.pending_keys.pop_front().expect("receive_pages requires an unanswered request");
+    pub fn receive_pages(&mut self, mut visit_page: impl FnMut(Page<'_>)) -> Result<Lsn> {
+        self.receive_reply(|_, page| visit_page(page))
+    }
+
+    /// Like `receive_pages`, and passes that LSN along with each page.
+    pub fn receive_reply(&mut self, visit_page: impl FnMut(Lsn, Page<'_>)) -> Result<Lsn> {
+        let keys = self.pending_keys.pop_front().expect("a reply requires an unanswered request");
         self.use_connection(|this| {
             let frame = this.connection.reader.receive_frame()?;
             this.received_byte_count += frame.len() as u64;

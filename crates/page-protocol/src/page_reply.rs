@@ -75,7 +75,7 @@ impl ReplyDecoder {
         &mut self,
         frame: &[u8],
         expected_keys: &[Key],
-        mut visit_page: impl FnMut(Page<'_>),
+        mut visit_page: impl FnMut(Lsn, Page<'_>),
     ) -> Result<Result<Lsn>> {
         let (header, mut contents) = postcard::take_from_bytes::<Result<ReplyHeader>>(frame)
             .map_err(|error| Error::corruption(format!("malformed page reply: {error}")))?;
@@ -105,7 +105,7 @@ impl ReplyDecoder {
         }
         let mut pages = contents.as_chunks().0.iter();
         for PageEntry { key, version, is_present } in header.entries {
-            visit_page(Page { key, version, contents: if is_present { pages.next() } else { None } });
+            visit_page(header.lsn, Page { key, version, contents: if is_present { pages.next() } else { None } });
         }
         Ok(Ok(header.lsn))
     }
@@ -136,7 +136,7 @@ mod tests {
             let (frame, keys) = encode_two_pages(is_compressed);
             let mut pages = Vec::new();
             let lsn = ReplyDecoder::default()
-                .decode_page_reply(&frame, &keys, |page| pages.push((page.version, page.contents.copied())));
+                .decode_page_reply(&frame, &keys, |_, page| pages.push((page.version, page.contents.copied())));
             assert_eq!(lsn, Ok(Ok(Lsn(16))));
             assert_eq!(pages, [(Lsn::ZERO, None), (Lsn(8), Some([7; PAGE_SIZE]))]);
         }
@@ -147,7 +147,7 @@ mod tests {
         let (frame, [first, second]) = encode_two_pages(false);
         for (frame, keys) in [(&frame[..], [second, first]), (&frame[..frame.len() - 1], [first, second])] {
             let error = ReplyDecoder::default()
-                .decode_page_reply(frame, &keys, |page| panic!("visited {:?}", page.key))
+                .decode_page_reply(frame, &keys, |_, page| panic!("visited {:?}", page.key))
                 .unwrap_err();
             assert_eq!(error.kind, ErrorKind::Corruption);
         }

@@ -17,6 +17,7 @@ use branchline_types::{Key, KeyKind, PAGE_SIZE, Result};
 use rustix::fs::{MemfdFlags, memfd_create};
 use zerocopy::FromBytes;
 
+use super::last_written::RecentWrites;
 use crate::SharedServer;
 use crate::sync::{Lock, LockGuard};
 
@@ -51,6 +52,7 @@ pub(super) fn decode_key([tablespace, database, relation, fork, block]: KeyWords
 #[derive(FromBytes)]
 #[repr(C, align(64))]
 pub(crate) struct CacheSet {
+    recent_writes: RecentWrites,
     lock: Lock,
     clock_hand: AtomicU8,
     /// Counts the pages of long scans that found the set full.
@@ -135,6 +137,10 @@ impl LockedSlot<'_> {
 
     pub fn get_hash(&self) -> u64 {
         self.hash
+    }
+
+    pub fn get_recent_writes(&self) -> &RecentWrites {
+        &self.set.recent_writes
     }
 
     pub fn has_page(&self) -> bool {

@@ -3,12 +3,13 @@
 //! The fetcher never retries. When a connection fails or the shards move, it forgets the affected requests, and the
 //! caller asks again for whatever it still needs. Replies therefore cannot outlive the connection of their request.
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use branchline_page_protocol::{MAX_BATCH_PAGES, MAX_PENDING_REQUESTS, PageConnection, ReadRequest};
 use branchline_postgres_format::Page;
 use branchline_types::{Error, Key, Lsn, Result, ResultExt};
+use foldhash::HashMap;
 
 use crate::sync::POLL_INTERVAL;
 use crate::{Routing, SharedServer};
@@ -42,7 +43,8 @@ struct Link {
 pub(super) struct FetchedPage<'a> {
     pub key: &'a Key,
     pub contents: Option<&'a Page>,
-    pub not_modified_since: Lsn,
+    /// `contents` has every change up to here. It is at least the request's `not_modified_since`.
+    pub valid_lsn: Lsn,
 }
 
 pub(super) struct Fetcher<'a> {
@@ -68,7 +70,7 @@ impl<'a> Fetcher<'a> {
             server,
             class,
             links: Vec::new(),
-            pending_keys: HashMap::new(),
+            pending_keys: HashMap::default(),
             last_failure_time: None,
             received_byte_count: 0,
         }
@@ -207,10 +209,9 @@ impl<'a> Fetcher<'a> {
                     return Err(Error::unavailable(format!("no reply within {REPLY_TIMEOUT:?}")));
                 }
             }
-            let not_modified_since = requests[0].not_modified_since;
             let earlier_byte_count = connection.get_received_byte_count();
-            connection.receive_pages(|page| {
-                visit_page(&FetchedPage { key: &page.key, contents: page.contents, not_modified_since })
+            connection.receive_reply(|valid_lsn, page| {
+                visit_page(&FetchedPage { key: &page.key, contents: page.contents, valid_lsn })
             })?;
             self.received_byte_count += connection.get_received_byte_count() - earlier_byte_count;
             Ok(())

@@ -6,14 +6,16 @@
 //! 2. saves the state that the WAL omits in the [`spill`] store;
 //! 3. stores the page in the [`cache`].
 //!
-//! A fetched page is accepted, under the same lock, only if the last-written LSN has not passed its request's
-//! `not_modified_since`. So a prefetch that races a write cannot bring back an old version.
+//! A fetched page is accepted, under the same lock, only if the last-written LSN has not passed the LSN at which the
+//! page server read it. So a prefetch that races a write cannot bring back an old version.
 
 mod cache;
 mod fetcher;
 mod hot_set;
+mod last_written;
 mod loader;
 mod local_state;
+mod readahead;
 mod reader;
 mod retry;
 mod spill;
@@ -22,8 +24,8 @@ mod staging;
 mod tests;
 
 use std::ops::Range;
+use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicU32, AtomicU64};
 
 use branchline_postgres_format::{Page, PageHeader, RelationPath, Xid};
 use branchline_types::{Key, Lsn, PAGE_SIZE, RelationId, Result};
@@ -34,8 +36,10 @@ use self::cache::{LockedSlot, hash_words};
 use self::fetcher::FetchedPage;
 pub use self::fetcher::ReadClass;
 pub use self::hot_set::BufferedPage;
+pub(crate) use self::last_written::WriteRecord;
 pub use self::loader::PageLoader;
 use self::local_state::{LocalState, extract_local_state};
+pub use self::readahead::Readahead;
 pub use self::reader::PageReader;
 pub(crate) use self::spill::{LastSpillFile, SPILL_DIRECTORY_NAME};
 use crate::SharedServer;
@@ -81,15 +85,6 @@ pub(crate) struct PageState {
     counters: ReadCounters,
 }
 
-/// Summarizes all writes of the pages with one hash. A collision only makes a read more cautious, so the table has a
-/// fixed size and needs neither keys nor eviction.
-#[derive(FromBytes)]
-pub(crate) struct WriteRecord {
-    lsn: AtomicLsn,
-    /// Nonzero if one of the pages ever had an entry in the spill store.
-    has_spilled: AtomicU32,
-}
-
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Access {
     Random,
@@ -104,24 +99,13 @@ enum Lookup {
 }
 
 impl SharedServer {
-    fn get_write_record(&self, slot: &LockedSlot) -> &WriteRecord {
-        let records = self.get_write_records();
-        &records[(slot.get_hash().rotate_left(32) % records.len() as u64) as usize]
-    }
-
     fn get_relation_lsn(&self, RelationId { tablespace, database, number }: RelationId) -> &AtomicLsn {
         let hash = hash_words(&[tablespace, database, number]);
         &self.get_header().pages.relation_lsns[hash as usize % RELATION_LSN_COUNT]
     }
 
-    fn get_last_written_lsn(&self, slot: &LockedSlot) -> Lsn {
-        let Key { tablespace, database, relation: number, .. } = *slot.get_key();
-        let relation_lsn = self.get_relation_lsn(RelationId { tablespace, database, number }).get_lsn();
-        self.get_write_record(slot).lsn.get_lsn().max(relation_lsn).max(self.get_header().pages.min_lsn.get_lsn())
-    }
-
     fn load_local_state(&self, slot: &LockedSlot, page: &mut Page) -> Result<LocalState> {
-        if self.get_write_record(slot).has_spilled.load(Relaxed) == 0 {
+        if self.get_write_record(slot.get_hash()).has_spilled.load(Relaxed) == 0 {
             return Ok(LocalState::None);
         }
         self.get_spill_store().load_state(slot.get_key(), page)
@@ -133,8 +117,8 @@ impl SharedServer {
         let lsn = backend.get_wal_position();
         let local_state = extract_local_state(key, page, |xid| backend.is_xid_running(xid));
         let mut slot = self.lock_slot(key)?;
-        let record = self.get_write_record(&slot);
-        record.lsn.advance_to(lsn);
+        self.record_write(&slot, lsn);
+        let record = self.get_write_record(slot.get_hash());
         if local_state != LocalState::None {
             record.has_spilled.store(1, Relaxed);
         }
@@ -181,14 +165,14 @@ impl SharedServer {
 
     /// Caches a fetched page and copies its current contents to `page`. Returns false if the fetch is outdated.
     fn accept_page(&self, fetched: &FetchedPage<'_>, access: Access, page: &mut Page) -> Result<bool> {
-        let FetchedPage { key, contents, not_modified_since } = *fetched;
+        let FetchedPage { key, contents, valid_lsn } = *fetched;
         let mut slot = self.lock_slot(key)?;
         if slot.load_page(page) {
             return Ok(true);
         }
         match self.load_local_state(&slot, page)? {
             LocalState::WholePage => {}
-            _ if self.get_last_written_lsn(&slot) > not_modified_since => return Ok(false),
+            _ if self.get_last_written_lsn(&slot) > valid_lsn => return Ok(false),
             local_state => {
                 *page = *contents.unwrap_or(&[0; PAGE_SIZE]);
                 local_state.apply_overlay(page).map_err(|error| error.add_context(format_args!("{key:?}")))?;

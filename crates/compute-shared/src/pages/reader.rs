@@ -8,6 +8,7 @@ use branchline_postgres_format::Page;
 use branchline_types::{Key, Lsn, PAGE_SIZE, Result};
 
 use super::fetcher::{FetchedPage, Fetcher, ReadClass};
+use super::readahead::MAX_SCAN_DISTANCE;
 use super::retry::{FetchGoal, build_wait_check, cache_prefetched_page, fetch_goal};
 use super::staging::StagedPages;
 use super::{Access, Backend, Lookup};
@@ -60,13 +61,7 @@ impl<B: Backend> FetchGoal for DemandRead<'_, '_, B> {
 
     fn accept_page(&mut self, page: &FetchedPage<'_>) -> Result<bool> {
         let Some(position) = self.missing_indexes.iter().position(|index| self.get_key(*index) == *page.key) else {
-            let is_readahead =
-                self.access == Access::Scan && *page.key == Key { block: page.key.block, ..self.first_key };
-            if let Some(contents) = page.contents.filter(|_| is_readahead) {
-                self.staged_pages.insert_page(*page.key, contents, page.not_modified_since);
-                return Ok(true);
-            }
-            return Ok(false);
+            return Ok(self.staged_pages.offer_page(page));
         };
         if self.server.accept_page(page, self.access, self.pages[self.missing_indexes[position]])? {
             self.missing_indexes.remove(position);
@@ -116,6 +111,7 @@ impl<'a> PageReader<'a> {
     ) -> Result<()> {
         let server = self.fetcher.get_server();
         let page_count = pages.len();
+        self.staged_pages.record_read(&first_key, access);
         let mut read = DemandRead {
             server,
             backend,
@@ -135,7 +131,28 @@ impl<'a> PageReader<'a> {
         fetch_goal(&mut self.fetcher, &mut read, || backend.is_cancelled())
     }
 
-    /// Returns how many pages may be prefetched ahead of their use.
+    /// Like `read_pages`, and also requests `next_keys`, which a sequential reader needs next.
+    pub fn read_ahead(
+        &mut self,
+        first_key: Key,
+        pages: &mut [&mut Page],
+        next_keys: impl ExactSizeIterator<Item = Key>,
+        access: Access,
+        backend: &impl Backend,
+    ) -> Result<()> {
+        if next_keys.len() > 0 {
+            self.staged_pages.record_read(&first_key, access);
+            // Sending both requests before waiting saves a round trip at the start of a chunk.
+            let own_keys = (first_key.block..).map(|block| Key { block, ..first_key }).take(pages.len());
+            let limit = if access == Access::Scan { MAX_SCAN_DISTANCE } else { self.get_prefetch_limit() };
+            let max_pending_pages = limit as usize + pages.len();
+            self.request_early(own_keys, max_pending_pages, backend);
+            self.request_early(next_keys, max_pending_pages, backend);
+        }
+        self.read_pages(first_key, pages, access, backend)
+    }
+
+    /// Returns how many pages may be prefetched into the cache ahead of their use.
     pub fn get_prefetch_limit(&self) -> u32 {
         let capacity_pages = self.fetcher.get_server().get_statistics().capacity_pages;
         (capacity_pages / PREFETCH_CACHE_DIVISOR).min(MAX_PREFETCH_PAGES) as u32
@@ -143,15 +160,23 @@ impl<'a> PageReader<'a> {
 
     /// Requests the pages that are not cached. It waits only to keep the pending pages within the prefetch limit.
     pub fn prefetch_pages(&mut self, keys: impl Iterator<Item = Key>, backend: &impl Backend) {
+        self.request_early(keys, self.get_prefetch_limit() as usize, backend);
+    }
+
+    fn request_early(&mut self, keys: impl Iterator<Item = Key>, max_pending_pages: usize, backend: &impl Backend) {
         if !self.fetcher.has_failed_within(PREFETCH_SUSPENSION) {
             // A prefetch is a hint, and the read that follows reports a lasting failure.
-            let _ = self.send_prefetch(keys, backend);
+            let _ = self.send_prefetch(keys, max_pending_pages, backend);
         }
     }
 
-    fn send_prefetch(&mut self, keys: impl Iterator<Item = Key>, backend: &impl Backend) -> Result<()> {
+    fn send_prefetch(
+        &mut self,
+        keys: impl Iterator<Item = Key>,
+        max_pending_pages: usize,
+        backend: &impl Backend,
+    ) -> Result<()> {
         let server = self.fetcher.get_server();
-        let max_pending_pages = self.get_prefetch_limit() as usize;
         let keys = keys
             .take(max_pending_pages)
             .filter(|key| !self.fetcher.is_pending(key) && !self.staged_pages.has_page(key));
@@ -164,7 +189,11 @@ impl<'a> PageReader<'a> {
             && (request_count == MAX_PENDING_REQUESTS
                 || self.fetcher.get_pending_page_count() + pages.len() > max_pending_pages)
         {
-            self.fetcher.receive_reply(&key, &check_wait, |page| cache_prefetched_page(server, page))?;
+            self.fetcher.receive_reply(&key, &check_wait, |page| {
+                if !self.staged_pages.offer_page(page) {
+                    cache_prefetched_page(server, page)
+                }
+            })?;
         }
         self.fetcher.request_pages(&pages, &check_wait)
     }

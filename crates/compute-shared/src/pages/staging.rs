@@ -3,46 +3,62 @@
 //! It is private to the process, so that it need not pass through the cache, and is validated like any other fetched
 //! page when it is read.
 
-use std::collections::BTreeMap;
-
 use branchline_postgres_format::Page;
-use branchline_types::{Key, Lsn};
+use branchline_types::{Key, Lsn, RelationFork};
+use foldhash::HashMap;
 
+use super::Access;
 use super::fetcher::FetchedPage;
+use super::readahead::MAX_SCAN_DISTANCE;
 
-/// A scan consumes each reply before it receives the next from that server, so more pages than this are mostly left
-/// over from scans that ended early.
-const MAX_STAGED_PAGES: usize = 512;
+/// A scan consumes each reply before it receives the next from that server, unless another read needs a later reply.
+/// More pages than this are left over from scans that ended early.
+const MAX_STAGED_PAGES: usize = MAX_SCAN_DISTANCE as usize + 256;
 
 #[derive(Default)]
 pub(super) struct StagedPages {
-    /// Each page's `not_modified_since` and its index in `buffers`.
-    entries: BTreeMap<Key, (Lsn, usize)>,
+    /// The file of the last scan, until it is read in another way.
+    scanned_file: Option<RelationFork>,
+    /// Each page's `valid_lsn` and its index in `buffers`.
+    entries: HashMap<Key, (Lsn, usize)>,
     /// Buffers are reused, because the allocator would return them to the kernel after every reply.
     buffers: Vec<Page>,
     free_indexes: Vec<usize>,
 }
 
 impl StagedPages {
+    pub fn record_read(&mut self, key: &Key, access: Access) {
+        let file = key.get_relation_fork();
+        if access == Access::Scan {
+            self.scanned_file = file;
+        } else if self.scanned_file == file {
+            self.scanned_file = None;
+        }
+    }
+
     pub fn has_page(&self, key: &Key) -> bool {
         self.entries.contains_key(key)
     }
 
-    pub fn insert_page(&mut self, key: Key, contents: &Page, not_modified_since: Lsn) {
+    /// Returns false if the page is absent, or is not of the scanned file.
+    pub fn offer_page(&mut self, page: &FetchedPage<'_>) -> bool {
+        let is_scanned = self.scanned_file.is_some() && self.scanned_file == page.key.get_relation_fork();
+        let Some(contents) = page.contents.filter(|_| is_scanned) else { return false };
         if self.entries.len() == MAX_STAGED_PAGES {
-            self.free_indexes.extend(std::mem::take(&mut self.entries).into_values().map(|(_, index)| index));
+            self.free_indexes.extend(self.entries.drain().map(|(_, (_, index))| index));
         }
         let index = self.free_indexes.pop().unwrap_or(self.buffers.len());
         match self.buffers.get_mut(index) {
             Some(buffer) => *buffer = *contents,
             None => self.buffers.push(*contents),
         }
-        self.free_indexes.extend(self.entries.insert(key, (not_modified_since, index)).map(|(_, index)| index));
+        self.free_indexes.extend(self.entries.insert(*page.key, (page.valid_lsn, index)).map(|(_, index)| index));
+        true
     }
 
     pub fn take_page<'a>(&'a mut self, key: &'a Key) -> Option<FetchedPage<'a>> {
-        let (not_modified_since, index) = self.entries.remove(key)?;
+        let (valid_lsn, index) = self.entries.remove(key)?;
         self.free_indexes.push(index);
-        Some(FetchedPage { key, contents: Some(&self.buffers[index]), not_modified_since })
+        Some(FetchedPage { key, contents: Some(&self.buffers[index]), valid_lsn })
     }
 }

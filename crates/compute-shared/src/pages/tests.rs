@@ -111,6 +111,33 @@ fn prefetch_that_races_a_write_or_a_truncation_is_discarded() {
 }
 
 #[test]
+fn every_evicted_page_is_fetched_at_its_last_write_however_many_writes_followed() {
+    let server = TestServer::start();
+    let (mut reader, backend) = (PageReader::new(&server), MockBackend::new(&server));
+    let mut expected_pages = std::collections::BTreeMap::new();
+    for block in (0..2000u32).map(|index| index * index % 97) {
+        let lsn = backend.insert_record();
+        server.page_server.add_version(get_key(block), lsn, build_page(lsn, block));
+        server.write_page(&get_key(block), &build_page(lsn, block), &backend).unwrap();
+        expected_pages.insert(block, build_page(lsn, block));
+    }
+    server.evict_all_pages().unwrap();
+    assert!(expected_pages.iter().all(|(block, page)| read_page(&mut reader, *block, &backend).unwrap() == *page));
+}
+
+#[test]
+fn recent_write_delays_no_read_of_another_page() {
+    let server = TestServer::start();
+    let backend = MockBackend::new(&server);
+    for block in 0..16 {
+        server.write_page(&get_key(block), &build_page(backend.insert_record(), block), &backend).unwrap();
+    }
+    // These outnumber the write records, so some share one with a written page.
+    let pages = server.select_fetchable_pages((16..200_000).map(get_key)).unwrap();
+    assert!(pages.len() == 200_000 - 16 && pages.iter().all(|(_, lsn)| *lsn == START_LSN));
+}
+
+#[test]
 fn state_outside_the_wal_survives_eviction() {
     let build_redo_heap = |tuple_count| build_heap_page(vec![(RUNNING_XID, 0); tuple_count]);
     let mut speculative_page = build_redo_heap(1);

@@ -4,7 +4,7 @@ use std::io::{IoSlice, IoSliceMut};
 use std::ops::Range;
 use std::os::fd::{AsRawFd, BorrowedFd, OwnedFd};
 
-use branchline_compute_shared::{Access, FileClass, resolve_file_class};
+use branchline_compute_shared::{FileClass, Readahead, resolve_file_class};
 use branchline_postgres_format::{BLOCKS_PER_SEGMENT_FILE, Page, PageHeader, RelationPath};
 use branchline_types::{Error, Fork, Key, PAGE_SIZE};
 use rustix::fs::{self, FallocateFlags, Mode, OFlags, Stat};
@@ -16,41 +16,6 @@ use crate::startup::get_server;
 
 const PAGE_BYTES: u64 = PAGE_SIZE as u64;
 const SEGMENT_BYTES: u64 = BLOCKS_PER_SEGMENT_FILE as u64 * PAGE_BYTES;
-/// A scan does not read the pages that are in `shared_buffers`, so it leaves gaps.
-const MAX_SEQUENTIAL_GAP: u32 = 32;
-const MIN_SCAN_BLOCKS: u32 = 128;
-
-/// PostgreSQL leaves sequential readahead to the kernel, and so to the shim. Blocks count from the segment's start.
-#[derive(Clone, Copy, Default)]
-struct Readahead {
-    next_block: u32,
-    /// The blocks that the current sequential run has read.
-    run_length: u32,
-    prefetched_end: u32,
-}
-
-impl Readahead {
-    fn classify_access(&self) -> Access {
-        if self.run_length >= MIN_SCAN_BLOCKS { Access::Scan } else { Access::Random }
-    }
-
-    /// Records a read, and returns the blocks to prefetch: as many as the run had read before, up to `max_distance`.
-    fn advance_past(&mut self, blocks: Range<u32>, max_distance: u32) -> Range<u32> {
-        if !(self.next_block..=self.next_block + MAX_SEQUENTIAL_GAP).contains(&blocks.start) {
-            *self = Self::default();
-        }
-        let distance = self.run_length.min(max_distance);
-        let start = self.prefetched_end.max(blocks.end);
-        self.next_block = blocks.end;
-        self.run_length += blocks.len() as u32;
-        // Waiting until a quarter of the distance is consumed keeps requests large.
-        if self.run_length < 4 || start + distance / 4 > blocks.end + distance {
-            return 0..0;
-        }
-        self.prefetched_end = blocks.end + distance;
-        start..self.prefetched_end
-    }
-}
 
 #[derive(Clone, Copy)]
 pub struct RelationFile {
@@ -124,14 +89,9 @@ impl RelationFile {
         let blocks = first_block..first_block + pages.len() as u32;
         use_page_reader(|reader| {
             let next_blocks = self.readahead.advance_past(blocks, reader.get_prefetch_limit());
-            reader.read_pages(
-                self.get_key(first_block),
-                &mut pages,
-                self.readahead.classify_access(),
-                &CurrentProcess,
-            )?;
-            let next_blocks = next_blocks.start..next_blocks.end.min(block_count);
-            reader.prefetch_pages(next_blocks.map(|block| self.get_key(block)), &CurrentProcess);
+            let access = self.readahead.classify_access();
+            let next_keys = (next_blocks.start..next_blocks.end.min(block_count)).map(|block| self.get_key(block));
+            reader.read_ahead(self.get_key(first_block), &mut pages, next_keys, access, &CurrentProcess)?;
             set_descriptor(file.as_raw_fd(), Descriptor::Relation(self));
             Ok(pages.len() * PAGE_SIZE)
         })

@@ -1,0 +1,108 @@
+//! Predicts the next reads of a file. PostgreSQL leaves sequential readahead to the kernel, and so to the shim.
+
+use std::ops::Range;
+
+use super::Access;
+
+/// A scan does not read the pages that are in `shared_buffers`, so it leaves gaps.
+const MAX_SEQUENTIAL_GAP: u32 = 32;
+const MIN_RUN_BLOCKS: u32 = 4;
+const MIN_SCAN_BLOCKS: u32 = 128;
+/// 8 MB span four stripes, so several page servers work at once, and fill a link of 1 GB/s with a round trip of 8 ms.
+pub(super) const MAX_SCAN_DISTANCE: u32 = 1024;
+/// The processes of a parallel scan take chunks of a power of two blocks. Smaller ones look like one run with gaps.
+const MIN_CHUNK_BLOCKS: u32 = 16;
+/// A longer run is a serial scan that has skipped some cached pages.
+const MAX_CONSECUTIVE_CHUNKS: u32 = 4;
+
+/// The state of one descriptor. Blocks count from the start of its segment file.
+#[derive(Clone, Copy, Default)]
+pub struct Readahead {
+    /// The blocks that the current sequential run has passed.
+    run_start: u32,
+    run_end: u32,
+    /// The blocks that were read since the last jump that a scan would not make.
+    read_count: u32,
+    /// Set while runs alternate with forward jumps. What follows a chunk is probably another process's.
+    chunk_blocks: Option<u32>,
+    prefetched_end: u32,
+}
+
+impl Readahead {
+    pub fn classify_access(&self) -> Access {
+        if self.read_count >= MIN_SCAN_BLOCKS { Access::Scan } else { Access::Random }
+    }
+
+    fn start_run(&mut self, block: u32) {
+        let last_length = self.run_end - self.run_start;
+        let previous = std::mem::replace(self, Self { run_start: block, run_end: block, ..Self::default() });
+        if block > previous.run_end && last_length >= MIN_CHUNK_BLOCKS {
+            self.chunk_blocks = Some(last_length.next_power_of_two().min(previous.chunk_blocks.unwrap_or(u32::MAX)));
+            self.read_count = previous.read_count;
+        }
+    }
+
+    /// Records a read, and returns the blocks to prefetch: the rest of the chunk, or else as many as were read before.
+    /// `max_cached_distance` applies until the reads are a scan, whose readahead bypasses the cache.
+    pub fn advance_past(&mut self, blocks: Range<u32>, max_cached_distance: u32) -> Range<u32> {
+        if !(self.run_end..=self.run_end + MAX_SEQUENTIAL_GAP).contains(&blocks.start) {
+            self.start_run(blocks.start);
+        }
+        let earlier_count = self.read_count;
+        (self.run_end, self.read_count) = (blocks.end, earlier_count + blocks.len() as u32);
+        let run_length = self.run_end - self.run_start;
+        self.chunk_blocks.take_if(|chunk_blocks| run_length > *chunk_blocks * MAX_CONSECUTIVE_CHUNKS);
+        let max_distance = if self.classify_access() == Access::Scan { MAX_SCAN_DISTANCE } else { max_cached_distance };
+        let rest_of_chunk =
+            self.chunk_blocks.map(|chunk_blocks| run_length.next_multiple_of(chunk_blocks) - run_length);
+        let distance = rest_of_chunk.unwrap_or(earlier_count).min(max_distance);
+        let start = self.prefetched_end.max(blocks.end);
+        // Waiting until a quarter of the distance is consumed keeps requests large.
+        if self.read_count < MIN_RUN_BLOCKS || start + distance / 4 > blocks.end + distance {
+            return 0..0;
+        }
+        self.prefetched_end = blocks.end + distance;
+        start..self.prefetched_end
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+
+    /// Reads each run in steps of 16 blocks. Returns the counts of reads that were not prefetched, and of prefetched
+    /// blocks that were not read.
+    fn count_misses_and_waste(runs: impl IntoIterator<Item = Range<u32>>) -> (usize, usize) {
+        let (mut readahead, mut prefetched_blocks, mut miss_count) = (Readahead::default(), BTreeSet::new(), 0);
+        for first_block in runs.into_iter().flat_map(|run| run.step_by(16)) {
+            let blocks = first_block..first_block + 16;
+            miss_count += usize::from(blocks.clone().filter(|block| !prefetched_blocks.remove(block)).count() > 0);
+            prefetched_blocks.extend(readahead.advance_past(blocks, 64));
+        }
+        (miss_count, prefetched_blocks.len())
+    }
+
+    #[test]
+    fn serial_scan_stays_ahead_also_after_a_cached_range() {
+        let (miss_count, waste) = count_misses_and_waste([0..64, 200..100_008]);
+        assert!(miss_count <= 8 && waste <= 64 + MAX_SCAN_DISTANCE as usize, "miss_count={miss_count}, waste={waste}");
+    }
+
+    #[test]
+    fn parallel_scan_waits_once_per_chunk_and_leaves_other_chunks_alone() {
+        for chunk_blocks in [32, 128, 2048] {
+            let runs = (0..50).map(|index| index * 3 * chunk_blocks..(index * 3 + 1) * chunk_blocks);
+            let (miss_count, waste) = count_misses_and_waste(runs);
+            assert!(miss_count <= 51 && waste <= chunk_blocks as usize, "miss_count={miss_count}, waste={waste}");
+        }
+    }
+
+    #[test]
+    fn random_reads_prefetch_nothing() {
+        let mut readahead = Readahead::default();
+        assert!((1..1000).all(|index| readahead.advance_past(index * 100..index * 100 + 1, 64).is_empty()));
+        assert_eq!(readahead.classify_access(), Access::Random);
+    }
+}
