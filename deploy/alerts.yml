@@ -6,6 +6,10 @@ groups:
         expr: min(branchline_unavailable_endpoints) > 0
         for: 30s
         labels: { severity: page }
+      - alert: ControllersDown
+        expr: absent(branchline_unreachable_nodes)
+        for: 1m
+        labels: { severity: page }
       - alert: NodeUnreachable
         expr: min(branchline_unreachable_nodes) > 0
         for: 5m

@@ -165,6 +165,7 @@ pub fn build_nodes(controller: &Controller, nodes: &[Versioned<NodeRecord>]) -> 
         api::Node {
             name: node.name.to_string(),
             role: node.role.to_string(),
+            version: node.version.clone(),
             address: node.control_address.clone(),
             failure_domain: node.failure_domain.clone(),
             reachable: node.is_reachable,

@@ -79,6 +79,7 @@ impl NodeContext {
             let record = NodeRecord {
                 name: self.name.clone(),
                 role: self.role,
+                version: env!("CARGO_PKG_VERSION").to_owned(),
                 failure_domain: self.failure_domain.clone(),
                 control_address: self.control_address.clone(),
                 data_address: self.data_address.clone(),

@@ -34,7 +34,7 @@ impl NodeCommand {
         match self {
             Self::List => {
                 let nodes: Vec<Node> = client.get_resource(&["nodes"]).await?;
-                let header = ["NAME", "ROLE", "STATE", "ASSIGNMENTS", "ADDRESS", "FAILURE DOMAIN"];
+                let header = ["NAME", "ROLE", "VERSION", "STATE", "ASSIGNMENTS", "ADDRESS", "FAILURE DOMAIN"];
                 session.output.print_result(&nodes, |nodes| format_table(header, nodes.iter().cloned().map(format_row)))
             }
             Self::Drain { name } => {
@@ -55,11 +55,12 @@ impl NodeCommand {
     }
 }
 
-fn format_row(node: Node) -> [String; 6] {
+fn format_row(node: Node) -> [String; 7] {
     let state = match (node.reachable, node.draining) {
         (false, _) => "unreachable",
         (true, true) => "draining",
         (true, false) => "active",
     };
-    [node.name, node.role, state.to_owned(), node.assignment_count.to_string(), node.address, node.failure_domain]
+    let assignment_count = node.assignment_count.to_string();
+    [node.name, node.role, node.version, state.to_owned(), assignment_count, node.address, node.failure_domain]
 }

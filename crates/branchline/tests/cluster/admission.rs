@@ -7,7 +7,7 @@ use tokio_postgres::error::SqlState;
 use tokio_postgres::{Client, NoTls};
 
 use crate::harness::{Signal, TestCluster, connect_to_uri};
-use crate::postgres_suites::compile_server_library;
+use crate::server_library::compile_server_library;
 
 const FLUSH_WAIT_EVENTS: &str = "'WalSync', 'WALWrite'";
 

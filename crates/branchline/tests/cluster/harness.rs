@@ -211,14 +211,18 @@ impl TestCluster {
 
     /// Sums a metric, such as `branchline_object_store_written_bytes_total`, over its labels and over a role's nodes.
     pub async fn read_metric(&self, role: Role, metric: &str) -> f64 {
+        self.read_samples(role, metric).await.iter().sum()
+    }
+
+    pub async fn read_samples(&self, role: Role, metric: &str) -> Vec<f64> {
         let client = reqwest::Client::builder().no_proxy().tls_certs_only([]).timeout(TIMEOUT).build().unwrap();
-        let mut sum = 0.0;
+        let mut values = Vec::new();
         for node in self.list_nodes().iter().filter(|node| node.role == role && node.state == ProcessState::Running) {
             let text = client.get(format!("{}/metrics", node.url)).send().await.unwrap().text().await.unwrap();
             let samples = text.lines().filter(|line| line.split(['{', ' ']).next() == Some(metric));
-            sum += samples.map(|line| line.rsplit(' ').next().unwrap().parse::<f64>().unwrap()).sum::<f64>();
+            values.extend(samples.map(|line| line.rsplit(' ').next().unwrap().parse::<f64>().unwrap()));
         }
-        sum
+        values
     }
 
     pub fn read_api_token(&self) -> String {

@@ -3,6 +3,7 @@
 
 mod access;
 mod admission;
+mod alerts;
 mod base_backup;
 mod branch_churn;
 mod branch_life_cycle;
@@ -29,10 +30,13 @@ mod log_faults;
 mod logical_replication;
 mod metadata_backup;
 mod orders;
+#[cfg(feature = "postgres-suites")]
 mod postgres_suites;
 mod random_sql;
 mod restore;
 mod retention;
+mod rolling_upgrade;
+mod server_library;
 mod shards;
 mod swap;
 mod swap_steps;

@@ -61,7 +61,18 @@ async fn lose_and_restore_etcd(are_controllers_lost: bool) {
     // Nodes that start on the empty etcd by mistake destroy nothing.
     assert!(cluster.expect_failure(1, &["cluster", "up"]).await.contains("branchline metadata restore"));
     cluster.kill_all_nodes().await;
-    for node in etcd_nodes.iter().chain(&cluster.list_node_names(Role::ObjectStore)) {
+    restore_and_start(&cluster).await;
+
+    wait_for_commits(&traffic, 300).await;
+    let history = traffic.stop().await;
+    assert_eq!(history.counters.wrong_answer_count, 0);
+    verify_orders(&cluster.get_uri("shop").await, &history, None).await.unwrap();
+    assert_eq!(cluster.run_sql("shop/child", "SELECT note FROM notes").await, "kept");
+}
+
+/// Every node is stopped, and etcd is empty.
+pub async fn restore_and_start(cluster: &TestCluster) {
+    for node in cluster.list_node_names(Role::Etcd).iter().chain(&cluster.list_node_names(Role::ObjectStore)) {
         cluster.start_node(node).await;
     }
     let config = cluster.get_directory().join("branchline.toml");
@@ -69,10 +80,4 @@ async fn lose_and_restore_etcd(are_controllers_lost: bool) {
     cluster.run_json(&restore).await;
     cluster.expect_failure(3, &restore).await;
     cluster.start_all_nodes().await;
-
-    wait_for_commits(&traffic, 300).await;
-    let history = traffic.stop().await;
-    assert_eq!(history.counters.wrong_answer_count, 0);
-    verify_orders(&cluster.get_uri("shop").await, &history, None).await.unwrap();
-    assert_eq!(cluster.run_sql("shop/child", "SELECT note FROM notes").await, "kept");
 }

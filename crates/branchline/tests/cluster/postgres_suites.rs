@@ -1,5 +1,5 @@
-//! PostgreSQL's own regression and isolation suites, which run if `BRANCHLINE_POSTGRES_SOURCE` names the source tree
-//! of the pinned release.
+//! PostgreSQL's own regression and isolation suites. `BRANCHLINE_POSTGRES_SOURCE` names the source tree of the pinned
+//! release.
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -9,6 +9,7 @@ use branchline_runtime::{create_postgres_temp_directory, install_postgres, run_c
 
 use crate::cold_branch::check_cold_branch;
 use crate::harness::TestCluster;
+use crate::server_library::compile_server_library;
 
 const SOURCE_VARIABLE: &str = "BRANCHLINE_POSTGRES_SOURCE";
 
@@ -29,20 +30,6 @@ const ISOLATION: Suite = Suite {
     database: "isolation_regression",
 };
 
-/// Returns the path of the library, which has the source file's stem.
-pub fn compile_server_library(source: &Path, output_directory: &Path) -> PathBuf {
-    let include_directory = install_postgres().unwrap().get_prefix().join("include");
-    let library = output_directory.join(source.file_name().unwrap()).with_extension("so");
-    fs::write(output_directory.join("xlocale.h"), "#include <locale.h>\n").unwrap();
-    let mut compiler = Command::new("cc");
-    compiler.args(["-O1", "-fPIC", "-shared", "-D_GNU_SOURCE", "-o"]).arg(&library).arg(source);
-    for directory in [output_directory, &include_directory.join("server"), &include_directory] {
-        compiler.arg("-I").arg(directory);
-    }
-    run_command(&mut compiler).unwrap();
-    library
-}
-
 /// Copies the suite's inputs, because the server reads some of them and its user may not reach the source tree.
 fn prepare_inputs(source: &Path, suite: Suite, directory: &Path) {
     let mut copy = Command::new("cp");
@@ -53,9 +40,7 @@ fn prepare_inputs(source: &Path, suite: Suite, directory: &Path) {
 }
 
 async fn run_suite(suite: Suite, cache_size: &str) {
-    let Some(source) = std::env::var_os(SOURCE_VARIABLE).map(PathBuf::from) else {
-        return eprintln!("skipped: {SOURCE_VARIABLE} is not set");
-    };
+    let source = PathBuf::from(std::env::var(SOURCE_VARIABLE).expect(SOURCE_VARIABLE));
     let directory = create_postgres_temp_directory().unwrap();
     prepare_inputs(&source, suite, directory.path());
     let cluster = TestCluster::start().await;

@@ -8,6 +8,7 @@ use utoipa::ToSchema;
 pub struct Node {
     pub name: String,
     pub role: String,
+    pub version: String,
     pub address: String,
     pub failure_domain: String,
     pub reachable: bool,

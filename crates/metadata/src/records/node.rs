@@ -28,6 +28,8 @@ impl Display for NodeRole {
 pub struct NodeRecord {
     pub name: NodeName,
     pub role: NodeRole,
+    /// The release that the node last started with.
+    pub version: String,
     pub failure_domain: String,
     pub control_address: String,
     pub data_address: String,

@@ -1,0 +1,26 @@
+//! The alert rules refer only to metrics that the nodes export.
+
+use branchline_local_cluster::Role;
+
+use crate::harness::{TestCluster, wait_until};
+
+const RULES: &str = include_str!("../../../../deploy/alerts.yml");
+
+#[tokio::test]
+async fn every_metric_of_an_alert_is_exported() {
+    let cluster = TestCluster::start().await;
+    cluster.create_database("shop", &[]).await;
+    let words = RULES.split(|character: char| !character.is_ascii_alphanumeric() && character != '_');
+    let metrics: Vec<_> = words.filter(|word| word.starts_with("branchline_")).collect();
+    assert!(!metrics.is_empty());
+    for metric in metrics {
+        wait_until(&format!("a node exports {metric}"), async || {
+            let mut samples = Vec::new();
+            for role in [Role::Controller, Role::LogServer, Role::PageServer, Role::ComputeAgent, Role::Gateway] {
+                samples.extend(cluster.read_samples(role, metric).await);
+            }
+            !samples.is_empty()
+        })
+        .await;
+    }
+}

@@ -1,0 +1,43 @@
+//! Follows docs/upgrades.md under load. `BRANCHLINE_PREVIOUS_PROGRAM` names the release to start from, which is
+//! otherwise this build.
+
+use branchline_local_cluster::Role;
+use branchline_workload::verify_orders;
+use tokio::process::Command;
+
+use crate::harness::{PROGRAM, TestCluster, capture_output};
+use crate::orders::{start_orders, wait_for_commits};
+
+async fn upgrade_nodes(cluster: &TestCluster, role: Role) {
+    for name in cluster.list_node_names(role) {
+        cluster.run_json(&["node", "drain", &name]).await;
+        cluster.stop_node(&name).await;
+        cluster.start_node(&name).await;
+        let node = cluster.run_json(&["node", "undrain", &name]).await;
+        assert_eq!(node["version"], env!("CARGO_PKG_VERSION"));
+    }
+}
+
+#[tokio::test]
+async fn only_the_upgrade_of_gateways_ends_connections() {
+    let cluster = TestCluster::create_stopped().await;
+    let mut start = Command::new(std::env::var_os("BRANCHLINE_PREVIOUS_PROGRAM").unwrap_or(PROGRAM.into()));
+    start.args(["cluster", "up", "--log-servers=4", "--gateways=2", "--controllers=2", "--cluster-dir"]);
+    let output = capture_output(start.arg(cluster.get_directory())).await;
+    assert_eq!(output.exit_code, Some(0), "{}", output.stderr);
+    let traffic = start_orders(&cluster, "shop", &[]).await;
+    let past_time = cluster.run_sql("shop", "SELECT clock_timestamp()").await;
+
+    for role in [Role::LogServer, Role::PageServer, Role::ComputeAgent, Role::Controller] {
+        upgrade_nodes(&cluster, role).await;
+        wait_for_commits(&traffic, 300).await;
+    }
+    assert_eq!(traffic.get_counters().error_count, 0);
+    upgrade_nodes(&cluster, Role::Gateway).await;
+    wait_for_commits(&traffic, 300).await;
+
+    let history = traffic.stop().await;
+    assert_eq!(history.counters.wrong_answer_count, 0);
+    verify_orders(&cluster.get_uri("shop").await, &history, None).await.unwrap();
+    cluster.run_json(&["restore", "shop", "--at", &past_time]).await;
+}

@@ -1,0 +1,32 @@
+# Run with `promtool test rules deploy/alerts.test.yml`. Each fault begins at minute 10.
+rule_files: [alerts.yml]
+tests:
+  - interval: 1m
+    input_series:
+      - { series: branchline_unavailable_endpoints, values: 0x9 1x90 }
+      - { series: branchline_unreachable_nodes, values: 0x9 1x90 }
+      - { series: branchline_log_degraded_epochs, values: 0x9 1x90 }
+      - { series: branchline_log_journal_bytes, values: 10x9 60x90 }
+      - { series: branchline_log_max_journal_bytes, values: 100x100 }
+      - { series: branchline_backpressure_seconds_total, values: 0x9 30+30x90 }
+      - { series: branchline_page_server_stopped_ingests, values: 0x9 1x90 }
+      - { series: branchline_page_server_failed_cleanups_total, values: 0x9 1+1x90 }
+    promql_expr_test:
+      - expr: count(ALERTS)
+        eval_time: 9m
+        exp_samples: []
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 90m
+        exp_samples:
+          - { labels: '{alertname="ArchiveLagging"}', value: 1 }
+          - { labels: '{alertname="CleanupFailing"}', value: 1 }
+          - { labels: '{alertname="EndpointUnavailable"}', value: 1 }
+          - { labels: '{alertname="LogRedundancyReduced"}', value: 1 }
+          - { labels: '{alertname="NodeUnreachable"}', value: 1 }
+          - { labels: '{alertname="RestoresAtRisk"}', value: 1 }
+          - { labels: '{alertname="WritesThrottled"}', value: 1 }
+  - interval: 1m
+    input_series:
+      - { series: branchline_unreachable_nodes, values: 0x9 stale }
+    alert_rule_test:
+      - { alertname: ControllersDown, eval_time: 12m, exp_alerts: [{ exp_labels: { severity: page } }] }
