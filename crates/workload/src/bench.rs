@@ -41,6 +41,9 @@ pub enum BenchCommand {
         /// The time that the database should reflect, in RFC 3339. The default is the end of the run.
         #[arg(long, value_name = "TIME")]
         at: Option<Timestamp>,
+        /// Largest difference between the clients' and the server's clocks. Orders this close to --at may be on either side.
+        #[arg(long, default_value = "0s", value_parser = parse_duration)]
+        clock_skew: Duration,
     },
     /// Report throughput and latency in a window of a run.
     Report {
@@ -176,8 +179,9 @@ pub async fn run_bench(command: BenchCommand, is_json: bool) -> Result<()> {
             (json!({"order_count": order_count, "duration_seconds": seconds}), Some(text))
         }
         BenchCommand::Run(arguments) => (json!({"runs": run_alternately(&arguments, is_json).await?}), None),
-        BenchCommand::Verify { server, history_file, at } => {
-            let verification = verify_orders(&server.uri, &read_history(&history_file)?, at).await?;
+        BenchCommand::Verify { server, history_file, at, clock_skew } => {
+            let history = read_history(&history_file)?.allow_clock_skew(clock_skew);
+            let verification = verify_orders(&server.uri, &history, at).await?;
             let (present, required, forbidden) =
                 (verification.order_ids.len(), verification.required_count, verification.forbidden_count);
             let text =

@@ -1,6 +1,7 @@
 //! What the clients sent and received.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use branchline_types::{Error, Result, Timestamp};
 use serde::{Deserialize, Serialize};
@@ -81,6 +82,14 @@ pub struct History {
 }
 
 impl History {
+    /// Widens the time in which each `COMMIT` was in flight by `skew` on both sides.
+    pub fn allow_clock_skew(mut self, skew: Duration) -> Self {
+        for write in &mut self.writes {
+            (write.commit_sent_at, write.finished_at) = (write.commit_sent_at - skew, write.finished_at + skew);
+        }
+        self
+    }
+
     /// Returns a `Corruption` error if a client received a wrong answer.
     pub fn check_answers(&self) -> Result<()> {
         let example = self.failures.iter().find(|failure| failure.kind == FailureKind::WrongAnswer);
