@@ -158,11 +158,15 @@ These runs used the product at 97e2122, on a shared machine at a load average of
 
 **First finding.** The 24 violations of seeds 6 and 7 are one defect. After a page server's disk cache was corrupted, `gc` failed with
 `corruption` although the object was intact, once for each damaged chunk. Page reads fell back to the object store, but
-compaction's reads did not. No commit was lost, and no read was wrong.
+compaction's reads did not. No commit was lost, and no read was wrong. With the fix in 461ecb3, 17 rounds of corruption
+and 21,353 commits gave no violation.
 
 **Second finding.** A move of `writes` returned at its timeout while two commits on the old branch still waited for a
 stalled log. A read of that branch 45 ms later had 558 rows, and one 11 s later had 560. Delaying every fsync by 800 ms
 was added to make that situation common, and reproduced it in one of nine moves.
+
+At 4d8586b, seed 12 with 8 writers and 64 MB ran all kinds: 71 faults, 101,708 commits, 359 branches read and no
+violation, at a load average of over 100. That commit still has the second defect.
 
 The slowest healings were 19 s for a host cut off from the log, 9 s and 14 s for a paused postmaster under a running
 agent, and 11 s for a compute host with a full disk.
