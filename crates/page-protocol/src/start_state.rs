@@ -2,15 +2,16 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::thread;
 use std::time::Duration;
 
 use branchline_postgres_format::{ControlFile, DatabaseDirectory, StandbyLock, Xid};
-use branchline_types::{BranchId, Error, Fork, Lsn, Result, ResultExt};
+use branchline_types::{BranchId, Error, Fork, HashRange, Lsn, Result, ResultExt};
 use branchline_wire::Credential;
 use branchline_wire::blocking::Connection;
 use serde::{Deserialize, Serialize};
 
-use crate::{Request, ShardRoutes, ShardTarget, SlruSegment, SmallFile};
+use crate::{MAX_PENDING_REQUESTS, Request, ShardRoutes, ShardTarget, SlruSegment, SmallFile};
 
 /// Longer than a server waits for ingest, so it expires only for a server that hangs.
 const REPLY_TIMEOUT: Duration = Duration::from_secs(15);
@@ -86,18 +87,38 @@ pub fn fetch_start_state(
     branch: BranchId,
     lsn: Lsn,
 ) -> Result<StartState> {
-    let mut connections = Vec::new();
-    for shard in &routes.shards {
-        let mut connection = Connection::connect(&shard.address, credential)?;
+    let mut ranges_by_address = BTreeMap::<_, Vec<_>>::new();
+    routes.shards.iter().for_each(|shard| ranges_by_address.entry(&shard.address).or_default().push(shard.range));
+    let fetch_parts = |address: &str, ranges: &[HashRange]| -> Result<Vec<ShardStartState>> {
+        let mut connection = Connection::connect(address, credential)?;
         connection.get_socket().set_read_timeout(Some(REPLY_TIMEOUT))?;
-        connection.writer.send_message(&Request::GetStartState(ShardTarget { branch, range: shard.range, lsn }))?;
-        connections.push(connection);
-    }
-    let parts = connections.iter_mut().zip(&routes.shards).map(|(connection, shard)| {
-        let reply = connection.reader.receive_message::<Result<ShardStartState>>().flatten();
-        reply.add_context(|| format!("reading the state of branch {branch} at {lsn} from {}", shard.address))
-    });
-    merge_start_states(parts.collect::<Result<_>>()?)
+        let mut parts = Vec::new();
+        for ranges in ranges.chunks(MAX_PENDING_REQUESTS) {
+            for &range in ranges {
+                connection.writer.queue_message(&Request::GetStartState(ShardTarget { branch, range, lsn }));
+            }
+            connection.writer.flush_frames()?;
+            for _ in ranges {
+                let reply = connection.reader.receive_message::<Result<ShardStartState>>().flatten();
+                parts.push(
+                    reply.add_context(|| format!("reading the state of branch {branch} at {lsn} from {address}"))?,
+                );
+            }
+        }
+        Ok(parts)
+    };
+    // Connecting takes several round trips, so each server has a thread.
+    thread::scope(|scope| {
+        let mut fetches = Vec::new();
+        for (address, ranges) in &ranges_by_address {
+            fetches.push(thread::Builder::new().spawn_scoped(scope, || fetch_parts(address, ranges))?);
+        }
+        let mut parts = Vec::new();
+        for fetch in fetches {
+            parts.extend(fetch.join().expect("a fetch does not panic")?);
+        }
+        merge_start_states(parts)
+    })
 }
 
 fn merge_start_states(parts: Vec<ShardStartState>) -> Result<StartState> {
