@@ -13,7 +13,8 @@ use crate::request::RequestId;
 use crate::{branches, computes, endpoints, names};
 
 /// After this time, correct answers from a cold server are better than wrong ones from a warm server.
-const MAX_WARMING_WAIT: Duration = Duration::from_secs(3);
+const DEFAULT_WARMING_WAIT: Duration = Duration::from_secs(3);
+const MAX_WARMING_WAIT: Duration = Duration::from_secs(60);
 
 pub async fn restore_branch(
     controller: &Controller,
@@ -22,6 +23,10 @@ pub async fn restore_branch(
     source_name: &str,
     options: &RestoreBranch,
 ) -> Result<(BranchId, Option<LeftBehind>)> {
+    let warming_wait = options.max_warming_wait_millis.map_or(DEFAULT_WARMING_WAIT, Duration::from_millis);
+    if warming_wait > MAX_WARMING_WAIT {
+        return Err(Error::invalid_input(format!("the warming wait of {warming_wait:?} exceeds {MAX_WARMING_WAIT:?}")));
+    }
     for endpoint in &options.endpoints {
         endpoints::find_endpoint(controller, database, endpoint).await?;
     }
@@ -36,7 +41,7 @@ pub async fn restore_branch(
     };
     let branch = request.commit_once(controller, "create", build_transaction).await?;
     computes::wait_for_compute(controller, branch).await?;
-    if computes::wait_for_state(controller, branch, MAX_WARMING_WAIT, |compute| compute.is_warm).await.is_err() {
+    if computes::wait_for_state(controller, branch, warming_wait, |compute| compute.is_warm).await.is_err() {
         tracing::info!(%branch, "completing a restore while its server is still warming");
     }
     let name = controller.metadata.get_required::<BranchRecord>(&branch).await?.value.name;

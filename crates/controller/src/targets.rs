@@ -3,7 +3,7 @@
 //! A branch's history is its own log, preceded by each ancestor's log up to the fork point. LSNs and commit times are
 //! both monotonic along it.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use branchline_log::{CommitLocation, MAX_CLOCK_SKEW};
 use branchline_metadata::records::{BranchRecord, DatabaseRecord};
@@ -41,7 +41,11 @@ pub async fn resolve_target(
             Target::BeforeXid(xid) => history.resolve_xid(xid).await,
         }
     };
-    retry_until_timeout(LOG_TIMEOUT, resolve).await
+    let start_time = Instant::now();
+    let ancestry = retry_until_timeout(LOG_TIMEOUT, resolve).await?;
+    let (lsn, resolution_ms) = (ancestry[0].position.lsn, start_time.elapsed().as_micros() as f64 / 1e3);
+    tracing::info!(source = %source.id, ?target, %lsn, resolution_ms, "resolved a target");
+    Ok(ancestry)
 }
 
 /// Returns the commits of `xid` in the retained history of `source`.

@@ -169,6 +169,7 @@ impl Demo {
         let target_time = mistake.commit_time - Duration::from_micros(1);
         self.print_detail(&format!("$ branchline restore {DATABASE} --at {target_time} --route reads"));
         let request = RestoreBranch {
+            max_warming_wait_millis: None,
             target: Target::Time(target_time),
             name: Some(RESTORED_BRANCH.to_owned()),
             endpoints: vec!["reads".to_owned()],

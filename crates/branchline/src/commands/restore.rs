@@ -1,6 +1,6 @@
 //! `branchline restore`.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use branchline_controller::api::{Branch, RestoreBranch};
 use branchline_types::Result;
@@ -10,7 +10,7 @@ use super::Session;
 use super::branch::{TargetArguments, format_branch, format_target};
 use super::endpoint::format_left_behind;
 use crate::output::show_spinner;
-use crate::values::{BranchName, parse_name, strip_database};
+use crate::values::{BranchName, parse_duration, parse_name, strip_database};
 
 #[derive(clap::Args)]
 #[command(mut_group("target", |group| group.required(true)))]
@@ -25,13 +25,20 @@ pub struct RestoreArguments {
     /// Endpoint to point to the new branch, such as reads; repeat the flag for several
     #[arg(long, value_name = "ENDPOINT", value_delimiter = ',', value_parser = parse_name)]
     route: Vec<String>,
+    /// Longest wait for the new server's cache before the endpoints move; 0s gives correct answers soonest, but slow ones [default: 3s]
+    // Zero ends wrong reads earlier by the warming's duration. It is not the default, because reads then run at a
+    // fraction of their rate for that time (journal/warming.md). Use it when a wrong read costs more than a slow one.
+    #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
+    max_warming_wait: Option<Duration>,
 }
 
 impl RestoreArguments {
     pub async fn run_command(self, session: &Session) -> Result<()> {
         let client = session.location.create_api_client()?;
         let name = self.name.map(|name| strip_database(&self.branch.database, &name)).transpose()?;
-        let request = RestoreBranch { target: self.target.get_target(), name, endpoints: self.route };
+        let max_warming_wait_millis = self.max_warming_wait.map(|wait| wait.as_millis() as u64);
+        let request =
+            RestoreBranch { target: self.target.get_target(), name, endpoints: self.route, max_warming_wait_millis };
         let origin = format!("{} {}", self.branch, format_target(request.target));
         let (path, start_time) = (self.branch.build_path(&["restore"]), Instant::now());
         let branch: Branch =

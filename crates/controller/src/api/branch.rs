@@ -44,6 +44,8 @@ pub struct RestoreBranch {
     pub name: Option<String>,
     #[serde(default)]
     pub endpoints: Vec<String>,
+    /// How long the endpoints' move waits for the new server to load its hot set. Defaults to 3,000.
+    pub max_warming_wait_millis: Option<u64>,
 }
 
 /// `POST /v1/databases/{database}/branches/{branch}/swap` returns the [`Branch`] once its new server accepts writes.
