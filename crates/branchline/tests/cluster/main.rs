@@ -31,6 +31,7 @@ mod logical_replication;
 mod metadata_backup;
 mod orders;
 #[cfg(feature = "postgres-suites")]
+mod page_cache;
 mod postgres_suites;
 mod random_sql;
 mod restore;

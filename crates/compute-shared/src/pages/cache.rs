@@ -2,7 +2,8 @@
 //!
 //! A page can occupy only the ways of one set. Each set has its own lock and its own clock sweep, so there are no
 //! global lists. Contents are copied with `pread` and `pwrite`, which report a full or failing disk as an error where
-//! a mapping would raise `SIGBUS`. After any such error the page is no longer cached.
+//! a mapping would raise `SIGBUS`. After any such error the page is no longer cached. A checksum catches the failures
+//! that Linux does not report: after a failed writeback, a read returns whichever page the disk held before.
 
 use std::fs::File;
 use std::io;
@@ -12,7 +13,7 @@ use std::path::Path;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU8, AtomicU32};
 
-use branchline_postgres_format::Page;
+use branchline_postgres_format::{Page, compute_crc32c};
 use branchline_types::{Key, KeyKind, PAGE_SIZE, Result};
 use rustix::fs::{MemfdFlags, memfd_create};
 use zerocopy::FromBytes;
@@ -61,6 +62,7 @@ pub(crate) struct CacheSet {
     /// Part of each key's hash, so that a look-up reads few cache lines.
     tags: [AtomicU32; WAY_COUNT],
     keys: [[AtomicU32; 5]; WAY_COUNT],
+    checksums: [AtomicU32; WAY_COUNT],
 }
 
 impl CacheSet {
@@ -153,7 +155,10 @@ impl LockedSlot<'_> {
 
     /// Returns false if the page is not cached. `page` is then unspecified.
     pub fn load_page(&mut self, page: &mut Page) -> bool {
-        if self.way.is_some_and(|way| self.file.read_exact_at(page, self.get_file_offset(way)).is_err()) {
+        let Some(way) = self.way else { return false };
+        if self.file.read_exact_at(page, self.get_file_offset(way)).is_err()
+            || compute_crc32c(page) != self.set.checksums[way].load(Relaxed)
+        {
             self.remove_page();
         }
         self.has_page()
@@ -167,6 +172,8 @@ impl LockedSlot<'_> {
             self.set.keys[way].iter().zip(encode_key(self.key)).for_each(|(word, value)| word.store(value, Relaxed));
             way
         });
+        // Another backend can set a hint bit in `page` during the write. The next read then fetches the page again.
+        self.set.checksums[way].store(compute_crc32c(page), Relaxed);
         if self.file.write_all_at(page, self.get_file_offset(way)).is_err() {
             self.remove_page();
         }
