@@ -45,3 +45,27 @@ sum_cpu_ticks() {
   local pid
   for pid in "$@"; do cat "/proc/$pid/stat"; done | awk '{ ticks += $14 + $15 } END { print ticks }'
 }
+
+# Arguments are the branch and SQL statements, each of which runs in its own transaction.
+run_sql() {
+  printf '%s;\n' "${@:2}" | "$BRANCHLINE" psql "$1" -- -XqAt --set=ON_ERROR_STOP=1
+}
+
+# Adds the tables sparse_1 and sparse_2 of 20 TB each to database $1. Only their first and last pages hold a row, so
+# they cost no storage, but a server that starts later sees 40,000 segment files.
+add_sparse_tables() {
+  local table path
+  for table in sparse_1 sparse_2; do
+    path=$(run_sql "$1" "CREATE TABLE $table (id int PRIMARY KEY) WITH (autovacuum_enabled = off)" \
+      "INSERT INTO $table VALUES (0)" "SELECT pg_relation_filepath('$table')")
+    run_sql "$1" "COPY (SELECT WHERE false) TO PROGRAM 'umask 577; truncate -s 1G $path \$(seq -f $path.%g 19999);
+      truncate -s 8K $path.20000'"
+    run_sql "$1" "INSERT INTO $table VALUES (1)"
+  done
+}
+
+# Adds $2 tables of one row each to database $1.
+add_small_tables() {
+  run_sql "$1" "DO \$\$ BEGIN FOR n IN 1..$2 LOOP
+    EXECUTE format('CREATE TABLE small_%s AS SELECT 1 AS id', n); IF n % 500 = 0 THEN COMMIT; END IF; END LOOP; END \$\$"
+}
