@@ -3,10 +3,13 @@
 //! Warming fills a cache with gigabytes of dirty file pages at once. Their writeback, and their deletion after a swap,
 //! delay every `fsync` on the same file system (journal/hot-sets.md). Memory cannot be reclaimed, so it has a budget.
 
-use std::sync::Arc;
+use std::collections::HashMap;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use branchline_compute_shared::SharedServer;
+use branchline_types::BranchId;
+use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 /// The default budget is this fraction of the memory. The rest is for shared buffers, backends and other nodes.
@@ -21,29 +24,67 @@ fn get_memory_bytes() -> u64 {
     (system.totalram * u64::from(system.mem_unit)).min(limit.unwrap_or(u64::MAX))
 }
 
+/// Memory for one branch's cache on this host.
+pub type Reservation = Arc<OwnedSemaphorePermit>;
+
 pub struct CacheMemory {
     free_megabytes: Arc<Semaphore>,
+    reservations: Mutex<HashMap<BranchId, Weak<OwnedSemaphorePermit>>>,
 }
 
 impl CacheMemory {
     pub fn new(budget_megabytes: Option<u32>) -> Self {
         let budget = budget_megabytes.map_or_else(|| get_memory_bytes() / DEFAULT_BUDGET_DIVISOR / MEGABYTE, u64::from);
-        Self { free_megabytes: Arc::new(Semaphore::new(budget as usize)) }
+        Self { free_megabytes: Arc::new(Semaphore::new(budget as usize)), reservations: Mutex::default() }
     }
 
     /// Returns `None` if the cache does not fit in the remaining budget.
-    pub fn reserve_bytes(&self, byte_count: u64) -> Option<OwnedSemaphorePermit> {
-        let megabytes = byte_count.div_ceil(MEGABYTE).try_into().ok()?;
-        self.free_megabytes.clone().try_acquire_many_owned(megabytes).ok()
+    ///
+    /// A server shares the reservation of the one that it replaces. Both caches exist only during the swap, whereas a
+    /// cache that starts on disk stays there.
+    pub fn reserve_bytes(&self, branch: BranchId, byte_count: u64) -> Option<Reservation> {
+        let megabytes = u32::try_from(byte_count.div_ceil(MEGABYTE)).ok()?;
+        let mut reservations = self.reservations.lock();
+        reservations.retain(|_, reservation| reservation.strong_count() > 0);
+        let current = reservations.get(&branch).and_then(Weak::upgrade);
+        if let Some(reservation) = current.filter(|reservation| reservation.num_permits() == megabytes as usize) {
+            return Some(reservation);
+        }
+        let Ok(permit) = self.free_megabytes.clone().try_acquire_many_owned(megabytes) else {
+            let free_megabytes = self.free_megabytes.available_permits();
+            tracing::warn!(megabytes, free_megabytes, "a page cache exceeds cache_memory_megabytes, and goes to disk");
+            return None;
+        };
+        let reservation = Arc::new(permit);
+        reservations.insert(branch, Arc::downgrade(&reservation));
+        Some(reservation)
     }
 }
 
 /// Drops `server` after its other users have, and then its reservation. Freeing a large cache blocks for a long time.
-pub fn release_cache(server: Arc<SharedServer>, reservation: Option<OwnedSemaphorePermit>) {
+pub fn release_cache(server: Arc<SharedServer>, reservation: Option<Reservation>) {
     tokio::spawn(async move {
         while Arc::strong_count(&server) > 1 {
             tokio::time::sleep(RELEASE_POLL_INTERVAL).await;
         }
         tokio::task::spawn_blocking(move || drop((server, reservation)));
     });
+}
+
+#[cfg(test)]
+mod tests {
+    use branchline_types::DatabaseId;
+
+    use super::*;
+
+    #[test]
+    fn replacement_shares_its_predecessors_reservation() {
+        let memory = CacheMemory::new(Some(100));
+        let reserve = |number| memory.reserve_bytes(BranchId::new(DatabaseId(1), number), 60 * MEGABYTE);
+        let (predecessor, replacement) = (reserve(1).unwrap(), reserve(1).unwrap());
+        drop(predecessor);
+        assert!(reserve(2).is_none());
+        drop(replacement);
+        assert!(reserve(2).is_some());
+    }
 }

@@ -180,7 +180,7 @@ impl ServerDirectory {
         Some(std::fs::read_dir(self.get_data_path().join("pg_replslot")).ok()?.flatten().next()?.file_name())
     }
 
-    /// Omits temporary relations, and files that a running server deletes during the listing.
+    /// Omits temporary relations, virtual files, and files that a running server deletes during the listing.
     pub fn list_relation_files(&self) -> Result<Vec<RelationPath>> {
         let (data_path, mut paths) = (self.get_data_path(), Vec::new());
         for entry in WalkDir::new(&data_path) {

@@ -68,7 +68,7 @@ impl Postmaster {
     pub async fn spawn(mut command: Command, data_directory: &Path) -> Result<Self> {
         confine_command(&mut command, data_directory)?;
         let (log_reader, log_writer) = std::io::pipe()?;
-        command.stdout(Stdio::null()).stderr(log_writer);
+        command.stdin(Stdio::null()).stdout(Stdio::null()).stderr(log_writer);
 
         let (spawn_sender, spawn_receiver) = oneshot::channel();
         let (exit_sender, exit_status) = watch::channel(None);
@@ -143,12 +143,7 @@ impl Postmaster {
         if timeout(IMMEDIATE_SHUTDOWN_TIMEOUT, self.wait_for_exit()).await.is_ok() {
             return;
         }
-        // Each child is a session leader, so no process group covers them. While the postmaster is stopped it neither
-        // forks nor reaps, so the listed process IDs stay valid.
-        self.send_signal(Signal::STOP);
-        for child in list_child_processes(self.get_pid()) {
-            rustix::process::kill_process(child, Signal::KILL).ok();
-        }
+        // The shim has the kernel kill the children too.
         self.send_signal(Signal::KILL);
         self.wait_for_exit().await;
     }
@@ -158,15 +153,6 @@ impl Drop for Postmaster {
     fn drop(&mut self) {
         self.send_signal(Signal::QUIT);
     }
-}
-
-fn list_child_processes(parent_pid: u32) -> impl Iterator<Item = Pid> {
-    std::fs::read_dir("/proc").into_iter().flatten().flatten().filter_map(move |entry| {
-        let pid = Pid::from_raw(entry.file_name().to_str()?.parse().ok()?)?;
-        let status = std::fs::read_to_string(entry.path().join("status")).ok()?;
-        let parent = status.lines().find_map(|line| line.strip_prefix("PPid:"))?;
-        (parent.trim().parse() == Ok(parent_pid)).then_some(pid)
-    })
 }
 
 async fn forward_log(source: pipe::Receiver, recent_lines: Arc<Mutex<VecDeque<String>>>) -> std::io::Result<()> {

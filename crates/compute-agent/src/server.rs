@@ -3,7 +3,7 @@
 use std::net::TcpListener;
 use std::sync::Arc;
 
-use branchline_compute_shared::{ServerConfig, SharedServer};
+use branchline_compute_shared::{ServerConfig, SharedServer, list_logged_forks};
 use branchline_metadata::records::{DatabaseRecord, EndpointRecord};
 use branchline_page_protocol::{ShardRoutes, StartState};
 use branchline_postgres_format::SparseFile;
@@ -11,12 +11,11 @@ use branchline_runtime::PostgresInstallation;
 use branchline_shim_launcher::{configure_command, split_cache_bytes};
 use branchline_types::{Lsn, Result};
 use branchline_wire::{Credential, Scope};
-use tokio::sync::OwnedSemaphorePermit;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::admin::AdminSessions;
 use crate::agent::Agent;
-use crate::cache_memory::release_cache;
+use crate::cache_memory::{Reservation, release_cache};
 use crate::compute::Compute;
 use crate::directory::ServerDirectory;
 use crate::hot_set::{Warmer, WarmingLimits};
@@ -30,11 +29,10 @@ fn get_host(address: &str) -> &str {
     address.rsplit_once(':').map_or(address, |(host, _)| host)
 }
 
-/// The shared memory, and a directory without relation files, before PostgreSQL runs.
+/// The shared memory and the directory, before PostgreSQL runs.
 pub struct PreparedServer {
     pub shared: Arc<SharedServer>,
     pub directory: Arc<ServerDirectory>,
-    state: StartState,
     warmer: Warmer,
     database: DatabaseRecord,
     installation: PostgresInstallation,
@@ -44,7 +42,7 @@ pub struct PreparedServer {
 /// Keeps a server's shard addresses current. Dropping it fails the reads that wait for a page server, and frees the cache.
 struct SharedServerGuard {
     shared: Arc<SharedServer>,
-    cache_reservation: Option<OwnedSemaphorePermit>,
+    cache_reservation: Option<Reservation>,
     _task: AbortOnDropHandle<()>,
 }
 
@@ -54,7 +52,7 @@ impl SharedServerGuard {
         database: &DatabaseRecord,
         mut routes: ShardRoutes,
         shared: Arc<SharedServer>,
-        cache_reservation: Option<OwnedSemaphorePermit>,
+        cache_reservation: Option<Reservation>,
     ) -> Self {
         let (database, server) = (database.id, shared.clone());
         let task = tokio::spawn(async move {
@@ -93,7 +91,8 @@ impl PreparedServer {
         };
         let routes = agent.routes.wait_for_routes(database.id, None).await;
         let page_cache_bytes = split_cache_bytes(database.cache_bytes).page_cache_bytes;
-        let reservation = agent.cache_memory.reserve_bytes(page_cache_bytes).filter(|_| !compute.spec.is_test_branch);
+        let reservation =
+            if compute.spec.is_test_branch { None } else { agent.cache_memory.reserve_bytes(branch, page_cache_bytes) };
         let config = ServerConfig {
             branch,
             credential: Credential::issue(&agent.context.cluster_secret, Scope::Branch(branch)),
@@ -102,6 +101,7 @@ impl PreparedServer {
             segment_size: state.cluster.control.segment_size,
             page_cache_bytes,
             is_cache_in_memory: reservation.is_some(),
+            logged_forks: list_logged_forks(&state),
         };
         let directory = Arc::new(agent.create_server_directory()?);
         let shared = Arc::new(SharedServer::create(&directory.get_shared_path(), config)?);
@@ -109,14 +109,14 @@ impl PreparedServer {
         let warmer = Warmer::start(agent, branch, read_lsn, &state, shared.clone(), limits);
         let shared_guard =
             SharedServerGuard::start(agent.routes.clone(), &database, routes, shared.clone(), reservation);
-        let (new_directory, user_settings) = (directory.clone(), database.settings.clone());
-        let state = run_blocking(move || {
+        let (new_directory, server, user_settings) = (directory.clone(), shared.clone(), database.settings.clone());
+        run_blocking(move || {
             new_directory.write_start_files(&state.cluster, &start_files)?;
-            settings::write_configuration(&new_directory, &user_settings)?;
-            Ok(state)
+            server.create_placeholders(&new_directory.get_data_path(), &state)?;
+            settings::write_configuration(&new_directory, &user_settings)
         })
         .await?;
-        Ok(Self { shared, directory, state, warmer, database, installation, shared_guard })
+        Ok(Self { shared, directory, warmer, database, installation, shared_guard })
     }
 
     /// Returns once PostgreSQL accepts connections. Users cannot override `extra_settings`.
@@ -126,7 +126,7 @@ impl PreparedServer {
         extra_settings: &[(&str, &str)],
         unlogged_snapshot: Option<&Snapshot>,
     ) -> Result<Server> {
-        let Self { shared, directory, state, warmer, database, installation, shared_guard, .. } = self;
+        let Self { shared, directory, warmer, database, installation, shared_guard, .. } = self;
         // Another process can take the port before PostgreSQL binds it. The start then fails, and is retried.
         let port = TcpListener::bind((agent.listen_address, 0))?.local_addr()?.port();
         let shared_buffer_bytes = split_cache_bytes(database.cache_bytes).shared_buffer_bytes;
@@ -135,10 +135,9 @@ impl PreparedServer {
         let tls_settings = if agent.has_tls { crate::tls::create_certificate(&directory)? } else { &[] };
         let extra_settings = &[extra_settings, tls_settings].concat();
         settings::add_managed_settings(&mut command, agent.listen_address, port, shared_buffer_bytes, extra_settings);
-        // The shim stops the postmaster after its shared memory is initialized, until its standard input ends. Creating
-        // the relation files takes about as long as that initialization, so the two overlap.
-        let (input_reader, input_writer) = std::io::pipe()?;
-        command.stdin(input_reader);
+        if let Some(snapshot) = unlogged_snapshot {
+            snapshot.download_files(&agent.context, &directory).await?;
+        }
         let (server_directory, shared_server) = (directory.clone(), shared.clone());
         let command = run_blocking(move || {
             configure_command(&mut command, &shared_server)?;
@@ -147,14 +146,6 @@ impl PreparedServer {
         })
         .await?;
         let postmaster = Postmaster::spawn(command, &directory.get_data_path()).await?;
-        let (server_directory, shared_server) = (directory.clone(), shared.clone());
-        run_blocking(move || shared_server.create_placeholders(&server_directory.get_data_path(), &state)).await?;
-        if let Some(snapshot) = unlogged_snapshot {
-            snapshot.download_files(&agent.context, &directory).await?;
-        }
-        let server_directory = directory.clone();
-        run_blocking(move || server_directory.transfer_ownership()).await?;
-        drop(input_writer);
         postmaster.wait_until_ready().await?;
         Ok(Server {
             address: format!("{}:{port}", get_host(&agent.context.data_address)),

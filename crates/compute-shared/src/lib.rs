@@ -32,14 +32,16 @@ mod routing;
 mod server;
 mod settings;
 mod sync;
-mod virtual_segments;
+mod virtual_files;
 mod wal;
 
 #[cfg(test)]
 mod testing;
 
 pub use pages::{Access, Backend, BufferedPage, PageLoader, PageReader, ReadClass, Readahead, Statistics};
-pub use placeholder::{FileClass, classify_new_file, load_slru_file, mark_relation_logged, resolve_file_class};
+pub use placeholder::{
+    FileClass, classify_new_file, list_logged_forks, load_slru_file, mark_relation_logged, resolve_file_class,
+};
 pub use routing::Routing;
 pub use server::{ServerConfig, SharedServer};
 pub use settings::{ENFORCED_SETTINGS, PIPELINED_COMMIT_SETTING};

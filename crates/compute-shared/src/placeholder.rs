@@ -10,7 +10,7 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
 use branchline_page_protocol::{ForkSize, SlruSegment, StartState};
-use branchline_postgres_format::{BLOCKS_PER_SEGMENT_FILE, DatabaseDirectory, RelationPath, Slru};
+use branchline_postgres_format::{DatabaseDirectory, RelationPath, Slru};
 use branchline_types::{Fork, Key, PAGE_SIZE, RelationFork, RelationId, Result, ResultExt};
 use rustix::fs::{FlockOperation, Mode, OFlags};
 use rustix::io::Errno;
@@ -141,7 +141,7 @@ pub(crate) fn lock_file(file: &File) -> io::Result<()> {
 }
 
 fn create_file(path: &Path, class: FileClass) -> Result<File> {
-    open_directly(path, OFlags::CREATE | OFlags::EXCL, class).add_context(|| format!("creating {}", path.display()))
+    open_directly(path, OFlags::CREATE, class).add_context(|| format!("creating {}", path.display()))
 }
 
 pub(crate) fn create_placeholder(path: &Path, page_count: u32) -> Result<()> {
@@ -153,19 +153,39 @@ pub(crate) fn create_placeholder(path: &Path, page_count: u32) -> Result<()> {
     Ok(())
 }
 
+/// Yields each relation with its forks.
+fn iterate_relations(state: &StartState) -> impl Iterator<Item = (RelationId, &[ForkSize])> {
+    state.directories.iter().flat_map(|listing| {
+        let DatabaseDirectory { tablespace, database } = listing.directory;
+        let relations = listing.forks.chunk_by(|left, right| left.relation == right.relation);
+        relations.map(move |forks| (RelationId { tablespace, database, number: forks[0].relation }, forks))
+    })
+}
+
+fn find_init_fork(forks: &[ForkSize]) -> Option<&ForkSize> {
+    forks.iter().find(|size| size.fork == Fork::Init)
+}
+
+/// Returns each fork of a logged relation with its block count.
+pub fn list_logged_forks(state: &StartState) -> Vec<(RelationFork, u32)> {
+    (iterate_relations(state).filter(|(_, forks)| find_init_fork(forks).is_none()))
+        .flat_map(|(relation, forks)| {
+            forks.iter().map(move |size| (RelationFork { relation, fork: size.fork }, size.block_count))
+        })
+        .collect()
+}
+
 impl SharedServer {
-    /// Creates the database directories, and the placeholders of the relations and status files. It resets each
-    /// unlogged relation from its init fork, as crash recovery does.
+    /// Creates the database directories and the placeholders of the status files. It resets each unlogged relation
+    /// from its init fork, as crash recovery does. Logged relations get their placeholders on first use.
     pub fn create_placeholders(&self, data_directory: &Path, state: &StartState) -> Result<()> {
         let create_directory =
             |path: &str| fs::create_dir_all(data_directory.join(path)).add_context(|| format!("creating {path}"));
+        state.directories.iter().try_for_each(|listing| create_directory(&listing.directory.to_string()))?;
         let mut reader = PageReader::new(self);
-        for listing in &state.directories {
-            create_directory(&listing.directory.to_string())?;
-            let DatabaseDirectory { tablespace, database } = listing.directory;
-            for forks in listing.forks.chunk_by(|left, right| left.relation == right.relation) {
-                let relation = RelationId { tablespace, database, number: forks[0].relation };
-                create_relation_files(self, data_directory, relation, forks, &mut reader)?;
+        for (relation, forks) in iterate_relations(state) {
+            if let Some(init_fork) = find_init_fork(forks) {
+                reset_unlogged_relation(data_directory, relation, init_fork.block_count, &mut reader)?;
             }
         }
         Slru::ALL.into_iter().try_for_each(|slru| create_directory(slru.get_directory()))?;
@@ -174,32 +194,16 @@ impl SharedServer {
     }
 }
 
-fn create_relation_files(
-    server: &SharedServer,
+fn reset_unlogged_relation(
     data_directory: &Path,
     relation: RelationId,
-    mut forks: &[ForkSize],
+    init_block_count: u32,
     reader: &mut PageReader,
 ) -> Result<()> {
-    if let Some(init_fork) = forks.iter().find(|size| size.fork == Fork::Init) {
-        let file = RelationFork { relation, fork: Fork::Init };
-        let keys: Vec<_> = (0..init_fork.block_count).map(|block| Key::for_page(file, block)).collect();
-        let contents = reader.read_uncached_pages(&keys, || false)?;
-        let path = data_directory.join(format_first_path(relation, Fork::Main));
-        create_file(&path, FileClass::Local)?.write_all(&contents).add_context(|| path.display())?;
-        forks = std::slice::from_ref(init_fork);
-    }
-    for &ForkSize { fork, block_count, .. } in forks {
-        let file = RelationFork { relation, fork };
-        let last_segment = block_count.saturating_sub(1) / BLOCKS_PER_SEGMENT_FILE;
-        if last_segment > 1 {
-            server.create_virtual_segments(file, last_segment - 1)?;
-        }
-        for segment in [0].into_iter().chain((last_segment > 0).then_some(last_segment)) {
-            let path = RelationPath { file, segment };
-            let page_count = BLOCKS_PER_SEGMENT_FILE.min(block_count - segment * BLOCKS_PER_SEGMENT_FILE);
-            create_placeholder(&data_directory.join(path.to_string()), page_count)?;
-        }
-    }
-    Ok(())
+    let file = RelationFork { relation, fork: Fork::Init };
+    let keys: Vec<_> = (0..init_block_count).map(|block| Key::for_page(file, block)).collect();
+    let contents = reader.read_uncached_pages(&keys, || false)?;
+    let path = data_directory.join(format_first_path(relation, Fork::Main));
+    create_file(&path, FileClass::Local)?.write_all(&contents).add_context(|| path.display())?;
+    create_placeholder(&data_directory.join(format_first_path(relation, Fork::Init)), init_block_count)
 }

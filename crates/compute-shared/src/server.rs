@@ -10,7 +10,7 @@ use std::sync::{Arc, Mutex};
 
 use branchline_page_protocol::ShardRoutes;
 use branchline_postgres_format::SegmentSize;
-use branchline_types::{BranchId, Error, Lsn, Result, ResultExt};
+use branchline_types::{BranchId, Error, Lsn, RelationFork, Result, ResultExt};
 use branchline_wire::Credential;
 use zerocopy::FromBytes;
 
@@ -19,6 +19,7 @@ use crate::memory::SharedMemory;
 use crate::pages::{CacheFiles, CacheSet, LastSpillFile, PageState, SPILL_DIRECTORY_NAME, WriteRecord};
 use crate::routing::{Routing, RoutingCache, SharedRouting};
 use crate::sync::ClosedFlag;
+use crate::virtual_files::VirtualFork;
 use crate::wal::WalRing;
 
 /// With fewer records, unrelated writes would often make a read wait for ingest.
@@ -36,12 +37,15 @@ pub struct ServerConfig {
     pub page_cache_bytes: u64,
     /// Otherwise the page cache is in files of the shared directory.
     pub is_cache_in_memory: bool,
+    /// The result of [`list_logged_forks`](crate::list_logged_forks).
+    pub logged_forks: Vec<(RelationFork, u32)>,
 }
 
-/// The start of the shared memory. The write records and then the cache sets follow it.
+/// The start of the shared memory. The write records, the cache sets and the virtual forks follow it.
 #[derive(FromBytes)]
 pub(crate) struct Header {
     cache_set_count: AtomicU32,
+    virtual_fork_count: AtomicU32,
     segment_bytes: AtomicU32,
     pub closed: ClosedFlag,
     pub lease: Lease,
@@ -53,6 +57,7 @@ pub(crate) struct Header {
 #[derive(Clone, Copy)]
 struct Layout {
     cache_set_count: usize,
+    virtual_fork_count: usize,
 }
 
 impl Layout {
@@ -65,8 +70,12 @@ impl Layout {
         end.next_multiple_of(align_of::<CacheSet>())
     }
 
-    fn get_byte_count(self) -> usize {
+    fn get_virtual_forks_offset(self) -> usize {
         self.get_cache_sets_offset() + self.cache_set_count * size_of::<CacheSet>()
+    }
+
+    fn get_byte_count(self) -> usize {
+        self.get_virtual_forks_offset() + self.virtual_fork_count * size_of::<VirtualFork>()
     }
 }
 
@@ -84,12 +93,24 @@ pub struct SharedServer {
 impl SharedServer {
     /// Creates the shared memory, and `directory` with the cache files. The time does not depend on the cache size.
     pub fn create(directory: &Path, config: ServerConfig) -> Result<Self> {
-        let ServerConfig { branch, credential, routes, start_lsn, segment_size, page_cache_bytes, is_cache_in_memory } =
-            config;
-        let layout = Layout { cache_set_count: (page_cache_bytes / CacheSet::BYTE_COUNT).max(1) as usize };
+        let ServerConfig {
+            branch,
+            credential,
+            routes,
+            start_lsn,
+            segment_size,
+            page_cache_bytes,
+            is_cache_in_memory,
+            logged_forks,
+        } = config;
+        let layout = Layout {
+            cache_set_count: (page_cache_bytes / CacheSet::BYTE_COUNT).max(1) as usize,
+            virtual_fork_count: logged_forks.len(),
+        };
         let memory = SharedMemory::create(layout.get_byte_count()).add_context(|| "creating shared memory")?;
         let header = &memory.get_slice::<Header>(0, 1)[0];
         header.cache_set_count.store(layout.cache_set_count as u32, Relaxed);
+        header.virtual_fork_count.store(layout.virtual_fork_count as u32, Relaxed);
         header.segment_bytes.store(segment_size.get_byte_count() as u32, Relaxed);
         header.pages.min_lsn.advance_to(start_lsn);
         let routing = Routing {
@@ -108,7 +129,10 @@ impl SharedServer {
         let cache_files =
             if is_cache_in_memory { CacheFiles::create_in_memory() } else { CacheFiles::create_on_disk(directory) };
         let cache_files = cache_files.add_context(|| "creating the page cache")?;
-        Self::open_memory(directory, memory, cache_files, RoutingCache::Writer(Mutex::new(Arc::new(routing))))
+        let server =
+            Self::open_memory(directory, memory, cache_files, RoutingCache::Writer(Mutex::new(Arc::new(routing))))?;
+        server.initialize_virtual_forks(logged_forks)?;
+        Ok(server)
     }
 
     /// Attaches to the server whose [`Self::iterate_descriptors`] this process inherited.
@@ -127,7 +151,10 @@ impl SharedServer {
     ) -> Result<Self> {
         let header = &memory.get_slice::<Header>(0, 1)[0];
         Ok(Self {
-            layout: Layout { cache_set_count: header.cache_set_count.load(Relaxed) as usize },
+            layout: Layout {
+                cache_set_count: header.cache_set_count.load(Relaxed) as usize,
+                virtual_fork_count: header.virtual_fork_count.load(Relaxed) as usize,
+            },
             segment_size: SegmentSize::new(header.segment_bytes.load(Relaxed))?,
             directory: directory.to_owned(),
             routing_cache,
@@ -168,5 +195,9 @@ impl SharedServer {
 
     pub(crate) fn get_cache_sets(&self) -> &[CacheSet] {
         self.memory.get_slice(self.layout.get_cache_sets_offset(), self.layout.cache_set_count)
+    }
+
+    pub(crate) fn get_virtual_forks(&self) -> &[VirtualFork] {
+        self.memory.get_slice(self.layout.get_virtual_forks_offset(), self.layout.virtual_fork_count)
     }
 }

@@ -125,6 +125,7 @@ impl TestServer {
             start_lsn: START_LSN,
             segment_size: SegmentSize::DEFAULT,
             page_cache_bytes: 0,
+            logged_forks: Vec::new(),
         };
         let server = SharedServer::create(directory.path(), config).unwrap();
         server.begin_writing(LogPosition { lsn: START_LSN, ..LogPosition::default() });

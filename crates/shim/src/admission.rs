@@ -95,21 +95,10 @@ pub fn check_lease(socket: c_int) {
     if port.is_null() || unsafe { sys::Port::sock.read_value(port) } != socket {
         return;
     }
-    bind_to_postmaster();
     // Health probes and cancel requests must work without a quorum. A query can arrive with the last handshake message.
     HAS_UNCHECKED_INPUT.store(read_global!(ClientAuthInProgress), Relaxed);
     if !read_global!(ClientAuthInProgress) {
         wait_for_lease();
-    }
-}
-
-/// PostgreSQL does not notice the postmaster's death while it waits for a lightweight lock, so a backend would wait
-/// forever for a lock that a killed process held.
-fn bind_to_postmaster() {
-    static IS_BOUND: AtomicBool = AtomicBool::new(false);
-    if !IS_BOUND.swap(true, Relaxed) {
-        // SAFETY: the call takes only integers.
-        unsafe { libc::prctl(libc::PR_SET_PDEATHSIG, libc::SIGKILL as libc::c_ulong) };
     }
 }
 

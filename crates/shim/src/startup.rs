@@ -3,6 +3,7 @@
 #![allow(unsafe_code)]
 
 use std::env;
+use std::ffi::{c_int, c_ulong};
 use std::os::fd::{FromRawFd, OwnedFd};
 use std::path::Path;
 use std::sync::OnceLock;
@@ -36,15 +37,6 @@ extern "C" fn initialize_library() {
         // A program that PostgreSQL runs, such as the shell of COPY PROGRAM, could not load this library.
         env::remove_var("LD_PRELOAD");
         sys::shmem_request_hook = Some(attach_postmaster);
-        sys::shmem_startup_hook = Some(wait_for_relation_files);
-    }
-}
-
-/// The agent creates the placeholders while the postmaster initializes shared memory, and then closes standard input.
-/// Extensions that set this hook call the previous one.
-extern "C" fn wait_for_relation_files() {
-    if let Err(error) = std::io::copy(&mut std::io::stdin(), &mut std::io::sink()) {
-        raise_error(sys::FATAL, FEATURE_NOT_SUPPORTED, format!("Branchline cannot read standard input: {error}"));
     }
 }
 
@@ -60,6 +52,17 @@ extern "C" fn attach_postmaster() {
     history::install_hooks();
     session_state::install_hooks();
     tasks::define_task_setting();
+}
+
+/// Each child of the postmaster asks for a signal at the postmaster's death, and gets SIGKILL instead. It would not act
+/// on PostgreSQL's own signal while it is stopped, or waits for a lightweight lock that a killed process held.
+///
+/// `prctl` is variadic, and the supported ABIs pass its arguments like these parameters.
+#[unsafe(no_mangle)]
+unsafe extern "C" fn prctl(option: c_int, second: c_ulong, third: c_ulong, fourth: c_ulong, fifth: c_ulong) -> c_int {
+    let second = if option == libc::PR_SET_PDEATHSIG && second != 0 { libc::SIGKILL as c_ulong } else { second };
+    // SAFETY: the arguments are the caller's, apart from a signal number.
+    unsafe { libc::syscall(libc::SYS_prctl, option, second, third, fourth, fifth) as c_int }
 }
 
 fn open_server() -> Result<()> {

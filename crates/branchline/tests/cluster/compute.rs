@@ -70,6 +70,20 @@ async fn postgres_exits_with_its_agent() {
     assert_eq!(cluster.run_sql("shop", "TABLE items").await, "1");
 }
 
+/// A stopped process cannot notice the postmaster's death, like one that waits for a killed process's lock.
+#[tokio::test]
+async fn unresponsive_processes_die_with_their_postmaster() {
+    let cluster = TestCluster::start().await;
+    cluster.create_database("shop", &[]).await;
+    let client = cluster.connect_to_branch("shop").await;
+    let backend_pid: i32 = client.query_one("SELECT pg_backend_pid()", &[]).await.unwrap().get(0);
+    let processes = signal_process_tree(cluster.get_compute("shop").await.unwrap().pid as i32, Signal::STOP);
+    assert!(processes.len() > 3 && processes.iter().any(|process| process.pid == backend_pid), "{processes:?}");
+    processes[0].send_signal(Signal::KILL);
+    let have_exited = async || processes.iter().all(|process| process.get_state() == ProcessState::Stopped);
+    wait_until("the backends and the background processes have exited", have_exited).await;
+}
+
 #[tokio::test]
 async fn idle_stop_keeps_unlogged_rows_and_statistics() {
     let cluster = TestCluster::start_with_arguments(&["--set", "controller.idle_timeout_seconds=1"]).await;

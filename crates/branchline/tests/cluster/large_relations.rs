@@ -1,4 +1,5 @@
-//! Relations with many segment files, of which a new server creates only the first and the last.
+//! Relations with many segment files, and relations that a new server has not used yet. Neither has all of its
+//! placeholders.
 
 use crate::harness::TestCluster;
 
@@ -49,4 +50,32 @@ async fn virtual_segments_behave_as_files() {
     // Neither a standby's start nor its promotion creates the middle segment.
     cluster.run_json(&["swap", "shop/case-0"]).await;
     assert_eq!(cluster.run_sql("shop/case-0", &describe_table).await, description);
+}
+
+#[tokio::test]
+async fn unused_relations_behave_as_files() {
+    let cluster = TestCluster::start().await;
+    cluster.create_database("shop", &[]).await;
+    let setup = "CREATE TABLE items AS SELECT generate_series(1, 1000) AS id; CREATE DATABASE other;
+        SELECT pg_relation_filepath('items'), pg_relation_size('items'), pg_database_size('other')";
+    let description = cluster.run_sql("shop", setup).await;
+    let [path, table_size, database_size] = description.split('|').collect::<Vec<_>>()[..] else { unreachable!() };
+    let test_existence = format!(
+        "CREATE TEMPORARY TABLE output (line text); COPY output FROM PROGRAM 'ls {path} | wc -l'; TABLE output;"
+    );
+    let read_size = format!("SELECT (pg_stat_file('{path}', true)).size;");
+    let compare_size = |name| format!("SELECT abs(pg_database_size('{name}') - {database_size}) < 1 << 20");
+    let cases = [
+        (test_existence.clone(), "0".to_owned()),
+        (format!("{read_size} {test_existence}"), format!("{table_size}\n1")),
+        (format!("DROP TABLE items; CHECKPOINT; {read_size} {test_existence}"), "0".to_owned()),
+        ("BEGIN; TRUNCATE items; ROLLBACK; CHECKPOINT; SELECT count(*) FROM items".to_owned(), "1000".to_owned()),
+        (compare_size("other"), "t".to_owned()),
+        (format!("CREATE DATABASE copy TEMPLATE other STRATEGY file_copy; {}", compare_size("copy")), "t".to_owned()),
+    ];
+    for (index, (sql, expected)) in cases.iter().enumerate() {
+        let branch = format!("shop/case-{index}");
+        cluster.run_json(&["branch", "create", &branch]).await;
+        assert_eq!(cluster.run_sql(&branch, sql).await, *expected, "{sql}");
+    }
 }

@@ -58,6 +58,15 @@ unsafe fn parse_data_path<'a>(path: *const c_char) -> Option<DataPath<'a>> {
     unsafe { DataPath::parse(CStr::from_ptr(path), borrow_text(read_global!(DataDir))) }
 }
 
+unsafe fn call_with_located_path(path: *const c_char, call: impl FnOnce(*const c_char) -> c_long) -> c_long {
+    // SAFETY: the caller passes null or a C string.
+    match unsafe { parse_data_path(path) }.map(paths::locate_file) {
+        Some(Ok(located_path)) => call(located_path.as_ptr()),
+        Some(Err(error)) => convert_result(Err(error)),
+        None => call(path),
+    }
+}
+
 /// Runs a positioned transfer at the file's cursor.
 fn transfer_at_cursor(file: BorrowedFd, transfer: impl FnOnce(u64) -> CallResult<usize>) -> CallResult<usize> {
     let byte_count = transfer(fs::tell(file)?)?;
@@ -237,12 +246,12 @@ export_functions! {
     }
 
     fn [stat, stat64] (path: *const c_char, status: *mut libc::stat) -> c_int {
-        let read_status = |path: *const c_char| syscall(libc::SYS_newfstatat, AT_FDCWD, path, status, 0);
-        match parse_data_path(path).map(paths::locate_file) {
-            Some(Ok(located_path)) => read_status(located_path.as_ptr()),
-            Some(Err(error)) => convert_result(Err(error)),
-            None => read_status(path),
-        }
+        call_with_located_path(path, |path| syscall(libc::SYS_newfstatat, AT_FDCWD, path, status, 0))
+    }
+
+    // PostgreSQL tests in this way whether a relation number is free.
+    fn [access] (path: *const c_char, mode: c_int) -> c_int {
+        call_with_located_path(path, |path| syscall(libc::SYS_faccessat, AT_FDCWD, path, mode))
     }
 
     fn [opendir] (path: *const c_char) -> *mut libc::DIR {

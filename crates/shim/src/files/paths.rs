@@ -43,9 +43,10 @@ impl<'a> DataPath<'a> {
     }
 }
 
-/// Returns `path`, or the placeholder that stands in for it if it is a virtual segment.
+/// Returns `path`, or the placeholder that stands in for it if it is a virtual segment. It creates the placeholders of
+/// a fork on their first use.
 pub fn locate_file(path: DataPath<'_>) -> CallResult<Cow<'_, CStr>> {
-    let substitute = path.parse_relation().map(|path| get_server().find_virtual_segment(path)).transpose()?.flatten();
+    let substitute = path.parse_relation().map(|path| get_server().resolve_relation_path(path)).transpose()?.flatten();
     let convert_path =
         |path: std::path::PathBuf| CString::new(path.into_os_string().into_vec()).expect("the path has no NUL");
     Ok(substitute.map_or(path.original.into(), |path| convert_path(path).into()))
@@ -54,7 +55,7 @@ pub fn locate_file(path: DataPath<'_>) -> CallResult<Cow<'_, CStr>> {
 /// Prepares for a listing of `path`.
 pub fn materialize_directory(path: DataPath) -> CallResult<()> {
     // Outside redo, the postmaster and the startup process list directories only to find temporary and unlogged
-    // relations, which have no virtual segments. They do so at every start and promotion.
+    // relations, whose files are never virtual. They do so at every start and promotion.
     let is_starting = [sys::B_INVALID, sys::B_STARTUP].contains(&read_global!(MyBackendType));
     match DatabaseDirectory::parse(path.relative.trim_end_matches('/').as_bytes()) {
         Some(directory) if !is_starting || !read_global!(error_context_stack).is_null() => {
