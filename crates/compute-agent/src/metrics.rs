@@ -12,6 +12,7 @@ pub struct Metrics {
     pub server_failures: Counter,
     pub published_hot_pages: Counter,
     pub warmed_pages: Counter,
+    pub warmed_bytes: Counter,
 }
 
 impl Metrics {
@@ -31,6 +32,7 @@ impl Metrics {
             server_failures: register_counter("server_failures", "Crashes and failed starts of primaries"),
             published_hot_pages: register_counter("published_hot_pages", "Pages in published hot sets"),
             warmed_pages: register_counter("warmed_pages", "Pages loaded from hot sets"),
+            warmed_bytes: register_counter("warmed_bytes", "Bytes that those pages took on the network"),
         }
     }
 }

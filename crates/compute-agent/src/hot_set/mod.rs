@@ -2,6 +2,7 @@
 
 mod catalog;
 mod encoding;
+mod streams;
 mod warmer;
 
 use std::collections::HashSet;

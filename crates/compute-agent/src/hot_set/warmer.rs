@@ -1,52 +1,58 @@
 //! Loads a hot set into a new server's page cache.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
-use std::time::Instant;
 
 use branchline_compute_shared::{ReadClass, SharedServer};
 use branchline_metadata::records::ComputeSpec;
-use branchline_node::NodeContext;
 use branchline_page_protocol::StartState;
 use branchline_postgres_format::DatabaseDirectory;
 use branchline_rpc::calls::agent::WarmingProgress;
-use branchline_types::{BranchId, Fork, Key, Lsn, RelationFork, RelationId, Result};
+use branchline_types::{BranchId, Error, Fork, Key, Lsn, RelationFork, RelationId};
 use tokio::sync::watch;
 use tokio_util::task::AbortOnDropHandle;
 use tracing::Instrument;
 
 use super::catalog::load_hot_set;
+use super::streams::{StreamOptions, load_pages};
 use crate::agent::Agent;
 use crate::run_blocking;
+use crate::stopwatch::Stopwatch;
 
 /// 256 MB. A test branch rarely needs its parent's working set, and hundreds of them share a host and the page servers.
 const MAX_TEST_BRANCH_PAGE_COUNT: usize = 1 << 15;
-const MIN_THREAD_COUNT: usize = 4;
-const MAX_THREAD_COUNT: usize = 8;
-const CHUNK_PAGE_COUNT: usize = 2048;
+/// 400 MB/s.
+const TEST_BRANCH_PAGES_PER_SECOND: u32 = 50_000;
+/// 800 MB/s, which takes about one core in all. The old server still serves the clients, so their latency matters more.
+const STANDBY_PAGES_PER_SECOND: u32 = 100_000;
+/// Between machines, one TCP connection reaches only part of the bandwidth.
+const MIN_STREAM_COUNT: usize = 6;
+const MAX_STREAM_COUNT: usize = 16;
+const CORES_PER_STREAM: usize = 4;
 /// The OIDs of the shared catalogs' directory and of the database `postgres`.
 const FIRST_DATABASES: [u32; 2] = [0, 5];
 const FIRST_USER_OID: u32 = 16384;
 const MAX_PAGES_PER_CATALOG: u32 = 128;
 
-/// How much of the host and the page servers a warming may use. A thread loads about 400 MB/s, from all shards.
+/// How much of the host and the page servers a warming may use.
 #[derive(Clone, Copy)]
 pub struct WarmingLimits {
-    thread_count: usize,
+    streams: StreamOptions,
     max_page_count: usize,
 }
 
 impl WarmingLimits {
     pub fn choose(spec: &ComputeSpec, is_standby: bool) -> Self {
         let core_count = std::thread::available_parallelism().map_or(1, usize::from);
-        match (spec.is_test_branch, is_standby) {
-            (true, _) => Self { thread_count: 1, max_page_count: MAX_TEST_BRANCH_PAGE_COUNT },
-            // The old server still serves the clients, and its throughput matters more.
-            (false, true) => Self { thread_count: MIN_THREAD_COUNT, max_page_count: usize::MAX },
-            (false, false) => Self {
-                thread_count: (core_count / 4).clamp(MIN_THREAD_COUNT, MAX_THREAD_COUNT),
-                max_page_count: usize::MAX,
-            },
+        let (min_stream_count, max_pages_per_second, max_page_count) = match (spec.is_test_branch, is_standby) {
+            (true, _) => (1, Some(TEST_BRANCH_PAGES_PER_SECOND), MAX_TEST_BRANCH_PAGE_COUNT),
+            (false, true) => (MIN_STREAM_COUNT, Some(STANDBY_PAGES_PER_SECOND), usize::MAX),
+            (false, false) => {
+                ((core_count / CORES_PER_STREAM).clamp(MIN_STREAM_COUNT, MAX_STREAM_COUNT), None, usize::MAX)
+            }
+        };
+        Self {
+            streams: StreamOptions { class: ReadClass::Bulk, min_stream_count, max_pages_per_second },
+            max_page_count,
         }
     }
 }
@@ -66,23 +72,34 @@ impl Warmer {
         server: Arc<SharedServer>,
         limits: WarmingLimits,
     ) -> Self {
+        let capacity_pages = server.get_statistics().capacity_pages as usize;
+        let (catalog_server, catalog_keys) = (server.clone(), list_catalog_pages(state, capacity_pages / 4));
+        let options = StreamOptions { class: ReadClass::Demand, min_stream_count: 1, max_pages_per_second: None };
+        tokio::task::spawn_blocking(move || load_pages(&catalog_server, &catalog_keys, options, drop));
+
         let progress = watch::Sender::new(WarmingProgress::default());
-        let (task_progress, context, warmed_pages) =
-            (progress.clone(), agent.context.clone(), agent.metrics.warmed_pages.clone());
-        let (catalog_server, catalog_keys) =
-            (server.clone(), list_catalog_pages(state, server.get_statistics().capacity_pages as usize / 4));
-        tokio::task::spawn_blocking(move || {
-            catalog_server.create_page_loader(ReadClass::Demand).load_pages(&catalog_keys)
-        });
+        let (task_progress, context) = (progress.clone(), agent.context.clone());
+        let (warmed_pages, warmed_bytes) = (agent.metrics.warmed_pages.clone(), agent.metrics.warmed_bytes.clone());
         let task = async move {
-            let start_time = Instant::now();
+            let mut stopwatch = Stopwatch::start();
+            let warm_cache = async {
+                let mut keys = load_hot_set(&context, branch, lsn).await?;
+                keys.truncate(limits.max_page_count.min(capacity_pages));
+                stopwatch.finish_phase("list");
+                let page_count = keys.len();
+                let progress = task_progress.clone();
+                progress.send_modify(|progress| progress.total_page_count = page_count);
+                let report_batch = move |count| progress.send_modify(|progress| progress.loaded_page_count += count);
+                let received_bytes =
+                    run_blocking(move || load_pages(&server, &keys, limits.streams, report_batch)).await?;
+                stopwatch.finish_phase("load");
+                tracing::info!(page_count, received_bytes, "warmed the page cache:{stopwatch}");
+                warmed_pages.inc_by(page_count as u64);
+                Ok::<_, Error>(warmed_bytes.inc_by(received_bytes))
+            };
             // A cold cache is slow but correct.
-            match warm_cache(&context, branch, lsn, server, limits, &task_progress).await {
-                Ok(page_count) => {
-                    tracing::info!(page_count, time = ?start_time.elapsed(), "warmed the page cache");
-                    warmed_pages.inc_by(page_count as u64);
-                }
-                Err(error) => tracing::warn!(%error, "the page cache was not warmed"),
+            if let Err(error) = warm_cache.await {
+                tracing::warn!(%error, "the page cache was not warmed");
             }
             task_progress.send_modify(|progress| progress.is_complete = true);
         };
@@ -113,33 +130,4 @@ fn list_catalog_pages(state: &StartState, max_page_count: usize) -> Vec<Key> {
     keys.sort_by_key(|key| key.block);
     keys.truncate(max_page_count);
     keys
-}
-
-async fn warm_cache(
-    context: &NodeContext,
-    branch: BranchId,
-    lsn: Lsn,
-    server: Arc<SharedServer>,
-    limits: WarmingLimits,
-    progress: &watch::Sender<WarmingProgress>,
-) -> Result<usize> {
-    let mut keys = load_hot_set(context, branch, lsn).await?;
-    keys.truncate(limits.max_page_count.min(server.get_statistics().capacity_pages as usize));
-    progress.send_modify(|progress| progress.total_page_count = keys.len());
-    let (keys, next_chunk_index) = (Arc::new(keys), Arc::new(AtomicUsize::new(0)));
-    let loaders = (0..limits.thread_count).map(|_| {
-        let (server, keys, next_chunk_index, progress) =
-            (server.clone(), keys.clone(), next_chunk_index.clone(), progress.clone());
-        run_blocking(move || {
-            let mut loader = server.create_page_loader(ReadClass::Bulk);
-            while let Some(chunk) = keys.chunks(CHUNK_PAGE_COUNT).nth(next_chunk_index.fetch_add(1, Ordering::Relaxed))
-            {
-                loader.load_pages(chunk)?;
-                progress.send_modify(|progress| progress.loaded_page_count += chunk.len());
-            }
-            Ok(())
-        })
-    });
-    futures::future::try_join_all(loaders).await?;
-    Ok(keys.len())
 }

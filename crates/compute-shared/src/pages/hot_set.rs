@@ -3,7 +3,7 @@
 //! The hottest pages stay in `shared_buffers`, are never read again, and so look cold to the page cache. A backend
 //! therefore lists the buffers in a file on request: for each, the five words of its key and its usage count.
 
-use std::collections::HashSet;
+use std::cmp::Reverse;
 use std::{fs, io};
 
 use branchline_types::{Key, Result, ResultExt};
@@ -52,8 +52,9 @@ impl SharedServer {
             .map(|buffer| (buffer.compute_score(), decode_key(buffer.key)))
             .collect();
         self.visit_usages(|key, usage| pages.push((usage.into(), key)))?;
-        pages.sort_unstable_by_key(|(score, key)| (std::cmp::Reverse(*score), *key));
-        let mut listed_keys = HashSet::new();
-        Ok(pages.into_iter().map(|(_, key)| key).filter(|key| listed_keys.insert(*key)).take(max_page_count).collect())
+        pages.sort_unstable_by_key(|(score, key)| (*key, Reverse(*score)));
+        pages.dedup_by_key(|(_, key)| *key);
+        pages.sort_by_key(|(score, _)| Reverse(*score));
+        Ok(pages.into_iter().map(|(_, key)| key).take(max_page_count).collect())
     }
 }

@@ -1,5 +1,9 @@
 //! Filling of the cache by the agent, for warming and ahead of a standby's replay.
 
+use std::collections::{BTreeMap, VecDeque};
+
+use branchline_page_protocol::MAX_BATCH_PAGES;
+use branchline_postgres_format::Page;
 use branchline_types::{Key, Lsn, PAGE_SIZE, Result};
 
 use super::Access;
@@ -7,33 +11,34 @@ use super::fetcher::{FetchedPage, Fetcher, ReadClass};
 use super::retry::{FetchGoal, fetch_goal};
 use crate::SharedServer;
 
-/// The loader requests this many more pages whenever fewer than this many are pending.
-const WINDOW_STEP_PAGES: usize = 512;
+/// The most pages that one loader has requested and not received. These 16 MB cover a read from the object store.
+const MAX_PENDING_PAGES: usize = 8 * MAX_BATCH_PAGES;
 
-struct Load<'a> {
+struct Load<'a, Batches> {
     server: &'a SharedServer,
-    unrequested_keys: &'a [Key],
-    /// In request order.
-    window: Vec<(Key, Lsn)>,
+    access: Access,
+    unrequested_batches: Batches,
+    /// In request order, which is mostly the order of arrival.
+    pending_pages: VecDeque<(Key, Lsn)>,
+    scratch_page: Page,
     added_page_count: usize,
 }
 
-impl FetchGoal for Load<'_> {
+impl<'keys, Batches: Iterator<Item = &'keys [Key]>> FetchGoal for Load<'_, Batches> {
     fn list_missing_pages(&mut self) -> Result<Vec<(Key, Lsn)>> {
-        while self.window.len() < WINDOW_STEP_PAGES && !self.unrequested_keys.is_empty() {
-            let keys;
-            (keys, self.unrequested_keys) =
-                self.unrequested_keys.split_at(WINDOW_STEP_PAGES.min(self.unrequested_keys.len()));
-            self.window.extend(self.server.select_fetchable_pages(keys.iter().copied())?);
+        while self.pending_pages.len() + MAX_BATCH_PAGES <= MAX_PENDING_PAGES
+            && let Some(keys) = self.unrequested_batches.next()
+        {
+            self.pending_pages.extend(self.server.select_fetchable_pages(keys.iter().copied())?);
         }
-        Ok(self.window.clone())
+        Ok(self.pending_pages.iter().copied().collect())
     }
 
     /// An outdated page is not requested again: PostgreSQL has written it since, and so cached it.
     fn accept_page(&mut self, page: &FetchedPage<'_>) -> Result<bool> {
-        let Some(position) = self.window.iter().position(|(key, _)| key == page.key) else { return Ok(false) };
-        self.window.remove(position);
-        let is_current = self.server.accept_page(page, Access::Random, &mut [0; PAGE_SIZE])?;
+        let Some(position) = self.pending_pages.iter().position(|(key, _)| key == page.key) else { return Ok(false) };
+        self.pending_pages.remove(position);
+        let is_current = self.server.accept_page(page, self.access, &mut self.scratch_page)?;
         self.added_page_count += usize::from(is_current && page.contents.is_some());
         Ok(true)
     }
@@ -42,25 +47,47 @@ impl FetchGoal for Load<'_> {
 /// Owns connections to the page servers, so each thread has its own.
 pub struct PageLoader<'a> {
     fetcher: Fetcher<'a>,
+    access: Access,
 }
 
 impl SharedServer {
+    /// A `Bulk` loader's pages rarely displace cached ones, which are either hotter or in use.
     pub fn create_page_loader(&self, class: ReadClass) -> PageLoader<'_> {
-        PageLoader { fetcher: Fetcher::new(self, class) }
+        let access = if class == ReadClass::Bulk { Access::Scan } else { Access::Random };
+        PageLoader { fetcher: Fetcher::new(self, class), access }
+    }
+
+    /// Splits `keys` by their current page server, and keeps their order.
+    pub fn group_by_page_server(&self, keys: &[Key]) -> Result<Vec<Vec<Key>>> {
+        let (routing, mut groups) = (self.get_routing()?, BTreeMap::<_, Vec<_>>::new());
+        keys.iter().for_each(|key| groups.entry(routing.routes.get_address(key)).or_default().push(*key));
+        Ok(groups.into_values().collect())
     }
 }
 
 impl PageLoader<'_> {
-    pub fn get_received_byte_count(&self) -> u64 {
-        self.fetcher.get_received_byte_count()
-    }
-
     /// Caches the relation pages `keys`, from all page servers in parallel, and returns how many it added. It skips
     /// pages that PostgreSQL is writing, and waits for unavailable page servers until the server is closed.
     pub fn load_pages(&mut self, keys: &[Key]) -> Result<usize> {
-        let server = self.fetcher.get_server();
-        let mut load = Load { server, unrequested_keys: keys, window: Vec::new(), added_page_count: 0 };
+        self.load_batches(keys.chunks(MAX_BATCH_PAGES))
+    }
+
+    /// Like [`Self::load_pages`]. It takes the next of `batches` whenever it can send another request.
+    pub fn load_batches<'keys>(&mut self, batches: impl Iterator<Item = &'keys [Key]>) -> Result<usize> {
+        let mut load = Load {
+            server: self.fetcher.get_server(),
+            access: self.access,
+            unrequested_batches: batches.fuse(),
+            pending_pages: VecDeque::new(),
+            scratch_page: [0; PAGE_SIZE],
+            added_page_count: 0,
+        };
         fetch_goal(&mut self.fetcher, &mut load, || false)?;
         Ok(load.added_page_count)
+    }
+
+    /// Counts bytes as they crossed the network, compressed or not.
+    pub fn get_received_byte_count(&self) -> u64 {
+        self.fetcher.get_received_byte_count()
     }
 }
