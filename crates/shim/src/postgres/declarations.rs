@@ -141,7 +141,6 @@ declare_postgres_interface! {
         fn object_access_hook_type(access: ObjectAccessType, class: Oid, object: Oid, column: c_int, argument: *mut c_void);
         fn pg_on_exit_callback(exit_code: c_int, argument: Datum);
         fn shmem_request_hook_type();
-        fn shmem_startup_hook_type();
     }
 
     variables {
@@ -172,7 +171,6 @@ declare_postgres_interface! {
         error_context_stack: *mut ErrorContextCallback;
         proc_exit_inprogress: bool;
         shmem_request_hook: shmem_request_hook_type;
-        shmem_startup_hook: shmem_startup_hook_type;
         synchronous_commit: c_int;
     }
 
