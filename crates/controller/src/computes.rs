@@ -39,9 +39,10 @@ pub fn build_assignment(
     branch: BranchId,
     postgres_directory: Option<PathBuf>,
     priority: Priority,
+    avoided_node: Option<&NodeName>,
 ) -> Result<ComputeRecord> {
     let is_test_branch = matches!(priority, Priority::TestBranch);
-    let node = placement::choose_compute_agent(controller, priority, None)?;
+    let node = placement::choose_compute_agent(controller, priority, avoided_node)?;
     Ok(ComputeRecord {
         branch,
         primary: ComputeSpec { id: ComputeId(rand::random()), node, postgres_directory, is_test_branch },
@@ -56,7 +57,7 @@ pub async fn assign_compute(controller: &Controller, branch: BranchId, priority:
         let transaction = Transaction::new()
             .require_unchanged(&record)
             .require_absent::<ComputeRecord>(&branch)
-            .put_record(&build_assignment(controller, branch, record.postgres_directory.clone(), priority)?);
+            .put_record(&build_assignment(controller, branch, record.postgres_directory.clone(), priority, None)?);
         controller.metadata.commit_transaction(transaction).await?;
     }
     Ok(())

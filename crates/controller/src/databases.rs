@@ -153,7 +153,7 @@ pub async fn create_database(controller: &Controller, request: &RequestId, optio
                 .build_publication(controller, start)
                 .await?
                 .put_record(&LogRecord::new(pending.root, start, pending.database.wal_segment_bytes, time_floor))
-                .put_record(&computes::build_assignment(controller, pending.root, None, Priority::Production)?);
+                .put_record(&computes::build_assignment(controller, pending.root, None, Priority::Production, None)?);
             Ok((publication, pending.root))
         };
         let result: Result<_> = initialize.await;

@@ -35,8 +35,16 @@ pub async fn restore_branch(
         let creation =
             CreateBranch { name, parent: Some(source_name.into()), target: options.target, ttl_seconds: None };
         let (transaction, branch) = branches::build_creation(controller, database, &creation, None).await?;
-        let directory = names::find_branch(controller, database, source_name).await?.value.postgres_directory;
-        let assignment = computes::build_assignment(controller, branch, directory, Priority::Production)?;
+        let source = names::find_branch(controller, database, source_name).await?.value;
+        // Warming would compete with the source's traffic for that host's cores and network.
+        let source_node = controller.computes.get_record(&source.id).map(|compute| compute.primary.node.clone());
+        let assignment = computes::build_assignment(
+            controller,
+            branch,
+            source.postgres_directory,
+            Priority::Production,
+            source_node.as_ref(),
+        )?;
         Ok((transaction.put_record(&assignment), branch))
     };
     let branch = request.commit_once(controller, "create", build_transaction).await?;

@@ -157,3 +157,22 @@ async fn restored_server_loads_its_parents_hot_set() {
     wait_until("the copy is warm", async || read_metric("branchline_warmed_pages_total").await > 1000.0).await;
     assert_eq!(cluster.run_sql("shop/copy", "SELECT sum(n) FROM items").await, "200010000");
 }
+
+#[tokio::test]
+async fn restore_avoids_its_sources_host_and_can_route_before_warming() {
+    let cluster = TestCluster::start().await;
+    cluster.create_database("shop", &[]).await;
+    let lsn = cluster.run_sql("shop", "CREATE TABLE items AS SELECT 1; SELECT pg_current_wal_flush_lsn()").await;
+    cluster.run_sql("shop", "DROP TABLE items").await;
+    let source_node = cluster.get_compute("shop").await.unwrap().node;
+    let restore = ["restore", "shop", "--at-lsn", &lsn, "--route", "reads", "--max-warming-wait"];
+    // The third restore finds fewer servers on the source's host than on the other.
+    for wait in ["0s", "50ms", "60s"] {
+        let branch = cluster.run_json(&[&restore[..], &[wait]].concat()).await;
+        assert_ne!(get_text(&branch["compute"]["node"]), source_node);
+        let client = connect_to_uri(&cluster.get_endpoint_uri("shop", "reads").await).await.unwrap();
+        client.query_one("TABLE items", &[]).await.unwrap();
+    }
+    let output = cluster.run_command(&[&restore[..], &["2m"]].concat()).await;
+    assert!(output.exit_code != Some(0) && output.stderr.contains("exceeds 60s"), "{output:?}");
+}
