@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use branchline_metadata::pins::load_cleanup_limits;
 use branchline_metadata::records::ManifestRecord;
-use branchline_page_store::CleanupEffort;
+use branchline_page_store::{CleanupEffort, ManifestRegistry};
 use branchline_types::{BranchId, Lsn, Result};
 use futures::StreamExt;
 use tokio::time::Instant;
@@ -15,8 +15,9 @@ use crate::Node;
 use crate::shard::AttachedShard;
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(5);
-/// Orphans come only from crashes, moves and splits, and finding them lists all objects.
-const ORPHAN_SCAN_INTERVAL: Duration = Duration::from_secs(3600);
+/// Orphans come only from crashes, moves and splits, and finding them lists the objects of all shards. The interval
+/// grows with the shard count, so a database's objects are listed four times an hour at any size.
+const ORPHAN_SCAN_INTERVAL_PER_SHARD: Duration = Duration::from_secs(900);
 /// A scan reads the other shards' manifests, and fails if one of them is replaced at that moment.
 const MAX_ORPHAN_SCAN_ATTEMPTS: u32 = 10;
 const MAX_CONCURRENT_BRANCHES: usize = 8;
@@ -34,7 +35,9 @@ pub async fn run_maintenance(shard: Arc<AttachedShard>) {
         let mut result = shard.clean_history(CleanupEffort::Economical).await;
         if is_scan_due {
             result = result.and(shard.remove_orphans().await);
-            next_orphan_scan = Instant::now() + ORPHAN_SCAN_INTERVAL;
+            let shard_count =
+                shard.node.shard_maps.get_record(&shard.registry.database).map_or(1, |map| map.shards.len());
+            next_orphan_scan = Instant::now() + ORPHAN_SCAN_INTERVAL_PER_SHARD * shard_count as u32;
         }
         cleaned_limits = limits.filter(|_| result.is_ok());
         if let Err(error) = result {
@@ -99,7 +102,15 @@ impl AttachedShard {
 
     pub async fn clean_history(self: &Arc<Self>, effort: CleanupEffort) -> Result<()> {
         let limits = &load_cleanup_limits(&self.node.context.metadata, self.registry.database).await?;
-        visit_branches(&self.node, self.list_stored_branches().await?, |id| async move {
+        let branches = match effort {
+            CleanupEffort::Full => self.list_stored_branches().await?,
+            // Only these have anything to reclaim, and listing all manifests costs shards times branches.
+            CleanupEffort::Economical => limits.keys().copied().collect(),
+        };
+        visit_branches(&self.node, branches, |id| async move {
+            if self.get_open_branch(id).is_none() && self.registry.load_manifest(id).await?.is_none() {
+                return Ok(());
+            }
             let limit = limits.get(&id).cloned().unwrap_or_default();
             let branch = self.open_branch(id).await?;
             // Reads and a resumed ingest use the last LSN, which falls back to the durable one after a move.

@@ -1,23 +1,41 @@
 //! Publishing manifests through etcd, which fences a shard's previous owners.
 
+use std::sync::Arc;
+
 use async_trait::async_trait;
 use branchline_metadata::records::{BranchRecord, ManifestRecord, Shard, ShardMapRecord};
 use branchline_metadata::{Metadata, Transaction, Versioned};
 use branchline_page_store::{ManifestPointer, ManifestRegistry};
 use branchline_types::{BranchId, DatabaseId, Error, Result, ShardId};
+use futures::future::try_join_all;
+use parking_lot::Mutex;
 
+/// Loading and publishing a manifest transfer the same bytes at any number of shards.
 pub struct EtcdRegistry {
-    pub metadata: Metadata,
+    metadata: Metadata,
     pub database: DatabaseId,
     pub shard: Shard,
+    /// A shard map that names this generation. Publication requires that it is still the current one.
+    confirmed_map: Mutex<Option<Arc<Versioned<ShardMapRecord>>>>,
 }
 
-fn select_pointer(shard: &Shard, records: &[Versioned<ManifestRecord>]) -> Option<ManifestPointer> {
-    let record = shard.find_manifest(records)?;
-    Some(ManifestPointer { object: record.object.clone(), durable_lsn: record.durable_lsn })
+fn build_pointer(record: &ManifestRecord) -> ManifestPointer {
+    ManifestPointer { object: record.object.clone(), durable_lsn: record.durable_lsn }
 }
 
 impl EtcdRegistry {
+    pub fn new(metadata: Metadata, database: DatabaseId, shard: Shard) -> Self {
+        Self { metadata, database, shard, confirmed_map: Mutex::default() }
+    }
+
+    /// Returns the record that this shard continues from: its own, or else that of a retired shard, which no longer
+    /// changes.
+    async fn load_record(&self, branch: BranchId) -> Result<Option<Versioned<ManifestRecord>>> {
+        let keys: Vec<_> = [self.shard.id].iter().chain(&self.shard.split_from).map(|&id| (branch, id)).collect();
+        let records = try_join_all(keys.iter().map(|key| self.metadata.get_record::<ManifestRecord>(key))).await?;
+        Ok(records.into_iter().flatten().next())
+    }
+
     /// Returns the current shard map, or `Fenced` if it has no such generation of this shard.
     async fn confirm_ownership(&self) -> Result<Versioned<ShardMapRecord>> {
         let Shard { id, generation, .. } = self.shard;
@@ -31,7 +49,7 @@ impl EtcdRegistry {
 #[async_trait]
 impl ManifestRegistry for EtcdRegistry {
     async fn load_manifest(&self, branch: BranchId) -> Result<Option<ManifestPointer>> {
-        Ok(select_pointer(&self.shard, &self.metadata.list_records(&branch).await?))
+        Ok(self.load_record(branch).await?.map(|record| build_pointer(&record)))
     }
 
     async fn publish_manifest(
@@ -42,12 +60,19 @@ impl ManifestRegistry for EtcdRegistry {
     ) -> Result<()> {
         let shard = self.shard.id;
         loop {
-            let (map, records, _) = tokio::try_join!(
-                self.confirm_ownership(),
-                self.metadata.list_records::<ManifestRecord>(&branch),
+            let load_map = async {
+                let confirmed_map = self.confirmed_map.lock().clone();
+                match confirmed_map {
+                    Some(map) => Ok(map),
+                    None => self.confirm_ownership().await.map(Arc::new),
+                }
+            };
+            let (map, record, _) = tokio::try_join!(
+                load_map,
+                self.load_record(branch),
                 self.metadata.get_required::<BranchRecord>(&branch),
             )?;
-            let current = select_pointer(&self.shard, &records);
+            let current = record.as_ref().map(|record| build_pointer(record));
             if current.as_ref() == Some(next) {
                 return Ok(());
             }
@@ -59,14 +84,16 @@ impl ManifestRegistry for EtcdRegistry {
             let transaction = Transaction::new()
                 .require_unchanged(&map)
                 .require_present::<BranchRecord>(&branch)
-                .require_current(&(branch, shard), records.iter().find(|record| record.shard == shard))
+                .require_current(&(branch, shard), record.as_ref().filter(|record| record.shard == shard))
                 .put_record(&ManifestRecord {
                     branch,
                     shard,
                     object: next.object.clone(),
                     durable_lsn: next.durable_lsn,
                 });
-            if self.metadata.commit_transaction(transaction).await?.is_some() {
+            let is_committed = self.metadata.commit_transaction(transaction).await?.is_some();
+            *self.confirmed_map.lock() = is_committed.then_some(map);
+            if is_committed {
                 return Ok(());
             }
         }
@@ -77,7 +104,11 @@ impl ManifestRegistry for EtcdRegistry {
             let map = self.confirm_ownership().await?;
             let records = self.metadata.list_records(&branch).await?;
             if self.confirm_ownership().await?.revision == map.revision {
-                return Ok(map.shards.iter().map(|shard| (shard.id, select_pointer(shard, &records))).collect());
+                return Ok(map
+                    .shards
+                    .iter()
+                    .map(|shard| (shard.id, shard.find_manifest(&records).map(build_pointer)))
+                    .collect());
             }
         }
     }

@@ -20,7 +20,10 @@ impl Branch {
     /// Lists all of the branch's objects, so call it rarely. Returns the number of objects that it deleted.
     pub async fn remove_orphans(&self) -> Result<usize> {
         let (branch, shard) = (&self.state, &self.state.shard);
-        let mut names = branch.get_storage().list_objects(branch.id).await?;
+        // The other shards of a large database have millions of objects, which must not be collected in memory.
+        let shard_ids = shard.list_manifests(branch.id).await?.into_iter().map(|(id, _)| id);
+        let other_shards = shard_ids.filter(|&id| id != shard.id).collect();
+        let mut names = branch.get_storage().list_objects(branch.id, &other_shards).await?;
         names.retain(|name| name.shard != shard.id || name.generation <= shard.generation);
         let used_names = shard.confirm_corruption(branch.id, collect_used_names(branch).await).await?;
         names.retain(|name| !used_names.contains(name));

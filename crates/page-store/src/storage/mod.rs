@@ -4,10 +4,11 @@ mod disk_cache;
 mod fetch;
 mod memory_cache;
 
+use std::collections::HashSet;
 use std::ops::Range;
 use std::sync::Arc;
 
-use branchline_types::{BranchId, Error, Result};
+use branchline_types::{BranchId, Error, Result, ShardId};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::path::Path;
@@ -214,10 +215,11 @@ impl Storage {
         Ok(())
     }
 
-    /// Lists the branch's objects, of all shards. It skips names that this release does not write.
-    pub async fn list_objects(&self, branch: BranchId) -> Result<Vec<ObjectName>> {
+    /// Lists the branch's objects, of all shards but `skipped_shards`. It skips names that this release does not write.
+    pub async fn list_objects(&self, branch: BranchId, skipped_shards: &HashSet<ShardId>) -> Result<Vec<ObjectName>> {
         (self.objects.list(Some(&get_layer_prefix(branch))))
             .try_filter_map(|object| std::future::ready(Ok(ObjectName::parse_path(object.location.as_ref()))))
+            .try_filter(|name| std::future::ready(!skipped_shards.contains(&name.shard)))
             .try_collect()
             .await
             .map_err(Error::unavailable)
