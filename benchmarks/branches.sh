@@ -1,5 +1,6 @@
 #!/usr/bin/env bash
 # Measures a parent at 12,000 offered TPS during branch churn and cleanup, and branch creation among 10,000 branches.
+# BRANCH_COUNT=0 skips the latter. Arguments are those of `cluster up`.
 
 # For 30 s, creates nested branches, writes to them and deletes them, while `gc` runs back to back.
 churn_branches() {
@@ -24,11 +25,12 @@ fi
 
 # shellcheck source=benchmarks/common.sh
 source "$(dirname "$0")/common.sh"
-start_cluster --object-latency s3
+start_cluster --object-latency s3 "$@"
 load_database shop "${SIZE:-1GB}" --retention 20s
 echo "== churn and cleanup"
 run_orders shop --duration "${DURATION:-10s}" --event "bash -e '$0' churn" 2>&1 | grep -vE '^target|after'
 
+((${BRANCH_COUNT:-1} > 0)) || exit 0
 load_database many 50MB
 time_branch_creation many 300
 seq "${BRANCH_COUNT:-10000}" | xargs --max-procs 16 -I {} "$BRANCHLINE" branch create many/filler-{} &>/dev/null

@@ -1,0 +1,161 @@
+//! Gives every shard of a local cluster's database the manifest and run directories of a large, old database.
+//!
+//! The synthetic runs precede the real ones, and name layers that do not exist, in a key range that nothing reads.
+//! **The database is then fit only for `benchmarks/large-database.sh`.** Restart the cluster afterwards.
+
+#![allow(dead_code)]
+
+#[path = "../src/deletions.rs"]
+mod deletions;
+#[path = "../src/format"]
+mod format {
+    pub mod directory;
+    pub mod manifest;
+    pub mod object_name;
+    pub mod section;
+}
+#[path = "../src/retention.rs"]
+mod retention;
+
+use std::path::PathBuf;
+
+use anyhow::{Context, Result};
+use branchline_metadata::records::{DatabaseNameRecord, ManifestRecord};
+use branchline_metadata::{EtcdConfig, Metadata, Transaction, Versioned};
+use branchline_objects::{ObjectStoreConfig, open_object_store};
+use branchline_types::{BranchId, Key, KeyKind, Lsn};
+use clap::Parser;
+use futures::{StreamExt, TryStreamExt, stream};
+use object_store::{ObjectStore, ObjectStoreExt};
+use serde::{Deserialize, Serialize};
+
+use crate::format::directory::{Directory, Layer, Partition};
+use crate::format::manifest::{Manifest, RunDescriptor};
+use crate::format::object_name::{ObjectKind, ObjectName};
+use crate::format::section::{SectionAddress, append_record, decode_record, decode_section};
+
+const FAN_IN: u64 = 8;
+const MAX_TIER: u8 = 4;
+/// One each minute for 30 days.
+const FLUSH_COUNT: u64 = 30 * 24 * 60;
+const MAX_CONCURRENT_SHARDS: usize = 16;
+
+#[derive(Parser)]
+struct Arguments {
+    /// The local cluster's `branchline.toml`
+    config: PathBuf,
+    database: String,
+    /// Layer bytes of the state at the horizon, in TB; 30 is the order workload at 40 TB
+    #[arg(long, default_value_t = 30)]
+    base_tb: u64,
+    /// Layer bytes of the retained history, in TB; 29 is 30 days at 12,000 TPS
+    #[arg(long, default_value_t = 29)]
+    history_tb: u64,
+    /// Mean size of a layer. Merges write 64 MB, but keep the 4 MB layers of append-only tables
+    #[arg(long, default_value_t = 16)]
+    layer_mb: u32,
+}
+
+#[derive(Deserialize)]
+struct ClusterConfig {
+    etcd: EtcdConfig,
+    object_store: ObjectStoreConfig,
+}
+
+/// Returns the tier and size of one shard's runs, oldest first, at a moment when every tier is about to be merged.
+fn plan_runs(base_bytes: u64, history_bytes: u64) -> Vec<(u8, u64)> {
+    let mut runs = vec![(MAX_TIER, base_bytes)];
+    for tier in (0..=MAX_TIER).rev() {
+        let flush_count = FAN_IN.pow(tier.into());
+        let run_count = if tier == MAX_TIER { FLUSH_COUNT / flush_count } else { FAN_IN - 1 };
+        runs.extend((0..run_count).map(|_| (tier, history_bytes / FLUSH_COUNT * flush_count)));
+    }
+    runs
+}
+
+fn build_directory(template: ObjectName, first_lsn: Lsn, layer_count: u32, layer_bytes: u32) -> Directory {
+    let mut directory = Directory::default();
+    for layer_index in 0..layer_count {
+        let name = ObjectName { id: rand::random(), kind: ObjectKind::Layer, ..template };
+        let byte_count = layer_bytes + rand::random_range(0..8192);
+        directory.layers.push(Layer { name, byte_count, superseded_bytes: rand::random_range(0..byte_count) });
+        let block = layer_index * 8192 + rand::random_range(0..4096);
+        let first_key = Key { kind: KeyKind::RELATION_PAGE, tablespace: 1, database: 1, relation: 1, fork: 0, block };
+        let (last_key, index_range) = (Key { block: block + 4095, ..first_key }, layer_bytes - 8192..byte_count);
+        directory.partitions.push(Partition { first_key, first_lsn, last_key, layer_index, offset: 0, index_range });
+    }
+    directory
+}
+
+/// Stores the record under each name, and returns its size.
+async fn write_record(
+    objects: &dyn ObjectStore,
+    branch: BranchId,
+    names: &[ObjectName],
+    record: &impl Serialize,
+) -> Result<usize> {
+    let mut bytes = Vec::new();
+    append_record(&mut bytes, names[0].id, record)?;
+    for name in names {
+        objects.put(&name.get_path(branch), bytes.clone().into()).await?;
+    }
+    Ok(bytes.len())
+}
+
+/// Returns the shard's layer count, and the bytes of its directories, of its manifest and of its record in etcd.
+async fn extend_manifest(
+    metadata: &Metadata,
+    objects: &dyn ObjectStore,
+    record: &Versioned<ManifestRecord>,
+    runs: &[(u8, u64)],
+    layer_bytes: u32,
+) -> Result<[usize; 4]> {
+    let (branch, name) = (record.branch, ObjectName::parse_path(&record.object).context("not a manifest's path")?);
+    let bytes = objects.get(&name.get_path(branch)).await?.bytes().await?;
+    let mut manifest: Manifest =
+        decode_record(&decode_section(SectionAddress { object_id: name.id, offset: 0 }, &bytes)?)?;
+    manifest.runs[0].start_lsn = Lsn(runs.len() as u64);
+    let (mut layer_total, mut directory_bytes) = (0, 0);
+    for (index, &(tier, byte_count)) in runs.iter().enumerate() {
+        let (start_lsn, end_lsn) = (Lsn(index as u64), Lsn(index as u64 + 1));
+        let layer_count = byte_count.div_ceil(layer_bytes.into()) as u32;
+        let directory = ObjectName { id: rand::random(), kind: ObjectKind::Directory, ..name };
+        let contents = build_directory(name, end_lsn, layer_count, layer_bytes);
+        directory_bytes += write_record(objects, branch, &[directory], &contents).await?;
+        layer_total += layer_count as usize;
+        let (superseded_bytes, cleaned_pin_count) = (byte_count / 4, None);
+        let run =
+            RunDescriptor { directory, start_lsn, end_lsn, tier, byte_count, superseded_bytes, cleaned_pin_count };
+        manifest.runs.insert(index, run);
+    }
+    let name = ObjectName { id: rand::random(), ..name };
+    let manifest_bytes = write_record(objects, branch, &name.list_manifest_objects(), &manifest).await?;
+    let new_record = ManifestRecord { object: name.get_path(branch).into(), ..record.value.clone() };
+    let transaction = Transaction::new().require_unchanged(record).put_record(&new_record);
+    metadata.commit_transaction(transaction).await?.context("a page server published a manifest meanwhile")?;
+    Ok([layer_total, directory_bytes, manifest_bytes, serde_json::to_vec(&new_record)?.len()])
+}
+
+#[tokio::main]
+async fn main() -> Result<()> {
+    let arguments = Arguments::parse();
+    let config: ClusterConfig = toml::from_str(&std::fs::read_to_string(&arguments.config)?)?;
+    let metadata = Metadata::connect_to_etcd(config.etcd)?;
+    let objects = open_object_store(&config.object_store, &mut Default::default())?;
+    let database = metadata.get_required::<DatabaseNameRecord>(&arguments.database).await?.id;
+    let records = metadata.list_records::<ManifestRecord>(&database).await?;
+    let shard_count = records.len();
+    anyhow::ensure!(records.iter().all(|record| record.branch == records[0].branch), "the database has branches");
+    let [base_bytes, history_bytes] =
+        [arguments.base_tb, arguments.history_tb].map(|terabytes| terabytes * 10u64.pow(12) / shard_count as u64);
+    let runs = plan_runs(base_bytes, history_bytes);
+    let extend_shard = |record| extend_manifest(&metadata, &*objects, record, &runs, arguments.layer_mb << 20);
+    let sizes: Vec<_> = stream::iter(&records).map(extend_shard).buffered(MAX_CONCURRENT_SHARDS).try_collect().await?;
+    let [layer_count, directory_bytes, manifest_bytes, record_bytes] = sizes[0];
+    println!(
+        "{shard_count} shards, each with {} more runs and {layer_count} layers: directories {directory_bytes} bytes, \
+        manifest {manifest_bytes} bytes, record in etcd {record_bytes} bytes",
+        runs.len()
+    );
+    Ok(())
+}
