@@ -7,12 +7,14 @@ trap 'rm -rf "$recording"' EXIT
 
 run_measurement() {
   echo "== $*"
-  "${CARGO_TARGET_DIR:-target}/release/examples/measure" "$recording" "$@"
+  "${CARGO_TARGET_DIR:-target}/release/examples/measure" "$recording" --upload-mb-per-second 0 "$@"
 }
 
 run_measurement record "${DATABASE_MB:-400}" "${WAL_MB:-2000}"
 run_measurement speed
 run_measurement --compact-with-zstd speed
-run_measurement --image-threshold-bytes 16384 speed
-run_measurement --image-threshold-bytes 4096 speed
+for threshold in 2048 4096 8192 16384 32768; do
+  run_measurement --image-threshold-bytes "$threshold" --memory-layer-mb 16 speed
+  run_measurement --image-threshold-bytes "$threshold" --memory-layer-mb 16 amplification $((${WAL_MB:-2000} / 2))
+done
 run_measurement depth
