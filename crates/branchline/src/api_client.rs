@@ -12,9 +12,12 @@ use branchline_controller::api::{ErrorBody, IDEMPOTENCY_KEY_HEADER};
 use branchline_local_cluster::{LocalCluster, ProcessState, Role, get_default_directory};
 use branchline_runtime::generate_secret;
 use branchline_types::{Error, Result, Secret};
-use reqwest::{Client, ClientBuilder, Method, RequestBuilder, Url};
+use branchline_wire::read_certificates;
+use reqwest::{Certificate, Client, ClientBuilder, Method, RequestBuilder, Url};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+
+use crate::values::is_plaintext_off_loopback;
 
 /// Counted from a request's first failure.
 const RETRY_TIMEOUT: Duration = Duration::from_secs(30);
@@ -36,6 +39,9 @@ pub struct ClusterLocation {
     /// File that holds the API token [env: BRANCHLINE_TOKEN holds the token itself]
     #[arg(long, global = true, value_name = "FILE")]
     token_file: Option<PathBuf>,
+    /// Certificate of a remote cluster's authority, instead of the system's [env: BRANCHLINE_CA_FILE]
+    #[arg(long, global = true, value_name = "FILE")]
+    ca_file: Option<PathBuf>,
 }
 
 fn read_variable(name: &str) -> Option<String> {
@@ -67,7 +73,8 @@ impl ClusterLocation {
         let token = file_token
             .or_else(|| read_variable("BRANCHLINE_TOKEN"))
             .ok_or_else(|| Error::invalid_input("a remote cluster needs --token-file or BRANCHLINE_TOKEN"))?;
-        ApiClient::new(Client::builder(), api.split(',').map(str::trim), Secret::new(token.trim()))
+        let ca_file = self.ca_file.clone().or_else(|| read_variable("BRANCHLINE_CA_FILE").map(PathBuf::from));
+        ApiClient::new(Client::builder(), api.split(',').map(str::trim), Secret::new(token.trim()), ca_file)
     }
 }
 
@@ -91,19 +98,35 @@ impl ApiClient {
             )));
         }
         let urls = controllers.iter().map(|node| node.url.as_str());
-        Self::new(Client::builder().no_proxy(), urls, cluster.get_api_token().clone())
+        Self::new(Client::builder().no_proxy(), urls, cluster.get_api_token().clone(), cluster.get_ca_file())
     }
 
-    fn new<'a>(builder: ClientBuilder, urls: impl Iterator<Item = &'a str>, token: Secret) -> Result<Self> {
+    fn new<'a>(
+        builder: ClientBuilder,
+        urls: impl Iterator<Item = &'a str>,
+        token: Secret,
+        ca_file: Option<PathBuf>,
+    ) -> Result<Self> {
         let parse_url = |text: &str| {
             Url::parse(text).ok().filter(|url| matches!(url.scheme(), "http" | "https")).ok_or_else(|| {
-                Error::invalid_input(format!("API address {text:?} is not a URL such as http://127.0.0.1:7400"))
+                Error::invalid_input(format!("API address {text:?} is not a URL such as https://control-1:7400"))
             })
         };
         let controllers: Vec<Url> = urls.map(parse_url).collect::<Result<_>>()?;
-        // Loading the system's root certificates takes longer than most requests.
-        let needs_tls = controllers.iter().any(|url| url.scheme() == "https");
-        let builder = if needs_tls { builder } else { builder.tls_certs_only([]) };
+        if let Some(url) = controllers.iter().find(|url| is_plaintext_off_loopback(url)) {
+            return Err(Error::invalid_input(format!(
+                "API address {url} would send the token in plaintext: use https"
+            )));
+        }
+        let builder = match &ca_file {
+            Some(path) => {
+                let authorities = read_certificates(path)?.into_iter().map(|bytes| Certificate::from_der(&bytes));
+                builder.tls_certs_only(authorities.collect::<Result<Vec<_>, _>>().map_err(convert_http_error)?)
+            }
+            None if controllers.iter().any(|url| url.scheme() == "https") => builder,
+            // Loading the system's root certificates takes longer than most requests.
+            None => builder.tls_certs_only([]),
+        };
         let http = builder.connect_timeout(CONNECT_TIMEOUT).build().map_err(convert_http_error)?;
         Ok(Self { http, controllers, controller_index: AtomicUsize::new(0), token })
     }
@@ -203,6 +226,8 @@ fn convert_http_error(error: reqwest::Error) -> Error {
     let cause = format!("{:#}", anyhow::Error::from(error));
     if is_malformed {
         Error::invalid_input(cause)
+    } else if cause.contains("invalid peer certificate") {
+        Error::unauthorized(format!("{cause}; pass the cluster's ca.crt as --ca-file or BRANCHLINE_CA_FILE"))
     } else {
         Error::unavailable(format!("the controller did not answer: {cause}"))
     }

@@ -40,8 +40,6 @@ pub struct Agent {
     pub default_installation: PostgresInstallation,
     /// The interface on which PostgreSQL servers listen.
     pub listen_address: IpAddr,
-    /// Servers offer TLS.
-    pub has_tls: bool,
     servers_directory: PathBuf,
     /// Includes computes that are still stopping.
     computes: Mutex<HashMap<ComputeId, Arc<Compute>>>,
@@ -76,7 +74,6 @@ impl Agent {
             context,
             default_installation,
             listen_address,
-            has_tls: config.loopback_tls || !listen_address.is_loopback(),
             servers_directory,
             computes: Mutex::default(),
             supervisors: TaskTracker::new(),

@@ -60,11 +60,6 @@ pub struct Config {
     /// Memory for the page caches of servers other than test branches; caches beyond it go to disk [default: a quarter of the memory]
     #[arg(long, value_name = "MEGABYTES")]
     pub cache_memory_megabytes: Option<u32>,
-    /// Have servers offer TLS on a loopback address, as they do on any other
-    // It hides queries from whoever can capture this machine's packets. It is off because it costs CPU for each
-    // connection and message (journal/gateway-tls.md). Turn it on to test or measure TLS on one machine.
-    #[arg(long)]
-    pub loopback_tls: bool,
 }
 
 /// Runs the agent until SIGTERM or SIGINT, then stops its servers cleanly. They start again with the agent.

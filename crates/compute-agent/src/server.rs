@@ -10,7 +10,7 @@ use branchline_postgres_format::SparseFile;
 use branchline_runtime::PostgresInstallation;
 use branchline_shim_launcher::{configure_command, split_cache_bytes};
 use branchline_types::{Lsn, Result};
-use branchline_wire::{Credential, Scope};
+use branchline_wire::Scope;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::admin::AdminSessions;
@@ -95,7 +95,7 @@ impl PreparedServer {
             if compute.spec.is_test_branch { None } else { agent.cache_memory.reserve_bytes(branch, page_cache_bytes) };
         let config = ServerConfig {
             branch,
-            credential: Credential::issue(&agent.context.cluster_secret, Scope::Branch(branch)),
+            credential: agent.context.issue_credential(Scope::Branch(branch)),
             routes: routes.clone(),
             start_lsn: read_lsn,
             segment_size: state.cluster.control.segment_size,
@@ -132,7 +132,7 @@ impl PreparedServer {
         let shared_buffer_bytes = split_cache_bytes(database.cache_bytes).shared_buffer_bytes;
         let mut command = installation.build_command("postgres");
         command.args(["-D", DATA_DIRECTORY_ALIAS]);
-        let tls_settings = if agent.has_tls { crate::tls::create_certificate(&directory)? } else { &[] };
+        let tls_settings = if agent.context.tls.is_some() { crate::tls::create_certificate(&directory)? } else { &[] };
         let extra_settings = &[extra_settings, tls_settings].concat();
         settings::add_managed_settings(&mut command, agent.listen_address, port, shared_buffer_bytes, extra_settings);
         if let Some(snapshot) = unlogged_snapshot {

@@ -5,8 +5,10 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use branchline_metadata::store::etcd::EtcdStore;
+use branchline_rpc::configure_http_client;
 use branchline_runtime::{install_postgres, install_services};
 use branchline_types::{Error, Result, ResultExt, Secret};
+use branchline_wire::NodeTls;
 use futures::future::{join_all, try_join_all};
 use serde::{Deserialize, Serialize};
 
@@ -64,7 +66,7 @@ impl LocalCluster {
             Some(spec) => spec,
             None => {
                 layout.check_names_are_free()?;
-                ClusterSpec::generate(options.base_port, layout.choose_external_compute_directory()?)
+                ClusterSpec::generate(options, layout.choose_external_compute_directory()?)
             }
         };
         spec.apply_options(options, &layout)?;
@@ -137,21 +139,24 @@ impl LocalCluster {
             Role::Etcd => {
                 let programs = install_services()?;
                 if etcd::is_member_erased(&self.spec, node, &data_directory) {
-                    retry_until_timeout(async || etcd::replace_member(&programs, &self.spec, node)).await.add_context(
-                        || format!("{} has no data, and needs a quorum of the other members", node.name),
-                    )?;
+                    retry_until_timeout(async || etcd::replace_member(&programs, &self.spec, &self.layout, node))
+                        .await
+                        .add_context(|| {
+                            format!("{} has no data, and needs a quorum of the other members", node.name)
+                        })?;
                 }
-                etcd::build_etcd_command(&programs, &self.spec, node, &data_directory)
+                etcd::build_etcd_command(&programs, &self.spec, &self.layout, node, &data_directory)
             }
-            Role::ObjectStore => launch::build_minio_command(&install_services()?, &self.spec, node, &data_directory),
+            Role::ObjectStore => {
+                launch::build_minio_command(&install_services()?, &self.spec, &self.layout, node, &data_directory)?
+            }
             _ => launch::build_serve_command(&self.layout, node, &data_directory)?,
         };
         Process::spawn(command, &self.layout.get_log_path(&node.name), &record_path)
     }
 
     async fn wait_for_node(&self, node: &NodeSpec, process: &Process) -> Result<()> {
-        // An empty set of root certificates avoids loading the system's, which takes tens of milliseconds.
-        let client = reqwest::Client::builder().no_proxy().tls_certs_only([]).timeout(PROBE_TIMEOUT).build();
+        let client = configure_http_client(self.load_tls()?.as_ref()).timeout(PROBE_TIMEOUT).build();
         let client = client.map_err(Error::internal)?;
         let probe_node = async || {
             if process.get_state() == ProcessState::Stopped {
@@ -175,17 +180,22 @@ impl LocalCluster {
     /// Succeeds once the node serves and has its credentials or its bucket. Every step is idempotent.
     async fn initialize_node(&self, node: &NodeSpec, client: &reqwest::Client) -> Result<()> {
         let path = if node.role == Role::ObjectStore { "/minio/health/ready" } else { "/health" };
-        let response = client.get(node.get_control_url() + path).send().await;
+        let response = client.get(self.spec.get_control_url(node) + path).send().await;
         response.and_then(reqwest::Response::error_for_status).map_err(Error::unavailable)?;
-        let endpoints = vec![node.get_control_url()];
+        let endpoints = vec![self.spec.get_control_url(node)];
         match node.role {
             Role::Etcd if self.spec.list_nodes(Role::Etcd).next().is_some_and(|first| first.name == node.name) => {
                 let config = branchline_metadata::EtcdConfig { endpoints, ..self.spec.build_etcd_config() };
-                EtcdStore::new(config)?.enable_authentication().await.map_err(Error::unavailable)
+                EtcdStore::new(config, self.load_tls()?.as_ref())?
+                    .enable_authentication()
+                    .await
+                    .map_err(Error::unavailable)
             }
             Role::ObjectStore => {
-                let config =
-                    branchline_objects::ObjectStoreConfig { endpoints, ..self.spec.build_object_store_config() };
+                let config = branchline_objects::ObjectStoreConfig {
+                    endpoints,
+                    ..self.spec.build_object_store_config(&self.layout)
+                };
                 branchline_objects::create_bucket(&config).await
             }
             _ => Ok(()),
@@ -252,9 +262,18 @@ impl LocalCluster {
             state,
             pid: process.filter(|_| state != ProcessState::Stopped).map(|process| process.pid),
             data_directory: self.get_data_directory(node),
-            url: node.get_control_url(),
+            url: self.spec.get_control_url(node),
             log_file: self.layout.get_log_path(&node.name),
         }
+    }
+
+    /// Returns the certificate that the nodes share, if the cluster has TLS.
+    pub fn load_tls(&self) -> Result<Option<NodeTls>> {
+        self.spec.get_tls_files(&self.layout).as_ref().map(NodeTls::load_files).transpose()
+    }
+
+    pub fn get_ca_file(&self) -> Option<PathBuf> {
+        self.spec.get_tls_files(&self.layout).map(|files| files.ca_file)
     }
 
     pub fn get_api_token(&self) -> &Secret {

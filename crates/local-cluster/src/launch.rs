@@ -3,11 +3,12 @@
 use std::path::Path;
 use std::process::Command;
 
-use branchline_runtime::ServicePrograms;
+use branchline_certificates::{Authority, DEFAULT_VALIDITY};
+use branchline_runtime::{ServicePrograms, write_private_file};
 use branchline_types::{Error, Result};
 use toml::{Table, Value};
 
-use crate::layout::{Layout, write_private_file};
+use crate::layout::{LOOPBACK_HOST, Layout, PRIVATE_MODE, create_directory};
 use crate::spec::{ClusterSpec, NodeSpec};
 
 /// Writes the files that `serve` and the API's clients read.
@@ -16,8 +17,13 @@ pub(crate) fn write_node_files(spec: &ClusterSpec, layout: &Layout) -> Result<()
     let token_file = Value::try_from(layout.get_token_path()).map_err(Error::invalid_input)?;
     sections.entry("controller".to_owned()).or_default().insert("token_file".to_owned(), token_file);
     sections.insert("etcd".to_owned(), Table::try_from(spec.build_etcd_config()).map_err(Error::internal)?);
-    let object_store = Table::try_from(spec.build_object_store_config()).map_err(Error::internal)?;
+    let object_store = Table::try_from(spec.build_object_store_config(layout)).map_err(Error::internal)?;
     sections.insert("object_store".to_owned(), object_store);
+    if spec.has_tls {
+        let authority = Authority::open_or_create(&layout.get_authority_directory())?;
+        let files = authority.create_certificate(&LOOPBACK_HOST.parse()?, DEFAULT_VALIDITY)?;
+        sections.insert("tls".to_owned(), Table::try_from(files).map_err(Error::invalid_input)?);
+    }
     let mut config = Table::try_from(sections).map_err(Error::internal)?;
     config.insert("cluster_secret".to_owned(), spec.cluster_secret.expose_value().into());
     let header = "# Each `branchline cluster up` rewrites this file. Change it with `cluster up --set`.";
@@ -39,10 +45,18 @@ pub(crate) fn build_serve_command(layout: &Layout, node: &NodeSpec, data_directo
 pub(crate) fn build_minio_command(
     programs: &ServicePrograms,
     spec: &ClusterSpec,
+    layout: &Layout,
     node: &NodeSpec,
     data_directory: &Path,
-) -> Command {
-    let config = spec.build_object_store_config();
+) -> Result<Command> {
+    if let Some(files) = spec.get_tls_files(layout) {
+        // MinIO looks for these names under its home directory.
+        let directory = data_directory.join(".minio/certs");
+        create_directory(&directory, PRIVATE_MODE)?;
+        std::fs::copy(files.certificate_file, directory.join("public.crt"))?;
+        std::fs::copy(files.key_file, directory.join("private.key"))?;
+    }
+    let config = spec.build_object_store_config(layout);
     let mut command = Command::new(&programs.minio);
     command.args(["server", "--quiet", "--address", &format!("127.0.0.1:{}", node.control_port)]);
     command.arg(data_directory.join("objects")).env_clear().env("HOME", data_directory).envs([
@@ -57,5 +71,5 @@ pub(crate) fn build_minio_command(
         // By default, deleted objects occupy the disk for another five minutes.
         ("MINIO_API_DELETE_CLEANUP_INTERVAL", "10s"),
     ]);
-    command
+    Ok(command)
 }

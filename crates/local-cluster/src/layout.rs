@@ -5,24 +5,28 @@
 //! |`cluster.json`|Nodes, ports and credentials|
 //! |`branchline.toml`|The configuration file of `serve`, generated from `cluster.json`|
 //! |`api-token`|The administrator's API token|
+//! |`tls/`|With `--tls`, the authority and the certificate that all nodes share|
 //! |`nodes/NAME/`|A node's data directory|
 //! |`logs/NAME.log`|A node's output|
 //! |`run/NAME.json`|A node's process|
 
 use std::fs::{self, DirBuilder, File, Permissions};
-use std::io::{ErrorKind, Write};
+use std::io::ErrorKind;
 use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
+use branchline_certificates::{get_host_directory, locate_files};
 use branchline_runtime::{generate_secret, get_postgres_user, is_reachable_by_postgres_user};
 use branchline_types::{Error, Result, ResultExt};
+use branchline_wire::TlsFiles;
 
-const SUBDIRECTORIES: [&str; 3] = ["nodes", "logs", "run"];
+const SUBDIRECTORIES: [&str; 4] = ["nodes", "logs", "run", "tls"];
 /// `cluster.json` is last, so that an interrupted removal can be repeated.
 const FILES: [&str; 3] = ["branchline.toml", "api-token", "cluster.json"];
 /// Others may search such a directory but not list it.
 pub(crate) const SEARCHABLE_MODE: u32 = 0o711;
 pub(crate) const PRIVATE_MODE: u32 = 0o700;
+pub(crate) const LOOPBACK_HOST: &str = "127.0.0.1";
 const ROOT_STATE_DIRECTORY: &str = "/var/lib/branchline";
 
 /// Returns the cluster directory of a user who names none.
@@ -52,6 +56,14 @@ impl Layout {
 
     pub fn get_token_path(&self) -> PathBuf {
         self.root.join("api-token")
+    }
+
+    pub fn get_authority_directory(&self) -> PathBuf {
+        self.root.join("tls")
+    }
+
+    pub fn get_tls_files(&self) -> TlsFiles {
+        locate_files(&get_host_directory(&self.get_authority_directory(), LOOPBACK_HOST))
     }
 
     pub fn get_nodes_directory(&self) -> PathBuf {
@@ -134,17 +146,4 @@ pub(crate) fn remove_directory(path: &Path) -> Result<()> {
 
 fn ignore_not_found(result: std::io::Result<()>) -> std::io::Result<()> {
     result.or_else(|error| if error.kind() == ErrorKind::NotFound { Ok(()) } else { Err(error) })
-}
-
-/// Replaces `path` atomically and durably with a file that only its owner can read.
-pub(crate) fn write_private_file(path: &Path, content: &str) -> Result<()> {
-    let directory = path.parent().expect("a file in the cluster directory has a parent");
-    let replace_file = || {
-        let mut file = tempfile::NamedTempFile::new_in(directory)?;
-        file.write_all(content.as_bytes())?;
-        file.as_file().sync_all()?;
-        file.persist(path)?;
-        File::open(directory)?.sync_all()
-    };
-    replace_file().add_context(|| format!("writing {}", path.display()))
 }

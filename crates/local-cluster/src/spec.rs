@@ -6,11 +6,12 @@ use std::path::PathBuf;
 
 use branchline_metadata::EtcdConfig;
 use branchline_objects::{LatencyProfile, ObjectStoreConfig};
-use branchline_runtime::{generate_secret, reserve_ports};
+use branchline_runtime::{generate_secret, reserve_ports, write_private_file};
 use branchline_types::{Error, Result, ResultExt, Secret};
+use branchline_wire::TlsFiles;
 use serde::{Deserialize, Serialize};
 
-use crate::layout::{Layout, write_private_file};
+use crate::layout::{LOOPBACK_HOST, Layout};
 
 const FORMAT_VERSION: u32 = 1;
 
@@ -58,6 +59,8 @@ pub struct ClusterOptions {
     /// The first of consecutive ports, two for each node.
     pub base_port: Option<u16>,
     pub object_latency: Option<LatencyProfile>,
+    /// Every connection between nodes uses TLS. Only a new cluster can turn it on.
+    pub has_tls: bool,
     /// Entries of the configuration file of `serve`, by section and key.
     pub settings: BTreeMap<String, toml::Table>,
 }
@@ -72,22 +75,13 @@ pub(crate) struct NodeSpec {
     pub data_port: u16,
 }
 
-impl NodeSpec {
-    pub fn get_control_url(&self) -> String {
-        format!("http://127.0.0.1:{}", self.control_port)
-    }
-
-    pub fn get_peer_url(&self) -> String {
-        format!("http://127.0.0.1:{}", self.data_port)
-    }
-}
-
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct ClusterSpec {
     format_version: u32,
     pub nodes: Vec<NodeSpec>,
     base_port: Option<u16>,
     pub object_latency: LatencyProfile,
+    pub has_tls: bool,
     pub settings: BTreeMap<String, toml::Table>,
     /// Replaces `nodes/` as the parent of the compute agents' data directories.
     pub external_compute_directory: Option<PathBuf>,
@@ -101,11 +95,12 @@ pub(crate) struct ClusterSpec {
 
 impl ClusterSpec {
     /// Returns a cluster without nodes.
-    pub fn generate(base_port: Option<u16>, external_compute_directory: Option<PathBuf>) -> Self {
+    pub fn generate(options: &ClusterOptions, external_compute_directory: Option<PathBuf>) -> Self {
         Self {
             format_version: FORMAT_VERSION,
             nodes: Vec::new(),
-            base_port,
+            base_port: options.base_port,
+            has_tls: options.has_tls,
             object_latency: LatencyProfile::S3,
             settings: BTreeMap::new(),
             external_compute_directory,
@@ -140,6 +135,11 @@ impl ClusterSpec {
         if options.base_port.is_some() && options.base_port != self.base_port {
             return Err(Error::refused(
                 "the ports of an existing cluster cannot change, because its URIs contain them",
+            ));
+        }
+        if options.has_tls && !self.has_tls {
+            return Err(Error::refused(
+                "an existing cluster cannot turn on TLS, because etcd's members keep their URLs",
             ));
         }
         for &role in Role::START_STAGES.concat().iter() {
@@ -179,8 +179,24 @@ impl ClusterSpec {
         self.nodes.iter().filter(move |node| node.role == role)
     }
 
+    fn format_url(&self, port: u16) -> String {
+        format!("{}://{LOOPBACK_HOST}:{port}", if self.has_tls { "https" } else { "http" })
+    }
+
+    pub fn get_control_url(&self, node: &NodeSpec) -> String {
+        self.format_url(node.control_port)
+    }
+
+    pub fn get_peer_url(&self, node: &NodeSpec) -> String {
+        self.format_url(node.data_port)
+    }
+
+    pub fn get_tls_files(&self, layout: &Layout) -> Option<TlsFiles> {
+        self.has_tls.then(|| layout.get_tls_files())
+    }
+
     pub fn list_control_urls(&self, role: Role) -> Vec<String> {
-        self.list_nodes(role).map(NodeSpec::get_control_url).collect()
+        self.list_nodes(role).map(|node| self.get_control_url(node)).collect()
     }
 
     pub fn find_node(&self, name: &str) -> Result<&NodeSpec> {
@@ -200,13 +216,15 @@ impl ClusterSpec {
         EtcdConfig { endpoints, user: "root".to_owned(), password: self.etcd_password.clone() }
     }
 
-    pub fn build_object_store_config(&self) -> ObjectStoreConfig {
+    pub fn build_object_store_config(&self, layout: &Layout) -> ObjectStoreConfig {
         ObjectStoreConfig {
             endpoints: self.list_control_urls(Role::ObjectStore),
             bucket: "branchline".to_owned(),
             region: "us-east-1".to_owned(),
             access_key_id: "branchline".to_owned(),
             secret_access_key: self.object_store_key.clone(),
+            ca_file: self.get_tls_files(layout).map(|files| files.ca_file),
+            allow_plaintext: false,
             added_latency: self.object_latency,
         }
     }

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use branchline_types::{Error, Result};
+use branchline_wire::NodeTls;
 
 use crate::record::format_key;
 use crate::store::Store;
@@ -22,8 +23,8 @@ impl Metadata {
     }
 
     /// Connects on first use. It requires a Tokio runtime.
-    pub fn connect_to_etcd(config: EtcdConfig) -> Result<Self> {
-        Ok(Self::new(Arc::new(EtcdStore::new(config)?)))
+    pub fn connect_to_etcd(config: EtcdConfig, tls: Option<&NodeTls>) -> Result<Self> {
+        Ok(Self::new(Arc::new(EtcdStore::new(config, tls)?)))
     }
 
     /// For tests and simulation.

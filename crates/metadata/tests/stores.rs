@@ -57,7 +57,7 @@ async fn start_etcd(directory: &Path, ports: &[u16], config: &EtcdConfig) -> Chi
         .spawn()
         .unwrap();
     let wait_for_etcd = async {
-        while EtcdStore::new(config.clone()).unwrap().enable_authentication().await.is_err() {
+        while EtcdStore::new(config.clone(), None).unwrap().enable_authentication().await.is_err() {
             sleep(Duration::from_millis(50)).await;
         }
     };
@@ -77,10 +77,11 @@ async fn etcd_requires_credentials_and_clients_survive_its_restart() {
     let endpoints = vec![format!("http://127.0.0.1:{}", ports[0])];
     let config = EtcdConfig { endpoints, user: "root".into(), password: Secret::new("correct") };
     let mut etcd = start_etcd(directory.path(), &ports, &config).await;
-    let metadata = Metadata::connect_to_etcd(config.clone()).unwrap();
+    let metadata = Metadata::connect_to_etcd(config.clone(), None).unwrap();
     check_store_semantics(&metadata).await;
 
-    let stranger = Metadata::connect_to_etcd(EtcdConfig { password: Secret::new("wrong"), ..config.clone() }).unwrap();
+    let stranger =
+        Metadata::connect_to_etcd(EtcdConfig { password: Secret::new("wrong"), ..config.clone() }, None).unwrap();
     let error = stranger.list_records::<HorizonRecord>(&()).await.unwrap_err();
     assert!(error.message.contains("authentication failed"), "{error}");
 
@@ -90,7 +91,7 @@ async fn etcd_requires_credentials_and_clients_survive_its_restart() {
     assert_eq!(cache.list_records(&()).len(), 1);
     let _etcd = start_etcd(directory.path(), &ports, &config).await;
     let record = build_horizon(3, 1, 40);
-    Metadata::connect_to_etcd(config).unwrap().put_record(&record).await.unwrap();
+    Metadata::connect_to_etcd(config, None).unwrap().put_record(&record).await.unwrap();
     timeout(TIMEOUT, cache.wait_until(|cache| cache.get_record(&record.branch))).await.unwrap();
     assert_eq!(metadata.list_records::<HorizonRecord>(&()).await.unwrap().len(), 2);
 }

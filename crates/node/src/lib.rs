@@ -3,18 +3,20 @@
 //! Each service crate exports `async fn run_service(context: NodeContext, listeners: Listeners, config: Config)`, and
 //! calls [`NodeContext::serve_control`] once it is ready for requests.
 
+mod certificate_watch;
+mod control_listener;
+
 use std::path::PathBuf;
 use std::sync::Arc;
 
 use axum::Router;
 use axum::routing::get;
-use axum::serve::ListenerExt;
 use branchline_metadata::records::{NodeRecord, NodeRole};
 use branchline_metadata::{Metadata, Transaction};
 use branchline_rpc::calls::{ProbeNode, ProbeReply};
 use branchline_rpc::{RpcClient, RpcRouter};
 use branchline_types::{Error, NodeName, Result, Secret, Timestamp};
-use branchline_wire::{Credential, Scope};
+use branchline_wire::{Credential, NodeTls, Scope};
 use object_store::ObjectStore;
 use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
@@ -31,6 +33,8 @@ pub struct NodeContext {
     pub data_address: String,
     pub data_directory: PathBuf,
     pub cluster_secret: Secret,
+    /// Only a node on loopback may lack it.
+    pub tls: Option<NodeTls>,
     pub metadata: Metadata,
     pub objects: Arc<dyn ObjectStore>,
     pub rpc: RpcClient,
@@ -46,8 +50,16 @@ pub struct Listeners {
 }
 
 impl NodeContext {
+    pub fn issue_credential(&self, scope: Scope) -> Credential {
+        Credential::issue(&self.cluster_secret, scope).add_tls(self.tls.as_ref())
+    }
+
     pub fn issue_node_credential(&self) -> Credential {
-        Credential::issue(&self.cluster_secret, Scope::Node)
+        self.issue_credential(Scope::Node)
+    }
+
+    fn get_host(&self) -> &str {
+        self.control_address.rsplit_once(':').map_or(&self.control_address, |(host, _)| host)
     }
 
     /// Registers the node, then serves `routes` with the routes that all nodes have. It returns only on failure.
@@ -65,9 +77,10 @@ impl NodeContext {
             .merge(common_calls.into_routes(&self.cluster_secret))
             .route("/health", get(|| async { "ok" }))
             .route("/metrics", get(encode_metrics));
-        listener.set_nonblocking(true)?;
-        let listener = tokio::net::TcpListener::from_std(listener)?.tap_io(|socket| drop(socket.set_nodelay(true)));
-        Ok(axum::serve(listener, routes).await?)
+        tokio::select! {
+            result = control_listener::accept_connections(listener, routes, self.tls.as_ref()) => result,
+            never = certificate_watch::watch_certificate(self) => match never {},
+        }
     }
 
     async fn register_node(&self) -> Result<()> {

@@ -13,6 +13,8 @@
 //!     region: "us-east-1".to_owned(),
 //!     access_key_id: "branchline".to_owned(),
 //!     secret_access_key: Secret::new("example"),
+//!     ca_file: None,
+//!     allow_plaintext: false,
 //!     added_latency: LatencyProfile::S3,
 //! };
 //! let objects = open_object_store(&config, &mut Default::default())?;
@@ -23,14 +25,15 @@ mod latency;
 mod partitioned;
 mod transport;
 
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use branchline_types::{Error, Result, Secret};
+use branchline_types::{Error, Result, ResultExt, Secret};
 pub use latency::LatencyProfile;
 use object_store::aws::{AmazonS3Builder, AwsAuthorizer, AwsCredential};
 use object_store::client::{HttpConnector, HttpRequestBody, ReqwestConnector};
-use object_store::{ClientOptions, ObjectStore};
+use object_store::{Certificate, ClientOptions, ObjectStore};
 use prometheus_client::registry::Registry;
 use serde::{Deserialize, Serialize};
 
@@ -50,6 +53,12 @@ pub struct ObjectStoreConfig {
     pub region: String,
     pub access_key_id: String,
     pub secret_access_key: Secret,
+    /// PEM certificates of authorities to trust besides the system's.
+    pub ca_file: Option<PathBuf>,
+    /// Lets a node use an `http` endpoint off loopback. It saves CPU, and is off because all data is then readable on
+    /// the network. Turn it on in a network that is already encrypted; see journal/node-tls.md.
+    #[serde(default)]
+    pub allow_plaintext: bool,
     /// Off by default, because a real object store has its own latency. Turn it on to measure against a local S3
     /// server; see journal/local-cluster.md.
     #[serde(default)]
@@ -68,7 +77,7 @@ pub fn open_object_store(config: &ObjectStoreConfig, metrics: &mut Registry) -> 
             .with_secret_access_key(config.secret_access_key.expose_value())
             // Every object carries its own checksums, so a SHA-256 of each upload would only cost CPU time.
             .with_unsigned_payload(true)
-            .with_client_options(build_client_options(endpoint)?)
+            .with_client_options(build_client_options(config, endpoint)?)
             .with_http_connector(connector.clone())
             .build()
             .map_err(Error::invalid_input)?;
@@ -82,7 +91,7 @@ pub fn open_object_store(config: &ObjectStoreConfig, metrics: &mut Registry) -> 
     }
 }
 
-fn build_client_options(endpoint: &str) -> Result<ClientOptions> {
+fn build_client_options(config: &ObjectStoreConfig, endpoint: &str) -> Result<ClientOptions> {
     let is_plaintext = match endpoint.parse::<http::Uri>().ok().as_ref().and_then(http::Uri::scheme_str) {
         Some("http") => true,
         Some("https") => false,
@@ -92,7 +101,11 @@ fn build_client_options(endpoint: &str) -> Result<ClientOptions> {
             )));
         }
     };
-    Ok(ClientOptions::new().with_allow_http(is_plaintext).with_timeout(REQUEST_TIMEOUT))
+    let options = ClientOptions::new().with_allow_http(is_plaintext).with_timeout(REQUEST_TIMEOUT);
+    let Some(path) = &config.ca_file else { return Ok(options) };
+    let bundle = std::fs::read(path).map_err(Error::invalid_input);
+    let authorities = bundle.and_then(|bundle| Certificate::from_pem_bundle(&bundle).map_err(Error::invalid_input));
+    Ok(authorities.add_context(|| path.display())?.into_iter().fold(options, ClientOptions::with_root_certificate))
 }
 
 /// Creates the bucket at each endpoint that lacks it.
@@ -107,7 +120,8 @@ pub async fn create_bucket(config: &ObjectStoreConfig) -> Result<()> {
         let mut request = http::Request::put(&url).body(HttpRequestBody::empty()).map_err(Error::invalid_input)?;
         let authorizer = AwsAuthorizer::new(&credential, "s3", &config.region);
         authorizer.try_authorize(&mut request, None).map_err(Error::invalid_input)?;
-        let client = ReqwestConnector::default().connect(&build_client_options(endpoint)?).map_err(Error::internal)?;
+        let client =
+            ReqwestConnector::default().connect(&build_client_options(config, endpoint)?).map_err(Error::internal)?;
         let status = client.execute(request).await.map_err(Error::unavailable)?.status();
         if !status.is_success() && status != http::StatusCode::CONFLICT {
             return Err(Error::unavailable(format!("creating the bucket {url} failed with HTTP status {status}")));

@@ -16,10 +16,15 @@ pub mod calls;
 mod client;
 mod server;
 
-pub use client::RpcClient;
+use std::time::Duration;
+
+pub use client::{RpcClient, configure_http_client};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-pub use server::RpcRouter;
+pub use server::{RpcRouter, UncertifiedClient};
+
+/// A node closes a control connection that sends no complete request header for this long.
+pub const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// A request type. Implement it with [`define_call`].
 pub trait Call: Serialize + DeserializeOwned + Send + 'static {

@@ -11,6 +11,10 @@ use branchline_wire::Scope;
 
 use crate::Call;
 
+/// A request extension: the client uses TLS without a certificate, so it is not a node.
+#[derive(Clone)]
+pub struct UncertifiedClient;
+
 /// Maps calls to handlers that each receive a clone of the state.
 pub struct RpcRouter<S> {
     state: S,
@@ -43,6 +47,10 @@ impl<S: Clone + Send + Sync + 'static> RpcRouter<S> {
 }
 
 async fn authenticate_request(State(cluster_secret): State<Secret>, request: Request, next: Next) -> Response {
+    if request.extensions().get::<UncertifiedClient>().is_some() {
+        let error = Error::unauthorized("a control call requires a certificate of the cluster's authority");
+        return Json(Err::<(), _>(error)).into_response();
+    }
     let header = request.headers().get(AUTHORIZATION).and_then(|value| value.to_str().ok());
     let token = Secret::new(header.and_then(|value| value.strip_prefix("Bearer ")).unwrap_or_default());
     match Scope::Node.verify_token(&token, &cluster_secret) {

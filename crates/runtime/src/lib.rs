@@ -14,6 +14,7 @@ mod cache;
 mod install;
 mod ports;
 mod postgres;
+mod private_file;
 mod process;
 mod stock_server;
 
@@ -24,6 +25,7 @@ pub use postgres::{
     PostgresInstallation, create_postgres_temp_directory, get_postgres_user, is_reachable_by_postgres_user,
     transfer_to_postgres_user,
 };
+pub use private_file::write_private_file;
 pub use process::{CleanupGuard, run_command};
 pub use stock_server::{StockServer, StopMode};
 

@@ -206,16 +206,16 @@ impl FrameWriter {
     /// Writes what the socket takes. Returns false, and loses no data, if a non-blocking socket is full or the write
     /// timeout expires. After an error, the connection is unusable.
     pub fn try_flush_frames(&mut self) -> Result<bool> {
-        self.buffer.prepare_output();
+        let preparation = self.buffer.prepare_output();
         while let Some(bytes) = self.buffer.get_unsent_bytes() {
             match (&*self.socket).write(bytes) {
                 Ok(byte_count) => self.buffer.record_write(byte_count),
                 Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
-                Err(error) if error.kind() == io::ErrorKind::WouldBlock => return Ok(false),
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => return preparation.map(|()| false),
                 Err(error) => return Err(error.into()),
             }
         }
-        Ok(true)
+        preparation.map(|()| true)
     }
 
     /// After an error, the connection is unusable.

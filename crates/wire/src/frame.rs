@@ -48,12 +48,10 @@ impl SendBuffer {
         self.output.len() - self.sent_count + self.tls.as_ref().map_or(0, |(_, plaintext)| plaintext.len())
     }
 
-    /// Makes the pushed frames part of `get_unsent_bytes`.
-    pub fn prepare_output(&mut self) {
-        if let Some((session, plaintext)) = &mut self.tls {
-            session.encrypt_bytes(plaintext, &mut self.output);
-            plaintext.clear();
-        }
+    /// Makes the pushed frames part of `get_unsent_bytes`. After an error, those bytes end with a TLS alert instead.
+    pub fn prepare_output(&mut self) -> Result<()> {
+        let Some((session, plaintext)) = &mut self.tls else { return Ok(()) };
+        session.encrypt_bytes(plaintext, &mut self.output).map(|()| plaintext.clear())
     }
 
     pub fn get_unsent_bytes(&self) -> Option<&[u8]> {

@@ -60,12 +60,13 @@ impl TlsSession {
         Ok(())
     }
 
-    /// Also appends the handshake messages, alerts and key updates that are due.
-    pub fn encrypt_bytes(&self, plaintext: &[u8], ciphertext: &mut Vec<u8>) {
+    /// Also appends the handshake messages, alerts and key updates that are due, even if the session has failed.
+    pub fn encrypt_bytes(&self, plaintext: &[u8], ciphertext: &mut Vec<u8>) -> Result<()> {
         let mut connection = self.lock_connection();
-        connection.writer().write_all(plaintext).expect("the session's buffer has no limit");
+        let result = connection.writer().write_all(plaintext).map_err(convert_error);
         while connection.wants_write() {
             connection.write_tls(ciphertext).expect("a vector accepts writes");
         }
+        result
     }
 }

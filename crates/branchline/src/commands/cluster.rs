@@ -61,6 +61,11 @@ pub struct UpArguments {
     /// Delay added to each object-store request of the nodes that start from now on [default: s3]
     #[arg(long, value_name = "s3|none|DURATION")]
     object_latency: Option<LatencyProfile>,
+    /// Use TLS on every connection between nodes, as on separate machines; only for a new cluster
+    // It hides traffic from whoever can capture this machine's packets. It is off because it costs CPU and latency
+    // (journal/node-tls.md). Turn it on to test or measure TLS on one machine.
+    #[arg(long)]
+    tls: bool,
     /// Entry of the configuration file of the nodes that start from now on, such as controller.idle_timeout_seconds=60
     #[arg(long = "set", value_name = "SECTION.KEY=VALUE", value_parser = parse_setting)]
     settings: Vec<(String, String)>,
@@ -92,6 +97,7 @@ impl UpArguments {
             node_counts: node_counts.into_iter().filter_map(|(role, count)| Some((role, count?))).collect(),
             base_port: self.base_port,
             object_latency: self.object_latency,
+            has_tls: self.tls,
             settings,
         })
     }

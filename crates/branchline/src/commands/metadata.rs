@@ -22,9 +22,9 @@ pub enum MetadataCommand {
 impl MetadataCommand {
     pub async fn run_command(self, session: &Session) -> Result<()> {
         let Self::Restore { config } = self;
-        let ConfigFile { etcd, object_store, .. } = ConfigFile::read_file(&config)?;
+        let ConfigFile { etcd, object_store, tls, .. } = ConfigFile::read_file(&config)?;
         let objects = branchline_objects::open_object_store(&object_store, &mut Default::default())?;
-        let restored = restore_metadata(&Metadata::connect_to_etcd(etcd)?, &objects).await?;
+        let restored = restore_metadata(&Metadata::connect_to_etcd(etcd, tls.as_ref())?, &objects).await?;
         session.output.print_result(&restored, |restored| {
             let (count, time) = (restored.record_count, restored.backup_time);
             format!("Restored {count} records from the backup of {time}. Start all nodes now.")

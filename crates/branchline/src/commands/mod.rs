@@ -7,6 +7,7 @@ mod cluster;
 mod connect;
 mod database;
 mod demo;
+mod deployment;
 mod endpoint;
 mod history;
 mod import;
@@ -70,7 +71,10 @@ pub enum Command {
         #[arg(value_parser = parse_name)]
         database: String,
     },
-    /// Create TLS certificates
+    /// Prepare a cluster on several machines
+    #[command(subcommand)]
+    Deployment(deployment::DeploymentCommand),
+    /// Create and renew TLS certificates
     #[command(subcommand)]
     Certificates(certificates::CertificatesCommand),
     /// Create, list and revoke API tokens
@@ -113,6 +117,7 @@ impl Command {
             Self::Restore(arguments) => arguments.run_command(session).await,
             Self::Swap(arguments) => arguments.run_command(session).await,
             Self::Gc { database } => database::collect_garbage(session, &database).await,
+            Self::Deployment(command) => command.run_command(session).await,
             Self::Certificates(command) => command.run_command(session),
             Self::Token(command) => command.run_command(session).await,
             Self::Audit(arguments) => arguments.run_command(session).await,

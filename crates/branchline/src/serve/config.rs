@@ -6,10 +6,13 @@ use std::path::{Path, PathBuf};
 use branchline_metadata::EtcdConfig;
 use branchline_objects::ObjectStoreConfig;
 use branchline_types::{Error, Result, ResultExt, Secret};
+use branchline_wire::NodeTls;
 use clap::parser::ValueSource;
 use clap::{ArgMatches, Args, FromArgMatches};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
+
+use super::security::{DEPLOYMENT_HINT, check_services};
 
 const MIN_CLUSTER_SECRET_LENGTH: usize = 32;
 
@@ -58,6 +61,7 @@ pub struct ConfigFile {
     pub cluster_secret: Secret,
     pub etcd: EtcdConfig,
     pub object_store: ObjectStoreConfig,
+    pub tls: Option<NodeTls>,
     pub sections: OptionalSections,
 }
 
@@ -80,12 +84,17 @@ impl ConfigFile {
             )));
         }
         let (etcd, object_store) = (take_entry(&mut table, "etcd")?, take_entry(&mut table, "object_store")?);
-        Ok(Self { cluster_secret, etcd, object_store, sections: parse_value(table.into())? })
+        let tls = table.remove("tls").map(|files| NodeTls::load_files(&parse_value(files)?)).transpose();
+        let tls = tls.add_context(|| "tls")?;
+        let config = Self { cluster_secret, etcd, object_store, tls, sections: parse_value(table.into())? };
+        check_services(&config).map(|()| config)
     }
 }
 
 fn take_entry<T: DeserializeOwned>(table: &mut toml::Table, key: &str) -> Result<T> {
-    parse_value(table.remove(key).ok_or_else(|| Error::invalid_input(format!("{key} is missing")))?).add_context(|| key)
+    let value =
+        table.remove(key).ok_or_else(|| Error::invalid_input(format!("{key} is missing; {DEPLOYMENT_HINT}")))?;
+    parse_value(value).add_context(|| key)
 }
 
 pub fn parse_value<T: DeserializeOwned>(value: toml::Value) -> Result<T> {

@@ -1,6 +1,7 @@
 //! Runs one node in the foreground.
 
 mod config;
+mod security;
 
 use std::fs::File;
 use std::io::IsTerminal;
@@ -18,6 +19,7 @@ pub use config::{ConfigFile, OptionalSections, parse_value};
 use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+pub use security::check_services;
 use tokio::net::TcpSocket;
 use tracing_subscriber::EnvFilter;
 
@@ -89,19 +91,32 @@ impl<C: clap::Args> ServeArguments<C> {
         select_section: fn(OptionalSections) -> C,
         run_service: impl AsyncFnOnce(NodeContext, Listeners, C) -> Result<()>,
     ) -> Result<()> {
-        let ConfigFile { cluster_secret, etcd, object_store, sections } = ConfigFile::read_file(&self.config)?;
-        let node = self.node.apply_to(sections.node.clone())?;
-        let service_config = self.service.apply_to(select_section(sections))?;
+        let file = ConfigFile::read_file(&self.config)?;
+        let node = self.node.apply_to(file.sections.node.clone())?;
         let name = parse_name(&node.name.ok_or_else(|| Error::invalid_input("the node needs a name: pass --name"))?)?;
         let listen_address = node.listen_address.unwrap_or(Ipv4Addr::LOCALHOST.into());
         let host = select_advertised_host(listen_address, node.advertise_host)?;
+        if !listen_address.is_loopback() {
+            security::check_exposed_node(&file, &self.config, role, listen_address)?;
+        }
+        let ConfigFile { cluster_secret, etcd, object_store, tls, mut sections } = file;
+        if let Some(tls) = &tls {
+            tls.reload_certificate(&host).map_err(|error| {
+                Error::invalid_input(format!(
+                    "{error}; `branchline certificates create --host {host}` issues a new one"
+                ))
+            })?;
+            sections.gateway.client_tls_certificate_file.get_or_insert(tls.get_files().certificate_file.clone());
+            sections.gateway.client_tls_key_file.get_or_insert(tls.get_files().key_file.clone());
+        }
+        let service_config = self.service.apply_to(select_section(sections))?;
         configure_process(node.json_logs)?;
 
         let data_directory = node.data_directory.unwrap_or_else(|| Path::new("/var/lib/branchline").join(&name));
         let _lock = lock_data_directory(&data_directory)?;
         let mut metrics = Registry::with_prefix("branchline");
         let objects = branchline_objects::open_object_store(&object_store, &mut metrics)?;
-        let metadata = Metadata::connect_to_etcd(etcd)?;
+        let metadata = Metadata::connect_to_etcd(etcd, tls.as_ref())?;
         // Until it can serve, the node refuses connections instead of leaving them unanswered.
         wait_for_etcd(&metadata, &NodeName(name.clone())).await?;
         let (default_control_port, default_data_port) = get_default_ports(role);
@@ -116,8 +131,9 @@ impl<C: clap::Args> ServeArguments<C> {
             control_address: format!("{host}:{}", listeners.control.local_addr()?.port()),
             data_address: format!("{host}:{}", listeners.data.local_addr()?.port()),
             data_directory: data_directory.canonicalize()?,
-            rpc: RpcClient::new(&cluster_secret),
+            rpc: RpcClient::new(&cluster_secret, tls.as_ref()),
             cluster_secret,
+            tls,
             metadata,
             objects,
             metrics: Arc::new(Mutex::new(metrics)),
@@ -189,7 +205,7 @@ async fn wait_for_etcd(metadata: &Metadata, name: &NodeName) -> Result<()> {
         match metadata.get_record::<NodeRecord>(name).await {
             Err(error) if error.is_retryable() => {
                 if !std::mem::replace(&mut is_reported, true) {
-                    tracing::warn!(%error, "waiting for etcd");
+                    tracing::warn!(%error, "waiting for etcd; a new one needs `branchline deployment initialize`");
                 }
                 tokio::time::sleep(ETCD_RETRY_INTERVAL).await;
             }

@@ -2,7 +2,9 @@
 
 mod names;
 mod time;
+mod urls;
 
 pub use branchline_types::{format_seconds, format_size, parse_duration, parse_seconds, parse_size};
 pub use names::{BranchName, parse_name, parse_setting, strip_database};
 pub use time::parse_time;
+pub use urls::is_plaintext_off_loopback;

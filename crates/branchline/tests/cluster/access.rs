@@ -1,9 +1,8 @@
-//! Scoped API tokens, the audit log and certificates.
+//! Scoped API tokens and the audit log.
 
 use serde_json::{Value, json};
 use tokio_postgres::error::SqlState;
 
-use crate::cold_branch::run_client_program;
 use crate::harness::{TestCluster, connect_to_uri, get_text, wait_until};
 
 /// Runs commands with one token.
@@ -128,22 +127,4 @@ async fn audit_log_has_changes_and_refusals_without_secrets_and_outlives_its_con
     cluster.start_node("controller-1").await;
     assert_eq!(summarize_entries().await, expected);
     assert_eq!(cluster.run_json(&["audit", "--since", "0s ago"]).await, json!([]));
-}
-
-#[tokio::test]
-async fn created_certificate_passes_full_verification_and_is_never_overwritten() {
-    let directory = tempfile::tempdir().unwrap();
-    let path = directory.path().to_str().unwrap();
-    let cluster = TestCluster::create_stopped().await;
-    let creation = ["certificates", "create", path, "--host", "db.example.com", "--host", "127.0.0.1"];
-    let files = cluster.run_json(&creation).await;
-    assert!(cluster.expect_failure(3, &creation).await.contains("already exists"));
-    drop(cluster);
-
-    let [certificate, key] =
-        ["certificate_file", "key_file"].map(|name| format!("--set=gateway.client_tls_{name}={}", files[name]));
-    let cluster = TestCluster::start_with_arguments(&[&certificate, &key]).await;
-    cluster.create_database("shop", &[]).await;
-    let options = format!("&sslmode=verify-full&channel_binding=require&sslrootcert={path}/gateway.crt");
-    run_client_program("psql", &["-Xc", "SELECT", &(cluster.get_uri("shop").await + &options)]).await;
 }

@@ -152,7 +152,7 @@ async fn route_changes_give_busy_clients_no_error() {
 
 #[tokio::test]
 async fn listener_misses_no_notification_in_swaps_over_tls() {
-    let cluster = TestCluster::start_with_arguments(&["--gateways=2", "--set=compute_agent.loopback_tls=true"]).await;
+    let cluster = TestCluster::start_with_arguments(&["--gateways=2", "--tls"]).await;
     cluster.create_database("shop", &[]).await;
     let uri = cluster.get_uri("shop").await;
     let (listener, mut connection) = tokio_postgres::connect(&uri, NoTls).await.unwrap();

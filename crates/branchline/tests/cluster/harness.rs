@@ -1,7 +1,7 @@
 //! A real cluster in a temporary directory, driven through the command line.
 //!
 //! A cluster is destroyed when its test ends, panics or is killed. A failed test keeps the nodes' logs under
-//! `target/tmp/cluster-logs/`. A panic in any node fails the test.
+//! `target/tmp/cluster-logs/`. A panic in any node fails the test. With `BRANCHLINE_TEST_TLS` set, clusters use TLS.
 
 use std::collections::BTreeSet;
 use std::ffi::OsStr;
@@ -14,9 +14,10 @@ use std::time::{Duration, Instant};
 use branchline_local_cluster::{LocalCluster, NodeStatus, Process, ProcessState, Role, list_process_tree};
 use branchline_metadata::Metadata;
 use branchline_objects::{LatencyProfile, ObjectStoreConfig};
-use branchline_rpc::RpcClient;
+use branchline_rpc::{RpcClient, configure_http_client};
 use branchline_runtime::CleanupGuard;
 use branchline_types::{BranchId, DatabaseId};
+use branchline_wire::NodeTls;
 use futures::TryStreamExt;
 use object_store::{ObjectMeta, ObjectStore};
 pub use rustix::process::Signal;
@@ -71,7 +72,9 @@ impl TestCluster {
     /// `arguments` are those of `cluster up`, such as `["--gateways", "2", "--set", "controller.KEY=VALUE"]`.
     pub async fn start_with_arguments(arguments: &[&str]) -> Self {
         let cluster = Self::create_stopped().await;
-        cluster.run_json(&[&["cluster", "up"], DEFAULT_SETTINGS, arguments].concat()).await;
+        let needs_tls = std::env::var_os("BRANCHLINE_TEST_TLS").is_some() && !arguments.contains(&"--tls");
+        let tls_flag = needs_tls.then_some("--tls");
+        cluster.run_json(&[&["cluster", "up"], DEFAULT_SETTINGS, tls_flag.as_slice(), arguments].concat()).await;
         cluster
     }
 
@@ -215,7 +218,7 @@ impl TestCluster {
     }
 
     pub async fn read_samples(&self, role: Role, metric: &str) -> Vec<f64> {
-        let client = reqwest::Client::builder().no_proxy().tls_certs_only([]).timeout(TIMEOUT).build().unwrap();
+        let client = configure_http_client(self.load_tls().as_ref()).timeout(TIMEOUT).build().unwrap();
         let mut values = Vec::new();
         for node in self.list_nodes().iter().filter(|node| node.role == role && node.state == ProcessState::Running) {
             let text = client.get(format!("{}/metrics", node.url)).send().await.unwrap().text().await.unwrap();
@@ -225,17 +228,21 @@ impl TestCluster {
         values
     }
 
+    pub fn load_tls(&self) -> Option<NodeTls> {
+        LocalCluster::open_directory(&self.directory).unwrap().load_tls().unwrap()
+    }
+
     pub fn read_api_token(&self) -> String {
         fs::read_to_string(self.directory.join("api-token")).unwrap()
     }
 
     /// Connects to the cluster's etcd, for inspection.
     pub fn open_metadata(&self) -> Metadata {
-        Metadata::connect_to_etcd(self.read_config_section("etcd")).unwrap()
+        Metadata::connect_to_etcd(self.read_config_section("etcd"), self.load_tls().as_ref()).unwrap()
     }
 
     pub fn open_rpc_client(&self) -> RpcClient {
-        RpcClient::new(&self.read_config_section("cluster_secret"))
+        RpcClient::new(&self.read_config_section("cluster_secret"), self.load_tls().as_ref())
     }
 
     /// Connects to the cluster's S3 server, without the added latency.
@@ -260,7 +267,7 @@ impl TestCluster {
         self.list_objects().await.iter().filter_map(get_prefix).collect()
     }
 
-    fn read_config_section<T: serde::de::DeserializeOwned>(&self, section: &str) -> T {
+    pub fn read_config_section<T: serde::de::DeserializeOwned>(&self, section: &str) -> T {
         let config: toml::Table = fs::read_to_string(self.directory.join("branchline.toml")).unwrap().parse().unwrap();
         config[section].clone().try_into().unwrap()
     }

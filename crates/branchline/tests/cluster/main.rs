@@ -41,3 +41,4 @@ mod server_library;
 mod shards;
 mod swap;
 mod swap_steps;
+mod tls;

@@ -101,6 +101,20 @@ impl Network {
         if role == Role::Etcd { &self.etcd_proxy } else { &self.object_store_proxy }
     }
 
+    /// Makes the certificate that all nodes share valid for the new addresses too.
+    pub async fn extend_certificate(&self) -> Result<()> {
+        let directory = self.cluster_directory.join("tls");
+        ensure!(directory.join("ca.crt").exists(), "nodes off loopback need TLS: start the cluster with --tls");
+        let addresses = self.namespaces.values().map(|namespace| namespace.address);
+        let addresses: Vec<String> = [Ipv4Addr::LOCALHOST, STORAGE_ADDRESS]
+            .into_iter()
+            .chain(addresses)
+            .map(|address| address.to_string())
+            .collect();
+        let arguments = ["certificates", "create", &directory.to_string_lossy(), "--host", &addresses.join(",")];
+        run_program(&self.program.to_string_lossy(), &arguments).await
+    }
+
     fn get_config_path(&self) -> PathBuf {
         self.cluster_directory.join("run/namespaces.toml")
     }
@@ -108,9 +122,11 @@ impl Network {
     pub fn get_command_line(&self) -> CommandLine {
         let controllers = self.namespaces.values().filter(|namespace| namespace.role == Role::Controller);
         let urls: Vec<String> =
-            controllers.map(|namespace| format!("http://{}:{CONTROL_PORT}", namespace.address)).collect();
+            controllers.map(|namespace| format!("https://{}:{CONTROL_PORT}", namespace.address)).collect();
         let token_path = self.cluster_directory.join("api-token");
-        let cluster_arguments = vec!["--api".into(), urls.join(",").into(), "--token-file".into(), token_path.into()];
+        let mut cluster_arguments =
+            vec!["--api".into(), urls.join(",").into(), "--token-file".into(), token_path.into()];
+        cluster_arguments.extend(["--ca-file".into(), self.cluster_directory.join("tls/ca.crt").into()]);
         CommandLine { program: self.program.clone(), cluster_arguments }
     }
 
@@ -140,7 +156,6 @@ impl Network {
         ]);
         command.arg(format!("--listen-address={}", namespace.address)).arg("--config").arg(self.get_config_path());
         command.arg("--data-directory").arg(&node.data_directory).process_group(0);
-        command.args((node.role == Role::Gateway).then_some("--allow-plaintext"));
         command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
         *namespace.node_process.lock() = Some(Command::from(command).spawn().context("running nsenter")?);
         Ok(())

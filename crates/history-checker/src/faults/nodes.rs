@@ -53,11 +53,17 @@ impl Nodes {
         let network =
             Network::create_namespaces(&self.local_command_line.program, cluster_directory, &self.nodes).await?;
         let services: Vec<Node> = self.nodes.iter().filter(|node| network.has_node(&node.name)).cloned().collect();
+        network.extend_certificate().await?;
         for node in services.iter().rev() {
             self.run_cluster_command("stop-node", node).await?;
             if matches!(node.role, Role::LogServer | Role::PageServer | Role::ComputeAgent) {
                 self.mounts.push(Mount::mount_disk(node).await?);
             }
+        }
+        // etcd reads the certificate for each connection, but the object store has a copy.
+        for node in self.nodes.iter().filter(|node| node.role == Role::ObjectStore) {
+            self.run_cluster_command("stop-node", node).await?;
+            self.run_cluster_command("start-node", node).await?;
         }
         self.network = Some(network);
         for node in &services {

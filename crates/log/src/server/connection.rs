@@ -70,7 +70,7 @@ pub async fn accept_connections(listener: TcpListener, store: Arc<Store>, contex
 
 fn serve_connection(socket: TcpStream, store: &Store, context: &NodeContext) -> Result<()> {
     socket.set_write_timeout(Some(IDLE_TIMEOUT))?;
-    let (mut connection, scope) = Connection::accept(socket, &context.cluster_secret, None)?;
+    let (mut connection, scope) = Connection::accept(socket, &context.cluster_secret, context.tls.as_ref())?;
     connection.get_socket().set_read_timeout(Some(IDLE_TIMEOUT))?;
     if scope != Scope::Node {
         return connection

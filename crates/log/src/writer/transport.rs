@@ -4,7 +4,6 @@
 //! observer. It also sends heartbeats, and whatever a full socket did not take.
 
 use std::collections::BTreeMap;
-use std::io::{ErrorKind, Write};
 use std::net::{Shutdown, TcpStream};
 use std::os::fd::OwnedFd;
 use std::sync::Arc;
@@ -13,8 +12,7 @@ use std::time::Duration;
 use branchline_metadata::records::LogServerIdentity;
 use branchline_types::{Error, NodeName, Result};
 use branchline_wire::Credential;
-use branchline_wire::blocking::{Connection, FrameReader};
-use bytes::{Buf, BufMut, BytesMut};
+use branchline_wire::blocking::{Connection, FrameReader, FrameWriter};
 use parking_lot::Mutex;
 use rustix::event::{EventfdFlags, PollFd, PollFlags, Timespec, eventfd, poll};
 use tokio::sync::Notify;
@@ -37,8 +35,7 @@ pub struct Link {
     encoding: Encoding,
     /// Until the I/O thread takes it.
     reader: Option<FrameReader>,
-    /// Frames that the socket has not taken yet.
-    backlog: BytesMut,
+    writer: FrameWriter,
     is_blocked: bool,
     last_received_at: BootTime,
 }
@@ -51,31 +48,17 @@ impl Link {
         connection.writer.send_message(&(node, Request::StartAppends))?;
         let identity = connection.reader.receive_message::<Result<LogServerIdentity>>()??;
         socket.set_nonblocking(true)?;
-        let (reader, backlog) = (Some(connection.reader), BytesMut::new());
+        let (reader, writer) = (Some(connection.reader), connection.writer);
         let encoding = Encoding::select_for_link(&socket)?;
-        Ok(Self { identity, socket, encoding, reader, backlog, is_blocked: false, last_received_at: BootTime::now() })
-    }
-
-    /// Uses the frame format of `branchline_wire`, whose writers cannot resume a partial write.
-    fn queue_append(&mut self, append: &Append) {
-        let start = self.backlog.len();
-        self.backlog.put_u32_le(0);
-        postcard::to_io(append, (&mut self.backlog).writer()).expect("an append serializes into memory");
-        let length = (self.backlog.len() - start - size_of::<u32>()) as u32;
-        self.backlog[start..][..size_of::<u32>()].copy_from_slice(&length.to_le_bytes());
+        Ok(Self { identity, socket, encoding, reader, writer, is_blocked: false, last_received_at: BootTime::now() })
     }
 
     fn flush_backlog(&mut self) {
-        while !self.backlog.is_empty() && !self.is_blocked {
-            match (&*self.socket).write(&self.backlog) {
-                Ok(byte_count) => self.backlog.advance(byte_count),
-                Err(error) if error.kind() == ErrorKind::Interrupted => {}
-                Err(error) if error.kind() == ErrorKind::WouldBlock => self.is_blocked = true,
-                Err(_) => {
-                    // The I/O thread sees the end of input and removes the link.
-                    self.socket.shutdown(Shutdown::Both).ok();
-                    self.backlog.clear();
-                }
+        if !self.is_blocked {
+            match self.writer.try_flush_frames() {
+                Ok(is_flushed) => self.is_blocked = !is_flushed,
+                // The I/O thread sees the end of input and removes the link.
+                Err(_) => drop(self.socket.shutdown(Shutdown::Both)),
             }
         }
     }
@@ -103,7 +86,7 @@ impl State {
     pub fn send_messages(&mut self, emit: impl FnOnce(&mut WriterState, &mut dyn FnMut(&NodeName, Append))) {
         emit(&mut self.protocol, &mut |node, append| {
             if let Some(link) = self.links.get_mut(node) {
-                link.queue_append(&append);
+                link.writer.queue_message(&append);
             }
         });
         self.links.values_mut().for_each(Link::flush_backlog);

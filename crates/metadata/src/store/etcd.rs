@@ -5,7 +5,10 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use branchline_types::{Error, Result, Secret};
+use branchline_wire::NodeTls;
 use futures::{Stream, StreamExt, stream};
+use hyper_rustls::{HttpsConnector, HttpsConnectorBuilder};
+use hyper_util::client::legacy::connect::HttpConnector;
 use parking_lot::Mutex;
 use prost::Message;
 use serde::{Deserialize, Serialize};
@@ -45,7 +48,9 @@ pub struct EtcdStore {
 }
 
 fn convert_status(status: Status) -> Error {
-    let message = format!("etcd request failed: {}", status.message());
+    // For a failed connection, only the innermost error names the cause.
+    let cause = std::iter::successors(std::error::Error::source(&status), |&cause| cause.source()).last();
+    let message = format!("etcd request failed: {}", cause.map_or(status.message().to_owned(), ToString::to_string));
     match status.code() {
         Code::InvalidArgument | Code::PermissionDenied if !is_token_rejected(&status) => Error::internal(message),
         _ => Error::unavailable(message),
@@ -108,8 +113,17 @@ impl Member {
     }
 }
 
+fn build_tls_connector(tls: &NodeTls) -> HttpsConnector<HttpConnector> {
+    let mut connector = HttpConnector::new();
+    connector.enforce_http(false);
+    connector.set_nodelay(true);
+    let builder = HttpsConnectorBuilder::new().with_tls_config(tls.get_client_config().as_ref().clone());
+    builder.https_only().enable_http2().wrap_connector(connector)
+}
+
 impl EtcdStore {
-    pub fn new(config: EtcdConfig) -> Result<Self> {
+    /// Members with `https` URLs are verified against the authorities of `tls`, and are shown its certificate.
+    pub fn new(config: EtcdConfig, tls: Option<&NodeTls>) -> Result<Self> {
         if config.endpoints.is_empty() {
             return Err(Error::invalid_input("no etcd endpoint is configured"));
         }
@@ -117,7 +131,17 @@ impl EtcdStore {
             let endpoint = Endpoint::from_shared(url.clone())
                 .map_err(|error| Error::invalid_input(format!("etcd endpoint {url:?} is not a URL: {error}")))?;
             let endpoint = endpoint.connect_timeout(REQUEST_TIMEOUT).http2_keep_alive_interval(KEEP_ALIVE_INTERVAL);
-            Ok(Member { channel: endpoint.keep_alive_timeout(REQUEST_TIMEOUT).connect_lazy(), token: Mutex::new(None) })
+            let endpoint = endpoint.keep_alive_timeout(REQUEST_TIMEOUT);
+            let channel = match (endpoint.uri().scheme_str(), tls) {
+                (Some("https"), Some(tls)) => endpoint.connect_with_connector_lazy(build_tls_connector(tls)),
+                (Some("http"), _) => endpoint.connect_lazy(),
+                _ => {
+                    return Err(Error::invalid_input(format!(
+                        "etcd endpoint {url:?} must be http, or https with [tls]"
+                    )));
+                }
+            };
+            Ok(Member { channel, token: Mutex::new(None) })
         };
         let members = config.endpoints.iter().map(create_member).collect::<Result<_>>()?;
         Ok(Self { config, members, member_index: AtomicUsize::new(0) })

@@ -62,7 +62,8 @@ fn serve_connection(attachments: &Arc<Attachments>, socket: TcpStream) -> Result
     socket.set_nonblocking(false)?;
     socket.set_write_timeout(Some(WRITE_TIMEOUT))?;
     SockRef::from(&socket).set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE_TIME))?;
-    let (connection, scope) = Connection::accept(socket, &attachments.node.context.cluster_secret, None)?;
+    let context = &attachments.node.context;
+    let (connection, scope) = Connection::accept(socket, &context.cluster_secret, context.tls.as_ref())?;
     let socket = connection.get_socket().clone();
     let Connection { mut reader, writer } = connection;
     let mut replies = ReplyQueue::new(writer, socket, attachments.node.metrics.failed_requests.clone());

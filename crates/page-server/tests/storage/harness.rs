@@ -84,8 +84,9 @@ impl Storage {
             control_address: String::new(),
             data_address: String::new(),
             data_directory: directory.path().to_owned(),
-            rpc: RpcClient::new(&cluster_secret),
+            rpc: RpcClient::new(&cluster_secret, None),
             cluster_secret,
+            tls: None,
             metadata: Metadata::create_in_memory(),
             objects: Arc::new(InMemory::new()),
             metrics: Arc::default(),
@@ -123,7 +124,7 @@ impl Storage {
             data_directory: self.directory.path().join(self.allocate_number().to_string()),
             objects,
             metrics: Arc::default(),
-            rpc: RpcClient::new(&self.context.cluster_secret),
+            rpc: RpcClient::new(&self.context.cluster_secret, None),
             ..self.context.clone()
         };
         std::fs::create_dir(&context.data_directory).unwrap();
