@@ -162,6 +162,13 @@ impl AdminSessions {
         Ok(rows.first().map(|row| Secret::new(row.get::<_, String>(0))))
     }
 
+    pub async fn get_role_comment(&self, role: &str) -> Result<Option<String>> {
+        let query = "SELECT shobj_description(oid, 'pg_authid') FROM pg_authid WHERE rolname = $1";
+        let session = self.get_shared_session().await?;
+        let rows = session.query_typed(query, &[(&role, Type::NAME)]).await.map_err(convert_sql_error)?;
+        Ok(rows.first().and_then(|row| row.get(0)))
+    }
+
     /// Inserts an abort record with the current time into the WAL, and returns once the log has committed it.
     pub async fn write_abort_record(&self) -> Result<()> {
         // PostgreSQL does not flush abort records. A flushed logical message is the shortest record that follows one.

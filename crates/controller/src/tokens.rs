@@ -1,9 +1,10 @@
 //! Scoped API tokens. A token is `NAME:SECRET`, and etcd holds only its hash.
 
-use branchline_metadata::records::{BranchRecord, DatabaseRecord};
+use branchline_metadata::records::{BranchRecord, DatabaseRecord, TokenGrantRecord};
 use branchline_metadata::{Transaction, define_record};
-use branchline_rpc::calls::agent::{BRANCH_OWNER_ROLE, CreateOwnerRole};
+use branchline_rpc::calls::agent::{BRANCH_OWNER_ROLE, CreateOwnerRole, RevokeStaleLogin};
 use branchline_types::{Error, Result, Secret};
+use futures::StreamExt;
 use serde::{Deserialize, Serialize};
 
 use crate::api::{CreateToken, NewToken, Token, TokenScope};
@@ -13,6 +14,8 @@ use crate::request::RequestId;
 use crate::{computes, names};
 
 const CREATE_ROLE_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(30);
+const REVOCATION_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(10);
+const MAX_CONCURRENT_REVOCATIONS: usize = 64;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct TokenRecord {
@@ -73,6 +76,11 @@ fn derive_secret(controller: &Controller, purpose: &str, seed: &str) -> String {
     blake3::keyed_hash(&key, seed.as_bytes()).to_hex().to_string()
 }
 
+fn derive_grant_id(token: &Token) -> u64 {
+    let hash = blake3::hash(format!("{} {}", token.name, token.created_at.0).as_bytes());
+    u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes"))
+}
+
 pub async fn create_token(controller: &Controller, request: &RequestId, options: &CreateToken) -> Result<NewToken> {
     let CreateToken { name, scope, databases } = options;
     names::validate_name("token", name)?;
@@ -87,8 +95,9 @@ pub async fn create_token(controller: &Controller, request: &RequestId, options:
         }
         let (seed, created_at) = (RequestId::generate().0, controller.clock.get_time());
         let token = Token { name: name.clone(), scope: *scope, databases: databases.clone(), created_at };
+        let grant = TokenGrantRecord { id: derive_grant_id(&token) };
         let record = TokenRecord { token, hash: blake3::hash(format_token(&seed).as_bytes()).to_string() };
-        Ok((Transaction::new().require_absent::<TokenRecord>(name).put_record(&record), seed))
+        Ok((Transaction::new().require_absent::<TokenRecord>(name).put_record(&record).put_record(&grant), seed))
     };
     let seed: String = request.commit_once(controller, "create", build_transaction).await?;
     Ok(NewToken { name: name.clone(), token: Secret::new(format_token(&seed)) })
@@ -99,12 +108,27 @@ pub async fn delete_token(controller: &Controller, request: &RequestId, name: &S
     let build_transaction = || async {
         let record = controller.metadata.get_record::<TokenRecord>(name).await?;
         let build_error = || Error::not_found(format!("token {name} does not exist; see `branchline token list`"));
-        Ok((
-            Transaction::new().require_unchanged(&record.ok_or_else(build_error)?).delete_record::<TokenRecord>(name),
-            (),
-        ))
+        let record = record.ok_or_else(build_error)?;
+        let transaction = Transaction::new().require_unchanged(&record).delete_record::<TokenRecord>(name);
+        Ok((transaction.delete_record::<TokenGrantRecord>(&derive_grant_id(&record.token).to_string()), ()))
     };
-    request.commit_once(controller, "delete", build_transaction).await
+    request.commit_once::<(), _>(controller, "delete", build_transaction).await?;
+    end_owner_sessions(controller, name).await;
+    Ok(())
+}
+
+/// A server that misses the call revokes the login at its next start, or when the role next logs in at a gateway.
+async fn end_owner_sessions(controller: &Controller, token_name: &String) {
+    let is_owned =
+        |branch| controller.branches.get_record(branch).is_some_and(|branch| branch.owner.as_ref() == Some(token_name));
+    let computes = controller.computes.list_records(&());
+    let revocations = computes.iter().filter(|compute| is_owned(&compute.branch)).map(|compute| async move {
+        let call = RevokeStaleLogin { branch: compute.branch };
+        if let Err(error) = controller.call_node(&compute.primary.node, &call, REVOCATION_TIMEOUT).await {
+            tracing::warn!(token = token_name, branch = %compute.branch, %error, "a deleted token's sessions may remain");
+        }
+    });
+    futures::stream::iter(revocations.collect::<Vec<_>>()).buffer_unordered(MAX_CONCURRENT_REVOCATIONS).count().await;
 }
 
 /// The read is linearizable, so a deleted token stops working at once.
@@ -121,11 +145,17 @@ pub async fn find_token(controller: &Controller, bearer: &str) -> Result<Option<
 
 /// Starts the branch's server, and returns the name and the password of a role that exists only on this branch. The
 /// superuser's password would also work on `main`.
-pub async fn issue_owner_login(controller: &Controller, branch: &BranchRecord) -> Result<(&'static str, Secret)> {
-    let password = Secret::new(derive_secret(controller, "branchline branch owner v1", &branch.id.to_string()));
+pub async fn issue_owner_login(
+    controller: &Controller,
+    token: &Token,
+    branch: &BranchRecord,
+) -> Result<(&'static str, Secret)> {
+    let grant_id = derive_grant_id(token);
+    let password =
+        Secret::new(derive_secret(controller, "branchline branch owner v1", &format!("{} {grant_id}", branch.id)));
     computes::assign_compute(controller, branch.id, Priority::TestBranch).await?;
     let node = computes::wait_for_compute(controller, branch.id).await?.node;
-    let call = CreateOwnerRole { branch: branch.id, password: password.clone() };
+    let call = CreateOwnerRole { branch: branch.id, grant_id, password: password.clone() };
     controller.call_node(&node, &call, CREATE_ROLE_TIMEOUT).await?;
     Ok((BRANCH_OWNER_ROLE, password))
 }

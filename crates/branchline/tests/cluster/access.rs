@@ -101,6 +101,46 @@ async fn test_bot_reaches_only_its_own_branches() {
 }
 
 #[tokio::test]
+async fn branch_login_ends_with_its_token_and_is_not_inherited() {
+    let cluster = TestCluster::start().await;
+    cluster.create_database("shop", &[]).await;
+    let bot = TokenUser::create(&cluster, "bot", &["--scope", "branches"]).await;
+    let create_login = async |bot: &TokenUser<'_>, branch: &str| {
+        bot.run_json(&format!("branch create {branch}")).await;
+        get_text(&bot.run_json(&format!("uri {branch}")).await["uri"])
+    };
+    let (running_uri, deleted_uri) =
+        (create_login(&bot, "shop/running").await, create_login(&bot, "shop/deleted").await);
+    // Returns the URI with which the login of `uri` bypasses the gateway.
+    let build_direct_uri = async |uri: &str, branch: &str| {
+        cluster.run_sql(branch, "SELECT").await;
+        let direct_uri = cluster.get_compute(branch).await.unwrap().direct_uri;
+        format!("{}@{}", uri.split_once('@').unwrap().0, direct_uri.split_once('@').unwrap().1)
+    };
+    let expect_refusal = async |uri: &str| {
+        assert_eq!(connect_to_uri(uri).await.unwrap_err().code(), Some(&SqlState::INVALID_PASSWORD), "{uri}");
+    };
+    connect_to_uri(&build_direct_uri(&running_uri, "shop/running").await).await.unwrap();
+    cluster.run_json(&["branch", "create", "shop/child", "--from", "running"]).await;
+    expect_refusal(&build_direct_uri(&running_uri, "shop/child").await).await;
+    expect_refusal(&running_uri.replace("running", "child")).await;
+
+    let session = connect_to_uri(&running_uri).await.unwrap();
+    session.batch_execute("BEGIN; ALTER ROLE branch_owner PASSWORD 'blocks the revocation'").await.unwrap();
+    bot.run_json("branch delete shop/deleted").await;
+    cluster.run_json(&["token", "delete", "bot"]).await;
+    assert!(session.batch_execute("SELECT").await.is_err());
+    expect_refusal(&build_direct_uri(&running_uri, "shop/running").await).await;
+    expect_refusal(&running_uri).await;
+    cluster.run_json(&["branch", "undelete", "shop/deleted"]).await;
+    expect_refusal(&build_direct_uri(&deleted_uri, "shop/deleted").await).await;
+
+    let rotated_bot = TokenUser::create(&cluster, "bot", &["--scope", "branches"]).await;
+    connect_to_uri(&get_text(&rotated_bot.run_json("uri shop/running").await["uri"])).await.unwrap();
+    expect_refusal(&running_uri).await;
+}
+
+#[tokio::test]
 async fn audit_log_has_changes_and_refusals_without_secrets_and_outlives_its_controller() {
     let cluster = TestCluster::start().await;
     let reader = TokenUser::create(&cluster, "dashboard", &["--scope", "read"]).await;

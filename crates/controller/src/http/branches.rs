@@ -159,7 +159,7 @@ async fn get_branch_uri(
     let branch_record = find_branch(&controller, &record, &branch).await?;
     caller.check_owner(&branch_record)?;
     let login = match caller.get_limited_token() {
-        Some(_) => tokens::issue_owner_login(&controller, &branch_record).await?,
+        Some(token) => tokens::issue_owner_login(&controller, token, &branch_record).await?,
         None => views::get_superuser_login(&record),
     };
     Ok(Json(views::build_gateway_uri(&controller, login, &RouteName::Branch { database, branch })?))

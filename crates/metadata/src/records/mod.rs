@@ -8,6 +8,7 @@ mod import;
 mod log;
 mod node;
 mod shard;
+mod token;
 
 pub use branch::*;
 pub use cluster::*;
@@ -17,3 +18,4 @@ pub use import::*;
 pub use log::*;
 pub use node::*;
 pub use shard::*;
+pub use token::*;

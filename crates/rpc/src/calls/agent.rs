@@ -147,10 +147,19 @@ define_call!(PromoteStandby => ());
 
 pub const BRANCH_OWNER_ROLE: &str = "branch_owner";
 
-/// Makes [`BRANCH_OWNER_ROLE`] accept `password` on this branch. Later calls for the branch change nothing.
+/// Makes [`BRANCH_OWNER_ROLE`] accept `password` on this branch. A repeated call changes nothing.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct CreateOwnerRole {
     pub branch: BranchId,
+    /// The login lasts as long as this `TokenGrantRecord`.
+    pub grant_id: u64,
     pub password: Secret,
 }
 define_call!(CreateOwnerRole => ());
+
+/// Ends the login and the sessions of [`BRANCH_OWNER_ROLE`] if its token was deleted.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct RevokeStaleLogin {
+    pub branch: BranchId,
+}
+define_call!(RevokeStaleLogin => ());
