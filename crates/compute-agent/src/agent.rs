@@ -21,6 +21,7 @@ use crate::cache_memory::CacheMemory;
 use crate::compute::{Assignment, Compute};
 use crate::directory::{ServerDirectory, reset_directory};
 use crate::installation::check_installation;
+use crate::isolation::{PortAllocator, UserAllocator};
 use crate::metrics::Metrics;
 use crate::primary::Primary;
 use crate::routes::RouteTable;
@@ -40,6 +41,9 @@ pub struct Agent {
     pub default_installation: PostgresInstallation,
     /// The interface on which PostgreSQL servers listen.
     pub listen_address: IpAddr,
+    pub ports: PortAllocator,
+    /// Without TLS the agent is on loopback, possibly in a container that has few user IDs, and its servers share one.
+    pub users: Option<UserAllocator>,
     servers_directory: PathBuf,
     /// Includes computes that are still stopping.
     computes: Mutex<HashMap<ComputeId, Arc<Compute>>>,
@@ -70,6 +74,8 @@ impl Agent {
             routes: RouteTable { shard_maps: metadata.watch_table().await?, nodes: log.get_nodes().clone() },
             databases: metadata.watch_table().await?,
             assignments: metadata.watch_table().await?,
+            ports: PortAllocator::new(listen_address, config.server_ports.clone()),
+            users: context.tls.is_some().then(UserAllocator::new),
             log,
             context,
             default_installation,

@@ -11,13 +11,14 @@ use std::fs::{DirBuilder, File};
 use std::io::{ErrorKind, Read, Write};
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::{DirBuilderExt, FileExt};
+use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use branchline_compute_shared::SHARED_DIRECTORY_NAME;
 use branchline_page_protocol::ClusterState;
 use branchline_postgres_format::{CONTROL_FILE_PATH, ControlFile, RelationPath, SparseFile};
-use branchline_runtime::{run_command, transfer_to_postgres_user};
+use branchline_runtime::{get_postgres_user, run_command, transfer_to_user};
 use branchline_types::{Lsn, Result, ResultExt};
 use rustix::fs::{Mode, OFlags, ResolveFlags, openat2};
 use walkdir::WalkDir;
@@ -78,13 +79,15 @@ pub fn format_segment_path(control: &ControlFile, lsn: Lsn) -> String {
 pub struct ServerDirectory {
     path: PathBuf,
     handle: File,
+    /// The user and group ID of the programs that run here, if they differ from the agent's.
+    owner: Option<(u32, u32)>,
 }
 
 impl ServerDirectory {
     /// Creates a new directory under `parent`, with an empty data directory.
     pub fn create(parent: &Path) -> Result<Self> {
         let path = tempfile::Builder::new().prefix("server-").tempdir_in(parent)?.keep();
-        let directory = Self { handle: File::open(&path)?, path };
+        let directory = Self { handle: File::open(&path)?, path, owner: get_postgres_user() };
         create_private_directory(&directory.get_data_path())?;
         create_private_directory(&directory.get_data_path().join(SOCKET_DIRECTORY))?;
         Ok(directory)
@@ -99,7 +102,19 @@ impl ServerDirectory {
     }
 
     pub fn transfer_ownership(&self) -> Result<()> {
-        transfer_to_postgres_user(&self.path)
+        self.owner.map_or(Ok(()), |owner| transfer_to_user(&self.path, owner))
+    }
+
+    /// Replaces the shared PostgreSQL user with `user_id`, if the agent is root.
+    pub fn assign_user(mut self, user_id: Option<u32>) -> Self {
+        self.owner = self.owner.map(|shared| user_id.map_or(shared, |id| (id, id)));
+        self
+    }
+
+    pub fn set_command_user(&self, command: &mut Command) {
+        if let Some((user_id, group_id)) = self.owner {
+            command.uid(user_id).gid(group_id);
+        }
     }
 
     /// Follows no symbolic link: the agent may be root, and the PostgreSQL user can replace any file here.

@@ -26,6 +26,7 @@ mod hot_set;
 mod import;
 mod initialize;
 mod installation;
+mod isolation;
 mod metrics;
 mod monitor;
 mod owner_role;
@@ -49,6 +50,7 @@ use serde::Deserialize;
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::agent::Agent;
+pub use crate::isolation::PortRange;
 
 #[derive(Clone, Debug, Default, Deserialize, clap::Args)]
 #[serde(default, deny_unknown_fields)]
@@ -60,6 +62,9 @@ pub struct Config {
     /// Memory for the page caches of servers other than test branches; caches beyond it go to disk [default: a quarter of the memory]
     #[arg(long, value_name = "MEGABYTES")]
     pub cache_memory_megabytes: Option<u32>,
+    /// Ports of the servers, one each and two during a swap [default: 7500-7999; any free port on loopback]
+    #[arg(long, value_name = "FIRST-LAST")]
+    pub server_ports: Option<PortRange>,
 }
 
 /// Runs the agent until SIGTERM or SIGINT, then stops its servers cleanly. They start again with the agent.

@@ -1,6 +1,5 @@
 //! One PostgreSQL server with its disposable directory, whether primary or standby.
 
-use std::net::TcpListener;
 use std::sync::Arc;
 
 use branchline_compute_shared::{ServerConfig, SharedServer, list_logged_forks};
@@ -19,6 +18,7 @@ use crate::cache_memory::{Reservation, release_cache};
 use crate::compute::Compute;
 use crate::directory::ServerDirectory;
 use crate::hot_set::{Warmer, WarmingLimits};
+use crate::isolation::UserAllocator;
 use crate::postmaster::{DATA_DIRECTORY_ALIAS, Postmaster};
 use crate::routes::RouteTable;
 use crate::settings::Settings;
@@ -103,7 +103,9 @@ impl PreparedServer {
             is_cache_in_memory: reservation.is_some(),
             logged_forks: list_logged_forks(&state),
         };
-        let directory = Arc::new(agent.create_server_directory()?);
+        let directory = Arc::new(
+            agent.create_server_directory()?.assign_user(agent.users.as_ref().map(UserAllocator::allocate_user_id)),
+        );
         let shared = Arc::new(SharedServer::create(&directory.get_shared_path(), config)?);
         let limits = WarmingLimits::choose(&compute.spec, compute.is_standby());
         let warmer = Warmer::start(agent, branch, read_lsn, &state, shared.clone(), limits);
@@ -127,10 +129,10 @@ impl PreparedServer {
         unlogged_snapshot: Option<&Snapshot>,
     ) -> Result<Server> {
         let Self { shared, directory, warmer, database, installation, shared_guard, .. } = self;
-        // Another process can take the port before PostgreSQL binds it. The start then fails, and is retried.
-        let port = TcpListener::bind((agent.listen_address, 0))?.local_addr()?.port();
+        let port = agent.ports.find_free_port()?;
         let shared_buffer_bytes = split_cache_bytes(database.cache_bytes).shared_buffer_bytes;
         let mut command = installation.build_command("postgres");
+        directory.set_command_user(&mut command);
         command.args(["-D", DATA_DIRECTORY_ALIAS]);
         let tls_settings = if agent.context.tls.is_some() { crate::tls::create_certificate(&directory)? } else { &[] };
         let extra_settings = &[extra_settings, tls_settings].concat();

@@ -23,7 +23,7 @@ pub use install::{ServicePrograms, install_postgres, install_previous_postgres, 
 pub use ports::reserve_ports;
 pub use postgres::{
     PostgresInstallation, create_postgres_temp_directory, get_postgres_user, is_reachable_by_postgres_user,
-    transfer_to_postgres_user,
+    transfer_to_postgres_user, transfer_to_user,
 };
 pub use private_file::write_private_file;
 pub use process::{CleanupGuard, run_command};

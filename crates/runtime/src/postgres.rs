@@ -72,7 +72,10 @@ pub fn is_reachable_by_postgres_user(directory: &Path) -> bool {
 
 /// Makes the PostgreSQL user the owner of `path` and everything below it. Symbolic links are not followed.
 pub fn transfer_to_postgres_user(path: &Path) -> Result<()> {
-    let Some((user_id, group_id)) = get_postgres_user() else { return Ok(()) };
+    get_postgres_user().map_or(Ok(()), |owner| transfer_to_user(path, owner))
+}
+
+pub fn transfer_to_user(path: &Path, (user_id, group_id): (u32, u32)) -> Result<()> {
     WalkDir::new(path)
         .follow_root_links(false)
         .contents_first(true)

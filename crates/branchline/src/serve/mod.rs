@@ -168,6 +168,8 @@ fn select_advertised_host(listen_address: IpAddr, advertise_host: Option<String>
 
 fn configure_process(has_json_logs: bool) -> Result<()> {
     let filter = EnvFilter::try_from_env("BRANCHLINE_LOG").unwrap_or_else(|_| EnvFilter::new("info"));
+    // Its debug level has the text of statements, which can set passwords.
+    let filter = filter.add_directive("tokio_postgres=info".parse().expect("a valid directive"));
     let logger = tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr);
     let logger = logger.with_ansi(std::io::stderr().is_terminal());
     if has_json_logs {

@@ -71,10 +71,14 @@ impl TestCluster {
 
     /// `arguments` are those of `cluster up`, such as `["--gateways", "2", "--set", "controller.KEY=VALUE"]`.
     pub async fn start_with_arguments(arguments: &[&str]) -> Self {
-        let cluster = Self::create_stopped().await;
         let needs_tls = std::env::var_os("BRANCHLINE_TEST_TLS").is_some() && !arguments.contains(&"--tls");
-        let tls_flag = needs_tls.then_some("--tls");
-        cluster.run_json(&[&["cluster", "up"], DEFAULT_SETTINGS, tls_flag.as_slice(), arguments].concat()).await;
+        Self::start_with_exact_arguments(&[needs_tls.then_some("--tls").as_slice(), arguments].concat()).await
+    }
+
+    /// Ignores `BRANCHLINE_TEST_TLS`.
+    pub async fn start_with_exact_arguments(arguments: &[&str]) -> Self {
+        let cluster = Self::create_stopped().await;
+        cluster.run_json(&[&["cluster", "up"], DEFAULT_SETTINGS, arguments].concat()).await;
         cluster
     }
 
