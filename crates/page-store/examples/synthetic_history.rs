@@ -140,7 +140,7 @@ async fn extend_manifest(
 async fn main() -> Result<()> {
     let arguments = Arguments::parse();
     let config: ClusterConfig = toml::from_str(&std::fs::read_to_string(&arguments.config)?)?;
-    let metadata = Metadata::connect_to_etcd(config.etcd)?;
+    let metadata = Metadata::connect_to_etcd(config.etcd, None)?;
     let objects = open_object_store(&config.object_store, &mut Default::default())?;
     let database = metadata.get_required::<DatabaseNameRecord>(&arguments.database).await?.id;
     let records = metadata.list_records::<ManifestRecord>(&database).await?;
