@@ -165,7 +165,15 @@ pub async fn validate_settings(agent: &Agent, user_settings: &Settings) -> Resul
     let mut command = agent.default_installation.build_command("postgres");
     command.args(["-C", "port", "-D", DATA_DIRECTORY_ALIAS]);
     let result = run_blocking(move || directory.run_program(command)).await;
-    result.map_err(|error| Error::invalid_input(format!("invalid settings: {error}")))
+    result.map_err(|error| Error::invalid_input(format!("invalid settings: {}", extract_causes(&error.message))))
+}
+
+/// Reduces PostgreSQL's log to its complaints about settings, or returns all of `output` if it has none.
+fn extract_causes(output: &str) -> String {
+    let messages = output.lines().filter_map(|line| Some(line.split_once(":  ")?.1));
+    let causes = messages.filter(|message| !message.contains("configuration file"));
+    let causes: Vec<_> = causes.map(|cause| cause.rsplit_once(" in file ").map_or(cause, |(text, _)| text)).collect();
+    if causes.is_empty() { output.to_owned() } else { causes.join("; ") }
 }
 
 #[cfg(test)]

@@ -115,6 +115,8 @@ async fn settings_are_validated_and_reloaded() {
     }
     cluster.create_database("shop", &["--set", "custom.note=it's # text"]).await;
     assert_eq!(cluster.run_sql("shop", "SHOW custom.note").await, "it's # text");
+    let message = cluster.expect_failure(2, &["database", "update", "shop", "--set", "no_such_setting=1"]).await;
+    assert!(message.ends_with(r#"settings: unrecognized configuration parameter "no_such_setting""#), "{message}");
     cluster.run_json(&["database", "update", "shop", "--set", "work_mem=9MB"]).await;
     wait_until("the setting is reloaded", async || cluster.run_sql("shop", "SHOW work_mem").await == "9MB").await;
 }
