@@ -12,6 +12,7 @@ use serde::Serialize;
 use serde_json::json;
 
 use crate::orders::Dataset;
+use crate::timeline::{RepetitionReport, build_repetition_reports, format_timeline};
 use crate::{Counters, History, Summary, Traffic, TrafficConfig, connect_client, load_orders, verify_orders};
 
 const HISTORY_FILE_HEADER: &[u8] = b"branchline order history v1\n";
@@ -83,6 +84,12 @@ pub struct RunArguments {
     /// Shell command that runs under load, such as a swap or a restore.
     #[arg(long, value_name = "COMMAND")]
     event: Option<String>,
+    /// Run the event this many times, and report each of them too.
+    #[arg(long, default_value_t = 1, requires = "event", value_parser = clap::value_parser!(u32).range(1..))]
+    event_count: u32,
+    /// Time between two events.
+    #[arg(long, default_value = "10s", requires = "event", value_parser = parse_duration)]
+    event_gap: Duration,
     /// Number of runs on each server.
     #[arg(long, default_value_t = 1)]
     repeat: u32,
@@ -101,6 +108,9 @@ pub struct RunArguments {
     /// Save the last run on --uri for `bench verify`.
     #[arg(long, value_name = "FILE")]
     history_file: Option<PathBuf>,
+    /// Save each millisecond's commit count and latencies in the last run on --uri, as CSV.
+    #[arg(long, value_name = "FILE")]
+    timeline_file: Option<PathBuf>,
 }
 
 #[derive(Serialize)]
@@ -119,6 +129,8 @@ struct EventReport {
     window: WindowReport,
     /// From the event's end to the end of the run.
     after: WindowReport,
+    /// Empty unless the event ran several times.
+    repetitions: Vec<RepetitionReport>,
 }
 
 #[derive(Serialize)]
@@ -155,6 +167,9 @@ impl Display for RunReport {
                 "  the event started at {} and took {:.2} s",
                 event.started_at, event.duration_seconds
             )?;
+            for (number, repetition) in (1..).zip(&event.repetitions) {
+                writeln!(formatter, "  event {number:2}: {repetition}")?;
+            }
             match event.time_to_full_speed_seconds {
                 Some(seconds) => writeln!(formatter, "  reads were at full speed {seconds:.2} s after its start")?,
                 None if event.window.reads.is_some() => writeln!(formatter, "  reads did not regain full speed")?,
@@ -270,14 +285,20 @@ async fn run_once(arguments: &RunArguments, baseline_uri: Option<&str>) -> Resul
     let control_start = Timestamp::now();
     tokio::time::sleep(arguments.duration).await;
     let control = control_start..Timestamp::now();
-    let mut event = None;
+    let mut events = Vec::new();
     if let Some(command) = arguments.event.as_deref().filter(|_| baseline_uri.is_none()) {
-        event = Some(run_event(command).await?);
-        tokio::time::sleep(arguments.duration).await;
+        for remaining_count in (0..arguments.event_count).rev() {
+            events.push(run_event(command).await?);
+            tokio::time::sleep(if remaining_count > 0 { arguments.event_gap } else { arguments.duration }).await;
+        }
     }
+    let event = events.first().zip(events.last()).map(|(first, last)| first.start..last.end);
     let history = traffic.stop().await;
     if let Some(path) = arguments.history_file.as_deref().filter(|_| baseline_uri.is_none()) {
         write_history(path, &history)?;
+    }
+    if let Some(path) = arguments.timeline_file.as_deref().filter(|_| baseline_uri.is_none()) {
+        std::fs::write(path, format_timeline(&history)).add_context(|| path.display())?;
     }
     history.check_answers()?;
     let build_event_report = |event: Range<Timestamp>| EventReport {
@@ -285,6 +306,7 @@ async fn run_once(arguments: &RunArguments, baseline_uri: Option<&str>) -> Resul
         duration_seconds: event.end.get_duration_since(event.start).as_secs_f64(),
         window: WindowReport::new(&history, event.start..history.stopped_at),
         after: WindowReport::new(&history, event.end..history.stopped_at),
+        repetitions: build_repetition_reports(&history, &events, arguments.event_gap),
         time_to_full_speed_seconds: history
             .measure_time_to_full_speed(control.clone(), event)
             .map(|time| time.as_secs_f64()),

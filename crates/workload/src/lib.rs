@@ -24,6 +24,7 @@ mod load;
 mod orders;
 mod server_uri;
 mod statistics;
+mod timeline;
 mod traffic;
 mod verify;
 
