@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Router;
+use branchline_compute_shared::WriteFence;
 use branchline_rpc::RpcRouter;
 use branchline_rpc::calls::agent::*;
 use branchline_types::Error;
@@ -40,11 +41,15 @@ pub fn build_routes(agent: &Arc<Agent>) -> Router {
         .add_handler(|agent, FenceRoute { branch, endpoint, min_version }| async move {
             agent.get_primary(branch).await?.server.shared.set_min_route_version(&endpoint, min_version)
         })
-        .add_handler(|agent, FenceCommits { branch, endpoint, min_version, timeout: duration }| async move {
+        .add_handler(|agent, FenceWrites { branch, route_version, timeout: duration }| async move {
             let server = &agent.get_primary(branch).await?.server;
+            server.shared.set_write_fence(route_version, WriteFence::NewTransactions)?;
             // The fence is what guarantees safety, so a failure to wait only makes it earlier.
             timeout(duration, server.admin.wait_for_open_transactions()).await.ok();
-            server.shared.set_min_commit_version(&endpoint, min_version)
+            server.shared.set_write_fence(route_version, WriteFence::AllTransactions)
+        })
+        .add_handler(|agent, AllowWrites { branch, route_version }| async move {
+            agent.get_primary(branch).await?.server.shared.set_write_fence(route_version, WriteFence::None)
         })
         .add_handler(|agent, StopCompute { compute }| async move {
             let Ok(compute) = agent.find_compute(compute) else { return Ok(true) };

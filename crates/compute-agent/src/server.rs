@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use branchline_compute_shared::{ServerConfig, SharedServer, list_logged_forks};
+use branchline_compute_shared::{ServerConfig, SharedServer, WriteFence, list_logged_forks};
 use branchline_metadata::records::{DatabaseRecord, EndpointRecord};
 use branchline_page_protocol::{ShardRoutes, StartState};
 use branchline_postgres_format::SparseFile;
@@ -178,6 +178,13 @@ pub struct Server {
 
 impl Server {
     pub fn set_route_versions(&self, endpoints: &[EndpointRecord]) -> Result<()> {
-        endpoints.iter().try_for_each(|endpoint| self.shared.set_min_route_version(&endpoint.name, endpoint.version))
+        let branch = self.shared.get_routing()?.branch;
+        for endpoint in endpoints {
+            self.shared.set_min_route_version(&endpoint.name, endpoint.version)?;
+            if endpoint.read_only_branches.contains(&branch) {
+                self.shared.set_write_fence(endpoint.version, WriteFence::AllTransactions)?;
+            }
+        }
+        Ok(())
     }
 }

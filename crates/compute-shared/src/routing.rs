@@ -24,8 +24,19 @@ pub struct Routing {
     pub(crate) routes: ShardRoutes,
     /// The lowest route version that may start a transaction, by endpoint name.
     pub(crate) min_versions: BTreeMap<String, u64>,
-    /// The lowest route version that may commit a write.
-    pub(crate) min_commit_versions: BTreeMap<String, u64>,
+    /// The latest decision of the read-write endpoint about this branch, with its route version.
+    pub(crate) write_fence: (u64, WriteFence),
+}
+
+/// What a branch refuses after the read-write endpoint has left it. One route version passes through these in order.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum WriteFence {
+    #[default]
+    None,
+    /// New transactions are read-only.
+    NewTransactions,
+    /// Transactions that were open cannot commit a write either.
+    AllTransactions,
 }
 
 impl Routing {
@@ -33,8 +44,10 @@ impl Routing {
         self.min_versions.get(endpoint).is_none_or(|min_version| version >= *min_version)
     }
 
-    pub fn may_route_commit(&self, endpoint: &str, version: u64) -> bool {
-        self.min_commit_versions.get(endpoint).is_none_or(|min_version| version >= *min_version)
+    /// A connection with a later `route_version` shows that the endpoint has returned, before the agent learns of it.
+    pub fn get_write_fence(&self, route_version: Option<u64>) -> WriteFence {
+        let (fence_version, fence) = self.write_fence;
+        if route_version > Some(fence_version) { WriteFence::None } else { fence }
     }
 }
 
@@ -125,16 +138,14 @@ impl SharedServer {
 
     /// After this returns, no backend with a lower version starts a transaction. The minimum never decreases.
     pub fn set_min_route_version(&self, endpoint: &str, min_version: u64) -> Result<()> {
-        self.update_routing(|routing| raise_version(&mut routing.min_versions, endpoint, min_version))
+        self.update_routing(|routing| {
+            let version = routing.min_versions.entry(endpoint.to_owned()).or_default();
+            *version = min_version.max(*version);
+        })
     }
 
-    /// After this returns, no backend with a lower version begins to commit a write.
-    pub fn set_min_commit_version(&self, endpoint: &str, min_version: u64) -> Result<()> {
-        self.update_routing(|routing| raise_version(&mut routing.min_commit_versions, endpoint, min_version))
+    /// Has no effect after a call with a later `route_version`, or with the same one and a stricter `fence`.
+    pub fn set_write_fence(&self, route_version: u64, fence: WriteFence) -> Result<()> {
+        self.update_routing(|routing| routing.write_fence = routing.write_fence.max((route_version, fence)))
     }
-}
-
-fn raise_version(versions: &mut BTreeMap<String, u64>, endpoint: &str, min_version: u64) {
-    let version = versions.entry(endpoint.to_owned()).or_default();
-    *version = min_version.max(*version);
 }

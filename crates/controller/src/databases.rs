@@ -128,6 +128,8 @@ impl PendingDatabase {
             is_read_only,
             version: 1,
             unfenced_branches: Vec::new(),
+            read_only_branches: Vec::new(),
+            commit_deadline: None,
         };
         Ok(Transaction::new()
             .require_unchanged(&creation)

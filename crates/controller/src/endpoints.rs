@@ -2,16 +2,19 @@
 //!
 //! A gateway that is cut off from etcd keeps its old routes, so a change is complete only when the previous branch's
 //! server rejects the old route version, or is fenced. Until then the record lists that branch as unfenced.
+//!
+//! A branch that the read-write endpoint has left refuses the writes of all clients, so that none goes unnoticed to a
+//! branch that production no longer uses.
 
 use std::time::Duration;
 
 use branchline_metadata::records::{BranchRecord, ComputeRecord, DatabaseRecord, EndpointRecord, NodeRole};
 use branchline_metadata::{Transaction, Versioned};
 use branchline_rpc::Call;
-use branchline_rpc::calls::agent::{FenceCommits, FenceRoute};
+use branchline_rpc::calls::agent::{AllowWrites, FenceRoute, FenceWrites};
 use branchline_rpc::calls::gateway::SyncRoute;
-use branchline_types::{BranchId, Error, Result};
-use futures::future::join_all;
+use branchline_types::{BranchId, Error, Result, Timestamp};
+use futures::future::{join_all, try_join_all};
 
 use crate::api::{LeftBehind, SetEndpoint};
 use crate::controller::{Controller, retry_until_timeout};
@@ -50,6 +53,7 @@ pub async fn set_endpoint(
     name: &str,
     options: &SetEndpoint,
 ) -> Result<Option<LeftBehind>> {
+    let timeout = options.timeout_millis.map_or(DEFAULT_COMMIT_TIMEOUT, Duration::from_millis).min(MAX_COMMIT_TIMEOUT);
     let build_transaction = || async {
         find_endpoint(controller, database, name).await?;
         let branch = names::find_branch(controller, database, &options.branch).await?;
@@ -61,6 +65,11 @@ pub async fn set_endpoint(
         if endpoint.branch != branch.id {
             endpoint.unfenced_branches.push(endpoint.branch);
             endpoint.unfenced_branches.retain(|unfenced| *unfenced != branch.id);
+            if !endpoint.is_read_only {
+                endpoint.read_only_branches.push(endpoint.branch);
+                endpoint.read_only_branches.retain(|read_only| *read_only != branch.id);
+                endpoint.commit_deadline = Some(controller.clock.get_time() + timeout);
+            }
             endpoint.branch = branch.id;
             endpoint.version += 1;
         }
@@ -73,10 +82,6 @@ pub async fn set_endpoint(
     if endpoint.is_read_only || previous_branch == endpoint.branch {
         return Ok(None);
     }
-    let timeout = options.timeout_millis.map_or(DEFAULT_COMMIT_TIMEOUT, Duration::from_millis).min(MAX_COMMIT_TIMEOUT);
-    let fence =
-        FenceCommits { branch: previous_branch, endpoint: endpoint.name, min_version: endpoint.version, timeout };
-    fence_server(controller, previous_branch, &fence, timeout + AGENT_TIMEOUT).await?;
     describe_left_behind(controller, previous_branch, endpoint.branch).await.map(Some)
 }
 
@@ -109,6 +114,9 @@ pub async fn complete_route_change(controller: &Controller, endpoint: &EndpointR
         let fence = FenceRoute { branch: *branch, endpoint: endpoint.name.clone(), min_version: endpoint.version };
         fence_server(controller, *branch, &fence, AGENT_TIMEOUT).await?;
     }
+    if let Some(deadline) = endpoint.commit_deadline {
+        move_write_access(controller, endpoint, deadline).await?;
+    }
     let clear_unfenced = |current: &mut EndpointRecord| {
         if current.version == endpoint.version {
             current.unfenced_branches.clear();
@@ -116,6 +124,21 @@ pub async fn complete_route_change(controller: &Controller, endpoint: &EndpointR
         Ok(())
     };
     controller.metadata.update_record(&(database, endpoint.name.clone()), clear_unfenced).await.map(drop)
+}
+
+async fn move_write_access(controller: &Controller, endpoint: &EndpointRecord, deadline: Timestamp) -> Result<()> {
+    let route_version = endpoint.version;
+    let allow_writes = async {
+        let request = AllowWrites { branch: endpoint.branch, route_version };
+        let send_request = || computes::call_agent(controller, endpoint.branch, &request, AGENT_TIMEOUT);
+        retry_until_timeout(AGENT_TIMEOUT, send_request).await
+    };
+    let timeout = deadline.get_duration_since(controller.clock.get_time()).min(MAX_COMMIT_TIMEOUT);
+    let fences = endpoint.unfenced_branches.iter().map(|&branch| async move {
+        fence_server(controller, branch, &FenceWrites { branch, route_version, timeout }, timeout + AGENT_TIMEOUT).await
+    });
+    let (allowed, fenced) = tokio::join!(allow_writes, try_join_all(fences));
+    fenced.and(allowed).map(drop)
 }
 
 /// Has the branch's server confirm `fence`, or else fences the whole server.

@@ -1,4 +1,5 @@
-//! Decides whether a client may run a request on this server: the lease, the route version and read-only endpoints.
+//! Decides whether a client may run a request on this server: the lease, the route version, read-only endpoints
+//! and the fence of a branch that the read-write endpoint has left.
 //!
 //! A gateway describes a connection's route in startup settings, which cannot change later. A direct connection has
 //! none of them.
@@ -10,6 +11,8 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Mutex, OnceLock};
 use std::time::Duration;
+
+use branchline_compute_shared::WriteFence;
 
 use crate::errors::{
     ADMIN_SHUTDOWN, READ_ONLY_SQL_TRANSACTION, SERIALIZATION_FAILURE, STALE_ROUTE, raise_error, take_io_error,
@@ -31,6 +34,8 @@ static IS_READ_ONLY: AtomicBool = AtomicBool::new(false);
 static IS_ADMITTED: AtomicBool = AtomicBool::new(false);
 /// The current statement, such as CALL, has ended a transaction, and its next one has not passed the route check.
 static HAS_COMMITTED_INTERNALLY: AtomicBool = AtomicBool::new(false);
+/// The current transaction began after the read-write endpoint had left the branch.
+static IS_WRITE_FENCED: AtomicBool = AtomicBool::new(false);
 static HAS_UNCHECKED_INPUT: AtomicBool = AtomicBool::new(false);
 static NEXT_HOOKS: OnceLock<(sys::ExecutorStart_hook_type, sys::ProcessUtility_hook_type)> = OnceLock::new();
 
@@ -152,6 +157,9 @@ fn admit_statement() {
     if HAS_UNCHECKED_INPUT.swap(false, Relaxed) {
         wait_for_lease();
     }
+    if !IS_ADMITTED.load(Relaxed) || HAS_COMMITTED_INTERNALLY.load(Relaxed) {
+        IS_WRITE_FENCED.store(get_write_fence() != WriteFence::None, Relaxed);
+    }
     if HAS_COMMITTED_INTERNALLY.load(Relaxed) {
         // The statement has had effects, so this is not the error that makes a gateway repeat it elsewhere.
         if let Some(message) = describe_route_change() {
@@ -166,41 +174,50 @@ fn admit_statement() {
         Some(message) => raise_error(sys::ERROR, STALE_ROUTE, message),
     }
     // PostgreSQL then refuses writes by itself, also after BEGIN READ WRITE.
-    if is_read_only() {
+    if explain_read_only().is_some() {
         force_read_only();
     }
 }
 
-pub fn is_read_only() -> bool {
-    IS_READ_ONLY.load(Relaxed)
+/// A fast-path call passes no statement hook. It is the only request that runs a function without a query text.
+pub fn admit_function_call() {
+    let is_request = read_global!(MyBackendType) == sys::B_BACKEND && !read_global!(proc_exit_inprogress);
+    if is_request && read_global!(debug_query_string).is_null() {
+        admit_statement();
+    }
 }
 
-/// Stops what a read-only transaction can still write, such as statistics or a large object through the fast path.
+fn get_write_fence() -> WriteFence {
+    // Autovacuum changes no rows, and a fenced branch still needs its statistics.
+    if read_global!(MyBackendType) == sys::B_AUTOVAC_WORKER {
+        return WriteFence::None;
+    }
+    let is_writing_route = !IS_READ_ONLY.load(Relaxed) && !ENDPOINT.lock().expect("a panic aborts").is_empty();
+    let route_version = is_writing_route.then(|| ROUTE_VERSION.load(Relaxed));
+    get_server().get_routing().map_or(WriteFence::AllTransactions, |routing| routing.get_write_fence(route_version))
+}
+
+/// Returns why the current transaction must not write.
+pub fn explain_read_only() -> Option<&'static str> {
+    if IS_READ_ONLY.load(Relaxed) {
+        return Some("the connection's endpoint is read-only");
+    }
+    IS_WRITE_FENCED.load(Relaxed).then_some("the branch is read-only, because the endpoint \"writes\" has left it")
+}
+
+/// Stops what a read-only transaction can still write, such as statistics.
 pub fn check_transaction_may_write() {
     // An exiting backend drops its temporary tables in a transaction.
     if read_global!(proc_exit_inprogress) {
         return;
     }
-    // A fast-path call passes no statement hook.
-    if let Some(message) = describe_stale_route() {
-        raise_error(sys::ERROR, STALE_ROUTE, message);
+    if let Some(reason) = explain_read_only() {
+        raise_error(sys::ERROR, READ_ONLY_SQL_TRANSACTION, format!("cannot commit a write: {reason}"));
     }
-    if is_read_only() {
-        let message = "cannot commit a transaction that has written through a read-only endpoint";
-        raise_error(sys::ERROR, READ_ONLY_SQL_TRANSACTION, message.to_owned());
-    }
-    if !may_route_commit() {
-        let message = "cannot commit: the endpoint has moved to another branch since the transaction began";
+    if get_write_fence() == WriteFence::AllTransactions {
+        let message = "cannot commit: the endpoint \"writes\" has moved to another branch since the transaction began";
         raise_error(sys::ERROR, SERIALIZATION_FAILURE, message.to_owned());
     }
-}
-
-/// A session that ends drops its temporary tables in a transaction of its own, which is not admitted.
-fn may_route_commit() -> bool {
-    let (endpoint, version) = (ENDPOINT.lock().expect("a panic aborts"), ROUTE_VERSION.load(Relaxed));
-    endpoint.is_empty()
-        || !IS_ADMITTED.load(Relaxed)
-        || get_server().get_routing().is_ok_and(|routing| routing.may_route_commit(&endpoint, version))
 }
 
 pub fn finish_transaction() {
@@ -209,6 +226,7 @@ pub fn finish_transaction() {
     HAS_COMMITTED_INTERNALLY.store(is_internal, Relaxed);
     if !is_internal {
         IS_ADMITTED.store(false, Relaxed);
+        IS_WRITE_FENCED.store(false, Relaxed);
     }
 }
 

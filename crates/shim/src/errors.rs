@@ -96,6 +96,12 @@ unsafe extern "C" fn amend_report(report: *mut ErrorData) {
                 ErrorData::sqlerrcode.write_value(report, QUERY_CANCELED.0);
             }
         }
+        // PostgreSQL's own refusal says only that the transaction is read-only.
+        if ErrorData::sqlerrcode.read_value(report) == READ_ONLY_SQL_TRANSACTION.0
+            && let Some(reason) = admission::explain_read_only()
+        {
+            ErrorData::detail.write_value(report, allocate_text(reason));
+        }
         // Parse analysis precedes every hook, and fails on this branch for a table that the new branch has.
         if level == sys::ERROR
             && let Some(message) = admission::explain_stale_route()

@@ -6,7 +6,7 @@ use std::ffi::OsStr;
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 
-use crate::admission::is_read_only;
+use crate::admission::explain_read_only;
 use crate::errors::{CANT_CHANGE_RUNTIME_PARAM, FEATURE_NOT_SUPPORTED, READ_ONLY_SQL_TRANSACTION, raise_error};
 use crate::pipeline;
 use crate::postgres::{borrow_text, sys};
@@ -32,9 +32,8 @@ pub unsafe fn check_utility_statement(statement: *mut sys::Node) {
         let command =
             str::from_utf8(borrow_text(sys::GetCommandTagName(sys::CreateCommandTag(statement)))).unwrap_or("");
         crate::session_state::record_command(command);
-        if is_read_only() && WRITING_COMMANDS.contains(&command) {
-            let message = format!("cannot execute {command} through a read-only endpoint");
-            raise_error(sys::ERROR, READ_ONLY_SQL_TRANSACTION, message);
+        if let Some(reason) = explain_read_only().filter(|_| WRITING_COMMANDS.contains(&command)) {
+            raise_error(sys::ERROR, READ_ONLY_SQL_TRANSACTION, format!("cannot execute {command}: {reason}"));
         }
         match command {
             "CREATE TABLESPACE" if sys::superuser() => {

@@ -148,6 +148,9 @@ unsafe extern "C" fn observe_access(
     column: c_int,
     argument: *mut c_void,
 ) {
+    if access == sys::OAT_FUNCTION_EXECUTE {
+        crate::admission::admit_function_call();
+    }
     match (access, object) {
         (sys::OAT_FUNCTION_EXECUTE, sys::F_SETSEED) => record_process_state(SEED_DESCRIPTION),
         (sys::OAT_FUNCTION_EXECUTE, sys::F_PG_ADVISORY_LOCK_INT8..=sys::F_PG_ADVISORY_UNLOCK_ALL) => {

@@ -37,7 +37,7 @@ pub enum EndpointCommand {
 pub fn format_left_behind(database: &str, left_behind: &Option<LeftBehind>) -> String {
     let Some(LeftBehind { branch, commit_count }) = left_behind else { return String::new() };
     let count = commit_count.map_or("unknown".to_owned(), |count| count.to_string());
-    format!("\nThe endpoint can no longer write to {database}/{branch}. Commits that stay behind there: {count}.")
+    format!("\n{database}/{branch} is now read-only. Commits that stay behind there: {count}.")
 }
 
 impl EndpointCommand {

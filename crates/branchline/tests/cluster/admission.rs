@@ -1,8 +1,12 @@
 //! What a server refuses or delays by itself: undurable commits, stale routes, and statements that cannot take effect.
 
+use std::os::fd::AsFd;
+
 use branchline_local_cluster::Role;
 use branchline_metadata::records::EndpointRecord;
 use branchline_runtime::create_postgres_temp_directory;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
 use tokio_postgres::error::SqlState;
 use tokio_postgres::{Client, NoTls};
 
@@ -17,11 +21,16 @@ async fn expect_error(client: &Client, sql: &str) -> String {
     error.code().unwrap_or_else(|| panic!("{sql}: {error:?}")).code().to_owned()
 }
 
-/// Connects as a gateway would, but without one, which would hide a stale route by moving the connection.
-async fn connect_with_route(cluster: &TestCluster, settings: &[&str]) -> Result<Client, tokio_postgres::Error> {
+async fn build_route_config(cluster: &TestCluster, settings: &[&str]) -> tokio_postgres::Config {
     let mut config: tokio_postgres::Config = cluster.get_compute("shop").await.unwrap().direct_uri.parse().unwrap();
     let options: Vec<_> = settings.iter().map(|setting| format!("-c branchline.{setting}")).collect();
-    let (client, connection) = config.options(options.join(" ")).connect(NoTls).await?;
+    config.options(options.join(" "));
+    config
+}
+
+/// Connects as a gateway would, but without one, which would hide a stale route by moving the connection.
+async fn connect_with_route(cluster: &TestCluster, settings: &[&str]) -> Result<Client, tokio_postgres::Error> {
+    let (client, connection) = build_route_config(cluster, settings).await.connect(NoTls).await?;
     tokio::spawn(connection);
     Ok(client)
 }
@@ -169,6 +178,52 @@ async fn stale_route_starts_no_transaction() {
     idle.batch_execute("/* branchline session state */ SELECT count(*) FROM pg_prepared_statements").await.unwrap();
     let error = connect_with_route(&cluster, &["branch_id=1-2"]).await.err().unwrap();
     assert!(error.as_db_error().unwrap().message().starts_with("this server runs branch"), "{error:?}");
+}
+
+/// Logs in directly with route settings, and returns the socket for messages that `tokio_postgres` cannot send.
+async fn open_socket_with_route(cluster: &TestCluster, settings: &[&str]) -> TcpStream {
+    let config = build_route_config(cluster, settings).await;
+    let socket = TcpStream::connect(("127.0.0.1", config.get_ports()[0])).await.unwrap();
+    let duplicate = socket.as_fd().try_clone_to_owned().unwrap();
+    drop(config.connect_raw(socket, NoTls).await.unwrap());
+    TcpStream::from_std(duplicate.into()).unwrap()
+}
+
+/// Calls a function with one `oid` argument through the fast path, and returns the SQLSTATE if it fails.
+async fn call_function(socket: &mut TcpStream, function: u32, argument: u32) -> Option<String> {
+    // One binary format, one argument of four bytes, and a binary result.
+    let body =
+        [&function.to_be_bytes()[..], &[0, 1, 0, 1, 0, 1, 0, 0, 0, 4], &argument.to_be_bytes(), &[0, 1]].concat();
+    socket.write_all(&[b"F", &(body.len() as u32 + 4).to_be_bytes()[..], &body].concat()).await.unwrap();
+    let mut sqlstate = None;
+    loop {
+        let tag = socket.read_u8().await.unwrap();
+        let mut body = vec![0; socket.read_u32().await.unwrap() as usize - 4];
+        socket.read_exact(&mut body).await.unwrap();
+        match tag {
+            b'Z' => return sqlstate,
+            b'E' => {
+                let code = body.split(|&byte| byte == 0).find_map(|field| field.strip_prefix(b"C")).unwrap();
+                sqlstate = Some(code.escape_ascii().to_string());
+            }
+            _ => {}
+        }
+    }
+}
+
+#[tokio::test]
+async fn fast_path_call_obeys_the_route() {
+    let cluster = start_with_table().await;
+    let oids = "SELECT 'pg_sequence_last_value'::regproc::oid, 'nextval'::regproc::oid, 'orders_id_seq'::regclass::oid";
+    let row = cluster.connect_to_branch("shop").await.query_one(oids, &[]).await.unwrap();
+    let (read_value, advance_value, sequence) = (row.get(0), row.get(1), row.get(2));
+    let mut socket = open_socket_with_route(&cluster, &["endpoint=reads", "route_version=1", "read_only=on"]).await;
+    assert_eq!(call_function(&mut socket, read_value, sequence).await, None);
+    assert_eq!(call_function(&mut socket, advance_value, sequence).await.as_deref(), Some("25006"));
+
+    cluster.run_json(&["branch", "create", "shop/other"]).await;
+    cluster.run_json(&["endpoint", "set", "shop", "reads", "--branch", "other"]).await;
+    assert_eq!(call_function(&mut socket, read_value, sequence).await.as_deref(), Some("BL001"));
 }
 
 #[tokio::test]

@@ -66,13 +66,55 @@ async fn copying_the_rows_back_keeps_later_commits() {
 async fn moving_the_writes_fences_the_old_branch_and_counts_what_stays_behind() {
     let (cluster, writer, reader) = restore_after_mistake().await;
     writer.batch_execute("BEGIN; INSERT INTO visits DEFAULT VALUES").await.unwrap();
+    let branch_writer = cluster.connect_to_branch("shop/main").await;
+    branch_writer.batch_execute("BEGIN; INSERT INTO visits DEFAULT VALUES").await.unwrap();
     let report = run_section(&cluster, "Ending B", "").await;
     assert!(report.contains("stay behind there: 3."), "{report}");
-    assert_eq!(writer.batch_execute("COMMIT").await.unwrap_err().code(), Some(&SqlState::T_R_SERIALIZATION_FAILURE));
+    for client in [&writer, &branch_writer] {
+        assert_eq!(
+            client.batch_execute("COMMIT").await.unwrap_err().code(),
+            Some(&SqlState::T_R_SERIALIZATION_FAILURE)
+        );
+    }
     assert_eq!(cluster.run_sql("shop/main", "SELECT count(*) FROM visits").await, "2");
 
     writer.batch_execute("INSERT INTO orders VALUES (5001)").await.unwrap();
     assert_eq!(count_rows(&reader, "orders").await, 5001);
     let sibling = cluster.run_json(&["restore", "shop/main", "--at=now", "--route=writes"]).await;
     assert_eq!(sibling["left_behind"], serde_json::json!({"branch": "before-incident", "commit_count": 1}));
+}
+
+#[tokio::test]
+async fn branch_refuses_every_clients_writes_until_the_endpoint_returns() {
+    const INSERT: &str = "INSERT INTO visits DEFAULT VALUES";
+    let (cluster, writer, _) = restore_after_mistake().await;
+    let branch_writer = cluster.connect_to_branch("shop/main").await;
+    run_section(&cluster, "Ending B", "").await;
+    let check_refusals = async || {
+        let direct_writer = connect_to_uri(&cluster.get_compute("shop/main").await.unwrap().direct_uri).await.unwrap();
+        for client in [&branch_writer, &direct_writer] {
+            let error = client.batch_execute(INSERT).await.unwrap_err();
+            assert_eq!(error.code(), Some(&SqlState::READ_ONLY_SQL_TRANSACTION));
+            assert!(error.as_db_error().unwrap().detail().unwrap().contains("has left it"), "{error:?}");
+            assert_eq!(count_rows(client, "visits").await, 2);
+        }
+    };
+    check_refusals().await;
+    cluster.run_json(&["swap", "shop/main"]).await;
+    check_refusals().await;
+
+    // A fenced branch can still close a time, and its children are writable.
+    cluster.run_json(&["branch", "create", "shop/copy", "--from=main", "--at=now"]).await;
+    cluster.run_sql("shop/copy", INSERT).await;
+
+    cluster.run_json(&["endpoint", "set", "shop", "writes", "--branch=main"]).await;
+    for client in [&writer, &branch_writer] {
+        client.batch_execute(INSERT).await.unwrap();
+    }
+    assert_eq!(count_rows(&branch_writer, "visits").await, 4);
+    cluster.kill_all_nodes().await;
+    cluster.start_all_nodes().await;
+    cluster.run_sql("shop/main", INSERT).await;
+    let error = cluster.connect_to_branch("shop/before-incident").await.batch_execute(INSERT).await.unwrap_err();
+    assert_eq!(error.code(), Some(&SqlState::READ_ONLY_SQL_TRANSACTION));
 }

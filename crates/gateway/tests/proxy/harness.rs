@@ -133,6 +133,8 @@ impl Setup {
             is_read_only: false,
             version: 1,
             unfenced_branches: Vec::new(),
+            read_only_branches: Vec::new(),
+            commit_deadline: None,
         };
         let transaction = Transaction::new()
             .put_record(&DatabaseNameRecord { name: "shop".into(), id: DATABASE })

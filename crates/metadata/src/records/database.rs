@@ -45,6 +45,10 @@ pub struct EndpointRecord {
     pub version: u64,
     /// Previous targets whose servers may still accept an older version.
     pub unfenced_branches: Vec<BranchId>,
+    /// Previous targets of a read-write endpoint. They refuse every client's writes until the endpoint returns.
+    pub read_only_branches: Vec<BranchId>,
+    /// Until this time, transactions that were open on `unfenced_branches` can still commit there.
+    pub commit_deadline: Option<Timestamp>,
 }
 define_record!(EndpointRecord, "endpoints", (DatabaseId, String), |endpoint| (
     endpoint.branch.get_database(),

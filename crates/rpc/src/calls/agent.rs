@@ -48,16 +48,23 @@ pub struct FenceRoute {
 }
 define_call!(FenceRoute => ());
 
-/// Follows `FenceRoute`. Waits until the open transactions have ended, for at most `timeout`, and returns once no backend
-/// with an older version of the endpoint's route can begin to commit a write.
+/// Makes new transactions of all clients read-only, because the read-write endpoint has left `branch`. Waits until the
+/// open ones have ended, for at most `timeout`, and returns once none can begin to commit a write.
 #[derive(Debug, Serialize, Deserialize)]
-pub struct FenceCommits {
+pub struct FenceWrites {
     pub branch: BranchId,
-    pub endpoint: String,
-    pub min_version: u64,
-    pub timeout: std::time::Duration,
+    pub route_version: u64,
+    pub timeout: Duration,
 }
-define_call!(FenceCommits => ());
+define_call!(FenceWrites => ());
+
+/// Undoes every `FenceWrites` with an earlier route version, also one that arrives later.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct AllowWrites {
+    pub branch: BranchId,
+    pub route_version: u64,
+}
+define_call!(AllowWrites => ());
 
 /// Stops a compute that its branch's record no longer names, and waits briefly for it to give up the log. Returns true
 /// once it has, or if the agent does not run it. A clean shutdown that is in progress continues.

@@ -12,6 +12,7 @@ declare_postgres_interface! {
     constants {
         B_INVALID: BackendType = 0;
         B_BACKEND: BackendType = 1;
+        B_AUTOVAC_WORKER: BackendType = 4;
         B_WAL_SENDER: BackendType = 6;
         B_CHECKPOINTER: BackendType = 11;
         B_STARTUP: BackendType = 13;
