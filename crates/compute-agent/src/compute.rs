@@ -12,6 +12,7 @@ use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::{sleep, timeout};
 
 use crate::agent::Agent;
+use crate::huge_pages::wait_for_huge_pages;
 use crate::monitor::monitor_primary;
 use crate::primary::Primary;
 use crate::standby::Standby;
@@ -247,11 +248,18 @@ impl Compute {
             "the server is running"
         );
         self.primary.send_replace(Some(primary.clone()));
+        let use_huge_pages = async {
+            if !self.spec.is_test_branch {
+                wait_for_huge_pages(&primary).await;
+            }
+            std::future::pending().await
+        };
         let mut is_clean_stop = false;
         tokio::select! {
             biased;
             _ = released_to.wait_for(Option::is_some) => {}
             assignment = self.wait_for_assignment(Assignment::is_final) => is_clean_stop = assignment == Assignment::Stopped,
+            () = use_huge_pages => {}
             error = monitor_primary(agent, self.branch, &primary, status) => {
                 tracing::warn!(%error, "the server failed");
                 agent.metrics.server_failures.inc();

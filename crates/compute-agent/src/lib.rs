@@ -23,6 +23,7 @@ mod calls;
 mod compute;
 mod directory;
 mod hot_set;
+mod huge_pages;
 mod import;
 mod initialize;
 mod installation;

@@ -18,6 +18,7 @@ use crate::cache_memory::{Reservation, release_cache};
 use crate::compute::Compute;
 use crate::directory::ServerDirectory;
 use crate::hot_set::{Warmer, WarmingLimits};
+use crate::huge_pages::HugePages;
 use crate::isolation::UserAllocator;
 use crate::postmaster::{DATA_DIRECTORY_ALIAS, Postmaster};
 use crate::routes::RouteTable;
@@ -151,7 +152,8 @@ impl PreparedServer {
         postmaster.wait_until_ready().await?;
         Ok(Server {
             address: format!("{}:{port}", get_host(&agent.context.data_address)),
-            admin: AdminSessions::new(directory.open_socket_directory()?, port, database.superuser),
+            admin: Arc::new(AdminSessions::new(directory.open_socket_directory()?, port, database.superuser)),
+            huge_pages: HugePages::new(shared_buffer_bytes),
             user_settings: database.settings,
             warmer,
             postmaster,
@@ -166,7 +168,8 @@ impl PreparedServer {
 pub struct Server {
     /// `HOST:PORT` for clients and gateways.
     pub address: String,
-    pub admin: AdminSessions,
+    pub admin: Arc<AdminSessions>,
+    pub huge_pages: HugePages,
     /// The database's settings at the start.
     pub user_settings: Settings,
     pub warmer: Warmer,

@@ -24,6 +24,7 @@
 //! # }
 //! ```
 
+mod huge_pages;
 mod lease;
 mod memory;
 mod pages;
@@ -38,6 +39,7 @@ mod wal;
 #[cfg(test)]
 mod testing;
 
+pub use huge_pages::{HUGE_PAGE_BYTES, collapse_huge_pages, map_aligned};
 pub use pages::{Access, Backend, BufferedPage, PageLoader, PageReader, ReadClass, Readahead, Statistics};
 pub use placeholder::{
     FileClass, classify_new_file, list_logged_forks, load_slru_file, mark_relation_logged, resolve_file_class,
@@ -56,3 +58,5 @@ pub const LOG_FREE_SPACE_SQL: &str = "SET branchline.run_task = log_free_space";
 pub const WRITE_STATISTICS_SQL: &str = "SET branchline.run_task = write_statistics";
 /// Records the contents of `shared_buffers` for [`SharedServer::list_hot_pages`]. It requires a superuser.
 pub const LIST_BUFFERS_SQL: &str = "SET branchline.run_task = list_buffers";
+/// Allocates all of the server's shared memory as huge pages. It requires a superuser.
+pub const USE_HUGE_PAGES_SQL: &str = "SET branchline.run_task = use_huge_pages";

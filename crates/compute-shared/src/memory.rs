@@ -5,12 +5,15 @@
 
 #![allow(unsafe_code)]
 
+use std::ops::Range;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::{io, ptr, slice};
 
 use rustix::fs::{self, MemfdFlags, SealFlags};
-use rustix::mm::{self, MapFlags, ProtFlags};
+use rustix::mm;
 use zerocopy::FromBytes;
+
+use crate::map_aligned;
 
 /// Zero-initialized memory that costs nothing until it is touched.
 pub(crate) struct SharedMemory {
@@ -29,10 +32,12 @@ impl SharedMemory {
 
     pub fn map_descriptor(descriptor: OwnedFd) -> io::Result<Self> {
         let byte_count = fs::fstat(&descriptor)?.st_size as usize;
-        let protection = ProtFlags::READ | ProtFlags::WRITE;
-        // SAFETY: the kernel chooses an unused address range.
-        let pointer = unsafe { mm::mmap(ptr::null_mut(), byte_count, protection, MapFlags::SHARED, &descriptor, 0)? };
-        Ok(Self { descriptor, address: pointer.expose_provenance(), byte_count })
+        let address = map_aligned(byte_count, Some(descriptor.as_fd()))?;
+        Ok(Self { descriptor, address, byte_count })
+    }
+
+    pub fn get_addresses(&self) -> Range<usize> {
+        self.address..self.address + self.byte_count
     }
 
     pub fn get_descriptor(&self) -> BorrowedFd<'_> {

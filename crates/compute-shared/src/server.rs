@@ -172,6 +172,11 @@ impl SharedServer {
         self.cache_files.iterate_descriptors().chain([self.memory.get_descriptor()])
     }
 
+    /// Returns where this process has mapped the shared memory.
+    pub fn get_addresses(&self) -> std::ops::Range<usize> {
+        self.memory.get_addresses()
+    }
+
     pub fn get_directory(&self) -> &Path {
         &self.directory
     }

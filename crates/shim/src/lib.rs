@@ -23,6 +23,7 @@ mod commit;
 mod errors;
 mod files;
 mod history;
+mod huge_pages;
 mod pipeline;
 mod postgres;
 mod restrictions;

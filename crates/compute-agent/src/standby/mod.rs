@@ -112,6 +112,7 @@ impl Standby {
             address: self.server.address.clone(),
             pid: self.server.postmaster.get_pid(),
             warming: self.server.warmer.get_progress(),
+            is_allocating_memory: self.server.poll_huge_pages(0),
             lag_bytes: head_lsn.0.saturating_sub(self.feed.get_progress().replay_lsn.0),
             catch_up_time: replay.is_ok().then(|| start_time.elapsed()),
         })

@@ -148,6 +148,8 @@ impl Switchover<'_> {
         Ok(if !warming.is_complete {
             let (loaded, total) = (warming.loaded_page_count, warming.total_page_count);
             Err(Obstacle::wait_for(format!("the replacement has loaded {loaded} of {total} hot pages")))
+        } else if status.is_allocating_memory {
+            Err(Obstacle::wait_for("the replacement is allocating its shared buffers"))
         } else if status.catch_up_time.is_none_or(|time| time > MAX_CATCH_UP_TIME) {
             Err(Obstacle::wait_for(format!("the replacement's replay is {} bytes behind", status.lag_bytes)))
         } else {

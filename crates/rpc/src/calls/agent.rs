@@ -116,6 +116,7 @@ pub struct StandbyStatus {
     pub address: String,
     pub pid: u32,
     pub warming: WarmingProgress,
+    pub is_allocating_memory: bool,
     pub lag_bytes: u64,
     /// How long replay took to reach the log's head during this call, or `None` if it did not.
     pub catch_up_time: Option<Duration>,

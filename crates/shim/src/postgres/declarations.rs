@@ -180,6 +180,7 @@ declare_postgres_interface! {
     }
 
     functions {
+        fn CountDBBackends(database: Oid) -> c_int;
         fn CreateCommandTag(statement: *mut Node) -> CommandTag;
         fn DefineCustomStringVariable(
             name: *const c_char, description: *const c_char, details: *const c_char, value: *mut *mut c_char,

@@ -1,0 +1,65 @@
+//! Lets PostgreSQL's main shared memory segment have huge pages on a host that reserves none.
+
+#![allow(unsafe_code)]
+
+use std::ffi::{c_int, c_void};
+use std::ops::Range;
+use std::ptr;
+use std::sync::OnceLock;
+
+use branchline_compute_shared::{Backend, HUGE_PAGE_BYTES, collapse_huge_pages, map_aligned};
+
+use crate::postgres::{CurrentProcess, sys};
+use crate::startup::{find_server, get_server};
+
+/// Collapsing memory that is in use blocks its users while the kernel unmaps it from each process. A server with more
+/// backends than this keeps the small pages that it has.
+const MAX_INTERRUPTED_BACKEND_COUNT: c_int = 32;
+
+/// Unset if PostgreSQL got reserved huge pages.
+static SEGMENT_ADDRESSES: OnceLock<Range<usize>> = OnceLock::new();
+
+/// The main segment is the first anonymous shared mapping after the shim has attached. It only gets an aligned address.
+#[unsafe(no_mangle)]
+unsafe extern "C" fn mmap(
+    address: *mut c_void,
+    byte_count: usize,
+    protection: c_int,
+    flags: c_int,
+    descriptor: c_int,
+    offset: libc::off_t,
+) -> *mut c_void {
+    if address.is_null()
+        && (protection, flags) == (libc::PROT_READ | libc::PROT_WRITE, libc::MAP_SHARED | libc::MAP_ANONYMOUS)
+        && find_server().is_some()
+        && SEGMENT_ADDRESSES.get().is_none()
+        && let Ok(start) = map_aligned(byte_count, None)
+    {
+        SEGMENT_ADDRESSES.get_or_init(|| start..start + byte_count);
+        return ptr::with_exposed_provenance_mut(start);
+    }
+    // SAFETY: the arguments are the caller's.
+    let result = unsafe { libc::syscall(libc::SYS_mmap, address, byte_count, protection, flags, descriptor, offset) };
+    ptr::with_exposed_provenance_mut(result as usize)
+}
+
+fn is_allocated(address: usize) -> bool {
+    let mut flags = 0;
+    // SAFETY: the kernel writes one byte for the one page.
+    unsafe { libc::mincore(ptr::with_exposed_provenance_mut(address), 1, &mut flags) == 0 && flags & 1 != 0 }
+}
+
+/// Allocates all of the server's shared memory.
+pub fn collapse_shared_memory() -> Result<(), String> {
+    // SAFETY: the caller is a backend, and zero selects all databases.
+    let is_busy = unsafe { sys::CountDBBackends(0) } > MAX_INTERRUPTED_BACKEND_COUNT;
+    for addresses in SEGMENT_ADDRESSES.get().into_iter().chain([&get_server().get_addresses()]) {
+        for start in addresses.clone().step_by(HUGE_PAGE_BYTES).take_while(|_| !CurrentProcess.is_cancelled()) {
+            if !(is_busy && is_allocated(start)) {
+                collapse_huge_pages(start..addresses.end.min(start + HUGE_PAGE_BYTES))
+                    .map_err(|error| format!("the kernel provides no huge pages: {error}"))?;
+            }
+        }
+    }
+    Ok(())
+}
