@@ -12,6 +12,7 @@ use tokio::time::timeout;
 
 use crate::agent::Agent;
 use crate::compute::{Assignment, STOP_POLL_INTERVAL, StandbyRequest};
+use crate::switchover::attempt_switch;
 use crate::{initialize, settings};
 
 const PROBE_TIMEOUT: Duration = Duration::from_secs(4);
@@ -72,12 +73,9 @@ pub fn build_routes(agent: &Arc<Agent>) -> Router {
             let compute = agent.find_compute(compute)?;
             compute.get_primary()?.publish_state(&agent, compute.branch).await
         })
-        .add_handler(|agent, GetStandbyStatus { compute }| async move {
-            agent.find_compute(compute)?.call_standby(StandbyRequest::GetStatus).await
-        })
-        .add_handler(|agent, ReleaseWriter { compute, replacement, blocker_pids }| async move {
-            let handover = agent.find_compute(compute)?.release_writer(replacement, &blocker_pids).await?;
-            Ok(EncodedHandover(serde_json::to_value(handover).expect("a handover serializes as JSON")))
+        .add_handler(|agent, call| async move { attempt_switch(&agent, call).await })
+        .add_handler(|agent, GetStandbyStatus { compute, head_lsn }| async move {
+            agent.find_compute(compute)?.call_standby(|reply| StandbyRequest::GetStatus(head_lsn, reply)).await
         })
         .add_handler(|agent, PromoteStandby { compute, handover, record_revision }| async move {
             let handover = serde_json::from_value(handover.0).map_err(Error::invalid_input)?;

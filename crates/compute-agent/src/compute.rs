@@ -7,8 +7,8 @@ use branchline_log::Handover;
 use branchline_metadata::Revision;
 use branchline_metadata::records::{ComputeRecord, ComputeSpec, ComputeState, ComputeStatusRecord};
 use branchline_rpc::calls::agent::{StandbyStatus, StopCompute};
-use branchline_types::{BranchId, ComputeId, Error, Result};
-use tokio::sync::{mpsc, oneshot, watch};
+use branchline_types::{BranchId, ComputeId, Error, Lsn, Result};
+use tokio::sync::{Mutex, mpsc, oneshot, watch};
 use tokio::time::{sleep, timeout};
 
 use crate::agent::Agent;
@@ -25,17 +25,12 @@ const MIN_STABLE_UPTIME: Duration = Duration::from_secs(5);
 const STATUS_DELETION_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long `StopCompute` waits. A predecessor's agent that takes twice as long to reply counts as failed.
 pub const STOP_POLL_INTERVAL: Duration = Duration::from_millis(150);
-const TERMINATION_TIMEOUT: Duration = Duration::from_millis(100);
-/// How long a released server waits for its replacement to become the primary, before it restarts.
-const HANDOVER_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long a replaced server's backends stay open. Gateways move their clients, and then close them gradually.
 const REPLACED_SERVER_LIFETIME: Duration = Duration::from_millis(3500);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Assignment {
-    Primary {
-        replacement: Option<ComputeId>,
-    },
+    Primary,
     Standby,
     /// Final. No successor is waiting, so the server shuts down cleanly.
     Stopped,
@@ -46,9 +41,9 @@ pub enum Assignment {
 impl Assignment {
     pub fn from_record(record: Option<&ComputeRecord>, id: ComputeId) -> Self {
         let Some(record) = record else { return Self::Stopped };
-        match record.replacement.as_ref().map(|replacement| replacement.spec.id) {
-            replacement if record.primary.id == id => Self::Primary { replacement },
-            replacement if replacement == Some(id) => Self::Standby,
+        match &record.replacement {
+            _ if record.primary.id == id => Self::Primary,
+            Some(replacement) if replacement.spec.id == id => Self::Standby,
             _ => Self::Superseded,
         }
     }
@@ -60,8 +55,38 @@ impl Assignment {
 
 /// The supervisor owns the standby, and serves these in turn.
 pub enum StandbyRequest {
-    GetStatus(oneshot::Sender<Result<StandbyStatus>>),
+    GetStatus(Lsn, oneshot::Sender<Result<StandbyStatus>>),
     Promote(Handover, Revision, oneshot::Sender<Result<()>>),
+}
+
+/// How far the current primary has handed over the log.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+enum ReleaseState {
+    #[default]
+    Writing,
+    Released,
+    Promoted,
+    /// The promotion can still commit. etcd decides between it and this server's restart.
+    Failed,
+}
+
+/// Dropping it without `confirm_promotion` restarts the server.
+pub struct Release<'a>(&'a watch::Sender<ReleaseState>);
+
+impl Release<'_> {
+    pub fn confirm_promotion(self) {
+        self.0.send_replace(ReleaseState::Promoted);
+    }
+}
+
+impl Drop for Release<'_> {
+    fn drop(&mut self) {
+        self.0.send_modify(|state| {
+            if *state == ReleaseState::Released {
+                *state = ReleaseState::Failed;
+            }
+        });
+    }
 }
 
 pub struct Compute {
@@ -71,8 +96,9 @@ pub struct Compute {
     /// Set while the server accepts clients.
     primary: watch::Sender<Option<Arc<Primary>>>,
     standby_requests: mpsc::Sender<StandbyRequest>,
-    /// The replacement to which the current primary has released the log.
-    released_to: watch::Sender<Option<ComputeId>>,
+    /// Held during an attempt to switch to a replacement.
+    pub switch_lock: Mutex<()>,
+    release_state: watch::Sender<ReleaseState>,
     has_stopped: watch::Sender<bool>,
 }
 
@@ -80,9 +106,12 @@ impl Compute {
     /// The receiver is for `supervise_servers`.
     pub fn new(branch: BranchId, spec: ComputeSpec, assignment: Assignment) -> (Self, mpsc::Receiver<StandbyRequest>) {
         let (standby_requests, receiver) = mpsc::channel(1);
-        let (primary, released_to, has_stopped) = Default::default();
+        let (primary, switch_lock, release_state, has_stopped) = Default::default();
         let assignment = watch::Sender::new(assignment);
-        (Self { branch, spec, assignment, primary, standby_requests, released_to, has_stopped }, receiver)
+        (
+            Self { branch, spec, assignment, primary, standby_requests, switch_lock, release_state, has_stopped },
+            receiver,
+        )
     }
 
     pub fn set_assignment(&self, assignment: Assignment) {
@@ -122,17 +151,10 @@ impl Compute {
         result.await.map_err(|_| Error::fenced(format!("compute {} is not a standby", self.spec.id)))?
     }
 
-    pub async fn release_writer(&self, replacement: ComputeId, blocker_pids: &[i32]) -> Result<Handover> {
-        let primary = self.get_primary()?;
-        if *self.assignment.borrow() != (Assignment::Primary { replacement: Some(replacement) }) {
-            return Err(Error::fenced(format!("compute {replacement} is not the replacement of this server")));
-        }
-        if !blocker_pids.is_empty() {
-            // Otherwise their gateways end these connections with an unknown outcome.
-            timeout(TERMINATION_TIMEOUT, primary.server.admin.terminate_backends(blocker_pids)).await.ok();
-        }
-        self.released_to.send_replace(Some(replacement));
-        primary.writer.release_log().await
+    /// Stops offering the primary to calls, and keeps its backends open for the outcome of the switch.
+    pub fn begin_release(&self) -> Release<'_> {
+        self.release_state.send_replace(ReleaseState::Released);
+        Release(&self.release_state)
     }
 
     pub async fn supervise_servers(&self, agent: &Agent, standby_requests: mpsc::Receiver<StandbyRequest>) {
@@ -203,14 +225,17 @@ impl Compute {
     }
 
     /// Returns the promoted server, or `None` once this compute is not a standby. A failed standby is not restarted,
-    /// because gateways have prepared backends on it: its error ends the swap.
+    /// because the cause would likely recur: its error ends the swap.
     async fn run_standby(&self, agent: &Agent, mut requests: mpsc::Receiver<StandbyRequest>) -> Option<Primary> {
         let wait_for_end = || self.wait_for_assignment(|assignment| assignment != Assignment::Standby);
-        let mut standby = tokio::select! {
-            biased;
-            _ = wait_for_end() => return None,
-            started = Standby::start(agent, self) => started,
+        let start_standby = || async {
+            tokio::select! {
+                biased;
+                _ = wait_for_end() => None,
+                started = Standby::start(agent, self) => Some(started),
+            }
         };
+        let mut standby = start_standby().await?;
         loop {
             let wait_for_failure = async {
                 match &standby {
@@ -224,12 +249,20 @@ impl Compute {
                 Some(request) = requests.recv() => Ok(request),
             };
             let convert_failure = |error: &Error| Error::internal(format!("the replacement server failed: {error}"));
-            match (request, &standby) {
+            match (request, &mut standby) {
                 (Err(error), _) => standby = Err(error),
-                (Ok(StandbyRequest::GetStatus(reply)), Ok(standby)) => {
-                    drop(reply.send(standby.measure_status(agent, self).await))
+                (Ok(StandbyRequest::GetStatus(_, reply)), Ok(running)) if running.has_fallen_behind() => {
+                    let message = "the replacement fell behind, and restarts at the log's head";
+                    tracing::warn!(message);
+                    reply.send(Err(Error::unavailable(message))).ok();
+                    running.stop_server().await;
+                    drop(standby);
+                    standby = start_standby().await?;
                 }
-                (Ok(StandbyRequest::GetStatus(reply)), Err(error)) => drop(reply.send(Err(convert_failure(error)))),
+                (Ok(StandbyRequest::GetStatus(head_lsn, reply)), Ok(running)) => {
+                    drop(reply.send(running.measure_status(agent, self, head_lsn).await))
+                }
+                (Ok(StandbyRequest::GetStatus(_, reply)), Err(error)) => drop(reply.send(Err(convert_failure(error)))),
                 (Ok(StandbyRequest::Promote(handover, revision, reply)), _) => {
                     let result = async { standby?.promote_server(agent, self, handover, revision).await }.await;
                     reply.send(result.as_ref().map(drop).map_err(convert_failure)).ok();
@@ -241,7 +274,8 @@ impl Compute {
 
     /// Returns once the server has stopped, for any reason.
     async fn run_primary(&self, agent: &Agent, primary: Primary, status: &StatusPublisher) {
-        let (primary, mut released_to) = (Arc::new(primary), self.released_to.subscribe());
+        self.release_state.send_replace(ReleaseState::Writing);
+        let (primary, mut release_state) = (Arc::new(primary), self.release_state.subscribe());
         tracing::info!(
             address = primary.server.address,
             pid = primary.server.postmaster.get_pid(),
@@ -257,7 +291,7 @@ impl Compute {
         let mut is_clean_stop = false;
         tokio::select! {
             biased;
-            _ = released_to.wait_for(Option::is_some) => {}
+            _ = release_state.wait_for(|state| *state != ReleaseState::Writing) => {}
             assignment = self.wait_for_assignment(Assignment::is_final) => is_clean_stop = assignment == Assignment::Stopped,
             () = use_huge_pages => {}
             error = monitor_primary(agent, self.branch, &primary, status) => {
@@ -266,13 +300,12 @@ impl Compute {
             }
         }
         self.primary.send_replace(None);
-        if let replacement @ Some(_) = self.released_to.send_replace(None) {
-            let wait_for_outcome = self.wait_for_assignment(|current| current != Assignment::Primary { replacement });
-            if timeout(HANDOVER_TIMEOUT, wait_for_outcome).await == Ok(Assignment::Superseded) {
-                self.has_stopped.send_replace(true);
-                sleep(REPLACED_SERVER_LIFETIME).await;
-                return primary.server.postmaster.terminate_processes().await;
-            }
+        let outcome = release_state.wait_for(|state| *state != ReleaseState::Released).await.map(|state| *state);
+        if outcome.expect("self is the sender") == ReleaseState::Promoted {
+            self.set_assignment(Assignment::Superseded);
+            self.has_stopped.send_replace(true);
+            sleep(REPLACED_SERVER_LIFETIME).await;
+            return primary.server.postmaster.terminate_processes().await;
         }
         status.set_state(ComputeState::Starting);
         status.set_idle_since(None);

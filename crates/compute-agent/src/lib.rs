@@ -39,6 +39,7 @@ mod settings;
 mod standby;
 mod status;
 mod stopwatch;
+mod switchover;
 mod tls;
 mod unlogged;
 mod writer;

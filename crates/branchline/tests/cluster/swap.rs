@@ -150,6 +150,24 @@ async fn replacement_follows_a_bulk_update() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn replacement_that_falls_behind_restarts_at_the_head_of_the_log() {
+    let cluster = TestCluster::start().await;
+    create_accounts(&cluster, "64MB").await;
+    let writers = Writers::start(&cluster, false).await;
+    let (blocker, primary_uri) =
+        (cluster.connect_to_branch("shop").await, cluster.get_compute("shop").await.unwrap().direct_uri);
+    blocker.batch_execute("BEGIN").await.unwrap();
+    let pause_replay = async {
+        let standby = connect_to_standby(&cluster, &primary_uri).await;
+        standby.batch_execute("SELECT pg_wal_replay_pause()").await.unwrap();
+        wait_until("the paused standby has ended", async || standby.is_closed()).await;
+        blocker.batch_execute("COMMIT").await.unwrap();
+    };
+    tokio::join!(cluster.run_json(&["swap", "shop"]), pause_replay);
+    writers.stop_and_verify(&cluster).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn swap_moves_between_minor_releases() {
     let previous_release = install_previous_postgres().unwrap();
     let current_release = branchline_runtime::install_postgres().unwrap();

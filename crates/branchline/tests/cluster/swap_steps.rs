@@ -1,25 +1,26 @@
 //! Failures between the steps of a swap's switch, which are too short to hit from outside. Each test takes the role of
-//! a controller that fails: it sends the agents' calls itself, under load and without holding the gateways.
+//! the controller, under load. A proxy in front of the replacement's agent can withhold the promotion.
 
 use std::time::Duration;
 
 use branchline_local_cluster::Role;
 use branchline_metadata::records::{ComputeRecord, ComputeSpec, NodeRecord, ReaderPinRecord, Replacement};
 use branchline_metadata::{Metadata, Versioned};
-use branchline_rpc::Call;
-use branchline_rpc::calls::agent::{EncodedHandover, GetStandbyStatus, PromoteStandby, ReleaseWriter};
-use branchline_types::{ComputeId, NodeName, Result, Timestamp};
+use branchline_rpc::calls::agent::{AttemptSwitch, GetStandbyStatus, PromoteStandby, SwitchOutcome};
+use branchline_rpc::{Call, RpcRouter};
+use branchline_types::{ComputeId, Lsn, NodeName, Result, Timestamp};
+use tokio::net::TcpListener;
+use tokio::sync::mpsc;
 
 use crate::harness::*;
 use crate::swap::{Writers, create_accounts};
 
-struct ReleasedSwap {
+struct ManualSwap {
     cluster: TestCluster,
     metadata: Metadata,
     writers: Writers,
     record: Versioned<ComputeRecord>,
     new: ComputeSpec,
-    handover: EncodedHandover,
 }
 
 async fn call_agent<C: Call>(cluster: &TestCluster, node: &NodeName, request: &C) -> Result<C::Response> {
@@ -27,12 +28,12 @@ async fn call_agent<C: Call>(cluster: &TestCluster, node: &NodeName, request: &C
     cluster.open_rpc_client().send_call(&node.control_address, request, TIMEOUT).await
 }
 
-impl ReleasedSwap {
-    /// Runs a swap until the old server has released the log.
-    async fn start() -> Self {
+impl ManualSwap {
+    /// Returns once the standby runs.
+    async fn start(may_reconnect: bool) -> Self {
         let cluster = TestCluster::start().await;
         create_accounts(&cluster, "64MB").await;
-        let (metadata, writers) = (cluster.open_metadata(), Writers::start(&cluster, true).await);
+        let (metadata, writers) = (cluster.open_metadata(), Writers::start(&cluster, may_reconnect).await);
         let ComputeRecord { branch, primary: old, .. } =
             metadata.list_records::<ComputeRecord>(&()).await.unwrap().remove(0).value;
         let node = cluster.list_node_names(Role::ComputeAgent).into_iter().find(|name| *name != old.node.0).unwrap();
@@ -43,16 +44,55 @@ impl ReleasedSwap {
             Ok(())
         };
         let record = metadata.update_record(&branch, add_replacement).await.unwrap();
-        let is_running = async || call_agent(&cluster, &new.node, &GetStandbyStatus { compute: new.id }).await.is_ok();
-        wait_until("the standby is running", is_running).await;
-        let release = ReleaseWriter { compute: old.id, replacement: new.id, blocker_pids: Vec::new() };
-        let handover = call_agent(&cluster, &old.node, &release).await.unwrap();
-        Self { cluster, metadata, writers, record, new, handover }
+        let request = GetStandbyStatus { compute: new.id, head_lsn: Lsn(0) };
+        wait_until("the standby is running", async || call_agent(&cluster, &new.node, &request).await.is_ok()).await;
+        Self { cluster, metadata, writers, record, new }
     }
 
-    async fn promote_standby(&self) -> Result<()> {
-        let (compute, handover, record_revision) = (self.new.id, self.handover.clone(), self.record.revision);
-        call_agent(&self.cluster, &self.new.node, &PromoteStandby { compute, handover, record_revision }).await
+    async fn get_control_address(&self, node: &str) -> String {
+        self.metadata.get_required::<NodeRecord>(&NodeName(node.into())).await.unwrap().control_address.clone()
+    }
+
+    async fn repeat_attempts(&self, replacement_address: String, gateway_addresses: Vec<String>) {
+        let old = &self.record.primary;
+        let request = AttemptSwitch {
+            compute: old.id,
+            replacement: self.new.id,
+            replacement_address,
+            gateway_addresses,
+            is_forced: false,
+            pause_count: usize::MAX,
+            remaining_time: TIMEOUT,
+        };
+        let has_switched = async || {
+            matches!(call_agent(&self.cluster, &old.node, &request).await.unwrap(), SwitchOutcome::Switched { .. })
+        };
+        wait_until("an attempt has switched", has_switched).await;
+    }
+
+    /// Runs the swap, without holding the gateways, until the old server has released the log. Returns the call that
+    /// the replacement has not received.
+    async fn release_writer(&self) -> PromoteStandby {
+        let (sender, mut promotions) = mpsc::unbounded_channel();
+        let target = (self.cluster.open_rpc_client(), self.get_control_address(&self.new.node.0).await);
+        let proxy = RpcRouter::new(target)
+            .add_handler(async |(rpc, address), call: GetStandbyStatus| rpc.send_call(&address, &call, TIMEOUT).await)
+            .add_handler(move |_, call: PromoteStandby| {
+                sender.send(call).unwrap();
+                std::future::pending()
+            })
+            .into_routes(&self.cluster.read_config_section("cluster_secret"));
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap().to_string();
+        tokio::spawn(axum::serve(listener, proxy).into_future());
+        tokio::select! {
+            promotion = promotions.recv() => promotion.unwrap(),
+            () = self.repeat_attempts(address, Vec::new()) => panic!("the switch needed no promotion"),
+        }
+    }
+
+    async fn promote_standby(&self, promotion: &PromoteStandby) -> Result<()> {
+        call_agent(&self.cluster, &self.new.node, promotion).await
     }
 
     async fn verify_outcome(mut self, expected_primary: ComputeId) {
@@ -65,9 +105,10 @@ impl ReleasedSwap {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn lost_handover_restarts_the_old_server_and_cannot_be_used_later() {
-    let mut swap = ReleasedSwap::start().await;
+    let mut swap = ManualSwap::start(true).await;
+    let promotion = swap.release_writer().await;
     swap.writers.wait_for_commits().await;
-    swap.promote_standby().await.unwrap_err();
+    swap.promote_standby(&promotion).await.unwrap_err();
 
     let expire_replacement = |record: &mut ComputeRecord| {
         record.replacement.as_mut().unwrap().expires_at = Timestamp::now() - Duration::from_secs(60);
@@ -82,11 +123,12 @@ async fn lost_handover_restarts_the_old_server_and_cannot_be_used_later() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn promotion_needs_neither_the_old_host_nor_a_call_to_the_gateways() {
-    let swap = ReleasedSwap::start().await;
+    let swap = ManualSwap::start(true).await;
+    let promotion = swap.release_writer().await;
     // The controller would otherwise replace the dead server itself.
     swap.cluster.signal_node("controller-1", Signal::STOP);
     swap.cluster.kill_nodes(&[&swap.record.primary.node.0]).await;
-    swap.promote_standby().await.unwrap();
+    swap.promote_standby(&promotion).await.unwrap();
     swap.cluster.signal_node("controller-1", Signal::CONT);
     let new_id = swap.new.id;
     swap.verify_outcome(new_id).await;
@@ -94,8 +136,20 @@ async fn promotion_needs_neither_the_old_host_nor_a_call_to_the_gateways() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn loss_of_the_new_host_after_the_release_restarts_the_old_server() {
-    let swap = ReleasedSwap::start().await;
+    let swap = ManualSwap::start(true).await;
+    swap.release_writer().await;
     swap.cluster.kill_nodes(&[&swap.new.node.0]).await;
     let old_id = swap.record.primary.id;
     swap.verify_outcome(old_id).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn switch_keeps_every_connection_without_a_controller() {
+    let swap = ManualSwap::start(false).await;
+    swap.cluster.signal_node("controller-1", Signal::STOP);
+    let gateway_addresses = vec![swap.get_control_address("gateway-1").await];
+    swap.repeat_attempts(swap.get_control_address(&swap.new.node.0).await, gateway_addresses).await;
+    swap.cluster.signal_node("controller-1", Signal::CONT);
+    let new_id = swap.new.id;
+    swap.verify_outcome(new_id).await;
 }

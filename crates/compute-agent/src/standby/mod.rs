@@ -28,6 +28,10 @@ const CATCH_UP_TIMEOUT: Duration = Duration::from_millis(200);
 const MAX_SESSION_ATTEMPTS: usize = 50;
 const SESSION_RETRY_DELAY: Duration = Duration::from_millis(100);
 const PROMOTION_TIMEOUT: Duration = Duration::from_secs(10);
+/// A standby that lags by less than this is never restarted.
+const MIN_RESTART_LAG: Duration = Duration::from_secs(10);
+/// Log servers close a connection that stays idle for a minute.
+const LOG_CONNECTION_LIFETIME: Duration = Duration::from_secs(20);
 
 const STANDBY_SETTINGS: [(&str, &str); 9] = [
     ("hot_standby", "on"),
@@ -51,11 +55,18 @@ pub struct Standby {
     writer: PreparedWalWriter,
     /// Opened in advance, to observe the promotion.
     session: tokio_postgres::Client,
+    writer_connected_at: Instant,
+    started_at: Instant,
+    /// From the start until the cache was warm, which is what a restart would cost.
+    warming_time: Option<Duration>,
+    /// A former head of the log, and when it was reported. It is replaced once replay has passed it.
+    lag_marker: (Lsn, Instant),
 }
 
 impl Standby {
     /// Starts at the log's current head. Warming continues in the background.
     pub async fn start(agent: &Agent, compute: &Compute) -> Result<Self> {
+        let started_at = Instant::now();
         let start = agent.log.get_head(compute.branch).await?;
         pin_start_lsn(agent, compute, start.lsn).await?;
         let mut state = agent.fetch_start_state(compute.branch, start.lsn).await?;
@@ -85,7 +96,20 @@ impl Standby {
         let settings = [&STANDBY_SETTINGS[..], &[("primary_conninfo", &source)]].concat();
         let server = prepared.start_postgres(agent, &settings, None).await?;
         let (writer, session) = tokio::try_join!(PreparedWalWriter::connect(agent, compute), open_session(&server))?;
-        Ok(Self { server, feed, writer, session })
+        let (writer_connected_at, lag_marker) = (Instant::now(), (start.lsn, started_at));
+        Ok(Self { server, feed, writer, session, writer_connected_at, started_at, warming_time: None, lag_marker })
+    }
+
+    /// Tells whether a new start at the log's head would be current sooner than this server. That bounds the lag when
+    /// the primary's backends together write faster than one process can replay.
+    pub fn has_fallen_behind(&self) -> bool {
+        let (lsn, report_time) = self.lag_marker;
+        let is_late = |warming_time: Duration| report_time.elapsed() > MIN_RESTART_LAG.max(2 * warming_time);
+        self.feed.get_progress().replay_lsn < lsn && self.warming_time.is_some_and(is_late)
+    }
+
+    pub async fn stop_server(&self) {
+        self.server.postmaster.terminate_processes().await;
     }
 
     pub async fn wait_for_failure(&self) -> Error {
@@ -101,8 +125,17 @@ impl Standby {
         }
     }
 
-    pub async fn measure_status(&self, agent: &Agent, compute: &Compute) -> Result<StandbyStatus> {
-        let head_lsn = agent.log.get_head(compute.branch).await?.lsn;
+    pub async fn measure_status(&mut self, agent: &Agent, compute: &Compute, head_lsn: Lsn) -> Result<StandbyStatus> {
+        if self.writer_connected_at.elapsed() > LOG_CONNECTION_LIFETIME {
+            self.writer = PreparedWalWriter::connect(agent, compute).await?;
+            self.writer_connected_at = Instant::now();
+        }
+        if self.feed.get_progress().replay_lsn >= self.lag_marker.0 {
+            self.lag_marker = (head_lsn, Instant::now());
+        }
+        if self.server.warmer.get_progress().is_complete {
+            self.warming_time.get_or_insert(self.started_at.elapsed());
+        }
         let start_time = Instant::now();
         let replay = timeout(CATCH_UP_TIMEOUT, self.feed.wait_for_replay(head_lsn)).await;
         if let Ok(Err(_)) = replay {
@@ -126,7 +159,7 @@ impl Standby {
         handover: Handover,
         record_revision: Revision,
     ) -> Result<Primary> {
-        let Self { server, feed, writer, session } = self;
+        let Self { server, feed, writer, session, .. } = self;
         let (start_time, end) = (Instant::now(), handover.get_end());
         let open_epoch = async {
             let writer = writer.accept_handover(handover, build_authority(compute, record_revision)).await?;

@@ -7,10 +7,10 @@
 //! 4. The old server releases the log. One etcd transaction opens the replacement's epoch and makes it the primary.
 //! 5. Gateways resume on the new server.
 //!
-//! Until that transaction, removing the replacement abandons the swap. Holds and replacements expire, so a controller
-//! can fail at any step. A server that is dead or hung is fenced and restarted instead.
+//! The old server's agent performs steps 2 to 5. Until that transaction, removing the replacement abandons the swap.
+//! Replacements expire, so a controller can fail at any step. A server that is dead or hung is fenced
+//! and restarted instead.
 
-mod gateways;
 mod switchover;
 
 use std::time::Duration;

@@ -4,9 +4,10 @@ use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use branchline_types::{BranchId, ComputeId, LogPosition, Secret, Timestamp};
+use branchline_types::{BranchId, ComputeId, LogPosition, Lsn, Secret, Timestamp};
 use serde::{Deserialize, Serialize};
 
+use super::gateway::SwapReport;
 use crate::define_call;
 
 /// Runs `initdb` and stores the result in the page servers as the first state of a root branch.
@@ -104,10 +105,41 @@ pub struct PublishServerState {
 }
 define_call!(PublishServerState => ());
 
-/// Waits briefly for a replacement to catch up, and reports its progress. An error other than `Unavailable` is final.
+/// Has the primary's agent make one attempt to switch to the replacement. It sends the remaining calls and the gateways'
+/// itself, so the caller's failure cannot prolong the pause. An error other than `Unavailable` ends the swap.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AttemptSwitch {
+    pub compute: ComputeId,
+    pub replacement: ComputeId,
+    /// The control address of the replacement's agent.
+    pub replacement_address: String,
+    /// Control addresses.
+    pub gateway_addresses: Vec<String>,
+    /// Open transactions and unlogged relations do not prevent the switch.
+    pub is_forced: bool,
+    /// How many earlier attempts held connections.
+    pub pause_count: usize,
+    /// The time until the swap's timeout.
+    pub remaining_time: Duration,
+}
+define_call!(AttemptSwitch => SwitchOutcome);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum SwitchOutcome {
+    /// The replacement is the primary. Gateways held all connections for `pause`.
+    Switched { pause: Duration, report: SwapReport },
+    /// No connection was held. The text describes the replacement's progress.
+    NotReady(String),
+    /// Connections were held and have resumed. The text names the cause.
+    Blocked(String),
+}
+
+/// Waits briefly for a replacement to replay up to `head_lsn`, and reports its progress. An error other than
+/// `Unavailable` is final.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct GetStandbyStatus {
     pub compute: ComputeId,
+    pub head_lsn: Lsn,
 }
 define_call!(GetStandbyStatus => StandbyStatus);
 
@@ -118,7 +150,7 @@ pub struct StandbyStatus {
     pub warming: WarmingProgress,
     pub is_allocating_memory: bool,
     pub lag_bytes: u64,
-    /// How long replay took to reach the log's head during this call, or `None` if it did not.
+    /// How long replay took to reach `head_lsn` during this call, or `None` if it did not.
     pub catch_up_time: Option<Duration>,
 }
 
@@ -133,18 +165,8 @@ pub struct WarmingProgress {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct EncodedHandover(pub serde_json::Value);
 
-/// Ends the primary's writing for good. If `replacement` does not become the primary, the server restarts.
-#[derive(Debug, Serialize, Deserialize)]
-pub struct ReleaseWriter {
-    pub compute: ComputeId,
-    pub replacement: ComputeId,
-    /// Backends to terminate first, so that their clients learn that their transactions were aborted.
-    pub blocker_pids: Vec<i32>,
-}
-define_call!(ReleaseWriter => EncodedHandover);
-
 /// Makes a replacement the primary, in the transaction that opens its epoch. Returns once it accepts writes.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct PromoteStandby {
     pub compute: ComputeId,
     pub handover: EncodedHandover,

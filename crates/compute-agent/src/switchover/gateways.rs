@@ -1,0 +1,43 @@
+//! Sends a switch's calls to all gateways at once.
+
+use std::time::Duration;
+
+use branchline_rpc::calls::gateway::SwapReport;
+use branchline_rpc::{Call, RpcClient};
+use branchline_types::Result;
+use futures::future::join_all;
+
+pub struct Gateways<'a> {
+    pub rpc: &'a RpcClient,
+    pub addresses: &'a [String],
+}
+
+impl Gateways<'_> {
+    async fn send_calls<C: Call>(&self, request: &C, timeout: Duration) -> Vec<Result<C::Response>> {
+        join_all(self.addresses.iter().map(|address| self.rpc.send_call(address, request, timeout))).await
+    }
+
+    /// Returns the sum of the gateways' reports.
+    pub async fn collect_reports(
+        &self,
+        request: &impl Call<Response = SwapReport>,
+        timeout: Duration,
+    ) -> Result<SwapReport> {
+        let mut total = SwapReport::default();
+        for report in self.send_calls(request, timeout).await {
+            let report = report?;
+            total.connection_count += report.connection_count;
+            total.listener_count += report.listener_count;
+            total.blockers.extend(report.blockers);
+            total.unmovable.extend(report.unmovable);
+        }
+        Ok(total)
+    }
+
+    /// For calls that a gateway can do without, because its holds expire and it follows the metadata.
+    pub async fn send_notification(&self, request: &impl Call, timeout: Duration) {
+        for error in self.send_calls(request, timeout).await.into_iter().filter_map(Result::err) {
+            tracing::warn!(%error, "a gateway missed a step of a swap");
+        }
+    }
+}

@@ -1,0 +1,199 @@
+//! One attempt to move a branch's writes from this host's primary to its replacement.
+//!
+//! The primary's agent leads it. A controller would add a round trip to the pause, and its failure there would leave the
+//! branch without a writer. The steps before the pause also open every connection that the pause uses.
+
+mod gateways;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use branchline_metadata::Revision;
+use branchline_metadata::records::ComputeRecord;
+use branchline_rpc::calls::agent::{
+    AttemptSwitch, EncodedHandover, GetStandbyStatus, PromoteStandby, StandbyStatus, SwitchOutcome,
+};
+use branchline_rpc::calls::gateway::*;
+use branchline_types::{Error, Result};
+use tokio::time::{Instant, sleep, timeout};
+
+use self::gateways::Gateways;
+use crate::agent::Agent;
+use crate::compute::{Assignment, Compute};
+use crate::primary::Primary;
+
+/// How long all connections may be held while open transactions end, in successive attempts. The last value repeats.
+/// Longer budgets suit slow networks and loaded hosts, and the longest still leaves over 90% of that second.
+const DRAIN_BUDGETS: [Duration; 4] =
+    [Duration::from_millis(20), Duration::from_millis(20), Duration::from_millis(40), Duration::from_millis(70)];
+/// Connections whose transactions usually take this long are held first, while the others continue.
+const LONG_TRANSACTION_THRESHOLD: Duration = Duration::from_millis(100);
+const LONG_DRAIN_TIMEOUT: Duration = Duration::from_secs(4);
+const FORCED_LONG_DRAIN_TIMEOUT: Duration = Duration::from_millis(500);
+/// The pause includes the rest of replay, so the replacement must reach the log's head this quickly.
+const MAX_CATCH_UP_TIME: Duration = Duration::from_millis(15);
+const POLL_INTERVAL: Duration = Duration::from_millis(25);
+/// An attempt reports the replacement's progress after this time.
+const READINESS_TIMEOUT: Duration = Duration::from_millis(500);
+/// For the WAL of the long transactions that have just ended.
+const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(2);
+const CALL_TIMEOUT: Duration = Duration::from_secs(3);
+const PREPARATION_TIMEOUT: Duration = Duration::from_secs(7);
+/// Gateways close their backends on the replacement if no attempt follows within this time.
+const SPARE_BACKEND_LIFETIME: Duration = Duration::from_secs(30);
+/// A gateway's reply may follow the end of its drain by this much, before the attempt is given up.
+const HOLD_REPLY_MARGIN: Duration = Duration::from_millis(250);
+const TERMINATION_TIMEOUT: Duration = Duration::from_millis(100);
+const MAX_NAMED_BLOCKERS: usize = 5;
+
+/// The inner error describes what the attempt could not wait for. The outer one ends the swap.
+type Step<T> = Result<Result<T, String>>;
+
+struct Attempt<'a> {
+    agent: &'a Agent,
+    compute: &'a Compute,
+    primary: Arc<Primary>,
+    call: &'a AttemptSwitch,
+    gateways: Gateways<'a>,
+}
+
+/// The state in which no transaction is open.
+struct Pause {
+    start_time: Instant,
+    report: SwapReport,
+    record_revision: Revision,
+}
+
+pub async fn attempt_switch(agent: &Agent, call: AttemptSwitch) -> Result<SwitchOutcome> {
+    let compute = agent.find_compute(call.compute)?;
+    // Another controller can continue the swap while the attempt of a failed one still runs.
+    let _guard = compute.switch_lock.lock().await;
+    let gateways = Gateways { rpc: &agent.context.rpc, addresses: &call.gateway_addresses };
+    Attempt { agent, compute: &compute, primary: compute.get_primary()?, call: &call, gateways }.run_steps().await
+}
+
+/// Returns why the replacement cannot take over yet.
+fn describe_obstacle(status: &StandbyStatus) -> Option<String> {
+    let (warming, lag) = (status.warming, format!("replay is {} kB behind", status.lag_bytes >> 10));
+    if !warming.is_complete {
+        let (loaded, total) = (warming.loaded_page_count, warming.total_page_count);
+        Some(format!("the replacement has loaded {loaded} of {total} hot pages, and its {lag}"))
+    } else if status.is_allocating_memory {
+        Some(format!("the replacement is allocating its shared buffers, and its {lag}"))
+    } else {
+        status.catch_up_time.is_none_or(|time| time > MAX_CATCH_UP_TIME).then(|| format!("the replacement's {lag}"))
+    }
+}
+
+impl Attempt<'_> {
+    async fn run_steps(&self) -> Result<SwitchOutcome> {
+        let branch = self.compute.branch;
+        let server = match self.wait_for_standby(READINESS_TIMEOUT).await? {
+            Ok(server) => server,
+            Err(description) => return Ok(SwitchOutcome::NotReady(description)),
+        };
+        let preparation = PrepareSwap { branch, replacement: server.clone(), expires_after: SPARE_BACKEND_LIFETIME };
+        if let Err(error) = self.gateways.collect_reports(&preparation, PREPARATION_TIMEOUT).await {
+            return Ok(SwitchOutcome::NotReady(error.message));
+        }
+        let outcome = match self.drain_transactions(&server).await {
+            Ok(Ok(pause)) => match self.switch_servers(pause, server).await {
+                Ok(outcome) => return Ok(outcome),
+                // The old server has stopped, so another attempt would find nothing to switch from.
+                Err(error) => Err(Error::internal(format!("the switch failed: {error}"))),
+            },
+            Ok(Err(description)) => Ok(SwitchOutcome::Blocked(description)),
+            Err(error) => Err(error),
+        };
+        self.gateways.send_notification(&ResumeConnections { branch, server: None }, CALL_TIMEOUT).await;
+        outcome
+    }
+
+    /// Returns once the replacement is warm and current.
+    async fn wait_for_standby(&self, timeout: Duration) -> Step<ServerAddress> {
+        let (compute, deadline) = (self.call.replacement, Instant::now() + timeout);
+        loop {
+            let request = GetStandbyStatus { compute, head_lsn: self.primary.writer.get_committed_position().lsn };
+            let status = self.agent.context.rpc.send_call(&self.call.replacement_address, &request, CALL_TIMEOUT).await;
+            let description = match status {
+                Ok(status) => match describe_obstacle(&status) {
+                    Some(description) => description,
+                    None => return Ok(Ok(ServerAddress { compute, address: status.address, pid: status.pid })),
+                },
+                Err(error) if error.is_retryable() => error.message,
+                Err(error) => return Err(error),
+            };
+            if Instant::now() >= deadline {
+                return Ok(Err(description));
+            }
+            sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    async fn drain_transactions(&self, server: &ServerAddress) -> Step<Pause> {
+        let AttemptSwitch { is_forced, remaining_time, pause_count, .. } = *self.call;
+        let long_timeout = if is_forced { Duration::ZERO } else { remaining_time };
+        let long_timeout = long_timeout.clamp(FORCED_LONG_DRAIN_TIMEOUT, LONG_DRAIN_TIMEOUT);
+        if let Err(description) = self.hold_connections(HoldScope::LongTransactions, long_timeout).await {
+            return Ok(Err(description));
+        }
+        // The transactions that have just ended may have created unlogged relations, or much WAL to replay.
+        if !is_forced {
+            self.primary.check_local_data().await?;
+        }
+        match self.wait_for_standby(CATCH_UP_TIMEOUT).await? {
+            Ok(current) if current == *server => {}
+            Ok(_) => return Ok(Err("the replacement has restarted".into())),
+            Err(description) => return Ok(Err(description)),
+        }
+        let record = self.agent.context.metadata.get_required::<ComputeRecord>(&self.compute.branch).await?;
+        if Assignment::from_record(Some(&record), server.compute) != Assignment::Standby {
+            return Err(Error::refused("the swap was abandoned"));
+        }
+        let last_index = DRAIN_BUDGETS.len() - 1;
+        let budget = DRAIN_BUDGETS[if is_forced { last_index } else { pause_count.min(last_index) }];
+        let start_time = Instant::now();
+        let report = self.hold_connections(HoldScope::All, budget).await;
+        Ok(report.map(|report| Pause { start_time, report, record_revision: record.revision }))
+    }
+
+    /// The error names the blockers.
+    async fn hold_connections(&self, scope: HoldScope, timeout: Duration) -> Result<SwapReport, String> {
+        let (pause_budget, expires_after) = (LONG_TRANSACTION_THRESHOLD, timeout + CALL_TIMEOUT);
+        let request = HoldConnections { branch: self.compute.branch, scope, pause_budget, timeout, expires_after };
+        let report = self.gateways.collect_reports(&request, timeout + HOLD_REPLY_MARGIN).await;
+        let report = report.map_err(|error| error.message)?;
+        if report.blockers.is_empty() || self.call.is_forced {
+            return Ok(report);
+        }
+        let names: Vec<_> = report.blockers.iter().take(MAX_NAMED_BLOCKERS).map(ToString::to_string).collect();
+        let blocker_count = report.blockers.len();
+        Err(format!("{blocker_count} connections stayed busy, which --force would end: {}", names.join("; ")))
+    }
+
+    /// Ends the primary's writing for good. After an error, the primary that etcd names restarts.
+    async fn switch_servers(&self, pause: Pause, server: ServerAddress) -> Result<SwitchOutcome> {
+        let Pause { start_time, report, record_revision } = pause;
+        let (branch, drain_time) = (self.compute.branch, start_time.elapsed());
+        let blocker_pids: Vec<_> = report.blockers.iter().map(|blocker| blocker.backend_pid).collect();
+        if !blocker_pids.is_empty() {
+            // Otherwise their gateways end these connections with an unknown outcome.
+            timeout(TERMINATION_TIMEOUT, self.primary.server.admin.terminate_backends(&blocker_pids)).await.ok();
+        }
+        let release = self.compute.begin_release();
+        let handover = self.primary.writer.release_log().await?;
+        let release_time = start_time.elapsed();
+        let handover = EncodedHandover(serde_json::to_value(handover).expect("a handover serializes as JSON"));
+        let promotion = PromoteStandby { compute: server.compute, handover, record_revision };
+        self.agent.context.rpc.send_call(&self.call.replacement_address, &promotion, CALL_TIMEOUT).await?;
+        release.confirm_promotion();
+        let promotion_time = start_time.elapsed();
+        if report.listener_count > 0 {
+            self.gateways.send_notification(&AttachListeners { branch, server: server.clone() }, CALL_TIMEOUT).await;
+        }
+        self.gateways.send_notification(&ResumeConnections { branch, server: Some(server) }, CALL_TIMEOUT).await;
+        let (pause, pause_count) = (start_time.elapsed(), self.call.pause_count);
+        tracing::info!(%branch, ?drain_time, ?release_time, ?promotion_time, ?pause, pause_count, "swapped a server");
+        Ok(SwitchOutcome::Switched { pause, report })
+    }
+}
