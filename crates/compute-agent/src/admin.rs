@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
+use branchline_compute_shared::SAVE_SLOTS_SQL;
 use branchline_types::{Error, Result, Secret};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::UnixStream;
@@ -118,6 +119,10 @@ impl AdminSessions {
         let query = "SELECT pg_terminate_backend(pid) FROM unnest($1) pid";
         let session = self.get_shared_session().await?;
         session.query_typed(query, &[(&pids, Type::INT4_ARRAY)]).await.map(drop).map_err(convert_sql_error)
+    }
+
+    pub async fn save_slots(&self) -> Result<()> {
+        self.get_shared_session().await?.batch_execute(SAVE_SLOTS_SQL).await.map_err(convert_sql_error)
     }
 
     /// Returns the release that the server reported to an earlier session, such as `18.6`.

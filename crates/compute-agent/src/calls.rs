@@ -7,13 +7,12 @@ use axum::Router;
 use branchline_compute_shared::WriteFence;
 use branchline_rpc::RpcRouter;
 use branchline_rpc::calls::agent::*;
-use branchline_types::Error;
 use tokio::time::timeout;
 
 use crate::agent::Agent;
 use crate::compute::{Assignment, STOP_POLL_INTERVAL, StandbyRequest};
 use crate::switchover::attempt_switch;
-use crate::{initialize, settings};
+use crate::{initialize, run_blocking, settings, slots};
 
 const PROBE_TIMEOUT: Duration = Duration::from_secs(4);
 
@@ -73,16 +72,20 @@ pub fn build_routes(agent: &Arc<Agent>) -> Router {
             let compute = agent.find_compute(compute)?;
             compute.get_primary()?.publish_state(&agent, compute.branch).await
         })
+        .add_handler(|agent, GetSlotFiles { compute }| async move {
+            let primary = agent.find_compute(compute)?.get_primary()?;
+            run_blocking(move || slots::read_slot_files(&primary.server.directory)).await
+        })
+        .add_handler(|agent, GetWalSegment { compute, lsn }| async move {
+            let primary = agent.find_compute(compute)?.get_primary()?;
+            run_blocking(move || slots::read_wal_segment(&primary.server, lsn)).await
+        })
         .add_handler(|agent, call| async move { attempt_switch(&agent, call).await })
         .add_handler(|agent, GetStandbyStatus { compute, head_lsn }| async move {
             agent.find_compute(compute)?.call_standby(|reply| StandbyRequest::GetStatus(head_lsn, reply)).await
         })
-        .add_handler(|agent, PromoteStandby { compute, handover, record_revision }| async move {
-            let handover = serde_json::from_value(handover.0).map_err(Error::invalid_input)?;
-            agent
-                .find_compute(compute)?
-                .call_standby(|reply| StandbyRequest::Promote(handover, record_revision, reply))
-                .await
+        .add_handler(|agent, call: PromoteStandby| async move {
+            agent.find_compute(call.compute)?.call_standby(|reply| StandbyRequest::Promote(call, reply)).await
         })
         .into_routes(&agent.context.cluster_secret)
 }

@@ -3,10 +3,8 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use branchline_log::Handover;
-use branchline_metadata::Revision;
 use branchline_metadata::records::{ComputeRecord, ComputeSpec, ComputeState, ComputeStatusRecord};
-use branchline_rpc::calls::agent::{StandbyStatus, StopCompute};
+use branchline_rpc::calls::agent::{PromoteStandby, StandbyStatus, StopCompute};
 use branchline_types::{BranchId, ComputeId, Error, Lsn, Result};
 use tokio::sync::{Mutex, mpsc, oneshot, watch};
 use tokio::time::{sleep, timeout};
@@ -56,7 +54,7 @@ impl Assignment {
 /// The supervisor owns the standby, and serves these in turn.
 pub enum StandbyRequest {
     GetStatus(Lsn, oneshot::Sender<Result<StandbyStatus>>),
-    Promote(Handover, Revision, oneshot::Sender<Result<()>>),
+    Promote(PromoteStandby, oneshot::Sender<Result<()>>),
 }
 
 /// How far the current primary has handed over the log.
@@ -263,8 +261,8 @@ impl Compute {
                     drop(reply.send(running.measure_status(agent, self, head_lsn).await))
                 }
                 (Ok(StandbyRequest::GetStatus(_, reply)), Err(error)) => drop(reply.send(Err(convert_failure(error)))),
-                (Ok(StandbyRequest::Promote(handover, revision, reply)), _) => {
-                    let result = async { standby?.promote_server(agent, self, handover, revision).await }.await;
+                (Ok(StandbyRequest::Promote(call, reply)), _) => {
+                    let result = async { standby?.promote_server(agent, self, call).await }.await;
                     reply.send(result.as_ref().map(drop).map_err(convert_failure)).ok();
                     return result.ok();
                 }

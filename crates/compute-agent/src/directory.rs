@@ -10,7 +10,7 @@ use std::ffi::OsString;
 use std::fs::{DirBuilder, File};
 use std::io::{ErrorKind, Read, Write};
 use std::os::fd::AsRawFd;
-use std::os::unix::fs::{DirBuilderExt, FileExt};
+use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt};
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -138,6 +138,25 @@ impl ServerDirectory {
         let mut contents = Vec::new();
         self.open_file(relative_path)?.read_to_end(&mut contents)?;
         Ok(contents)
+    }
+
+    pub fn read_file_if_present(&self, relative_path: &str) -> Result<Option<Vec<u8>>> {
+        match self.read_file(relative_path) {
+            Err(_) if !self.get_data_path().join(relative_path).try_exists()? => Ok(None),
+            result => result.map(Some),
+        }
+    }
+
+    pub fn list_file_names(&self, relative_path: &str) -> Result<Vec<String>> {
+        let entries = std::fs::read_dir(self.get_data_path().join(relative_path))?;
+        entries.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned())).collect()
+    }
+
+    /// Opens or creates a file for a running server, which gets to own it.
+    pub fn open_for_update(&self, relative_path: &str) -> Result<File> {
+        let (file, owner) = (self.open_path(relative_path, OFlags::WRONLY | OFlags::CREATE)?, self.handle.metadata()?);
+        std::os::unix::fs::fchown(&file, Some(owner.uid()), Some(owner.gid()))?;
+        Ok(file)
     }
 
     pub fn read_control_file(&self) -> Result<ControlFile> {

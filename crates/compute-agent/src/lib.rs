@@ -36,6 +36,7 @@ mod primary;
 mod routes;
 mod server;
 mod settings;
+mod slots;
 mod standby;
 mod status;
 mod stopwatch;

@@ -77,13 +77,8 @@ impl Primary {
         Ok(())
     }
 
-    /// Refuses a swap that would drop replication slots or empty unlogged relations.
+    /// Refuses a swap that would empty unlogged relations.
     pub async fn check_local_data(&self) -> Result<()> {
-        if let Some(name) = self.server.directory.find_replication_slot() {
-            return Err(Error::refused(format!(
-                "a swap would drop the replication slots, such as {name:?}; drop them first, or use --force"
-            )));
-        }
         let directory = self.server.directory.clone();
         match run_blocking(move || list_unlogged_files(&directory)).await?.first() {
             None => Ok(()),

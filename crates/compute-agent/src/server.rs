@@ -132,6 +132,7 @@ impl PreparedServer {
         let Self { shared, directory, warmer, database, installation, shared_guard, .. } = self;
         let port = agent.ports.find_free_port()?;
         let shared_buffer_bytes = split_cache_bytes(database.cache_bytes).shared_buffer_bytes;
+        let start_timeline = state.cluster.control.checkpoint.timeline;
         let mut command = installation.build_command("postgres");
         directory.set_command_user(&mut command);
         command.args(["-D", DATA_DIRECTORY_ALIAS]);
@@ -153,6 +154,7 @@ impl PreparedServer {
         Ok(Server {
             address: format!("{}:{port}", get_host(&agent.context.data_address)),
             admin: Arc::new(AdminSessions::new(directory.open_socket_directory()?, port, database.superuser)),
+            start_timeline,
             huge_pages: HugePages::new(shared_buffer_bytes),
             user_settings: database.settings,
             warmer,
@@ -170,6 +172,7 @@ pub struct Server {
     pub address: String,
     pub admin: Arc<AdminSessions>,
     pub huge_pages: HugePages,
+    pub start_timeline: u32,
     /// The database's settings at the start.
     pub user_settings: Settings,
     pub warmer: Warmer,

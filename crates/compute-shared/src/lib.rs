@@ -60,3 +60,10 @@ pub const WRITE_STATISTICS_SQL: &str = "SET branchline.run_task = write_statisti
 pub const LIST_BUFFERS_SQL: &str = "SET branchline.run_task = list_buffers";
 /// Allocates all of the server's shared memory as huge pages. It requires a superuser.
 pub const USE_HUGE_PAGES_SQL: &str = "SET branchline.run_task = use_huge_pages";
+/// Writes the replication slots' latest positions to their files. It requires a superuser.
+pub const SAVE_SLOTS_SQL: &str = "SET branchline.run_task = save_slots";
+
+/// Returns the statement that gives a standby a replication slot, from its state in hexadecimal. It requires a superuser.
+pub fn format_restore_slot_sql(hex_state: &str) -> String {
+    format!("SET branchline.run_task = 'restore_slot {hex_state}'")
+}

@@ -28,5 +28,6 @@ mod pipeline;
 mod postgres;
 mod restrictions;
 mod session_state;
+mod slots;
 mod startup;
 mod tasks;

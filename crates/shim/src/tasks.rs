@@ -42,7 +42,14 @@ unsafe extern "C" fn run_task(value: *mut *mut c_char, _: *mut *mut c_void, sour
             unsafe { sys::pgstat_before_server_shutdown(0, 0) };
             Ok(())
         }
-        name => Err(format!("there is no task \"{}\"", name.escape_ascii())),
+        b"save_slots" => {
+            crate::slots::save_slots();
+            Ok(())
+        }
+        name => match name.strip_prefix(b"restore_slot ") {
+            Some(state) => crate::slots::restore_slot(state),
+            None => Err(format!("there is no task \"{}\"", name.escape_ascii())),
+        },
     })
 }
 

@@ -7,7 +7,7 @@ use std::process::Command;
 use branchline_runtime::{install_postgres, run_command};
 
 const HEADERS: &str = "postgres.h postmaster/postmaster.h replication/logicalworker.h \
-    replication/syncrep.h storage/proc.h utils/guc_hooks.h \
+    replication/slot.h replication/syncrep.h storage/proc.h utils/guc_hooks.h \
     access/xact.h access/xlog.h access/xlog_internal.h access/xloginsert.h \
     access/xlogrecovery.h catalog/pg_control.h executor/executor.h libpq/libpq-be.h miscadmin.h pgstat.h \
     storage/buf_internals.h storage/ipc.h storage/procarray.h tcop/pquery.h tcop/utility.h utils/guc_tables.h \

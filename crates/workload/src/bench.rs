@@ -32,7 +32,7 @@ pub enum BenchCommand {
         size: u64,
     },
     /// Run the order workload, check every answer, and report throughput and latency.
-    Run(RunArguments),
+    Run(Box<RunArguments>),
     /// Check a database, such as a restored branch, against the history file of a run.
     Verify {
         #[command(flatten)]

@@ -43,5 +43,6 @@ mod secrets;
 mod server_library;
 mod shards;
 mod swap;
+mod swap_slots;
 mod swap_steps;
 mod tls;

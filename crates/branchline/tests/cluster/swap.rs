@@ -280,14 +280,6 @@ async fn prepared_transaction_keeps_its_rows_and_locks_across_swaps() {
 }
 
 #[tokio::test]
-async fn swap_refuses_to_drop_a_replication_slot() {
-    let cluster = TestCluster::start().await;
-    cluster.create_database("shop", &[]).await;
-    cluster.run_sql("shop", "SELECT pg_create_physical_replication_slot('archive')").await;
-    assert!(cluster.expect_failure(3, &["swap", "shop"]).await.contains("archive"));
-}
-
-#[tokio::test]
 async fn swap_refuses_to_empty_unlogged_tables() {
     let cluster = TestCluster::start().await;
     cluster.create_database("shop", &[]).await;

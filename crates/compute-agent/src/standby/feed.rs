@@ -54,9 +54,13 @@ pub struct WalFeed {
 }
 
 impl WalFeed {
-    /// Listens for the standby's walreceiver. The feed serves one connection.
-    pub fn start(source: FeedSource) -> Result<Self> {
-        let listener = UnixListener::bind(get_socket_path(&source.directory.open_socket_directory()?, FEED_PORT))?;
+    /// Call it before PostgreSQL starts, whose walreceiver waits for seconds after a refused connection.
+    pub fn bind_listener(directory: &ServerDirectory) -> Result<UnixListener> {
+        Ok(UnixListener::bind(get_socket_path(&directory.open_socket_directory()?, FEED_PORT))?)
+    }
+
+    /// The feed serves one connection.
+    pub fn start(listener: UnixListener, source: FeedSource) -> Result<Self> {
         let progress = watch::Sender::new(FeedProgress { replay_lsn: source.start.lsn, ..Default::default() });
         let (stop, runtime, feed_progress) = (CancellationToken::new(), Handle::current(), progress.clone());
         let stop_guard = stop.clone().drop_guard();
@@ -145,7 +149,7 @@ async fn run_feed(
     }
 }
 
-/// A walreceiver starts at the beginning of a segment. It gets the fabricated bytes back, up to the standby's start.
+/// A walreceiver starts at the beginning of a segment. It gets its own bytes back, up to the standby's start.
 async fn send_segment_prefix(source: &FeedSource, requested_lsn: Lsn, sender: &mut WalSender) -> Result<()> {
     let (segment_size, start_lsn) = (source.control.segment_size, source.start.lsn);
     if requested_lsn != segment_size.get_segment_start(start_lsn) {

@@ -9,7 +9,7 @@ use branchline_log::Handover;
 use branchline_metadata::records::{ComputeRecord, ReaderPinRecord};
 use branchline_metadata::{Revision, Transaction, Versioned, pins};
 use branchline_postgres_format::{ServerParameters, build_standby_start};
-use branchline_rpc::calls::agent::StandbyStatus;
+use branchline_rpc::calls::agent::{PromoteStandby, StandbyStatus};
 use branchline_types::{Error, Lsn, Result};
 use rustix::process::Signal;
 use tokio::time::{sleep, timeout};
@@ -22,11 +22,10 @@ use crate::directory::SOCKET_DIRECTORY;
 use crate::postmaster::DATA_DIRECTORY_ALIAS;
 use crate::primary::{Primary, list_endpoints};
 use crate::server::{PreparedServer, Server};
+use crate::slots::RetainedWal;
 use crate::writer::PreparedWalWriter;
 
 const CATCH_UP_TIMEOUT: Duration = Duration::from_millis(200);
-const MAX_SESSION_ATTEMPTS: usize = 50;
-const SESSION_RETRY_DELAY: Duration = Duration::from_millis(100);
 const PROMOTION_TIMEOUT: Duration = Duration::from_secs(10);
 /// A standby that lags by less than this is never restarted.
 const MIN_RESTART_LAG: Duration = Duration::from_secs(10);
@@ -55,6 +54,7 @@ pub struct Standby {
     writer: PreparedWalWriter,
     /// Opened in advance, to observe the promotion.
     session: tokio_postgres::Client,
+    retained_wal: RetainedWal,
     writer_connected_at: Instant,
     started_at: Instant,
     /// From the start until the cache was warm, which is what a restart would cost.
@@ -85,19 +85,31 @@ impl Standby {
         let files = build_standby_start(&control, start, &cluster.list_running_xids()?, &cluster.standby_locks)?;
 
         let prepared = PreparedServer::create(agent, compute, state, files, start.lsn).await?;
-        let feed = WalFeed::start(FeedSource {
-            subscription: agent.log.subscribe_wal(compute.branch, start.lsn),
-            control,
-            start,
-            shared: prepared.shared.clone(),
-            directory: prepared.directory.clone(),
-        })?;
+        let listener = WalFeed::bind_listener(&prepared.directory)?;
         let source = format!("host={DATA_DIRECTORY_ALIAS}/{SOCKET_DIRECTORY} port={FEED_PORT} user=standby");
         let settings = [&STANDBY_SETTINGS[..], &[("primary_conninfo", &source)]].concat();
         let server = prepared.start_postgres(agent, &settings, None).await?;
-        let (writer, session) = tokio::try_join!(PreparedWalWriter::connect(agent, compute), open_session(&server))?;
+        // Replay would end a starting session that conflicts with it, so the feed starts last.
+        let session = server.admin.open_session().await?;
+        let (writer, retained_wal) = tokio::try_join!(
+            PreparedWalWriter::connect(agent, compute),
+            RetainedWal::copy_from_primary(agent, compute.branch, (&control, start.lsn), &server.directory, &session)
+        )?;
+        let (shared, directory) = (server.shared.clone(), server.directory.clone());
+        let subscription = agent.log.subscribe_wal(compute.branch, start.lsn);
+        let feed = WalFeed::start(listener, FeedSource { subscription, control, start, shared, directory })?;
         let (writer_connected_at, lag_marker) = (Instant::now(), (start.lsn, started_at));
-        Ok(Self { server, feed, writer, session, writer_connected_at, started_at, warming_time: None, lag_marker })
+        Ok(Self {
+            server,
+            feed,
+            writer,
+            session,
+            retained_wal,
+            writer_connected_at,
+            started_at,
+            warming_time: None,
+            lag_marker,
+        })
     }
 
     /// Tells whether a new start at the log's head would be current sooner than this server. That bounds the lag when
@@ -146,20 +158,17 @@ impl Standby {
             pid: self.server.postmaster.get_pid(),
             warming: self.server.warmer.get_progress(),
             is_allocating_memory: self.server.poll_huge_pages(0),
+            retained_lsn: self.retained_wal.oldest_lsn,
             lag_bytes: head_lsn.0.saturating_sub(self.feed.get_progress().replay_lsn.0),
             catch_up_time: replay.is_ok().then(|| start_time.elapsed()),
         })
     }
 
     /// Takes over the log at the handover's end, which commits the swap, and makes PostgreSQL a primary there.
-    pub async fn promote_server(
-        self,
-        agent: &Agent,
-        compute: &Compute,
-        handover: Handover,
-        record_revision: Revision,
-    ) -> Result<Primary> {
-        let Self { server, feed, writer, session, .. } = self;
+    pub async fn promote_server(self, agent: &Agent, compute: &Compute, call: PromoteStandby) -> Result<Primary> {
+        let PromoteStandby { handover, slot_files, record_revision, .. } = call;
+        let handover: Handover = serde_json::from_value(handover.0).map_err(Error::invalid_input)?;
+        let Self { server, feed, writer, session, retained_wal, .. } = self;
         let (start_time, end) = (Instant::now(), handover.get_end());
         let open_epoch = async {
             let writer = writer.accept_handover(handover, build_authority(compute, record_revision)).await?;
@@ -171,6 +180,10 @@ impl Standby {
             let progress = feed.get_progress();
             if progress.replay_lsn != end.lsn {
                 return Err(Error::fenced(format!("replay is at {}, past the end {}", progress.replay_lsn, end.lsn)));
+            }
+            // A failure here must not also end the connections.
+            if let Err(error) = retained_wal.install_slots(&slot_files, &server.directory, &session).await {
+                tracing::error!(%error, "the replication slots did not survive the swap");
             }
             if progress.has_new_configuration {
                 server.postmaster.send_signal(Signal::HUP);
@@ -199,17 +212,6 @@ impl Standby {
 async fn run_with_timeout<T>(step: impl Future<Output = Result<T>>) -> Result<T> {
     let build_error = |_| Error::unavailable(format!("the promotion took over {PROMOTION_TIMEOUT:?}"));
     timeout(PROMOTION_TIMEOUT, step).await.map_err(build_error)?
-}
-
-/// Replay ends a starting session that conflicts with it, most likely while it is still catching up.
-async fn open_session(server: &Server) -> Result<tokio_postgres::Client> {
-    for _ in 1..MAX_SESSION_ATTEMPTS {
-        if let Ok(session) = server.admin.open_session().await {
-            return Ok(session);
-        }
-        sleep(SESSION_RETRY_DELAY).await;
-    }
-    server.admin.open_session().await
 }
 
 /// `pg_promote` would poll only every 100 ms. Here the query's own round trip is the interval.

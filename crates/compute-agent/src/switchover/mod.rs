@@ -21,6 +21,7 @@ use self::gateways::Gateways;
 use crate::agent::Agent;
 use crate::compute::{Assignment, Compute};
 use crate::primary::Primary;
+use crate::slots::{find_oldest_lsn, list_slots, read_slot_files};
 
 /// How long all connections may be held while open transactions end, in successive attempts. The last value repeats.
 /// Longer budgets suit slow networks and loaded hosts, and the longest still leaves over 90% of that second.
@@ -44,6 +45,7 @@ const SPARE_BACKEND_LIFETIME: Duration = Duration::from_secs(30);
 /// A gateway's reply may follow the end of its drain by this much, before the attempt is given up.
 const HOLD_REPLY_MARGIN: Duration = Duration::from_millis(250);
 const TERMINATION_TIMEOUT: Duration = Duration::from_millis(100);
+const SAVE_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_NAMED_BLOCKERS: usize = 5;
 
 /// The inner error describes what the attempt could not wait for. The outer one ends the swap.
@@ -61,6 +63,7 @@ struct Attempt<'a> {
 struct Pause {
     start_time: Instant,
     report: SwapReport,
+    has_slots: bool,
     record_revision: Revision,
 }
 
@@ -89,7 +92,7 @@ impl Attempt<'_> {
     async fn run_steps(&self) -> Result<SwitchOutcome> {
         let branch = self.compute.branch;
         let server = match self.wait_for_standby(READINESS_TIMEOUT).await? {
-            Ok(server) => server,
+            Ok(StandbyStatus { address, pid, .. }) => ServerAddress { compute: self.call.replacement, address, pid },
             Err(description) => return Ok(SwitchOutcome::NotReady(description)),
         };
         let preparation = PrepareSwap { branch, replacement: server.clone(), expires_after: SPARE_BACKEND_LIFETIME };
@@ -110,7 +113,7 @@ impl Attempt<'_> {
     }
 
     /// Returns once the replacement is warm and current.
-    async fn wait_for_standby(&self, timeout: Duration) -> Step<ServerAddress> {
+    async fn wait_for_standby(&self, timeout: Duration) -> Step<StandbyStatus> {
         let (compute, deadline) = (self.call.replacement, Instant::now() + timeout);
         loop {
             let request = GetStandbyStatus { compute, head_lsn: self.primary.writer.get_committed_position().lsn };
@@ -118,7 +121,7 @@ impl Attempt<'_> {
             let description = match status {
                 Ok(status) => match describe_obstacle(&status) {
                     Some(description) => description,
-                    None => return Ok(Ok(ServerAddress { compute, address: status.address, pid: status.pid })),
+                    None => return Ok(Ok(status)),
                 },
                 Err(error) if error.is_retryable() => error.message,
                 Err(error) => return Err(error),
@@ -141,11 +144,12 @@ impl Attempt<'_> {
         if !is_forced {
             self.primary.check_local_data().await?;
         }
-        match self.wait_for_standby(CATCH_UP_TIMEOUT).await? {
-            Ok(current) if current == *server => {}
+        let status = match self.wait_for_standby(CATCH_UP_TIMEOUT).await? {
+            Ok(status) if status.pid == server.pid => status,
             Ok(_) => return Ok(Err("the replacement has restarted".into())),
             Err(description) => return Ok(Err(description)),
-        }
+        };
+        let has_slots = self.check_slots(&status).await?;
         let record = self.agent.context.metadata.get_required::<ComputeRecord>(&self.compute.branch).await?;
         if Assignment::from_record(Some(&record), server.compute) != Assignment::Standby {
             return Err(Error::refused("the swap was abandoned"));
@@ -154,7 +158,20 @@ impl Attempt<'_> {
         let budget = DRAIN_BUDGETS[if is_forced { last_index } else { pause_count.min(last_index) }];
         let start_time = Instant::now();
         let report = self.hold_connections(HoldScope::All, budget).await;
-        Ok(report.map(|report| Pause { start_time, report, record_revision: record.revision }))
+        Ok(report.map(|report| Pause { start_time, report, has_slots, record_revision: record.revision }))
+    }
+
+    /// Returns whether the primary has replication slots, which the replacement can then take over.
+    async fn check_slots(&self, standby: &StandbyStatus) -> Result<bool> {
+        let slots = list_slots(&read_slot_files(&self.primary.server.directory)?)?;
+        if find_oldest_lsn(&slots).is_some_and(|lsn| standby.retained_lsn.is_none_or(|retained| lsn < retained)) {
+            return Err(Error::refused("a replication slot was created during the swap; repeat the command"));
+        }
+        if !slots.is_empty() {
+            // This opens the session that the pause uses.
+            self.primary.server.admin.save_slots().await?;
+        }
+        Ok(!slots.is_empty())
     }
 
     /// The error names the blockers.
@@ -173,18 +190,23 @@ impl Attempt<'_> {
 
     /// Ends the primary's writing for good. After an error, the primary that etcd names restarts.
     async fn switch_servers(&self, pause: Pause, server: ServerAddress) -> Result<SwitchOutcome> {
-        let Pause { start_time, report, record_revision } = pause;
+        let Pause { start_time, report, has_slots, record_revision } = pause;
         let (branch, drain_time) = (self.compute.branch, start_time.elapsed());
         let blocker_pids: Vec<_> = report.blockers.iter().map(|blocker| blocker.backend_pid).collect();
         if !blocker_pids.is_empty() {
             // Otherwise their gateways end these connections with an unknown outcome.
             timeout(TERMINATION_TIMEOUT, self.primary.server.admin.terminate_backends(&blocker_pids)).await.ok();
         }
+        if has_slots {
+            // Otherwise consumers get some transactions again, as after a crash.
+            timeout(SAVE_TIMEOUT, self.primary.server.admin.save_slots()).await.ok();
+        }
         let release = self.compute.begin_release();
         let handover = self.primary.writer.release_log().await?;
         let release_time = start_time.elapsed();
         let handover = EncodedHandover(serde_json::to_value(handover).expect("a handover serializes as JSON"));
-        let promotion = PromoteStandby { compute: server.compute, handover, record_revision };
+        let slot_files = read_slot_files(&self.primary.server.directory)?;
+        let promotion = PromoteStandby { compute: server.compute, handover, slot_files, record_revision };
         self.agent.context.rpc.send_call(&self.call.replacement_address, &promotion, CALL_TIMEOUT).await?;
         release.confirm_promotion();
         let promotion_time = start_time.elapsed();

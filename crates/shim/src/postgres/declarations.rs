@@ -6,6 +6,7 @@ declare_postgres_interface! {
         BackendType = c_uint; BlockNumber = u32; CommandTag = c_uint; Datum = usize; ForkNumber = c_int;
         GucContext = c_uint; GucSource = c_uint; ProcessUtilityContext = c_uint; RmgrId = u8; TimeLineID = u32;
         GucAction = c_uint; ObjectAccessType = c_uint; Oid = u32; TransactionId = u32; XLogRecPtr = u64; XactEvent = c_uint;
+        ReplicationSlotPersistency = c_uint;
         LogStmtLevel = c_uint; SubTransactionId = u32; SubXactEvent = c_uint;
     }
 
@@ -58,6 +59,7 @@ declare_postgres_interface! {
         RM_XLOG_ID: RmgrId = 0;
         RM_MIN_CUSTOM_ID: usize = 128;
         RM_MAX_CUSTOM_ID: usize = 255;
+        RS_PERSISTENT: ReplicationSlotPersistency = 0;
         SUBXIDS_IN_ARRAY: c_uint = 0;
         SYNCHRONOUS_COMMIT_OFF: c_int = 0;
         SYNCHRONOUS_COMMIT_REMOTE_FLUSH: c_int = 3;
@@ -78,6 +80,8 @@ declare_postgres_interface! {
         BUFFER_STATE_OFFSET = 24 => "offsetof(BufferDesc, state.value)";
         NONDEFAULT_LINK_OFFSET = 88 => "offsetof(struct config_generic, nondef_link)";
         RELATION_NAME_OFFSET = 4 => "offsetof(FormData_pg_class, relname)";
+        SLOT_DATA_OFFSET = 24 => "offsetof(ReplicationSlot, data)";
+        SLOT_DATA_SIZE = 184 => "sizeof(ReplicationSlotPersistentData)";
         RMGR_DATA_SIZE = 64 => "sizeof(RmgrData)";
     }
 
@@ -112,6 +116,8 @@ declare_postgres_interface! {
         QueryEnvironment {}
         RelFileLocator {}
         RelationData { rd_rel: *mut FormData_pg_class = 56 }
+        ReplicationSlot { effective_xmin: TransactionId = 12, effective_catalog_xmin: TransactionId = 16 }
+        ReplicationSlotPersistentData { xmin: TransactionId = 72, catalog_xmin: TransactionId = 76 }
         RmgrData { rm_name: *const c_char = 0 }
         RunningTransactionsData {
             xcnt: c_int = 0, subxcnt: c_int = 4, subxid_status: c_uint = 8, nextXid: TransactionId = 12,
@@ -159,6 +165,7 @@ declare_postgres_interface! {
         MyDatabaseId: Oid;
         MyProc: *mut PGPROC;
         MyProcPort: *mut Port;
+        MyReplicationSlot: *mut ReplicationSlot;
         NBuffers: c_int;
         ProcDiePending: c_int;
         ProcessUtility_hook: ProcessUtility_hook_type;
@@ -180,6 +187,7 @@ declare_postgres_interface! {
     }
 
     functions {
+        fn CheckPointReplicationSlots(is_shutdown: bool);
         fn CountDBBackends(database: Oid) -> c_int;
         fn CreateCommandTag(statement: *mut Node) -> CommandTag;
         fn DefineCustomStringVariable(
@@ -206,6 +214,17 @@ declare_postgres_interface! {
         fn RegisterXactCallback(callback: XactCallback, argument: *mut c_void);
         fn RelationClose(relation: *mut RelationData);
         fn RelationIdGetRelation(relation: Oid) -> *mut RelationData;
+        fn ReplicationSlotAcquire(name: *const c_char, is_nonblocking: bool, must_be_valid: bool);
+        fn ReplicationSlotCreate(
+            name: *const c_char, is_logical: bool, persistency: ReplicationSlotPersistency, is_two_phase: bool,
+            is_failover: bool, is_synced: bool
+        );
+        fn ReplicationSlotMarkDirty();
+        fn ReplicationSlotRelease();
+        fn ReplicationSlotSave();
+        fn ReplicationSlotsComputeRequiredLSN();
+        fn ReplicationSlotsComputeRequiredXmin(is_locked: bool);
+        fn SearchNamedReplicationSlot(name: *const c_char, should_lock: bool) -> *mut ReplicationSlot;
         fn SetConfigOption(name: *const c_char, value: *const c_char, context: GucContext, source: GucSource);
         fn SyncRepCleanupAtProcExit();
         fn XLogBeginInsert();
