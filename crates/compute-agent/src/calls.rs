@@ -7,14 +7,32 @@ use axum::Router;
 use branchline_compute_shared::WriteFence;
 use branchline_rpc::RpcRouter;
 use branchline_rpc::calls::agent::*;
-use tokio::time::timeout;
+use branchline_types::{Error, Result};
+use tokio::time::{sleep, timeout};
 
 use crate::agent::Agent;
 use crate::compute::{Assignment, STOP_POLL_INTERVAL, StandbyRequest};
+use crate::server::Server;
 use crate::switchover::attempt_switch;
 use crate::{initialize, run_blocking, settings, slots};
 
 const PROBE_TIMEOUT: Duration = Duration::from_secs(4);
+const PENDING_COMMIT_TIMEOUT: Duration = Duration::from_secs(2);
+const PENDING_COMMIT_POLL_INTERVAL: Duration = Duration::from_millis(1);
+
+async fn fence_writes(server: &Server, route_version: u64, open_transaction_timeout: Duration) -> Result<()> {
+    server.shared.set_write_fence(route_version, WriteFence::NewTransactions)?;
+    // The fence is what guarantees safety, so a failure to wait only makes it earlier.
+    timeout(open_transaction_timeout, server.admin.wait_for_open_transactions()).await.ok();
+    server.shared.set_write_fence(route_version, WriteFence::AllTransactions)?;
+    let wait_for_commits = async {
+        while server.shared.has_pending_commits() {
+            sleep(PENDING_COMMIT_POLL_INTERVAL).await;
+        }
+    };
+    let build_error = |_| Error::unavailable(format!("the log did not finish a commit in {PENDING_COMMIT_TIMEOUT:?}"));
+    timeout(PENDING_COMMIT_TIMEOUT, wait_for_commits).await.map_err(build_error)
+}
 
 pub fn build_routes(agent: &Arc<Agent>) -> Router {
     RpcRouter::new(agent.clone())
@@ -41,12 +59,8 @@ pub fn build_routes(agent: &Arc<Agent>) -> Router {
         .add_handler(|agent, FenceRoute { branch, endpoint, min_version }| async move {
             agent.get_primary(branch).await?.server.shared.set_min_route_version(&endpoint, min_version)
         })
-        .add_handler(|agent, FenceWrites { branch, route_version, timeout: duration }| async move {
-            let server = &agent.get_primary(branch).await?.server;
-            server.shared.set_write_fence(route_version, WriteFence::NewTransactions)?;
-            // The fence is what guarantees safety, so a failure to wait only makes it earlier.
-            timeout(duration, server.admin.wait_for_open_transactions()).await.ok();
-            server.shared.set_write_fence(route_version, WriteFence::AllTransactions)
+        .add_handler(|agent, FenceWrites { branch, route_version, timeout }| async move {
+            fence_writes(&agent.get_primary(branch).await?.server, route_version, timeout).await
         })
         .add_handler(|agent, AllowWrites { branch, route_version }| async move {
             agent.get_primary(branch).await?.server.shared.set_write_fence(route_version, WriteFence::None)

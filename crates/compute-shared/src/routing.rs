@@ -53,13 +53,15 @@ impl Routing {
 
 /// A serialized [`Routing`] under a sequence lock, so that the agent never waits for a paused backend.
 #[derive(FromBytes)]
-#[repr(align(64))]
+#[repr(C, align(64))]
 pub(crate) struct SharedRouting {
     /// Odd during a write.
     sequence: AtomicU64,
     word_count: AtomicU64,
     change: Notifier,
     words: [AtomicU64; MAX_ROUTING_BYTES / 8],
+    /// Transactions between their check of the write fence and their end. It is far from `sequence`, which is only read.
+    pending_commit_count: AtomicU64,
 }
 
 impl SharedRouting {
@@ -142,6 +144,19 @@ impl SharedServer {
             let version = routing.min_versions.entry(endpoint.to_owned()).or_default();
             *version = min_version.max(*version);
         })
+    }
+
+    /// Call it before checking the write fence. Whoever sets a fence then either is seen, or sees this commit.
+    pub fn begin_commit(&self) {
+        self.get_header().routing.pending_commit_count.fetch_add(1, SeqCst);
+    }
+
+    pub fn finish_commit(&self) {
+        self.get_header().routing.pending_commit_count.fetch_sub(1, SeqCst);
+    }
+
+    pub fn has_pending_commits(&self) -> bool {
+        self.get_header().routing.pending_commit_count.load(SeqCst) != 0
     }
 
     /// Has no effect after a call with a later `route_version`, or with the same one and a stricter `fence`.

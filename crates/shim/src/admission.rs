@@ -36,6 +36,8 @@ static IS_ADMITTED: AtomicBool = AtomicBool::new(false);
 static HAS_COMMITTED_INTERNALLY: AtomicBool = AtomicBool::new(false);
 /// The current transaction began after the read-write endpoint had left the branch.
 static IS_WRITE_FENCED: AtomicBool = AtomicBool::new(false);
+/// The current transaction counts among the server's pending commits.
+static IS_COMMITTING: AtomicBool = AtomicBool::new(false);
 static HAS_UNCHECKED_INPUT: AtomicBool = AtomicBool::new(false);
 static NEXT_HOOKS: OnceLock<(sys::ExecutorStart_hook_type, sys::ProcessUtility_hook_type)> = OnceLock::new();
 
@@ -214,13 +216,20 @@ pub fn check_transaction_may_write() {
     if let Some(reason) = explain_read_only() {
         raise_error(sys::ERROR, READ_ONLY_SQL_TRANSACTION, format!("cannot commit a write: {reason}"));
     }
+    if !IS_COMMITTING.swap(true, Relaxed) {
+        get_server().begin_commit();
+    }
     if get_write_fence() == WriteFence::AllTransactions {
         let message = "cannot commit: the endpoint \"writes\" has moved to another branch since the transaction began";
         raise_error(sys::ERROR, SERIALIZATION_FAILURE, message.to_owned());
     }
 }
 
+/// Runs once the transaction is aborted, or durable on the quorum.
 pub fn finish_transaction() {
+    if IS_COMMITTING.swap(false, Relaxed) {
+        get_server().finish_commit();
+    }
     // A statement that commits internally, such as CALL, has had effects, so it cannot move to another server.
     let is_internal = !read_global!(ActivePortal).is_null();
     HAS_COMMITTED_INTERNALLY.store(is_internal, Relaxed);

@@ -6,7 +6,7 @@ use std::ffi::OsStr;
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 
-use crate::admission::explain_read_only;
+use crate::admission::{check_transaction_may_write, explain_read_only};
 use crate::errors::{CANT_CHANGE_RUNTIME_PARAM, FEATURE_NOT_SUPPORTED, READ_ONLY_SQL_TRANSACTION, raise_error};
 use crate::pipeline;
 use crate::postgres::{borrow_text, sys};
@@ -41,7 +41,10 @@ pub unsafe fn check_utility_statement(statement: *mut sys::Node) {
                     sys::CreateTableSpaceStmt::location.read_value(statement.cast()),
                 ));
             }
-            "COMMIT PREPARED" | "ROLLBACK PREPARED" => pipeline::suspend_for_transaction(),
+            "COMMIT PREPARED" | "ROLLBACK PREPARED" => {
+                check_transaction_may_write();
+                pipeline::suspend_for_transaction();
+            }
             "ALTER SYSTEM" => check_system_setting(sys::AlterSystemStmt::setstmt.read_value(statement.cast())),
             _ => {}
         }

@@ -4,7 +4,6 @@ use std::cell::Cell;
 use std::future::poll_fn;
 
 use branchline_local_cluster::Role;
-use branchline_metadata::records::EndpointRecord;
 use branchline_runtime::{StockServer, install_postgres};
 use branchline_workload::{ClientMode, Traffic, TrafficConfig, load_orders};
 use tokio::sync::watch;
@@ -101,10 +100,8 @@ async fn requests_pipelined_behind_a_long_transaction_run_once_on_the_new_branch
         let is_waiting = "SELECT count(*) FROM pg_locks WHERE NOT granted";
         wait_until("the insert waits", async || cluster.run_sql("shop", is_waiting).await == "1").await;
         let release_lock = async {
-            let has_moved = async || {
-                let endpoints = cluster.open_metadata().list_records::<EndpointRecord>(&()).await.unwrap();
-                endpoints.iter().any(|endpoint| endpoint.version > 1 && endpoint.unfenced_branches.is_empty())
-            };
+            // The write fence follows the route's.
+            let has_moved = async || cluster.run_sql("shop", "SHOW transaction_read_only").await == "on";
             wait_until("the route has changed", has_moved).await;
             locker.batch_execute("COMMIT").await.unwrap();
         };

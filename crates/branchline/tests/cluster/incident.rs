@@ -7,7 +7,7 @@ use tokio::process::Command;
 use tokio_postgres::Client;
 use tokio_postgres::error::SqlState;
 
-use crate::harness::{PROGRAM, TestCluster, capture_output, connect_to_uri};
+use crate::harness::{PROGRAM, TestCluster, capture_output, connect_to_uri, wait_until};
 
 const RUNBOOK: &str = include_str!("../../../../docs/incident-runbook.md");
 
@@ -117,4 +117,27 @@ async fn branch_refuses_every_clients_writes_until_the_endpoint_returns() {
     cluster.run_sql("shop/main", INSERT).await;
     let error = cluster.connect_to_branch("shop/before-incident").await.batch_execute(INSERT).await.unwrap_err();
     assert_eq!(error.code(), Some(&SqlState::READ_ONLY_SQL_TRANSACTION));
+}
+
+#[tokio::test]
+async fn moving_the_writes_waits_for_a_commit_that_the_log_delays() {
+    let cluster = TestCluster::start().await;
+    cluster.create_database("shop", &["--set=autovacuum=off"]).await;
+    cluster.run_sql("shop", "CREATE TABLE visits ()").await;
+    cluster.run_json(&["branch", "create", "shop/other"]).await;
+    let writer = connect_to_uri(&cluster.get_endpoint_uri("shop", "writes").await).await.unwrap();
+    let observer = cluster.connect_to_branch("shop").await;
+    // `commit_delay` sleeps between the commit record and its flush, as a slow log would. Other sessions do not flush.
+    let settings = "SET commit_delay = 100000; SET commit_siblings = 0";
+    writer.batch_execute(settings).await.unwrap();
+    let insert_rows =
+        writer.batch_execute("DO $$ BEGIN LOOP INSERT INTO visits DEFAULT VALUES; COMMIT; END LOOP; END $$");
+    let move_writes = async {
+        wait_until("a row is committed", async || count_rows(&observer, "visits").await > 0).await;
+        cluster.run_json(&["endpoint", "set", "shop", "writes", "--branch=other", "--timeout=0s"]).await;
+        count_rows(&observer, "visits").await
+    };
+    let (result, row_count) = tokio::join!(insert_rows, move_writes);
+    assert_eq!(result.unwrap_err().code(), Some(&SqlState::T_R_SERIALIZATION_FAILURE));
+    assert_eq!(count_rows(&observer, "visits").await, row_count);
 }

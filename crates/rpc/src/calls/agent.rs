@@ -50,7 +50,8 @@ pub struct FenceRoute {
 define_call!(FenceRoute => ());
 
 /// Makes new transactions of all clients read-only, because the read-write endpoint has left `branch`. Waits until the
-/// open ones have ended, for at most `timeout`, and returns once none can begin to commit a write.
+/// open ones have ended, for at most `timeout`, and returns once no further write can commit. A commit that
+/// was already waiting for the log is durable by then, or the result is `Unavailable`.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct FenceWrites {
     pub branch: BranchId,
