@@ -10,7 +10,7 @@ use std::ffi::OsString;
 use std::fs::{DirBuilder, File};
 use std::io::{ErrorKind, Read, Write};
 use std::os::fd::AsRawFd;
-use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt};
+use std::os::unix::fs::{DirBuilderExt, FileExt};
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -154,8 +154,10 @@ impl ServerDirectory {
 
     /// Opens or creates a file for a running server, which gets to own it.
     pub fn open_for_update(&self, relative_path: &str) -> Result<File> {
-        let (file, owner) = (self.open_path(relative_path, OFlags::WRONLY | OFlags::CREATE)?, self.handle.metadata()?);
-        std::os::unix::fs::fchown(&file, Some(owner.uid()), Some(owner.gid()))?;
+        let file = self.open_path(relative_path, OFlags::WRONLY | OFlags::CREATE)?;
+        if let Some((user_id, group_id)) = self.owner {
+            std::os::unix::fs::fchown(&file, Some(user_id), Some(group_id))?;
+        }
         Ok(file)
     }
 

@@ -43,7 +43,7 @@ impl Server {
                 match admin.execute_statements(USE_HUGE_PAGES_SQL).await {
                     Ok(()) => tracing::info!(time = ?start_time.elapsed(), "the shared memory has huge pages"),
                     Err(error) => {
-                        tracing::warn!(%error, "the shared memory keeps small pages, which slows new backends")
+                        tracing::warn!(%error, "some shared memory keeps small pages, which slows new backends")
                     }
                 }
             };

@@ -132,7 +132,7 @@ impl PreparedServer {
         let Self { shared, directory, warmer, database, installation, shared_guard, .. } = self;
         let port = agent.ports.find_free_port()?;
         let shared_buffer_bytes = split_cache_bytes(database.cache_bytes).shared_buffer_bytes;
-        let start_timeline = state.cluster.control.checkpoint.timeline;
+        let start_timeline = directory.read_control_file()?.checkpoint.timeline;
         let mut command = installation.build_command("postgres");
         directory.set_command_user(&mut command);
         command.args(["-D", DATA_DIRECTORY_ALIAS]);

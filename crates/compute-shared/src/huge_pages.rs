@@ -6,7 +6,6 @@
 #![allow(unsafe_code)]
 
 use std::ffi::c_void;
-use std::ops::Range;
 use std::os::fd::BorrowedFd;
 use std::{io, ptr};
 
@@ -14,7 +13,8 @@ use rustix::mm::{self, Advice, MapFlags, ProtFlags};
 
 pub const HUGE_PAGE_BYTES: usize = 2 << 20;
 const SMALL_PAGE_BYTES: usize = 4 << 10;
-/// A collapse fails if another process holds one of the small pages at that moment.
+/// A collapse fails if another process holds one of the small pages at that moment, or takes the block that the
+/// kernel has just freed.
 const MAX_COLLAPSE_ATTEMPTS: usize = 3;
 
 fn convert_to_pointer(address: usize) -> *mut c_void {
@@ -42,24 +42,14 @@ pub fn map_aligned(byte_count: usize, file: Option<BorrowedFd>) -> io::Result<us
     }
 }
 
-/// Allocates the whole huge pages within `addresses`, a part of a mapping from [`map_aligned`], for every process that
-/// shares it. Contents do not change. After an error, as before Linux 6.1, the rest keeps its small pages.
-pub fn collapse_huge_pages(addresses: Range<usize>) -> io::Result<()> {
-    let first = addresses.start.next_multiple_of(HUGE_PAGE_BYTES);
-    for address in (first..addresses.end / HUGE_PAGE_BYTES * HUGE_PAGE_BYTES).step_by(HUGE_PAGE_BYTES) {
-        // The kernel does not collapse a range without any page.
-        // SAFETY: the advice changes no contents.
-        unsafe { mm::madvise(convert_to_pointer(address), SMALL_PAGE_BYTES, Advice::LinuxPopulateRead)? };
-        for _ in 0..MAX_COLLAPSE_ATTEMPTS {
-            // SAFETY: the advice changes no contents.
-            if unsafe { libc::madvise(convert_to_pointer(address), HUGE_PAGE_BYTES, libc::MADV_COLLAPSE) } == 0 {
-                break;
-            }
-            let error = io::Error::last_os_error();
-            if error.kind() != io::ErrorKind::WouldBlock {
-                return Err(error);
-            }
-        }
-    }
-    Ok(())
+/// Allocates the huge page at `address`, in a mapping from [`map_aligned`], for every process that shares it. Contents
+/// do not change. It fails before Linux 6.1, and if the kernel cannot free a contiguous block.
+pub fn collapse_huge_page(address: usize) -> io::Result<()> {
+    // The kernel does not collapse a range without any page.
+    // SAFETY: the advice changes no contents.
+    unsafe { mm::madvise(convert_to_pointer(address), SMALL_PAGE_BYTES, Advice::LinuxPopulateRead)? };
+    // SAFETY: the advice changes no contents.
+    let try_collapse =
+        |_| unsafe { libc::madvise(convert_to_pointer(address), HUGE_PAGE_BYTES, libc::MADV_COLLAPSE) } == 0;
+    if (0..MAX_COLLAPSE_ATTEMPTS).any(try_collapse) { Ok(()) } else { Err(io::Error::last_os_error()) }
 }

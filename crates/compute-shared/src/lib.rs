@@ -39,7 +39,7 @@ mod wal;
 #[cfg(test)]
 mod testing;
 
-pub use huge_pages::{HUGE_PAGE_BYTES, collapse_huge_pages, map_aligned};
+pub use huge_pages::{HUGE_PAGE_BYTES, collapse_huge_page, map_aligned};
 pub use pages::{Access, Backend, BufferedPage, PageLoader, PageReader, ReadClass, Readahead, Statistics};
 pub use placeholder::{
     FileClass, classify_new_file, list_logged_forks, load_slru_file, mark_relation_logged, resolve_file_class,

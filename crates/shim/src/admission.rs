@@ -12,13 +12,14 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Mutex, OnceLock};
 use std::time::Duration;
 
-use branchline_compute_shared::WriteFence;
+use branchline_compute_shared::{PageReader, WriteFence};
 
 use crate::errors::{
     ADMIN_SHUTDOWN, READ_ONLY_SQL_TRANSACTION, SERIALIZATION_FAILURE, STALE_ROUTE, raise_error, take_io_error,
 };
+use crate::files::use_page_reader;
 use crate::pipeline;
-use crate::postgres::{borrow_text, define_setting, finish_setting_check, read_global, sys};
+use crate::postgres::{borrow_text, define_setting, finish_setting_check, is_in_recovery, read_global, sys};
 use crate::restrictions;
 use crate::startup::get_server;
 
@@ -38,6 +39,7 @@ static HAS_COMMITTED_INTERNALLY: AtomicBool = AtomicBool::new(false);
 static IS_WRITE_FENCED: AtomicBool = AtomicBool::new(false);
 /// The current transaction counts among the server's pending commits.
 static IS_COMMITTING: AtomicBool = AtomicBool::new(false);
+static IS_NEW_GATEWAY_CONNECTION: AtomicBool = AtomicBool::new(false);
 static HAS_UNCHECKED_INPUT: AtomicBool = AtomicBool::new(false);
 static NEXT_HOOKS: OnceLock<(sys::ExecutorStart_hook_type, sys::ProcessUtility_hook_type)> = OnceLock::new();
 
@@ -69,7 +71,9 @@ fn parse_switch(text: &str) -> Result<bool, String> {
 }
 
 pub fn install_hooks() {
-    define_route_setting!(c"branchline.branch_id", c"The branch that the gateway expects.", check_branch_id, |()| ());
+    define_route_setting!(c"branchline.branch_id", c"The branch that the gateway expects.", check_branch_id, |()| {
+        IS_NEW_GATEWAY_CONNECTION.store(true, Relaxed)
+    });
     define_route_setting!(
         c"branchline.endpoint",
         c"The endpoint through which the client connected.",
@@ -154,8 +158,20 @@ fn force_read_only() {
     unsafe { sys::XactReadOnly = true };
 }
 
+/// After a swap, all backends start their work in the same millisecond. Their handshakes with the page servers would
+/// queue behind each other.
+fn prepare_spare_backend() {
+    if IS_NEW_GATEWAY_CONNECTION.load(Relaxed) {
+        IS_NEW_GATEWAY_CONNECTION.store(false, Relaxed);
+        if is_serving_client() && is_in_recovery() {
+            use_page_reader(PageReader::open_connections);
+        }
+    }
+}
+
 fn admit_statement() {
     take_io_error();
+    prepare_spare_backend();
     if HAS_UNCHECKED_INPUT.swap(false, Relaxed) {
         wait_for_lease();
     }

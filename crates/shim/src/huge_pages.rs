@@ -7,7 +7,7 @@ use std::ops::Range;
 use std::ptr;
 use std::sync::OnceLock;
 
-use branchline_compute_shared::{Backend, HUGE_PAGE_BYTES, collapse_huge_pages, map_aligned};
+use branchline_compute_shared::{Backend, HUGE_PAGE_BYTES, collapse_huge_page, map_aligned};
 
 use crate::postgres::{CurrentProcess, sys};
 use crate::startup::{find_server, get_server};
@@ -53,13 +53,12 @@ fn is_allocated(address: usize) -> bool {
 pub fn collapse_shared_memory() -> Result<(), String> {
     // SAFETY: the caller is a backend, and zero selects all databases.
     let is_busy = unsafe { sys::CountDBBackends(0) } > MAX_INTERRUPTED_BACKEND_COUNT;
-    for addresses in SEGMENT_ADDRESSES.get().into_iter().chain([&get_server().get_addresses()]) {
-        for start in addresses.clone().step_by(HUGE_PAGE_BYTES).take_while(|_| !CurrentProcess.is_cancelled()) {
-            if !(is_busy && is_allocated(start)) {
-                collapse_huge_pages(start..addresses.end.min(start + HUGE_PAGE_BYTES))
-                    .map_err(|error| format!("the kernel provides no huge pages: {error}"))?;
-            }
-        }
-    }
-    Ok(())
+    let mappings = SEGMENT_ADDRESSES.get().cloned().into_iter().chain([get_server().get_addresses()]);
+    let errors: Vec<_> = mappings
+        .flat_map(|range| (range.start..range.end - range.len() % HUGE_PAGE_BYTES).step_by(HUGE_PAGE_BYTES))
+        .take_while(|_| !CurrentProcess.is_cancelled())
+        .filter(|address| !(is_busy && is_allocated(*address)))
+        .filter_map(|address| collapse_huge_page(address).err())
+        .collect();
+    errors.first().map_or(Ok(()), |error| Err(format!("the kernel refused {} huge pages: {error}", errors.len())))
 }

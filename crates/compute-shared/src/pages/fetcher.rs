@@ -39,6 +39,25 @@ struct Link {
     requests: VecDeque<PendingRequest>,
 }
 
+impl Link {
+    /// Connects if necessary. `check_wait` receives the address.
+    fn open_connection(
+        &mut self,
+        routing: &Routing,
+        check_wait: impl Fn(&str) -> Result<()>,
+    ) -> Result<&mut PageConnection> {
+        if self.connection.is_none() {
+            let check_wait = || check_wait(&self.address);
+            let connection =
+                PageConnection::connect_while(&self.address, &routing.credential, POLL_INTERVAL, &check_wait)?;
+            connection.get_socket().set_read_timeout(Some(POLL_INTERVAL))?;
+            connection.get_socket().set_write_timeout(Some(REPLY_TIMEOUT))?;
+            self.connection = Some(connection);
+        }
+        Ok(self.connection.as_mut().expect("it was just set"))
+    }
+}
+
 /// A page of a reply. `contents` is `None` if storage does not have the page.
 pub(super) struct FetchedPage<'a> {
     pub key: &'a Key,
@@ -123,6 +142,17 @@ impl<'a> Fetcher<'a> {
         })
     }
 
+    /// Connects to every page server in advance. It gives up at the first one that fails or is slow.
+    pub fn open_connections(&mut self) -> Result<()> {
+        let routing = self.server.get_routing()?;
+        for shard in &routing.routes.shards {
+            let link_index = self.find_link(&shard.address);
+            self.links[link_index]
+                .open_connection(&routing, |address| Err(Error::unavailable(format!("{address} is slow"))))?;
+        }
+        Ok(())
+    }
+
     /// Requests pages that are not pending, each with its last-written LSN, which is committed. Pages for a connection
     /// that has `MAX_PENDING_REQUESTS` are left out. `check_wait` is as in `receive_reply`.
     pub fn request_pages(&mut self, pages: &[(Key, Lsn)], check_wait: impl Fn() -> Result<()>) -> Result<()> {
@@ -156,18 +186,9 @@ impl<'a> Fetcher<'a> {
         check_wait: impl Fn() -> Result<()>,
     ) -> Result<()> {
         let link = &mut self.links[link_index];
-        let connection = match &mut link.connection {
-            Some(connection) => connection,
-            None => {
-                let check_wait =
-                    || check_wait().and_then(|()| check_route(self.server, &request.keys[0], &link.address));
-                let connection =
-                    PageConnection::connect_while(&link.address, &routing.credential, POLL_INTERVAL, &check_wait)?;
-                connection.get_socket().set_read_timeout(Some(POLL_INTERVAL))?;
-                connection.get_socket().set_write_timeout(Some(REPLY_TIMEOUT))?;
-                link.connection.insert(connection)
-            }
-        };
+        let check_wait =
+            |address: &str| check_wait().and_then(|()| check_route(self.server, &request.keys[0], address));
+        let connection = link.open_connection(routing, check_wait)?;
         let PendingRequest { ref keys, not_modified_since } = request;
         // A standby has committed nothing, so it reads at a position that it has replayed. The bound also keeps a
         // deposed primary from reading its successor's changes.

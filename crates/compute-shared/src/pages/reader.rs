@@ -101,6 +101,11 @@ impl<'a> PageReader<'a> {
         Self { fetcher: Fetcher::new(server, ReadClass::Demand), staged_pages: StagedPages::default() }
     }
 
+    /// Spares the first reads their handshakes. After a failure they connect by themselves.
+    pub fn open_connections(&mut self) {
+        self.fetcher.open_connections().ok();
+    }
+
     /// Reads `first_key` and the blocks after it into `pages`, with one request to each page server involved.
     pub fn read_pages(
         &mut self,

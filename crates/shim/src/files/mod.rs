@@ -52,7 +52,7 @@ impl CallError {
 }
 
 /// The postmaster reads no pages, so no process inherits another's connections.
-fn use_page_reader<T>(operation: impl FnOnce(&mut PageReader<'static>) -> T) -> T {
+pub fn use_page_reader<T>(operation: impl FnOnce(&mut PageReader<'static>) -> T) -> T {
     // Without a destructor, the reader also serves exit callbacks.
     thread_local!(static READER: ManuallyDrop<Cell<Option<PageReader<'static>>>> = const { ManuallyDrop::new(Cell::new(None)) });
     let mut reader = READER.with(|cell| cell.take()).unwrap_or_else(|| PageReader::new(get_server()));
