@@ -5,6 +5,7 @@
 //! current answers: a shard that does not answer imposes no limit, since its WAL is safe in the log.
 
 use std::collections::{BTreeSet, HashMap, VecDeque};
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
@@ -32,18 +33,27 @@ const MAX_BURST: Duration = Duration::from_millis(50);
 #[derive(Default)]
 pub struct RateLimit(AtomicU64);
 
-impl RateLimit {
-    /// Returns a function that the WAL forwarder calls with the size of each append, and that sleeps as required.
-    pub fn create_pacer(&self) -> impl FnMut(usize) {
-        let mut next_append_time = Instant::now();
-        move |byte_count| {
-            let bytes_per_second = self.0.load(Ordering::Relaxed);
-            if bytes_per_second > 0 {
-                let now = Instant::now();
-                let cost = Duration::from_secs_f64(byte_count as f64 / bytes_per_second as f64);
-                next_append_time = next_append_time.max(now - MAX_BURST) + cost;
-                std::thread::sleep(next_append_time.saturating_duration_since(now));
-            }
+/// Spaces appends so that they obey a limit.
+pub struct Pacer {
+    limit: Arc<RateLimit>,
+    next_append_time: Instant,
+}
+
+impl Pacer {
+    pub fn new(limit: Arc<RateLimit>) -> Self {
+        Self { limit, next_append_time: Instant::now() }
+    }
+
+    /// Returns how long the next append must wait, if at all.
+    pub fn get_delay(&self) -> Option<Duration> {
+        self.next_append_time.checked_duration_since(Instant::now())
+    }
+
+    pub fn record_append(&mut self, byte_count: usize) {
+        let bytes_per_second = self.limit.0.load(Ordering::Relaxed);
+        if bytes_per_second > 0 {
+            let cost = Duration::from_secs_f64(byte_count as f64 / bytes_per_second as f64);
+            self.next_append_time = self.next_append_time.max(Instant::now() - MAX_BURST) + cost;
         }
     }
 }

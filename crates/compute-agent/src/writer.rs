@@ -1,22 +1,24 @@
 //! The path between the shim's WAL ring and the log writer.
 //!
-//! One thread sends WAL from the ring to the log servers. The log writer's thread stores commits and lease renewals
-//! directly in the shared memory, so a commit does not involve the async runtime.
+//! The log writer's thread takes WAL from the ring, and stores commits and lease renewals directly in the shared memory,
+//! so a commit involves no other thread of the agent.
 
+use std::os::fd::{AsFd, BorrowedFd};
 use std::sync::Arc;
 use std::time::Duration;
 
 use branchline_compute_shared::SharedServer;
-use branchline_log::{Handover, LogWriter, PreparedWriter, WriterObserver};
+use branchline_log::{Handover, LogWriter, PreparedWriter, SourceEvent, WalSource, WriterObserver};
 use branchline_metadata::Transaction;
 use branchline_types::{Error, LogPosition, Lsn, Result};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::timeout;
 use tokio_util::task::TaskTracker;
+use tokio_util::task::task_tracker::TaskTrackerToken;
 
 use crate::agent::Agent;
-use crate::backpressure::RateLimit;
+use crate::backpressure::{Pacer, RateLimit};
 use crate::compute::Compute;
 
 /// After this, the epoch is left open for the next writer to recover.
@@ -61,6 +63,34 @@ impl WriterObserver for Observer {
     }
 }
 
+struct RingSource {
+    server: Arc<SharedServer>,
+    pacer: Pacer,
+    _token: TaskTrackerToken,
+}
+
+impl AsFd for RingSource {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.server.get_wal_event()
+    }
+}
+
+impl WalSource for RingSource {
+    fn poll_wal(&mut self, max_bytes: usize) -> SourceEvent {
+        if let Some(delay) = self.pacer.get_delay() {
+            return SourceEvent::Throttled(delay);
+        }
+        match self.server.take_wal(max_bytes) {
+            Ok(Some((lsn, bytes))) => {
+                self.pacer.record_append(bytes.len());
+                SourceEvent::Wal(lsn, bytes)
+            }
+            Ok(None) => SourceEvent::Empty,
+            Err(_) => SourceEvent::Closed,
+        }
+    }
+}
+
 /// Connections to log servers, opened before a swap's pause.
 pub struct PreparedWalWriter {
     /// The mutex only makes it `Sync`.
@@ -82,9 +112,10 @@ impl PreparedWalWriter {
 }
 
 pub struct WalWriter {
-    log_writer: Arc<LogWriter>,
+    log_writer: LogWriter,
     observer: Arc<Observer>,
-    forwarder: TaskTracker,
+    /// Tracks the `RingSource` until the log writer drops it.
+    sources: TaskTracker,
     rate_limit: Arc<RateLimit>,
 }
 
@@ -98,7 +129,7 @@ impl WalWriter {
     fn new(log_writer: LogWriter, observer: Arc<Observer>) -> Self {
         observer.progress.lock().committed_position = log_writer.get_start();
         observer.initial_commit_lsn.send_replace(log_writer.get_start().lsn);
-        Self { log_writer: Arc::new(log_writer), observer, forwarder: TaskTracker::new(), rate_limit: Arc::default() }
+        Self { log_writer, observer, sources: TaskTracker::new(), rate_limit: Arc::default() }
     }
 
     pub fn get_start(&self) -> LogPosition {
@@ -128,16 +159,8 @@ impl WalWriter {
             server.begin_writing(position);
             progress.server = Some(server.clone());
         }
-        let (server, log_writer, observer) = (server.clone(), self.log_writer.clone(), self.observer.clone());
-        let (token, rate_limit) = (self.forwarder.token(), self.rate_limit.clone());
-        std::thread::Builder::new().name("wal-forwarder".into()).spawn(move || {
-            let mut pace_appends = rate_limit.create_pacer();
-            let append_wal = |lsn, bytes: &[u8]| log_writer.append_wal(lsn, bytes).map(|()| pace_appends(bytes.len()));
-            if let Err(error) = server.forward_wal(append_wal) {
-                observer.report_failure(error);
-            }
-            drop(token);
-        })?;
+        let pacer = Pacer::new(self.rate_limit.clone());
+        self.log_writer.attach_source(RingSource { server: server.clone(), pacer, _token: self.sources.token() });
         Ok(())
     }
 
@@ -156,8 +179,8 @@ impl WalWriter {
     /// Makes the server's further writes fail, and returns once all of its WAL was appended.
     pub async fn detach_server(&self) {
         self.close_server();
-        self.forwarder.close();
-        self.forwarder.wait().await;
+        self.sources.close();
+        self.sources.wait().await;
     }
 
     /// Stops writing and revokes the lease. The server's backends stay alive, but none can commit or answer again.
@@ -177,7 +200,7 @@ impl WalWriter {
 }
 
 impl Drop for WalWriter {
-    /// Ends the forwarding thread, which would otherwise keep the log writer and its lease alive.
+    /// Fails the commits that are waiting.
     fn drop(&mut self) {
         self.close_server();
     }

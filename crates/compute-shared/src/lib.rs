@@ -16,11 +16,11 @@
 //! # fn run(config: ServerConfig, start: LogPosition) -> Result<()> {
 //! let server = SharedServer::create("server/shim".as_ref(), config)?;
 //! server.begin_writing(start);
-//! server.forward_wal(|lsn, bytes| {
-//!     append_durably(lsn, bytes)?;
+//! while let Some((lsn, bytes)) = server.take_wal(1 << 20)? {
+//!     append_durably(lsn, &bytes)?;
 //!     server.set_committed_lsn(lsn + bytes.len() as u64);
-//!     Ok(())
-//! })
+//! }
+//! # Ok(())
 //! # }
 //! ```
 

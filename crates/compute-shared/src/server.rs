@@ -12,6 +12,7 @@ use branchline_page_protocol::ShardRoutes;
 use branchline_postgres_format::SegmentSize;
 use branchline_types::{BranchId, Error, Lsn, RelationFork, Result, ResultExt};
 use branchline_wire::Credential;
+use rustix::event::{EventfdFlags, eventfd};
 use zerocopy::FromBytes;
 
 use crate::lease::Lease;
@@ -84,6 +85,8 @@ pub struct SharedServer {
     memory: SharedMemory,
     layout: Layout,
     segment_size: SegmentSize,
+    /// An `eventfd` that tells the agent of new WAL.
+    pub(crate) wal_event: OwnedFd,
     pub(crate) directory: PathBuf,
     pub(crate) routing_cache: RoutingCache,
     pub(crate) cache_files: CacheFiles,
@@ -124,23 +127,26 @@ impl SharedServer {
         let cache_files =
             if is_cache_in_memory { CacheFiles::create_in_memory() } else { CacheFiles::create_on_disk(directory) };
         let cache_files = cache_files.add_context(|| "creating the page cache")?;
-        let server =
-            Self::open_memory(directory, memory, cache_files, RoutingCache::Writer(Mutex::new(Arc::new(routing))))?;
+        let wal_event = eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK).map_err(std::io::Error::from)?;
+        let routing_cache = RoutingCache::Writer(Mutex::new(Arc::new(routing)));
+        let server = Self::open_memory(directory, memory, wal_event, cache_files, routing_cache)?;
         server.initialize_virtual_forks(logged_forks)?;
         Ok(server)
     }
 
     /// Attaches to the server whose [`Self::iterate_descriptors`] this process inherited.
     pub fn open(directory: &Path, mut descriptors: Vec<OwnedFd>) -> Result<Self> {
-        let (memory_descriptor, cache_files) = (descriptors.pop().zip(CacheFiles::from_descriptors(descriptors)))
-            .ok_or_else(|| Error::invalid_input("the number of inherited descriptors is wrong"))?;
+        let ((memory_descriptor, wal_event), cache_files) =
+            (descriptors.pop().zip(descriptors.pop()).zip(CacheFiles::from_descriptors(descriptors)))
+                .ok_or_else(|| Error::invalid_input("the number of inherited descriptors is wrong"))?;
         let memory = SharedMemory::map_descriptor(memory_descriptor).add_context(|| "mapping shared memory")?;
-        Self::open_memory(directory, memory, cache_files, RoutingCache::Reader(Mutex::default()))
+        Self::open_memory(directory, memory, wal_event, cache_files, RoutingCache::Reader(Mutex::default()))
     }
 
     fn open_memory(
         directory: &Path,
         memory: SharedMemory,
+        wal_event: OwnedFd,
         cache_files: CacheFiles,
         routing_cache: RoutingCache,
     ) -> Result<Self> {
@@ -155,6 +161,7 @@ impl SharedServer {
             routing_cache,
             cache_files,
             last_spill_file: LastSpillFile::default(),
+            wal_event,
             memory,
         })
     }
@@ -164,12 +171,12 @@ impl SharedServer {
         let header = self.get_header();
         header.closed.set_closed();
         self.set_lease_expiry(0);
-        header.wal.notify_waiters();
+        self.wake_wal_waiters();
     }
 
-    /// Returns the page cache's files, and then the shared memory.
+    /// Returns the page cache's files, the WAL event, and then the shared memory.
     pub fn iterate_descriptors(&self) -> impl Iterator<Item = BorrowedFd<'_>> {
-        self.cache_files.iterate_descriptors().chain([self.memory.get_descriptor()])
+        self.cache_files.iterate_descriptors().chain([self.get_wal_event(), self.memory.get_descriptor()])
     }
 
     /// Returns where this process has mapped the shared memory.

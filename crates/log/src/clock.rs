@@ -13,6 +13,7 @@ pub struct BootTime(pub u64);
 
 impl BootTime {
     pub const ZERO: Self = Self(0);
+    pub const MAX: Self = Self(u64::MAX);
 
     pub fn now() -> Self {
         let time = clock_gettime(ClockId::Boottime);

@@ -28,6 +28,8 @@ const MAX_HELD_BYTES: u64 = 2 * PAGE_BYTES;
 pub(super) struct CaptureState {
     /// The end of the last whole record.
     pub boundary: AtomicLsn,
+    /// The end of the final bytes, which the agent may take.
+    pub published_lsn: AtomicLsn,
     /// The end of the last page in the ring.
     pub written_lsn: AtomicLsn,
     /// If greater than `boundary`, the end of the record that is being published in pieces.
@@ -44,7 +46,7 @@ impl SharedServer {
         mut mark_logged: impl FnMut(RelationId) -> Result<()>,
     ) -> Result<()> {
         let header = self.get_header();
-        header.wal.committed.change.wait_until(&header.closed, || self.is_primary())?;
+        header.wal.promotion.wait_until(&header.closed, || self.is_primary())?;
         let written_lsn = header.wal.capture.written_lsn.get_lsn();
         let is_aligned = range.start.0.is_multiple_of(PAGE_BYTES) && range.end.0.is_multiple_of(PAGE_BYTES);
         if !is_aligned || range.start > written_lsn || range.end < written_lsn {
@@ -68,7 +70,7 @@ impl SharedServer {
         bytes: &mut Vec<u8>,
     ) -> Result<bool> {
         let ring = &self.get_header().wal;
-        let published_lsn = ring.published.lsn.get_lsn();
+        let published_lsn = ring.capture.published_lsn.get_lsn();
         let first_new_lsn = part.start.max(published_lsn);
         let final_lsn = Lsn(part.end.0 - PAGE_BYTES);
         let get_offset = |lsn: Lsn| (lsn - published_lsn) as usize;
@@ -103,7 +105,7 @@ impl SharedServer {
         ring.capture.written_lsn.advance_to(part.end);
         ring.capture.boundary.advance_to(boundary);
         let is_in_long_record = ring.capture.long_record_end.get_lsn() > boundary;
-        ring.published.publish_lsn(if is_in_long_record { final_lsn } else { boundary });
+        self.publish_wal(if is_in_long_record { final_lsn } else { boundary });
         Ok(true)
     }
 

@@ -9,47 +9,45 @@
 //! PostgreSQL's `WALWriteLock`, and the consumer is one thread of the agent.
 
 mod capture;
+mod commit_waiters;
 #[cfg(test)]
 mod tests;
 
 use std::ops::Range;
+use std::os::fd::{AsFd, BorrowedFd};
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicU32, AtomicU64};
 
 use branchline_types::{LogPosition, Lsn, Result};
 use zerocopy::FromBytes;
 
+use self::commit_waiters::CommitWaiters;
 use crate::SharedServer;
+use crate::server::Header;
 use crate::sync::{AtomicLsn, Notifier, load_words, store_words};
 
 /// Bounds the WAL that is written and not yet committed.
 const RING_BYTES: u64 = 8 << 20;
-/// Bounds one call of the agent's `append`.
-const MAX_FORWARD_BYTES: u64 = 1 << 20;
 
-/// An LSN that one side advances and the other awaits.
+/// How far the agent has taken the published WAL.
 #[derive(FromBytes)]
 #[repr(align(64))]
-struct Progress {
-    lsn: AtomicLsn,
-    change: Notifier,
-}
-
-impl Progress {
-    fn publish_lsn(&self, lsn: Lsn) {
-        self.lsn.advance_to(lsn);
-        self.change.notify_all();
-    }
+struct Consumer {
+    taken_lsn: AtomicLsn,
+    batch_count: AtomicU32,
+    /// Nonzero if the next publication must signal the agent's event descriptor.
+    is_waiting: AtomicU32,
 }
 
 #[derive(FromBytes)]
 pub(crate) struct WalRing {
     /// Zero while the server is a standby.
     start_lsn: AtomicLsn,
+    promotion: Notifier,
     /// While it is nonzero, flushes wait for the quorum even if commits are pipelined.
     suspension_count: AtomicU32,
-    published: Progress,
-    committed: Progress,
+    consumer: Consumer,
+    waiters: CommitWaiters,
     capture: capture::CaptureState,
     words: [AtomicU64; RING_BYTES as usize / 8],
 }
@@ -73,11 +71,6 @@ impl WalRing {
     fn load_bytes(&self, range: Range<Lsn>, output: &mut Vec<u8>) {
         self.locate_words(range).into_iter().for_each(|words| load_words(words, output));
     }
-
-    pub fn notify_waiters(&self) {
-        self.published.change.notify_all();
-        self.committed.change.notify_all();
-    }
 }
 
 impl SharedServer {
@@ -88,43 +81,73 @@ impl SharedServer {
         assert!(!self.is_primary(), "writing began at {} already", ring.start_lsn.get_lsn());
         ring.capture.boundary.advance_to(position.lsn);
         ring.capture.written_lsn.advance_to(position.lsn);
-        ring.published.lsn.advance_to(position.lsn);
-        ring.committed.lsn.advance_to(position.lsn);
+        ring.capture.published_lsn.advance_to(position.lsn);
+        ring.consumer.taken_lsn.advance_to(position.lsn);
+        ring.waiters.publish_commit(position.lsn);
         ring.start_lsn.advance_to(position.lsn);
-        ring.notify_waiters();
+        ring.promotion.notify_all();
+    }
+
+    /// Lets every waiter see that the server is closed.
+    pub(crate) fn wake_wal_waiters(&self) {
+        let ring = &self.get_header().wal;
+        ring.promotion.notify_all();
+        ring.waiters.wake_groups(Lsn::MAX);
+        self.signal_wal_event();
+    }
+
+    fn signal_wal_event(&self) {
+        rustix::io::write(&self.wal_event, &1u64.to_ne_bytes()).expect("an eventfd accepts writes");
+    }
+
+    fn publish_wal(&self, lsn: Lsn) {
+        let ring = &self.get_header().wal;
+        ring.capture.published_lsn.advance_to(lsn);
+        if ring.consumer.is_waiting.load(SeqCst) != 0 && ring.consumer.is_waiting.swap(0, SeqCst) != 0 {
+            self.signal_wal_event();
+        }
     }
 
     pub fn is_primary(&self) -> bool {
         self.get_header().wal.start_lsn.get_lsn() != Lsn::ZERO
     }
 
-    /// Passes all WAL to `append`, in order and without repetition, until `append` fails or the server is closed.
-    /// The bytes of a call end at a record boundary, except within a long record or a long backlog.
-    pub fn forward_wal(&self, mut append: impl FnMut(Lsn, &[u8]) -> Result<()>) -> Result<()> {
-        let header = self.get_header();
-        let Progress { lsn: published_lsn, change } = &header.wal.published;
-        if change.wait_until(&header.closed, || self.is_primary()).is_err() {
-            return Ok(());
+    /// Returns the next WAL and its start LSN, without blocking. It ends at a record boundary, except within a long
+    /// record or after `max_bytes`, which is a multiple of eight.
+    ///
+    /// After `None`, [`Self::get_wal_event`] becomes readable when there is more. Returns `Fenced` once the server is
+    /// closed and all of its WAL was taken.
+    pub fn take_wal(&self, max_bytes: usize) -> Result<Option<(Lsn, Vec<u8>)>> {
+        let Header { closed, wal: ring, .. } = self.get_header();
+        let lsn = ring.consumer.taken_lsn.get_lsn();
+        if ring.capture.published_lsn.get_lsn() == lsn {
+            // It fails only if the event is not signalled.
+            rustix::io::read(&self.wal_event, &mut [0; 8]).ok();
+            ring.consumer.is_waiting.store(1, SeqCst);
+            let status = closed.check_open();
+            if ring.capture.published_lsn.get_lsn() == lsn {
+                return status.map(|()| None);
+            }
         }
-        let mut lsn = header.wal.start_lsn.get_lsn();
-        let mut bytes = Vec::new();
-        while change.wait_until(&header.closed, || published_lsn.get_lsn() > lsn).is_ok() {
-            let end_lsn = published_lsn.get_lsn().min(lsn + MAX_FORWARD_BYTES);
-            bytes.clear();
-            header.wal.load_bytes(lsn..end_lsn, &mut bytes);
-            append(lsn, &bytes)?;
-            lsn = end_lsn;
-        }
-        Ok(())
+        let end_lsn = ring.capture.published_lsn.get_lsn().min(lsn + max_bytes as u64);
+        ring.consumer.taken_lsn.advance_to(end_lsn);
+        ring.consumer.batch_count.fetch_add(1, SeqCst);
+        let mut bytes = Vec::with_capacity((end_lsn - lsn) as usize);
+        ring.load_bytes(lsn..end_lsn, &mut bytes);
+        Ok(Some((lsn, bytes)))
+    }
+
+    pub fn get_wal_event(&self) -> BorrowedFd<'_> {
+        self.wal_event.as_fd()
     }
 
     /// Announces that a quorum has fsynced every byte below `durable_lsn`. It never blocks.
     pub fn set_committed_lsn(&self, durable_lsn: Lsn) {
-        self.get_header().wal.committed.publish_lsn(durable_lsn);
+        self.get_header().wal.waiters.publish_commit(durable_lsn);
     }
 
     pub fn get_committed_lsn(&self) -> Lsn {
-        self.get_header().wal.committed.lsn.get_lsn()
+        self.get_header().wal.waiters.committed_lsn.get_lsn()
     }
 
     /// Returns once every flush that did not see the suspension is committed.
@@ -147,7 +170,9 @@ impl SharedServer {
     }
 
     pub fn wait_for_commit(&self, lsn: Lsn) -> Result<()> {
-        let header = self.get_header();
-        header.wal.committed.change.wait_until(&header.closed, || self.get_committed_lsn() >= lsn)
+        let Header { closed, wal: WalRing { consumer, waiters, .. }, .. } = self.get_header();
+        let get_batch_number =
+            || consumer.batch_count.load(SeqCst).wrapping_add((lsn > consumer.taken_lsn.get_lsn()).into());
+        waiters.wait_for_commit(lsn, get_batch_number, closed)
     }
 }

@@ -1,10 +1,13 @@
 use std::cell::Cell;
-use std::io::Write;
 use std::ops::Range;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use branchline_postgres_format::{Packed, ResourceManager, SegmentSize, WalEncoder, WalIdentity};
 use branchline_types::{ErrorKind, LogPosition, Lsn, PAGE_SIZE, RelationId, Result};
+
+use rustix::event::{PollFd, PollFlags, poll};
 
 use super::RING_BYTES;
 use crate::SharedServer;
@@ -36,6 +39,21 @@ fn cover_with_pages(range: Range<Lsn>) -> Range<Lsn> {
     Lsn(range.start.0 / PAGE_BYTES * PAGE_BYTES)..Lsn(range.end.0.next_multiple_of(PAGE_BYTES))
 }
 
+/// Commits all WAL as the agent does, and returns it.
+fn commit_until_closed(server: &SharedServer) -> Vec<u8> {
+    let mut wal = Vec::new();
+    while let Ok(batch) = server.take_wal(1 << 20) {
+        let Some((lsn, bytes)) = batch else {
+            poll(&mut [PollFd::from_borrowed_fd(server.get_wal_event(), PollFlags::IN)], None).ok();
+            continue;
+        };
+        assert_eq!(lsn, START_LSN + wal.len() as u64);
+        wal.extend(bytes);
+        server.set_committed_lsn(START_LSN + wal.len() as u64);
+    }
+    wal
+}
+
 impl Wal {
     /// Reads WAL buffers that inserters have filled up to `copied_lsn`.
     fn read_buffers(&self, range: Range<Lsn>, copied_lsn: Lsn, output: &mut Vec<u8>) {
@@ -54,14 +72,7 @@ impl Wal {
         let end_lsn = START_LSN + self.bytes.len() as u64;
         let mut forwarded = Vec::new();
         std::thread::scope(|scope| {
-            scope.spawn(|| {
-                server.forward_wal(|lsn, bytes| {
-                    assert_eq!(lsn, START_LSN + forwarded.len() as u64);
-                    forwarded.extend_from_slice(bytes);
-                    server.set_committed_lsn(lsn + bytes.len() as u64);
-                    Ok(())
-                })
-            });
+            scope.spawn(|| forwarded = commit_until_closed(&server));
             let mut written_lsn = START_LSN;
             let result = targets.iter().try_for_each(|&target| {
                 self.write_pages(&server, written_lsn..target, end_lsn.min(target + torn_bytes))?;
@@ -120,9 +131,7 @@ fn record_that_changes_after_its_crc_check_is_read_again() {
     };
     server.append_wal(START_LSN..START_LSN + PAGE_BYTES, read_source, |_| Ok(())).unwrap();
     server.close();
-    let mut forwarded = Vec::new();
-    server.forward_wal(|_, bytes| Ok(forwarded.write_all(bytes)?)).unwrap();
-    assert_eq!(forwarded, final_wal.bytes);
+    assert_eq!(commit_until_closed(&server), final_wal.bytes);
 }
 
 #[test]
@@ -148,6 +157,30 @@ fn write_that_leaves_a_gap_is_refused() {
     let wal = build_wal(&build_noops([20_000]));
     let result = wal.write_pages(&TestServer::start(), START_LSN + PAGE_BYTES..wal.record_ends[0], wal.record_ends[0]);
     assert_eq!(result.unwrap_err().kind, ErrorKind::Internal);
+}
+
+#[test]
+fn no_waiter_misses_its_commit() {
+    let server = TestServer::start();
+    let requested_lsn = AtomicU64::new(START_LSN.0);
+    std::thread::scope(|scope| {
+        let commit_repeatedly = || {
+            for _ in 0..2000 {
+                let lsn = Lsn(requested_lsn.fetch_add(1, SeqCst) + 1);
+                server.wait_for_commit(lsn).unwrap();
+                assert!(server.get_committed_lsn() >= lsn);
+            }
+        };
+        let waiters: Vec<_> = (0..8).map(|_| scope.spawn(commit_repeatedly)).collect();
+        while !waiters.iter().all(|waiter| waiter.is_finished()) {
+            let lsn = server.get_committed_lsn();
+            if lsn.0 < requested_lsn.load(SeqCst) {
+                server.get_header().wal.consumer.batch_count.fetch_add(lsn.0 as u32 % 3, SeqCst);
+                server.set_committed_lsn(lsn + 1);
+            }
+            std::thread::yield_now();
+        }
+    });
 }
 
 #[test]

@@ -14,9 +14,18 @@ use crate::clock::{BootTime, WallClock};
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(500);
 /// A replica is unhealthy once the last message that it acknowledged is this old.
 const RESPONSE_TIMEOUT: Duration = Duration::from_millis(1500);
-/// A replica that is behind the quorum gets chunks at most this often. It then shares one fsync among several of them,
-/// and if it is needed for a quorum after all, the commit is late by at most this time.
-const TRAILING_INTERVAL: Duration = Duration::from_millis(2);
+/// While the first two replicas answer promptly, the last one gets chunks at this interval or in batches of this size,
+/// so that it shares one fsync among many of them.
+const TRAILING_INTERVAL: Duration = Duration::from_millis(8);
+const TRAILING_BATCH_BYTES: u64 = 128 << 10;
+/// The last replica gets chunks at once while a commit has waited this long. So it always does on a long round trip.
+const HEDGE_DELAY: Duration = Duration::from_millis(1);
+/// A replica that is far behind the quorum gets this many bytes in each interval, plus twice the uncommitted bytes. At
+/// full speed, it would take the writer's link, or a shared disk, from the commits.
+const CATCH_UP_BYTES: u64 = 256 << 10;
+const CATCH_UP_INTERVAL: Duration = Duration::from_millis(2);
+/// That limit is lifted while a commit has waited this long, because the quorum may need the replica.
+const STALL_DELAY: Duration = Duration::from_millis(50);
 /// Bounds the bytes that are sent to one replica and not acknowledged.
 const MAX_IN_FLIGHT_BYTES: u64 = 8 << 20;
 
@@ -40,8 +49,9 @@ pub struct Progress {
     sent_lsn: Lsn,
     announced_lsn: Lsn,
     next_heartbeat: BootTime,
-    next_trailing_send: BootTime,
-    is_deferring: bool,
+    last_chunk_sent_at: BootTime,
+    /// Set while chunks are held back to batch or to pace them.
+    deferred_until: Option<BootTime>,
     healthy_until: BootTime,
     lease_expiry: BootTime,
     /// It lags the server's clock by the delay of the last acknowledgement.
@@ -53,6 +63,8 @@ pub struct Outbox<'a> {
     pub chunks: &'a VecDeque<Chunk>,
     /// Chunks from this LSN are held back.
     pub sendable_lsn: Lsn,
+    /// When the oldest uncommitted chunk became sendable.
+    pub waiting_since: Option<BootTime>,
     pub commit_lsn: Lsn,
     pub is_announcement_due: bool,
 }
@@ -103,22 +115,37 @@ impl Progress {
         }
     }
 
+    /// Returns the time from which the replica may get chunks, and the LSN below which they must start.
+    fn plan_chunks(&self, outbox: &Outbox, durable_lsn: Lsn, is_last: bool, now: BootTime) -> (BootTime, Lsn) {
+        let end_lsn = outbox.sendable_lsn.min(self.acknowledged_lsn + MAX_IN_FLIGHT_BYTES);
+        if self.acknowledged_lsn >= durable_lsn || self.sent_lsn >= end_lsn {
+            return (BootTime::ZERO, end_lsn);
+        }
+        let get_overdue_time = |delay| outbox.waiting_since.map_or(BootTime::MAX, |since| since + delay);
+        let paced_lsn = self.sent_lsn + CATCH_UP_BYTES + 2 * (outbox.sendable_lsn - durable_lsn);
+        if paced_lsn < end_lsn && now < get_overdue_time(STALL_DELAY) {
+            (self.last_chunk_sent_at + CATCH_UP_INTERVAL, paced_lsn)
+        } else if is_last && end_lsn - self.sent_lsn < TRAILING_BATCH_BYTES {
+            ((self.last_chunk_sent_at + TRAILING_INTERVAL).min(get_overdue_time(HEDGE_DELAY)), end_lsn)
+        } else {
+            (BootTime::ZERO, end_lsn)
+        }
+    }
+
     fn emit_messages(
         &mut self,
         outbox: &Outbox,
-        is_trailing: bool,
+        (send_time, end_lsn): (BootTime, Lsn),
         now: BootTime,
         send: &mut impl FnMut(&NodeName, Append),
     ) {
         let (commit_lsn, renewal) = (outbox.commit_lsn, LeaseRequest::Renew(now));
         let first_index = outbox.chunks.partition_point(|chunk| chunk.get_end_lsn() <= self.sent_lsn);
-        let may_send = !is_trailing || now >= self.next_trailing_send;
-        self.is_deferring = !may_send && first_index < outbox.chunks.len();
-        for chunk in outbox.chunks.range(first_index..).take_while(|_| may_send) {
-            if chunk.start_lsn >= outbox.sendable_lsn || self.sent_lsn - self.acknowledged_lsn >= MAX_IN_FLIGHT_BYTES {
-                break;
-            }
-            (self.sent_lsn, self.next_trailing_send) = (chunk.get_end_lsn(), now + TRAILING_INTERVAL);
+        self.deferred_until = Some(send_time).filter(|time| now < *time);
+        for chunk in
+            outbox.chunks.range(first_index..).take_while(|chunk| now >= send_time && chunk.start_lsn < end_lsn)
+        {
+            (self.sent_lsn, self.last_chunk_sent_at) = (chunk.get_end_lsn(), now);
             let message = self.build_message(Some(chunk.clone()), commit_lsn, renewal);
             send(&self.node, message);
         }
@@ -152,8 +179,8 @@ impl Replication {
             sent_lsn: epoch.start.get_lsn(),
             announced_lsn: Lsn::ZERO,
             next_heartbeat: BootTime::ZERO,
-            next_trailing_send: BootTime::ZERO,
-            is_deferring: false,
+            last_chunk_sent_at: BootTime::ZERO,
+            deferred_until: None,
             healthy_until: now + RESPONSE_TIMEOUT,
             lease_expiry: BootTime::ZERO,
             clock: None,
@@ -184,15 +211,16 @@ impl Replication {
 
     pub fn emit_messages(&mut self, outbox: &Outbox, now: BootTime, send: &mut impl FnMut(&NodeName, Append)) {
         let durable_lsn = self.get_durable_lsn();
-        for replica in self.replicas.iter_mut().filter(|replica| replica.state == ReplicaState::Connected) {
-            replica.emit_messages(outbox, replica.acknowledged_lsn < durable_lsn, now, send);
+        for (index, replica) in self.replicas.iter_mut().enumerate() {
+            if replica.state == ReplicaState::Connected {
+                let plan = replica.plan_chunks(outbox, durable_lsn, index == QUORUM_SIZE, now);
+                replica.emit_messages(outbox, plan, now, send);
+            }
         }
     }
 
     pub fn get_next_deadline(&self) -> Option<BootTime> {
         let connected = self.replicas.iter().filter(|replica| replica.state == ReplicaState::Connected);
-        connected
-            .map(|replica| if replica.is_deferring { replica.next_trailing_send } else { replica.next_heartbeat })
-            .min()
+        connected.map(|replica| replica.deferred_until.unwrap_or(replica.next_heartbeat)).min()
     }
 }

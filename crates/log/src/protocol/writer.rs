@@ -48,6 +48,8 @@ pub struct WriterState {
     /// True once the proposal's etcd transaction may have been sent.
     is_submitted: bool,
     promises: Promises,
+    /// The uncommitted ends of the WAL that became sendable at each time.
+    send_times: VecDeque<(Lsn, BootTime)>,
     announcement_deadline: Option<BootTime>,
     failure: Option<Error>,
 }
@@ -65,6 +67,7 @@ impl WriterState {
             proposed: None,
             is_submitted: false,
             promises: Promises { durable_lsn: start_lsn, commit: start, lease_expiry: BootTime::ZERO },
+            send_times: VecDeque::new(),
             announcement_deadline: None,
             failure: None,
         }
@@ -76,6 +79,10 @@ impl WriterState {
 
     pub fn get_failure(&self) -> Option<&Error> {
         self.failure.as_ref()
+    }
+
+    pub fn is_fully_committed(&self) -> bool {
+        self.promises.durable_lsn == self.end_lsn
     }
 
     /// Returns the cursor after the last whole record that was appended.
@@ -235,9 +242,15 @@ impl WriterState {
         if self.failure.is_some() {
             return;
         }
+        let (sendable_lsn, durable_lsn) = (self.clock_guard.get_sendable_lsn(), self.promises.durable_lsn);
+        self.send_times.drain(..self.send_times.partition_point(|(lsn, _)| *lsn <= durable_lsn));
+        if sendable_lsn > self.send_times.back().map_or(durable_lsn, |(lsn, _)| *lsn) {
+            self.send_times.push_back((sendable_lsn, now));
+        }
         let outbox = Outbox {
             chunks: &self.chunks,
-            sendable_lsn: self.clock_guard.get_sendable_lsn(),
+            sendable_lsn,
+            waiting_since: self.send_times.front().map(|(_, time)| *time),
             commit_lsn: self.promises.commit.get_lsn(),
             is_announcement_due: self.announcement_deadline.take_if(|deadline| now >= *deadline).is_some(),
         };

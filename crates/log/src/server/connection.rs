@@ -23,8 +23,8 @@ const MAX_CONNECTIONS: usize = 8192;
 /// Writers send heartbeats and clients drop idle connections well within this time.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
-/// Bounds the WAL that one connection puts into one fsync.
-const MAX_BATCH_BYTES: usize = 4 << 20;
+/// Bounds the WAL that one connection puts into one fsync, for which other branches' commits wait.
+const MAX_BATCH_BYTES: usize = 2 << 20;
 
 /// Dropping it closes the open connections.
 #[derive(Default)]

@@ -10,8 +10,8 @@ use futures::stream::FuturesUnordered;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout_at};
 
+use super::link::Link;
 use super::placement::{Score, spread_servers};
-use super::transport::Link;
 use crate::LogClient;
 use crate::protocol::{QUORUM_SIZE, REPLICA_COUNT};
 

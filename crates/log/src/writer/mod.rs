@@ -1,8 +1,11 @@
 //! The writer of a branch's log, which runs in the compute agent.
 
 mod connector;
+mod io_thread;
+mod link;
 mod placement;
 mod recorder;
+mod source;
 mod supervisor;
 mod transport;
 
@@ -21,10 +24,12 @@ use tokio::time::timeout;
 use tokio_util::task::AbortOnDropHandle;
 
 use self::connector::{Connector, select_replicas};
+use self::link::Link;
 use self::placement::rank_servers;
 use self::recorder::Recorder;
+pub use self::source::{SourceEvent, WalSource};
 use self::supervisor::Supervisor;
-use self::transport::{Link, State, Transport};
+use self::transport::{State, Transport};
 use crate::LogClient;
 use crate::client::Backoff;
 use crate::clock::{BootTime, WallClock};
@@ -253,6 +258,15 @@ impl LogWriter {
             transport.append_wal(|protocol| protocol.append_chunk(lsn, payload, WallClock::read_local()))?;
         }
         Ok(())
+    }
+
+    /// Appends the WAL of `source` from now on, in batches. The writer drops it when either of them ends.
+    pub fn attach_source(&self, source: impl WalSource) {
+        self.transport.0.update_state(|state| {
+            if state.protocol.get_failure().is_none() {
+                state.new_source = Some(Box::new(source));
+            }
+        });
     }
 
     async fn wait_for_quorum(&self, description: &str, is_done: impl Fn(&State) -> bool) -> Result<()> {
