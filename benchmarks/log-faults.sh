@@ -1,7 +1,10 @@
 #!/usr/bin/env bash
 # Measures writes at 12,000 offered TPS while a log server is paused, slow or killed.
+# ISOLATE_LOG_DISK=1 leaves the disk to the log servers.
 # shellcheck source=benchmarks/common.sh
 source "$(dirname "$0")/common.sh"
+# shellcheck source=benchmarks/log-disk.sh
+source "$(dirname "$0")/log-disk.sh"
 duration=${DURATION:-5s}
 
 # Arguments are a label and a command. Prints the writes without the fault, and from its start.
@@ -11,6 +14,7 @@ measure_fault() {
 }
 
 start_cluster --object-latency s3
+isolate_log_disk
 load_database shop "${SIZE:-500MB}"
 pids=("$(get_node_pid log-server-1)" "$(get_node_pid log-server-2)" "$(get_node_pid log-server-3)")
 
