@@ -116,16 +116,16 @@ impl Progress {
     }
 
     /// Returns the time from which the replica may get chunks, and the LSN below which they must start.
-    fn plan_chunks(&self, outbox: &Outbox, durable_lsn: Lsn, is_last: bool, now: BootTime) -> (BootTime, Lsn) {
+    fn plan_chunks(&self, outbox: &Outbox, durable_lsn: Lsn, is_redundant: bool, now: BootTime) -> (BootTime, Lsn) {
         let end_lsn = outbox.sendable_lsn.min(self.acknowledged_lsn + MAX_IN_FLIGHT_BYTES);
-        if self.acknowledged_lsn >= durable_lsn || self.sent_lsn >= end_lsn {
+        if self.sent_lsn >= end_lsn {
             return (BootTime::ZERO, end_lsn);
         }
         let get_overdue_time = |delay| outbox.waiting_since.map_or(BootTime::MAX, |since| since + delay);
         let paced_lsn = self.sent_lsn + CATCH_UP_BYTES + 2 * (outbox.sendable_lsn - durable_lsn);
-        if paced_lsn < end_lsn && now < get_overdue_time(STALL_DELAY) {
+        if self.acknowledged_lsn < durable_lsn && paced_lsn < end_lsn && now < get_overdue_time(STALL_DELAY) {
             (self.last_chunk_sent_at + CATCH_UP_INTERVAL, paced_lsn)
-        } else if is_last && end_lsn - self.sent_lsn < TRAILING_BATCH_BYTES {
+        } else if is_redundant && end_lsn - self.sent_lsn < TRAILING_BATCH_BYTES {
             ((self.last_chunk_sent_at + TRAILING_INTERVAL).min(get_overdue_time(HEDGE_DELAY)), end_lsn)
         } else {
             (BootTime::ZERO, end_lsn)
@@ -211,9 +211,13 @@ impl Replication {
 
     pub fn emit_messages(&mut self, outbox: &Outbox, now: BootTime, send: &mut impl FnMut(&NodeName, Append)) {
         let durable_lsn = self.get_durable_lsn();
+        let is_first_quorum_current = self.replicas[..QUORUM_SIZE]
+            .iter()
+            .all(|replica| replica.state == ReplicaState::Connected && replica.acknowledged_lsn >= durable_lsn);
         for (index, replica) in self.replicas.iter_mut().enumerate() {
             if replica.state == ReplicaState::Connected {
-                let plan = replica.plan_chunks(outbox, durable_lsn, index == QUORUM_SIZE, now);
+                let plan =
+                    replica.plan_chunks(outbox, durable_lsn, is_first_quorum_current && index == QUORUM_SIZE, now);
                 replica.emit_messages(outbox, plan, now, send);
             }
         }
