@@ -1,7 +1,8 @@
-//! Slows a writer whose page servers fall behind, because its cache misses and any new branch would wait for them.
+//! Slows a writer whose page servers fall behind, because its cache misses and any new branch would wait for them, or
+//! whose archive falls behind, because a full journal would stop every branch on its log servers.
 //!
-//! The limit is a multiple of the slowest shard's measured ingest rate, so the lag converges to `TARGET_LAG_BYTES`
-//! whatever the hardware. It never falls below `MIN_BYTES_PER_SECOND`. Only a branch's own ingest counts, and only
+//! The limit is a multiple of the slowest consumer's measured rate, so the lag converges to that consumer's target
+//! whatever the hardware. It never falls below a floor. Only a branch's own ingest counts, and only
 //! current answers: a shard that does not answer imposes no limit, since its WAL is safe in the log.
 
 use std::collections::{BTreeSet, HashMap, VecDeque};
@@ -17,15 +18,26 @@ use crate::agent::Agent;
 use crate::status::StatusPublisher;
 use crate::writer::WalWriter;
 
-/// One to two seconds of ingest. Limiting starts at half of it.
-const TARGET_LAG_BYTES: u64 = 256 << 20;
-/// At any lag, a writer may use this fraction of the ingest rate. The rest reduces the lag.
-const MIN_INGEST_FRACTION: f64 = 0.5;
-const MIN_BYTES_PER_SECOND: u64 = 4 << 20;
+/// How far a consumer of the log may fall behind.
+struct LagPolicy {
+    /// Limiting starts at half of it.
+    target_lag_bytes: u64,
+    min_bytes_per_second: u64,
+    /// A shard that has just moved makes no progress at first, and the archive grows by whole objects. A shorter
+    /// measurement would impose the floor.
+    rate_window: Duration,
+}
+
+/// The target is one to two seconds of ingest.
+const INGEST_POLICY: LagPolicy =
+    LagPolicy { target_lag_bytes: 256 << 20, min_bytes_per_second: 4 << 20, rate_window: Duration::from_secs(1) };
+/// The floor is above the rate of transactional traffic, which an outage of the object store must not slow.
+const ARCHIVE_POLICY: LagPolicy =
+    LagPolicy { target_lag_bytes: 2 << 30, min_bytes_per_second: 32 << 20, rate_window: Duration::from_secs(5) };
+/// At any lag, a writer may use this fraction of a consumer's rate. The rest reduces the lag.
+const MIN_RATE_FRACTION: f64 = 0.5;
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 const POLL_TIMEOUT: Duration = Duration::from_millis(500);
-/// A shard that has just moved makes no progress at first, so a shorter measurement would impose the floor.
-const RATE_WINDOW: Duration = Duration::from_secs(1);
 /// Unused allowance accumulates for this long, so a writer below the limit never waits.
 const MAX_BURST: Duration = Duration::from_millis(50);
 
@@ -58,27 +70,33 @@ impl Pacer {
     }
 }
 
-/// Recent ingested LSNs of one shard, oldest first.
+/// Recent LSNs of one consumer, oldest first.
 #[derive(Default)]
-struct IngestHistory(VecDeque<(Instant, Lsn)>);
+struct ProgressHistory(VecDeque<(Instant, Lsn)>);
 
-impl IngestHistory {
-    /// Adds a sample, and returns the limit that this shard requires.
-    fn compute_limit(&mut self, time: Instant, ingested_lsn: Lsn, committed_lsn: Lsn) -> Option<u64> {
+impl ProgressHistory {
+    /// Adds a sample, and returns the limit that this consumer requires.
+    fn compute_limit(
+        &mut self,
+        policy: &LagPolicy,
+        time: Instant,
+        consumed_lsn: Lsn,
+        committed_lsn: Lsn,
+    ) -> Option<u64> {
         // A restarted shard resumes from its manifest.
-        if self.0.back().is_some_and(|&(_, lsn)| lsn > ingested_lsn) {
+        if self.0.back().is_some_and(|&(_, lsn)| lsn > consumed_lsn) {
             self.0.clear();
         }
-        self.0.push_back((time, ingested_lsn));
-        while self.0.get(1).is_some_and(|&(sample_time, _)| time - sample_time >= RATE_WINDOW) {
+        self.0.push_back((time, consumed_lsn));
+        while self.0.get(1).is_some_and(|&(sample_time, _)| time - sample_time >= policy.rate_window) {
             self.0.pop_front();
         }
         let (start_time, start_lsn) = self.0[0];
-        let lag_bytes = committed_lsn.0.saturating_sub(ingested_lsn.0);
-        (time - start_time >= RATE_WINDOW && lag_bytes > TARGET_LAG_BYTES / 2).then(|| {
-            let ingest_rate = (ingested_lsn - start_lsn) as f64 / (time - start_time).as_secs_f64();
-            let fraction = (TARGET_LAG_BYTES as f64 / lag_bytes as f64).max(MIN_INGEST_FRACTION);
-            ((ingest_rate * fraction) as u64).max(MIN_BYTES_PER_SECOND)
+        let lag_bytes = committed_lsn.0.saturating_sub(consumed_lsn.0);
+        (time - start_time >= policy.rate_window && lag_bytes > policy.target_lag_bytes / 2).then(|| {
+            let rate = (consumed_lsn - start_lsn) as f64 / (time - start_time).as_secs_f64();
+            let fraction = (policy.target_lag_bytes as f64 / lag_bytes as f64).max(MIN_RATE_FRACTION);
+            ((rate * fraction) as u64).max(policy.min_bytes_per_second)
         })
     }
 }
@@ -108,12 +126,20 @@ async fn poll_shards(agent: &Agent, branch: BranchId) -> Vec<(NodeName, IngestSt
 /// Never returns.
 pub async fn regulate_writer(agent: &Agent, branch: BranchId, writer: &WalWriter, status: &StatusPublisher) {
     status.set_backpressure(None);
-    let mut histories = HashMap::<ShardId, IngestHistory>::new();
+    let mut histories = HashMap::<ShardId, ProgressHistory>::new();
+    let mut archive_history = ProgressHistory::default();
     let (mut min_ingested_lsn, mut is_limited) = (writer.get_start().lsn, false);
     loop {
         tokio::time::sleep(POLL_INTERVAL).await;
+        let committed_lsn = writer.get_committed_position().lsn;
+        let archived_lsn = agent.log.get_archived_cursor(branch).get_lsn().max(writer.get_start().lsn);
+        let archive_limit = archive_history.compute_limit(&ARCHIVE_POLICY, Instant::now(), archived_lsn, committed_lsn);
+        let archive_limit = archive_limit.map(|limit| (limit, "the WAL archive is behind the log".to_owned()));
         // Polling starts well before limiting, so that rates are known by then. A light writer rarely polls.
-        if !is_limited && writer.get_committed_position().lsn < min_ingested_lsn + TARGET_LAG_BYTES / 8 {
+        if !is_limited
+            && archive_limit.is_none()
+            && committed_lsn < min_ingested_lsn + INGEST_POLICY.target_lag_bytes / 8
+        {
             histories.clear();
             continue;
         }
@@ -122,11 +148,15 @@ pub async fn regulate_writer(agent: &Agent, branch: BranchId, writer: &WalWriter
         histories.retain(|id, _| shards.iter().any(|(_, shard)| shard.shard == *id));
         min_ingested_lsn = shards.iter().map(|(_, shard)| shard.ingested_lsn).min().unwrap_or(min_ingested_lsn);
         let limits = shards.iter().filter_map(|(node, shard)| {
-            let limit =
-                histories.entry(shard.shard).or_default().compute_limit(time, shard.ingested_lsn, committed_lsn);
+            let limit = histories.entry(shard.shard).or_default().compute_limit(
+                &INGEST_POLICY,
+                time,
+                shard.ingested_lsn,
+                committed_lsn,
+            );
             Some((limit?, describe_cause(node, shard)))
         });
-        let (bytes_per_second, cause) = limits.min().unzip();
+        let (bytes_per_second, cause) = limits.chain(archive_limit).min().unzip();
         writer.get_rate_limit().0.store(bytes_per_second.unwrap_or(0), Ordering::Relaxed);
         match &cause {
             Some(cause) if !is_limited => tracing::warn!(bytes_per_second, cause, "limiting the WAL rate"),
@@ -147,7 +177,8 @@ mod tests {
 
     /// A writer and one shard, in steps of `POLL_INTERVAL`. Rates are in MB/s.
     struct Simulation {
-        history: IngestHistory,
+        policy: &'static LagPolicy,
+        history: ProgressHistory,
         time: Instant,
         committed_lsn: Lsn,
         ingested_lsn: Lsn,
@@ -157,7 +188,7 @@ mod tests {
     impl Simulation {
         fn new() -> Self {
             let (history, committed_lsn, ingested_lsn, limit) = Default::default();
-            Self { history, time: Instant::now(), committed_lsn, ingested_lsn, limit }
+            Self { policy: &INGEST_POLICY, history, time: Instant::now(), committed_lsn, ingested_lsn, limit }
         }
 
         /// Returns the lowest write rate of any step.
@@ -167,7 +198,7 @@ mod tests {
                 self.time += POLL_INTERVAL;
                 self.committed_lsn += write_rate / 10;
                 self.ingested_lsn = self.committed_lsn.min(self.ingested_lsn + ingest_rate * MEGABYTE / 10);
-                self.limit = self.history.compute_limit(self.time, self.ingested_lsn, self.committed_lsn);
+                self.limit = self.history.compute_limit(self.policy, self.time, self.ingested_lsn, self.committed_lsn);
                 write_rate / MEGABYTE
             });
             rates.min().unwrap()
@@ -180,14 +211,25 @@ mod tests {
             let mut simulation = Simulation::new();
             simulation.run_for(120, 500, ingest_rate);
             assert!(simulation.run_for(10, 500, ingest_rate).abs_diff(ingest_rate) <= 1);
-            assert!((simulation.committed_lsn - simulation.ingested_lsn).abs_diff(TARGET_LAG_BYTES) < 8 * MEGABYTE);
+            assert!(
+                (simulation.committed_lsn - simulation.ingested_lsn).abs_diff(INGEST_POLICY.target_lag_bytes)
+                    < 8 * MEGABYTE
+            );
         }
+    }
+
+    #[test]
+    fn slow_archive_bounds_a_bulk_load_and_a_stalled_one_spares_transactions() {
+        let mut simulation = Simulation { policy: &ARCHIVE_POLICY, ..Simulation::new() };
+        simulation.run_for(300, 500, 100);
+        assert!(simulation.committed_lsn - simulation.ingested_lsn <= ARCHIVE_POLICY.target_lag_bytes + 64 * MEGABYTE);
+        assert_eq!(simulation.run_for(600, 16, 0), 16);
     }
 
     #[test]
     fn stalled_shard_imposes_the_floor_until_it_recovers() {
         let mut simulation = Simulation::new();
-        assert_eq!(simulation.run_for(60, 16, 0), MIN_BYTES_PER_SECOND / MEGABYTE);
+        assert_eq!(simulation.run_for(60, 16, 0), INGEST_POLICY.min_bytes_per_second / MEGABYTE);
         simulation.run_for(10, 16, 100);
         assert_eq!(simulation.limit, None);
     }

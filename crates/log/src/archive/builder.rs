@@ -27,7 +27,24 @@ pub struct ObjectBuilder {
     end_lsn: Lsn,
     nonce: u64,
     bytes: Vec<u8>,
-    compressor: zstd::bulk::Compressor<'static>,
+}
+
+/// WAL from one record boundary to another, with its zstd frame.
+pub struct Block {
+    wal: Bytes,
+    frame: Vec<u8>,
+}
+
+impl Block {
+    pub fn compress_wal(wal: Bytes) -> Result<Self> {
+        Ok(Self { frame: compress_frame(&wal)?, wal })
+    }
+}
+
+fn compress_frame(contents: &[u8]) -> Result<Vec<u8>> {
+    let mut compressor = zstd::bulk::Compressor::new(COMPRESSION_LEVEL)?;
+    compressor.include_checksum(true)?;
+    Ok(compressor.compress(contents)?)
 }
 
 fn merge_ranges(left: Option<RangeInclusive<u64>>, right: RangeInclusive<u64>) -> Option<RangeInclusive<u64>> {
@@ -37,27 +54,25 @@ fn merge_ranges(left: Option<RangeInclusive<u64>>, right: RangeInclusive<u64>) -
 impl ObjectBuilder {
     /// `root` indexes the archive up to `start`. The blocks that follow must end at `end_lsn`.
     pub fn new(root: Root, start: LogCursor, end_lsn: Lsn, segment_size: SegmentSize) -> Self {
-        let mut compressor = zstd::bulk::Compressor::new(COMPRESSION_LEVEL).expect("the compression level is valid");
-        compressor.include_checksum(true).expect("zstd supports checksums");
         let scanner = WalScanner::new(start, segment_size);
-        Self { root, scanner, end_lsn, nonce: rand::random(), bytes: Vec::new(), compressor }
+        Self { root, scanner, end_lsn, nonce: rand::random(), bytes: Vec::new() }
+    }
+
+    fn append_frame(&mut self, frame: &[u8]) -> ArchiveExtent {
+        let start = self.bytes.len() as u64;
+        self.bytes.extend_from_slice(frame);
+        ArchiveExtent { object_end: self.end_lsn, object_nonce: self.nonce, byte_range: start..self.bytes.len() as u64 }
     }
 
     fn write_frame(&mut self, contents: &[u8]) -> Result<ArchiveExtent> {
-        let start = self.bytes.len() as u64;
-        self.bytes.extend(self.compressor.compress(contents)?);
-        Ok(ArchiveExtent {
-            object_end: self.end_lsn,
-            object_nonce: self.nonce,
-            byte_range: start..self.bytes.len() as u64,
-        })
+        Ok(self.append_frame(&compress_frame(contents)?))
     }
 
-    /// Checks every record of `wal`, so that the archive never replaces a good replica with bad bytes.
-    pub fn add_block(&mut self, wal: &[u8]) -> Result<()> {
+    /// Checks every record, so that the archive never replaces a good replica with bad bytes.
+    pub fn add_block(&mut self, Block { wal, frame }: Block) -> Result<()> {
         let (start, mut xids) = (self.scanner.get_cursor(), None);
         let reference_xid = &mut self.root.reference_xid;
-        self.scanner.scan_bytes(wal, |record, _, _| {
+        self.scanner.scan_bytes(&wal, |record, _, _| {
             visit_committed_xids(record, |xid| {
                 let wide_xid = widen_xid(xid, reference_xid.unwrap_or(FIRST_REFERENCE_XID));
                 *reference_xid = Some(wide_xid);
@@ -71,7 +86,7 @@ impl ObjectBuilder {
                 start.get_lsn()
             )));
         }
-        let extent = self.write_frame(wal)?;
+        let extent = self.append_frame(&frame);
         self.root.entries.push(IndexEntry { level: 0, start, end, xids, extent });
         self.write_full_nodes()
     }

@@ -19,7 +19,7 @@ use std::ops::RangeInclusive;
 use branchline_metadata::records::{ArchiveExtent, LogCursor};
 use branchline_postgres_format::Xid;
 use branchline_types::LogPosition;
-pub use builder::{ArchiveObject, ObjectBuilder};
+pub use builder::{ArchiveObject, Block, ObjectBuilder};
 pub use reader::{Archive, FrameCache};
 use serde::{Deserialize, Serialize};
 

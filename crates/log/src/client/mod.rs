@@ -104,7 +104,7 @@ impl LogClient {
     }
 
     /// Returns a lower bound of the archive's end, whose LSN is zero if nothing is known to be archived.
-    pub(crate) fn get_archived_cursor(&self, branch: BranchId) -> LogCursor {
+    pub fn get_archived_cursor(&self, branch: BranchId) -> LogCursor {
         self.0.archives.get_record(&branch).map(|archive| archive.end).unwrap_or_default()
     }
 

@@ -3,25 +3,28 @@
 //! Any replica may do this at any time. Objects have unique names, and a compare-and-swap of the `ArchiveRecord`
 //! decides whose object counts.
 
+use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
 
-use branchline_metadata::records::{ArchiveRecord, LogCursor, LogRecord};
-use branchline_metadata::{Transaction, Versioned};
+use branchline_metadata::records::{ArchiveExtent, ArchiveRecord, LogCursor, LogRecord};
+use branchline_metadata::{Metadata, Transaction, Versioned};
 use branchline_postgres_format::SegmentSize;
-use branchline_types::{Lsn, Result};
-use futures::future::try_join_all;
-use tokio::task::JoinSet;
+use branchline_types::{Error, Lsn, Result};
+use tokio_util::task::AbortOnDropHandle;
 
 use super::reads::ReplicaReader;
 use super::store::Branch;
-use crate::archive::{ArchiveObject, BLOCK_BYTES, ObjectBuilder, Root};
+use crate::archive::{ArchiveObject, BLOCK_BYTES, Block, ObjectBuilder, Root};
 use crate::protocol::messages::ReplicaAddress;
 use crate::{LogClient, run_blocking};
 
 /// A backlog is archived in objects of this much WAL. Each one's upload overlaps the encoding of the next ones.
 const MAX_OBJECT_BYTES: u64 = 48 << 20;
-const MAX_OBJECTS_PER_JOB: usize = 8;
+const MAX_OBJECTS_PER_JOB: usize = 64;
+const MAX_CONCURRENT_UPLOADS: usize = 8;
+/// One thread compresses this many blocks, so an object takes at most four threads.
+const BLOCKS_PER_THREAD: usize = (MAX_OBJECT_BYTES / BLOCK_BYTES) as usize / 4;
 
 /// Encodes the replica's WAL from `start` up to about `MAX_OBJECT_BYTES`, or else `limit`.
 fn build_object(
@@ -32,17 +35,66 @@ fn build_object(
     segment_size: SegmentSize,
 ) -> Result<ArchiveObject> {
     let mut lsn = start.get_lsn();
-    let end_lsn = reader.find_boundary(lsn, MAX_OBJECT_BYTES, limit);
-    let mut builder = ObjectBuilder::new(root, start, end_lsn, segment_size);
+    let (end_lsn, mut ranges) = (reader.find_boundary(lsn, MAX_OBJECT_BYTES, limit), Vec::new());
     while lsn < end_lsn {
-        let block = reader.branch.read_wal(reader.address, lsn..reader.find_boundary(lsn, BLOCK_BYTES, end_lsn))?;
-        builder.add_block(&block.bytes)?;
-        lsn = block.get_end_lsn();
+        let block_end = reader.find_boundary(lsn, BLOCK_BYTES, end_lsn);
+        ranges.push(std::mem::replace(&mut lsn, block_end)..block_end);
     }
-    builder.finish_object()
+    let compress_blocks = |ranges: &[Range<Lsn>]| -> Result<Vec<_>> {
+        let read_block = |range: &Range<Lsn>| reader.branch.read_wal(reader.address, range.clone());
+        ranges.iter().map(|range| Block::compress_wal(read_block(range)?.bytes)).collect()
+    };
+    let mut builder = ObjectBuilder::new(root, start, end_lsn, segment_size);
+    std::thread::scope(|scope| {
+        let threads: Vec<_> =
+            ranges.chunks(BLOCKS_PER_THREAD).map(|ranges| scope.spawn(move || compress_blocks(ranges))).collect();
+        for thread in threads {
+            let blocks = thread.join().expect("compression does not panic")?;
+            blocks.into_iter().try_for_each(|block| builder.add_block(block))?;
+        }
+        builder.finish_object()
+    })
+}
+
+/// An object on its way to the object store.
+struct Upload {
+    start_lsn: Lsn,
+    end: LogCursor,
+    root_extent: ArchiveExtent,
+    task: AbortOnDropHandle<Result<()>>,
+}
+
+fn get_archived_lsn(log: &LogRecord, record: &Option<Versioned<ArchiveRecord>>) -> Lsn {
+    record.as_ref().map_or(log.start.lsn, |record| record.end.get_lsn())
+}
+
+/// Makes an uploaded object the archive's last. Returns false if the archive does not end at the object's start.
+async fn record_upload(metadata: &Metadata, log: &LogRecord, upload: &Upload) -> Result<bool> {
+    loop {
+        let previous = metadata.get_record::<ArchiveRecord>(&log.branch).await?;
+        if get_archived_lsn(log, &previous) != upload.start_lsn {
+            return Ok(false);
+        }
+        let deleted_below = previous.as_ref().map_or(Lsn::ZERO, |previous| previous.deleted_below);
+        let record =
+            ArchiveRecord { branch: log.branch, end: upload.end, root: upload.root_extent.clone(), deleted_below };
+        let transaction = Transaction::new()
+            .require_present::<LogRecord>(&log.branch)
+            .require_current(&log.branch, previous.as_ref())
+            .put_record(&record);
+        if metadata.commit_transaction(transaction).await?.is_some() {
+            return Ok(true);
+        }
+        // A deletion of old WAL changes the record too, and does not invalidate the object. A purge does.
+        if metadata.get_record::<LogRecord>(&log.branch).await?.is_none() {
+            return Ok(false);
+        }
+    }
 }
 
 /// Archives a prefix of `range`, which is readable in the replica, if the archive still ends at `range.start`.
+///
+/// Each object is recorded as soon as it is stored, so that the other replicas see progress and do not step in.
 pub async fn archive_wal(
     client: &LogClient,
     branch: Arc<Branch>,
@@ -51,11 +103,8 @@ pub async fn archive_wal(
     range: Range<Lsn>,
 ) -> Result<()> {
     let (metadata, archive) = (client.get_metadata(), client.open_archive(log.branch));
-    let get_archived_lsn = |record: &Option<Versioned<ArchiveRecord>>| {
-        record.as_ref().map_or(log.start.lsn, |record| record.end.get_lsn())
-    };
-    let mut previous = metadata.get_record::<ArchiveRecord>(&log.branch).await?;
-    if get_archived_lsn(&previous) != range.start {
+    let previous = metadata.get_record::<ArchiveRecord>(&log.branch).await?;
+    if get_archived_lsn(log, &previous) != range.start {
         return Ok(());
     }
     let epoch = log.find_epoch(range.start).expect("the range is in an epoch");
@@ -64,34 +113,29 @@ pub async fn archive_wal(
         None => (epoch.start, Root::default()),
     };
     let segment_size = SegmentSize::new(log.wal_segment_bytes)?;
-    let (mut uploads, mut root_extents) = (JoinSet::new(), Vec::new());
-    while end.get_lsn() < range.end && root_extents.len() < MAX_OBJECTS_PER_JOB {
-        let (branch, archive) = (branch.clone(), archive.clone());
-        let build = move || {
-            build_object(&ReplicaReader { branch: &branch, address: &address }, root, end, range.end, segment_size)
-        };
-        let object = run_blocking(build).await?;
-        (root, end) = (object.root, object.end);
-        root_extents.push(object.root_extent.clone());
-        uploads.spawn(async move { archive.put_object(&object.root_extent, object.bytes).await });
-    }
-    uploads.join_all().await.into_iter().collect::<Result<()>>()?;
-    // A deletion of old WAL changes the record too, and does not invalidate the objects.
-    while get_archived_lsn(&previous) == range.start {
-        let deleted_below = previous.as_ref().map_or(Lsn::ZERO, |previous| previous.deleted_below);
-        let root = root_extents.last().expect("the range is not empty").clone();
-        let record = ArchiveRecord { branch: log.branch, end, root, deleted_below };
-        let transaction = Transaction::new()
-            .require_present::<LogRecord>(&log.branch)
-            .require_current(&log.branch, previous.as_ref())
-            .put_record(&record);
-        if metadata.commit_transaction(transaction).await?.is_some() {
+    let (mut uploads, mut object_count, mut has_lost_race) = (VecDeque::<Upload>::new(), 0, false);
+    loop {
+        let has_more_wal = !has_lost_race && end.get_lsn() < range.end && object_count < MAX_OBJECTS_PER_JOB;
+        let may_build = has_more_wal && uploads.len() < MAX_CONCURRENT_UPLOADS;
+        if let Some(mut upload) = uploads.pop_front_if(|upload| !may_build || upload.task.is_finished()) {
+            (&mut upload.task).await.map_err(Error::internal)??;
+            // A later object's index refers to the earlier objects of this job, so it is lost with them.
+            has_lost_race = has_lost_race || !record_upload(metadata, log, &upload).await?;
+            if has_lost_race {
+                archive.delete_object(&upload.root_extent).await?;
+            }
+        } else if may_build {
+            let (branch, archive, start_lsn) = (branch.clone(), archive.clone(), end.get_lsn());
+            let build = move || {
+                build_object(&ReplicaReader { branch: &branch, address: &address }, root, end, range.end, segment_size)
+            };
+            let object = run_blocking(build).await?;
+            let root_extent = object.root_extent.clone();
+            (root, end, object_count) = (object.root, object.end, object_count + 1);
+            let task = tokio::spawn(async move { archive.put_object(&object.root_extent, object.bytes).await });
+            uploads.push_back(Upload { start_lsn, end, root_extent, task: AbortOnDropHandle::new(task) });
+        } else {
             return Ok(());
         }
-        previous = metadata.get_record(&log.branch).await?;
-        if previous.is_none() {
-            break;
-        }
     }
-    try_join_all(root_extents.iter().map(|extent| archive.delete_object(extent))).await.map(drop)
 }
