@@ -1,5 +1,7 @@
 //! Failed disks, lost seals, outages of etcd and of the object store, wrong clocks and bad input.
 
+use std::mem::ManuallyDrop;
+use std::os::fd::{FromRawFd, OwnedFd};
 use std::os::unix::fs::FileExt;
 use std::time::Duration;
 
@@ -168,6 +170,49 @@ async fn a_corrupt_journal_block_is_never_served() {
     let end = writer.commit_transactions(3, 100).await;
     assert_eq!(cluster.client.fence_branch(branch).await.unwrap(), end);
     cluster.verify_wal(branch, &writer.wal).await;
+}
+
+/// Makes the server's open segments refer to `device`.
+#[allow(unsafe_code)]
+fn redirect_segments(cluster: &Cluster, index: usize, device: &str) {
+    let (segments, device) = (cluster.list_segments(index), std::fs::File::create(device).unwrap());
+    for entry in std::fs::read_dir("/proc/self/fd").unwrap().flatten() {
+        if std::fs::read_link(entry.path()).is_ok_and(|path| segments.contains(&path)) {
+            let number = entry.file_name().to_str().unwrap().parse().unwrap();
+            // SAFETY: the server keeps a segment open until it is archived, and this handle is never dropped.
+            let mut descriptor = ManuallyDrop::new(unsafe { OwnedFd::from_raw_fd(number) });
+            rustix::io::dup2(&device, &mut descriptor).unwrap();
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_full_disk_or_a_failed_fsync_is_never_acknowledged() {
+    // The first fails writes with ENOSPC. The second accepts them, and fails `fdatasync`.
+    for device in ["/dev/full", "/dev/null"] {
+        let mut cluster = Cluster::start(3).await;
+        let branch = cluster.create_branch().await;
+        let mut writer = cluster.open_writer(branch).await;
+        let end = writer.commit_transactions(3, 1000).await;
+        for index in 0..3 {
+            wait_until(async || cluster.get_status(branch, index, false).await.durable_lsn == end.lsn).await;
+            // The active segment and the spare ones.
+            wait_until(async || cluster.list_segments(index).len() >= 3).await;
+        }
+        let epoch = cluster.get_open_epoch(branch).await;
+        (0..2).for_each(|index| redirect_segments(&cluster, index, device));
+        let end = writer.commit_transactions(3, 1000).await;
+        assert!(cluster.get_open_epoch(branch).await.number > epoch.number, "a failed write counted for the quorum");
+
+        // Only what reached the disks survives.
+        let wal = std::mem::take(&mut writer.wal);
+        drop(writer);
+        for index in 0..3 {
+            cluster.restart_server(index).await;
+        }
+        assert_eq!(cluster.client.fence_branch(branch).await.unwrap(), end);
+        cluster.verify_wal(branch, &wal).await;
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
