@@ -11,6 +11,7 @@ tests:
       - { series: branchline_backpressure_seconds_total, values: 0x9 30+30x90 }
       - { series: branchline_page_server_stopped_ingests, values: 0x9 1x90 }
       - { series: branchline_page_server_failed_cleanups_total, values: 0x9 1+1x90 }
+      - { series: branchline_certificate_expiry_timestamp_seconds, values: 9000000x9 2000000x90 }
     promql_expr_test:
       - expr: count(ALERTS)
         eval_time: 9m
@@ -19,6 +20,7 @@ tests:
         eval_time: 90m
         exp_samples:
           - { labels: '{alertname="ArchiveLagging"}', value: 1 }
+          - { labels: '{alertname="CertificateExpiring"}', value: 1 }
           - { labels: '{alertname="CleanupFailing"}', value: 1 }
           - { labels: '{alertname="EndpointUnavailable"}', value: 1 }
           - { labels: '{alertname="LogRedundancyReduced"}', value: 1 }

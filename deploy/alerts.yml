@@ -34,3 +34,7 @@ groups:
         expr: increase(branchline_page_server_failed_cleanups_total[10m]) > 0
         for: 1h
         labels: { severity: ticket }
+      - alert: CertificateExpiring
+        expr: branchline_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        for: 10m
+        labels: { severity: ticket }

@@ -54,6 +54,10 @@ impl ClusterLocation {
         directory.map_or_else(get_default_directory, Ok)
     }
 
+    pub fn get_ca_file(&self) -> Option<PathBuf> {
+        self.ca_file.clone().or_else(|| read_variable("BRANCHLINE_CA_FILE").map(PathBuf::from))
+    }
+
     /// A flag takes precedence over any variable, and `BRANCHLINE_API` over `BRANCHLINE_CLUSTER_DIR`.
     pub fn create_api_client(&self) -> Result<ApiClient> {
         let file_token = self.token_file.as_ref().map(|path| {
@@ -73,8 +77,7 @@ impl ClusterLocation {
         let token = file_token
             .or_else(|| read_variable("BRANCHLINE_TOKEN"))
             .ok_or_else(|| Error::invalid_input("a remote cluster needs --token-file or BRANCHLINE_TOKEN"))?;
-        let ca_file = self.ca_file.clone().or_else(|| read_variable("BRANCHLINE_CA_FILE").map(PathBuf::from));
-        ApiClient::new(Client::builder(), api.split(',').map(str::trim), Secret::new(token.trim()), ca_file)
+        ApiClient::new(Client::builder(), api.split(',').map(str::trim), Secret::new(token.trim()), self.get_ca_file())
     }
 }
 

@@ -40,7 +40,11 @@ pub fn build_gateway_uri(controller: &Controller, login: Login<'_>, route: &Rout
     }
     // Without a timeout, a client waits on a silent gateway instead of trying the next.
     let timeout = if hosts.contains(',') { "&connect_timeout=10" } else { "" };
-    Ok(api::Uri { uri: format!("{}?{}{timeout}", format_uri(login, &hosts), route.format_uri_query()) })
+    // Such gateways require TLS, and by default a client would not verify it.
+    let is_remote = |host: &str| !host.parse().is_ok_and(|address: std::net::SocketAddr| address.ip().is_loopback());
+    let tls =
+        if controller.context.tls.is_some() && hosts.split(',').any(is_remote) { "&sslmode=verify-full" } else { "" };
+    Ok(api::Uri { uri: format!("{}?{}{timeout}{tls}", format_uri(login, &hosts), route.format_uri_query()) })
 }
 
 pub async fn build_database_summary(

@@ -12,7 +12,7 @@ const CORES_PER_THREAD: NonZeroUsize = NonZeroUsize::new(4).unwrap();
 #[group(skip)]
 #[serde(default, deny_unknown_fields)]
 pub struct Config {
-    /// PEM certificate chain for clients' TLS.
+    /// PEM certificate chain for clients' TLS. The default is the node's own.
     #[arg(long, value_name = "FILE")]
     pub client_tls_certificate_file: Option<PathBuf>,
     /// PEM private key of that certificate.

@@ -47,6 +47,7 @@ use branchline_types::{Error, Result};
 pub use config::Config;
 pub use route::RouteName;
 use tokio::sync::Semaphore;
+use tokio_util::task::AbortOnDropHandle;
 
 /// Opening every spare backend at once would take CPU from the server that still carries the traffic.
 const MAX_CONCURRENT_PREPARATIONS: usize = 4;
@@ -54,7 +55,7 @@ const MAX_CONCURRENT_PREPARATIONS: usize = 4;
 /// What all connections and control calls share.
 struct Gateway {
     config: Config,
-    client_tls: Option<tls::ClientTls>,
+    client_certificate: Option<Arc<tls::ClientCertificate>>,
     backend_tls: tls::BackendTls,
     /// Derives the SCRAM salts of absent roles, which are then the same on every gateway.
     salt_key: [u8; 32],
@@ -67,19 +68,21 @@ struct Gateway {
 }
 
 pub async fn run_service(context: NodeContext, listeners: Listeners, config: Config) -> Result<()> {
-    let client_tls = match (&config.client_tls_certificate_file, &config.client_tls_key_file) {
-        (Some(certificate_file), Some(key_file)) => Some(tls::ClientTls::load(certificate_file, key_file)?),
-        (None, None) if config.allow_plaintext || listeners.data.local_addr()?.ip().is_loopback() => None,
+    let client_certificate = match (&config.client_tls_certificate_file, &config.client_tls_key_file) {
+        (Some(certificate_file), Some(key_file)) => {
+            Some(Arc::new(tls::ClientCertificate::load_files(certificate_file, key_file)?))
+        }
+        (None, None) if listeners.data.local_addr()?.ip().is_loopback() => None,
         _ => {
             return Err(Error::invalid_input(
-                "the gateway needs client_tls_certificate_file and client_tls_key_file, or neither with a loopback \
-                 address or allow_plaintext; `branchline certificates create` makes them",
+                "the gateway needs both client_tls_certificate_file and client_tls_key_file",
             ));
         }
     };
+    let _reloading = client_certificate.clone().map(|files| AbortOnDropHandle::new(tokio::spawn(files.reload_files())));
     let directory = directory::Directory::load(&context).await?;
     let gateway = Arc::new(Gateway {
-        client_tls,
+        client_certificate,
         backend_tls: tls::BackendTls::new(config.allow_plaintext),
         salt_key: blake3::derive_key(
             "branchline absent role salt v1",

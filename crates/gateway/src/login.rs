@@ -48,9 +48,10 @@ impl Gateway {
     }
 
     pub(crate) async fn serve_socket(self: &Arc<Self>, socket: TcpStream, address: SocketAddr) {
+        let tls = self.client_certificate.as_ref().map(|certificate| certificate.get_tls());
         let negotiation = async {
             configure_socket(&socket)?;
-            negotiate_stream(socket, self.client_tls.as_ref()).await
+            negotiate_stream(socket, tls.as_deref()).await
         };
         let Ok(Ok(Negotiated { stream, is_encrypted, request })) = timeout(self.get_login_timeout(), negotiation).await
         else {
@@ -65,7 +66,8 @@ impl Gateway {
                 "TLS is required: connect with sslmode=verify-full",
             ),
             Ok(FirstRequest::Startup(startup)) => {
-                match self.run_session(&mut relay, address, startup, is_encrypted).await {
+                let binding = tls.as_ref().filter(|_| is_encrypted).and_then(|tls| tls.channel_binding.as_deref());
+                match self.run_session(&mut relay, address, startup, binding).await {
                     Ok(()) => return,
                     Err(error) => error,
                 }
@@ -99,7 +101,7 @@ impl Gateway {
         relay: &mut Relay,
         client_address: SocketAddr,
         Startup { mut parameters, has_long_cancel_key, negotiation }: Startup,
-        is_encrypted: bool,
+        binding: Option<&[u8]>,
     ) -> SqlResult<()> {
         let _permit = self.connection_permits.try_acquire().map_err(|_| {
             self.metrics.refused_connections.inc();
@@ -113,7 +115,6 @@ impl Gateway {
         let route = self.directory.resolve_name(&route_name).await?;
 
         let verifier = self.fetch_verifier(&route, &role).await?;
-        let binding = self.client_tls.as_ref().filter(|_| is_encrypted).and_then(|tls| tls.channel_binding.as_deref());
         let authentication =
             timeout(self.get_login_timeout(), authenticate_client(&mut relay.client, verifier, binding));
         let timeout_error = |_| SqlError::create_protocol_violation("authentication timed out");

@@ -9,7 +9,7 @@ use x509_parser::parse_x509_certificate;
 
 use crate::NodeContext;
 
-const RELOAD_INTERVAL: Duration = Duration::from_secs(5);
+pub const CERTIFICATE_RELOAD_INTERVAL: Duration = Duration::from_secs(5);
 
 /// Returns the earliest expiry of the node's and the authorities' certificates, in seconds since 1970.
 fn find_expiry(tls: &NodeTls) -> Option<i64> {
@@ -25,7 +25,7 @@ pub async fn watch_certificate(context: &NodeContext) -> Infallible {
     let mut was_valid = true;
     loop {
         expiry.set(find_expiry(tls).unwrap_or(0));
-        tokio::time::sleep(RELOAD_INTERVAL).await;
+        tokio::time::sleep(CERTIFICATE_RELOAD_INTERVAL).await;
         let (tls, host) = (tls.clone(), context.get_host().to_owned());
         let Ok(result) = tokio::task::spawn_blocking(move || tls.reload_certificate(&host)).await else { continue };
         if let (Err(error), true) = (&result, was_valid) {

@@ -17,6 +17,7 @@ use branchline_rpc::calls::{ProbeNode, ProbeReply};
 use branchline_rpc::{RpcClient, RpcRouter};
 use branchline_types::{Error, NodeName, Result, Secret, Timestamp};
 use branchline_wire::{Credential, NodeTls, Scope};
+pub use certificate_watch::CERTIFICATE_RELOAD_INTERVAL;
 use object_store::ObjectStore;
 use parking_lot::Mutex;
 use prometheus_client::registry::Registry;

@@ -45,6 +45,12 @@ pub fn read_certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>> {
     }
 }
 
+pub fn read_private_key(path: &Path) -> Result<PrivateKeyDer<'static>> {
+    let bytes = std::fs::read(path).map_err(|error| build_file_error(path, error))?;
+    // A parse error's own text could quote a line of the key.
+    PrivateKeyDer::from_pem_slice(&bytes).map_err(|_| build_file_error(path, "it holds no PEM private key"))
+}
+
 /// `host` is a DNS name or an IP address, with or without brackets.
 pub(crate) fn parse_server_name(host: &str) -> Result<ServerName<'static>> {
     ServerName::try_from(host.trim_matches(['[', ']']).to_owned())
@@ -175,10 +181,7 @@ impl NodeTls {
 }
 
 fn read_key(files: &TlsFiles) -> Result<Arc<CertifiedKey>> {
-    // A parse error's own text could quote a line of the key.
-    let bytes = std::fs::read(&files.key_file).map_err(|error| build_file_error(&files.key_file, error))?;
-    let key = PrivateKeyDer::from_pem_slice(&bytes)
-        .map_err(|_| build_file_error(&files.key_file, "it holds no PEM private key"))?;
+    let key = read_private_key(&files.key_file)?;
     let key = CertifiedKey::from_der(read_certificates(&files.certificate_file)?, key, &build_provider());
     key.map(Arc::new).map_err(|error| build_file_error(&files.key_file, error))
 }

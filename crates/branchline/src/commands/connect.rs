@@ -62,6 +62,9 @@ impl PsqlArguments {
         drop(spinner);
         let mut command = Command::new(&program);
         set_connection_variables(&mut command, &uri)?;
+        if let (Some(path), None) = (session.location.get_ca_file(), std::env::var_os("PGSSLROOTCERT")) {
+            command.env("PGSSLROOTCERT", path);
+        }
         Err(Error::from(command.args(self.psql_arguments).exec()).add_context(program.display()))
     }
 }

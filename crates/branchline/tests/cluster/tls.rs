@@ -8,12 +8,13 @@ use branchline_metadata::Metadata;
 use branchline_metadata::records::NodeRecord;
 use branchline_rpc::RpcClient;
 use branchline_rpc::calls::ProbeNode;
+use branchline_runtime::install_postgres;
 use branchline_types::{BranchId, DatabaseId, Error, NodeName, Secret};
 use branchline_wire::asynchronous::Connection;
 use branchline_wire::{Credential, NodeTls, Scope, TlsFiles};
 
 use crate::cold_branch::run_client_program;
-use crate::harness::{TIMEOUT, TestCluster, wait_until};
+use crate::harness::{TIMEOUT, TestCluster, capture_output, wait_until};
 
 const EXPIRY_METRIC: &str = "branchline_certificate_expiry_timestamp_seconds";
 
@@ -41,6 +42,17 @@ async fn cluster_with_tls_serves_and_recovers_and_loads_renewed_certificates() {
     wait_until("the controller loads the renewed certificate", async || {
         let extension = cluster.read_metric(Role::Controller, EXPIRY_METRIC).await - first_expiry;
         extension >= Duration::from_hours(270 * 24).as_secs_f64()
+    })
+    .await;
+
+    let alias_uri =
+        cluster.get_uri("shop").await.replace("127.0.0.1", "alias.invalid") + &options + "&hostaddr=127.0.0.1";
+    cluster
+        .run_json(&["certificates", "create", &format_path(&cluster, "tls"), "--host", "127.0.0.1,alias.invalid"])
+        .await;
+    wait_until("the gateway presents the certificate with the alias", async || {
+        let mut psql = tokio::process::Command::new(install_postgres().unwrap().get_program_path("psql"));
+        capture_output(psql.args(["-Xc", "SELECT", &alias_uri])).await.exit_code == Some(0)
     })
     .await;
 

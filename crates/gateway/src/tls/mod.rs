@@ -2,22 +2,58 @@
 
 mod backend;
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use aws_lc_rs::digest;
+use branchline_node::CERTIFICATE_RELOAD_INTERVAL;
 use branchline_types::{Error, Result};
+use branchline_wire::{read_certificates, read_private_key};
+use parking_lot::Mutex;
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::rustls::ServerConfig;
 use tokio_rustls::rustls::crypto::aws_lc_rs::default_provider;
-use tokio_rustls::rustls::pki_types::pem::PemObject;
-use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer};
 
 pub use self::backend::BackendTls;
 
 /// The DER bytes that start the OIDs of the RSA and the ECDSA signature algorithms.
 const RSA_OID_PREFIX: [u8; 8] = [0x2a, 0x86, 0x48, 0x86, 0xf7, 0x0d, 0x01, 0x01];
 const ECDSA_OID_PREFIX: [u8; 7] = [0x2a, 0x86, 0x48, 0xce, 0x3d, 0x04, 0x03];
+
+/// The last usable content of the certificate's files.
+pub struct ClientCertificate {
+    certificate_file: PathBuf,
+    key_file: PathBuf,
+    current: Mutex<Arc<ClientTls>>,
+}
+
+impl ClientCertificate {
+    pub fn load_files(certificate_file: &Path, key_file: &Path) -> Result<Self> {
+        let current = Mutex::new(Arc::new(ClientTls::load(certificate_file, key_file)?));
+        Ok(Self { certificate_file: certificate_file.to_owned(), key_file: key_file.to_owned(), current })
+    }
+
+    /// A connection keeps the result, because its channel binding must match its handshake.
+    pub fn get_tls(&self) -> Arc<ClientTls> {
+        self.current.lock().clone()
+    }
+
+    /// Picks up renewed files. It never returns.
+    pub async fn reload_files(self: Arc<Self>) {
+        let mut was_valid = true;
+        loop {
+            tokio::time::sleep(CERTIFICATE_RELOAD_INTERVAL).await;
+            let files = self.clone();
+            let loading =
+                tokio::task::spawn_blocking(move || ClientTls::load(&files.certificate_file, &files.key_file));
+            let Ok(result) = loading.await else { continue };
+            if let (Err(error), true) = (&result, was_valid) {
+                tracing::error!(%error, "the clients' certificate on disk is unusable, so the gateway keeps its own");
+            }
+            was_valid = result.map(|tls| *self.current.lock() = Arc::new(tls)).is_ok();
+        }
+    }
+}
 
 pub struct ClientTls {
     pub acceptor: TlsAcceptor,
@@ -26,16 +62,13 @@ pub struct ClientTls {
 }
 
 impl ClientTls {
-    pub fn load(certificate_file: &Path, key_file: &Path) -> Result<Self> {
-        let build_error = |path: &Path, error| Error::invalid_input(format!("{}: {error}", path.display()));
-        let chain = CertificateDer::pem_file_iter(certificate_file).and_then(Iterator::collect::<Result<Vec<_>, _>>);
-        let chain = chain.map_err(|error| build_error(certificate_file, error.to_string()))?;
-        let key = PrivateKeyDer::from_pem_file(key_file).map_err(|error| build_error(key_file, error.to_string()))?;
+    fn load(certificate_file: &Path, key_file: &Path) -> Result<Self> {
+        let (chain, key) = (read_certificates(certificate_file)?, read_private_key(key_file)?);
         let channel_binding = chain.first().and_then(|certificate| hash_certificate(certificate));
         let mut config = ServerConfig::builder_with_provider(Arc::new(default_provider()))
             .with_safe_default_protocol_versions()
             .and_then(|builder| builder.with_no_client_auth().with_single_cert(chain, key))
-            .map_err(|error| build_error(certificate_file, error.to_string()))?;
+            .map_err(|error| Error::invalid_input(format!("{}: {error}", certificate_file.display())))?;
         config.alpn_protocols = vec![b"postgresql".to_vec()];
         Ok(Self { acceptor: TlsAcceptor::from(Arc::new(config)), channel_binding })
     }
