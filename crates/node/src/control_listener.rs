@@ -32,6 +32,8 @@ const TLS_HANDSHAKE_RECORD_TYPE: u8 = 0x16;
 /// Dropping the future closes the open connections.
 pub async fn accept_connections(listener: std::net::TcpListener, routes: Router, tls: Option<&NodeTls>) -> Result<()> {
     listener.set_nonblocking(true)?;
+    // Accepted sockets inherit it.
+    sockopt::set_tcp_user_timeout(&listener, TRANSFER_TIMEOUT.as_millis() as u32).map_err(std::io::Error::from)?;
     let listener = TcpListener::from_std(listener)?;
     let routes = routes.layer((DefaultBodyLimit::max(MAX_BODY_BYTES), RequestBodyDeadlineLayer::new(TRANSFER_TIMEOUT)));
     let uncertified_routes = routes.clone().layer(Extension(UncertifiedClient));
@@ -71,7 +73,6 @@ struct Server {
 impl Server {
     async fn serve_socket(&self, mut socket: TcpStream) -> Result<()> {
         socket.set_nodelay(true)?;
-        sockopt::set_tcp_user_timeout(&socket, TRANSFER_TIMEOUT.as_millis() as u32).map_err(std::io::Error::from)?;
         let Some(acceptor) = &self.acceptor else { return serve_requests(socket, &self.routes).await };
         let mut first_byte = [0];
         timeout(HANDSHAKE_TIMEOUT, socket.peek(&mut first_byte)).await.map_err(Error::unavailable)??;
