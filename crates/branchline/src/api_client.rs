@@ -12,8 +12,8 @@ use branchline_controller::api::{ErrorBody, IDEMPOTENCY_KEY_HEADER};
 use branchline_local_cluster::{LocalCluster, ProcessState, Role, get_default_directory};
 use branchline_runtime::generate_secret;
 use branchline_types::{Error, Result, Secret};
-use branchline_wire::read_certificates;
-use reqwest::{Certificate, Client, ClientBuilder, Method, RequestBuilder, Url};
+use branchline_wire::load_client_config;
+use reqwest::{Client, ClientBuilder, Method, RequestBuilder, Url};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -122,10 +122,7 @@ impl ApiClient {
             )));
         }
         let builder = match &ca_file {
-            Some(path) => {
-                let authorities = read_certificates(path)?.into_iter().map(|bytes| Certificate::from_der(&bytes));
-                builder.tls_certs_only(authorities.collect::<Result<Vec<_>, _>>().map_err(convert_http_error)?)
-            }
+            Some(path) => builder.tls_backend_preconfigured(load_client_config(path)?.as_ref().clone()),
             None if controllers.iter().any(|url| url.scheme() == "https") => builder,
             // Loading the system's root certificates takes longer than most requests.
             None => builder.tls_certs_only([]),

@@ -83,7 +83,11 @@ fn read_key(path: &Path) -> Result<KeyPair> {
 
 fn read_or_create_key(path: &Path) -> Result<KeyPair> {
     if !path.exists() {
-        write_private_file(path, &KeyPair::generate().map_err(Error::internal)?.serialize_pem())?;
+        // The default is P-384, which costs a client about 1 ms more for each connection (journal/node-tls.md).
+        write_private_file(
+            path,
+            &KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256).map_err(Error::internal)?.serialize_pem(),
+        )?;
     }
     read_key(path)
 }

@@ -27,10 +27,12 @@ pub struct TlsFiles {
     pub key_file: PathBuf,
 }
 
-#[expect(deprecated, reason = "it lacks a post-quantum key exchange, which a backend could not afford")]
+#[expect(deprecated, reason = "it lacks a post-quantum key exchange, but aws-lc takes 25 ms to start in each process")]
 fn build_provider() -> Arc<CryptoProvider> {
     let cipher_suites = vec![ring::cipher_suite::TLS13_AES_128_GCM_SHA256];
-    Arc::new(CryptoProvider { cipher_suites, ..ring::default_provider() })
+    // The default prefers P-384, which costs each side about 0.6 ms more (journal/node-tls.md).
+    let kx_groups = vec![ring::kx_group::X25519, ring::kx_group::SECP256R1];
+    Arc::new(CryptoProvider { cipher_suites, kx_groups, ..ring::default_provider() })
 }
 
 fn build_file_error(path: &Path, cause: impl std::fmt::Display) -> Error {
@@ -43,6 +45,10 @@ pub fn read_certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>> {
         Ok(certificates) if certificates.is_empty() => Err(build_file_error(path, "it holds no PEM certificate")),
         result => result.map_err(|error| build_file_error(path, error)),
     }
+}
+
+fn read_authorities(path: &Path) -> Result<Vec<Vec<u8>>> {
+    Ok(read_certificates(path)?.iter().map(|bytes| bytes.to_vec()).collect())
 }
 
 pub fn read_private_key(path: &Path) -> Result<PrivateKeyDer<'static>> {
@@ -72,6 +78,11 @@ fn build_client_config(
     let mut config = add_identity(builder.with_root_certificates(build_root_store(authorities)));
     config.resumption = Resumption::disabled();
     Arc::new(config)
+}
+
+/// Returns the settings of a client that has no certificate, and trusts only the authorities in `ca_file`.
+pub fn load_client_config(ca_file: &Path) -> Result<Arc<ClientConfig>> {
+    Ok(build_client_config(&read_authorities(ca_file)?, |builder| builder.with_no_client_auth()))
 }
 
 /// What a client needs to authenticate servers. Its serialized form never has a key.
@@ -126,7 +137,7 @@ pub struct NodeTls {
 
 impl NodeTls {
     pub fn load_files(files: &TlsFiles) -> Result<Self> {
-        let authorities: Vec<_> = read_certificates(&files.ca_file)?.iter().map(|bytes| bytes.to_vec()).collect();
+        let authorities = read_authorities(&files.ca_file)?;
         let identity = Arc::new(Identity(RwLock::new(read_key(files)?)));
         let verifier = WebPkiClientVerifier::builder_with_provider(build_root_store(&authorities), build_provider());
         // Computes and API clients have tokens but no certificates. Whatever serves only nodes checks for one.

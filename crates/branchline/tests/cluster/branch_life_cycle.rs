@@ -110,7 +110,7 @@ async fn retried_request_acts_once() {
     let cluster = TestCluster::start_with_arguments(&["--controllers", "2"]).await;
     cluster.create_database("shop", &[]).await;
     let token = cluster.read_api_token();
-    let client = reqwest::Client::builder().no_proxy().tls_certs_only([]).build().unwrap();
+    let client = branchline_rpc::configure_http_client(cluster.load_tls().as_ref()).build().unwrap();
     let send_request = async |controller: &str, method: reqwest::Method, path: &str, token: &str| {
         let url = format!("{}/v1/databases/shop/{path}", cluster.get_node(controller).url);
         let request = client.request(method, url).bearer_auth(token).header("idempotency-key", "same");
