@@ -1,5 +1,6 @@
 //! TLS 1.3 between nodes, with certificates from the cluster's authority.
 //!
+//! The cryptography is `ring`'s, because every PostgreSQL backend runs the client side (journal/node-tls.md).
 
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock, RwLock};
@@ -7,7 +8,7 @@ use std::sync::{Arc, OnceLock, RwLock};
 use branchline_types::{Error, Result};
 use rustls::client::danger::ServerCertVerifier;
 use rustls::client::{ResolvesClientCert, Resumption, WantsClientCert, WebPkiServerVerifier};
-use rustls::crypto::{CryptoProvider, aws_lc_rs};
+use rustls::crypto::{CryptoProvider, ring};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
 use rustls::server::{ClientHello, ResolvesServerCert, WebPkiClientVerifier};
@@ -26,9 +27,12 @@ pub struct TlsFiles {
     pub key_file: PathBuf,
 }
 
+#[expect(deprecated, reason = "it lacks a post-quantum key exchange, but aws-lc takes 25 ms to start in each process")]
 fn build_provider() -> Arc<CryptoProvider> {
-    let cipher_suites = vec![aws_lc_rs::cipher_suite::TLS13_AES_128_GCM_SHA256];
-    Arc::new(CryptoProvider { cipher_suites, ..aws_lc_rs::default_provider() })
+    let cipher_suites = vec![ring::cipher_suite::TLS13_AES_128_GCM_SHA256];
+    // The default prefers P-384, which costs each side about 0.6 ms more (journal/node-tls.md).
+    let kx_groups = vec![ring::kx_group::X25519, ring::kx_group::SECP256R1];
+    Arc::new(CryptoProvider { cipher_suites, kx_groups, ..ring::default_provider() })
 }
 
 fn build_file_error(path: &Path, cause: impl std::fmt::Display) -> Error {
