@@ -1,12 +1,13 @@
 #!/usr/bin/env bash
 # Measures how page throughput grows with the page servers of a deployed cluster, which should have no other database.
 # Run it with the variables of docs/deployment.md. A database with N shards uses N page servers, so the counts alternate.
-# The compute hosts must be able to receive more than all page servers can send.
+# Machines differ, so the default measures four single servers. The compute hosts must be able to receive more than
+# all page servers can send.
 set -euo pipefail
 
 branchline=${BRANCHLINE:-branchline}
-read -ra server_counts <<<"${SERVER_COUNTS:-1 2 4 8}"
-clients_per_host=${CLIENTS_PER_HOST:-8}
+read -ra server_counts <<<"${SERVER_COUNTS:-1 1 1 1 4 8}"
+clients_per_host=${CLIENTS_PER_HOST:-6}
 mapfile -t agents < <("$branchline" node list | awk '$2 == "compute-agent" { print $1 }')
 
 # Arguments are a branch and a query.
@@ -22,7 +23,7 @@ CREATE TABLE scanned AS SELECT id,
   FROM generate_series(0, 8 * 262144 - 1::bigint) AS id;
 CREATE FUNCTION measure_page_rate(duration interval) RETURNS float LANGUAGE plpgsql AS $$
 DECLARE
-  range_pages CONSTANT bigint = 1024;
+  range_pages CONSTANT bigint = 4096;
   start_time timestamptz = clock_timestamp();
   page_count bigint = 0;
   first_page bigint;
@@ -40,19 +41,19 @@ END $$
 SQL
 )
 
-# Arguments are the count of page servers and a duration. Each compute host runs one branch.
+# Arguments are an index of server_counts and a duration. Each compute host runs one branch.
 measure_rate() {
   local agent client
   for agent in "${agents[@]}"; do
     for ((client = 0; client < clients_per_host; client++)); do
       run_sql "pages-$1/$agent" "SELECT measure_page_rate('$2')" &
     done
-  done | awk -v servers="$1" -v clients=$((${#agents[@]} * clients_per_host)) '{ rate += $1 } END {
+  done | awk -v name="pages-$1" -v servers="${server_counts[$1]}" -v clients=$((${#agents[@]} * clients_per_host)) '{ rate += $1 } END {
     if (NR != clients) exit 1
-    printf "%d page servers: %.0f pages/s, %.0f MB/s\n", servers, rate, rate * 8192 / 1e6 }'
+    printf "%s, %d page servers: %.0f pages/s, %.0f MB/s\n", name, servers, rate, rate * 8192 / 1e6 }'
 }
 
-# The argument is the count of page servers.
+# The argument is an index of server_counts.
 prepare_database() {
   local agent
   run_sql "pages-$1" "$setup_sql"
@@ -66,13 +67,13 @@ prepare_database() {
 }
 
 pids=()
-for count in "${server_counts[@]}"; do
-  "$branchline" database create "pages-$count" --shards "$count" --cache-size 64MB >/dev/null
-  prepare_database "$count" &
+for index in "${!server_counts[@]}"; do
+  "$branchline" database create "pages-$index" --shards "${server_counts[index]}" --cache-size 64MB >/dev/null
+  prepare_database "$index" &
   pids+=($!)
 done
 for pid in "${pids[@]}"; do wait "$pid"; done
 for ((round = 0; round < 3; round++)); do
-  for count in "${server_counts[@]}"; do measure_rate "$count" "${DURATION:-10s}"; done
+  for index in "${!server_counts[@]}"; do measure_rate "$index" "${DURATION:-6s}"; done
 done
-for count in "${server_counts[@]}"; do "$branchline" database delete "pages-$count" &>/dev/null; done
+for index in "${!server_counts[@]}"; do "$branchline" database delete "pages-$index" &>/dev/null; done

@@ -43,7 +43,7 @@ print_shard_counts() {
 }
 
 load_database() {
-  "$branchline" database create "$database" --shards "${SHARDS:-4}" --cache-size "${CACHE_SIZE:-16GB}" \
+  "$branchline" database create "$database" --shards "${SHARDS:-4}" --cache-size "${CACHE_SIZE:-12GB}" \
     --retention "${RETENTION:-20m}" --set max_connections=700 --set maintenance_work_mem=1GB
   print_shard_counts
   BRANCHLINE_BENCH_URI=$(get_uri "$database") "$branchline" bench load --size "${SIZE:-50GB}" &
