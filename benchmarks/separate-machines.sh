@@ -39,7 +39,7 @@ compute_checksum() {
 
 # Prints the time and each page server's count of shards.
 print_shard_counts() {
-  echo "$(get_time) shards: $("$branchline" node list | awk '$2 == "page-server" { printf "%s ", $4 }')"
+  echo "$(get_time) shards: $("$branchline" node list | awk '$2 == "page-server" { printf "%s ", $5 }')"
 }
 
 load_database() {
@@ -119,7 +119,7 @@ run_traffic() {
   BRANCHLINE_BENCH_URI=$(get_uri "$database" --endpoint writes) "$branchline" bench run \
     --write-rate "${WRITE_RATE:-12000}" --writers "${WRITERS:-320}" --long-writers 2 --readers 32 --read-rate 1000 \
     --check-freshness --warmup "${WARMUP_SECONDS:-120}s" --duration 5s --no-verify --history-file "$history_file" \
-    --event "$0 events"
+    --timeline-file "$output_directory/timeline.csv" --event "$0 events"
   while read -r name start_time end_time; do
     echo "$name, from $start_time to $end_time"
     "$branchline" bench report --history-file "$history_file" --from "$start_time" --to "$end_time"

@@ -7,6 +7,7 @@ use std::time::Duration;
 use branchline_runtime::{StockServer, StopMode};
 use branchline_types::{ErrorKind, Timestamp};
 use branchline_workload::*;
+use clap::{FromArgMatches, Subcommand};
 
 async fn start_loaded_server() -> StockServer {
     let server = StockServer::start_new(&[("fsync", "off")]).unwrap();
@@ -76,6 +77,9 @@ async fn every_kind_of_violation_is_found() {
     let history = traffic.stop().await;
     let find_violations = async |time| verify_orders(&server.get_uri(), &history, time).await.unwrap_err().message;
     assert!(find_violations(Some(middle)).await.contains("a later or aborted order is present"));
+    let skew = history.stopped_at.get_duration_since(history.started_at) + Duration::from_secs(60);
+    let verification = verify_orders(&server.get_uri(), &history.clone().allow_clock_skew(skew), Some(middle)).await;
+    assert_eq!(verification.unwrap().required_count, 0);
 
     let id = history.writes[0].order_id;
     for (sql, expected) in [
@@ -128,4 +132,20 @@ async fn clients_use_tls_and_verify_the_certificate() {
     assert!(error.to_string().contains("invalid peer certificate"), "{error}");
     let error = verify_orders(&build_uri("missing.crt"), &history, None).await.unwrap_err();
     assert_eq!(error.kind, ErrorKind::InvalidInput);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn report_reads_a_saved_run_and_refuses_a_window_outside_it() {
+    let server = start_loaded_server().await;
+    let history_file = server.get_directory().join("run.bin").display().to_string();
+    let run_command = async |arguments: &[&str]| {
+        let arguments = ["bench"].iter().chain(arguments).copied().chain(["--history-file", &history_file]);
+        let matches = BenchCommand::augment_subcommands(clap::Command::new("bench")).get_matches_from(arguments);
+        run_bench(BenchCommand::from_arg_matches(&matches).unwrap(), true).await
+    };
+    let uri = server.get_uri();
+    run_command(&["run", "--uri", &uri, "--writers", "2", "--warmup", "0s", "--duration", "200ms"]).await.unwrap();
+    run_command(&["report"]).await.unwrap();
+    let error = run_command(&["report", "--from", &Timestamp::now().to_string()]).await.unwrap_err();
+    assert!(error.message.contains("select no part of the run"), "{error}");
 }
