@@ -1,6 +1,8 @@
 //! Loads a shard's recent layers into the disk cache, before a planned move and after every attachment.
 
 use std::collections::HashSet;
+use std::sync::Arc;
+use std::time::Duration;
 
 use branchline_metadata::records::Shard;
 use branchline_page_store::ManifestRegistry;
@@ -8,6 +10,23 @@ use branchline_types::DatabaseId;
 
 use crate::Node;
 use crate::registry::EtcdRegistry;
+use crate::shard::AttachedShard;
+
+/// A branch that is still behind after this long has a larger problem than the preload's traffic.
+const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// Reads wait for ingest, so the WAL gets the link first.
+pub async fn preload_attached_shard(shard: Arc<AttachedShard>) {
+    let (shard, node, database) = (&shard, &shard.node, shard.registry.database);
+    let logs = node.log.get_logs().list_records(&database);
+    let catch_ups = logs.iter().filter(|log| log.get_open_epoch().is_some()).map(|log| async move {
+        let (branch, head) = tokio::try_join!(shard.open_branch(log.branch), node.log.get_head(log.branch))?;
+        shard.wait_for_lsn(&branch, head.lsn).await
+    });
+    // Ingest reports its own failures.
+    drop(tokio::time::timeout(CATCH_UP_TIMEOUT, futures::future::join_all(catch_ups)).await);
+    preload_shard(node, database, shard.get_record().clone()).await;
+}
 
 /// Covers the branches that have a writer, and their ancestors, within this shard's share of the cache.
 pub async fn preload_shard(node: &Node, database: DatabaseId, shard: Shard) {

@@ -54,8 +54,7 @@ impl AttachedShard {
         let shard = Arc::new(Self { node, filter, registry, ingest, lifetime, verified_branches, store, branches });
         shard.node.log.get_logs().list_records(&database).iter().for_each(|log| shard.ensure_ingest(log));
         tokio::spawn(shard.lifetime.clone().run_until_cancelled_owned(maintenance::run_maintenance(shard.clone())));
-        let (node, record) = (shard.node.clone(), shard.get_record().clone());
-        let preload = async move { preload::preload_shard(&node, database, record).await };
+        let preload = preload::preload_attached_shard(shard.clone());
         tokio::spawn(shard.lifetime.clone().run_until_cancelled_owned(preload));
         shard
     }
