@@ -11,8 +11,8 @@ use crate::Key;
 pub struct StripeSize(pub NonZeroU32);
 
 impl StripeSize {
-    /// 2 MB: one 16-block vectored read rarely spans two shards, and a hot table tail moves between shards often.
-    pub const DEFAULT: Self = Self(NonZeroU32::new(256).unwrap());
+    /// 256 kB: a scan's readahead keeps all page servers busy, and most 16-block vectored reads need only one.
+    pub const DEFAULT: Self = Self(NonZeroU32::new(32).unwrap());
 
     /// Omits the tablespace and database OIDs, so that copying a PostgreSQL database is local to each shard.
     pub fn hash_page(self, page: &Key) -> u32 {

@@ -8,7 +8,7 @@ use super::Access;
 const MAX_SEQUENTIAL_GAP: u32 = 32;
 const MIN_RUN_BLOCKS: u32 = 4;
 const MIN_SCAN_BLOCKS: u32 = 128;
-/// 8 MB span four stripes, so several page servers work at once, and fill a link of 1 GB/s with a round trip of 8 ms.
+/// 8 MB fill a link of 1 GB/s with a round trip of 8 ms.
 pub(super) const MAX_SCAN_DISTANCE: u32 = 1024;
 /// The processes of a parallel scan take chunks of a power of two blocks. Smaller ones look like one run with gaps.
 const MIN_CHUNK_BLOCKS: u32 = 16;

@@ -13,8 +13,8 @@ use crate::attachment::Attachments;
 use crate::keys::{build_length_error, is_key_in_shard, is_page_key};
 use crate::shard::{AttachedShard, OpenBranch};
 
-/// A larger request is readahead. PostgreSQL's own reads have at most this many pages by default.
-const MAX_DEMAND_PAGES: usize = 16;
+/// A larger request is part of a scan.
+const MAX_DEMAND_PAGES: usize = 7;
 /// Background requests that wait for the object store. Each holds a few megabytes.
 pub const MAX_DEFERRED_BACKGROUND_READS: usize = 64;
 
