@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Compares direct connections with stock PostgreSQL on the same disk: pgbench's load, commits, and reads that miss.
+# Compares direct connections with stock PostgreSQL on the same disk: pgbench's load and commits.
 # shellcheck source=benchmarks/common.sh
 source "$(dirname "$0")/common.sh"
 # shellcheck source=benchmarks/stock.sh
@@ -23,14 +23,6 @@ run_pgbench() {
   rm pgbench_log.*
 }
 
-# Arguments are a label, a URI, and statements, whose times it prints.
-time_statements() {
-  local statement arguments=()
-  for statement in "${@:3}"; do arguments+=(-c "$statement"); done
-  psql -XqAt -c '\timing on' "${arguments[@]}" "$2" | awk -v label="$1" \
-    '/^Time:/ { times = times " " int($2) } END { print label ":" times " ms" }'
-}
-
 # Arguments are those of `database update`.
 restart_with() {
   "$BRANCHLINE" database update shop "$@" &>/dev/null
@@ -38,7 +30,6 @@ restart_with() {
   uri=$(get_compute shop direct_uri)
 }
 
-scan="SELECT sum(abalance) FROM pgbench_accounts"
 uri=$(get_compute shop direct_uri)
 for server in stock direct; do
   [[ $server == stock ]] && server_uri=$stock_uri || server_uri=$uri
@@ -51,19 +42,7 @@ for server in stock direct; do
 done
 
 restart_with --set branchline.pipelined_commit=off
-time_statements "cached scans" "$uri" "$scan" "$scan"
-time_statements "stock scans" "$stock_uri" "$scan" "$scan"
 pgbench -n -S -M prepared -c 16 -j 8 -T 2 "$uri" >/dev/null
 psql -Xq -c "SELECT pg_prewarm('pgbench_accounts')" "$uri" >/dev/null
 run_pgbench "one flush tpcb" "$uri"
 run_pgbench "one flush tpcb at 12000" "$uri" --rate 12000
-
-restart_with --set branchline.pipelined_commit=on --cache-size $((data_mb / 8))MB
-time_statements "1/8 cache scans, serial scan, index build" "$uri" "$scan" "$scan" \
-  "SET max_parallel_workers_per_gather = 0; $scan" "CREATE INDEX second_index ON pgbench_accounts (aid)"
-time_statements "stock serial scan, index build" "$stock_uri" \
-  "SET max_parallel_workers_per_gather = 0; $scan" "CREATE INDEX second_index ON pgbench_accounts (aid)"
-psql -Xq -c "DROP INDEX second_index" "$uri"
-run_pgbench "1/8 cache tpcb" "$uri"
-run_pgbench "1/8 cache select" "$uri" -T 3 --select-only
-run_pgbench "1/8 cache select, 1 client" "$uri" -T 2 -c 1 -j 1 --select-only

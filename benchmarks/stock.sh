@@ -6,11 +6,16 @@ get_compute() {
   "$BRANCHLINE" --json branch show "$1" | jq -r ".compute.$2"
 }
 
+# The argument is a running database.
+add_clients_to_path() {
+  PATH=$(dirname "$(readlink "/proc/$(get_compute "$1" pid)/exe")"):$PATH
+}
+
 # Arguments are a running database and the shared buffers in MB. It sets stock_uri, puts the clients on the PATH, and
 # changes to a temporary directory.
 start_stock_server() {
   local password port=${STOCK_PORT:-26433}
-  PATH=$(dirname "$(readlink "/proc/$(get_compute "$1" pid)/exe")"):$PATH
+  add_clients_to_path "$1"
   work_directory=$(mktemp -d)
   as_server=()
   if ((EUID == 0)); then

@@ -18,7 +18,7 @@ use branchline_page_protocol::{MAX_BATCH_PAGES, PageConnection, ReadRequest};
 use branchline_postgres_format::{DEFAULT_TABLESPACE, ResourceManager, WalEncoder};
 use branchline_rpc::calls::page_server::FlushDatabase;
 use branchline_runtime::run_command;
-use branchline_types::{Key, Lsn, PAGE_SIZE};
+use branchline_types::{Key, LogPosition, Lsn, PAGE_SIZE};
 
 use crate::harness::{DATABASE, ROOT, Storage};
 use crate::server::{Server, initialize_postgres, list_paged_files};
@@ -60,15 +60,22 @@ fn measure_ingest(storage: &Storage, server: &mut Server, name: &str, pgbench_ar
 }
 
 /// One client reads batches of `keys` at LSNs spread over `lsns`, and waits for each reply.
-fn measure_reads(storage: &Storage, name: &str, keys: &[Key], lsns: RangeInclusive<Lsn>, batch_size: usize) {
+fn measure_reads(
+    storage: &Storage,
+    name: &str,
+    keys: &[Key],
+    lsns: RangeInclusive<Lsn>,
+    batch_size: usize,
+    is_compressed: bool,
+) {
     let mut connection =
         PageConnection::connect(&storage.get_routes().shards[0].address, &storage.issue_credential(ROOT)).unwrap();
     let mut request_count = 0;
     let mut read_batch = |keys: &[Key]| {
         request_count += 1;
         let lsn = *lsns.start() + request_count * 0x9E37_79B9 % (*lsns.end() - *lsns.start() + 1);
-        // Only warming uses the largest batches, and it compresses them.
-        let is_compressed = batch_size == MAX_BATCH_PAGES;
+        // Only warming uses the largest batches.
+        let is_background = batch_size == MAX_BATCH_PAGES;
         connection
             .send_read(ReadRequest {
                 branch: ROOT,
@@ -76,7 +83,7 @@ fn measure_reads(storage: &Storage, name: &str, keys: &[Key], lsns: RangeInclusi
                 not_modified_since: lsn,
                 keys: keys.to_vec(),
                 is_compressed,
-                is_background: false,
+                is_background,
             })
             .unwrap();
         connection.receive_pages(|_| ()).unwrap();
@@ -90,13 +97,36 @@ fn measure_reads(storage: &Storage, name: &str, keys: &[Key], lsns: RangeInclusi
         latencies.push(request_time.elapsed());
     }
     let cpu_time = get_cpu_time("page-reads").saturating_sub(start_cpu_time) / (latencies.len() * batch_size) as u32;
+    let codec = if is_compressed { ", zstd" } else { "" };
     latencies.sort();
     let [median, p99] = [50, 99].map(|percentile| latencies[latencies.len() * percentile / 100]);
     println!(
-        "read {name}, {batch_size} per request: {cpu_time:.1?} of CPU per page; request p50 {median:.1?}, p99 {p99:.1?}"
+        "read {name}, {batch_size} per request{codec}: {cpu_time:.1?} of CPU per page; request p50 {median:.1?}, p99 {p99:.1?}"
     );
     drop(connection);
     harness::wait_until("the connection's thread has ended", || get_cpu_time("page-reads").is_zero().then_some(()));
+}
+
+/// Times the first read of `key` on each of many new branches, whose start states have been fetched as by a server.
+fn measure_first_reads(storage: &Storage, key: Key, lsns: RangeInclusive<Lsn>) {
+    const BRANCH_COUNT: u64 = 100;
+    let time_first_read = |index| {
+        let lsn = *lsns.start() + (*lsns.end() - *lsns.start()) * (index * 37 % BRANCH_COUNT + 1) / BRANCH_COUNT;
+        let branch = storage.create_branch(ROOT, LogPosition { lsn, ..LogPosition::default() });
+        storage.fetch_state(branch, lsn).unwrap();
+        let address = &storage.get_routes().shards[0].address;
+        let mut connection = PageConnection::connect(address, &storage.issue_credential(branch)).unwrap();
+        let (keys, is_compressed, is_background, start_time) = (vec![key], false, false, Instant::now());
+        connection
+            .send_read(ReadRequest { branch, lsn, not_modified_since: lsn, keys, is_compressed, is_background })
+            .unwrap();
+        connection.receive_pages(|_| ()).unwrap();
+        start_time.elapsed()
+    };
+    let mut durations = Vec::from_iter((0..BRANCH_COUNT).map(time_first_read));
+    durations.sort();
+    let [median, max] = [durations.len() / 2, durations.len() - 1].map(|index| durations[index]);
+    println!("first read of the hottest page on a new branch: p50 {median:.1?}, max {max:.1?}");
 }
 
 /// Adds relations whose recorded sizes total 40 TB, and times the start state's three look-ups and their transfer.
@@ -142,12 +172,20 @@ fn main() {
             &files.iter().find(|(file_path, _)| *file_path == path).unwrap().1
         };
         let (accounts, end_lsn) = (list_keys("pgbench_accounts"), server.writer.position.lsn);
-        for batch_size in [1, 16, MAX_BATCH_PAGES] {
-            measure_reads(&storage, "latest", accounts, end_lsn..=end_lsn, batch_size);
+        for (batch_size, is_compressed) in [(1, false), (1, true), (MAX_BATCH_PAGES, false), (MAX_BATCH_PAGES, true)] {
+            measure_reads(&storage, "latest", accounts, end_lsn..=end_lsn, batch_size, is_compressed);
         }
         // An account page has about 6 updates, and the first branch page up to one per transaction.
-        measure_reads(&storage, "past, few updates", accounts, start_lsn..=end_lsn, 1);
-        measure_reads(&storage, "past, hottest page", &list_keys("pgbench_branches")[..1], start_lsn..=end_lsn, 1);
+        measure_reads(&storage, "past, few updates", accounts, start_lsn..=end_lsn, 1, false);
+        measure_reads(
+            &storage,
+            "past, hottest page",
+            &list_keys("pgbench_branches")[..1],
+            start_lsn..=end_lsn,
+            1,
+            false,
+        );
+        measure_first_reads(&storage, list_keys("pgbench_branches")[0], start_lsn..=end_lsn);
     }
     measure_start_state(&storage, &mut server);
 }
