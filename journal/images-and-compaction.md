@@ -41,6 +41,23 @@ In the store alone, a page with 100,000 updates typically takes 4–9 µs and on
 on loopback they take 17–19 µs and 13–14 µs, which is the figure that the target is checked against. Reaching a factor of
 two without the round trip would take an image every few deltas.
 
+### A wider comparison
+
+`WAL_MB=1200 benchmarks/page-store.sh`: 400 MB loaded, 600 MB of WAL retained, 16 MB memory layers. One run each on a
+busy machine, so the byte counts are reliable and the times only show trends. A new page gets twice the threshold.
+
+|Threshold|Written per WAL byte|Stored, MB|CPU per change, µs|Read at the head, µs|At any LSN, µs|Page with 100,000 updates, µs|
+|---|---|---|---|---|---|---|
+|2 kB|2.57|1,021|5.5|17.6|37.9|8.4|
+|4 kB|2.11|1,037|4.7|14.5|47.9|16.3|
+|**8 kB**|1.44|1,007|1.4|16.2|36.8|8.4|
+|16 kB|1.17|936|1.2|16.7|39.9|23.0|
+|32 kB|1.01|892|1.2|19.9|46.5|33.2|
+
+Below 8 kB nothing is gained: a value's own length is the least allowance, so hot pages get no more images, while flushes
+rebuild many pages for nothing. 16 kB writes 19% and stores 7% fewer bytes, but takes a hot page past the 20 µs target.
+A typical read hardly depends on the threshold, because its time goes to finding blocks and not to redo. 8 kB stays.
+
 ## Tiers
 
 Tiers count merges, not bytes, and stop at 4, so a change is written at most five times before a fold. A fan-in of 4 gave

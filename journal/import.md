@@ -43,3 +43,9 @@ repeats the measurement.
 At first a failed cutover could simply be repeated. But by then the import has stopped following, and an operator who
 sees a failure sends writes back to the source. The repeat would have succeeded without those commits. Now the record
 names the request that stopped the import; its own retries continue, and any other request needs `--force`.
+
+## Still one stream
+
+Between separate machines one TCP stream carried 80–185 MB/s, and a host received about 400 MB/s in all. Several streams
+could therefore gain two to five times there, where 40 TB take 2.5 to 6 days. They need the second option above, and
+several compute agents to go beyond one host's link. Neither is built.
