@@ -41,7 +41,7 @@ mod writer;
 
 pub use batch::{RecordBatch, ShardRecord, WalBatch};
 use branchline_types::{Error, Result};
-pub use client::{LogClient, Subscription};
+pub use client::{FetchPace, LogClient, Subscription};
 pub use protocol::{LEASE_DURATION, MAX_CLOCK_SKEW};
 pub use scan::CommitLocation;
 pub use server::{Config, run_service};

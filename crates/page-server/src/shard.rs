@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
+use branchline_log::FetchPace;
 use branchline_metadata::records::{BranchRecord, Shard, ShardMapRecord};
 use branchline_page_store::Branch;
 use branchline_types::{BranchId, Error, ForkPoint, Lsn, Result, ShardFilter};
@@ -23,10 +24,18 @@ pub struct OpenBranch {
     pub id: BranchId,
     pub ancestry: Vec<ForkPoint>,
     pub store: Branch,
+    pub fetch_pace: Arc<FetchPace>,
     /// Held by the ingest task for as long as it has state in memory, and by a rewind.
     pub writer_lock: tokio::sync::Mutex<()>,
     /// Ingest is waiting because the object store is behind.
     pub is_waiting_for_flush: AtomicBool,
+}
+
+impl OpenBranch {
+    /// Returns the ancestors and the branch itself, each with the LSN that it must reach for a read at `lsn`.
+    pub fn list_required_lsns(&self, lsn: Lsn) -> impl Iterator<Item = (BranchId, Lsn)> {
+        self.ancestry.iter().map(move |fork| (fork.branch, lsn.min(fork.position.lsn))).chain([(self.id, lsn)])
+    }
 }
 
 pub struct AttachedShard {
@@ -90,8 +99,8 @@ impl AttachedShard {
             None => self.node.context.metadata.get_required::<BranchRecord>(&id).await?.value.ancestry,
         };
         let store = self.store.open_branch(id, &ancestry).await?;
-        let (writer_lock, is_waiting_for_flush) = Default::default();
-        let branch = Arc::new(OpenBranch { id, ancestry, store, writer_lock, is_waiting_for_flush });
+        let (fetch_pace, writer_lock, is_waiting_for_flush) = Default::default();
+        let branch = Arc::new(OpenBranch { id, ancestry, store, fetch_pace, writer_lock, is_waiting_for_flush });
         Ok(self.branches.write().entry(id).or_insert(branch).clone())
     }
 
@@ -107,6 +116,11 @@ impl AttachedShard {
     pub async fn wait_for_lsn(&self, branch: &OpenBranch, lsn: Lsn) -> Result<()> {
         if branch.store.has_reached_lsn(lsn) {
             return Ok(());
+        }
+        for (id, required_lsn) in branch.list_required_lsns(lsn) {
+            if let Some(source) = self.get_open_branch(id).filter(|source| source.store.get_last_lsn() < required_lsn) {
+                source.fetch_pace.report_demand();
+            }
         }
         tokio::select! {
             biased;

@@ -1,5 +1,6 @@
 //! Access to any branch's log, across its epochs, replicas and archive.
 
+mod fetch_pace;
 mod pool;
 mod resolution;
 mod subscription;
@@ -12,6 +13,7 @@ use branchline_metadata::records::{ArchiveRecord, LogCursor, LogRecord, NodeReco
 use branchline_metadata::{Metadata, TableCache, Versioned};
 use branchline_node::NodeContext;
 use branchline_types::{BranchId, Error, Lsn, NodeName, Result, Timestamp};
+pub use fetch_pace::FetchPace;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 pub use subscription::Subscription;

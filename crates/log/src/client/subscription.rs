@@ -4,6 +4,7 @@
 //! a slow subscriber holds nothing on a server.
 
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
 use branchline_metadata::records::{ArchiveRecord, Epoch, LogRecord};
@@ -13,7 +14,7 @@ use tokio::sync::mpsc;
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
-use super::{Backoff, LogClient};
+use super::{Backoff, FetchPace, LogClient};
 use crate::batch::{RecordBatch, WalBatch};
 use crate::payload::Encoding;
 use crate::protocol::messages::ReplicaAddress;
@@ -21,10 +22,8 @@ use crate::request::{Fetch, Fetched, ReplicaRequest, Request};
 use crate::run_blocking;
 
 const MAX_PREFETCHED_BATCHES: usize = 4;
-/// A subscriber that keeps up asks at most this often, which bounds its cost at high commit rates.
-const MIN_FETCH_INTERVAL: Duration = Duration::from_millis(2);
 /// After a batch of this much WAL, the subscriber is catching up and does not pause.
-const BACKLOG_BYTES: u64 = 256 << 10;
+const BACKLOG_BYTES: u64 = 1 << 20;
 /// A subscriber this far behind the archive's end does not try the log servers, which have trimmed their copies.
 const MAX_REPLICA_LAG_BYTES: u64 = 1 << 30;
 /// A replica has stalled if it stays silent for this long after another has the WAL. Repeated stalls raise the timeout.
@@ -56,6 +55,7 @@ struct Follower {
     client: LogClient,
     branch: BranchId,
     filter: Option<ShardFilter>,
+    pace: Option<Arc<FetchPace>>,
     /// The record boundary up to which batches were returned.
     lsn: Lsn,
     /// The first parts of a record that is too long for one reply.
@@ -203,7 +203,7 @@ impl Follower {
                     }
                     backoff = None;
                     if (1..BACKLOG_BYTES).contains(&(self.lsn - start_lsn)) {
-                        tokio::time::sleep_until(started_at + MIN_FETCH_INTERVAL).await;
+                        FetchPace::wait_for_next_fetch(self.pace.as_deref(), started_at).await;
                     }
                 }
                 Err(error) if error.is_retryable() => {
@@ -224,6 +224,7 @@ impl LogClient {
         branch: BranchId,
         from: Lsn,
         filter: Option<ShardFilter>,
+        pace: Option<Arc<FetchPace>>,
         convert: impl Fn(Batch) -> F + Send + 'static,
     ) -> Subscription<B>
     where
@@ -234,6 +235,7 @@ impl LogClient {
             client: self.clone(),
             branch,
             filter,
+            pace,
             lsn: from,
             partial_wal: Vec::new(),
             needs_archive: false,
@@ -251,7 +253,18 @@ impl LogClient {
     /// Follows the records that `filter` needs, from the record boundary `from` of the branch's own log. A batch comes
     /// whenever the committed log grows, even if it holds no record.
     pub fn subscribe_records(&self, branch: BranchId, from: Lsn, filter: ShardFilter) -> Subscription<RecordBatch> {
-        self.start_subscription(branch, from, Some(filter), move |batch| async move {
+        self.subscribe_records_at_pace(branch, from, filter, None)
+    }
+
+    /// Like `subscribe_records`, but with a `pace` the batches are larger and later until it reports demand.
+    pub fn subscribe_records_at_pace(
+        &self,
+        branch: BranchId,
+        from: Lsn,
+        filter: ShardFilter,
+        pace: Option<Arc<FetchPace>>,
+    ) -> Subscription<RecordBatch> {
+        self.start_subscription(branch, from, Some(filter), pace, move |batch| async move {
             match batch {
                 Batch::Records(records) => Ok(records),
                 Batch::Wal(wal, segment_size) => {
@@ -272,7 +285,7 @@ impl LogClient {
 
     /// Follows the raw WAL from the record boundary `from` of the branch's own log.
     pub fn subscribe_wal(&self, branch: BranchId, from: Lsn) -> Subscription<WalBatch> {
-        self.start_subscription(branch, from, None, |batch| async move {
+        self.start_subscription(branch, from, None, None, |batch| async move {
             match batch {
                 Batch::Wal(wal, _) => Ok(wal),
                 Batch::Records(_) => Err(Error::corruption("a log server sent records instead of raw WAL")),

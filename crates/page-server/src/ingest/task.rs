@@ -63,8 +63,7 @@ impl IngestTasks {
     pub async fn wait_for_failure(&self, branch: &OpenBranch, lsn: Lsn) -> Error {
         let mut failures = self.failures.subscribe();
         loop {
-            let ancestors = branch.ancestry.iter().map(|fork| (fork.branch, lsn.min(fork.position.lsn)));
-            for (id, required_lsn) in ancestors.chain([(branch.id, lsn)]) {
+            for (id, required_lsn) in branch.list_required_lsns(lsn) {
                 if let Some(failure) = failures.borrow().get(&id).filter(|failure| failure.lsn < required_lsn) {
                     return failure.error.clone();
                 }
@@ -149,7 +148,9 @@ impl AttachedShard {
         }
         let branch = self.open_branch(id).await?;
         let _writer_guard = branch.writer_lock.lock().await;
-        let mut subscription = self.node.log.subscribe_records(id, branch.store.get_last_lsn(), self.filter);
+        let pace = Some(branch.fetch_pace.clone());
+        let mut subscription =
+            self.node.log.subscribe_records_at_pace(id, branch.store.get_last_lsn(), self.filter, pace);
         self.wait_for_lsn(&branch, branch.store.get_last_lsn()).await?;
         let mut ingester = Ingester::load_state(branch.store.clone(), self.filter).await?;
         let (mut is_first_batch, mut flush_trigger) = (true, FlushTrigger::default());
