@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use branchline_metadata::records::{NodeRecord, NodeRole};
 use branchline_metadata::{Transaction, Versioned};
+use branchline_rpc::calls::gateway::SyncDrain;
 use branchline_types::{Error, NodeName, Result};
 
 use crate::controller::{Controller, retry_until_timeout};
@@ -11,11 +12,20 @@ use crate::placement::{self, Candidates};
 use crate::request::RequestId;
 
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(60);
+const GATEWAY_CALL_TIMEOUT: Duration = Duration::from_secs(5);
 const LOG_REPLICA_COUNT: usize = 3;
 
 pub async fn find_node(controller: &Controller, name: &str) -> Result<Versioned<NodeRecord>> {
     let node = controller.metadata.get_record(&NodeName::from(name)).await?;
     node.ok_or_else(|| Error::not_found(format!("node {name} does not exist; see `branchline node list`")))
+}
+
+/// Returns the client count of a gateway once it follows `node`. Other roles and unreachable gateways have none.
+async fn sync_gateway(controller: &Controller, node: &NodeRecord) -> Result<usize> {
+    if node.role != NodeRole::Gateway || !node.is_reachable {
+        return Ok(0);
+    }
+    controller.call_node(&node.name, &SyncDrain { is_draining: node.is_draining }, GATEWAY_CALL_TIMEOUT).await
 }
 
 /// Returns the node once it has no work.
@@ -37,6 +47,9 @@ pub async fn drain_node(controller: &Controller, request: &RequestId, name: &str
     request.commit_once(controller, "drain", build_transaction).await?;
     let check_empty = || async {
         let node = find_node(controller, name).await?;
+        if let count @ 1.. = sync_gateway(controller, &node).await? {
+            return Err(Error::unavailable(format!("node {name} is still draining, with {count} connections")));
+        }
         match placement::count_assignments(controller, node.role).get(&node.name) {
             None => Ok(node),
             Some(count) => Err(Error::unavailable(format!("node {name} is still draining, with {count} assignments"))),
@@ -53,7 +66,11 @@ pub async fn undrain_node(controller: &Controller, request: &RequestId, name: &s
         Ok((Transaction::new().require_unchanged(&node).put_record(&active), ()))
     };
     request.commit_once(controller, "undrain", build_transaction).await?;
-    find_node(controller, name).await
+    let check_active = || async {
+        let node = find_node(controller, name).await?;
+        sync_gateway(controller, &node).await.map(|_| node)
+    };
+    retry_until_timeout(DRAIN_TIMEOUT, check_active).await
 }
 
 /// Drains the node and forgets it. If its process starts again, it joins as a new node.

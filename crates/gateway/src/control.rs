@@ -70,6 +70,7 @@ fn is_on_branch(progress: &Progress, branch: BranchId) -> bool {
 pub fn build_router(gateway: Arc<Gateway>) -> RpcRouter<Arc<Gateway>> {
     RpcRouter::new(gateway)
         .add_handler(Gateway::sync_route)
+        .add_handler(Gateway::sync_drain)
         .add_handler(Gateway::prepare_swap)
         .add_handler(Gateway::hold_connections)
         .add_handler(Gateway::attach_listeners)

@@ -232,6 +232,14 @@ impl Directory {
         Ok(())
     }
 
+    pub fn is_draining(&self) -> bool {
+        self.nodes.get_record(&self.own_name).is_some_and(|node| node.is_draining)
+    }
+
+    pub async fn wait_for_drain_state(&self, is_draining: bool) {
+        self.nodes.wait_until(|_| (self.is_draining() == is_draining).then_some(())).await;
+    }
+
     /// Returns once one gateway has answered true, or all have answered.
     pub async fn call_other_gateways(&self, call: &impl Call<Response = bool>, timeout: Duration) {
         let mut gateways = self.nodes.list_records(&());

@@ -24,6 +24,7 @@ mod backend;
 mod config;
 mod control;
 mod directory;
+mod drain;
 mod listener;
 mod login;
 mod metrics;
@@ -62,6 +63,7 @@ struct Gateway {
     directory: directory::Directory,
     registry: registry::Registry,
     swaps: control::SwapTable,
+    client_count: drain::ClientCount,
     connection_permits: Semaphore,
     preparation_permits: Semaphore,
     metrics: metrics::Metrics,
@@ -91,6 +93,7 @@ pub async fn run_service(context: NodeContext, listeners: Listeners, config: Con
         directory,
         registry: Default::default(),
         swaps: Default::default(),
+        client_count: Default::default(),
         connection_permits: Semaphore::new(config.max_connections as usize),
         preparation_permits: Semaphore::new(MAX_CONCURRENT_PREPARATIONS),
         metrics: metrics::Metrics::register_in(&mut context.metrics.lock()),
@@ -100,6 +103,7 @@ pub async fn run_service(context: NodeContext, listeners: Listeners, config: Con
     tokio::select! {
         result = context.serve_control(listeners.control, routes) => result,
         result = gateway.accept_clients(listeners.data) => result,
+        () = gateway.follow_drain_state() => Ok(()),
         () = gateway.directory.follow_changes(|database| gateway.registry.signal_sessions(database)) => Ok(()),
     }
 }

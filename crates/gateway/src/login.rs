@@ -59,6 +59,8 @@ impl Gateway {
         };
         let mut relay = Relay::new(Peer::new(stream), self.config.max_message_bytes);
         let is_private = is_encrypted || address.ip().to_canonical().is_loopback() || self.config.allow_plaintext;
+        // It is dropped after the client has its error, because the process may be stopped once the count is zero.
+        let admission;
         let error = match request {
             Ok(FirstRequest::Cancel { key }) => return self.forward_cancel(key).await,
             Ok(FirstRequest::Startup(_)) if !is_private => SqlError::create_fatal(
@@ -67,10 +69,13 @@ impl Gateway {
             ),
             Ok(FirstRequest::Startup(startup)) => {
                 let binding = tls.as_ref().filter(|_| is_encrypted).and_then(|tls| tls.channel_binding.as_deref());
-                match self.run_session(&mut relay, address, startup, binding).await {
-                    Ok(()) => return,
-                    Err(error) => error,
-                }
+                admission = self.admit_client();
+                let result = match &admission {
+                    Ok(_) => self.run_session(&mut relay, address, startup, binding).await,
+                    Err(error) => Err(error.clone()),
+                };
+                let Err(error) = result else { return };
+                error
             }
             Err(error) => error,
         };
@@ -136,6 +141,7 @@ impl Gateway {
             role,
             application_name: get_parameter(&login.parameters, "application_name").unwrap_or_default(),
             is_replication: is_replication(&login.parameters),
+            is_evicted: Default::default(),
             signal: Default::default(),
             times: TransactionTimes::new(),
             progress: Default::default(),

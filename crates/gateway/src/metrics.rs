@@ -9,6 +9,7 @@ pub struct Metrics {
     pub open_connections: Gauge,
     pub accepted_connections: Counter,
     pub refused_connections: Counter,
+    pub evicted_connections: Counter,
     pub authentication_failures: Counter,
     pub move_seconds: Histogram,
     pub failed_moves: Counter,
@@ -27,6 +28,7 @@ impl Metrics {
         Self {
             accepted_connections: register_counter("accepted_connections", "Client connections accepted"),
             refused_connections: register_counter("refused_connections", "Client connections over max_connections"),
+            evicted_connections: register_counter("evicted_connections", "Connections that a drain told to end"),
             authentication_failures: register_counter(
                 "authentication_failures",
                 "Logins with a wrong role or password",

@@ -115,12 +115,23 @@ pub struct SessionHandle {
     pub application_name: String,
     /// A replication connection streams without a transaction boundary, so it is neither held nor moved.
     pub is_replication: bool,
+    /// A drain has reached this session.
+    pub is_evicted: AtomicBool,
     pub signal: Signal,
     pub times: TransactionTimes,
     pub progress: Mutex<Progress>,
 }
 
 impl SessionHandle {
+    pub fn is_evicted(&self) -> bool {
+        self.is_evicted.load(Ordering::SeqCst)
+    }
+
+    pub fn set_evicted(&self, is_evicted: bool) {
+        self.is_evicted.store(is_evicted, Ordering::SeqCst);
+        self.signal.raise_signal();
+    }
+
     pub fn build_report(&self, reason: String) -> ConnectionReport {
         ConnectionReport {
             client_address: self.client_address.to_string(),
@@ -148,6 +159,10 @@ impl Registry {
 
     pub fn find_cancel_target(&self, cancel_key: &[u8]) -> Option<CancelTarget> {
         self.sessions.lock().get(cancel_key).map(|handle| handle.progress.lock().cancel_target.clone())
+    }
+
+    pub fn list_all_sessions(&self) -> Vec<Arc<SessionHandle>> {
+        self.sessions.lock().values().cloned().collect()
     }
 
     pub fn list_sessions(&self, database: DatabaseId) -> Vec<Arc<SessionHandle>> {

@@ -163,7 +163,7 @@ impl Client {
             record.outcome = Outcome::Committed;
             self.shared.counters.commit_count.fetch_add(1, Ordering::Relaxed);
             self.shared.latest_order_id.store(order_id, Ordering::Relaxed);
-        } else if sent.is_ok() && connection.response.is_in_transaction {
+        } else if connection.response.is_unexecuted || sent.is_ok() && connection.response.is_in_transaction {
             record.outcome = Outcome::Aborted;
         }
         self.records.writes.push(record);

@@ -31,6 +31,8 @@ pub struct Response {
     pub tags: Vec<u8>,
     pub error: Option<String>,
     pub is_in_transaction: bool,
+    /// The connection was ended with SQLSTATE 57P01 before any `BindComplete`, so no statement of the batch has run.
+    pub is_unexecuted: bool,
 }
 
 pub struct Connection {
@@ -48,8 +50,17 @@ fn format_error(body: &[u8]) -> String {
 }
 
 impl Connection {
+    /// Uses the first host that accepts the login, so it passes over a draining gateway.
     pub fn open(uri: &ServerUri, statements: &[Statement]) -> io::Result<Self> {
-        let (stream, socket) = uri.open_stream()?;
+        let mut opened = Err(io::Error::other("the URI names no TCP host"));
+        for (host, port) in uri.list_hosts() {
+            opened = opened.or_else(|_| Self::open_at(uri, host, port, statements));
+        }
+        opened
+    }
+
+    fn open_at(uri: &ServerUri, host: &str, port: u16, statements: &[Statement]) -> io::Result<Self> {
+        let (stream, socket) = uri.open_stream(host, port)?;
         let (output, body, response) = Default::default();
         let mut connection = Self { reader: BufReader::new(stream), socket, output, body, response };
         connection.authenticate_user(&uri.config)?;
@@ -144,11 +155,16 @@ impl Connection {
         self.response.rows.clear();
         self.response.tags.clear();
         self.response.error = None;
+        let mut has_bound = false;
         loop {
             match self.receive_message().map_err(|error| self.response.error.take().map_or(error, io::Error::other))? {
                 b'D' => self.response.rows.extend(&self.body),
                 b'C' => self.response.tags.extend(&self.body),
-                b'E' => self.response.error = Some(format_error(&self.body)),
+                b'2' => has_bound = true,
+                b'E' => {
+                    let error = self.response.error.insert(format_error(&self.body));
+                    self.response.is_unexecuted = !has_bound && error.starts_with("57P01");
+                }
                 b'Z' => {
                     self.response.is_in_transaction = self.body != b"I";
                     return Ok(());

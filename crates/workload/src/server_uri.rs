@@ -67,21 +67,24 @@ impl ServerUri {
         client.map(|(client, _)| client).map_err(convert_error)
     }
 
-    /// Returns a blocking stream and a clone of its socket. It tries the hosts as libpq does: in order, or shuffled
-    /// with `load_balance_hosts=random`.
-    pub(crate) fn open_stream(&self) -> io::Result<(Box<dyn Stream>, TcpStream)> {
+    /// Returns the TCP hosts in libpq's order: as listed, or shuffled with `load_balance_hosts=random`.
+    pub(crate) fn list_hosts(&self) -> Vec<(&str, u16)> {
         let ports = self.config.get_ports().iter().copied().cycle().chain(std::iter::repeat(DEFAULT_PORT));
-        let mut hosts: Vec<_> = self.config.get_hosts().iter().zip(ports).collect();
+        let mut hosts = Vec::new();
+        for (host, port) in self.config.get_hosts().iter().zip(ports) {
+            if let Host::Tcp(host) = host {
+                hosts.push((host.as_str(), port));
+            }
+        }
         if self.config.get_load_balance_hosts() == LoadBalanceHosts::Random {
             hosts.shuffle(&mut rand::rng());
         }
-        let mut connected = Err(io::Error::other("the URI names no TCP host"));
-        for (host, port) in hosts {
-            if let Host::Tcp(host) = host {
-                connected = connected.or_else(|_| connect_socket(host, port).map(|socket| (host, socket)));
-            }
-        }
-        let (host, socket) = connected?;
+        hosts
+    }
+
+    /// Returns a blocking stream and a clone of its socket.
+    pub(crate) fn open_stream(&self, host: &str, port: u16) -> io::Result<(Box<dyn Stream>, TcpStream)> {
+        let socket = connect_socket(host, port)?;
         socket.set_nodelay(true)?;
         socket.set_read_timeout(Some(RESPONSE_TIMEOUT))?;
         let stream = socket.try_clone()?;

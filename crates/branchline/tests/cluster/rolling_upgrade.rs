@@ -2,7 +2,7 @@
 //! otherwise this build.
 
 use branchline_local_cluster::Role;
-use branchline_workload::verify_orders;
+use branchline_workload::{Outcome, verify_orders};
 use tokio::process::Command;
 
 use crate::harness::{PROGRAM, TestCluster, capture_output};
@@ -19,7 +19,7 @@ async fn upgrade_nodes(cluster: &TestCluster, role: Role) {
 }
 
 #[tokio::test]
-async fn only_the_upgrade_of_gateways_ends_connections() {
+async fn upgrade_interrupts_no_transaction() {
     let cluster = TestCluster::create_stopped().await;
     let mut start = Command::new(std::env::var_os("BRANCHLINE_PREVIOUS_PROGRAM").unwrap_or(PROGRAM.into()));
     start.args(["cluster", "up", "--log-servers=4", "--gateways=2", "--controllers=2", "--cluster-dir"]);
@@ -37,7 +37,12 @@ async fn only_the_upgrade_of_gateways_ends_connections() {
     wait_for_commits(&traffic, 300).await;
 
     let history = traffic.stop().await;
-    assert_eq!(history.counters.wrong_answer_count, 0);
+    assert_eq!((history.counters.error_count, history.counters.wrong_answer_count), (0, 0), "{:?}", history.failures);
+    assert!(history.counters.disconnect_count > 0);
+    for failure in &history.failures {
+        assert!(failure.message.starts_with("57P01") && failure.message.contains("draining"), "{failure:?}");
+    }
+    assert!(history.writes.iter().all(|write| write.outcome != Outcome::Unknown));
     verify_orders(&cluster.get_uri("shop").await, &history, None).await.unwrap();
     cluster.run_json(&["restore", "shop", "--at", &past_time]).await;
 }

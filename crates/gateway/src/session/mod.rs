@@ -15,6 +15,7 @@ use crate::Gateway;
 use crate::backend::{Backend, InternalRequests, Login};
 use crate::control::SwapState;
 use crate::directory::{Route, Target};
+use crate::drain::build_eviction_error;
 use crate::peer::split_message;
 use crate::protocol::{Fields, SqlError, SqlResult, request, sqlstate};
 use crate::registry::SessionHandle;
@@ -132,6 +133,10 @@ impl<'a> Session<'a> {
             }
 
             let is_idle = self.relay.is_idle(&backend);
+            let must_end = self.gateway.must_evict(self.handle);
+            if must_end && (is_idle || self.handle.is_replication) {
+                return Err(build_eviction_error());
+            }
             if is_idle && (must_move || self.is_capture_due || swap.is_holding_all()) {
                 match self.capture_state(&mut backend).await {
                     Err(error) => return Ok(Some(Departure::from_lost_backend(backend, Some(error)))),
@@ -141,6 +146,7 @@ impl<'a> Session<'a> {
                 }
             }
             let mode = if must_move { RelayMode::Drain } else { self.follow_swap(&swap, &backend.target, is_idle) };
+            let mode = if must_end { RelayMode::Drain } else { mode };
 
             let forwarding = self.relay.forward_messages(&mut backend, self.handle, mode);
             let exit = match self.replaced_deadline {

@@ -8,6 +8,7 @@ use tokio::time::{Instant, sleep, timeout};
 use super::{Departure, Session};
 use crate::backend::Backend;
 use crate::directory::Target;
+use crate::drain::build_eviction_error;
 use crate::protocol::{Messages, SqlError, SqlResult, request, response, sqlstate};
 
 const NOTIFICATION_DRAIN_TIMEOUT: Duration = Duration::from_secs(1);
@@ -28,6 +29,10 @@ impl Session<'_> {
         let (directory, route) = (&self.gateway.directory, &self.handle.route);
         let mut unreachable_target = None;
         loop {
+            let must_end = || self.gateway.must_evict(self.handle);
+            if must_end() {
+                return Err(build_eviction_error());
+            }
             let is_needed = self.relay.client.has_unaccepted_bytes() || self.state.is_listening();
             let find_target =
                 || directory.find_target(route).map(|target| target.filter(|t| Some(t) != unreachable_target.as_ref()));
@@ -52,7 +57,7 @@ impl Session<'_> {
                 continue;
             }
             tokio::select! {
-                () = self.handle.signal.wait_until(|| !matches!(find_target(), Ok(None))) => {}
+                () = self.handle.signal.wait_until(|| must_end() || !matches!(find_target(), Ok(None))) => {}
                 received = self.relay.client.receive_bytes() => if received.is_err() { return Ok(None) },
             }
         }

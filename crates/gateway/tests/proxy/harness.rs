@@ -189,6 +189,22 @@ impl Setup {
         self.servers.iter().position(|server| server.get_port().to_string() == port).unwrap()
     }
 
+    /// `sample` is a line of the gateway's metrics.
+    pub async fn wait_for_metric(&self, sample: &str) {
+        let poll = async {
+            while !self.encode_metrics().lines().any(|line| line.ends_with(sample)) {
+                tokio::time::sleep(Duration::from_millis(10)).await;
+            }
+        };
+        tokio::time::timeout(TIMEOUT, poll).await.expect(sample);
+    }
+
+    pub fn encode_metrics(&self) -> String {
+        let mut text = String::new();
+        prometheus_client::encoding::text::encode(&mut text, &self.gateway.metrics.lock()).unwrap();
+        text
+    }
+
     pub async fn wait_for_sql(&self, index: usize, condition: &str) {
         let poll = async {
             while self.servers[index].run_sql(&format!("select {condition}")).unwrap() != "t" {

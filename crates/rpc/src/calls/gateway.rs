@@ -26,6 +26,13 @@ pub struct SyncRoute {
 }
 define_call!(SyncRoute => ());
 
+/// Returns the number of clients, once the gateway acts on this value of its node record's `is_draining`.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct SyncDrain {
+    pub is_draining: bool,
+}
+define_call!(SyncDrain => usize);
+
 /// Passes a client's cancel request to another gateway, and returns whether that one has the connection.
 #[derive(Serialize, Deserialize)]
 pub struct CancelQuery {
