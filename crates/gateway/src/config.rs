@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use serde::Deserialize;
 
 /// See journal/gateway-forwarding.md.
-const CORES_PER_THREAD: NonZeroUsize = NonZeroUsize::new(4).unwrap();
+const CORES_PER_THREAD: NonZeroUsize = NonZeroUsize::new(2).unwrap();
 
 #[derive(Clone, Debug, Deserialize, clap::Args)]
 #[group(skip)]
@@ -35,9 +35,16 @@ pub struct Config {
     /// Time that a client waits for its branch to have a running server.
     #[arg(long, default_value_t = Self::default().server_timeout_seconds)]
     pub server_timeout_seconds: u32,
-    /// Threads that forward messages. The default is one for every 4 cores; fewer use less CPU and add latency.
+    /// Most threads that forward messages. The default is one for every 2 cores.
     #[arg(long, default_value_t = Self::default().forwarding_threads)]
     pub forwarding_threads: NonZeroUsize,
+    /// A thread that is busier passes connections to another. Higher values use less CPU and add latency; 0 spreads
+    /// connections over all threads.
+    #[arg(long, default_value_t = Self::default().max_thread_utilization_percent)]
+    pub max_thread_utilization_percent: u8,
+    /// How long a thread stays awake after a message.
+    #[arg(long, default_value_t = Self::default().busy_poll_microseconds)]
+    pub busy_poll_microseconds: u16,
 }
 
 impl Default for Config {
@@ -52,6 +59,8 @@ impl Default for Config {
             login_timeout_seconds: 15,
             server_timeout_seconds: 60,
             forwarding_threads: core_count.div_ceil(CORES_PER_THREAD),
+            max_thread_utilization_percent: 60,
+            busy_poll_microseconds: 0,
         }
     }
 }

@@ -38,6 +38,7 @@ mod session;
 mod sql_text;
 mod startup;
 mod state;
+mod threads;
 mod tls;
 mod tracker;
 

@@ -14,6 +14,7 @@ use tokio::net::TcpStream;
 use tokio_rustls::TlsStream;
 
 use crate::protocol::{HEADER_BYTES, Messages, SqlError, SqlResult, response, sqlstate};
+use crate::threads::Socket;
 
 const INITIAL_BUFFER_BYTES: usize = 8 << 10;
 const MAX_BUFFER_BYTES: usize = 128 << 10;
@@ -23,17 +24,17 @@ const KEEPALIVE_IDLE_TIME: Duration = Duration::from_secs(30);
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(5);
 
 pub trait Stream: AsyncRead + AsyncWrite + Unpin + Send + Sync {
-    fn get_socket(&self) -> &TcpStream;
+    fn get_socket(&self) -> &Socket;
 }
 
-impl Stream for TcpStream {
-    fn get_socket(&self) -> &TcpStream {
+impl Stream for Socket {
+    fn get_socket(&self) -> &Socket {
         self
     }
 }
 
-impl Stream for TlsStream<TcpStream> {
-    fn get_socket(&self) -> &TcpStream {
+impl Stream for TlsStream<Socket> {
+    fn get_socket(&self) -> &Socket {
         self.get_ref().0
     }
 }
@@ -210,7 +211,7 @@ impl Peer {
 
     /// Ends the sending direction without sending a byte, not even TLS's closing alert.
     pub fn shut_down_writes(&self) -> io::Result<()> {
-        SockRef::from(self.stream.get_socket()).shutdown(std::net::Shutdown::Write)
+        SockRef::from(self.stream.get_socket().get_stream()?).shutdown(std::net::Shutdown::Write)
     }
 
     /// Reads until the peer closes, because closing a socket with unread input resets it, which can discard the error.

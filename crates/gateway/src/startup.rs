@@ -10,6 +10,7 @@ use crate::protocol::{
     sqlstate,
 };
 use crate::route::StartupParameters;
+use crate::threads::Socket;
 use crate::tls::ClientTls;
 
 const GSS_REQUEST_CODE: u32 = 80_877_104;
@@ -50,9 +51,10 @@ async fn read_packet(stream: &mut (impl AsyncRead + Unpin)) -> SqlResult<(u32, V
     Ok((Fields(&packet).take_u32()?, packet.split_off(4)))
 }
 
-pub async fn negotiate_stream(mut socket: TcpStream, tls: Option<&ClientTls>) -> std::io::Result<Negotiated> {
+pub async fn negotiate_stream(socket: TcpStream, tls: Option<&ClientTls>) -> std::io::Result<Negotiated> {
     let mut first_byte = [0];
     socket.peek(&mut first_byte).await?;
+    let mut socket = Socket::new(socket);
     let tls = loop {
         if let Some(tls) = tls.filter(|_| first_byte == [TLS_HANDSHAKE_RECORD]) {
             break tls;

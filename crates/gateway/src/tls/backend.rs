@@ -18,6 +18,7 @@ use tokio_rustls::{TlsConnector, TlsStream};
 use super::hash_certificate;
 use crate::peer::Stream;
 use crate::protocol::{Messages, SSL_REQUEST_CODE, SqlError, SqlResult, sqlstate};
+use crate::threads::Socket;
 
 /// Holds no connector if the operator allows plaintext.
 #[derive(Clone)]
@@ -35,9 +36,9 @@ impl BackendTls {
     }
 
     /// Returns the stream, and for TLS the channel binding that the login must use. Only loopback may lack TLS.
-    pub async fn negotiate_stream(&self, mut socket: TcpStream) -> SqlResult<(Box<dyn Stream>, Option<Vec<u8>>)> {
+    pub async fn negotiate_stream(&self, socket: TcpStream) -> SqlResult<(Box<dyn Stream>, Option<Vec<u8>>)> {
+        let (address, mut socket) = (socket.peer_addr()?, Socket::new(socket));
         let Some(connector) = &self.0 else { return Ok((Box::new(socket), None)) };
-        let address = socket.peer_addr()?;
         let build_error = |code, problem| SqlError::create_fatal(code, format!("the server at {address} {problem}"));
         socket.write_all(&Messages::default().put_packet(&[&SSL_REQUEST_CODE.to_be_bytes()]).0).await?;
         match socket.read_u8().await? {

@@ -43,7 +43,7 @@ async fn drain_lets_a_transaction_commit_and_starts_no_other() {
     let mut client = RawClient::connect(&setup).await;
     client.exchange_batch(&[(b'Q', b"begin; insert into items values (1)\0")]).await;
     assert_eq!(set_draining(&setup, true).await, 1);
-    setup.wait_for_metric("gateway_evicted_connections_total 1").await;
+    setup.wait_for_counter("evicted_connections", 1).await;
 
     let requests = [&b"commit\0"[..], b"insert into items values (2)\0"].map(|text| encode_message(b'Q', text));
     client.0.write_all(&requests.concat()).await.unwrap();
@@ -64,7 +64,7 @@ async fn undrain_keeps_the_connections_that_remain() {
     busy.run_sql("begin").await;
     set_draining(&setup, true).await;
     idle.assert_ended("draining").await;
-    setup.wait_for_metric("gateway_evicted_connections_total 2").await;
+    setup.wait_for_counter("evicted_connections", 2).await;
     set_draining(&setup, false).await;
     busy.run_sql("commit").await;
     assert_eq!(busy.query_text("select 1").await, "1");

@@ -189,20 +189,20 @@ impl Setup {
         self.servers.iter().position(|server| server.get_port().to_string() == port).unwrap()
     }
 
-    /// `sample` is a line of the gateway's metrics.
-    pub async fn wait_for_metric(&self, sample: &str) {
+    pub async fn wait_for_counter(&self, name: &str, min_value: u64) {
         let poll = async {
-            while !self.encode_metrics().lines().any(|line| line.ends_with(sample)) {
+            while self.get_counter(name) < min_value {
                 tokio::time::sleep(Duration::from_millis(10)).await;
             }
         };
-        tokio::time::timeout(TIMEOUT, poll).await.expect(sample);
+        tokio::time::timeout(TIMEOUT, poll).await.expect(name);
     }
 
-    pub fn encode_metrics(&self) -> String {
+    pub fn get_counter(&self, name: &str) -> u64 {
         let mut text = String::new();
         prometheus_client::encoding::text::encode(&mut text, &self.gateway.metrics.lock()).unwrap();
-        text
+        let prefix = format!("gateway_{name}_total ");
+        text.lines().find_map(|line| line.strip_prefix(&prefix)).unwrap().parse().unwrap()
     }
 
     pub async fn wait_for_sql(&self, index: usize, condition: &str) {

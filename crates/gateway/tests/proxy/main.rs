@@ -7,3 +7,4 @@ mod moving;
 mod random_requests;
 mod raw_client;
 mod swapping;
+mod threads;
