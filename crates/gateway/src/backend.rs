@@ -119,11 +119,18 @@ pub struct Backend {
     pub restored_state: SessionState,
 }
 
-impl Backend {
-    pub async fn open(target: Target, login: &Login) -> SqlResult<Self> {
-        let (address, startup_packet) = (target.server.address.clone(), encode_startup_packet(&target, login));
-        let (stream, channel_binding) = login.tls.negotiate_stream(connect_socket(&address).await?).await?;
-        let mut backend = Self {
+/// A backend that waits for the SCRAM proof. Opening it needs no secret.
+pub struct ChallengedBackend {
+    backend: Backend,
+    exchange: ClientExchange,
+    server_first: Vec<u8>,
+}
+
+impl ChallengedBackend {
+    pub async fn open(target: Target, parameters: &StartupParameters, tls: &BackendTls) -> SqlResult<Self> {
+        let (address, startup_packet) = (target.server.address.clone(), encode_startup_packet(&target, parameters));
+        let (stream, channel_binding) = tls.negotiate_stream(connect_socket(&address).await?).await?;
+        let mut backend = Backend {
             peer: Peer::new(stream),
             target,
             cancel_target: CancelTarget { address, key: Vec::new() },
@@ -132,7 +139,29 @@ impl Backend {
             restored_state: SessionState::default(),
         };
         backend.peer.send_messages(&startup_packet).await?;
-        backend.authenticate_role(&login.keys, channel_binding.as_deref()).await?;
+        backend.receive_authentication(authentication::SASL).await?;
+        let (exchange, mechanism, first) = ClientExchange::start(channel_binding.as_deref());
+        let parts = [mechanism.as_bytes(), b"\0", &(first.len() as u32).to_be_bytes(), first.as_bytes()];
+        backend.peer.send_messages(Messages::default().put_message(request::SASL_RESPONSE, &parts)).await?;
+        let server_first = backend.receive_authentication(authentication::SASL_CONTINUE).await?;
+        Ok(Self { backend, exchange, server_first })
+    }
+
+    pub fn get_target(&self) -> &Target {
+        &self.backend.target
+    }
+
+    pub async fn complete_login(self, keys: &RoleKeys) -> SqlResult<Backend> {
+        let Self { mut backend, mut exchange, server_first } = self;
+        let proof = exchange.compute_proof(keys, &server_first)?;
+        backend
+            .peer
+            .send_messages(Messages::default().put_message(request::SASL_RESPONSE, &[proof.as_bytes()]))
+            .await?;
+        if !exchange.is_server_authentic(&backend.receive_authentication(authentication::SASL_FINAL).await?) {
+            return Err(SqlError::create_protocol_violation("the server's SCRAM signature is wrong"));
+        }
+        backend.receive_authentication(authentication::OK).await?;
         loop {
             match backend.receive_login_message().await? {
                 (response::READY_FOR_QUERY, _) => return Ok(backend),
@@ -141,6 +170,12 @@ impl Backend {
                 (tag, body) => backend.record_asynchronous_message(tag, &body)?,
             }
         }
+    }
+}
+
+impl Backend {
+    pub async fn open(target: Target, login: &Login) -> SqlResult<Self> {
+        ChallengedBackend::open(target, &login.parameters, &login.tls).await?.complete_login(&login.keys).await
     }
 
     async fn receive_login_message(&mut self) -> SqlResult<(u8, Vec<u8>)> {
@@ -155,19 +190,6 @@ impl Backend {
         let data = body.strip_prefix(&expected_code.to_be_bytes()).filter(|_| tag == response::AUTHENTICATION);
         let build_error = || SqlError::create_protocol_violation("the server does not authenticate with SCRAM");
         data.map(<[u8]>::to_vec).ok_or_else(build_error)
-    }
-
-    async fn authenticate_role(&mut self, keys: &RoleKeys, channel_binding: Option<&[u8]>) -> SqlResult<()> {
-        self.receive_authentication(authentication::SASL).await?;
-        let (mut exchange, mechanism, first) = ClientExchange::start(channel_binding);
-        let parts = [mechanism.as_bytes(), b"\0", &(first.len() as u32).to_be_bytes(), first.as_bytes()];
-        self.peer.send_messages(Messages::default().put_message(request::SASL_RESPONSE, &parts)).await?;
-        let proof = exchange.compute_proof(keys, &self.receive_authentication(authentication::SASL_CONTINUE).await?)?;
-        self.peer.send_messages(Messages::default().put_message(request::SASL_RESPONSE, &[proof.as_bytes()])).await?;
-        if !exchange.is_server_authentic(&self.receive_authentication(authentication::SASL_FINAL).await?) {
-            return Err(SqlError::create_protocol_violation("the server's SCRAM signature is wrong"));
-        }
-        self.receive_authentication(authentication::OK).await.map(drop)
     }
 
     fn record_asynchronous_message(&mut self, tag: u8, body: &[u8]) -> SqlResult<()> {
@@ -221,14 +243,14 @@ impl Backend {
 }
 
 /// PostgreSQL applies `options` first and then the parameters in order, so the route's settings come last.
-fn encode_startup_packet(target: &Target, login: &Login) -> Messages {
+fn encode_startup_packet(target: &Target, parameters: &StartupParameters) -> Messages {
     let mut settings = vec![("branchline.branch_id", target.branch.to_string())];
     if let Some(endpoint) = &target.endpoint {
         settings.push((ENDPOINT_SETTING, endpoint.name.clone()));
         settings.push(("branchline.route_version", endpoint.version.to_string()));
         settings.push(("branchline.read_only", if endpoint.is_read_only { "on" } else { "off" }.to_owned()));
     }
-    let client_pairs = login.parameters.iter().map(|(name, value)| (&name[..], &value[..]));
+    let client_pairs = parameters.iter().map(|(name, value)| (&name[..], &value[..]));
     let pairs = client_pairs.chain(settings.iter().map(|(name, value)| (name.as_bytes(), value.as_bytes())));
     let fields = pairs.flat_map(|(name, value)| [name, b"\0", value, b"\0"]).collect::<Vec<_>>().concat();
     let mut packet = Messages::default();

@@ -25,6 +25,7 @@ mod config;
 mod control;
 mod directory;
 mod drain;
+mod early_backend;
 mod listener;
 mod login;
 mod metrics;
@@ -66,6 +67,7 @@ struct Gateway {
     swaps: control::SwapTable,
     client_count: drain::ClientCount,
     connection_permits: Semaphore,
+    early_backend_permits: early_backend::EarlyBackendPermits,
     preparation_permits: Semaphore,
     metrics: metrics::Metrics,
 }
@@ -96,6 +98,7 @@ pub async fn run_service(context: NodeContext, listeners: Listeners, config: Con
         swaps: Default::default(),
         client_count: Default::default(),
         connection_permits: Semaphore::new(config.max_connections as usize),
+        early_backend_permits: Default::default(),
         preparation_permits: Semaphore::new(MAX_CONCURRENT_PREPARATIONS),
         metrics: metrics::Metrics::register_in(&mut context.metrics.lock()),
         config,

@@ -119,6 +119,7 @@ impl Gateway {
         let role = role.ok_or_else(|| Error::invalid_input("the startup packet names no user"))?;
         let route = self.directory.resolve_name(&route_name).await?;
 
+        let early_backend = self.start_early_backend(&route, &parameters);
         let verifier = self.fetch_verifier(&route, &role).await?;
         let authentication =
             timeout(self.get_login_timeout(), authenticate_client(&mut relay.client, verifier, binding));
@@ -134,7 +135,10 @@ impl Gateway {
         relay.client.send_messages(messages.put_authentication(authentication::OK, &[])).await?;
 
         let login = Login { parameters, keys, tls: self.backend_tls.clone() };
-        let mut backend = self.run_with_retries(&route, |target| Backend::open(target, &login)).await?;
+        let mut backend = match self.claim_early_backend(early_backend, &route, &login).await {
+            Some(result) => result?,
+            None => self.run_with_retries(&route, |target| Backend::open(target, &login)).await?,
+        };
         let handle = Arc::new(SessionHandle {
             route,
             client_address,
