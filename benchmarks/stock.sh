@@ -11,6 +11,12 @@ add_clients_to_path() {
   PATH=$(dirname "$(readlink "/proc/$(get_compute "$1" pid)/exe")"):$PATH
 }
 
+stop_servers() {
+  "${as_server[@]}" pg_ctl -D data -m immediate stop &>/dev/null
+  rm -r "$work_directory"
+  "$BRANCHLINE" cluster down --destroy &>/dev/null
+}
+
 # Arguments are a running database and the shared buffers in MB. It sets stock_uri, puts the clients on the PATH, and
 # changes to a temporary directory.
 start_stock_server() {
@@ -23,8 +29,7 @@ start_stock_server() {
     as_server=(runuser -u nobody --)
   fi
   cd "$work_directory" || return
-  trap '"${as_server[@]}" pg_ctl -D data -m immediate stop &>/dev/null; rm -r "$work_directory"
-    "$BRANCHLINE" cluster down --destroy &>/dev/null' EXIT
+  trap stop_servers EXIT
   password=$(od -An -N16 -tx1 /dev/urandom | tr -d ' ')
   echo "$password" >password
   "${as_server[@]}" initdb --no-sync --no-data-checksums -U postgres -A scram-sha-256 --pwfile password data >/dev/null
