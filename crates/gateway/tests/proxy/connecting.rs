@@ -117,3 +117,20 @@ async fn libpq_connects_with_tls_and_channel_binding() {
         assert_eq!(output.trim().len(), 1_000_000);
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn clients_without_a_password_hold_few_backends_and_only_briefly() {
+    let setup = Setup::start().await;
+    let mut sockets = Vec::new();
+    for _ in 0..30 {
+        let mut socket = TcpStream::connect(&setup.gateway.data_address).await.unwrap();
+        socket.write_all(b"\0\0\0\x1c\0\x03\0\0user\0postgres@shop\0\0").await.unwrap();
+        assert_eq!(socket.read_u8().await.unwrap(), b'R');
+        sockets.push(socket);
+    }
+    let sql = "select count(*) from pg_stat_activity where state = 'starting' and backend_type = 'client backend'";
+    let backend_count: usize = setup.connect().await.query_text(sql).await.parse().unwrap();
+    // The gateway allows 8, and as many can still be exiting.
+    assert!(backend_count <= 16, "{backend_count}");
+    setup.wait_for_sql(0, &format!("({sql}) = 0")).await;
+}
