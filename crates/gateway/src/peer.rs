@@ -5,7 +5,7 @@
 use std::future::poll_fn;
 use std::io;
 use std::pin::Pin;
-use std::task::{Context, Poll, ready};
+use std::task::{Context, Poll, Waker, ready};
 use std::time::Duration;
 
 use socket2::{SockRef, TcpKeepalive};
@@ -241,6 +241,13 @@ impl Peer {
         })
         .await?;
         self.receive_message(max_bytes).await
+    }
+}
+
+impl Drop for Peer {
+    /// Sends TLS's closing alert if the socket has room. PostgreSQL logs an error for a stream that ends without it.
+    fn drop(&mut self) {
+        drop(Pin::new(&mut self.stream).poll_shutdown(&mut Context::from_waker(Waker::noop())));
     }
 }
 
