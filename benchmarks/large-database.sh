@@ -33,7 +33,7 @@ psql -Xq "$stock_uri" -c "CREATE TABLE sample AS SELECT 7 AS id" -c "ALTER SYSTE
 "${as_server[@]}" pg_ctl -D data stop >/dev/null
 "${as_server[@]}" pg_resetwal --epoch 7 --next-transaction-id "$xid" data >/dev/null
 seq 0 $((xid / xids_per_segment)) | xargs printf 'data/pg_xact/%04X\n' | "${as_server[@]}" xargs truncate -s 256K
-"${as_server[@]}" pg_ctl -D data -l log start >/dev/null
+"${as_server[@]}" pg_ctl -D data -l log -o "$stock_options" start >/dev/null
 "$BRANCHLINE" database import large --from "$stock_uri" --shards "${SHARDS:-128}" --set "$freeze_setting" --cutover >/dev/null
 add_sparse_tables large
 "$BRANCHLINE" gc large &>/dev/null

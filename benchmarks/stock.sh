@@ -33,8 +33,8 @@ start_stock_server() {
   password=$(od -An -N16 -tx1 /dev/urandom | tr -d ' ')
   echo "$password" >password
   "${as_server[@]}" initdb --no-sync --no-data-checksums -U postgres -A scram-sha-256 --pwfile password data >/dev/null
-  "${as_server[@]}" pg_ctl -D data -l log -o "-p $port -k '' -c shared_buffers=$2MB \
-    -c max_wal_size=20GB -c full_page_writes=off -c max_connections=400" start >/dev/null
+  stock_options="-p $port -k '' -c shared_buffers=$2MB -c max_wal_size=20GB -c full_page_writes=off -c max_connections=400"
+  "${as_server[@]}" pg_ctl -D data -l log -o "$stock_options" start >/dev/null
   # shellcheck disable=SC2034
   stock_uri=postgresql://postgres:$password@127.0.0.1:$port/postgres
 }
