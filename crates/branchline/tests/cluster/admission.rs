@@ -1,4 +1,4 @@
-//! What a server refuses or delays by itself: undurable commits, stale routes, and statements that cannot take effect.
+//! What a server refuses or delays by itself: stale routes, and statements that cannot take effect.
 
 use std::os::fd::AsFd;
 
@@ -10,10 +10,8 @@ use tokio::net::TcpStream;
 use tokio_postgres::error::SqlState;
 use tokio_postgres::{Client, NoTls};
 
-use crate::harness::{Signal, TestCluster, connect_to_uri};
+use crate::harness::{TestCluster, connect_to_uri};
 use crate::server_library::compile_server_library;
-
-const FLUSH_WAIT_EVENTS: &str = "'WalSync', 'WALWrite'";
 
 async fn expect_error(client: &Client, sql: &str) -> String {
     let error = client.batch_execute(sql).await.expect_err(sql);
@@ -36,96 +34,13 @@ async fn connect_with_route(cluster: &TestCluster, settings: &[&str]) -> Result<
 }
 
 async fn start_with_table() -> TestCluster {
-    start_with_settings(&[]).await
-}
-
-async fn start_with_settings(settings: &[&str]) -> TestCluster {
     let cluster = TestCluster::start().await;
-    cluster.create_database("shop", settings).await;
+    cluster.create_database("shop", &[]).await;
     cluster.run_sql("shop", "CREATE TABLE orders (id serial); INSERT INTO orders DEFAULT VALUES").await;
     cluster
 }
 
-#[tokio::test]
-async fn no_setting_or_cancel_exposes_a_commit_before_the_quorum_has_it() {
-    let cluster = start_with_settings(&["--set=branchline.pipelined_commit=off"]).await;
-    check_commits_without_quorum(&cluster, FLUSH_WAIT_EVENTS).await;
-}
-
-#[tokio::test]
-async fn pipelined_commit_exposes_nothing_before_the_quorum_has_it() {
-    let cluster = start_with_settings(&["--set=wal_level=logical"]).await;
-    check_commits_without_quorum(&cluster, "'SyncRep'").await;
-
-    // While a process that has decoded WAL lives, the flush position is never ahead of the quorum.
-    let decoder = cluster.connect_to_branch("shop").await;
-    decoder.batch_execute("SELECT pg_create_logical_replication_slot('changes', 'test_decoding', true)").await.unwrap();
-    cluster.run_sql("shop", "DELETE FROM orders WHERE id > 1; DROP TABLE drafts").await;
-    check_commits_without_quorum(&cluster, FLUSH_WAIT_EVENTS).await;
-}
-
-/// Each commit must block in one of `wait_events`, and stay invisible after a cancel.
-async fn check_commits_without_quorum(cluster: &TestCluster, wait_events: &str) {
-    cluster.run_sql("shop", "CREATE UNLOGGED TABLE drafts (id int)").await;
-    let direct_uri = cluster.get_compute("shop").await.unwrap().direct_uri;
-    let connect = async || connect_to_uri(&direct_uri).await.unwrap();
-    let (writer, observer, monitor) = (connect().await, connect().await, connect().await);
-    let writer_pid: i32 = writer.query_one("SELECT pg_backend_pid()", &[]).await.unwrap().get(0);
-    let signal_two_log_servers = |signal| {
-        for name in &cluster.list_node_names(Role::LogServer)[1..] {
-            cluster.signal_node(name, signal);
-        }
-    };
-    let commits = [
-        "SET synchronous_commit = on; INSERT INTO orders VALUES (2)",
-        "SET synchronous_commit = off; INSERT INTO orders VALUES (3)",
-        "SET synchronous_commit = local; INSERT INTO orders VALUES (4)",
-        "BEGIN; INSERT INTO orders VALUES (5); SET LOCAL synchronous_commit = off; COMMIT",
-        "INSERT INTO drafts VALUES (1)",
-        "BEGIN; INSERT INTO orders VALUES (6); SET LOCAL synchronous_commit = off; PREPARE TRANSACTION 'order'",
-    ];
-    for (committed_count, commit) in (1..).zip(commits) {
-        // Without a quorum the lease lapses, and the server reads no more requests. So both sessions send everything
-        // first, and wait in the server until a file appears.
-        let gate_directory = create_postgres_temp_directory().unwrap();
-        let gate_path = gate_directory.path().join("open");
-        let wait_for_gate =
-            build_wait_loop(&format!("pg_stat_file('{}', true) IS DISTINCT FROM NULL", gate_path.display()));
-        let commit_sql = format!("{wait_for_gate}; {commit}");
-        let wait_events = match commit {
-            _ if commit.contains("PREPARE") => FLUSH_WAIT_EVENTS,
-            // The transaction has no WAL of its own unless it prunes a catalog page.
-            _ if commit.contains("drafts") => &format!("{FLUSH_WAIT_EVENTS}, {wait_events}"),
-            _ => wait_events,
-        };
-        let wait_for_flush = build_wait_loop(&format!(
-            "EXISTS (SELECT FROM pg_stat_activity WHERE pid = {writer_pid} AND wait_event IN ({wait_events}))"
-        ));
-        let observer_sql = format!(
-            "{wait_for_gate}; {wait_for_flush}; SELECT pg_cancel_backend({writer_pid}), pg_sleep(0.1);
-            DO $$ BEGIN RAISE '%', (SELECT count(*) FROM orders) + (SELECT count(*) FROM drafts)
-                + (SELECT count(*) FROM pg_prepared_xacts); END $$"
-        );
-        let observation = async {
-            let error = observer.batch_execute(&observer_sql).await.unwrap_err();
-            signal_two_log_servers(Signal::CONT);
-            error.as_db_error().unwrap().message().to_owned()
-        };
-        let pause_quorum = async {
-            let both_wait = "(SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'PgSleep') = 2";
-            monitor.batch_execute(&build_wait_loop(both_wait)).await.unwrap();
-            signal_two_log_servers(Signal::STOP);
-            std::fs::write(&gate_path, "").unwrap();
-        };
-        let (commit_result, visible_count, ()) =
-            tokio::join!(writer.batch_execute(&commit_sql), observation, pause_quorum);
-        assert_eq!(visible_count, committed_count.to_string(), "{commit}");
-        commit_result.unwrap();
-    }
-    cluster.run_sql("shop", "COMMIT PREPARED 'order'").await;
-}
-
-fn build_wait_loop(condition: &str) -> String {
+pub fn build_wait_loop(condition: &str) -> String {
     format!(
         "DO $$ BEGIN WHILE NOT ({condition}) LOOP PERFORM pg_sleep(0.005), pg_stat_clear_snapshot(); END LOOP; END $$"
     )

@@ -10,6 +10,7 @@ mod branch_life_cycle;
 mod branch_points;
 mod cold_branch;
 mod commands;
+mod commit_exposure;
 mod commit_time;
 mod compute;
 mod connections;

@@ -1,0 +1,159 @@
+//! Nothing shows a commit before a quorum of log servers has it, with one flush in flight or with many.
+//!
+//! Without a quorum the lease lapses, and the server reads no more requests. So each session sends everything first,
+//! and waits in the server until a file appears.
+
+use std::path::Path;
+
+use branchline_local_cluster::Role;
+use branchline_runtime::create_postgres_temp_directory;
+use futures::future::join_all;
+use tokio_postgres::Client;
+
+use crate::admission::build_wait_loop;
+use crate::harness::{Signal, TestCluster, connect_to_uri, wait_until};
+
+const FLUSH_WAIT_EVENTS: &str = "'WalSync', 'WALWrite'";
+const PIPELINED_WAIT_EVENTS: &str = "'SyncRep'";
+const VISIBLE_STATE: &str = "concat_ws(' ', (SELECT count(*) FROM orders), (SELECT count(*) FROM drafts), (SELECT count(*) FROM pg_prepared_xacts))";
+
+struct Session {
+    client: Client,
+    pid: i32,
+}
+
+async fn open_session(cluster: &TestCluster) -> Session {
+    let client = connect_to_uri(&cluster.get_compute("shop").await.unwrap().direct_uri).await.unwrap();
+    Session { pid: client.query_one("SELECT pg_backend_pid()", &[]).await.unwrap().get(0), client }
+}
+
+async fn start_with_tables(setting: &str) -> TestCluster {
+    let cluster = TestCluster::start().await;
+    cluster.create_database("shop", &["--set", setting]).await;
+    cluster.run_sql("shop", "CREATE TABLE orders (id int); CREATE UNLOGGED TABLE drafts (id int)").await;
+    cluster
+}
+
+fn build_wait_for_event(session: &Session, wait_events: &str) -> String {
+    let pid = session.pid;
+    build_wait_loop(&format!(
+        "EXISTS (SELECT FROM pg_stat_activity WHERE pid = {pid} AND wait_event IN ({wait_events}))"
+    ))
+}
+
+/// Pauses two log servers and runs `statements`. Another session runs `observer_sql` and evaluates `expression`, and
+/// then the servers resume. Returns that value, and whether each statement succeeded.
+async fn observe_without_quorum(
+    cluster: &TestCluster,
+    statements: &[(&Session, &str)],
+    observer_sql: &str,
+    expression: &str,
+) -> (String, Vec<bool>) {
+    let (observer, monitor) = (open_session(cluster).await.client, open_session(cluster).await.client);
+    let signal_two_log_servers = |signal| {
+        for name in &cluster.list_node_names(Role::LogServer)[1..] {
+            cluster.signal_node(name, signal);
+        }
+    };
+    let gate_directory = create_postgres_temp_directory().unwrap();
+    let gate_path = gate_directory.path().join("open");
+    let wait_for_gate =
+        build_wait_loop(&format!("pg_stat_file('{}', true) IS DISTINCT FROM NULL", gate_path.display()));
+    let run_statement = async |(session, sql): &(&Session, &str)| {
+        if sql.starts_with("COMMIT PREPARED") {
+            // It needs a request of its own. The client sends both in one write, and the server reads them together.
+            let client = &session.client;
+            tokio::try_join!(biased; client.batch_execute(&wait_for_gate), client.batch_execute(sql)).is_ok()
+        } else {
+            session.client.batch_execute(&format!("{wait_for_gate}; {sql}")).await.is_ok()
+        }
+    };
+    let observation = async {
+        let sql = format!("{wait_for_gate}; {observer_sql}; DO $$ BEGIN RAISE '%', {expression}; END $$");
+        let error = observer.batch_execute(&sql).await.unwrap_err();
+        signal_two_log_servers(Signal::CONT);
+        error.as_db_error().unwrap().message().to_owned()
+    };
+    let pause_quorum = async {
+        let session_count = statements.len() + 1;
+        let all_wait =
+            format!("(SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'PgSleep') = {session_count}");
+        monitor.batch_execute(&build_wait_loop(&all_wait)).await.unwrap();
+        signal_two_log_servers(Signal::STOP);
+        std::fs::write(&gate_path, "").unwrap();
+    };
+    let (results, value, ()) = tokio::join!(join_all(statements.iter().map(run_statement)), observation, pause_quorum);
+    (value, results)
+}
+
+/// Each commit must block in one of `wait_events`, and stay invisible after a cancel or a termination.
+async fn check_commits_without_quorum(cluster: &TestCluster, wait_events: &str) {
+    let commits = [
+        ("cancel", "SET synchronous_commit = on; INSERT INTO orders VALUES (1)"),
+        ("terminate", "INSERT INTO orders VALUES (2)"),
+        ("cancel", "SET synchronous_commit = off; INSERT INTO orders VALUES (3)"),
+        ("cancel", "SET synchronous_commit = local; INSERT INTO orders VALUES (4)"),
+        ("cancel", "BEGIN; INSERT INTO orders VALUES (5); SET LOCAL synchronous_commit = off; COMMIT"),
+        ("cancel", "INSERT INTO drafts VALUES (1)"),
+        ("cancel", "BEGIN; INSERT INTO orders VALUES (6); SET LOCAL synchronous_commit = off; PREPARE TRANSACTION 'a'"),
+        ("cancel", "COMMIT PREPARED 'a'"),
+    ];
+    let reader = open_session(cluster).await.client;
+    let read_state =
+        async || reader.query_one(&format!("SELECT {VISIBLE_STATE}"), &[]).await.unwrap().get::<_, String>(0);
+    for (interruption, commit) in commits {
+        let (writer, expected_state) = (open_session(cluster).await, read_state().await);
+        let wait_events = match commit {
+            _ if commit.contains("PREPARE") => FLUSH_WAIT_EVENTS,
+            // The transaction has no WAL of its own unless it prunes a catalog page.
+            _ if commit.contains("drafts") => &format!("{FLUSH_WAIT_EVENTS}, {wait_events}"),
+            _ => wait_events,
+        };
+        let wait_for_flush = build_wait_for_event(&writer, wait_events);
+        let observer_sql = format!("{wait_for_flush}; SELECT pg_{interruption}_backend({}), pg_sleep(0.1)", writer.pid);
+        let (state, results) =
+            observe_without_quorum(cluster, &[(&writer, commit)], &observer_sql, VISIBLE_STATE).await;
+        assert_eq!(state, expected_state, "{commit}");
+        assert!(results[0] || interruption == "terminate", "{commit}");
+        wait_until("the commit is visible", async || read_state().await != expected_state).await;
+    }
+}
+
+#[tokio::test]
+async fn no_setting_or_interruption_exposes_a_commit_with_one_flush_in_flight() {
+    let cluster = start_with_tables("branchline.pipelined_commit=off").await;
+    check_commits_without_quorum(&cluster, FLUSH_WAIT_EVENTS).await;
+}
+
+#[tokio::test]
+async fn no_setting_or_interruption_exposes_a_pipelined_commit() {
+    let cluster = start_with_tables("wal_level=logical").await;
+    check_commits_without_quorum(&cluster, PIPELINED_WAIT_EVENTS).await;
+
+    // While a process that has decoded WAL lives, the flush position is never ahead of the quorum.
+    let decoder = cluster.connect_to_branch("shop").await;
+    decoder.batch_execute("SELECT pg_create_logical_replication_slot('changes', 'test_decoding', true)").await.unwrap();
+    check_commits_without_quorum(&cluster, FLUSH_WAIT_EVENTS).await;
+}
+
+#[tokio::test]
+async fn decoding_that_starts_during_a_pipelined_commit_waits_for_the_quorum() {
+    let cluster = start_with_tables("wal_level=logical").await;
+    let Session { client, pid } = open_session(&cluster).await;
+    client.batch_execute("SELECT pg_create_logical_replication_slot('changes', 'test_decoding')").await.unwrap();
+    drop(client);
+    wait_until("the slot's creator has exited", async || !Path::new(&format!("/proc/{pid}")).exists()).await;
+
+    let (writer, decoder) = (open_session(&cluster).await, open_session(&cluster).await);
+    let decoder_sql = format!(
+        "{}; DO $$ BEGIN ASSERT EXISTS (SELECT FROM pg_logical_slot_peek_changes('changes', NULL, NULL)
+            WHERE data LIKE '%orders: INSERT%'); END $$",
+        build_wait_for_event(&writer, PIPELINED_WAIT_EVENTS)
+    );
+    let decoder_state = format!("(SELECT state FROM pg_stat_activity WHERE pid = {})", decoder.pid);
+    let has_started = format!("(SELECT active FROM pg_replication_slots) OR {decoder_state} = 'idle'");
+    let observer_sql = format!("{}; SELECT pg_sleep(0.3), pg_stat_clear_snapshot()", build_wait_loop(&has_started));
+    let statements = [(&writer, "INSERT INTO orders VALUES (1)"), (&decoder, &decoder_sql)];
+    let outcome = observe_without_quorum(&cluster, &statements, &observer_sql, &decoder_state).await;
+    assert_eq!(outcome, ("active".to_owned(), vec![true, true]));
+}
