@@ -39,12 +39,14 @@ pub(super) struct CaptureState {
 impl SharedServer {
     /// Captures a write of the whole pages in `range`. `read_source` appends the current contents of a part of `range`,
     /// and `mark_logged` receives each new relation whose changes are in the WAL.
+    ///
+    /// Returns the part of `range` that may differ from earlier writes. A commit mostly rewrites one page.
     pub fn append_wal(
         &self,
         range: Range<Lsn>,
         read_source: impl Fn(Range<Lsn>, &mut Vec<u8>),
         mut mark_logged: impl FnMut(RelationId) -> Result<()>,
-    ) -> Result<()> {
+    ) -> Result<Range<Lsn>> {
         let header = self.get_header();
         header.wal.promotion.wait_until(&header.closed, || self.is_primary())?;
         let written_lsn = header.wal.capture.written_lsn.get_lsn();
@@ -52,23 +54,31 @@ impl SharedServer {
         if !is_aligned || range.start > written_lsn || range.end < written_lsn {
             return Err(Error::internal(format!("WAL write {range:?} does not continue at written_lsn={written_lsn}")));
         }
-        let mut bytes = Vec::new();
+        let is_rewrite = range.start < written_lsn && written_lsn.0.is_multiple_of(PAGE_BYTES);
+        let first_changed_lsn =
+            if is_rewrite { range.start.max(header.wal.capture.published_lsn.get_lsn()) } else { range.start };
+        let (mut bytes, mut used_lsn) = (Vec::with_capacity(2 * PAGE_SIZE), range.end);
         for start_lsn in (range.start.0..range.end.0).step_by(MAX_PART_BYTES as usize).map(Lsn) {
             let part = start_lsn..range.end.min(start_lsn + MAX_PART_BYTES);
             self.wait_for_commit(Lsn(part.end.0.saturating_sub(RING_BYTES)))?;
-            while !self.capture_part(part.clone(), &read_source, &mut mark_logged, &mut bytes)? {}
+            used_lsn = loop {
+                if let Some(lsn) = self.capture_part(part.clone(), &read_source, &mut mark_logged, &mut bytes)? {
+                    break lsn;
+                }
+            };
         }
-        Ok(())
+        Ok(first_changed_lsn..if range.end == written_lsn { used_lsn } else { range.end })
     }
 
-    /// Returns false, and publishes nothing, if a record changed after it passed its CRC check.
+    /// Returns the LSN after which the last page is unused. Returns `None`, and publishes nothing, if a record changed
+    /// after it passed its CRC check.
     fn capture_part(
         &self,
         part: Range<Lsn>,
         read_source: &impl Fn(Range<Lsn>, &mut Vec<u8>),
         mark_logged: &mut impl FnMut(RelationId) -> Result<()>,
         bytes: &mut Vec<u8>,
-    ) -> Result<bool> {
+    ) -> Result<Option<Lsn>> {
         let ring = &self.get_header().wal;
         let published_lsn = ring.capture.published_lsn.get_lsn();
         let first_new_lsn = part.start.max(published_lsn);
@@ -98,15 +108,19 @@ impl SharedServer {
         read_source(unproven.clone(), bytes);
         let (first_read, second_read) = bytes.split_at(get_offset(part.end));
         if first_read[get_offset(unproven.start)..get_offset(unproven.end)] != *second_read {
-            return Ok(false);
+            return Ok(None);
         }
 
-        ring.store_bytes(first_new_lsn, &first_read[get_offset(first_new_lsn)..]);
+        // A record begins with its length. Without one after `boundary`, the page is not final, and is written again.
+        let has_unused_tail =
+            boundary > final_lsn && first_read[get_offset(boundary.min(part.end))..].starts_with(&[0; 4]);
+        let used_lsn = if has_unused_tail { boundary } else { part.end };
+        ring.store_bytes(first_new_lsn, &first_read[get_offset(first_new_lsn)..get_offset(used_lsn)]);
         ring.capture.written_lsn.advance_to(part.end);
         ring.capture.boundary.advance_to(boundary);
         let is_in_long_record = ring.capture.long_record_end.get_lsn() > boundary;
         self.publish_wal(if is_in_long_record { final_lsn } else { boundary });
-        Ok(true)
+        Ok(Some(used_lsn))
     }
 
     /// Returns the end of the last valid record in `bytes`, which start at the record boundary `start_lsn`.

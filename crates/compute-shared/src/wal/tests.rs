@@ -61,7 +61,7 @@ impl Wal {
         output.extend((range.start.0..range.end.0).map(get_byte));
     }
 
-    fn write_pages(&self, server: &SharedServer, range: Range<Lsn>, copied_lsn: Lsn) -> Result<()> {
+    fn write_pages(&self, server: &SharedServer, range: Range<Lsn>, copied_lsn: Lsn) -> Result<Range<Lsn>> {
         let read_source = |range, output: &mut Vec<u8>| self.read_buffers(range, copied_lsn, output);
         server.append_wal(cover_with_pages(range), read_source, |_| Ok(()))
     }
@@ -70,12 +70,15 @@ impl Wal {
     fn check_forwarding(&self, targets: &[Lsn], torn_bytes: u64) {
         let server = TestServer::start();
         let end_lsn = START_LSN + self.bytes.len() as u64;
-        let mut forwarded = Vec::new();
+        let (mut forwarded, mut local_copy) = (Vec::new(), Vec::new());
         std::thread::scope(|scope| {
             scope.spawn(|| forwarded = commit_until_closed(&server));
             let mut written_lsn = START_LSN;
             let result = targets.iter().try_for_each(|&target| {
-                self.write_pages(&server, written_lsn..target, end_lsn.min(target + torn_bytes))?;
+                let copied_lsn = end_lsn.min(target + torn_bytes);
+                let changed = self.write_pages(&server, written_lsn..target, copied_lsn)?;
+                local_copy.truncate((changed.start - START_LSN) as usize);
+                self.read_buffers(changed, copied_lsn, &mut local_copy);
                 written_lsn = target;
                 server.wait_for_quorum()?;
                 let last_whole_record = self.record_ends.iter().rfind(|lsn| **lsn <= target);
@@ -85,6 +88,7 @@ impl Wal {
             server.close();
             result.unwrap();
         });
+        assert!(local_copy.starts_with(&forwarded), "the changed ranges do not cover the WAL");
         assert!(forwarded == self.bytes, "forwarded {} of {} bytes", forwarded.len(), self.bytes.len());
     }
 }

@@ -163,17 +163,14 @@ export_functions! {
     }
 
     fn [pwrite, pwrite64] (descriptor: c_int, buffer: *const c_void, count: usize, offset: off_t) -> isize {
-        let write_locally = || syscall(libc::SYS_pwrite64, descriptor, buffer, count, offset);
         match get_descriptor(descriptor) {
             Some(Descriptor::Relation(_)) => {
                 pwritev(descriptor, &iovec { iov_base: buffer.cast_mut(), iov_len: count }, 1, offset) as c_long
             }
-            // The local write comes second, so that it overlaps the round trip to the log servers.
             Some(Descriptor::Wal(segment_lsn)) => {
-                let capture = wal::capture_write(segment_lsn + offset as u64, buffer.cast(), count);
-                continue_call(capture.map_err(Into::into), write_locally)
+                convert_result(wal::write_pages(descriptor, segment_lsn, buffer.cast(), count, offset as u64).map(|()| count))
             }
-            _ => write_locally(),
+            _ => syscall(libc::SYS_pwrite64, descriptor, buffer, count, offset),
         }
     }
 

@@ -2,18 +2,28 @@
 
 #![allow(unsafe_code)]
 
+use std::ffi::c_int;
 use std::ops::Range;
 
 use branchline_compute_shared::mark_relation_logged;
-use branchline_types::{Lsn, Result};
+use branchline_types::Lsn;
+use rustix::io::Errno;
 
+use super::CallResult;
 use crate::startup::get_server;
 
-/// Passes a write to the agent.
+/// Passes a write to the agent, and then writes the changed bytes to the local file, which overlaps the round trip.
 ///
 /// # Safety
 /// `source` points to `byte_count` readable bytes. They are never borrowed, because other backends change them.
-pub unsafe fn capture_write(start_lsn: Lsn, source: *const u8, byte_count: usize) -> Result<()> {
+pub unsafe fn write_pages(
+    file: c_int,
+    segment_lsn: Lsn,
+    source: *const u8,
+    byte_count: usize,
+    offset: u64,
+) -> CallResult<()> {
+    let start_lsn = segment_lsn + offset;
     let read_source = |range: Range<Lsn>, output: &mut Vec<u8>| {
         let (offset, length) = ((range.start - start_lsn) as usize, (range.end - range.start) as usize);
         assert!(offset + length <= byte_count, "{range:?} exceeds byte_count={byte_count} at {start_lsn}");
@@ -26,5 +36,14 @@ pub unsafe fn capture_write(start_lsn: Lsn, source: *const u8, byte_count: usize
             output.set_len(output.len() + length);
         }
     };
-    get_server().append_wal(start_lsn..start_lsn + byte_count as u64, read_source, mark_relation_logged)
+    let Range { start: mut lsn, end } =
+        get_server().append_wal(start_lsn..start_lsn + byte_count as u64, read_source, mark_relation_logged)?;
+    while lsn < end {
+        let bytes = source.wrapping_add((lsn - start_lsn) as usize);
+        // SAFETY: the changed range is part of the write.
+        let result = unsafe { libc::syscall(libc::SYS_pwrite64, file, bytes, end - lsn, lsn - segment_lsn) };
+        let get_errno = |_| Errno::from_io_error(&std::io::Error::last_os_error()).unwrap_or(Errno::IO);
+        lsn += u64::try_from(result).map_err(get_errno)?;
+    }
+    Ok(())
 }
