@@ -34,6 +34,7 @@ mod payload;
 mod protocol;
 mod request;
 mod scan;
+mod scheduling;
 mod server;
 #[cfg(test)]
 mod tests;

@@ -18,6 +18,7 @@ use crate::payload::Encoding;
 use crate::protocol::messages::{Append, Chunk, LeaseRequest};
 use crate::protocol::writer::MAX_CHUNK_BYTES;
 use crate::request::Request;
+use crate::scheduling::request_short_time_slice;
 
 const MAX_CONNECTIONS: usize = 8192;
 /// Writers send heartbeats and clients drop idle connections well within this time.
@@ -125,6 +126,7 @@ fn has_more_input(connection: &Connection) -> bool {
 }
 
 fn serve_appends(mut connection: Connection, store: &Store) -> Result<()> {
+    request_short_time_slice();
     let mut appends = Vec::new();
     loop {
         receive_appends(&mut connection, &mut appends)?;

@@ -16,6 +16,7 @@ use super::transport::Transport;
 use crate::clock::{BootTime, WallClock};
 use crate::payload::Payload;
 use crate::protocol::messages::AppendReply;
+use crate::scheduling::request_short_time_slice;
 
 const MAX_POLL_TIME: Duration = Duration::from_secs(1);
 
@@ -40,6 +41,7 @@ impl IoThread {
 
     /// The next batch leaves before the observer hears of the last one, so that its fsync overlaps the wake-ups.
     pub fn run_loop(mut self) {
+        request_short_time_slice();
         loop {
             self.append_batch();
             let deadline = self.prepare_poll();
