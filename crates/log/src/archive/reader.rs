@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
+use branchline_metadata::Metadata;
 use branchline_metadata::records::{ArchiveExtent, ArchiveRecord, LogCursor};
 use branchline_postgres_format::{SegmentSize, Xid};
 use branchline_types::{BranchId, Error, Lsn, Result};
@@ -50,23 +51,17 @@ impl FrameCache {
 #[derive(Clone)]
 pub struct Archive {
     pub branch: BranchId,
+    pub metadata: Metadata,
     pub objects: Arc<dyn ObjectStore>,
     pub cache: Arc<FrameCache>,
-}
-
-fn convert_error(error: object_store::Error) -> Error {
-    match error {
-        object_store::Error::NotFound { path, .. } => Error::corruption(format!("archive object {path} is missing")),
-        error => Error::unavailable(error),
-    }
 }
 
 fn decode_frame<T: DeserializeOwned>(contents: &[u8]) -> Result<T> {
     postcard::from_bytes(contents).map_err(|error| Error::corruption(format!("malformed archive index: {error}")))
 }
 
-fn check_retained(record: &ArchiveRecord, entry: &IndexEntry) -> Result<()> {
-    if entry.extent.object_end < record.deleted_below {
+fn check_retained(record: &ArchiveRecord, extent: &ArchiveExtent) -> Result<()> {
+    if extent.object_end < record.deleted_below {
         let ArchiveRecord { branch, deleted_below, .. } = record;
         return Err(Error::refused(format!("the WAL of branch {branch} before {deleted_below} was deleted")));
     }
@@ -102,7 +97,14 @@ impl Archive {
     /// Reads and decompresses one frame or several adjacent ones.
     async fn read_frames(&self, extent: &ArchiveExtent) -> Result<Bytes> {
         let (path, range) = (self.get_path(extent), extent.byte_range.clone());
-        let compressed = self.objects.get_range(&path, range.clone()).await.map_err(convert_error)?;
+        let compressed = match self.objects.get_range(&path, range.clone()).await {
+            Err(object_store::Error::NotFound { .. }) => {
+                // The branch may have been purged, or its old WAL deleted, since the caller read the record.
+                check_retained(&self.metadata.get_required::<ArchiveRecord>(&self.branch).await?.value, extent)?;
+                return Err(Error::corruption(format!("archive object {path} is missing")));
+            }
+            result => result.map_err(Error::unavailable)?,
+        };
         let describe_error =
             move |error| Error::corruption(format!("bytes {range:?} of archive object {path}: {error}"));
         run_blocking(move || zstd::decode_all(&compressed[..]).map(Bytes::from).map_err(describe_error)).await
@@ -134,7 +136,7 @@ impl Archive {
             entries.drain(..entries.partition_point(|entry| !target.is_before(&entry.end)));
             let first =
                 entries.first().ok_or_else(|| Error::corruption(format!("the index ends before {target:?}")))?;
-            check_retained(record, first)?;
+            check_retained(record, &first.extent)?;
             if first.level == 0 {
                 return Ok(entries);
             }
@@ -190,7 +192,7 @@ impl Archive {
     ) -> Result<Vec<CommitLocation>> {
         let (mut entries, mut locations) = (self.load_root(record).await?.entries, Vec::new());
         while !entries.is_empty() {
-            entries.retain(|entry| entry.may_commit_xid(xid) && check_retained(record, entry).is_ok());
+            entries.retain(|entry| entry.may_commit_xid(xid) && check_retained(record, &entry.extent).is_ok());
             let load_entry =
                 |entry: IndexEntry| async move { Ok::<_, Error>((self.load_frame(&entry.extent).await?, entry)) };
             let mut frames =

@@ -102,7 +102,12 @@ impl LogClient {
     }
 
     pub(crate) fn open_archive(&self, branch: BranchId) -> Archive {
-        Archive { branch, objects: self.0.context.objects.clone(), cache: self.0.frame_cache.clone() }
+        Archive {
+            branch,
+            metadata: self.get_metadata().clone(),
+            objects: self.0.context.objects.clone(),
+            cache: self.0.frame_cache.clone(),
+        }
     }
 
     /// Returns a lower bound of the archive's end, whose LSN is zero if nothing is known to be archived.

@@ -6,7 +6,7 @@ use std::os::unix::fs::FileExt;
 use std::time::Duration;
 
 use branchline_metadata::Transaction;
-use branchline_metadata::records::{ClusterRecord, LogRecord, NodeRecord};
+use branchline_metadata::records::{ArchiveRecord, ClusterRecord, LogRecord, NodeRecord};
 use branchline_types::{ErrorKind, Result, ShardFilter, Timestamp};
 use branchline_wire::{Credential, Scope};
 
@@ -322,4 +322,21 @@ async fn purging_a_branch_ends_its_writer_and_its_subscriptions() {
     cluster.context.metadata.commit_transaction(purge).await.unwrap();
     assert_eq!(limit_time(subscription.receive_batch()).await.unwrap_err().kind, ErrorKind::NotFound);
     assert_eq!(writer.wait_for(|observed| observed.failure.is_some()).await.failure.unwrap().kind, ErrorKind::Fenced);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_missing_archive_object_is_corruption_unless_its_branch_was_purged() {
+    let cluster = Cluster::start(3).await;
+    let branch = cluster.create_branch().await;
+    let mut writer = cluster.open_writer(branch).await;
+    let end = writer.commit_transactions(1, 100).await;
+    writer.writer.close().await.unwrap();
+    wait_until(async || cluster.client.get_archived_cursor(branch).get_lsn() == end.lsn).await;
+    let (metadata, archive) = (&cluster.context.metadata, cluster.client.open_archive(branch));
+    let record = metadata.get_required::<ArchiveRecord>(&branch).await.unwrap();
+    archive.delete_object(&record.root).await.unwrap();
+    assert_eq!(archive.load_root(&record).await.unwrap_err().kind, ErrorKind::Corruption);
+    let purge = Transaction::new().delete_record::<LogRecord>(&branch).delete_record::<ArchiveRecord>(&branch);
+    metadata.commit_transaction(purge).await.unwrap();
+    assert_eq!(archive.load_root(&record).await.unwrap_err().kind, ErrorKind::NotFound);
 }
