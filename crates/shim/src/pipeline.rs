@@ -72,12 +72,6 @@ pub fn finish_flush() -> Result<()> {
     }
 }
 
-fn suspend_pipelining() {
-    if let Err(error) = get_server().suspend_pipelining() {
-        raise_error(sys::FATAL, IO_ERROR, error.message);
-    }
-}
-
 /// Makes the flush position trustworthy for the rest of the life of this process.
 pub fn suspend_for_process() {
     extern "C" fn resume_pipelining(_: c_int, _: sys::Datum) {
@@ -91,14 +85,18 @@ pub fn suspend_for_process() {
     {
         // SAFETY: the callback ignores its arguments.
         unsafe { sys::on_proc_exit(Some(resume_pipelining), 0) };
-        suspend_pipelining();
+        get_server().suspend_pipelining();
+        // This covers the flushes that did not see the suspension.
+        if let Err(error) = get_server().wait_for_quorum() {
+            raise_error(sys::FATAL, IO_ERROR, error.message);
+        }
     }
 }
 
 /// Makes the flush of a two-phase record wait for the quorum.
 pub fn suspend_for_transaction() {
     if is_enabled() && !IS_SUSPENDED_FOR_TRANSACTION.swap(true, Relaxed) {
-        suspend_pipelining();
+        get_server().suspend_pipelining();
     }
 }
 

@@ -150,10 +150,9 @@ impl SharedServer {
         self.get_header().wal.waiters.committed_lsn.get_lsn()
     }
 
-    /// Returns once every flush that did not see the suspension is committed.
-    pub fn suspend_pipelining(&self) -> Result<()> {
+    /// Makes the flush of every record that is inserted from now on wait for the quorum.
+    pub fn suspend_pipelining(&self) {
         self.get_header().wal.suspension_count.fetch_add(1, SeqCst);
-        self.wait_for_quorum()
     }
 
     pub fn resume_pipelining(&self) {
