@@ -27,7 +27,7 @@ pub enum Encoding {
 }
 
 impl Encoding {
-    /// Selects compression for a peer on another host. Only a link inside one host is faster than the compressor.
+    /// Selects compression for a peer on another host. A link inside one host is faster than the compressor.
     pub fn select_for_link(socket: &TcpStream) -> std::io::Result<Self> {
         Ok(if socket.peer_addr()?.ip() == socket.local_addr()?.ip() { Self::Raw } else { Self::Compressed })
     }

@@ -81,8 +81,8 @@ impl WriterState {
         self.failure.as_ref()
     }
 
-    pub fn is_fully_committed(&self) -> bool {
-        self.promises.durable_lsn == self.end_lsn
+    pub fn get_uncommitted_bytes(&self) -> u64 {
+        self.end_lsn - self.promises.durable_lsn
     }
 
     /// Returns the cursor after the last whole record that was appended.

@@ -69,7 +69,7 @@ async fn each_shard_receives_exactly_its_records() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn wal_is_compressed_only_between_hosts() {
-    const RECORD_BYTES: usize = 1 << 20;
+    const RECORD_BYTES: usize = 200_000;
     let mut cluster = Cluster::start(3).await;
     // Connections to the second address come from 127.0.0.1, so their ends appear to be on two hosts.
     for (host, is_compressed) in [(Ipv4Addr::LOCALHOST, false), (Ipv4Addr::new(127, 0, 0, 2), true)] {

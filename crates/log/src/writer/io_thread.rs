@@ -5,7 +5,7 @@ use std::os::fd::AsFd;
 use std::sync::Arc;
 use std::time::Duration;
 
-use branchline_types::{Error, NodeName};
+use branchline_types::{Error, ErrorKind, NodeName};
 use branchline_wire::blocking::FrameReader;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
@@ -58,9 +58,10 @@ impl IoThread {
         if let Some(source) = state.new_source.take() {
             self.batcher = Batcher::new(Some(source));
         }
-        let (is_committed, encoding) = (state.protocol.is_fully_committed(), state.get_encoding());
+        let is_committed = state.protocol.get_uncommitted_bytes() == 0;
         drop(state);
         if let Some((lsn, bytes)) = self.batcher.take_batch(is_committed, BootTime::now()) {
+            let encoding = self.transport.state.lock().select_encoding(bytes.len());
             let payload = Payload::encode_bytes(bytes.into(), encoding);
             let protocol = &mut self.transport.state.lock().protocol;
             if let Err(error) = protocol.append_chunk(lsn, payload, WallClock::read_local()) {
@@ -137,7 +138,10 @@ impl IoThread {
             }
             for reply in replies {
                 if let Err(error) = &reply.result {
-                    tracing::warn!(branch = %reply.epoch.branch, node = %reader.node, %error, "an append was refused");
+                    // Servers seal an epoch that this writer has replaced. Any other seal is reported as a failure.
+                    if error.kind != ErrorKind::Fenced {
+                        tracing::warn!(branch = %reply.epoch.branch, node = %reader.node, %error, "an append was refused");
+                    }
                     self.transport.degraded.notify_one();
                 }
                 state.protocol.handle_reply(&reader.node, reply, now);

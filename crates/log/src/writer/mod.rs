@@ -251,9 +251,9 @@ impl LogWriter {
     /// may end inside a record. The caller bounds its uncommitted bytes.
     pub fn append_wal(&self, lsn: Lsn, bytes: &[u8]) -> Result<()> {
         let transport = &self.transport.0;
-        let encoding = transport.state.lock().get_encoding();
         for (index, part) in bytes.chunks(MAX_CHUNK_BYTES).enumerate() {
             let lsn = lsn + (index * MAX_CHUNK_BYTES) as u64;
+            let encoding = transport.state.lock().select_encoding(part.len());
             let payload = Payload::encode_bytes(Bytes::copy_from_slice(part), encoding);
             transport.append_wal(|protocol| protocol.append_chunk(lsn, payload, WallClock::read_local()))?;
         }

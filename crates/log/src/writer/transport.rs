@@ -17,7 +17,10 @@ use super::{WalSource, WriterObserver};
 use crate::clock::BootTime;
 use crate::payload::Encoding;
 use crate::protocol::messages::Append;
-use crate::protocol::writer::{Promises, WriterState};
+use crate::protocol::writer::{MAX_CHUNK_BYTES, Promises, WriterState};
+
+/// With this much WAL in flight, the links or the disks bound the rate. It is half of what a source may have in flight.
+const LINK_BACKLOG_BYTES: u64 = 4 << 20;
 
 pub struct State {
     pub protocol: WriterState,
@@ -32,7 +35,13 @@ pub struct State {
 
 impl State {
     /// A chunk is encoded once for all replicas, so the slowest link decides.
-    pub fn get_encoding(&self) -> Encoding {
+    ///
+    /// A full chunk means that WAL waits for the sender. If little waits for the links meanwhile, they are faster than
+    /// the compressor. A bulk load thus settles at the mix of encodings that keeps both busy.
+    pub fn select_encoding(&self, chunk_bytes: usize) -> Encoding {
+        if chunk_bytes == MAX_CHUNK_BYTES && self.protocol.get_uncommitted_bytes() < LINK_BACKLOG_BYTES {
+            return Encoding::Raw;
+        }
         self.links.values().map(|link| link.encoding).max().unwrap_or(Encoding::Raw)
     }
 
