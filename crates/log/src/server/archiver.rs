@@ -19,10 +19,13 @@ use crate::archive::{ArchiveObject, BLOCK_BYTES, Block, ObjectBuilder, Root};
 use crate::protocol::messages::ReplicaAddress;
 use crate::{LogClient, run_blocking};
 
-/// A backlog is archived in objects of this much WAL. Each one's upload overlaps the encoding of the next ones.
-const MAX_OBJECT_BYTES: u64 = 48 << 20;
-const MAX_OBJECTS_PER_JOB: usize = 64;
-const MAX_CONCURRENT_UPLOADS: usize = 8;
+/// A backlog is archived in objects of this much WAL.
+const MAX_OBJECT_BYTES: u64 = 24 << 20;
+const MAX_OBJECTS_PER_JOB: usize = 128;
+/// A job uploads one object at a time for each `BACKLOG_BYTES_PER_UPLOAD` of its backlog. A short backlog, such as a
+/// closed epoch leaves, must not take a link or a disk from the commits.
+const BACKLOG_BYTES_PER_UPLOAD: u64 = 96 << 20;
+const MAX_CONCURRENT_UPLOADS: u64 = 8;
 /// One thread compresses this many blocks, so an object takes at most four threads.
 const BLOCKS_PER_THREAD: usize = (MAX_OBJECT_BYTES / BLOCK_BYTES) as usize / 4;
 
@@ -113,10 +116,11 @@ pub async fn archive_wal(
         None => (epoch.start, Root::default()),
     };
     let segment_size = SegmentSize::new(log.wal_segment_bytes)?;
+    let max_upload_count = (range.end - range.start).div_ceil(BACKLOG_BYTES_PER_UPLOAD).min(MAX_CONCURRENT_UPLOADS);
     let (mut uploads, mut object_count, mut has_lost_race) = (VecDeque::<Upload>::new(), 0, false);
     loop {
         let has_more_wal = !has_lost_race && end.get_lsn() < range.end && object_count < MAX_OBJECTS_PER_JOB;
-        let may_build = has_more_wal && uploads.len() < MAX_CONCURRENT_UPLOADS;
+        let may_build = has_more_wal && uploads.len() < max_upload_count as usize;
         if let Some(mut upload) = uploads.pop_front_if(|upload| !may_build || upload.task.is_finished()) {
             (&mut upload.task).await.map_err(Error::internal)??;
             // A later object's index refers to the earlier objects of this job, so it is lost with them.

@@ -7,7 +7,7 @@ use std::fs::{self, File};
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use branchline_types::{Error, Result, ResultExt};
 use parking_lot::{Condvar, Mutex, MutexGuard};
@@ -19,6 +19,8 @@ use crate::protocol::replica::StoredChunk;
 
 const MIN_SPARE_SEGMENTS: usize = 2;
 const MAX_SPARE_SEGMENTS: usize = 16;
+/// A deletion can hold the disk for milliseconds while it discards the blocks. Commits get the time in between.
+const DELETION_INTERVAL: Duration = Duration::from_millis(5);
 const IDENTITY_PREFIX: &str = "branchline log disk v1 ";
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -189,6 +191,7 @@ impl Journal {
                 self.state.lock().spares.push(segment);
             } else {
                 segment.delete_file()?;
+                std::thread::sleep(DELETION_INTERVAL);
             }
         }
         for _ in get_spare_count()..MIN_SPARE_SEGMENTS {

@@ -30,7 +30,7 @@ pub struct Config {
     #[arg(long, default_value_t = 16 << 30)]
     pub max_journal_bytes: u64,
     /// A branch's WAL is archived once this many bytes of it are waiting.
-    #[arg(long, default_value_t = 32 << 20)]
+    #[arg(long, default_value_t = 16 << 20)]
     pub archive_object_bytes: u64,
     /// A branch's WAL is archived once it has waited this many milliseconds.
     #[arg(long, default_value_t = 30_000)]
