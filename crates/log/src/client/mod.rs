@@ -20,7 +20,7 @@ pub use subscription::Subscription;
 use tokio::time::Instant;
 
 use crate::archive::{Archive, FrameCache};
-use crate::protocol::{QUORUM_SIZE, REPLICA_COUNT};
+use crate::protocol::{MAX_CLOCK_SKEW, QUORUM_SIZE, REPLICA_COUNT};
 use crate::request::Request;
 
 /// An operation gives up with `Unavailable` after retrying for this long.
@@ -133,7 +133,7 @@ impl LogClient {
         self.0.logs.list_records(&()).iter().filter(|log| is_on_node(log)).map(|log| log.branch).collect()
     }
 
-    /// Returns the lower median of the log servers' clocks. One clock that jumps forward cannot move it.
+    /// Returns the lower median of the log servers' clocks. One wrong clock cannot move it.
     pub async fn get_cluster_time(&self) -> Result<Timestamp> {
         let mut servers = self.get_nodes().list_records(&());
         servers.retain(|server| server.role == NodeRole::LogServer);
@@ -141,18 +141,20 @@ impl LogClient {
         let read_clock =
             |server: &Arc<Versioned<NodeRecord>>| self.0.pool.start_call::<Timestamp>(&server.name, Request::GetTime);
         let mut calls: FuturesUnordered<_> = servers.iter().take(2 * REPLICA_COUNT - 1).map(read_clock).collect();
+        // Of two clocks that disagree, either can be the wrong one.
+        let is_decisive = |times: &[Timestamp]| match times {
+            [first, second] => first.max(second).get_duration_since(*first.min(second)) <= MAX_CLOCK_SKEW,
+            _ => times.len() > QUORUM_SIZE,
+        };
         let (mut times, mut deadline) = (Vec::<Timestamp>::new(), Instant::now() + OPERATION_TIMEOUT);
         while let Ok(Some(result)) = tokio::time::timeout_at(deadline, calls.next()).await {
             times.extend(result);
-            if times.len() >= QUORUM_SIZE {
+            if is_decisive(&times) {
                 deadline = deadline.min(Instant::now() + CLOCK_GRACE_PERIOD);
             }
         }
-        if times.len() < QUORUM_SIZE {
-            return Err(Error::unavailable(format!(
-                "{} log servers told their time, of {QUORUM_SIZE} needed",
-                times.len()
-            )));
+        if !is_decisive(&times) {
+            return Err(Error::unavailable(format!("the log servers that answered have no common time: {times:?}")));
         }
         times.sort_unstable();
         Ok(times[(times.len() - 1) / 2])
