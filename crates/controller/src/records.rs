@@ -11,7 +11,16 @@ pub struct RequestRecord {
     pub created_at: Timestamp,
     pub outcome: serde_json::Value,
 }
-define_record!(RequestRecord, "requests", String, |request| request.key.clone());
+define_record!(RequestRecord, "requests", (u64, String), |request| Self::build_key(&request.key));
+
+impl RequestRecord {
+    /// A day of requests is too large for one read, so each scan for expired records reads one partition.
+    pub const PARTITION_COUNT: u64 = 256;
+
+    pub fn build_key(key: &str) -> (u64, String) {
+        (u64::from(blake3::hash(key.as_bytes()).as_bytes()[0]) % Self::PARTITION_COUNT, key.to_owned())
+    }
+}
 
 /// Exists while a database is not ready. After `deadline`, its creator counts as dead and the database is deleted.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -1,6 +1,6 @@
 //! Exactly-once effects for API requests.
 
-use branchline_metadata::Transaction;
+use branchline_metadata::{Record, Transaction};
 use branchline_types::Result;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -18,8 +18,8 @@ impl RequestId {
         Self(format!("{:032x}", rand::random::<u128>()))
     }
 
-    async fn load_outcome<T: DeserializeOwned>(controller: &Controller, key: &String) -> Result<Option<T>> {
-        let record = controller.metadata.get_record::<RequestRecord>(key).await?;
+    async fn load_outcome<T: DeserializeOwned>(controller: &Controller, key: &str) -> Result<Option<T>> {
+        let record = controller.metadata.get_record::<RequestRecord>(&RequestRecord::build_key(key)).await?;
         let decode = |outcome| serde_json::from_value(outcome).map_err(branchline_types::Error::corruption);
         record.map(|record| decode(record.value.outcome)).transpose()
     }
@@ -51,7 +51,7 @@ impl RequestId {
                 created_at: controller.clock.get_time(),
                 outcome: serde_json::to_value(&outcome).expect("outcomes serialize as JSON"),
             };
-            let transaction = transaction.require_absent::<RequestRecord>(&key).put_record(&record);
+            let transaction = transaction.require_absent::<RequestRecord>(&record.get_key()).put_record(&record);
             if controller.metadata.commit_transaction(transaction).await?.is_some() {
                 return Ok(outcome);
             }

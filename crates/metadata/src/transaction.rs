@@ -13,6 +13,8 @@ pub struct Transaction {
 }
 
 impl Transaction {
+    pub const MAX_OPERATION_COUNT: usize = 128;
+
     pub fn new() -> Self {
         Self::default()
     }

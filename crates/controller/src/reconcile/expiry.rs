@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use branchline_metadata::records::{BranchRecord, ComputeStatusRecord, DatabaseRecord};
 use branchline_metadata::{Record, RecordKey, Transaction, Versioned};
-use branchline_types::{BranchId, DatabaseId, Error, Result, Timestamp};
+use branchline_types::{BranchId, DatabaseId, Error, Result, ResultExt, Timestamp};
 use futures::{StreamExt, TryStreamExt};
 
 use super::StepRunner;
@@ -16,7 +16,7 @@ use crate::{branches, databases, swap};
 
 /// A retry of an API request must arrive within this time.
 const REQUEST_LIFETIME: Duration = Duration::from_secs(86_400);
-const RECORD_SCAN_INTERVAL: Duration = Duration::from_secs(60);
+const RECORD_SCAN_INTERVAL: Duration = Duration::from_secs(10);
 const MIN_SWEEP_INTERVAL: Duration = Duration::from_secs(10);
 /// The last sweep of a purged prefix is the first one after this time.
 const PURGE_LIFETIME: Duration = Duration::from_secs(86_400);
@@ -64,7 +64,9 @@ impl ExpiryReconciler {
         }
         if self.last_record_scan_at.elapsed() > RECORD_SCAN_INTERVAL {
             self.last_record_scan_at = Instant::now();
-            self.record_scans.start_step((), |controller| async move { expire_records(&controller, now).await });
+            let partition = rand::random_range(0..RequestRecord::PARTITION_COUNT);
+            self.record_scans
+                .start_step((), |controller| async move { expire_records(&controller, partition, now).await });
         }
     }
 }
@@ -121,7 +123,12 @@ pub async fn expire_branches(controller: &Controller, database: DatabaseId, now:
 async fn sweep_prefix(controller: &Controller, purge: &PurgeRecord, now: Timestamp) -> Result<()> {
     let objects = &controller.context.objects;
     let paths = objects.list(Some(&purge.object_prefix.as_str().into())).map_ok(|object| object.location).boxed();
-    objects.delete_stream(paths).try_for_each(|_| async { Ok(()) }).await.map_err(Error::unavailable)?;
+    objects
+        .delete_stream(paths)
+        .try_for_each(|_| async { Ok(()) })
+        .await
+        .map_err(Error::unavailable)
+        .add_context(|| "object store")?;
     let age = now.get_duration_since(purge.created_at);
     let transaction = if age > PURGE_LIFETIME {
         Transaction::new().delete_record::<PurgeRecord>(&purge.get_key())
@@ -139,7 +146,7 @@ pub async fn sweep_purged(controller: &Controller, prefix: &impl RecordKey, now:
     futures::stream::iter(purges).map(Ok).try_for_each_concurrent(MAX_CONCURRENT_STEPS, sweep).await
 }
 
-async fn expire_records(controller: &Controller, now: Timestamp) -> Result<()> {
+async fn expire_records(controller: &Controller, request_partition: u64, now: Timestamp) -> Result<()> {
     let metadata = &controller.metadata;
     for creation in
         metadata.list_records::<CreationRecord>(&()).await?.iter().filter(|creation| creation.deadline < now)
@@ -148,10 +155,13 @@ async fn expire_records(controller: &Controller, now: Timestamp) -> Result<()> {
             .commit_transaction(databases::build_deletion(creation.database, now).require_unchanged(creation))
             .await?;
     }
-    for request in metadata.list_records::<RequestRecord>(&()).await? {
-        if request.created_at + REQUEST_LIFETIME < now {
-            metadata.commit_transaction(Transaction::new().delete_record::<RequestRecord>(&request.key)).await?;
-        }
+    let mut requests = metadata.list_records::<RequestRecord>(&request_partition).await?;
+    requests.retain(|request| request.created_at + REQUEST_LIFETIME < now);
+    for batch in requests.chunks(Transaction::MAX_OPERATION_COUNT) {
+        let add_deletion = |transaction: Transaction, request: &Versioned<RequestRecord>| {
+            transaction.delete_record::<RequestRecord>(&request.get_key())
+        };
+        metadata.commit_transaction(batch.iter().fold(Transaction::new(), add_deletion)).await?;
     }
     // A removed agent cannot delete its own records.
     for status in controller.compute_statuses.list_records(&()) {
