@@ -1,7 +1,7 @@
 //! Servers start inside operations that are not yet committed. The page server's own tests cut at many more records.
 
 #[path = "../../../page-server/tests/storage/wraparound_fixture.rs"]
-mod wraparound_fixture;
+pub mod wraparound_fixture;
 
 use branchline_runtime::{StockServer, install_postgres};
 use tokio_postgres::Client;

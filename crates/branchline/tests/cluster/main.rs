@@ -47,3 +47,4 @@ mod swap;
 mod swap_slots;
 mod swap_steps;
 mod tls;
+mod visibility_map;
