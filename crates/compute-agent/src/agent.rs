@@ -12,7 +12,7 @@ use branchline_metadata::{Change, Record, TableCache, Transaction};
 use branchline_node::NodeContext;
 use branchline_page_protocol::{StartState, fetch_start_state};
 use branchline_runtime::{PostgresInstallation, install_postgres};
-use branchline_types::{BranchId, ComputeId, Error, Lsn, Result, ResultExt};
+use branchline_types::{BranchId, ComputeId, DatabaseId, Error, Lsn, Result, ResultExt};
 use parking_lot::Mutex;
 use tokio_util::task::TaskTracker;
 use tracing::Instrument;
@@ -25,6 +25,7 @@ use crate::isolation::{PortAllocator, UserAllocator};
 use crate::metrics::Metrics;
 use crate::primary::Primary;
 use crate::routes::RouteTable;
+use crate::storage_probes::StorageProbes;
 use crate::{Config, run_blocking};
 
 /// How long a call waits for a starting server.
@@ -36,6 +37,7 @@ pub struct Agent {
     pub metrics: Metrics,
     pub cache_memory: CacheMemory,
     pub routes: RouteTable,
+    pub storage_probes: StorageProbes,
     pub databases: TableCache<DatabaseRecord>,
     pub assignments: TableCache<ComputeRecord>,
     pub default_installation: PostgresInstallation,
@@ -68,10 +70,12 @@ impl Agent {
         }
         let log = LogClient::start(&context).await?;
         let metrics = Metrics::register(&mut context.metrics.lock());
+        let shard_maps = metadata.watch_table().await?;
         let agent = Self {
             metrics,
+            storage_probes: StorageProbes::new(log.clone(), context.rpc.clone(), shard_maps.clone()),
             cache_memory: CacheMemory::new(config.cache_memory_megabytes),
-            routes: RouteTable { shard_maps: metadata.watch_table().await?, nodes: log.get_nodes().clone() },
+            routes: RouteTable { shard_maps, nodes: log.get_nodes().clone() },
             databases: metadata.watch_table().await?,
             assignments: metadata.watch_table().await?,
             ports: PortAllocator::new(listen_address, config.server_ports.clone()),
@@ -154,6 +158,11 @@ impl Agent {
         self.computes.lock().values().for_each(|compute| compute.set_assignment(Assignment::Stopped));
         self.supervisors.close();
         self.supervisors.wait().await;
+    }
+
+    /// Returns the databases of this host's computes.
+    pub fn list_databases(&self) -> HashSet<DatabaseId> {
+        self.computes.lock().values().map(|compute| compute.branch.get_database()).collect()
     }
 
     pub fn find_compute(&self, id: ComputeId) -> Result<Arc<Compute>> {

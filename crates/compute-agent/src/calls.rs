@@ -45,6 +45,7 @@ pub fn build_routes(agent: &Arc<Agent>) -> Router {
         .add_handler(|agent, WriteTimeBarrier { branch, time }| async move {
             agent.get_primary(branch).await?.write_time_barrier(time).await
         })
+        .add_handler(|agent, call| async move { Ok(agent.storage_probes.find_storage_fault(call).await) })
         .add_handler(|agent, GetRoleVerifier { branch, role }| async move {
             let admin = &agent.get_primary(branch).await?.server.admin;
             if role == BRANCH_OWNER_ROLE {

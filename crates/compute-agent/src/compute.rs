@@ -164,8 +164,9 @@ impl Compute {
             state: ComputeState::Starting,
             idle_since: None,
             backpressure: None,
+            storage_fault: None,
         };
-        let status = StatusPublisher::start(agent.context.metadata.clone(), initial_status);
+        let status = StatusPublisher::start(agent.context.metadata.clone(), &agent.storage_probes, initial_status);
         if let Some(primary) = self.run_standby(agent, standby_requests).await {
             self.run_primary(agent, primary, &status).await;
         }
@@ -216,7 +217,10 @@ impl Compute {
             let record = metadata.get_record::<ComputeRecord>(&self.branch).await?;
             if Assignment::from_record(record.as_deref(), status.id) == Assignment::Superseded {
                 let (rpc, request) = (&agent.context.rpc, StopCompute { compute: status.id });
-                while rpc.send_call(&node.control_address, &request, STOP_POLL_INTERVAL * 2).await == Ok(false) {}
+                // A server that is cut off from storage may be unable to close its epoch.
+                while rpc.send_call(&node.control_address, &request, STOP_POLL_INTERVAL * 2).await == Ok(false)
+                    && status.storage_fault.is_none()
+                {}
             }
         }
         Ok(())

@@ -40,6 +40,7 @@ mod slots;
 mod standby;
 mod status;
 mod stopwatch;
+mod storage_probes;
 mod switchover;
 mod tls;
 mod unlogged;
@@ -54,6 +55,8 @@ use tokio::signal::unix::{SignalKind, signal};
 
 use crate::agent::Agent;
 pub use crate::isolation::PortRange;
+pub use crate::status::StatusPublisher;
+pub use crate::storage_probes::StorageProbes;
 
 #[derive(Clone, Debug, Default, Deserialize, clap::Args)]
 #[serde(default, deny_unknown_fields)]
@@ -93,6 +96,7 @@ pub async fn run_service(context: NodeContext, listeners: Listeners, config: Con
     tokio::select! {
         result = context.serve_control(control, calls::build_routes(&agent).merge(import::build_routes(&agent))) => result,
         Err(error) = import::follow_imports(&agent) => Err(error),
+        never = agent.storage_probes.run_probes(|| agent.list_databases()) => match never {},
         () = run_computes => Ok(()),
     }
 }

@@ -18,6 +18,9 @@ const LEASE_POLL_INTERVAL: Duration = Duration::from_millis(500);
 const LEASE_LOSS_TIMEOUT: Duration = Duration::from_secs(2);
 /// A postmaster only forks, so a loaded host or slow storage does not delay it this long.
 const HANG_TIMEOUT: Duration = Duration::from_secs(10);
+const STOP_POLL_INTERVAL: Duration = Duration::from_millis(500);
+/// A server that is stopped for under a second keeps its connections.
+const MAX_STOPPED_POLLS: u32 = 3;
 
 /// Publishes the server's state and hot sets, and applies setting changes. It returns when the server fails.
 pub async fn monitor_primary(agent: &Agent, branch: BranchId, primary: &Primary, status: &StatusPublisher) -> Error {
@@ -35,6 +38,7 @@ pub async fn monitor_primary(agent: &Agent, branch: BranchId, primary: &Primary,
     tokio::select! {
         error = primary.wait_for_failure() => error,
         error = wait_for_hang(server) => error,
+        error = wait_for_stop_signal(server) => error,
         error = run_tasks => error,
     }
 }
@@ -54,11 +58,8 @@ async fn report_state(server: &Server, status: &StatusPublisher) {
             last_lease_time = Instant::now();
         }
         // The server keeps running, in case the log servers return before a controller moves it to another host.
-        let state = if last_lease_time.elapsed() > LEASE_LOSS_TIMEOUT {
-            ComputeState::Failed { message: "the server cannot reach a quorum of log servers".into() }
-        } else {
-            build_state()
-        };
+        let state =
+            if last_lease_time.elapsed() > LEASE_LOSS_TIMEOUT { ComputeState::WithoutLease } else { build_state() };
         let is_warming = matches!(state, ComputeState::Running { is_warm: false, .. });
         status.set_state(state);
         tokio::select! {
@@ -78,6 +79,16 @@ async fn report_idleness(server: &Server, status: &StatusPublisher) {
         idle_since = is_idle.then(|| idle_since.unwrap_or_else(Timestamp::now));
         status.set_idle_since(idle_since);
     }
+}
+
+/// The kernel reports a stopped process as such, so unlike a hang it cannot be confused with a loaded host.
+async fn wait_for_stop_signal(server: &Server) -> Error {
+    let mut stopped_count = 0;
+    while stopped_count < MAX_STOPPED_POLLS {
+        sleep(STOP_POLL_INTERVAL).await;
+        stopped_count = if server.postmaster.is_stopped() { stopped_count + 1 } else { 0 };
+    }
+    Error::unavailable("the postmaster was stopped by a signal")
 }
 
 async fn wait_for_hang(server: &Server) -> Error {

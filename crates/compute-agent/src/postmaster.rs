@@ -11,7 +11,8 @@ use std::time::Duration;
 
 use branchline_types::{Error, Result, ResultExt};
 use parking_lot::Mutex;
-use rustix::process::{Pid, PidfdFlags, Signal, pidfd_open, pidfd_send_signal};
+use rustix::fd::AsFd;
+use rustix::process::{Pid, PidfdFlags, Signal, WaitId, WaitIdOptions, pidfd_open, pidfd_send_signal, waitid};
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, BufReader};
 use tokio::net::unix::pipe;
 use tokio::sync::{oneshot, watch};
@@ -108,6 +109,12 @@ impl Postmaster {
         pidfd_send_signal(&self.process, signal).ok();
     }
 
+    /// True while a signal such as SIGSTOP has stopped the postmaster.
+    pub fn is_stopped(&self) -> bool {
+        let options = WaitIdOptions::STOPPED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT;
+        waitid(WaitId::PidFd(self.process.as_fd()), options).is_ok_and(|status| status.is_some())
+    }
+
     /// Returns once the server accepts connections, as a primary or as a hot standby. It has no timeout.
     pub async fn wait_until_ready(&self) -> Result<()> {
         let path = self.data_directory.join("postmaster.pid");
@@ -140,7 +147,7 @@ impl Postmaster {
     /// Ends every process of the server without a checkpoint, including stopped ones.
     pub async fn terminate_processes(&self) {
         self.send_signal(Signal::QUIT);
-        if timeout(IMMEDIATE_SHUTDOWN_TIMEOUT, self.wait_for_exit()).await.is_ok() {
+        if !self.is_stopped() && timeout(IMMEDIATE_SHUTDOWN_TIMEOUT, self.wait_for_exit()).await.is_ok() {
             return;
         }
         // The shim has the kernel kill the children too.

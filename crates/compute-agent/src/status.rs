@@ -7,19 +7,30 @@ use branchline_metadata::{Metadata, Record, Transaction};
 use branchline_types::Timestamp;
 use tokio::sync::watch;
 use tokio::task::JoinHandle;
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::storage_probes::StorageProbes;
 
 const RETRY_DELAY: Duration = Duration::from_millis(200);
 
 /// Writes the latest status to etcd, and skips those that were superseded meanwhile.
 pub struct StatusPublisher {
     status: watch::Sender<ComputeStatusRecord>,
+    fault_reporter: AbortOnDropHandle<()>,
     task: JoinHandle<()>,
 }
 
 impl StatusPublisher {
-    pub fn start(metadata: Metadata, initial_status: ComputeStatusRecord) -> Self {
+    pub fn start(metadata: Metadata, probes: &StorageProbes, initial_status: ComputeStatusRecord) -> Self {
+        let database = initial_status.branch.get_database();
         let (status, receiver) = watch::channel(initial_status);
-        Self { status, task: tokio::spawn(publish_statuses(metadata, receiver)) }
+        let sender = status.clone();
+        let report_fault = move |fault| {
+            sender
+                .send_if_modified(|status| std::mem::replace(&mut status.storage_fault, fault) != status.storage_fault);
+        };
+        let fault_reporter = AbortOnDropHandle::new(tokio::spawn(probes.clone().follow_faults(database, report_fault)));
+        Self { status, fault_reporter, task: tokio::spawn(publish_statuses(metadata, receiver)) }
     }
 
     pub fn set_state(&self, state: ComputeState) {
@@ -37,7 +48,7 @@ impl StatusPublisher {
 
     /// Returns once the record is deleted. The deletion continues if the caller stops waiting.
     pub async fn delete_status(self) {
-        drop(self.status);
+        drop((self.status, self.fault_reporter));
         self.task.await.expect("the publisher does not panic");
     }
 }

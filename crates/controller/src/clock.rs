@@ -1,36 +1,52 @@
 //! The time according to the whole cluster, so that one wrong clock cannot move the retention window.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::time::{Duration, Instant};
 
-use branchline_types::{NodeName, Timestamp};
+use branchline_metadata::records::NodeRecord;
+use branchline_types::{Error, NodeName, Result, Timestamp};
 use parking_lot::Mutex;
 
 /// The local clock is used while it is this close to the median of all clocks.
 const MAX_LOCAL_DEVIATION: Duration = Duration::from_secs(1);
 const MAX_SAMPLE_AGE: Duration = Duration::from_secs(10);
+/// This many clocks outvote a wrong one.
+const MIN_CLOCK_COUNT: usize = 3;
+const MAX_NAMED_NODES: usize = 10;
+
+/// A node's clock, and when its reply arrived.
+#[derive(Clone, Copy)]
+struct Sample(Timestamp, Instant);
+
+impl Sample {
+    fn is_recent(self, now: Instant) -> bool {
+        now - self.1 < MAX_SAMPLE_AGE
+    }
+
+    /// Returns a lower bound on the node's clock.
+    fn estimate_clock(self, now: Instant) -> Timestamp {
+        self.0 + (now - self.1)
+    }
+}
 
 #[derive(Default)]
 pub struct ClusterClock {
-    samples: Mutex<HashMap<NodeName, (Timestamp, Instant)>>,
+    samples: Mutex<HashMap<NodeName, Sample>>,
 }
 
 impl ClusterClock {
     pub fn record_sample(&self, node: NodeName, time: Timestamp) {
-        self.samples.lock().insert(node, (time, Instant::now()));
-    }
-
-    /// Returns a lower bound on each recently probed node's clock, in ascending order.
-    fn estimate_clocks(&self) -> Vec<Timestamp> {
-        let samples = self.samples.lock();
-        let recent_samples = samples.values().filter(|(_, received_at)| received_at.elapsed() < MAX_SAMPLE_AGE);
-        let mut clocks: Vec<_> = recent_samples.map(|(time, received_at)| *time + received_at.elapsed()).collect();
-        clocks.sort();
-        clocks
+        self.samples.lock().insert(node, Sample(time, Instant::now()));
     }
 
     pub fn get_time(&self) -> Timestamp {
-        let clocks = self.estimate_clocks();
+        let (mut samples, now): (Vec<_>, _) = (self.samples.lock().values().copied().collect(), Instant::now());
+        // After a pause or in a partition, old samples are still better than the local clock alone.
+        if samples.iter().filter(|sample| sample.is_recent(now)).count() >= MIN_CLOCK_COUNT {
+            samples.retain(|sample| sample.is_recent(now));
+        }
+        let mut clocks: Vec<_> = samples.iter().map(|sample| sample.estimate_clock(now)).collect();
+        clocks.sort_unstable();
         let local_time = Timestamp::now();
         match clocks.get(clocks.len().saturating_sub(1) / 2) {
             Some(&median) if !(median - MAX_LOCAL_DEVIATION..median + MAX_LOCAL_DEVIATION).contains(&local_time) => {
@@ -40,19 +56,38 @@ impl ClusterClock {
         }
     }
 
-    /// Returns the slowest clock, for decisions that destroy data, if a majority of `node_count` nodes were probed.
-    pub fn get_slowest_time(&self, node_count: usize) -> Option<Timestamp> {
-        let clocks = self.estimate_clocks();
-        (clocks.len() > node_count / 2).then(|| clocks[0].min(Timestamp::now()))
+    /// Returns the slowest clock, for decisions that destroy data. It is ahead only if every clock that answers is.
+    ///
+    /// Most of `nodes` must have answered recently, or else nodes in three failure domains.
+    pub fn get_slowest_time<'a>(&self, nodes: impl Iterator<Item = &'a NodeRecord>) -> Result<Timestamp> {
+        let (samples, now) = (self.samples.lock(), Instant::now());
+        let (answering_nodes, silent_nodes): (Vec<_>, Vec<_>) =
+            nodes.partition(|node| samples.get(&node.name).is_some_and(|sample| sample.is_recent(now)));
+        let domains: HashSet<_> = answering_nodes.iter().map(|node| &node.failure_domain).collect();
+        if answering_nodes.len() <= silent_nodes.len() && domains.len() < MIN_CLOCK_COUNT {
+            let names: Vec<_> = silent_nodes.iter().take(MAX_NAMED_NODES).map(|node| node.name.to_string()).collect();
+            return Err(Error::unavailable(format!(
+                "cleanup needs the clocks of most nodes, or of nodes in {MIN_CLOCK_COUNT} failure domains, but {} of {} \
+                 nodes do not answer ({}); start them, or run `branchline node remove NAME` for those that are gone",
+                silent_nodes.len(),
+                silent_nodes.len() + answering_nodes.len(),
+                names.join(", ")
+            )));
+        }
+        let clocks = answering_nodes.iter().map(|node| samples[&node.name].estimate_clock(now));
+        Ok(clocks.fold(Timestamp::now(), Timestamp::min))
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use branchline_metadata::records::NodeRole;
+
     use super::*;
 
     const DAY: Duration = Duration::from_secs(86_400);
 
+    /// Nodes 0, 1 and so on have answered with `times`.
     fn build_clock(times: &[Timestamp]) -> ClusterClock {
         let clock = ClusterClock::default();
         for (index, time) in times.iter().enumerate() {
@@ -61,12 +96,26 @@ mod tests {
         clock
     }
 
+    fn build_nodes(node_count: usize, domain_count: usize) -> Vec<NodeRecord> {
+        let build_node = |index: usize| NodeRecord {
+            name: NodeName(index.to_string()),
+            role: NodeRole::PageServer,
+            failure_domain: (index % domain_count).to_string(),
+            control_address: String::new(),
+            data_address: String::new(),
+            is_reachable: true,
+            is_draining: false,
+            version: String::new(),
+        };
+        (0..node_count).map(build_node).collect()
+    }
+
     #[test]
     fn remote_clock_jump_moves_neither_time() {
         let now = Timestamp::now();
         let clock = build_clock(&[now, now, now + 365 * DAY]);
         assert!(clock.get_time() < now + DAY);
-        assert!(clock.get_slowest_time(3).unwrap() < now + DAY);
+        assert!(clock.get_slowest_time(build_nodes(3, 1).iter()).unwrap() < now + DAY);
     }
 
     #[test]
@@ -74,11 +123,17 @@ mod tests {
         let true_time = Timestamp::now() - 365 * DAY;
         let clock = build_clock(&[true_time, true_time, Timestamp::now()]);
         assert!(clock.get_time() < true_time + DAY);
-        assert!(clock.get_slowest_time(3).unwrap() < true_time + DAY);
+        assert!(clock.get_slowest_time(build_nodes(3, 1).iter()).unwrap() < true_time + DAY);
     }
 
     #[test]
-    fn minority_of_clocks_allows_no_cleanup() {
-        assert_eq!(build_clock(&[Timestamp::now()]).get_slowest_time(3), None);
+    fn minority_of_clocks_allows_cleanup_only_from_three_failure_domains() {
+        let clock = build_clock(&[Timestamp::now(); 3]);
+        let message = clock.get_slowest_time(build_nodes(6, 2).iter()).unwrap_err().message;
+        assert!(
+            message.contains("3 of 6 nodes do not answer (3, 4, 5)") && message.contains("node remove"),
+            "{message}"
+        );
+        clock.get_slowest_time(build_nodes(14, 3).iter()).unwrap();
     }
 }

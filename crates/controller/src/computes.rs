@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use branchline_metadata::records::{ComputeRecord, ComputeSpec, ComputeState};
-use branchline_metadata::{RecordKey, Transaction, Versioned};
+use branchline_metadata::{RecordKey, Transaction};
 use branchline_rpc::Call;
 use branchline_types::{BranchId, ComputeId, Error, NodeName, Result, Timestamp};
 
@@ -42,7 +42,7 @@ pub fn build_assignment(
     avoided_node: Option<&NodeName>,
 ) -> Result<ComputeRecord> {
     let is_test_branch = matches!(priority, Priority::TestBranch);
-    let node = placement::choose_compute_agent(controller, priority, avoided_node)?;
+    let node = placement::reserve_compute_agent(controller, branch, priority, avoided_node)?;
     Ok(ComputeRecord {
         branch,
         primary: ComputeSpec { id: ComputeId(rand::random()), node, postgres_directory, is_test_branch },
@@ -63,17 +63,6 @@ pub async fn assign_compute(controller: &Controller, branch: BranchId, priority:
     Ok(())
 }
 
-/// Returns the transaction that replaces `current` with a new server, which fences the old one when it starts.
-pub fn build_replacement(controller: &Controller, current: &Versioned<ComputeRecord>) -> Result<Transaction> {
-    let node = placement::choose_compute_agent(controller, Priority::Production, Some(&current.primary.node))?;
-    let primary = ComputeSpec { id: ComputeId(rand::random()), node, ..current.primary.clone() };
-    Ok(Transaction::new().require_unchanged(current).put_record(&ComputeRecord {
-        branch: current.branch,
-        primary,
-        replacement: None,
-    }))
-}
-
 /// Waits until the branch's current server, or one that replaces it, is running and satisfies `is_ready`.
 pub async fn wait_for_state(
     controller: &Controller,
@@ -88,8 +77,8 @@ pub async fn wait_for_state(
             let compute = compute.ok_or_else(|| Error::unavailable("the server was stopped while it was starting"))?;
             let became_ready = controller.compute_statuses.wait_until(|statuses| {
                 let status = statuses.get_record(&(branch, compute.primary.id))?;
-                if let ComputeState::Failed { message } = &status.state {
-                    last_failure = Some(message.clone());
+                if let Some(message) = status.state.get_failure() {
+                    last_failure = Some(message.to_owned());
                 }
                 RunningCompute::from_state(&compute.primary, &status.state).filter(&is_ready)
             });

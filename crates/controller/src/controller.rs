@@ -15,9 +15,11 @@ use branchline_types::{Error, NodeName, Result, ResultExt, Timestamp};
 
 use crate::Config;
 use crate::clock::ClusterClock;
+use crate::placement::Reservations;
 use crate::records::PurgeRecord;
 
 const RETRY_DELAY: Duration = Duration::from_millis(50);
+const CLOCK_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// The caches guide placement and reconciliation. Answers to users come from linearizable reads.
 pub struct Controller {
@@ -26,6 +28,7 @@ pub struct Controller {
     pub metadata: Metadata,
     pub log: LogClient,
     pub clock: ClusterClock,
+    pub reservations: Reservations,
     pub nodes: TableCache<NodeRecord>,
     pub databases: TableCache<DatabaseRecord>,
     pub branches: TableCache<BranchRecord>,
@@ -43,6 +46,7 @@ impl Controller {
         let log = LogClient::start(&context).await?;
         Ok(Arc::new(Self {
             clock: ClusterClock::default(),
+            reservations: Reservations::default(),
             nodes: log.get_nodes().clone(),
             databases: metadata.watch_table().await?,
             branches: metadata.watch_table().await?,
@@ -61,8 +65,16 @@ impl Controller {
 
     /// Returns the time for decisions that destroy data.
     pub fn get_cleanup_time(&self) -> Result<Timestamp> {
-        let time = self.clock.get_slowest_time(self.nodes.list_records(&()).len());
-        time.ok_or_else(|| Error::unavailable("cleanup needs the clocks of most nodes; see `branchline node list`"))
+        self.clock.get_slowest_time(self.nodes.list_records(&()).iter().map(|node| &node.value))
+    }
+
+    /// Waits briefly for the first probes, before which only the local clock is known.
+    pub async fn wait_for_clocks(&self) -> Result<Timestamp> {
+        retry_until_timeout(CLOCK_TIMEOUT, || async { self.get_cleanup_time() }).await
+    }
+
+    pub fn is_reachable(&self, name: &NodeName) -> bool {
+        self.nodes.get_record(name).is_some_and(|node| node.is_reachable)
     }
 
     pub async fn call_node<C: Call>(&self, name: &NodeName, request: &C, timeout: Duration) -> Result<C::Response> {

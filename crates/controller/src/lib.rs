@@ -86,9 +86,17 @@ pub async fn run_service(context: NodeContext, listeners: Listeners, config: Con
         Ok(computes::wait_for_compute(&controller, branch).await?.address)
     });
     let routes = http::build_routes(controller.clone())?.merge(calls.into_routes(&context.cluster_secret));
+    let serve_requests = async {
+        // A request records the time, so one wrong clock must not decide it. A new cluster has no other clocks.
+        if !controller.nodes.list_records(&()).is_empty() {
+            controller.wait_for_clocks().await.ok();
+        }
+        context.serve_control(listeners.control, routes).await
+    };
     tokio::select! {
-        result = context.serve_control(listeners.control, routes) => result,
+        result = serve_requests => result,
+        never = controller.reservations.follow_computes(&controller.computes) => match never {},
         never = back_up_metadata(&context.metadata, &context.objects, UploadTrigger::EachChange) => match never {},
-        never = reconcile::run_reconcilers(controller) => match never {},
+        never = reconcile::run_reconcilers(controller.clone()) => match never {},
     }
 }

@@ -1,15 +1,21 @@
 //! Chooses nodes for computes and shards.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
+use std::convert::Infallible;
+use std::time::{Duration, Instant};
 
-use branchline_metadata::records::{ComputeState, NodeRole, Shard};
-use branchline_types::{Error, NodeName, Result};
+use branchline_metadata::records::{ComputeRecord, NodeRole, Shard};
+use branchline_metadata::{Change, TableCache};
+use branchline_types::{BranchId, Error, NodeName, Result};
+use parking_lot::Mutex;
 use rand::seq::SliceRandom;
 
 use crate::controller::Controller;
 
 /// Percentage of each agent's capacity that test branches may use. The rest is reserved for restores and failovers.
 const TEST_BRANCH_CAPACITY_PERCENT: usize = 90;
+/// A placement that is not recorded within this time has failed.
+const RESERVATION_LIFETIME: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Priority {
@@ -17,26 +23,29 @@ pub enum Priority {
     TestBranch,
 }
 
+fn count_occurrences<'a>(nodes: impl Iterator<Item = &'a NodeName>) -> HashMap<NodeName, usize> {
+    let mut counts = HashMap::<_, usize>::new();
+    nodes.for_each(|node| *counts.entry(node).or_default() += 1);
+    counts.into_iter().map(|(node, count)| (node.clone(), count)).collect()
+}
+
 /// Returns the number of computes, shards or log replicas on each node that has any.
-pub fn count_assignments(controller: &Controller, role: NodeRole) -> BTreeMap<NodeName, usize> {
-    let mut counts = BTreeMap::new();
-    let mut count_node = |node: &NodeName| *counts.entry(node.clone()).or_default() += 1;
+pub fn count_assignments(controller: &Controller, role: NodeRole) -> HashMap<NodeName, usize> {
     match role {
         NodeRole::ComputeAgent => {
-            controller.computes.list_records(&()).iter().for_each(|compute| count_node(&compute.primary.node));
+            count_occurrences(controller.computes.list_records(&()).iter().map(|compute| &compute.primary.node))
         }
         NodeRole::PageServer => {
             let maps = controller.shard_maps.list_records(&());
-            maps.iter().flat_map(|map| &map.shards).for_each(|shard| count_node(&shard.node));
+            count_occurrences(maps.iter().flat_map(|map| &map.shards).map(|shard| &shard.node))
         }
         NodeRole::LogServer => {
-            for node in controller.nodes.list_records(&()).iter().filter(|node| node.role == role) {
-                controller.log.list_branches_on(&node.name).iter().for_each(|_| count_node(&node.name));
-            }
+            let nodes = controller.nodes.list_records(&());
+            let servers = nodes.iter().filter(|node| node.role == role).map(|node| &node.name);
+            count_occurrences(servers.flat_map(|name| vec![name; controller.log.list_branches_on(name).len()]))
         }
-        NodeRole::Controller | NodeRole::Gateway => {}
+        NodeRole::Controller | NodeRole::Gateway => HashMap::new(),
     }
-    counts
 }
 
 /// The nodes of one role that accept new work, with their assignment counts.
@@ -71,23 +80,66 @@ impl Candidates {
     }
 }
 
-/// Returns the least loaded agent. `avoided_node`, and then an agent with a failed server, are the last choices.
+/// This controller's placements that its cache of computes does not show yet.
+///
+/// Without them, concurrent requests would all choose one agent, and while etcd is slow would use up its reserve.
+#[derive(Default)]
+pub struct Reservations(Mutex<BTreeMap<BranchId, (NodeName, Instant)>>);
+
+impl Reservations {
+    pub async fn follow_computes(&self, computes: &TableCache<ComputeRecord>) -> Infallible {
+        let mut changes = computes.subscribe_changes();
+        loop {
+            if let Change::Put(compute) = changes.recv().await.expect("the cache outlives this call") {
+                self.0.lock().retain(|branch, (node, _)| (*branch, &*node) != (compute.branch, &compute.primary.node));
+            }
+        }
+    }
+}
+
+/// Like `choose_compute_agent`, for a server of `branch` that the caller is about to record.
+pub fn reserve_compute_agent(
+    controller: &Controller,
+    branch: BranchId,
+    priority: Priority,
+    avoided_node: Option<&NodeName>,
+) -> Result<NodeName> {
+    let mut reservations = controller.reservations.0.lock();
+    reservations.retain(|other, (_, reserved_at)| *other != branch && reserved_at.elapsed() < RESERVATION_LIFETIME);
+    let node = select_agent(controller, priority, avoided_node, reservations.values().map(|(node, _)| node))?;
+    reservations.insert(branch, (node.clone(), Instant::now()));
+    Ok(node)
+}
+
+/// Returns the least loaded agent. `avoided_node`, and then an agent with a faulty server, are the last choices.
 pub fn choose_compute_agent(
     controller: &Controller,
     priority: Priority,
     avoided_node: Option<&NodeName>,
 ) -> Result<NodeName> {
+    select_agent(controller, priority, avoided_node, std::iter::empty())
+}
+
+fn select_agent<'a>(
+    controller: &Controller,
+    priority: Priority,
+    avoided_node: Option<&NodeName>,
+    reserved_nodes: impl Iterator<Item = &'a NodeName>,
+) -> Result<NodeName> {
     let capacity = match priority {
         Priority::Production => controller.config.max_computes_per_agent,
         Priority::TestBranch => controller.config.max_computes_per_agent * TEST_BRANCH_CAPACITY_PERCENT / 100,
     };
-    let Candidates(agents) = Candidates::load(controller, NodeRole::ComputeAgent);
+    let Candidates(mut agents) = Candidates::load(controller, NodeRole::ComputeAgent);
     if agents.is_empty() {
         return Err(Error::unavailable("no compute agent is reachable; see `branchline node list`"));
     }
+    let reserved_counts = count_occurrences(reserved_nodes);
+    agents.iter_mut().for_each(|(node, compute_count)| *compute_count += reserved_counts.get(node).unwrap_or(&0));
     let agents_with_capacity = agents.into_iter().filter(|(_, compute_count)| *compute_count < capacity);
     let statuses = controller.compute_statuses.list_records(&());
-    let failed_statuses = statuses.iter().filter(|status| matches!(status.state, ComputeState::Failed { .. }));
+    let failed_statuses =
+        statuses.iter().filter(|status| status.state.get_failure().is_some() || status.storage_fault.is_some());
     let failing_nodes: HashSet<_> = failed_statuses.map(|status| &status.node).collect();
     let best_agent = agents_with_capacity
         .min_by_key(|(node, compute_count)| (avoided_node == Some(node), failing_nodes.contains(node), *compute_count));

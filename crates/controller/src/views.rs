@@ -76,7 +76,9 @@ pub async fn build_database(controller: &Controller, database: &DatabaseRecord) 
     let objects = controller.context.objects.list(Some(&database.id.get_object_prefix().into()));
     let (logical_bytes, storage_bytes) = tokio::try_join!(
         retry_until_timeout(SIZE_TIMEOUT, get_logical_size),
-        objects.map_err(Error::unavailable).try_fold(0, |total, object| async move { Ok(total + object.size) }),
+        objects
+            .map_err(|error| Error::unavailable(format!("object store: {error}")))
+            .try_fold(0, |total, object| async move { Ok(total + object.size) }),
     )?;
     // The oldest restorable time is computed last, so that it is as fresh as possible.
     Ok(api::Database { summary: build_database_summary(controller, database).await?, logical_bytes, storage_bytes })

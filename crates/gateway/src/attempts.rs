@@ -80,6 +80,8 @@ impl Attempts<'_> {
             // The watch can show the server before the controller answers.
             tokio::select! {
                 requested = directory.request_server(self.route) => match requested {
+                    // The failure of an earlier start says more.
+                    Ok(()) if self.last_error.is_some() => {}
                     Ok(()) => self.record_failure(Error::unavailable("the branch's server is starting").into()),
                     Err(error) if error.is_retryable() => self.record_failure(error.into()),
                     Err(error) => return Err(error.into()),

@@ -218,7 +218,7 @@ impl Directory {
     /// Asks a controller for a server if the route's branch has none assigned.
     pub async fn request_server(&self, route: &Route) -> Result<()> {
         let (branch, _) = self.resolve_route(route)?;
-        if let Some((_, ComputeState::Failed { message })) = self.get_state(branch) {
+        if let Some(message) = self.get_state(branch).as_ref().and_then(|(_, state)| state.get_failure()) {
             return Err(Error::unavailable(format!("the branch's server failed to start: {message}")));
         }
         if self.get_primary(branch).is_none() {

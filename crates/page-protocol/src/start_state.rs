@@ -99,7 +99,7 @@ pub fn fetch_start_state(
             }
             connection.writer.flush_frames()?;
             for _ in ranges {
-                let reply = connection.reader.receive_message::<Result<ShardStartState>>().flatten();
+                let reply = receive_part(&mut connection);
                 parts.push(
                     reply.add_context(|| format!("reading the state of branch {branch} at {lsn} from {address}"))?,
                 );
@@ -119,6 +119,15 @@ pub fn fetch_start_state(
         }
         merge_start_states(parts)
     })
+}
+
+fn receive_part(connection: &mut Connection) -> Result<ShardStartState> {
+    if !connection.reader.wait_for_frame()? {
+        return Err(Error::unavailable(format!(
+            "no reply within {REPLY_TIMEOUT:?}; the page server may be waiting for the object store or the log"
+        )));
+    }
+    connection.reader.receive_message::<Result<ShardStartState>>()?
 }
 
 fn merge_start_states(parts: Vec<ShardStartState>) -> Result<StartState> {

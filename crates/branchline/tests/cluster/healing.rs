@@ -2,7 +2,7 @@
 
 use branchline_controller::api::Node;
 use branchline_local_cluster::Role;
-use branchline_metadata::records::{ComputeState, ComputeStatusRecord};
+use branchline_metadata::records::{ComputeRecord, ComputeState, ComputeStatusRecord};
 use branchline_types::Timestamp;
 use branchline_workload::verify_orders;
 use futures::{StreamExt, stream};
@@ -97,15 +97,22 @@ async fn restore_finds_capacity_while_test_branches_fill_the_agents_and_etcd_is_
     cluster.create_database("shop", &["--cache-size", "16MB"]).await;
     cluster.run_sql("shop", "CREATE TABLE items AS SELECT 7 AS id").await;
     let target = Timestamp::now().to_string();
-    let mut refusal_count = 0;
-    for name in (0..4).map(|index| format!("shop/test-{index}")) {
-        cluster.run_json(&["branch", "create", &name]).await;
-        let output = cluster.run_command(&["psql", &name, "--", "-c", "SELECT 1"]).await;
-        refusal_count += usize::from(output.stderr.contains("limit of 3 servers"));
+    let branches = [0, 1, 2, 3].map(|index| format!("shop/test-{index}"));
+    for name in &branches {
+        cluster.run_json(&["branch", "create", name]).await;
     }
-    assert_eq!(refusal_count, 2);
+    let metadata = cluster.open_metadata();
+    let time_reads = async || {
+        let start = std::time::Instant::now();
+        for _ in 0..20 {
+            metadata.list_records::<ComputeRecord>(&()).await.unwrap();
+        }
+        start.elapsed() / 20
+    };
+    time_reads().await;
+    let normal_latency = time_reads().await;
 
-    // A request of about 1 ms then takes up to 100 ms.
+    // A request of about 1 ms then takes about 100 ms.
     let etcd = cluster.signal_node("etcd-1", Signal::CONT).remove(0);
     let slow_etcd = async {
         loop {
@@ -115,11 +122,31 @@ async fn restore_finds_capacity_while_test_branches_fill_the_agents_and_etcd_is_
             tokio::time::sleep(std::time::Duration::from_millis(1)).await;
         }
     };
-    let restore = ["restore", "shop", "--at", &target, "--name", "emergency", "--route", "reads"];
+    let is_refused = async |name: &String| {
+        cluster.run_command(&["psql", name, "--", "-c", "SELECT 1"]).await.stderr.contains("limit of 3 servers")
+    };
+    let churn_branches = async {
+        for name in (0..).map(|index| format!("shop/churn-{index}")) {
+            cluster.run_json(&["branch", "create", &name]).await;
+            assert!(is_refused(&name).await, "{name} used the reserve");
+            cluster.run_json(&["branch", "delete", &name]).await;
+        }
+    };
+    let restore_during_churn = async {
+        // All four requests are decided before etcd has recorded any of them.
+        let refusals = futures::future::join_all(branches.iter().map(&is_refused)).await;
+        assert_eq!(refusals.into_iter().filter(|&is_refused| is_refused).count(), 2);
+        let restore = ["restore", "shop", "--at", &target, "--name", "emergency", "--route", "reads"];
+        tokio::select! {
+            (_, latency) = async { tokio::join!(cluster.run_json(&restore), time_reads()) } => latency,
+            () = churn_branches => unreachable!(),
+        }
+    };
     tokio::select! {
-        _ = cluster.run_json(&restore) => etcd.send_signal(Signal::CONT),
+        latency = restore_during_churn => println!("a read of etcd took {latency:?} instead of {normal_latency:?}"),
         () = slow_etcd => unreachable!(),
     }
+    etcd.send_signal(Signal::CONT);
     assert_eq!(cluster.run_sql("shop/emergency", "SELECT id FROM items").await, "7");
 }
 

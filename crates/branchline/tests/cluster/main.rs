@@ -43,6 +43,7 @@ mod rolling_upgrade;
 mod secrets;
 mod server_library;
 mod shards;
+mod storage_outages;
 mod swap;
 mod swap_slots;
 mod swap_steps;

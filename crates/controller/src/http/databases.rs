@@ -14,7 +14,7 @@ use super::{ApiResult, Body, Shared};
 use crate::api::*;
 use crate::controller::Controller;
 use crate::names::find_database;
-use crate::reconcile::cleanup;
+use crate::reconcile;
 use crate::request::RequestId;
 use crate::tokens::Caller;
 use crate::{databases, endpoints, views};
@@ -79,7 +79,7 @@ async fn delete_database(
 
 #[utoipa::path(post, path = "/v1/databases/{database}/gc", responses((status = OK, body = Database)))]
 async fn collect_garbage(State(controller): Shared, Path(database): Path<String>) -> ApiResult<Database> {
-    cleanup::collect_garbage(&controller, &find_database(&controller, &database).await?).await?;
+    reconcile::collect_garbage(&controller, &find_database(&controller, &database).await?).await?;
     show_database(State(controller), Path(database)).await
 }
 

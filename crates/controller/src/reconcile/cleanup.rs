@@ -2,20 +2,18 @@
 //!
 //! Retention is per database, so an ancestor's own horizon also keeps what its descendants' windows need.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use branchline_log::MAX_CLOCK_SKEW;
 use branchline_metadata::records::*;
 use branchline_metadata::{Versioned, pins};
-use branchline_rpc::calls::page_server::CleanUpDatabase;
-use branchline_types::{DatabaseId, Error, ErrorKind, Lsn, Result, Timestamp};
-use futures::future::try_join_all;
+use branchline_types::{DatabaseId, ErrorKind, Lsn, Result, Timestamp};
 use futures::{FutureExt, StreamExt, TryStreamExt};
 
-use super::{StepRunner, expiry};
-use crate::controller::{Controller, retry_until_timeout};
+use super::StepRunner;
+use crate::controller::Controller;
 use crate::targets::{self, SilentWriter};
 
 /// Background cleanup leaves a branch alone until this much WAL is above its horizon.
@@ -24,8 +22,6 @@ const MIN_ADVANCE_BYTES: u64 = 1 << 20;
 const STEPS_PER_RETENTION: u32 = 50;
 const MAX_STEP: Duration = Duration::from_secs(600);
 const MAX_CONCURRENT_STEPS: usize = 8;
-const REASSIGNMENT_TIMEOUT: Duration = Duration::from_secs(30);
-const PAGE_SERVER_TIMEOUT: Duration = Duration::from_secs(3600);
 
 fn get_step(database: &DatabaseRecord) -> Duration {
     (Duration::from_secs(database.retention_seconds) / STEPS_PER_RETENTION).min(MAX_STEP)
@@ -58,34 +54,12 @@ impl CleanupReconciler {
     }
 }
 
-/// Flushes, compacts and deletes all that retention allows.
-pub async fn collect_garbage(controller: &Controller, database: &Versioned<DatabaseRecord>) -> Result<()> {
-    let now = controller.get_cleanup_time()?;
-    expiry::expire_branches(controller, database.id, now).await?;
-    advance_horizons(controller, database, now, 1).await?;
-    retry_until_timeout(REASSIGNMENT_TIMEOUT, || clean_up_shards(controller, database.id)).await?;
-    delete_archived_wal(controller, database.id).await?;
-    expiry::sweep_purged(controller, &database.id, now).await
-}
-
-async fn clean_up_shards(controller: &Controller, database: DatabaseId) -> Result<()> {
-    let shard_map = controller.metadata.get_required::<ShardMapRecord>(&database).await?;
-    let page_servers: BTreeSet<_> = shard_map.shards.iter().map(|shard| &shard.node).collect();
-    let request = CleanUpDatabase { database };
-    let calls = page_servers.into_iter().map(|node| controller.call_node(node, &request, PAGE_SERVER_TIMEOUT));
-    match try_join_all(calls).await {
-        // A shard moved, or a branch was purged, during the call.
-        Err(error) if error.kind == ErrorKind::Fenced => Err(Error::unavailable(error)),
-        result => result.map(drop),
-    }
-}
-
 /// A branch can be purged while cleanup visits it.
 fn ignore_purged(result: Result<()>) -> Result<()> {
     result.or_else(|error| if error.kind == ErrorKind::NotFound { Ok(()) } else { Err(error) })
 }
 
-async fn advance_horizons(
+pub(super) async fn advance_horizons(
     controller: &Controller,
     database: &Versioned<DatabaseRecord>,
     now: Timestamp,
@@ -122,7 +96,7 @@ async fn advance_horizons(
 }
 
 /// WAL stays while a restore target, a reader, or a shard that must ingest it again can need it.
-async fn delete_archived_wal(controller: &Controller, database: DatabaseId) -> Result<()> {
+pub(super) async fn delete_archived_wal(controller: &Controller, database: DatabaseId) -> Result<()> {
     let limits = pins::load_cleanup_limits(&controller.metadata, database).await?;
     let shard_map = controller.metadata.get_required::<ShardMapRecord>(&database).await?;
     let manifests = controller.metadata.list_records::<ManifestRecord>(&database).await?;

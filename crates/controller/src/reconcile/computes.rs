@@ -1,43 +1,46 @@
 //! Starts, replaces, moves and stops PostgreSQL servers, and completes interrupted route changes.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use branchline_metadata::records::{ComputeRecord, ComputeState, EndpointRecord, NodeRole};
+use branchline_metadata::records::{ComputeRecord, EndpointRecord, NodeRole};
 use branchline_metadata::{Transaction, Versioned};
-use branchline_types::{BranchId, ComputeId, DatabaseId, Result};
+use branchline_types::{BranchId, DatabaseId, Result, Timestamp};
 
 use super::StepRunner;
+use super::replacements::{Fault, ServerFailures, replace_compute};
 use crate::api::{MAIN_BRANCH, SwapCompute};
 use crate::controller::Controller;
-use crate::placement::{Candidates, Priority};
+use crate::placement::Priority;
 use crate::request::RequestId;
 use crate::{computes, endpoints, swap};
 
-/// A server that cannot start for this long moves to another agent, because its host's disk may be full or faulty.
-const START_FAILURE_TIMEOUT: Duration = Duration::from_secs(10);
 /// The request that changed a route has this long to complete the change itself.
 const ROUTE_CHANGE_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_CONCURRENT_ASSIGNMENTS: usize = 32;
+/// All servers of one agent.
+const MAX_CONCURRENT_COMPARISONS: usize = 256;
 const MAX_CONCURRENT_SWAPS: usize = 4;
 
 pub struct ComputeReconciler {
     controller: Arc<Controller>,
     assignments: StepRunner<BranchId>,
+    /// Separate from `assignments`, so that a storage outage delays no failover.
+    comparisons: StepRunner<BranchId>,
     swaps: StepRunner<BranchId>,
     route_changes: StepRunner<(DatabaseId, String)>,
-    /// When each server that is not running first reported a failed start.
-    first_failures: HashMap<ComputeId, Instant>,
+    server_failures: ServerFailures,
 }
 
 impl ComputeReconciler {
     pub fn new(controller: Arc<Controller>) -> Self {
         Self {
             assignments: StepRunner::new(&controller, "assigning a server", MAX_CONCURRENT_ASSIGNMENTS),
+            comparisons: StepRunner::new(&controller, "moving a faulty server", MAX_CONCURRENT_COMPARISONS),
             swaps: StepRunner::new(&controller, "moving a server off a draining node", MAX_CONCURRENT_SWAPS),
             route_changes: StepRunner::new(&controller, "completing a route change", MAX_CONCURRENT_ASSIGNMENTS),
-            first_failures: HashMap::new(),
+            server_failures: ServerFailures::default(),
             controller,
         }
     }
@@ -50,11 +53,15 @@ impl ComputeReconciler {
                 computes::assign_compute(&controller, branch, Priority::Production).await
             });
         }
-        let agents = Candidates::load(&self.controller, NodeRole::ComputeAgent);
-        let previous_failures = std::mem::take(&mut self.first_failures);
+        let mut agents = self.controller.nodes.list_records(&());
+        agents.retain(|node| node.is_eligible_for(NodeRole::ComputeAgent));
+        let idle_limit =
+            self.controller.clock.get_time() - Duration::from_secs(self.controller.config.idle_timeout_seconds);
+        self.server_failures.retain_branches(|branch| self.controller.computes.get_record(branch).is_some());
         for compute in self.controller.computes.list_records(&()) {
-            let first_failure = previous_failures.get(&compute.primary.id).copied();
-            self.reconcile_compute(compute, first_failure, &production_branches, &agents);
+            let idle_limit = (!production_branches.contains(&compute.branch)).then_some(idle_limit);
+            let has_other_agent = agents.iter().any(|agent| agent.name != compute.primary.node);
+            self.reconcile_compute(compute, idle_limit, has_other_agent);
         }
         self.complete_route_changes();
     }
@@ -67,45 +74,32 @@ impl ComputeReconciler {
         endpoints.iter().map(|endpoint| endpoint.branch).chain(main_branches.map(|main| main.id)).collect()
     }
 
+    /// A server that has been idle since before `idle_limit` is stopped.
     fn reconcile_compute(
         &mut self,
         compute: Arc<Versioned<ComputeRecord>>,
-        first_failure: Option<Instant>,
-        production_branches: &HashSet<BranchId>,
-        agents: &Candidates,
+        idle_limit: Option<Timestamp>,
+        has_other_agent: bool,
     ) {
         let (branch, spec) = (compute.branch, &compute.primary);
         let status = self.controller.compute_statuses.get_record(&(branch, spec.id));
-        let first_failure = match status.as_ref().map(|status| &status.state) {
-            Some(ComputeState::Failed { .. }) => first_failure.or(Some(Instant::now())),
-            Some(ComputeState::Running { .. }) => None,
-            _ => first_failure,
-        };
-        self.first_failures.extend(first_failure.map(|instant| (spec.id, instant)));
-
         let node = self.controller.nodes.get_record(&spec.node);
-        let is_lost = !node.as_ref().is_some_and(|node| node.is_reachable);
-        let is_failing = first_failure.is_some_and(|instant| instant.elapsed() > START_FAILURE_TIMEOUT);
-        let has_other_agent = agents.0.iter().any(|(agent, _)| *agent != spec.node);
-        let idle_limit =
-            self.controller.clock.get_time() - Duration::from_secs(self.controller.config.idle_timeout_seconds);
-        let is_idle = status.and_then(|status| status.idle_since).is_some_and(|since| since < idle_limit);
+        let fault = match node.as_ref().is_some_and(|node| node.is_reachable) {
+            true => status.as_ref().and_then(|status| self.server_failures.find_fault(status, Instant::now())),
+            false => Some(Fault::LostHost),
+        };
+        let is_idle =
+            status.and_then(|status| status.idle_since).zip(idle_limit).is_some_and(|(since, limit)| since < limit);
 
-        if is_idle && compute.replacement.is_none() && !production_branches.contains(&branch) {
+        if is_idle && compute.replacement.is_none() {
             self.assignments.start_step(branch, |controller| async move {
                 tracing::info!(%branch, "stopping an idle server");
                 let stop = Transaction::new().require_unchanged(&compute).delete_record::<ComputeRecord>(&branch);
                 controller.metadata.commit_transaction(stop).await.map(drop)
             });
-        } else if (is_lost || is_failing) && has_other_agent {
-            self.assignments.start_step(branch, |controller| async move {
-                tracing::warn!(%branch, node = %compute.primary.node, is_lost, is_failing, "replacing a server");
-                controller
-                    .metadata
-                    .commit_transaction(computes::build_replacement(&controller, &compute)?)
-                    .await
-                    .map(drop)
-            });
+        } else if let Some(fault) = fault.filter(|_| has_other_agent) {
+            let runner = if fault == Fault::LostHost { &self.assignments } else { &self.comparisons };
+            runner.start_step(branch, |controller| async move { replace_compute(&controller, &compute, fault).await });
         } else if node.is_some_and(|node| node.is_draining) && has_other_agent {
             self.swaps.start_step(branch, |controller| async move { move_compute(&controller, &compute).await });
         }

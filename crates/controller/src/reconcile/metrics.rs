@@ -2,8 +2,16 @@
 
 use branchline_metadata::records::ComputeState;
 use prometheus_client::metrics::gauge::Gauge;
+use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 
 use crate::controller::Controller;
+
+pub fn register_pass_histogram(controller: &Controller) -> Histogram {
+    let histogram = Histogram::new(exponential_buckets(0.0001, 4.0, 8));
+    let help = "Time that the leader takes to compare all servers and shards with their nodes";
+    controller.context.metrics.lock().register("reconcile_seconds", help, histogram.clone());
+    histogram
+}
 
 #[derive(Default)]
 pub struct HealthGauges {
@@ -35,7 +43,7 @@ impl HealthGauges {
         };
         let (nodes, endpoints) = (controller.nodes.list_records(&()), controller.endpoints.list_records(&()));
         let statuses = controller.compute_statuses.list_records(&());
-        let failed_statuses = statuses.iter().filter(|status| matches!(status.state, ComputeState::Failed { .. }));
+        let failed_statuses = statuses.iter().filter(|status| status.state.get_failure().is_some());
         self.unreachable_nodes.set(nodes.iter().filter(|node| !node.is_reachable).count() as i64);
         self.unavailable_endpoints.set(endpoints.iter().filter(|endpoint| !is_running(endpoint.branch)).count() as i64);
         self.failed_computes.set(failed_statuses.count() as i64);

@@ -1,11 +1,13 @@
 //! Background work that drives the cluster towards its records. Every step can be repeated or abandoned.
 
-pub mod cleanup;
+mod cleanup;
 mod computes;
 mod expiry;
+mod garbage_collection;
 mod leader;
 mod metrics;
 mod probes;
+mod replacements;
 mod shards;
 mod splits;
 
@@ -14,12 +16,13 @@ use std::convert::Infallible;
 use std::fmt::Debug;
 use std::hash::Hash;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use branchline_types::Result;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
+pub use self::garbage_collection::collect_garbage;
 use self::leader::Leadership;
 use crate::controller::Controller;
 
@@ -34,10 +37,13 @@ pub async fn run_reconcilers(controller: Arc<Controller>) -> Infallible {
     let mut expiry_reconciler = expiry::ExpiryReconciler::new(controller.clone());
     let mut cleanup_reconciler = cleanup::CleanupReconciler::new(controller.clone());
     let mut split_reconciler = splits::SplitReconciler::new(controller.clone());
+    let pass_seconds = metrics::register_pass_histogram(&controller);
     let heal_cluster = || {
+        let start = Instant::now();
         compute_reconciler.start_steps();
         shard_reconciler.start_steps();
         split_reconciler.start_steps();
+        pass_seconds.observe(start.elapsed().as_secs_f64());
     };
     let reclaim_storage = || {
         expiry_reconciler.start_steps();

@@ -51,8 +51,8 @@ impl ShardReconciler {
     fn publish_map(&mut self, current: &Versioned<ShardMapRecord>, map: ShardMapRecord) {
         self.last_move_at = Instant::now();
         let transaction = Transaction::new().require_unchanged(current).put_record(&map);
-        let is_reachable = |node| self.controller.nodes.get_record(node).is_some_and(|node| node.is_reachable);
-        let is_planned = list_changed_shards(current, &map).iter().all(|(source, _)| is_reachable(&source.node));
+        let is_planned =
+            list_changed_shards(current, &map).iter().all(|(source, _)| self.controller.is_reachable(&source.node));
         let (runner, current) = (if is_planned { &self.moves } else { &self.failovers }, current.value.clone());
         runner.start_step(map.database, |controller| async move {
             if is_planned {

@@ -70,8 +70,15 @@ async fn assign_server(metadata: &Metadata, branch: BranchId, server: ServerAddr
     let primary = ComputeSpec { id, node: "agent".into(), postgres_directory: None, is_test_branch: false };
     let state =
         ComputeState::Running { address, pid, is_warm: true, started_at: Timestamp(0), postgres_version: "18".into() };
-    let status =
-        ComputeStatusRecord { branch, id, node: primary.node.clone(), state, idle_since: None, backpressure: None };
+    let status = ComputeStatusRecord {
+        branch,
+        id,
+        node: primary.node.clone(),
+        state,
+        idle_since: None,
+        backpressure: None,
+        storage_fault: None,
+    };
     let transaction = Transaction::new().put_record(&ComputeRecord { branch, primary, replacement: None });
     metadata.commit_transaction(transaction.put_record(&status)).await.unwrap();
 }

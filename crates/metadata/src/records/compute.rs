@@ -45,8 +45,20 @@ pub enum ComputeState {
     Starting,
     /// The postmaster with process ID `pid` accepts connections at `address` (`HOST:PORT`).
     Running { address: String, pid: u32, is_warm: bool, started_at: Timestamp, postgres_version: String },
-    /// The last start failed, or the server has lost its lease. The agent keeps trying.
+    /// The server has lost its lease, and serves nothing until it regains it.
+    WithoutLease,
+    /// The last start failed. The agent keeps trying.
     Failed { message: String },
+}
+
+impl ComputeState {
+    pub fn get_failure(&self) -> Option<&str> {
+        match self {
+            Self::WithoutLease => Some("the server cannot reach a quorum of log servers"),
+            Self::Failed { message } => Some(message),
+            Self::Starting | Self::Running { .. } => None,
+        }
+    }
 }
 
 /// Written by the compute's agent, which deletes it once the server has stopped.
@@ -60,5 +72,7 @@ pub struct ComputeStatusRecord {
     pub idle_since: Option<Timestamp>,
     /// Why the agent limits the WAL rate of a running server, while it does.
     pub backpressure: Option<String>,
+    /// Which of the storage nodes that the server needs its host cannot reach, while it cannot.
+    pub storage_fault: Option<String>,
 }
 define_record!(ComputeStatusRecord, "compute-statuses", (BranchId, ComputeId), |status| (status.branch, status.id));

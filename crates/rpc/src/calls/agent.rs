@@ -1,10 +1,10 @@
 //! Calls that compute agents serve. A call for a branch that the agent does not run returns `Unavailable`.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 use std::time::Duration;
 
-use branchline_types::{BranchId, ComputeId, LogPosition, Lsn, Secret, Timestamp};
+use branchline_types::{BranchId, ComputeId, LogPosition, Lsn, NodeName, Secret, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use super::gateway::SwapReport;
@@ -31,6 +31,13 @@ pub struct WriteTimeBarrier {
     pub time: Timestamp,
 }
 define_call!(WriteTimeBarrier => ());
+
+/// Tests whether the agent's host reaches a quorum of log servers, and `page_servers`. Returns the failure, if any.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct FindStorageFault {
+    pub page_servers: BTreeSet<NodeName>,
+}
+define_call!(FindStorageFault => Option<String>);
 
 /// Returns a role's SCRAM verifier, or `None` if the role does not exist or has none.
 #[derive(Debug, Serialize, Deserialize)]

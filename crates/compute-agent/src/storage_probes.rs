@@ -1,0 +1,110 @@
+//! Finds the storage nodes that this host cannot reach. Controllers' probes do not see such a partition.
+//!
+//! A fault only makes a controller compare this host with another. It moves a server if the other host has no fault.
+
+use std::collections::{BTreeSet, HashSet};
+use std::convert::Infallible;
+use std::time::Duration;
+
+use branchline_log::LogClient;
+use branchline_metadata::TableCache;
+use branchline_metadata::records::ShardMapRecord;
+use branchline_rpc::RpcClient;
+use branchline_rpc::calls::ProbeNode;
+use branchline_rpc::calls::agent::FindStorageFault;
+use branchline_types::{DatabaseId, NodeName};
+use futures::future::join_all;
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep, sleep_until, timeout_at};
+
+const PROBE_INTERVAL: Duration = Duration::from_millis(500);
+const ATTEMPT_DURATION: Duration = Duration::from_millis(150);
+/// A pause of the agent itself fails only one attempt.
+const ATTEMPT_COUNT: u32 = 3;
+
+#[derive(Debug, Default, PartialEq, Eq)]
+struct StorageFaults {
+    is_log_unreachable: bool,
+    unreachable_page_servers: BTreeSet<NodeName>,
+}
+
+impl StorageFaults {
+    /// Returns `None` if a server that reads from `page_servers` has all the storage that it needs.
+    fn describe_fault(&self, page_servers: &BTreeSet<NodeName>) -> Option<String> {
+        if self.is_log_unreachable {
+            return Some("the host cannot reach a quorum of log servers".into());
+        }
+        let page_server = page_servers.intersection(&self.unreachable_page_servers).next()?;
+        Some(format!("the host cannot reach {page_server}"))
+    }
+}
+
+async fn has_successful_attempt<F: Future<Output = bool>>(attempt: impl Fn() -> F) -> bool {
+    for _ in 0..ATTEMPT_COUNT {
+        let deadline = Instant::now() + ATTEMPT_DURATION;
+        if timeout_at(deadline, attempt()).await == Ok(true) {
+            return true;
+        }
+        sleep_until(deadline).await;
+    }
+    false
+}
+
+#[derive(Clone)]
+pub struct StorageProbes {
+    log: LogClient,
+    rpc: RpcClient,
+    shard_maps: TableCache<ShardMapRecord>,
+    faults: watch::Sender<StorageFaults>,
+}
+
+impl StorageProbes {
+    pub fn new(log: LogClient, rpc: RpcClient, shard_maps: TableCache<ShardMapRecord>) -> Self {
+        Self { log, rpc, shard_maps, faults: watch::Sender::default() }
+    }
+
+    fn list_page_servers(&self, databases: impl IntoIterator<Item = DatabaseId>) -> BTreeSet<NodeName> {
+        let maps: Vec<_> = databases.into_iter().filter_map(|database| self.shard_maps.get_record(&database)).collect();
+        maps.iter().flat_map(|map| &map.shards).map(|shard| shard.node.clone()).collect()
+    }
+
+    async fn find_faults(&self, page_servers: &BTreeSet<NodeName>) -> StorageFaults {
+        let probe_page_server = async |name: &NodeName| {
+            let address = &self.log.get_nodes().get_record(name)?.control_address;
+            let send_probe = || async { self.rpc.send_call(address, &ProbeNode, PROBE_INTERVAL).await.is_ok() };
+            (!has_successful_attempt(send_probe).await).then(|| name.clone())
+        };
+        let (is_log_reachable, unreachable_page_servers) = tokio::join!(
+            has_successful_attempt(|| async { self.log.get_cluster_time().await.is_ok() }),
+            join_all(page_servers.iter().map(probe_page_server)),
+        );
+        let unreachable_page_servers = unreachable_page_servers.into_iter().flatten().collect();
+        StorageFaults { is_log_unreachable: !is_log_reachable, unreachable_page_servers }
+    }
+
+    pub async fn find_storage_fault(&self, FindStorageFault { page_servers }: FindStorageFault) -> Option<String> {
+        self.find_faults(&page_servers).await.describe_fault(&page_servers)
+    }
+
+    /// Probes the storage of this host's databases. The cost grows with their page servers, not with the servers.
+    pub async fn run_probes(&self, list_databases: impl Fn() -> HashSet<DatabaseId>) -> Infallible {
+        loop {
+            sleep(PROBE_INTERVAL).await;
+            let page_servers = self.list_page_servers(list_databases());
+            let faults =
+                if page_servers.is_empty() { Default::default() } else { self.find_faults(&page_servers).await };
+            // While a fault lasts, it is reported again, because shards may have moved.
+            self.faults.send_if_modified(|current| {
+                std::mem::replace(current, faults) != *current || *current != StorageFaults::default()
+            });
+        }
+    }
+
+    /// Reports the fault of a server of `database` whenever it may have changed.
+    pub async fn follow_faults(self, database: DatabaseId, report_fault: impl Fn(Option<String>)) {
+        let mut faults = self.faults.subscribe();
+        while faults.changed().await.is_ok() {
+            report_fault(faults.borrow_and_update().describe_fault(&self.list_page_servers([database])));
+        }
+    }
+}

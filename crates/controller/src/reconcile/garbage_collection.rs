@@ -1,0 +1,79 @@
+//! `gc`: all of cleanup at once, for one database. It can take an hour, so it watches for the faults that would stall it.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use branchline_metadata::Versioned;
+use branchline_metadata::records::{DatabaseRecord, NodeRole, ShardMapRecord};
+use branchline_rpc::calls::page_server::CleanUpDatabase;
+use branchline_types::{DatabaseId, Error, ErrorKind, NodeName, Result};
+use futures::future::try_join_all;
+use object_store::ObjectStoreExt;
+use tokio::time::{sleep, timeout};
+
+use super::{cleanup, expiry};
+use crate::controller::{Controller, retry_until_timeout};
+
+const REASSIGNMENT_TIMEOUT: Duration = Duration::from_secs(10);
+const PAGE_SERVER_TIMEOUT: Duration = Duration::from_secs(3600);
+const OBJECT_PROBE_INTERVAL: Duration = Duration::from_secs(1);
+const OBJECT_PROBE_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// Flushes, compacts and deletes all that retention allows.
+pub async fn collect_garbage(controller: &Controller, database: &Versioned<DatabaseRecord>) -> Result<()> {
+    // Waiting does not help, so these errors are of a kind that clients do not retry.
+    let now = controller.wait_for_clocks().await.map_err(|error| Error::refused(error.message))?;
+    if !controller.nodes.list_records(&()).iter().any(|node| node.role == NodeRole::PageServer && node.is_reachable) {
+        return Err(Error::refused("no page server is reachable; start one, and see `branchline node list`"));
+    }
+    let run_steps = async {
+        expiry::expire_branches(controller, database.id, now).await?;
+        cleanup::advance_horizons(controller, database, now, 1).await?;
+        retry_until_timeout(REASSIGNMENT_TIMEOUT, || clean_up_shards(controller, database.id)).await?;
+        cleanup::delete_archived_wal(controller, database.id).await?;
+        expiry::sweep_purged(controller, &database.id, now).await
+    };
+    tokio::select! {
+        result = run_steps => result,
+        error = wait_for_object_store_failure(controller, database.id) => Err(error),
+    }
+}
+
+/// Page servers retry their uploads without a limit.
+async fn wait_for_object_store_failure(controller: &Controller, database: DatabaseId) -> Error {
+    let absent_path = database.get_object_prefix().into();
+    let probe_store = || async {
+        match controller.context.objects.head(&absent_path).await {
+            Ok(_) | Err(object_store::Error::NotFound { .. }) => Ok(()),
+            Err(error) => Err(Error::unavailable(error)),
+        }
+    };
+    loop {
+        sleep(OBJECT_PROBE_INTERVAL).await;
+        let result = timeout(OBJECT_PROBE_TIMEOUT, retry_until_timeout(OBJECT_PROBE_TIMEOUT / 2, probe_store)).await;
+        if let Err(error) =
+            result.unwrap_or_else(|_| Err(Error::unavailable(format!("no reply in {OBJECT_PROBE_TIMEOUT:?}"))))
+        {
+            return error.add_context("the object store is failing; run `branchline gc` again once it is repaired");
+        }
+    }
+}
+
+async fn clean_up_shards(controller: &Controller, database: DatabaseId) -> Result<()> {
+    let shard_map = controller.metadata.get_required::<ShardMapRecord>(&database).await?;
+    let page_servers: BTreeSet<_> = shard_map.shards.iter().map(|shard| &shard.node).collect();
+    let request = CleanUpDatabase { database };
+    let calls = page_servers.iter().map(|node| controller.call_node(node, &request, PAGE_SERVER_TIMEOUT));
+    let find_lost_node = |_: &_| page_servers.iter().copied().find(|node: &&NodeName| !controller.is_reachable(node));
+    tokio::select! {
+        result = try_join_all(calls) => match result {
+            // A shard moved, or a branch was purged, during the call.
+            Err(error) if error.kind == ErrorKind::Fenced => Err(Error::unavailable(error)),
+            result => result.map(drop),
+        },
+        // A destroyed host never closes its connections.
+        node = controller.nodes.wait_until(find_lost_node) => Err(Error::unavailable(format!(
+            "{node} holds a shard and is unreachable; start it, or add a page server"
+        ))),
+    }
+}

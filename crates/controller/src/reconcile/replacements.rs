@@ -1,0 +1,127 @@
+//! Moves a server to another compute agent when its own host is at fault, and leaves it when every host is.
+
+use std::collections::HashMap;
+use std::time::{Duration, Instant};
+
+use branchline_metadata::records::{ComputeRecord, ComputeSpec, ComputeState, ComputeStatusRecord};
+use branchline_metadata::{Transaction, Versioned};
+use branchline_rpc::calls::agent::FindStorageFault;
+use branchline_types::{BranchId, ComputeId, Error, NodeName, Result};
+
+use crate::controller::Controller;
+use crate::placement::{self, Priority};
+
+/// A server that cannot start for this long moves, because its host's disk may be full or faulty.
+const START_FAILURE_TIMEOUT: Duration = Duration::from_secs(1);
+/// It is longer, because such a server still has its connections and its cache, and the log servers may be at fault.
+const LEASE_LOSS_TIMEOUT: Duration = Duration::from_secs(10);
+/// Both timeouts double with each move that does not help.
+const MAX_TIMEOUT_DOUBLINGS: u32 = 8;
+const STORAGE_CHECK_TIMEOUT: Duration = Duration::from_secs(2);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Fault {
+    /// Controllers cannot reach the agent.
+    LostHost,
+    /// The agent reports that it cannot reach storage nodes.
+    UnreachableStorage,
+    /// The server cannot start, or has no lease.
+    FailingServer,
+}
+
+struct Failure {
+    compute: ComputeId,
+    first_failed_at: Instant,
+    /// The branch's earlier servers that failed too, since it last ran.
+    predecessor_count: u32,
+}
+
+/// The branches whose servers have failed since they last ran.
+#[derive(Default)]
+pub struct ServerFailures(HashMap<BranchId, Failure>);
+
+impl ServerFailures {
+    pub fn retain_branches(&mut self, is_assigned: impl Fn(&BranchId) -> bool) {
+        self.0.retain(|branch, _| is_assigned(branch));
+    }
+
+    /// Records the status of a branch's current server, and returns its fault.
+    pub fn find_fault(&mut self, status: &ComputeStatusRecord, now: Instant) -> Option<Fault> {
+        if status.storage_fault.is_some() || matches!(status.state, ComputeState::Running { .. }) {
+            self.0.remove(&status.branch);
+            return status.storage_fault.as_ref().map(|_| Fault::UnreachableStorage);
+        }
+        let previous = self.0.get(&status.branch);
+        if status.state.get_failure().is_some() && previous.is_none_or(|previous| previous.compute != status.id) {
+            let predecessor_count = previous.map_or(0, |previous| previous.predecessor_count + 1);
+            self.0.insert(status.branch, Failure { compute: status.id, first_failed_at: now, predecessor_count });
+        }
+        let failure = self.0.get(&status.branch).filter(|failure| failure.compute == status.id)?;
+        let timeout = match status.state {
+            ComputeState::Failed { .. } => START_FAILURE_TIMEOUT,
+            _ => LEASE_LOSS_TIMEOUT,
+        };
+        let factor = 1 << failure.predecessor_count.min(MAX_TIMEOUT_DOUBLINGS);
+        (now - failure.first_failed_at > timeout * factor).then_some(Fault::FailingServer)
+    }
+}
+
+/// Tests both hosts at the same time and on the same page servers, so that a storage node's own failure, or its
+/// recovery, looks the same from both. Returns whether the move would help.
+async fn compare_hosts(
+    controller: &Controller,
+    current: &ComputeRecord,
+    target: &NodeName,
+    fault: Fault,
+) -> Result<bool> {
+    let map = controller.shard_maps.get_record(&current.branch.get_database());
+    let page_servers = map.iter().flat_map(|map| &map.shards).map(|shard| shard.node.clone()).collect();
+    let request = FindStorageFault { page_servers };
+    let find_fault = |node| controller.call_node(node, &request, STORAGE_CHECK_TIMEOUT);
+    match tokio::try_join!(find_fault(&current.primary.node), find_fault(target))? {
+        (_, Some(target_fault)) => {
+            Err(Error::unavailable(format!("the server stays; on {target} too, {target_fault}")))
+        }
+        (current_fault, None) => Ok(current_fault.is_some() || fault == Fault::FailingServer),
+    }
+}
+
+/// The new server fences the old one when it starts.
+pub async fn replace_compute(controller: &Controller, current: &Versioned<ComputeRecord>, fault: Fault) -> Result<()> {
+    let (branch, old_node) = (current.branch, &current.primary.node);
+    let node = placement::reserve_compute_agent(controller, branch, Priority::Production, Some(old_node))?;
+    if fault != Fault::LostHost && !compare_hosts(controller, current, &node, fault).await? {
+        return Ok(());
+    }
+    tracing::warn!(%branch, %old_node, %node, ?fault, "replacing a server");
+    let primary = ComputeSpec { id: ComputeId(rand::random()), node, ..current.primary.clone() };
+    let record = ComputeRecord { branch, primary, replacement: None };
+    controller.metadata.commit_transaction(Transaction::new().require_unchanged(current).put_record(&record)).await?;
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use branchline_types::DatabaseId;
+
+    use super::*;
+
+    #[test]
+    fn server_that_fails_on_every_host_moves_less_and_less_often() {
+        let (mut failures, start) = (ServerFailures::default(), Instant::now());
+        let mut status = ComputeStatusRecord {
+            branch: BranchId::new(DatabaseId(1), 1),
+            id: ComputeId(0),
+            node: "agent".into(),
+            state: ComputeState::Failed { message: String::new() },
+            idle_since: None,
+            backpressure: None,
+            storage_fault: None,
+        };
+        let is_moved = |second: &u64| {
+            let fault = failures.find_fault(&status, start + Duration::from_secs(*second));
+            fault.inspect(|_| status.id.0 += 1).is_some()
+        };
+        assert_eq!((0..60).filter(is_moved).collect::<Vec<_>>(), [2, 6, 12, 22, 40]);
+    }
+}
