@@ -13,7 +13,7 @@ use branchline_types::{
 use crate::api::{CreateDatabase, MAIN_BRANCH, UpdateDatabase};
 use crate::controller::Controller;
 use crate::placement::{self, Candidates, Priority};
-use crate::records::{CreationRecord, PurgeRecord};
+use crate::records::{CreationRecord, HorizonAdvanceRecord, PurgeRecord};
 use crate::request::RequestId;
 use crate::{computes, names, splits, targets};
 
@@ -180,8 +180,6 @@ pub async fn update_database(
     let build_transaction = || async {
         let current = names::find_database(controller, name).await?;
         let mut database = current.value.clone();
-        // History that left the old window may be gone, so a longer retention does not bring it back.
-        database.history_start = targets::get_oldest_restorable_time(&current, controller.clock.get_time());
         database.retention_seconds = changes.retention_seconds.unwrap_or(database.retention_seconds);
         database.cache_bytes = changes.cache_bytes.unwrap_or(database.cache_bytes);
         for (setting, value) in &changes.settings {
@@ -197,11 +195,18 @@ pub async fn update_database(
                 .call_node(&agent, &ValidateSettings { settings: database.settings.clone() }, VALIDATION_TIMEOUT)
                 .await?;
         }
-        let mut transaction = Transaction::new().require_unchanged(&current).put_record(&database);
+        let mut transaction = Transaction::new().require_unchanged(&current);
         if let Some(shard_count) = changes.shard_count {
             transaction = splits::add_splits(controller, transaction, database.id, shard_count).await?;
         }
-        Ok((transaction, ()))
+        if database.retention_seconds > current.retention_seconds {
+            // History that left the old window may be gone, so a longer retention does not bring it back. The old window
+            // keeps moving until this transaction commits, so no horizon may advance after the time is read.
+            let advance = controller.metadata.get_record::<HorizonAdvanceRecord>(&database.id).await?;
+            transaction = transaction.require_current(&database.id, advance.as_ref());
+            database.history_start = targets::get_oldest_restorable_time(&current, controller.clock.get_time());
+        }
+        Ok((transaction.put_record(&database), ()))
     };
     request.commit_once(controller, "update", build_transaction).await
 }
@@ -211,6 +216,7 @@ pub fn build_deletion(database: DatabaseId, now: Timestamp) -> Transaction {
     crate::branches::delete_branch_records(Transaction::new(), &database)
         .delete_records::<DatabaseRecord>(&database)
         .delete_records::<CreationRecord>(&database)
+        .delete_records::<HorizonAdvanceRecord>(&database)
         .delete_records::<BranchNameRecord>(&database)
         .delete_records::<EndpointRecord>(&database)
         .delete_records::<ShardMapRecord>(&database)

@@ -30,6 +30,13 @@ pub struct CreationRecord {
 }
 define_record!(CreationRecord, "creations", DatabaseId, |creation| creation.database);
 
+/// Rewritten with each advance of one of the database's horizons, so that a change of retention can conflict with all.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct HorizonAdvanceRecord {
+    pub database: DatabaseId,
+}
+define_record!(HorizonAdvanceRecord, "horizon-advances", DatabaseId, |advance| advance.database);
+
 /// Authorizes the deletion of all objects under a prefix. A missing branch record alone never does, so an empty or
 /// restored etcd cannot destroy data.
 #[derive(Clone, Debug, Serialize, Deserialize)]

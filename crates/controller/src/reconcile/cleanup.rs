@@ -14,6 +14,7 @@ use futures::{FutureExt, StreamExt, TryStreamExt};
 
 use super::StepRunner;
 use crate::controller::Controller;
+use crate::records::HorizonAdvanceRecord;
 use crate::targets::{self, SilentWriter};
 
 /// Background cleanup leaves a branch alone until this much WAL is above its horizon.
@@ -86,7 +87,11 @@ pub(super) async fn advance_horizons(
             let horizon = HorizonRecord { branch: log.branch, lsn, time };
             if let Some(transaction) = pins::build_horizon_advance(&controller.metadata, &horizon).await? {
                 // The retention may have been lengthened since `time` was computed.
-                controller.metadata.commit_transaction(transaction.require_unchanged(database)).await?;
+                let advance = HorizonAdvanceRecord { database: database.id };
+                controller
+                    .metadata
+                    .commit_transaction(transaction.require_unchanged(database).put_record(&advance))
+                    .await?;
             }
             Ok(())
         }
