@@ -39,11 +39,7 @@ pub fn count_assignments(controller: &Controller, role: NodeRole) -> HashMap<Nod
             let maps = controller.shard_maps.list_records(&());
             count_occurrences(maps.iter().flat_map(|map| &map.shards).map(|shard| &shard.node))
         }
-        NodeRole::LogServer => {
-            let nodes = controller.nodes.list_records(&());
-            let servers = nodes.iter().filter(|node| node.role == role).map(|node| &node.name);
-            count_occurrences(servers.flat_map(|name| vec![name; controller.log.list_branches_on(name).len()]))
-        }
+        NodeRole::LogServer => controller.log.count_branches_by_server(),
         NodeRole::Controller | NodeRole::Gateway => HashMap::new(),
     }
 }
@@ -61,10 +57,6 @@ impl Candidates {
         // Concurrent requests see the same counts, so ties are broken at random.
         candidates.shuffle(&mut rand::rng());
         Self(candidates)
-    }
-
-    pub fn contains_node(&self, node: &NodeName) -> bool {
-        self.0.iter().any(|(name, _)| name == node)
     }
 
     /// Prefers the node with the fewest of the database's `sibling_shards`, then the least loaded one.
@@ -138,8 +130,7 @@ fn select_agent<'a>(
     agents.iter_mut().for_each(|(node, compute_count)| *compute_count += reserved_counts.get(node).unwrap_or(&0));
     let agents_with_capacity = agents.into_iter().filter(|(_, compute_count)| *compute_count < capacity);
     let statuses = controller.compute_statuses.list_records(&());
-    let failed_statuses =
-        statuses.iter().filter(|status| status.state.get_failure().is_some() || status.storage_fault.is_some());
+    let failed_statuses = statuses.iter().filter(|status| status.is_faulty());
     let failing_nodes: HashSet<_> = failed_statuses.map(|status| &status.node).collect();
     let best_agent = agents_with_capacity
         .min_by_key(|(node, compute_count)| (avoided_node == Some(node), failing_nodes.contains(node), *compute_count));

@@ -47,24 +47,31 @@ pub fn build_gateway_uri(controller: &Controller, login: Login<'_>, route: &Rout
     Ok(api::Uri { uri: format!("{}?{}{timeout}{tls}", format_uri(login, &hosts), route.format_uri_query()) })
 }
 
-pub async fn build_database_summary(
+/// `prefix` covers all of `databases`. The number of requests to etcd does not depend on how many they are.
+pub async fn build_database_summaries(
     controller: &Controller,
-    database: &DatabaseRecord,
-) -> Result<api::DatabaseSummary> {
-    let (shard_map, branch_names) = tokio::try_join!(
-        controller.metadata.get_record::<ShardMapRecord>(&database.id),
-        controller.metadata.list_records::<BranchNameRecord>(&database.id),
+    databases: &[&DatabaseRecord],
+    prefix: &impl RecordKey,
+) -> Result<Vec<api::DatabaseSummary>> {
+    let (shard_maps, branch_names) = tokio::try_join!(
+        controller.metadata.list_records::<ShardMapRecord>(prefix),
+        controller.metadata.list_records::<BranchNameRecord>(prefix),
     )?;
-    Ok(api::DatabaseSummary {
+    let shard_counts: HashMap<_, _> = shard_maps.iter().map(|map| (map.database, map.shards.len() as u32)).collect();
+    let mut branch_counts = HashMap::new();
+    branch_names.iter().for_each(|name| *branch_counts.entry(name.id.get_database()).or_default() += 1);
+    let now = controller.clock.get_time();
+    let build_summary = |database: &&DatabaseRecord| api::DatabaseSummary {
         name: database.name.clone(),
         created_at: database.created_at,
         retention_seconds: database.retention_seconds,
-        oldest_restorable_time: targets::get_oldest_restorable_time(database, controller.clock.get_time()),
-        shard_count: shard_map.map_or(0, |map| map.shards.len() as u32),
-        branch_count: branch_names.len(),
+        oldest_restorable_time: targets::get_oldest_restorable_time(database, now),
+        shard_count: shard_counts.get(&database.id).copied().unwrap_or(0),
+        branch_count: branch_counts.get(&database.id).copied().unwrap_or(0),
         cache_bytes: database.cache_bytes,
         settings: database.settings.clone(),
-    })
+    };
+    Ok(databases.iter().map(build_summary).collect())
 }
 
 pub async fn build_database(controller: &Controller, database: &DatabaseRecord) -> Result<api::Database> {
@@ -81,7 +88,8 @@ pub async fn build_database(controller: &Controller, database: &DatabaseRecord) 
             .try_fold(0, |total, object| async move { Ok(total + object.size) }),
     )?;
     // The oldest restorable time is computed last, so that it is as fresh as possible.
-    Ok(api::Database { summary: build_database_summary(controller, database).await?, logical_bytes, storage_bytes })
+    let summary = build_database_summaries(controller, &[database], &database.id).await?.remove(0);
+    Ok(api::Database { summary, logical_bytes, storage_bytes })
 }
 
 /// Builds the branches under `prefix` that are not deleted, oldest first.

@@ -68,7 +68,7 @@ impl Schedule {
                     ..LinkFaults::default()
                 },
                 has_clock_steps: rand::random_bool(0.5),
-                max_cleanup_pause_millis: choose_value(&[500, 3000, 60_000]),
+                max_cleanup_pause_millis: if seed % 4 == 2 { 60_000 } else { choose_value(&[500, 3000]) },
             },
         }
     }

@@ -79,6 +79,7 @@ impl Benchmark {
 
     async fn create_databases(&self, indexes: std::ops::Range<usize>, branch_count: usize) -> Result<()> {
         let (start, database_count) = (Instant::now(), indexes.len());
+        let cpu_seconds = [read_usage(&self.leader)?.0, read_usage(&self.etcd)?.0];
         let create_database = async |index| {
             self.send_request(Method::POST, "databases".into(), json!({ "name": format!("db{index}") })).await?;
             for number in 0..branch_count {
@@ -88,7 +89,14 @@ impl Benchmark {
             Ok::<_, anyhow::Error>(())
         };
         stream::iter(indexes).map(Ok).try_for_each_concurrent(CONCURRENT_REQUESTS, create_database).await?;
-        println!("== {database_count} more databases with {branch_count} branches each in {:.1?}", start.elapsed());
+        let millis_per_request = 1000.0 / (database_count * (branch_count + 1)) as f64;
+        println!(
+            "== {database_count} more databases with {branch_count} branches each in {:.1?}; CPU per request: leader \
+             {:.1} ms, etcd {:.1} ms",
+            start.elapsed(),
+            (read_usage(&self.leader)?.0 - cpu_seconds[0]) * millis_per_request,
+            (read_usage(&self.etcd)?.0 - cpu_seconds[1]) * millis_per_request,
+        );
         Ok(())
     }
 

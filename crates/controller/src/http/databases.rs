@@ -37,7 +37,8 @@ async fn list_databases(
     let mut records = controller.metadata.list_records::<DatabaseRecord>(&()).await?;
     records.retain(|database| database.is_ready && caller.may_reach_database(&database.name));
     records.sort_by(|left, right| left.name.cmp(&right.name));
-    Ok(Json(try_join_all(records.iter().map(|database| views::build_database_summary(&controller, database))).await?))
+    let databases: Vec<_> = records.iter().map(|record| &record.value).collect();
+    Ok(Json(views::build_database_summaries(&controller, &databases, &()).await?))
 }
 
 #[utoipa::path(post, path = "/v1/databases", request_body = CreateDatabase, responses((status = OK, body = Database)))]

@@ -38,8 +38,14 @@ pub async fn run_reconcilers(controller: Arc<Controller>) -> Infallible {
     let mut cleanup_reconciler = cleanup::CleanupReconciler::new(controller.clone());
     let mut split_reconciler = splits::SplitReconciler::new(controller.clone());
     let pass_seconds = metrics::register_pass_histogram(&controller);
+    let mut next_pass_at = Instant::now();
     let heal_cluster = || {
         let start = Instant::now();
+        // A pass visits every server and shard, so it runs at the fast interval only while something is wrong.
+        if start < next_pass_at && !has_fault(&controller) {
+            return;
+        }
+        next_pass_at = start + SLOW_INTERVAL;
         compute_reconciler.start_steps();
         shard_reconciler.start_steps();
         split_reconciler.start_steps();
@@ -63,6 +69,11 @@ pub async fn run_reconcilers(controller: Arc<Controller>) -> Infallible {
         never = repeat_as_leader(&leadership, FAST_INTERVAL, heal_cluster) => never,
         never = repeat_as_leader(&leadership, SLOW_INTERVAL, reclaim_storage) => never,
     }
+}
+
+fn has_fault(controller: &Controller) -> bool {
+    let (nodes, statuses) = (controller.nodes.list_records(&()), controller.compute_statuses.list_records(&()));
+    nodes.iter().any(|node| !node.is_eligible_for(node.role)) || statuses.iter().any(|status| status.is_faulty())
 }
 
 async fn repeat_as_leader(leadership: &Leadership, interval: Duration, mut start_steps: impl FnMut()) -> Infallible {

@@ -1,5 +1,6 @@
 //! Moves shards off lost and draining page servers, and evens out the rest. A move copies no data.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -34,8 +35,9 @@ impl ShardReconciler {
     pub fn start_steps(&mut self) {
         let mut candidates = Candidates::load(&self.controller, NodeRole::PageServer);
         let maps = self.controller.shard_maps.list_records(&());
+        let eligible_nodes = candidates.0.iter().map(|(node, _)| node.clone()).collect();
         for current in &maps {
-            if let Some(map) = evacuate_shards(current, &mut candidates) {
+            if let Some(map) = evacuate_shards(current, &eligible_nodes, &mut candidates) {
                 self.publish_map(current, map);
             }
         }
@@ -64,11 +66,15 @@ impl ShardReconciler {
     }
 }
 
-/// Reassigns every shard whose node is not a candidate. Returns `None` if there is none, or no node for it.
-fn evacuate_shards(current: &ShardMapRecord, candidates: &mut Candidates) -> Option<ShardMapRecord> {
+/// Reassigns every shard whose node is not eligible. Returns `None` if there is none, or no node for it.
+fn evacuate_shards(
+    current: &ShardMapRecord,
+    eligible_nodes: &HashSet<NodeName>,
+    candidates: &mut Candidates,
+) -> Option<ShardMapRecord> {
     let mut map: Option<ShardMapRecord> = None;
     for (index, shard) in current.shards.iter().enumerate() {
-        if !candidates.contains_node(&shard.node) {
+        if !eligible_nodes.contains(&shard.node) {
             let map = map.get_or_insert_with(|| current.clone());
             let node = candidates.choose_page_server(&map.shards).ok()?;
             map.shards[index].assign_to(node);
@@ -121,10 +127,11 @@ mod tests {
     #[test]
     fn lost_node_shards_spread_over_other_nodes_with_new_generations() {
         let mut candidates = build_candidates(&[("a", 1), ("b", 5)]);
-        let map = evacuate_shards(&build_map(&["a", "lost", "lost"]), &mut candidates).unwrap();
+        let eligible_nodes = ["a".into(), "b".into()].into();
+        let map = evacuate_shards(&build_map(&["a", "lost", "lost"]), &eligible_nodes, &mut candidates).unwrap();
         assert_eq!(list_nodes(&map), ["a", "b", "a"]);
         assert_eq!(map.shards.iter().map(|shard| shard.generation.0).collect::<Vec<_>>(), [1, 2, 2]);
-        assert_eq!(evacuate_shards(&map, &mut candidates), None);
+        assert_eq!(evacuate_shards(&map, &eligible_nodes, &mut candidates), None);
     }
 
     #[test]

@@ -6,6 +6,7 @@ mod resolution;
 mod subscription;
 mod takeover;
 
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -122,15 +123,17 @@ impl LogClient {
         Ok((log, archive.map(|archive| archive.value)))
     }
 
-    /// Returns the branches that have an open epoch or unarchived WAL on `node`, according to the caches.
-    pub fn list_branches_on(&self, node: &NodeName) -> Vec<BranchId> {
-        let is_on_node = |log: &LogRecord| {
+    /// Counts the branches that have an open epoch or unarchived WAL on each server, according to the caches.
+    pub fn count_branches_by_server(&self) -> HashMap<NodeName, usize> {
+        let mut counts = HashMap::new();
+        for log in self.0.logs.list_records(&()).iter().filter(|log| !log.epochs.is_empty()) {
             let archived_lsn = self.get_archived_cursor(log.branch).get_lsn().max(log.start.lsn);
-            let mut unarchived =
-                log.epochs.iter().filter(|epoch| epoch.end.is_none_or(|end| end.get_lsn() > archived_lsn));
-            unarchived.any(|epoch| epoch.replicas.iter().any(|replica| replica.node == *node))
-        };
-        self.0.logs.list_records(&()).iter().filter(|log| is_on_node(log)).map(|log| log.branch).collect()
+            let unarchived = log.epochs.iter().filter(|epoch| epoch.end.is_none_or(|end| end.get_lsn() > archived_lsn));
+            let servers: HashSet<_> =
+                unarchived.flat_map(|epoch| &epoch.replicas).map(|replica| &replica.node).collect();
+            servers.into_iter().for_each(|server| *counts.entry(server.clone()).or_default() += 1);
+        }
+        counts
     }
 
     /// Returns the lower median of the log servers' clocks. One wrong clock cannot move it.

@@ -154,9 +154,9 @@ async fn a_writer_leaves_a_draining_server_and_its_wal_is_archived() {
     writer.commit_transactions(5, 100).await;
     let index = cluster.list_members(branch).await[1];
     let node = super::cluster::format_server_name(index);
-    wait_until(async || cluster.client.list_branches_on(&node) == [branch]).await;
+    wait_until(async || cluster.client.count_branches_by_server().get(&node) == Some(&1)).await;
     cluster.drain_server(index).await;
-    wait_until(async || cluster.client.list_branches_on(&node).is_empty()).await;
+    wait_until(async || !cluster.client.count_branches_by_server().contains_key(&node)).await;
     writer.commit_transactions(5, 100).await;
     cluster.verify_wal(branch, &writer.wal).await;
 }

@@ -76,3 +76,9 @@ pub struct ComputeStatusRecord {
     pub storage_fault: Option<String>,
 }
 define_record!(ComputeStatusRecord, "compute-statuses", (BranchId, ComputeId), |status| (status.branch, status.id));
+
+impl ComputeStatusRecord {
+    pub fn is_faulty(&self) -> bool {
+        self.state.get_failure().is_some() || self.storage_fault.is_some()
+    }
+}
