@@ -10,3 +10,14 @@ checker had found none of them, because its clients use no procedures or unlogge
 |Six backends outlived their clusters by about an hour|They slept on a futex. The likely cause is a lightweight lock of a killed process, a wait that ignores the postmaster's death; their stacks could not be read|A client backend gets SIGKILL when its postmaster dies|None was left by two later runs of the cluster tests. The leak was rare, so this is weak evidence, and no test forces it|
 
 Background processes still rely on PostgreSQL's own detection of the postmaster's death.
+
+## Two more, found by reading
+
+|Gap|Cause|Fix|
+|---|---|---|
+|A fast-path function call read through a stale route, and could advance a sequence through a read-only endpoint|It passes neither the executor's nor the utility hook, and only commits with an XID were checked|The hook for function execution admits a call that has no query text|
+|After `writes` had left a branch, its own URI could still write there, so the count of commits left behind was not final|The fence compared route versions, which such connections lack|The endpoint's record lists the branches that it has left, and their servers are read-only for every client|
+
+A flag in the branch's record was the other candidate. The endpoint's record changes in the route's own transaction, a
+starting server reads it already, and its version orders a late fence against the endpoint's return. The fence was also
+a step of the request alone, so a controller's failure skipped it. It is now part of completing the route change.

@@ -163,7 +163,9 @@ and 21,353 commits gave no violation.
 
 **Second finding.** A move of `writes` returned at its timeout while two commits on the old branch still waited for a
 stalled log. A read of that branch 45 ms later had 558 rows, and one 11 s later had 560. Delaying every fsync by 800 ms
-was added to make that situation common, and reproduced it in one of nine moves.
+was added to make that situation common, and reproduced it in one of nine moves. Backends now count
+themselves in shared memory from their check of the fence until their commit is durable. The move waits for zero, or
+fences the whole server.
 
 At 4d8586b, seed 12 with 8 writers and 64 MB ran all kinds: 71 faults, 101,708 commits, 359 branches read and no
 violation, at a load average of over 100. That commit still has the second defect.

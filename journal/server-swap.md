@@ -18,8 +18,34 @@ path as a backend's miss, which already handles races with writes.
 
 Check: a 4,000,000-row `UPDATE` that ran for 38 s, on a 256 MB cache and a machine with a load average of 100. The
 standby started one second into it. In each of the seven attempts during and after the update it was within 15 ms of the
-log's head, and the swap waited only for the client. The first stage was therefore not built. What is lost: a replacement
-whose page servers stall falls behind, and the swap then times out with nothing changed.
+log's head, and the swap waited only for the client.
+
+That check was too weak: one session cannot outrun replay, but several can. `benchmarks/swap-bulk.sh` updates one table
+per session in a loop. One run each, on 32 cores with a load average of 130 to 160:
+
+|Sessions|Cache|WAL|Largest lag|Restarts|Switch after the last commit|
+|---|---|---|---|---|---|
+|1|64 MB|29 MB/s for 11 s|Under 1 MB|0|0.02 s|
+|4|256 MB|96 MB/s for 12 s|36 MB|0|Not measured|
+|12|64 MB|144 MB/s for 18 s|854 MB|1|3.9 s|
+|12|4 GB|269 MB/s for 11 s|452 MB|0|2.4 s|
+
+So replay does fall behind. The last row, in which nothing waits for a page, shows that its own speed is the limit. The
+order workload costs it about 30 µs per transaction (4.0 s of CPU in 19 s at 7,000 TPS, on separate machines), which
+allows nearly three times the peak rate.
+
+|Design|Lag during a burst|Cost|
+|---|---|---|
+|A standby alone|Grows with the burst|The switch waits for the whole backlog|
+|Native redo on cached pages first, then a standby (not built)|None before PostgreSQL starts, the same afterwards|A second redo path into the cache, with truncations, drops and visibility map changes that name no block|
+|Restart the standby at the head (chosen)|At most 10 s, or twice the warming time if that is longer|The cache is loaded again|
+
+No design can switch during such a burst, because the standby must be current then. They differ only in the wait after
+it. Native redo would save the second warming, which is at most half of the lag that triggers it. Storage is the parallel
+redo that a restart uses instead. A test pauses replay, and the swap still finishes.
+
+Slow links were not measured with bulk updates. A batch of up to 2 MB of WAL costs one round trip for its pages, so 4 ms
+allow about 500 MB/s, if the link carries the pages that the old server has read too.
 
 ## Feeding the standby
 
@@ -37,7 +63,7 @@ Two failures:
   that reported it.
 - `max_standby_streaming_delay` was 100 ms, so that gateways' new backends could not delay replay. Between machines, one
   swap in fifteen failed: pruning of hot rows cancelled the agent's own starting session. The delay counts from the WAL's
-  arrival, so a standby that is catching up has used it up already. It is now 1 s, and the session is retried.
+  arrival, so a standby that is catching up has used it up already. It is now 1 s, and the session opens before the feed starts.
 
 ## The commit point
 
@@ -46,11 +72,26 @@ and the new one opens the next. That is three sequential etcd writes inside the 
 returns a handover, and one transaction closes its epoch, opens the next and names the new primary. PostgreSQL's
 promotion runs during that transaction, because its first WAL write waits for the epoch anyway.
 
-The price is an interval in which the old server has stopped and the new one is not yet named. If the controller fails
-there, the old server restarts after 5 s and its connections end.
+The price is an interval in which the old server has stopped and the new one is not yet named. At first the controller
+led the pause. If it failed there, the old server restarted after 5 s and its connections ended. Now the old server's
+agent leads it, and its own failure ends those connections anyway.
+
+|Leader|Round trips from the last commit to the resumed gateways|
+|---|---|
+|Controller|5: gateway, old agent, new agent, etcd, and the routes|
+|Old agent (chosen)|4: its own release needs none|
+|Old agent, and the new one resumes the gateways (not built)|3.5, but on connections that nothing has opened before|
+
+An etcd of several nodes adds 2 to each. With the controller as the leader, an idle switch between machines 4 ms apart
+held connections for 39 to 52 ms. The agent also knows the committed LSN. The lag check used to survey the log servers
+first, and replay used those three round trips to catch up unobserved.
+
+Reading that code showed another defect: the replacement's connections to the log servers were opened at its start, and
+servers close them after an idle minute. They are now renewed.
 
 The transaction first took the record's revision from the agent's cache. The controller renews that record twice a
-second, so a stale cache could have failed a promotion after the release. The controller now sends the revision.
+second, so a stale cache could have failed a promotion after the release. The old agent now reads it just
+before the pause.
 
 ## Draining
 
@@ -66,9 +107,9 @@ trips of 3.5 ms. Successive attempts use 20, 20, 40 and then 70 ms, at least 2 s
 - **Unlogged tables** would have to be copied inside the pause, at a cost in proportion to their size. The swap refuses.
   It does so for empty ones too, since they can gain rows between the check and the switch.
 
-## Measurements
+## First measurements
 
-One run each on a quiet 32-core AMD EPYC, with a release build.
+Later ones are in swap-dips.md. One run each on a quiet 32-core AMD EPYC, with a release build.
 
 |Run|Result|
 |---|---|
