@@ -15,6 +15,8 @@ use crate::startup::{find_server, get_server};
 /// Collapsing memory that is in use blocks its users while the kernel unmaps it from each process. A server with more
 /// backends than this keeps the small pages that it has.
 const MAX_INTERRUPTED_BACKEND_COUNT: c_int = 32;
+/// A page that another process keeps busy can stay small, and a few of them are not worth a warning.
+const TOLERATED_FAILURE_COUNT: usize = 4;
 
 /// Unset if PostgreSQL got reserved huge pages.
 static SEGMENT_ADDRESSES: OnceLock<Range<usize>> = OnceLock::new();
@@ -60,5 +62,7 @@ pub fn collapse_shared_memory() -> Result<(), String> {
         .filter(|address| !(is_busy && is_allocated(*address)))
         .filter_map(|address| collapse_huge_page(address).err())
         .collect();
-    errors.first().map_or(Ok(()), |error| Err(format!("the kernel refused {} huge pages: {error}", errors.len())))
+    errors
+        .get(TOLERATED_FAILURE_COUNT)
+        .map_or(Ok(()), |error| Err(format!("the kernel refused {} huge pages: {error}", errors.len())))
 }

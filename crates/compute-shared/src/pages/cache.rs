@@ -77,13 +77,15 @@ impl CacheSet {
         (0..WAY_COUNT).filter(|way| self.tags[*way].load(Relaxed) != EMPTY_TAG)
     }
 
+    /// Free ways fill upward and the sweep runs downward. Warming loads the hottest pages first, and a standby does not
+    /// read them, so they must be the last to go (journal/swap-dips.md).
     fn choose_victim(&self) -> usize {
         if let Some(way) = self.tags.iter().position(|tag| tag.load(Relaxed) == EMPTY_TAG) {
             return way;
         }
         loop {
-            let way = usize::from(self.clock_hand.load(Relaxed)) % WAY_COUNT;
-            self.clock_hand.store(way as u8 + 1, Relaxed);
+            let way = (usize::from(self.clock_hand.load(Relaxed)) + WAY_COUNT - 1) % WAY_COUNT;
+            self.clock_hand.store(way as u8, Relaxed);
             match self.usages[way].load(Relaxed) {
                 0 => return way,
                 usage => self.usages[way].store(usage - 1, Relaxed),

@@ -81,6 +81,21 @@ fn vectored_read_makes_one_request_and_fills_the_cache() {
 }
 
 #[test]
+fn hottest_pages_of_a_warmed_cache_are_evicted_last() {
+    let capacity = TestServer::start().get_statistics().capacity_pages as u32;
+    let server = start_with_pages(capacity);
+    let (mut reader, backend) = (PageReader::new(&server), MockBackend::new(&server));
+    server.create_page_loader(ReadClass::Bulk).load_pages(&(0..capacity).map(get_key).collect::<Vec<_>>()).unwrap();
+    for block in capacity..capacity + capacity / 4 {
+        server.write_page(&get_key(block), &build_page(START_LSN, block), &backend).unwrap();
+    }
+    for block in 0..capacity / 8 {
+        read_page(&mut reader, block, &backend).unwrap();
+    }
+    assert_eq!(server.get_statistics().miss_count, 0);
+}
+
+#[test]
 fn evicted_page_is_fetched_at_the_wal_position_of_its_write() {
     let server = start_with_pages(1);
     let backend = MockBackend::new(&server);
