@@ -1,6 +1,7 @@
 //! The agent's own SQL sessions, as the bootstrap superuser on the server's Unix socket.
 
 use std::fs::File;
+use std::os::unix::fs::MetadataExt;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
@@ -59,7 +60,12 @@ impl AdminSessions {
     }
 
     async fn open_socket(&self) -> Result<UnixStream> {
-        Ok(UnixStream::connect(get_socket_path(&self.socket_directory, self.port)).await?)
+        let socket = UnixStream::connect(get_socket_path(&self.socket_directory, self.port)).await?;
+        // The server's user could have replaced the socket with a link to another server's.
+        if socket.peer_cred()?.uid() != self.socket_directory.metadata()?.uid() {
+            return Err(Error::unavailable("the server's socket belongs to a process of another user"));
+        }
+        Ok(socket)
     }
 
     /// Has the postmaster fork a backend that answers before it touches any lock or page. It has no timeout.

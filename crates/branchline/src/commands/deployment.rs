@@ -2,15 +2,17 @@
 
 use std::net::Ipv6Addr;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use branchline_certificates::{Authority, HostNames, create_private_directory, get_host_directory, locate_files};
 use branchline_metadata::EtcdConfig;
 use branchline_metadata::store::etcd::EtcdStore;
-use branchline_objects::{ObjectStoreConfig, create_bucket};
+use branchline_objects::{ObjectStoreConfig, create_bucket, open_object_store};
 use branchline_runtime::{generate_secret, write_private_file};
 use branchline_types::{Error, Result, ResultExt, Secret};
 use serde::Serialize;
 use serde_json::json;
+use tokio::time::{Instant, sleep, timeout_at};
 
 use super::Session;
 use super::certificates::Validity;
@@ -18,6 +20,8 @@ use crate::serve::{ConfigFile, DEFAULT_CONFIG_PATH, check_services};
 
 const ETCD_CLIENT_PORT: u16 = 2379;
 const ETCD_PEER_PORT: u16 = 2380;
+const ETCD_START_TIMEOUT: Duration = Duration::from_secs(30);
+const RETRY_INTERVAL: Duration = Duration::from_millis(500);
 const CONFIG_DIRECTORY: &str = "/etc/branchline";
 
 #[derive(clap::Subcommand)]
@@ -175,6 +179,31 @@ impl CreateArguments {
     }
 }
 
+async fn enable_authentication(etcd: &EtcdStore) -> Result<()> {
+    let deadline = Instant::now() + ETCD_START_TIMEOUT;
+    loop {
+        let result = timeout_at(deadline, etcd.enable_authentication()).await.map_err(Error::unavailable).flatten();
+        match result {
+            Err(error) if error.is_retryable() && Instant::now() + RETRY_INTERVAL * 2 < deadline => {
+                sleep(RETRY_INTERVAL).await
+            }
+            _ => return result.add_context(|| "etcd's first member and a majority of all members must be running"),
+        }
+    }
+}
+
+/// A key that may use an existing bucket often may not create one, so the listing comes first.
+async fn create_missing_bucket(config: &ObjectStoreConfig) -> Result<()> {
+    for endpoint in &config.endpoints {
+        let config = ObjectStoreConfig { endpoints: vec![endpoint.clone()], ..config.clone() };
+        if let Err(error) = open_object_store(&config, &mut Default::default())?.list_with_delimiter(None).await {
+            let advice = || format!("create the bucket with your provider's tools; listing it failed ({error})");
+            create_bucket(&config).await.add_context(advice)?;
+        }
+    }
+    Ok(())
+}
+
 impl DeploymentCommand {
     pub async fn run_command(self, session: &Session) -> Result<()> {
         match self {
@@ -191,9 +220,8 @@ impl DeploymentCommand {
             }),
             Self::Initialize { config } => {
                 let ConfigFile { etcd, object_store, tls, .. } = ConfigFile::read_file(&config)?;
-                let result = EtcdStore::new(etcd, tls.as_ref())?.enable_authentication().await;
-                result.add_context(|| "enabling authentication needs a majority of etcd's members")?;
-                create_bucket(&object_store).await?;
+                enable_authentication(&EtcdStore::new(etcd, tls.as_ref())?).await?;
+                create_missing_bucket(&object_store).await?;
                 let text = "etcd requires the password, and the bucket exists. Start the nodes now.";
                 session.output.print_result(&json!({ "bucket": object_store.bucket }), |_| text.to_owned())
             }

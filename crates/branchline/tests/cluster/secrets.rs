@@ -2,13 +2,15 @@
 
 use std::fs;
 
-use branchline_local_cluster::{Role, list_process_tree};
+use branchline_local_cluster::list_process_tree;
 use branchline_metadata::EtcdConfig;
+use branchline_metadata::records::{ComputeState, ComputeStatusRecord};
 use branchline_objects::ObjectStoreConfig;
+use branchline_rpc::calls::agent::ProbePrimary;
 use branchline_types::Secret;
 use serde_json::json;
 
-use crate::harness::{TestCluster, capture_output, connect_to_uri, get_text};
+use crate::harness::{TIMEOUT, TestCluster, capture_output, connect_to_uri, get_text};
 
 /// Returns the secrets that only nodes may know.
 fn list_node_secrets(cluster: &TestCluster) -> Vec<String> {
@@ -90,11 +92,11 @@ async fn server_has_no_node_secret_and_no_access_to_other_servers() {
     // Only an agent that runs as root can change a server's user, and off loopback it must.
     if rustix::process::geteuid().is_root() {
         let other_pid = cluster.get_compute("payroll").await.unwrap().pid;
-        let agent_pid = cluster.get_node(&cluster.list_node_names(Role::ComputeAgent)[0]).pid.unwrap();
+        let agent = cluster.get_node("compute-agent-1");
         let node_files = ["branchline.toml", "api-token", "cluster.json", "tls/ca.key", "tls/hosts/127.0.0.1/host.key"];
         let other_directory = fs::read_link(format!("/proc/{other_pid}/cwd")).unwrap();
         let paths = node_files.map(|name| cluster.get_directory().join(name)).into_iter().chain([
-            format!("/proc/{agent_pid}/environ").into(),
+            format!("/proc/{}/environ", agent.pid.unwrap()).into(),
             format!("/proc/{other_pid}/environ").into(),
             other_directory.join("PG_VERSION"),
         ]);
@@ -103,6 +105,20 @@ async fn server_has_no_node_secret_and_no_access_to_other_servers() {
             let error = read_file(path.to_str().unwrap()).await.unwrap_err();
             assert!(error.as_db_error().unwrap().message().contains("Permission denied"), "{path:?}: {error:?}");
         }
+
+        // The agent is root, and must not follow a server's link to another server.
+        let find_socket = |pid| {
+            let paths = fs::read_dir(format!("/proc/{pid}/cwd/../socket")).unwrap().map(|entry| entry.unwrap().path());
+            paths.min().unwrap()
+        };
+        let own_socket = find_socket(own_pid);
+        fs::remove_file(&own_socket).unwrap();
+        std::os::unix::fs::symlink(find_socket(other_pid), own_socket).unwrap();
+        let statuses = cluster.open_metadata().list_records::<ComputeStatusRecord>(&()).await.unwrap();
+        let is_own = |state: &ComputeState| matches!(state, ComputeState::Running { pid, .. } if *pid == own_pid);
+        let compute = statuses.iter().find(|status| is_own(&status.state)).unwrap().id;
+        let (rpc, address) = (cluster.open_rpc_client(), agent.url.trim_start_matches("https://"));
+        assert_eq!(rpc.send_call(address, &ProbePrimary { compute }, TIMEOUT).await, Ok(false));
     }
 }
 

@@ -4,15 +4,25 @@
 //! therefore lists the buffers in a file on request: for each, the five words of its key and its usage count.
 
 use std::cmp::Reverse;
+use std::io::Read;
+use std::path::Path;
 use std::{fs, io};
 
 use branchline_types::{Key, Result, ResultExt};
+use rustix::fs::{CWD, Mode, OFlags, ResolveFlags, openat2};
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 use super::cache::{KeyWords, MAX_USAGE, decode_key, encode_key};
 use crate::SharedServer;
 
 const BUFFER_LIST_NAME: &str = "buffers";
+
+/// The agent may be root, and the PostgreSQL user can replace any file of its server.
+fn read_without_symlinks(path: &Path) -> io::Result<Vec<u8>> {
+    let file = openat2(CWD, path, OFlags::RDONLY | OFlags::CLOEXEC, Mode::empty(), ResolveFlags::NO_SYMLINKS)?;
+    let mut contents = Vec::new();
+    fs::File::from(file).read_to_end(&mut contents).map(|_| contents)
+}
 
 #[derive(FromBytes, IntoBytes, Immutable)]
 #[repr(C)]
@@ -43,7 +53,7 @@ impl SharedServer {
     /// Returns pages hottest first, and in key order within one rank. It includes `shared_buffers` as of the last
     /// [`LIST_BUFFERS_SQL`](crate::LIST_BUFFERS_SQL).
     pub fn list_hot_pages(&self, max_page_count: usize) -> Result<Vec<Key>> {
-        let buffer_list = match fs::read(self.directory.join(BUFFER_LIST_NAME)) {
+        let buffer_list = match read_without_symlinks(&self.directory.join(BUFFER_LIST_NAME)) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
             result => result.add_context(|| "reading the list of buffers")?,
         };
