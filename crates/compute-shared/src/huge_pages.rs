@@ -13,9 +13,6 @@ use rustix::mm::{self, Advice, MapFlags, ProtFlags};
 
 pub const HUGE_PAGE_BYTES: usize = 2 << 20;
 const SMALL_PAGE_BYTES: usize = 4 << 10;
-/// A collapse fails if another process holds one of the small pages at that moment, or takes the block that the
-/// kernel has just freed.
-const MAX_COLLAPSE_ATTEMPTS: usize = 3;
 
 fn convert_to_pointer(address: usize) -> *mut c_void {
     ptr::with_exposed_provenance_mut(address)
@@ -43,13 +40,13 @@ pub fn map_aligned(byte_count: usize, file: Option<BorrowedFd>) -> io::Result<us
 }
 
 /// Allocates the huge page at `address`, in a mapping from [`map_aligned`], for every process that shares it. Contents
-/// do not change. It fails before Linux 6.1, and if the kernel cannot free a contiguous block.
+/// do not change. It fails before Linux 6.1, if another process holds one of the small pages at that moment, and if the
+/// kernel cannot free a contiguous block.
 pub fn collapse_huge_page(address: usize) -> io::Result<()> {
     // The kernel does not collapse a range without any page.
     // SAFETY: the advice changes no contents.
     unsafe { mm::madvise(convert_to_pointer(address), SMALL_PAGE_BYTES, Advice::LinuxPopulateRead)? };
     // SAFETY: the advice changes no contents.
-    let try_collapse =
-        |_| unsafe { libc::madvise(convert_to_pointer(address), HUGE_PAGE_BYTES, libc::MADV_COLLAPSE) } == 0;
-    if (0..MAX_COLLAPSE_ATTEMPTS).any(try_collapse) { Ok(()) } else { Err(io::Error::last_os_error()) }
+    let result = unsafe { libc::madvise(convert_to_pointer(address), HUGE_PAGE_BYTES, libc::MADV_COLLAPSE) };
+    if result == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
 }

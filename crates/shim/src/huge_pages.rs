@@ -6,6 +6,7 @@ use std::ffi::{c_int, c_void};
 use std::ops::Range;
 use std::ptr;
 use std::sync::OnceLock;
+use std::time::Duration;
 
 use branchline_compute_shared::{Backend, HUGE_PAGE_BYTES, collapse_huge_page, map_aligned};
 
@@ -15,8 +16,9 @@ use crate::startup::{find_server, get_server};
 /// Collapsing memory that is in use blocks its users while the kernel unmaps it from each process. A server with more
 /// backends than this keeps the small pages that it has.
 const MAX_INTERRUPTED_BACKEND_COUNT: c_int = 32;
-/// A page that another process keeps busy can stay small, and a few of them are not worth a warning.
-const TOLERATED_FAILURE_COUNT: usize = 4;
+/// Most failures concern the buffers that are being filled at that moment.
+const RETRY_DELAY: Duration = Duration::from_millis(20);
+const MAX_ATTEMPT_COUNT: usize = 8;
 
 /// Unset if PostgreSQL got reserved huge pages.
 static SEGMENT_ADDRESSES: OnceLock<Range<usize>> = OnceLock::new();
@@ -56,13 +58,19 @@ pub fn collapse_shared_memory() -> Result<(), String> {
     // SAFETY: the caller is a backend, and zero selects all databases.
     let is_busy = unsafe { sys::CountDBBackends(0) } > MAX_INTERRUPTED_BACKEND_COUNT;
     let mappings = SEGMENT_ADDRESSES.get().cloned().into_iter().chain([get_server().get_addresses()]);
-    let errors: Vec<_> = mappings
+    let mut addresses: Vec<_> = mappings
         .flat_map(|range| (range.start..range.end - range.len() % HUGE_PAGE_BYTES).step_by(HUGE_PAGE_BYTES))
-        .take_while(|_| !CurrentProcess.is_cancelled())
-        .filter(|address| !(is_busy && is_allocated(*address)))
-        .filter_map(|address| collapse_huge_page(address).err())
         .collect();
-    errors
-        .get(TOLERATED_FAILURE_COUNT)
-        .map_or(Ok(()), |error| Err(format!("the kernel refused {} huge pages: {error}", errors.len())))
+    let mut last_error = String::new();
+    for _ in 0..MAX_ATTEMPT_COUNT {
+        addresses.retain(|&address| {
+            let is_skipped = CurrentProcess.is_cancelled() || is_busy && is_allocated(address);
+            !is_skipped && collapse_huge_page(address).map_err(|error| last_error = error.to_string()).is_err()
+        });
+        if addresses.is_empty() {
+            return Ok(());
+        }
+        std::thread::sleep(RETRY_DELAY);
+    }
+    Err(format!("the kernel refused {} huge pages: {last_error}", addresses.len()))
 }
