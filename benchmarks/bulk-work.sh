@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Times COPY, vacuum, scans and index builds on pgbench's largest table: on stock PostgreSQL, with the data cached, and
-# with a cache of 1/8 of the data. The three take turns. SCALE=10 is a table of 130 MB.
+# with a cache of 1/8 of the data. The three take turns. SCALE=10, the least, is a table of 130 MB.
 # shellcheck source=benchmarks/common.sh
 source "$(dirname "$0")/common.sh"
 # shellcheck source=benchmarks/stock.sh

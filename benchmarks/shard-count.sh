@@ -17,9 +17,10 @@ for shard_count in ${SHARD_COUNTS:-3 16 128}; do
   load_database shop 200MB --shards "$shard_count"
   "$BRANCHLINE" gc shop &>/dev/null
   page_ticks=$(sum_role_ticks page-server) log_ticks=$(sum_role_ticks log-server)
-  run_orders shop --write-rate "$rate" --warmup 0s --duration "${seconds}s" --no-verify 2>&1 | grep writes
-  echo "$shard_count shards, us per transaction:" \
-    "page servers $((($(sum_role_ticks page-server) - page_ticks) * 10000 / rate / seconds))," \
-    "log servers $((($(sum_role_ticks log-server) - log_ticks) * 10000 / rate / seconds))"
+  achieved_rate=$(run_orders shop --write-rate "$rate" --warmup 0s --duration "${seconds}s" --no-verify 2>&1 |
+    grep -oP 'writes \K[0-9]+')
+  echo "$shard_count shards, $achieved_rate TPS, us per transaction:" \
+    "page servers $((($(sum_role_ticks page-server) - page_ticks) * 10000 / achieved_rate / seconds))," \
+    "log servers $((($(sum_role_ticks log-server) - log_ticks) * 10000 / achieved_rate / seconds))"
   "$BRANCHLINE" database delete shop &>/dev/null
 done
