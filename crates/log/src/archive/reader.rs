@@ -94,15 +94,23 @@ impl Archive {
         self.objects.delete_stream(paths.boxed()).try_for_each(|_| future::ok(())).await.map_err(Error::unavailable)
     }
 
+    /// Cleanup can delete an object after a reader has loaded the record that names it. It updates the record first.
+    async fn explain_missing_object(&self, extent: &ArchiveExtent) -> Error {
+        let path = self.get_path(extent);
+        match self.metadata.get_required::<ArchiveRecord>(&self.branch).await {
+            Ok(record) if extent.object_end < record.deleted_below => {
+                Error::unavailable(format!("cleanup deleted archive object {path} during the read"))
+            }
+            Ok(_) => Error::corruption(format!("archive object {path} is missing")),
+            Err(error) => error,
+        }
+    }
+
     /// Reads and decompresses one frame or several adjacent ones.
     async fn read_frames(&self, extent: &ArchiveExtent) -> Result<Bytes> {
         let (path, range) = (self.get_path(extent), extent.byte_range.clone());
         let compressed = match self.objects.get_range(&path, range.clone()).await {
-            Err(object_store::Error::NotFound { .. }) => {
-                // The branch may have been purged, or its old WAL deleted, since the caller read the record.
-                check_retained(&self.metadata.get_required::<ArchiveRecord>(&self.branch).await?.value, extent)?;
-                return Err(Error::corruption(format!("archive object {path} is missing")));
-            }
+            Err(object_store::Error::NotFound { .. }) => return Err(self.explain_missing_object(extent).await),
             result => result.map_err(Error::unavailable)?,
         };
         let describe_error =

@@ -134,14 +134,7 @@ impl Follower {
     }
 
     async fn read_archive(&mut self, record: &ArchiveRecord, segment_size: SegmentSize) -> Result<Vec<Batch>> {
-        let archive = self.client.open_archive(self.branch);
-        let batches = match archive.read_wal(record, self.lsn).await {
-            Err(error) if !error.is_retryable() => {
-                // The cached record can name objects that were deleted since.
-                archive.read_wal(&self.client.get_metadata().get_required(&self.branch).await?.value, self.lsn).await?
-            }
-            result => result?,
-        };
+        let batches = self.client.open_archive(self.branch).read_wal(record, self.lsn).await?;
         Ok(batches.into_iter().map(|batch| self.build_wal_batch(batch, segment_size)).collect())
     }
 

@@ -325,7 +325,7 @@ async fn purging_a_branch_ends_its_writer_and_its_subscriptions() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_missing_archive_object_is_corruption_unless_its_branch_was_purged() {
+async fn a_missing_archive_object_is_corruption_unless_cleanup_deleted_it() {
     let cluster = Cluster::start(3).await;
     let branch = cluster.create_branch().await;
     let mut writer = cluster.open_writer(branch).await;
@@ -336,6 +336,8 @@ async fn a_missing_archive_object_is_corruption_unless_its_branch_was_purged() {
     let record = metadata.get_required::<ArchiveRecord>(&branch).await.unwrap();
     archive.delete_object(&record.root).await.unwrap();
     assert_eq!(archive.load_root(&record).await.unwrap_err().kind, ErrorKind::Corruption);
+    metadata.put_record(&ArchiveRecord { deleted_below: end.lsn + 1, ..record.value.clone() }).await.unwrap();
+    assert_eq!(archive.load_root(&record).await.unwrap_err().kind, ErrorKind::Unavailable);
     let purge = Transaction::new().delete_record::<LogRecord>(&branch).delete_record::<ArchiveRecord>(&branch);
     metadata.commit_transaction(purge).await.unwrap();
     assert_eq!(archive.load_root(&record).await.unwrap_err().kind, ErrorKind::NotFound);
