@@ -9,8 +9,6 @@ checker had found none of them, because its clients use no procedures or unlogge
 |An insert into an unlogged table was visible before the quorum had its commit|PostgreSQL waits for no standby if a transaction wrote no WAL, so the pipelined wait was skipped|Such a commit suspends pipelining|The same|
 |Six backends outlived their clusters by about an hour|They slept on a futex. The likely cause is a lightweight lock of a killed process, a wait that ignores the postmaster's death; their stacks could not be read|A client backend gets SIGKILL when its postmaster dies|None was left by two later runs of the cluster tests. The leak was rare, so this is weak evidence, and no test forces it|
 
-Background processes still rely on PostgreSQL's own detection of the postmaster's death.
-
 ## Two more, found by reading
 
 |Gap|Cause|Fix|
@@ -21,3 +19,15 @@ Background processes still rely on PostgreSQL's own detection of the postmaster'
 A flag in the branch's record was the other candidate. The endpoint's record changes in the route's own transaction, a
 starting server reads it already, and its version orders a late fence against the endpoint's return. The fence was also
 a step of the request alone, so a controller's failure skipped it. It is now part of completing the route change.
+
+## A test for the orphaned processes
+
+`unresponsive_processes_die_with_their_postmaster` stops every process of a server and kills only the postmaster. A stopped
+process, like one that waits for a lock, cannot act on anything but SIGKILL. The fix above covered neither background
+processes nor a backend that had not yet read from its client.
+
+The first attempt set SIGKILL as the parent-death signal in a `pthread_atfork` handler, and the test failed with every
+child alive. PostgreSQL sets its own signal a moment later, in `PostmasterDeathSignalInit`. The shim now replaces `prctl`,
+and turns that request into SIGKILL. This covers every child, and made the agent's scan of `/proc` for them unnecessary.
+
+A child whose postmaster dies between the `fork` and that call still relies on PostgreSQL's own check.

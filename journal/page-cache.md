@@ -69,4 +69,21 @@ A 40 TB relation has 40,000 segment files. Creating each on first use only moves
 PostgreSQL opens every segment to learn the size. Hard links to one inode would still fill the directory, which every
 promotion lists. So the full segments in the middle have no directory entry: `open` and `stat` go to one shared 1 GB
 placeholder. A listing or a truncation creates the real ones first. The listings that the postmaster and the startup
-process make for temporary and unlogged relations are exempt. This was tested with a 2 GB relation, not with 40 TB.
+process make for temporary and unlogged relations are exempt. server-start.md extends this to whole relations.
+
+## Failures of the cache's disk
+
+Reads and writes that fail were handled from the start. Writing cluster tests for them showed a case that reports no
+error. A buffered write succeeds, its writeback fails, the kernel drops the page, and the next read returns what the disk
+held before. In a cache slot that is a valid page of another block, or an older version, so PostgreSQL would accept it.
+
+|Option|Verdict|
+|---|---|
+|Reject all-zero pages, which are never cached|Catches holes only|
+|`fsync` the cache files to collect errors|Disk traffic, and a window between the failure and the call|
+|A CRC-32C for each slot, in shared memory (chosen)|0.9% of the warming threads' samples, or 0.15 µs a page|
+
+It is on for caches in memory too, so there is one code path. PostgreSQL may set a hint bit while the page is being
+written. The checksum then fails, which costs one fetch.
+
+The test for a full disk uses `RLIMIT_FSIZE`, which needs no mount and also fails overwrites of cached pages.

@@ -19,7 +19,7 @@ pub type Settings = BTreeMap<String, String>;
 /// The file that `ALTER SYSTEM` writes.
 pub const AUTO_CONFIGURATION_PATH: &str = "postgresql.auto.conf";
 
-const DEFAULT_SETTINGS: [(&str, &str); 13] = [
+const DEFAULT_SETTINGS: [(&str, &str); 14] = [
     ("max_connections", "400"),
     ("max_prepared_transactions", "50"),
     // The automatic size is at most one WAL segment.
@@ -27,6 +27,8 @@ const DEFAULT_SETTINGS: [(&str, &str); 13] = [
     // Reads are network round trips, which a deep queue overlaps.
     ("effective_io_concurrency", "64"),
     ("maintenance_io_concurrency", "64"),
+    // With `io_method=sync` a process uses one I/O handle at a time, and every start initializes all of them.
+    ("io_max_concurrency", "4"),
     // The segments then go with the directory. After a crash nothing would delete them from /dev/shm.
     ("dynamic_shared_memory_type", "mmap"),
     // These are the only tablespaces in storage, and a standby refuses to start with them otherwise.

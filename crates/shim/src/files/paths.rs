@@ -4,6 +4,7 @@ use std::borrow::Cow;
 use std::ffi::{CStr, CString};
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::os::unix::ffi::OsStringExt;
+use std::sync::OnceLock;
 
 use branchline_compute_shared::{Backend, FileClass, classify_new_file, load_slru_file};
 use branchline_page_protocol::{encode_file_change, parse_slru_path};
@@ -67,7 +68,12 @@ pub fn materialize_directory(path: DataPath) -> CallResult<()> {
 
 pub fn open_file(path: DataPath, flags: OFlags, mode: Mode) -> CallResult<OwnedFd> {
     if let Some(relation_path) = path.parse_relation() {
-        return open_relation_file(&locate_file(path)?, relation_path, flags);
+        return match locate_file(path)? {
+            Cow::Owned(placeholder_path) if flags.difference(OFlags::CLOEXEC) == OFlags::RDWR => {
+                open_virtual_segment(&placeholder_path, relation_path)
+            }
+            located_path => open_relation_file(&located_path, relation_path, flags),
+        };
     }
     if let Some((slru, number)) = parse_slru_path(path.relative) {
         // An error in a critical section, such as a commit's status update, would stop the server.
@@ -95,6 +101,22 @@ pub fn open_file(path: DataPath, flags: OFlags, mode: Mode) -> CallResult<OwnedF
 
 fn is_read_only(flags: OFlags) -> bool {
     flags & OFlags::RWMODE == OFlags::RDONLY
+}
+
+/// To learn a relation's size, each backend opens all of its segments. Duplicating one descriptor saves the path look-ups.
+/// The duplicates share a cursor, which PostgreSQL does not use on a relation that is open for reading and writing.
+fn open_virtual_segment(placeholder_path: &CStr, path: RelationPath) -> CallResult<OwnedFd> {
+    static PLACEHOLDER: OnceLock<OwnedFd> = OnceLock::new();
+    let placeholder = match PLACEHOLDER.get() {
+        Some(placeholder) => placeholder,
+        None => {
+            let placeholder = fs::open(placeholder_path, OFlags::WRONLY | OFlags::CLOEXEC, Mode::empty())?;
+            PLACEHOLDER.get_or_init(|| placeholder)
+        }
+    };
+    let file = rustix::io::fcntl_dupfd_cloexec(placeholder, 0)?;
+    set_descriptor(file.as_raw_fd(), Descriptor::Relation(RelationFile::new(path)));
+    Ok(file)
 }
 
 fn open_relation_file(original_path: &CStr, path: RelationPath, flags: OFlags) -> CallResult<OwnedFd> {
