@@ -33,8 +33,8 @@ mod log_faults;
 mod logical_replication;
 mod metadata_backup;
 mod orders;
-#[cfg(feature = "postgres-suites")]
 mod page_cache;
+#[cfg(feature = "postgres-suites")]
 mod postgres_suites;
 mod random_sql;
 mod restore;
