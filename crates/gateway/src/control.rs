@@ -26,8 +26,6 @@ const ATTACH_TIMEOUT: Duration = Duration::from_secs(2);
 const LONG_TRANSACTION_POLL_INTERVAL: Duration = Duration::from_millis(2);
 /// A connection is held only for transactions at most this many times as long as its own usual ones.
 const MAX_HOLD_RATIO: u32 = 8;
-/// A stall of the server makes every transaction slow, so one slow transaction holds at most this share of connections.
-const MAX_HELD_BLOCKER_DIVISOR: usize = 2;
 
 #[derive(Clone, Default)]
 pub struct SwapState {
@@ -44,14 +42,12 @@ impl SwapState {
         self.replacement.as_ref().map(|(server, _)| server)
     }
 
-    pub fn is_holding(&self, handle: &SessionHandle) -> bool {
-        self.hold.is_some_and(|(min_duration, expiry)| {
-            handle.times.get_usual_duration() >= min_duration || handle.progress.lock().blocked_hold == Some(expiry)
-        })
+    pub fn is_holding(&self, usual_duration: Duration) -> bool {
+        self.hold.is_some_and(|(min_duration, _)| usual_duration >= min_duration)
     }
 
     pub fn is_holding_all(&self) -> bool {
-        self.hold.is_some_and(|(min_duration, _)| min_duration.is_zero())
+        self.is_holding(Duration::ZERO)
     }
 }
 
@@ -203,7 +199,6 @@ impl Gateway {
         deadline: Instant,
         expiry: Instant,
     ) -> Vec<Arc<SessionHandle>> {
-        let mut remaining_hold_count = self.list_branch_sessions(call.branch).len() / MAX_HELD_BLOCKER_DIVISOR;
         loop {
             let (mut blockers, mut longest) = (self.list_branch_sessions(call.branch), Duration::ZERO);
             blockers.retain(|handle| {
@@ -221,14 +216,6 @@ impl Gateway {
                 }
                 _ => false,
             });
-            // Any connection can queue for a hot row. Holding those that did shortens the queue by one for each of its
-            // commits, while the row still limits the throughput.
-            for handle in blockers.iter().filter(|handle| handle.times.get_open_duration() > Some(threshold)) {
-                if remaining_hold_count > 0 && handle.progress.lock().blocked_hold.replace(expiry) != Some(expiry) {
-                    remaining_hold_count -= 1;
-                    handle.signal.raise_signal();
-                }
-            }
             if blockers.is_empty() || Instant::now() >= deadline {
                 return blockers;
             }

@@ -102,8 +102,6 @@ pub struct Progress {
     pub completed_generation: u64,
     /// The number of running tasks that prepare the session's next backend.
     pub preparation_count: usize,
-    /// The expiry of the last hold that had to wait for this session, which it then holds too.
-    pub blocked_hold: Option<Instant>,
     pub is_listening: bool,
     pub obstacle: Option<String>,
     /// Why the last replacement server refused the session's login.

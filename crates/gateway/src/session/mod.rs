@@ -174,7 +174,7 @@ impl<'a> Session<'a> {
         if !must_drain && swap.generation != 0 {
             self.gateway.registry.update_progress(self.handle, |state| state.completed_generation = swap.generation);
         }
-        let is_held = is_movable && swap.is_holding(self.handle);
+        let is_held = is_movable && swap.is_holding(self.handle.times.get_usual_duration());
         match (must_drain || self.is_capture_due, is_held) {
             (true, _) => RelayMode::Drain,
             (false, true) => RelayMode::Hold,

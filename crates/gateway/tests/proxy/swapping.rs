@@ -91,23 +91,6 @@ async fn connection_with_usually_long_transactions_is_held_first() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn connection_that_has_blocked_a_hold_starts_no_further_transaction() {
-    let setup = start_with_standby().await;
-    let (blocker, other) = (setup.connect().await, setup.connect().await);
-    blocker.run_sql("begin; select pg_sleep(0.05)").await;
-    assert_eq!(
-        setup.send_call(build_hold(HoldScope::LongTransactions, Duration::from_millis(10))).await.blockers.len(),
-        1
-    );
-    blocker.run_sql("commit").await;
-    let switch = async {
-        assert_eq!(setup.find_server(&other).await, 0);
-        setup.send_call(ResumeConnections { branch: MAIN, server: Some(setup.get_address(1)) }).await;
-    };
-    assert_eq!(tokio::join!(biased; setup.find_server(&blocker), switch).0, 1);
-}
-
-#[tokio::test(flavor = "multi_thread")]
 async fn abandoned_swap_expires() {
     let setup = start_with_standby().await;
     let connection = setup.connect().await;
