@@ -26,10 +26,6 @@ use crate::settings::Settings;
 use crate::unlogged::Snapshot;
 use crate::{run_blocking, settings};
 
-fn get_host(address: &str) -> &str {
-    address.rsplit_once(':').map_or(address, |(host, _)| host)
-}
-
 /// The shared memory and the directory, before PostgreSQL runs.
 pub struct PreparedServer {
     pub shared: Arc<SharedServer>,
@@ -152,7 +148,7 @@ impl PreparedServer {
         let postmaster = Postmaster::spawn(command, &directory.get_data_path()).await?;
         postmaster.wait_until_ready().await?;
         Ok(Server {
-            address: format!("{}:{port}", get_host(&agent.context.data_address)),
+            address: format!("{}:{port}", agent.context.get_host()),
             admin: Arc::new(AdminSessions::new(directory.open_socket_directory()?, port, database.superuser)),
             start_timeline,
             huge_pages: HugePages::new(shared_buffer_bytes),

@@ -59,7 +59,8 @@ impl NodeContext {
         self.issue_credential(Scope::Node)
     }
 
-    fn get_host(&self) -> &str {
+    /// Returns the host of `control_address` and `data_address`.
+    pub fn get_host(&self) -> &str {
         self.control_address.rsplit_once(':').map_or(&self.control_address, |(host, _)| host)
     }
 

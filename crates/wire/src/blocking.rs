@@ -198,11 +198,6 @@ impl FrameWriter {
         self.buffer.push_message(message);
     }
 
-    /// Returns the size of the queued frames that the socket has not taken.
-    pub fn get_backlog_bytes(&self) -> usize {
-        self.buffer.get_backlog_bytes()
-    }
-
     /// Writes what the socket takes. Returns false, and loses no data, if a non-blocking socket is full or the write
     /// timeout expires. After an error, the connection is unusable.
     pub fn try_flush_frames(&mut self) -> Result<bool> {

@@ -44,10 +44,6 @@ impl SendBuffer {
         frames[start..start + HEADER_BYTES].copy_from_slice(&(length as u32).to_le_bytes());
     }
 
-    pub fn get_backlog_bytes(&self) -> usize {
-        self.output.len() - self.sent_count + self.tls.as_ref().map_or(0, |(_, plaintext)| plaintext.len())
-    }
-
     /// Makes the pushed frames part of `get_unsent_bytes`. After an error, those bytes end with a TLS alert instead.
     pub fn prepare_output(&mut self) -> Result<()> {
         let Some((session, plaintext)) = &mut self.tls else { return Ok(()) };

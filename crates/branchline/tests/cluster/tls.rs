@@ -1,8 +1,10 @@
 //! TLS between nodes, and the certificates' life cycle.
 
 use std::fs;
+use std::net::TcpListener;
 use std::time::Duration;
 
+use branchline_certificates::{Authority, DEFAULT_VALIDITY};
 use branchline_local_cluster::Role;
 use branchline_metadata::Metadata;
 use branchline_metadata::records::NodeRecord;
@@ -11,7 +13,7 @@ use branchline_rpc::calls::ProbeNode;
 use branchline_runtime::install_postgres;
 use branchline_types::{BranchId, DatabaseId, Error, NodeName, Secret};
 use branchline_wire::asynchronous::Connection;
-use branchline_wire::{Credential, NodeTls, Scope, TlsFiles};
+use branchline_wire::{Credential, NodeTls, Scope, TlsFiles, blocking};
 
 use crate::cold_branch::run_client_program;
 use crate::harness::{TIMEOUT, TestCluster, capture_output, wait_until};
@@ -119,4 +121,42 @@ async fn nodes_require_a_certificate_of_their_authority_and_the_secret() {
     cluster.run_json(&[&listing[..], &[&format_path(&cluster, "tls/ca.crt")]].concat()).await;
     let message = cluster.expect_failure(1, &[&listing[..], &[foreign_files.ca_file.to_str().unwrap()]].concat()).await;
     assert!(message.contains("--ca-file"), "{message}");
+}
+
+#[test]
+fn frames_survive_a_full_socket_with_and_without_tls() {
+    let directory = tempfile::tempdir().unwrap();
+    let authority = Authority::open_or_create(directory.path()).unwrap();
+    let files = authority.create_certificate(&"127.0.0.1".parse().unwrap(), DEFAULT_VALIDITY).unwrap();
+    let (tls, secret) = (NodeTls::load_files(&files).unwrap(), Secret::new("test"));
+    let build_payload = |index: usize| vec![index as u8; index * 7919 % 100_000];
+    for tls in [None, Some(&tls)] {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let address = listener.local_addr().unwrap().to_string();
+        let (mut client, (mut server, _)) = std::thread::scope(|scope| {
+            let server = scope.spawn(|| blocking::Connection::accept(listener.accept().unwrap().0, &secret, tls));
+            let client = blocking::Connection::connect(&address, &Credential::issue(&secret, Scope::Node).add_tls(tls));
+            (client.unwrap(), server.join().unwrap().unwrap())
+        });
+        client.get_socket().set_nonblocking(true).unwrap();
+        server.get_socket().set_nonblocking(true).unwrap();
+        let (mut sent_count, mut received_count) = (0, 0);
+        for _ in 0..5 {
+            // The last frames are queued behind a partial write.
+            let mut blocked_count = 0;
+            while blocked_count < 10 {
+                client.writer.queue_frame(|frame| frame.extend(build_payload(sent_count)));
+                sent_count += 1;
+                blocked_count += usize::from(!client.writer.try_flush_frames().unwrap());
+            }
+            while received_count < sent_count {
+                client.writer.try_flush_frames().unwrap();
+                if server.reader.wait_for_frame().unwrap() {
+                    assert!(server.reader.receive_frame().unwrap() == build_payload(received_count));
+                    received_count += 1;
+                }
+            }
+            assert!(client.writer.try_flush_frames().unwrap());
+        }
+    }
 }

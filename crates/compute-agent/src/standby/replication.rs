@@ -127,3 +127,20 @@ impl ReplyReader {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn oversized_and_unknown_messages_are_refused() {
+        let system = SystemDescription { system_identifier: 1, timeline: 1, head_lsn: Lsn(0) };
+        for (input, expected_text) in [(&b"GET / HTTP/1.1"[..], "length="), (b"\0\0\0\x04Q\0\0\0\x06x\0", "unexpected")]
+        {
+            let (mut client, server) = UnixStream::pair().unwrap();
+            client.write_all(input).await.unwrap();
+            let error = accept_walreceiver(server, &system).await.err().unwrap();
+            assert!(error.message.contains(expected_text), "{error}");
+        }
+    }
+}
