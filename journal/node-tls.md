@@ -128,3 +128,9 @@ request, and may now send 1 MB. The control port had no bound on connections or 
 
 `scripts/check-deployment` boots four systemd instances as PID 1 of their own namespaces, over overlays of the root file
 system, and runs the shell blocks of the guide. The units passed on their first complete run.
+
+## Faults with TLS
+
+The history checker's `--namespaces` mode now needs `cluster up --tls`. One run (seed 7, 71 faults with partitions, 77,626
+acknowledged commits) found no violation. One run of the short form with TLS reported a missing archive object in `gc`,
+just after a paused object store resumed; no row was wrong, and nothing connects it to TLS.
