@@ -98,6 +98,20 @@ before the pause.
 A fixed budget is wrong somewhere: 20 ms is right on one machine, and too short for any transaction with several round
 trips of 3.5 ms. Successive attempts use 20, 20, 40 and then 70 ms, at least 2 s apart.
 
+A saturated row defeats every budget. Between machines, at 11,500 of 12,000 offered TPS, up to 94 transactions queued
+for the hottest rows at 15 ms each, and the swap never switched. Locally, 100 clients reproduce it if 3% of their 12 ms
+transactions update one row.
+
+|Option|Swap within 12 s|Worst second of `pgbench`, of about 2,300 TPS|
+|---|---|---|
+|Hold the connections that are usually slow (kept)|No, 67 blockers|2,003|
+|Also hold each one that was slow once, up to half of all (commit "Try holding the connections that queue for a hot row")|No, 14 and 19 blockers|1,482 and 1,550|
+|Pause until the queue is empty (not built)|Yes|About none, for a queue of one second|
+
+The idea was that each held connection shortens the queue by one, while the row still limits the throughput. But
+arrivals are random, so the row begins to idle long before its queue is reliably short. Giving up with nothing changed is
+the only option without a dip. `--force` ends the waiters instead.
+
 ## State outside the WAL
 
 - **Statistics.** A standby whose control file says "shut down in recovery" loads a statistics file. The old server
