@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use serde::Deserialize;
 
 /// See journal/gateway-forwarding.md.
-const CORES_PER_THREAD: NonZeroUsize = NonZeroUsize::new(2).unwrap();
+const CORES_PER_THREAD: NonZeroUsize = NonZeroUsize::new(4).unwrap();
 
 #[derive(Clone, Debug, Deserialize, clap::Args)]
 #[group(skip)]
@@ -35,7 +35,7 @@ pub struct Config {
     /// Time that a client waits for its branch to have a running server.
     #[arg(long, default_value_t = Self::default().server_timeout_seconds)]
     pub server_timeout_seconds: u32,
-    /// Most threads that forward messages. The default is one for every 2 cores.
+    /// Most threads that forward messages. The default is one for every 4 cores.
     #[arg(long, default_value_t = Self::default().forwarding_threads)]
     pub forwarding_threads: NonZeroUsize,
     /// A thread that is busier passes connections to another. Higher values use less CPU and add latency; 0 spreads
@@ -45,6 +45,12 @@ pub struct Config {
     /// How long a thread stays awake after a message.
     #[arg(long, default_value_t = Self::default().busy_poll_microseconds)]
     pub busy_poll_microseconds: u16,
+    /// Bind each forwarding thread to its own CPU, counting down from the last. On a busy host it gave statement-at-a-time
+    /// clients 1.3 to 1.7 times the throughput. It is off because two gateways, or two containers, would select the same
+    /// CPUs. Turn it on for a host's only gateway if the host also runs servers or clients.
+    // See journal/gateway-forwarding.md.
+    #[arg(long)]
+    pub pin_threads: bool,
 }
 
 impl Default for Config {
@@ -61,6 +67,7 @@ impl Default for Config {
             forwarding_threads: core_count.div_ceil(CORES_PER_THREAD),
             max_thread_utilization_percent: 60,
             busy_poll_microseconds: 0,
+            pin_threads: false,
         }
     }
 }

@@ -16,6 +16,7 @@ use std::time::{Duration, Instant};
 use branchline_types::Result;
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
+use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::Notify;
 use tokio_util::sync::CancellationToken;
@@ -47,6 +48,15 @@ pub struct ThreadPool {
     migration_count: Counter,
 }
 
+/// Binds the thread to one of its allowed CPUs. `index` counts from the last, because the first serve most interrupts.
+fn pin_current_thread(index: usize) -> rustix::io::Result<()> {
+    let allowed_cpus = sched_getaffinity(None)?;
+    let mut cpus = (0..CpuSet::MAX_CPU).rev().filter(|&cpu| allowed_cpus.is_set(cpu)).cycle();
+    let mut pinned_cpus = CpuSet::new();
+    pinned_cpus.set(cpus.nth(index).expect("a running thread has a CPU"));
+    sched_setaffinity(None, &pinned_cpus)
+}
+
 impl ThreadPool {
     /// The threads and their connections end when `stop_token` is cancelled.
     pub fn start(config: &Config, migration_count: Counter, stop_token: &CancellationToken) -> Result<Arc<Self>> {
@@ -54,6 +64,13 @@ impl ThreadPool {
             let runtime = Builder::new_current_thread().enable_all().build()?;
             let (handle, stopped) = (runtime.handle().clone(), stop_token.clone().cancelled_owned());
             std::thread::Builder::new().name(format!("forwarding-{index}")).spawn(move || runtime.block_on(stopped))?;
+            if config.pin_threads {
+                handle.spawn(async move {
+                    if let Err(error) = pin_current_thread(index) {
+                        tracing::warn!(%error, index, "pinning a forwarding thread failed");
+                    }
+                });
+            }
             let load = Mutex::new(Load::new(Instant::now()));
             Ok(ForwardingThread { runtime: handle, load, connection_polled: Notify::new() })
         };

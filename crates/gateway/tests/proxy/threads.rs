@@ -15,6 +15,7 @@ async fn responses_stay_whole_while_connections_change_threads() {
         forwarding_threads,
         max_thread_utilization_percent: 1,
         busy_poll_microseconds: 20,
+        pin_threads: true,
         ..Config::default()
     };
     let setup = Setup::start_with(config, &[]).await;
