@@ -4,14 +4,14 @@
 #
 # PATHS lists what to compare, in each of ROUNDS rounds:
 #   stock, direct, gateway
-#   gateway,THREADS,UTILIZATION_PERCENT,BUSY_POLL_MICROSECONDS
+#   gateway,THREADS,UTILIZATION_PERCENT[,pin]
 #   pgbouncer,PROCESSES
 #   relay,PROCESSES,epoll|io_uring,tcp|unix
 # shellcheck source=benchmarks/common.sh
 source "$(dirname "$0")/common.sh"
 # shellcheck source=benchmarks/stock.sh
 source "$(dirname "$0")/stock.sh"
-read -ra paths <<<"${PATHS:-stock direct gateway pgbouncer,1 pgbouncer,8}"
+read -ra paths <<<"${PATHS:-stock direct gateway gateway,8,60,pin pgbouncer,1 pgbouncer,8}"
 scale=${SCALE:-300}
 seconds=${SECONDS_PER_RUN:-4}
 port=${BASE_PORT:-26440}
@@ -59,14 +59,14 @@ start_relay() {
   done
 }
 
-# Arguments are none, or the three settings.
+# Arguments are none, or the thread count, the utilization limit and optionally `pin`.
 start_gateway() {
   local uri
   uri=$("$BRANCHLINE" uri shop --endpoint writes)
   uris[$path]=${uri/@*\//@127.0.0.1:$port/}
   "$BRANCHLINE" serve gateway --name "gateway-$port" --config "$BRANCHLINE_CLUSTER_DIR/branchline.toml" \
     --data-directory "$BRANCHLINE_CLUSTER_DIR/gateway-$port" --data-port "$port" --control-port $((port + 1)) \
-    ${1:+--forwarding-threads "$1" --max-thread-utilization-percent "$2" --busy-poll-microseconds "$3"} &>/dev/null &
+    ${1:+--forwarding-threads "$1" --max-thread-utilization-percent "$2"} ${3:+--pin-threads} &>/dev/null &
   pids[$path]=$!
 }
 

@@ -42,9 +42,6 @@ pub struct Config {
     /// connections over all threads.
     #[arg(long, default_value_t = Self::default().max_thread_utilization_percent)]
     pub max_thread_utilization_percent: u8,
-    /// How long a thread stays awake after a message.
-    #[arg(long, default_value_t = Self::default().busy_poll_microseconds)]
-    pub busy_poll_microseconds: u16,
     /// Bind each forwarding thread to its own CPU, counting down from the last. On a busy host it gave statement-at-a-time
     /// clients 1.3 to 1.7 times the throughput. It is off because two gateways, or two containers, would select the same
     /// CPUs. Turn it on for a host's only gateway if the host also runs servers or clients.
@@ -66,7 +63,6 @@ impl Default for Config {
             server_timeout_seconds: 60,
             forwarding_threads: core_count.div_ceil(CORES_PER_THREAD),
             max_thread_utilization_percent: 60,
-            busy_poll_microseconds: 0,
             pin_threads: false,
         }
     }

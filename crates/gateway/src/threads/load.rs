@@ -24,10 +24,6 @@ impl Load {
         self.utilization * (-now.saturating_duration_since(self.updated_at).div_duration_f32(DECAY_TIME)).exp()
     }
 
-    pub fn get_update_time(&self) -> Instant {
-        self.updated_at
-    }
-
     pub fn add_utilization(&mut self, now: Instant, difference: f32) {
         *self = Self { utilization: self.get_utilization(now) + difference, updated_at: now.max(self.updated_at) };
     }

@@ -18,7 +18,6 @@ use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 use tokio::runtime::{Builder, Handle};
-use tokio::sync::Notify;
 use tokio_util::sync::CancellationToken;
 
 use self::load::{Load, select_thread};
@@ -39,7 +38,6 @@ struct Connection {
 struct ForwardingThread {
     runtime: Handle,
     load: Mutex<Load>,
-    connection_polled: Notify,
 }
 
 pub struct ThreadPool {
@@ -72,19 +70,11 @@ impl ThreadPool {
                 });
             }
             let load = Mutex::new(Load::new(Instant::now()));
-            Ok(ForwardingThread { runtime: handle, load, connection_polled: Notify::new() })
+            Ok(ForwardingThread { runtime: handle, load })
         };
         let threads = (0..config.forwarding_threads.get()).map(start_thread).collect::<Result<_>>()?;
         let max_utilization = f32::from(config.max_thread_utilization_percent) / 100.0;
-        let pool = Arc::new(Self { threads, max_utilization, migration_count });
-        if config.busy_poll_microseconds > 0 {
-            let duration = Duration::from_micros(config.busy_poll_microseconds.into());
-            for (index, thread) in pool.threads.iter().enumerate() {
-                let pool = pool.clone();
-                thread.runtime.spawn(async move { pool.threads[index].poll_between_messages(duration).await });
-            }
-        }
-        Ok(pool)
+        Ok(Arc::new(Self { threads, max_utilization, migration_count }))
     }
 
     /// Successive values of `sequence_number` start on different threads.
@@ -119,7 +109,6 @@ impl ThreadPool {
             let now = Instant::now();
             let own_utilization = connection.load.record_run(started_at, now);
             thread.load.lock().record_run(started_at, now);
-            thread.connection_polled.notify_one();
             if now - placed_at < PLACEMENT_INTERVAL {
                 return Poll::Pending;
             }
@@ -136,19 +125,5 @@ impl ThreadPool {
             Poll::Ready(Some(next_index))
         })
         .await
-    }
-}
-
-impl ForwardingThread {
-    /// Keeps the thread awake for `duration` after each message. A runtime with a yielded task checks its sockets
-    /// without sleeping.
-    async fn poll_between_messages(&self, duration: Duration) {
-        loop {
-            self.connection_polled.notified().await;
-            let deadline = self.load.lock().get_update_time() + duration;
-            while Instant::now() < deadline {
-                tokio::task::yield_now().await;
-            }
-        }
     }
 }

@@ -11,13 +11,8 @@ const MIN_MIGRATION_COUNT: u64 = 50;
 async fn responses_stay_whole_while_connections_change_threads() {
     // A bulk response overloads a thread at this limit, and a pause leaves it with room, so connections keep moving.
     let forwarding_threads = 4.try_into().unwrap();
-    let config = Config {
-        forwarding_threads,
-        max_thread_utilization_percent: 1,
-        busy_poll_microseconds: 20,
-        pin_threads: true,
-        ..Config::default()
-    };
+    let config =
+        Config { forwarding_threads, max_thread_utilization_percent: 1, pin_threads: true, ..Config::default() };
     let setup = Setup::start_with(config, &[]).await;
     let run_client = async |letter: char| {
         let connection = setup.connect().await;
