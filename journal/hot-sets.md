@@ -27,7 +27,7 @@ Ranks are kept to 16,384 pages, and each tier is sorted, so requests are runs of
 With four threads, 131,247 pages (1 GB) loaded in 770 ms and 135,641 in 647 ms, both including the two object-store
 requests. That was a development build at a load average of 100. The four loading threads had 62% of the samples of the
 agent and the page servers together, mostly in the kernel's page cache. We had expected redo on the page servers to be
-the limit. A restore now uses up to eight threads.
+the limit. warming.md describes the later design.
 
 At first every start loaded the whole list. For 400 test branches a day with a 4 GB list, that is 1.6 TB read from the
 page servers that production uses, mostly for branches that run a few queries. They now load 256 MB with one thread.

@@ -87,3 +87,6 @@ It is on for caches in memory too, so there is one code path. PostgreSQL may set
 written. The checksum then fails, which costs one fetch.
 
 The test for a full disk uses `RLIMIT_FSIZE`, which needs no mount and also fails overwrites of cached pages.
+
+With the checksum's comparison removed, the test that restores older cache files returned the previous version of all
+12,000 rows and no error. With the last-written LSN replaced by the start LSN, its cluster test read an old row.

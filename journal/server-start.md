@@ -66,3 +66,41 @@ not distinguishable.
 The time floor could be synthesized into the WAL together with the checkpoint. An abort record needs an XID, though, and
 the first XID of a status page needs further records. SQL handles those cases, and the session that it opens is the one
 that the gateway's password check needs next.
+
+## 40,000 relation files
+
+Only the middle segments of large relations were virtual. A database of 40 TB in partitions of 1 GB still had a placeholder
+for each, which every start created and every promotion listed.
+
+Now no logged relation has a file until PostgreSQL names it. A sorted table in shared memory lists the forks of the start
+state, at 28 bytes each, and replaces the marker files of virtual segments. Unlogged relations stay real, because the
+startup process finds them by listing directories. One path was easy to miss: `GetNewRelFileNumber` uses `access` to test
+whether a number is free, so the shim replaces that too.
+
+A start now creates about 50 files, so the overlap of change 2 had nothing left to hide, and was removed with its gate.
+
+PostgreSQL itself opens every segment of a table when a backend first plans a query on it. With 20,000 segments that
+added 120 ms to each new connection's first query on the busy machine, through a `stat` and an `open` of the shared
+placeholder for each. The shim now duplicates one descriptor instead. What remains is in proportion to the table's size,
+as on stock PostgreSQL.
+
+## The rest of the postmaster's time
+
+A profile of nine starts, on a machine at a load average of 50, put 46 ms of each in page faults on the 70 MB of lock
+tables, buffer descriptors and I/O handles that the postmaster initializes. We tried to take those faults in bulk, with a
+preloaded library on stock PostgreSQL. Fifteen alternating starts each, in ms:
+
+|Variant|Best|Median|Worst|
+|---|---|---|---|
+|None|37|45|59|
+|`MADV_POPULATE_WRITE`|56|68|89|
+|The same from 4 threads|39|48|78|
+|`MADV_COLLAPSE`|35|105|248|
+|The same from 4 threads|28|73|113|
+
+All lose. Populating also touches what PostgreSQL leaves untouched, and huge pages are memory that this virtual machine has
+returned to its host (warming.md). The only change kept is `io_max_concurrency=4`: with synchronous I/O a process uses one
+handle, and initializing 64 for each took 3.8 ms in that profile.
+
+The start state was fetched over one connection for each shard, opened in turn. That is two round trips a shard, and more with
+TLS. Each page server now has one connection and a thread, and so has the load of the catalogs. Loopback shows no gain.
