@@ -61,6 +61,8 @@ pub enum FaultKind {
     PartitionHostFromControlPlane,
     /// Cuts the host off from the log servers only
     PartitionHostFromLog,
+    /// Cuts the host off from the page servers only
+    PartitionHostFromPageServers,
     /// Cuts a gateway off from etcd and the controllers
     PartitionGateway,
     /// Cuts a log server, page server or controller off from all other nodes, in one direction or both
@@ -118,6 +120,7 @@ impl FaultKind {
             PartitionHost
                 | PartitionHostFromControlPlane
                 | PartitionHostFromLog
+                | PartitionHostFromPageServers
                 | PartitionGateway
                 | PartitionNode
                 | PartitionRandomLinks

@@ -222,6 +222,7 @@ impl Injector<'_> {
             PartitionHost
             | PartitionHostFromControlPlane
             | PartitionHostFromLog
+            | PartitionHostFromPageServers
             | PartitionGateway
             | PartitionNode
             | PartitionRandomLinks => return self.inject_partition(kind, host).await,
@@ -258,6 +259,7 @@ impl Injector<'_> {
                 (host, [control_plane, list_addresses(&|role| role == Role::ComputeAgent)].concat())
             }
             FaultKind::PartitionHostFromLog => (host, list_addresses(&|role| role == Role::LogServer)),
+            FaultKind::PartitionHostFromPageServers => (host, list_addresses(&|role| role == Role::PageServer)),
             FaultKind::PartitionGateway => (self.choose_node(Role::Gateway)?, control_plane),
             FaultKind::PartitionNode => {
                 let role =
