@@ -18,6 +18,7 @@ use std::hash::Hash;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use branchline_metadata::Revision;
 use branchline_types::Result;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
@@ -27,6 +28,7 @@ use self::leader::Leadership;
 use crate::controller::Controller;
 
 const FAST_INTERVAL: Duration = Duration::from_millis(100);
+const FAST_DURATION: Duration = Duration::from_secs(5);
 const SLOW_INTERVAL: Duration = Duration::from_secs(1);
 const FAILURE_DELAY: Duration = Duration::from_secs(1);
 
@@ -38,14 +40,12 @@ pub async fn run_reconcilers(controller: Arc<Controller>) -> Infallible {
     let mut cleanup_reconciler = cleanup::CleanupReconciler::new(controller.clone());
     let mut split_reconciler = splits::SplitReconciler::new(controller.clone());
     let pass_seconds = metrics::register_pass_histogram(&controller);
-    let mut next_pass_at = Instant::now();
+    let mut schedule = PassSchedule::new();
     let heal_cluster = || {
         let start = Instant::now();
-        // A pass visits every server and shard, so it runs at the fast interval only while something is wrong.
-        if start < next_pass_at && !has_fault(&controller) {
+        if !schedule.start_pass_if_due(&controller, start) {
             return;
         }
-        next_pass_at = start + SLOW_INTERVAL;
         compute_reconciler.start_steps();
         shard_reconciler.start_steps();
         split_reconciler.start_steps();
@@ -71,9 +71,32 @@ pub async fn run_reconcilers(controller: Arc<Controller>) -> Infallible {
     }
 }
 
-fn has_fault(controller: &Controller) -> bool {
-    let (nodes, statuses) = (controller.nodes.list_records(&()), controller.compute_statuses.list_records(&()));
-    nodes.iter().any(|node| !node.is_eligible_for(node.role)) || statuses.iter().any(|status| status.is_faulty())
+/// A pass visits every server and shard, so passes are frequent only just after a node's change or a server's fault.
+struct PassSchedule {
+    last_pass_at: Instant,
+    /// Of the node records and the faulty servers' statuses.
+    latest_revision: Revision,
+    changed_at: Instant,
+}
+
+impl PassSchedule {
+    fn new() -> Self {
+        Self { last_pass_at: Instant::now(), latest_revision: 0, changed_at: Instant::now() }
+    }
+
+    fn start_pass_if_due(&mut self, controller: &Controller, now: Instant) -> bool {
+        let (nodes, statuses) = (controller.nodes.list_records(&()), controller.compute_statuses.list_records(&()));
+        let fault_revisions = statuses.iter().filter(|status| status.is_faulty()).map(|status| status.revision);
+        let revision = nodes.iter().map(|node| node.revision).chain(fault_revisions).max().unwrap_or(0);
+        if std::mem::replace(&mut self.latest_revision, revision) != revision {
+            self.changed_at = now;
+        }
+        let is_due = now - self.changed_at < FAST_DURATION || now - self.last_pass_at >= SLOW_INTERVAL;
+        if is_due {
+            self.last_pass_at = now;
+        }
+        is_due
+    }
 }
 
 async fn repeat_as_leader(leadership: &Leadership, interval: Duration, mut start_steps: impl FnMut()) -> Infallible {
