@@ -15,7 +15,7 @@ use branchline_types::{Error, NodeName, Result, ResultExt, Timestamp};
 
 use crate::Config;
 use crate::clock::ClusterClock;
-use crate::placement::Reservations;
+use crate::placement::{RecentFaults, Reservations};
 use crate::records::PurgeRecord;
 
 const RETRY_DELAY: Duration = Duration::from_millis(50);
@@ -29,6 +29,7 @@ pub struct Controller {
     pub log: LogClient,
     pub clock: ClusterClock,
     pub reservations: Reservations,
+    pub recent_faults: RecentFaults,
     pub nodes: TableCache<NodeRecord>,
     pub databases: TableCache<DatabaseRecord>,
     pub branches: TableCache<BranchRecord>,
@@ -47,6 +48,7 @@ impl Controller {
         Ok(Arc::new(Self {
             clock: ClusterClock::default(),
             reservations: Reservations::default(),
+            recent_faults: RecentFaults::default(),
             nodes: log.get_nodes().clone(),
             databases: metadata.watch_table().await?,
             branches: metadata.watch_table().await?,

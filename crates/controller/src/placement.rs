@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 use std::convert::Infallible;
 use std::time::{Duration, Instant};
 
-use branchline_metadata::records::{ComputeRecord, NodeRole, Shard};
+use branchline_metadata::records::{ComputeRecord, ComputeStatusRecord, NodeRole, Shard};
 use branchline_metadata::{Change, TableCache};
 use branchline_types::{BranchId, Error, NodeName, Result};
 use parking_lot::Mutex;
@@ -16,6 +16,7 @@ use crate::controller::Controller;
 const TEST_BRANCH_CAPACITY_PERCENT: usize = 90;
 /// A placement that is not recorded within this time has failed.
 const RESERVATION_LIFETIME: Duration = Duration::from_secs(5);
+const FAULT_AVOIDANCE_DURATION: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Priority {
@@ -89,6 +90,27 @@ impl Reservations {
     }
 }
 
+/// When each agent last reported a fault. Once its servers have left, such an agent is the least loaded one.
+#[derive(Default)]
+pub struct RecentFaults(Mutex<HashMap<NodeName, Instant>>);
+
+impl RecentFaults {
+    pub async fn follow_statuses(&self, statuses: &TableCache<ComputeStatusRecord>) -> Infallible {
+        let mut changes = statuses.subscribe_changes();
+        loop {
+            let (Change::Put(status) | Change::Delete(status)) =
+                changes.recv().await.expect("the cache outlives this call");
+            if status.is_faulty() {
+                self.0.lock().insert(status.node.clone(), Instant::now());
+            }
+        }
+    }
+
+    fn has_recent_fault(&self, node: &NodeName) -> bool {
+        self.0.lock().get(node).is_some_and(|reported_at| reported_at.elapsed() < FAULT_AVOIDANCE_DURATION)
+    }
+}
+
 /// Like `choose_compute_agent`, for a server of `branch` that the caller is about to record.
 pub fn reserve_compute_agent(
     controller: &Controller,
@@ -103,7 +125,7 @@ pub fn reserve_compute_agent(
     Ok(node)
 }
 
-/// Returns the least loaded agent. `avoided_node`, and then an agent with a faulty server, are the last choices.
+/// Returns the least loaded agent. `avoided_node`, and then an agent with a current or recent fault, are the last choices.
 pub fn choose_compute_agent(
     controller: &Controller,
     priority: Priority,
@@ -132,8 +154,9 @@ fn select_agent<'a>(
     let statuses = controller.compute_statuses.list_records(&());
     let failed_statuses = statuses.iter().filter(|status| status.is_faulty());
     let failing_nodes: HashSet<_> = failed_statuses.map(|status| &status.node).collect();
+    let is_faulty = |node: &NodeName| failing_nodes.contains(node) || controller.recent_faults.has_recent_fault(node);
     let best_agent = agents_with_capacity
-        .min_by_key(|(node, compute_count)| (avoided_node == Some(node), failing_nodes.contains(node), *compute_count));
+        .min_by_key(|(node, compute_count)| (avoided_node == Some(node), is_faulty(node), *compute_count));
     best_agent.map(|(node, _)| node).ok_or_else(|| {
         Error::refused(format!(
             "every compute agent runs its limit of {capacity} servers; delete branches or add an agent"

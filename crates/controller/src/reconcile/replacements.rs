@@ -89,10 +89,14 @@ async fn compare_hosts(
 /// The new server fences the old one when it starts.
 pub async fn replace_compute(controller: &Controller, current: &Versioned<ComputeRecord>, fault: Fault) -> Result<()> {
     let (branch, old_node) = (current.branch, &current.primary.node);
-    let node = placement::reserve_compute_agent(controller, branch, Priority::Production, Some(old_node))?;
-    if fault != Fault::LostHost && !compare_hosts(controller, current, &node, fault).await? {
-        return Ok(());
+    if fault != Fault::LostHost {
+        // Most comparisons move nothing, so they reserve no capacity.
+        let other_node = placement::choose_compute_agent(controller, Priority::Production, Some(old_node))?;
+        if !compare_hosts(controller, current, &other_node, fault).await? {
+            return Ok(());
+        }
     }
+    let node = placement::reserve_compute_agent(controller, branch, Priority::Production, Some(old_node))?;
     tracing::warn!(%branch, %old_node, %node, ?fault, "replacing a server");
     let primary = ComputeSpec { id: ComputeId(rand::random()), node, ..current.primary.clone() };
     let record = ComputeRecord { branch, primary, replacement: None };
