@@ -30,5 +30,5 @@ sleep 5
 touch "$stop_file"
 wait
 echo "$(grep -c complete "$results") of $database_count clients kept their connection and every row"
-grep -ohP ' pause=\K[0-9.]+(?=ms)' "$BRANCHLINE_CLUSTER_DIR"/logs/controller-*.log | sort -n |
+grep -ohP ' pause=\K[0-9.]+(?=ms)' "$BRANCHLINE_CLUSTER_DIR"/logs/compute-agent-*.log | sort -n |
   awk '{ ms[NR] = $1 } END { printf "pause: median %.1f ms, worst %.1f ms\n", ms[int((NR + 1) / 2)], ms[NR] }'
