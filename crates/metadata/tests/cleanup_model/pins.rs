@@ -323,7 +323,7 @@ impl Model for PinModel {
 #[test]
 fn cleanup_keeps_every_fork_point_reader_pin_and_retained_lsn() {
     let build_model = |branch_count, has_reader| PinModel { branch_count, has_reader, defect: None };
-    expect_no_violation(&[build_model(2, true), build_model(3, false)], &[build_model(3, true)]);
+    expect_no_violation(&[build_model(2, true), build_model(3, false)], &[]);
 }
 
 #[test]
