@@ -58,9 +58,18 @@ The order workload on a machine at a load average of 80 to 100, alternately, wit
 The medians there follow the shared disk more than the mode. The cost of pipelining is twice the agent's CPU; the log
 servers' did not change. `branchline.pipelined_commit=off` keeps the other design.
 
+## Later checks
+
+The tests now also terminate the committing backend, run `COMMIT PREPARED`, and start logical decoding while a pipelined
+commit waits for the quorum. None exposed a commit.
+
+One run of the `PREPARE TRANSACTION` case hung. The likely cause: the command first waited for all earlier WAL, with no
+wait event, so the test never saw it reach its flush. That wait was redundant, because the command's own flush covers the
+earlier WAL. Removing it also saves a round trip.
+
 ## What remains
 
-Pipelined is at 88% of stock, and the target is 95%. A single client's commit takes 720 µs against stock's 344 µs,
-which pipelining cannot help: it wakes the agent's sender, the log servers, the agent's receiver and the backend in
-turn. Sending from the backend itself would remove two of those, and would put the log protocol into every backend. It
-was not tried. A hot row still allows one commit for each round trip.
+A commit wakes the agent's writer, two log servers, the writer again and the backend; log-commit-path.md has the timeline.
+Sending from the backend itself would remove one of those wake-ups, and only when nothing is in flight. It would put the
+log protocol into every backend, and a TLS session cannot be shared between processes. It was not tried. A hot row still
+allows one commit for each round trip.

@@ -33,3 +33,17 @@ oldest objects needs no change of the index.
 - **Trimming waits 3 s,** or a subscriber that is a few milliseconds behind would have to read the object store.
 - **Subscriptions are requests, not streams.** Each names its start LSN, so changing servers is only a retry, and a slow
   shard holds no memory on a server. The cost is up to one more round trip of ingest delay.
+
+## Keeping up with a bulk load
+
+One thread compressed a branch's WAL, at 176 MB/s against appends at 253 MB/s. A long load would have filled the journal,
+which stops every branch on those servers. A job also recorded nothing until all its objects were stored, so after 3 s
+the other replicas would upload the same WAL.
+
+Now four threads compress an object, each object is recorded as soon as it is stored, and the number of uploads grows
+with the backlog. In one load of 1.1 GB of WAL at 210 MB/s on a busy machine, the backlog levelled off between 400 and 540
+MB. The old build reached the same 550 MB at 118 MB/s. Those are single runs, and other changes also sped up that load.
+
+Speed alone cannot bound the backlog, because the object store may be slow. So the agent limits the writer by the rule in
+backpressure.md, with a target of 2 GB. Its floor is 32 MB/s, twice the peak of the order workload: an outage of the object
+store slows bulk loads and leaves transactions alone, until the journal is full.
