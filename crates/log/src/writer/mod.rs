@@ -27,6 +27,8 @@ use self::connector::{Connector, select_replicas};
 use self::link::Link;
 use self::placement::rank_servers;
 use self::recorder::Recorder;
+#[cfg(test)]
+pub use self::source::Batcher;
 pub use self::source::{SourceEvent, WalSource};
 use self::supervisor::Supervisor;
 use self::transport::{State, Transport};

@@ -40,7 +40,7 @@ enum Trigger {
 }
 
 /// Decides when to poll a source.
-pub(super) struct Batcher {
+pub struct Batcher {
     /// Absent once it is closed.
     source: Option<Box<dyn WalSource>>,
     trigger: Trigger,
