@@ -111,15 +111,28 @@ unsafe fn get_next_node(node: *mut dlist_node) -> *mut dlist_node {
     unsafe { dlist_node::next.read_value(node) }
 }
 
-/// Returns the settings that this session has set, by any means. No setting may change during the iteration.
-fn list_session_settings() -> impl Iterator<Item = *mut config_generic> {
-    let head = LIST_HEAD.load(Relaxed);
-    // SAFETY: the list is circular, and each of its other nodes is inside a live setting.
+/// Returns the settings that this session has set, by any means. They are live until a setting changes.
+///
+/// Every commit calls this with cold caches, and following the list would take one cache miss after another. Checking
+/// the links against the last walk lets the misses overlap.
+fn list_session_settings() -> Vec<*mut config_generic> {
+    /// Begins and ends with the head.
+    static LAST_WALK: Mutex<Vec<usize>> = Mutex::new(Vec::new());
+    let (head, mut walk) = (LIST_HEAD.load(Relaxed), LAST_WALK.lock().expect("a panic aborts"));
+    // SAFETY: the list is circular, and each of its other nodes is inside a live setting. The check stops at the first
+    // link that differs, so it reads only nodes that are in the list.
     unsafe {
-        std::iter::successors(Some(head), move |&node| Some(get_next_node(node)).filter(|&next| next != head))
-            .skip(1)
-            .map(|node| node.byte_sub(sys::NONDEFAULT_LINK_OFFSET).cast::<config_generic>())
+        if walk.is_empty()
+            || !walk.windows(2).all(|link| get_next_node(ptr::with_exposed_provenance_mut(link[0])).addr() == link[1])
+        {
+            let nodes =
+                std::iter::successors(Some(head), |&node| Some(get_next_node(node)).filter(|&next| next != head));
+            *walk = nodes.chain([head]).map(|node| node.expose_provenance()).collect();
+        }
+        (walk[1..walk.len() - 1].iter())
+            .map(|&node| ptr::with_exposed_provenance_mut(node - sys::NONDEFAULT_LINK_OFFSET))
             .filter(|&setting| config_generic::source.read_value(setting) == sys::PGC_S_SESSION)
+            .collect()
     }
 }
 
