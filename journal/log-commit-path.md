@@ -162,6 +162,13 @@ cache misses, not in the bytes.
 Deferring the local write altogether would save the 10 µs. It was designed and dropped, because WAL senders, decoding,
 the agent's transfer of slots and `pg_waldump` all read that file, and the last has no hook.
 
+## The largest item in the shim
+
+It was not in the WAL path. To notice changes of session state, each commit walked PostgreSQL's list of non-default
+settings with cold caches, before it released its locks. That took 2.1% of the backends' CPU, in one load instruction.
+The walk now checks the links against a saved array, so the cache misses overlap. In one profile of each build, that
+function fell to 0.35%, and the whole shim from 7.4% to 5.7%.
+
 ## The tail, and a log server that returns
 
 A probe of `fdatasync` beside other writes on the same disk, three runs each:
@@ -186,3 +193,8 @@ spread such work, and they were measured only together:
 - Segment deletions are 5 ms apart.
 - A replica that is far behind catches up at a bounded rate, unless the quorum needs it.
 - One connection puts at most 2 MB into an fsync.
+
+On a machine at a load average of 90 to 200, whose disk also served other work, with the other roles' directories in
+memory: pausing each server in turn left a worst second of 98.9% and 97.7%. Killing and restarting each left 94.0%, 84.2%,
+98.6%, 98.2% and 96.5%. The 94.0% dip coincided with no event of the log. The 84.2% was one pause of 134 ms whose history
+was not kept; runs without any fault had pauses of 73 and 116 ms on that disk, the second on stock PostgreSQL.

@@ -57,3 +57,9 @@ After the fix, seeds 0 to 89,999 passed, with 28.2 million commits and 1.66 mill
 The supervisor that chooses servers, the journal's files and the subscription's failover run only in tests with real
 sockets. The stall after a lost etcd reply (log-epochs.md) was found there, not by the simulation, which checks progress
 only after all faults have healed.
+
+## After batching and hedging
+
+The rules for when each replica gets its chunks changed, and the messages and quorums did not. The simulation runs the new
+rules, and the long model check and seeds 0 to 29,999 passed again. The simulation's chunks are too small to reach the
+limit on catching up, so `tests/send_policy.rs` covers that directly.

@@ -58,6 +58,22 @@ The order workload on a machine at a load average of 80 to 100, alternately, wit
 The medians there follow the shared disk more than the mode. The cost of pipelining is twice the agent's CPU; the log
 servers' did not change. `branchline.pipelined_commit=off` keeps the other design.
 
+After the writer began to batch (log-commit-path.md), the modes were alternated again: the order workload with 64
+writers, three runs of 2 s, at a load average of 120 to 140. The delay came from a preloaded library that held each log
+server's acknowledgements in a queue.
+
+|Added delay|Measure|One flush in flight|Pipelined|
+|---|---|---|---|
+|None|Closed loop, TPS|18,196, 17,712, 20,196|24,868, 28,739, 26,706|
+||p50 at 12,000 offered, ms|2.30, 2.75, 1.80|1.64, 1.36, 1.70|
+||p99 there, ms|8.8, 13.6, 6.4|5.5, 13.2, 6.7|
+|2 ms|Closed loop, TPS|7,355, 7,721, 7,711|15,486, 14,504, 15,879|
+||TPS at 12,000 offered|8,752, 7,328, 8,577|11,079, 11,997, 12,006|
+||p50 there, ms|6.67, 8.13, 6.89|3.81, 3.45, 3.51|
+
+Pipelining gains 1.3 to 1.6 times on loopback, although the writer has mostly one batch in flight there: backends do not
+queue on `WALWriteLock`. With the delay it gains 1.9 to 2.1 times.
+
 ## Later checks
 
 The tests now also terminate the committing backend, run `COMMIT PREPARED`, and start logical decoding while a pipelined
