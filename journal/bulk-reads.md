@@ -57,6 +57,10 @@ Those runs were not alternated, and the load rose from 105 to 158 between them. 
 On separate machines with 8 shards, 256, 64 and 16 blocks took 3.6, 2.7 and 2.2 s, one run each. 32 is the smallest size
 at which most of PostgreSQL's 16-block reads need one server.
 
+With all changes (`f7d4b5c`), the otherwise idle machine gave 1,483–1,842 ms for the vacuum, 506–565 for the parallel
+scan, 683–796 for the serial scan and 1,804–2,001 for the index build. Stock PostgreSQL took 508–615, 104–121, 240–269
+and 1,057–1,422 in the same runs.
+
 ## The limit that remains
 
 A scan's backend spends 7.6 µs on a page, against 4.2 µs on stock PostgreSQL: it receives the page, stages it and copies

@@ -55,3 +55,47 @@ transactions per second on one shard, and a database has several shards.
 |zstd, level 3|1.62|200 MB/s|181 MB/s|
 
 The last column is computed. Replies use zstd at level 1 when the client asks for compression.
+
+## How often a shard fetches WAL
+
+Checking the cost model at a realistic shard count showed a cost that I had not expected. Each shard asked a log server
+for its records every 2 ms, so at 6,000 TPS the page and log servers together spent 149 µs per transaction with 3 shards,
+274 µs with 16 and 801 µs with 128.
+
+|Option|Verdict|
+|---|---|
+|A longer fixed interval|A read of a page that was just evicted would wait for all of it|
+|One subscription per page server, split locally|Still one request per server and interval, and shards resume from different LSNs|
+|**25 ms, cut short when a read waits**|Chosen. After a wait the shard keeps to 2 ms for 0.5 s, so a workload that waits often sees the old latency|
+
+It is possible because few reads wait since recent writes are tracked exactly ([bulk-reads.md](bulk-reads.md)): 104 requests
+for 569,000 pages of one server, with a cache of 1/8 of the order database.
+
+`SHARD_COUNTS="3 16" SECONDS_PER_RUN=5 benchmarks/shard-count.sh` at 12,000 TPS, alternately on an otherwise idle machine;
+µs per transaction. The later build (`f7d4b5c`, against `89efb9d`) also has changes to the log's commit path, so only the
+page servers' gain belongs to this change alone. The runs are too short to include a flush.
+
+|Shards|Page servers before|After|Log servers before|After|
+|---|---|---|---|---|
+|3|28, 25, 27|13, 13, 13|84, 80, 87|91, 87, 89|
+|16|63, 58, 67|20, 20, 21|114, 115, 119|106, 106, 105|
+
+An earlier series on a busy machine seemed to halve the log servers' time too. That script divided by the offered rate,
+which a starved cluster does not reach.
+
+Before the change, a profile of ingest was led by cache misses in the memory layer's hash table and buffers (about a
+quarter of it). Grouping a batch by lock stripe might hide some of them now that batches are larger. It was not tried.
+
+## A read on an idle machine
+
+All earlier figures for single reads came from a busy machine. On an otherwise idle one, the same benchmark charges the
+server's thread 67–92 µs for a read, with a round trip of 138–154 µs, whatever the page and with or without compression.
+The store's own share is 3–17 µs, and a page in a request of 256 costs 12.7 µs. pgbench's random reads, which include
+redo and flushes, cost 25–29 µs each on the busy machine, with `finish_task_switch` at the top of the profile (28%).
+
+So the difference is probably the price of waking a halted virtual CPU. I did not profile the idle machine. The 20 µs
+target is met for batches, and missed for single reads. Polling the sockets would avoid the wake-ups on the server's
+side, at the price of a busy core; it was not tried.
+
+With a cache of 1/8 of the data, pgbench's tpcb-like reached 82%, 79% and 99% of its cached rate on a host that withheld
+140 CPU seconds, against a target of 85%. The page servers then spent 131–171 µs on a transaction instead of 9–26 µs.

@@ -60,3 +60,24 @@ The suite cuts each operation at three records. A longer run with `BRANCHLINE_TE
 `Relations` is read and sent whole, so a start grows with the number of relations, and not with their sizes. With cached
 layers, one shard and a development build on a heavily loaded machine, fetching the start state took a median of 6.6 ms for
 a pgbench database, 6.2 ms with 1,000 more relations that total 40 TB, and 35 ms with 100,000.
+
+## With the metadata of 40 TB
+
+`benchmarks/large-database.sh` gives a real cluster's database 128 shards, each with 39 synthetic runs that name 28,082
+layers, as well as 40,000 relation segments and 1,812 transaction status segments after seven wraparounds. A manifest
+then has 1.1 kB, its record in etcd 199 bytes, and a shard's run directories 1.0 MB. On a busy machine, 15 of 16 starts
+took 267–465 ms from `branch create` to the first row, and one took 1,089 ms. A small database took 211–397 ms.
+
+The synthetic layers do not exist, so no start reads their indexes; a start at an old time would add two parallel rounds
+of object reads. The log's archive and time index are not synthesized.
+
+Reading the code for growth found these:
+
+|Path|Grew with|Now|
+|---|---|---|
+|Loading or publishing a manifest|Shards: it read all their records, and the shard map|One record. The map's revision is a condition of the transaction|
+|Background cleanup|Shards times branches, in every shard: it listed all manifests|Only branches that have a horizon|
+|The orphan scan's memory|All shards' objects|Its own and retired shards' objects|
+|The orphan scan's requests|Shards times objects, each hour|Objects, four times an hour. Each shard still lists all objects after a move; a prefix per shard would end that|
+|A start|Shards: one look-up in each|Unchanged. They are parallel, and there are at most 256|
+|A shard's catch-up after a failure|The database's WAL rate, once a shard has under 16 MB of changes in 160 MB of WAL|Unchanged, and stated in [capacity.md](../docs/capacity.md). Flushing more often would multiply the runs|
