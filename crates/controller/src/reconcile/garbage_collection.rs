@@ -3,8 +3,8 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use branchline_metadata::Versioned;
 use branchline_metadata::records::{DatabaseRecord, NodeRole, ShardMapRecord};
+use branchline_metadata::{Revision, Versioned};
 use branchline_rpc::calls::page_server::CleanUpDatabase;
 use branchline_types::{DatabaseId, Error, ErrorKind, NodeName, Result};
 use futures::future::try_join_all;
@@ -29,13 +29,33 @@ pub async fn collect_garbage(controller: &Controller, database: &Versioned<Datab
     let run_steps = async {
         expiry::expire_branches(controller, database.id, now).await?;
         cleanup::advance_horizons(controller, database, now, 1).await?;
-        retry_until_timeout(REASSIGNMENT_TIMEOUT, || clean_up_shards(controller, database.id)).await?;
+        let get_revision =
+            || async { Ok(controller.metadata.get_required::<ShardMapRecord>(&database.id).await?.revision) };
+        retry_while_shards_move(get_revision, || clean_up_shards(controller, database.id)).await?;
         cleanup::delete_archived_wal(controller, database.id).await?;
         expiry::sweep_purged(controller, &database.id, now).await
     };
     tokio::select! {
         result = run_steps => result,
         error = wait_for_object_store_failure(controller, database.id) => Err(error),
+    }
+}
+
+/// `operation` takes minutes, and fails at any time if a shard moves. It is repeated for `REASSIGNMENT_TIMEOUT` after
+/// a failure, and for as long as the shard map's revision keeps changing.
+async fn retry_while_shards_move<R: Future<Output = Result<Revision>>, F: Future<Output = Result<()>>>(
+    get_revision: impl Fn() -> R,
+    operation: impl Fn() -> F,
+) -> Result<()> {
+    loop {
+        let revision = get_revision().await?;
+        let result = match operation().await {
+            Err(error) if error.is_retryable() => retry_until_timeout(REASSIGNMENT_TIMEOUT, &operation).await,
+            result => result,
+        };
+        if !result.as_ref().is_err_and(Error::is_retryable) || get_revision().await? == revision {
+            return result;
+        }
     }
 }
 
@@ -75,5 +95,30 @@ async fn clean_up_shards(controller: &Controller, database: DatabaseId) -> Resul
         node = controller.nodes.wait_until(find_lost_node) => Err(Error::unavailable(format!(
             "{node} holds a shard and is unreachable; start it, or add a page server"
         ))),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+
+    use super::*;
+
+    /// Each attempt outlasts `REASSIGNMENT_TIMEOUT`, and the first five fail.
+    async fn run_long_attempts(is_moving: bool) -> Result<()> {
+        let attempt_count = Cell::new(0);
+        let get_revision = || async { Ok(if is_moving { attempt_count.get() } else { 0 }) };
+        let run_attempt = || async {
+            sleep(10 * REASSIGNMENT_TIMEOUT).await;
+            attempt_count.update(|count| count + 1);
+            if attempt_count.get() > 5 { Ok(()) } else { Err(Error::unavailable("a shard has left")) }
+        };
+        retry_while_shards_move(get_revision, run_attempt).await
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn late_failures_are_retried_only_while_shards_move() {
+        run_long_attempts(true).await.unwrap();
+        assert_eq!(run_long_attempts(false).await.unwrap_err().kind, ErrorKind::Unavailable);
     }
 }
