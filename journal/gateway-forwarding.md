@@ -100,7 +100,8 @@ idle gateway does nothing, and two bulk transfers separate where a count of conn
 
 Packing by itself saves 21% of the CPU at 12,000 TPS, which brings it below one PgBouncer's, and its latency is within the noise. The limit is
 60%, because 85% adds half to pgbench's p99. I expected that spare threads would now be free, and doubled their number. That was wrong: 16 gave
-less throughput than 8, so the default is again one for 4 cores.
+less throughput than 8, so the default is again one for 4 cores. That default ran only on a busy machine, where a preempted thread counts as
+loaded and connections spread further: 75, 71 and 68 µs at 12,000 TPS, against one PgBouncer's 71, 67 and 64.
 
 ## Busy polling
 
@@ -125,10 +126,12 @@ five times as long as they ran. Each such wait delays all of a thread's connecti
 |A scheduler slice of 100 µs (`sched_setattr`)|16,004, 12,796, 15,425|11,444, 13,578, 14,946|
 |Nice −15|The same|13,784, 14,713, 13,952|
 |Each thread pinned to its own CPU|6,373, 7,949, 8,691|10,785, 10,452, 11,555|
+|The same, as `pin_threads`, on a busier machine|4,446, 4,994, 6,051|6,765, 7,544, 8,191|
 |Busy polling on pinned threads|10,785, 10,452, 11,555|9,552, 10,655, 11,273|
 
 Priority changes nothing and pinning halves the wait, which suggests that the threads wait for each other on shared CPUs. I did not trace
-the scheduler to confirm it. Pinning is the switch `pin_threads`. It is off because two gateways on a host would select the same CPUs.
+the scheduler to confirm it. Pinning is the switch `pin_threads`. It is off because two gateways on a host would select the same CPUs,
+and it has not been measured on a quiet machine.
 
 ## What remains
 
