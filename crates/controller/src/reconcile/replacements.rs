@@ -66,8 +66,8 @@ impl ServerFailures {
     }
 }
 
-/// Tests both hosts at the same time and on the same page servers, so that a storage node's own failure, or its
-/// recovery, looks the same from both. Returns whether the move would help.
+/// Returns whether a move would help. The other host must reach the same storage nodes both before and after the
+/// current host fails to, so that a storage node's own failure or recovery in between moves nothing.
 async fn compare_hosts(
     controller: &Controller,
     current: &ComputeRecord,
@@ -78,12 +78,16 @@ async fn compare_hosts(
     let page_servers = map.iter().flat_map(|map| &map.shards).map(|shard| shard.node.clone()).collect();
     let request = FindStorageFault { page_servers };
     let find_fault = |node| controller.call_node(node, &request, STORAGE_CHECK_TIMEOUT);
-    match tokio::try_join!(find_fault(&current.primary.node), find_fault(target))? {
-        (_, Some(target_fault)) => {
-            Err(Error::unavailable(format!("the server stays; on {target} too, {target_fault}")))
-        }
-        (current_fault, None) => Ok(current_fault.is_some() || fault == Fault::FailingServer),
+    let check_target = || async {
+        let build_error = |fault| Error::unavailable(format!("the server stays; on {target} too, {fault}"));
+        find_fault(target).await?.map_or(Ok(()), |fault| Err(build_error(fault)))
+    };
+    check_target().await?;
+    if fault == Fault::FailingServer {
+        return Ok(true);
     }
+    let has_fault = find_fault(&current.primary.node).await?.is_some();
+    check_target().await.map(|()| has_fault)
 }
 
 /// The new server fences the old one when it starts.
