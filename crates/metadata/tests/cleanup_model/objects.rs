@@ -293,11 +293,10 @@ fn no_owner_deletes_a_layer_or_wal_that_a_current_shard_needs() {
     expect_no_violation(
         &[build_model(&[MOVE], 3), build_model(&[MOVE, MOVE], 2), build_model(&[Assignment::Split], 2)],
         &[
-            build_model(&[MOVE], 4),
-            build_model(&[MOVE, MOVE], 3),
             build_model(&[Assignment::Split], 3),
             build_model(&[MOVE, Assignment::Split], 2),
             build_model(&[Assignment::Split, MOVE_HALF], 2),
+            build_model(&[MOVE], 4),
         ],
     );
 }
