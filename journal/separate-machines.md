@@ -65,3 +65,62 @@ acknowledged within 25 ms of the target. The compute hosts' clocks were 28 and 5
 7,000 TPS predicts those counts. With the target corrected by that offset, two branches passed. The third had 2 orders
 too many, and its host's clock drifted by 19 ppm, which is 6 ms between the target and the measurement of the offset. It
 was not verified again. The later runs had `chronyd` on every machine, with offsets of 0.1 ms.
+
+## Page throughput
+
+Databases with 1, 4 and 8 shards were scanned in turn from 12 compute hosts, each of which can receive 350-410 MB/s.
+
+|Run|1 server, MB/s|8 servers, MB/s|Ratio|
+|---|---|---|---|
+|First script: one single server, ranges of 8 MB, no TLS|356, 422, 444|2,104, 1,829, 2,315|5.1|
+|Four single servers, ranges of 32 MB, TLS|363-450 in 12 runs, mean 415|2,348, 2,002, 2,164|5.2|
+|The same after the slowest machine was drained and another added|389, 406, 456|2,481, 2,560, 2,549|6.1|
+
+The servers' cores were mostly idle: the tunnels bound them. Stripes are spread evenly, so N servers deliver N times the
+slowest one. That machine sent about 300 MB/s, and four servers gave 4 x 300 and eight about 8 x 270. With equal machines
+the ratio would be higher, but placing shards by measured speed was not tried. The first script also wasted a third of
+the bytes on readahead past the end of its short ranges.
+
+## The run at 50 GB
+
+At `d9780d4`, with TLS. The load took 783 s, in which 4 shards split into 8. They split into 16 under the traffic, five
+of those splits during the swap and the first restore. The figures are in [performance.md](../docs/performance.md).
+
+**The rate was missed: 9,208 of 12,000 TPS.** A transaction cost 560 µs of the compute host's CPU: PostgreSQL and its
+libraries 315, the kernel 115, the shim 50, the tunnel 45 and the agent 28. Log servers, page servers and gateways each
+used under a third of their cores. Half of the 400 writers waited for a commit of about 17 ms, and 20-90 more for a hot
+row, so the CPU and the hottest row were both near their limits. Backends with `SCHED_BATCH` and a log writer with `nice -10`
+gave 13,101, 11,498 and 11,168 TPS against 10,716, 11,358 and 10,748, alternated; the run did not use them. Stock
+PostgreSQL was not run on these machines. The next step is a larger compute host, which was not available.
+
+Every event therefore met a saturated server, which the targets do not assume:
+
+|Event|What happened|Cause|
+|---|---|---|
+|Swap|The standby was warm in 20 s, but the switch came at 277 s, after 39 abandoned pauses|Each waiter for a hot row needs one commit, so the queues rarely drained within 70 ms. [server-swap.md](server-swap.md) has the remedy that was tried|
+|Restores|Full speed came in 6-10 s, long before warming ended|The parent's readers were slow too, at 630-840 reads a second, so the bar was low|
+|Warming|200-245 MB/s on links of 400 MB/s, and 52 s with a lost page server|4 cores were in the kernel, and a later profile's top entry was clearing new pages. The 52 s were not profiled; the moved shards' caches were cold|
+|Routing|Reads stopped for 0.9-1.9 s in each restore|Not found. With later compute agents and an unsaturated parent the pause was 0.2 s|
+|Cleanup|`gc` failed after 94 s, when rebalancing moved a shard|Its retries ended 10 s after its start. Now they continue while shards move. A second `gc` took 180 s|
+
+Verification found nothing: 12.2 million orders on `main`, the three restored branches at their targets without any
+allowance for clock skew, and the checksum of a branch that predated every split and the retention window. It took
+8 minutes, because a bitmap scan reads an index one page for each round trip. One branch was checked with
+`enable_bitmapscan = off` instead, in under 5 minutes. The verifier does not force that, since a short run on a large
+database would then scan all of it.
+
+## The same database at 7,000 TPS
+
+To separate saturation from the network, the swap and the restore were repeated at a rate that the host could hold, with
+the compute agents upgraded in place to `a5eb7eb`.
+
+- **The swap still missed 90%,** with worst seconds of 84%, 76% and 87%. It switched in its first or second pause, and
+  held connections for 49-56 ms, of which 14-24 ms were the open transactions and the rest 6 round trips. But commits
+  stopped for 136-176 ms, against 473 ms in the rehearsal. I did not establish where the additional 100 ms go. The
+  control had a pause of 118 ms and a worst second of 85%, while verifiers scanned other branches, so these machines
+  cannot resolve the target well.
+- **With a fast parent, full speed needs the warming:** 20.4 s, which is 1.35 times the link's bound. Routing after 3 s
+  cost one second at 7% of the rate. Routing after the warming took 22.1 s on another host, 1.62 times its bound, with a
+  worst second of 55%. Each is one run.
+- **Warming reached two thirds of the link.** A third of the host was idle, 16% cleared newly allocated pages, and 3%
+  decompressed. More streams, and memory that the host had already touched, were not tried.
