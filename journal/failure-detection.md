@@ -24,3 +24,54 @@ new owner ingesting the WAL since the last manifest; [shard-handover.md](shard-h
 Probes do not see a partition between a compute host and the log servers. The history checker found that such a branch
 stayed down indefinitely. An agent now reports a server without a lease as failed, the controller moves it, and new
 servers avoid that agent.
+
+## A host that is cut off from storage
+
+That report took 19.5 s to help: 4 s until the agent gave up on the lease, 10 s until the controller acted, and 5 s while
+the new server waited for the old one to close an epoch that it could not reach. It also moved every server every 14 s
+when the log itself was down, and a host cut off only from page servers was never noticed.
+
+|Option|Verdict|
+|---|---|
+|Shorter timeouts on the lease|Not built. The lease lapses only after 2 s, it says nothing about page servers, and a shared outage would move servers faster|
+|Count stalled page reads in the shim|Not built. A slow object store stalls reads on every host|
+|**Agents probe their storage nodes, and a controller repeats the probe from two hosts**|Chosen. The cost is per host, not per server, and a shared outage looks the same from both hosts|
+
+The controller names the page servers to probe. Otherwise the host with the older shard map would fail on a dead server
+that the other no longer uses. In the simulation the server moves 1.1 to 1.5 s after either partition, within the old
+lease, and stays through 30 s in which no host reaches storage.
+
+The first version had three faults:
+
+- It probed both hosts concurrently. A review showed that storage could recover between the two hosts' last attempts,
+  which moved a healthy server. The other host is now probed before and after, which adds two round trips.
+- Each comparison reserved capacity on the other host. With 300 servers, the loss of one page server filled both agents
+  with reservations for 5 s, and starts were refused. The test had only ever run with 8 databases.
+- An agent that was cut off and then emptied was the least loaded one, and received every new server. Agents are now
+  avoided for a minute after a fault.
+
+A server that cannot start has nothing to lose, so it now moves after 1 s instead of 10, and the wait doubles with each
+move that does not help. That hid the cause from a client whose branch could not start without the object store: the
+gateway reported only that the newest server was starting. It now keeps the earlier error.
+
+## A stopped postmaster
+
+A connection probe forks a backend, which is too costly to repeat twice a second for 250 servers, and a short timeout
+would kill servers on a loaded host. `waitid` reports a stopped child without either problem, so that case now takes
+three polls of 0.5 s. Any other hang still takes 10 to 15 s.
+
+|Longest pause|Before|After|
+|---|---|---|
+|Host cut off from the log|19.5 s|2.22 and 2.25 s, bounded by the lease|
+|Host cut off from the page servers|Never detected|1.32 and 1.44 s|
+|Postmaster and backends stopped|7 to 9 s|1.23 and 1.70 s; 1.53 s at 12,000 TPS|
+
+The new figures are the longest times without a commit on any branch, in one run of the history checker with network
+namespaces, on a busy machine and before those three fixes. The last is from one run of `benchmarks/node-faults.sh`.
+
+## `gc` with half of the nodes destroyed
+
+It could wait in two places: for a majority of clocks, with an error that clients retried, and for an hour on a call to a
+page server whose host had vanished. Cleanup takes the slowest clock, so it is wrong only if every clock that answers is
+ahead; three failure domains now suffice. `gc` ends its call once the page server is unreachable, and probes the object
+store while it waits.
