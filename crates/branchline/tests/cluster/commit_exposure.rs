@@ -7,11 +7,12 @@ use std::path::Path;
 
 use branchline_local_cluster::Role;
 use branchline_runtime::create_postgres_temp_directory;
-use futures::future::join_all;
+use futures::future::{join_all, join3};
+use tokio::time::timeout;
 use tokio_postgres::Client;
 
 use crate::admission::build_wait_loop;
-use crate::harness::{Signal, TestCluster, connect_to_uri, wait_until};
+use crate::harness::{Signal, TIMEOUT, TestCluster, connect_to_uri, wait_until};
 
 const FLUSH_WAIT_EVENTS: &str = "'WalSync', 'WALWrite'";
 const PIPELINED_WAIT_EVENTS: &str = "'SyncRep'";
@@ -82,7 +83,8 @@ async fn observe_without_quorum(
         signal_two_log_servers(Signal::STOP);
         std::fs::write(&gate_path, "").unwrap();
     };
-    let (results, value, ()) = tokio::join!(join_all(statements.iter().map(run_statement)), observation, pause_quorum);
+    let sessions = join3(join_all(statements.iter().map(run_statement)), observation, pause_quorum);
+    let (results, value, ()) = timeout(TIMEOUT, sessions).await.expect(observer_sql);
     (value, results)
 }
 

@@ -326,10 +326,28 @@ pub async fn capture_output(command: &mut Command) -> CommandOutput {
     CommandOutput { exit_code: output.status.code(), stdout, stderr }
 }
 
-/// Signals a process, such as a postmaster, and its descendants.
+/// True until one thread has stopped, which gives all others a pending stop, and none of them is runnable. A thread may
+/// stay in an uninterruptible sleep, as a parent in `vfork` does while its child is stopped.
+fn is_stopping(pid: i32) -> bool {
+    let threads = std::fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten();
+    let statuses: String =
+        threads.filter_map(|thread| std::fs::read_to_string(thread.path().join("status")).ok()).collect();
+    let has_state = |state: char| statuses.contains(&format!("State:\t{state}"));
+    has_state('R') || has_state('S') || (has_state('D') && !has_state('T') && statuses.matches("State:").count() > 1)
+}
+
+/// Signals a process, such as a postmaster, and its descendants. After SIGSTOP, it waits until they have stopped: the
+/// signal takes effect only when one thread handles it, and until then the others can still answer requests.
 pub fn signal_process_tree(pid: i32, signal: Signal) -> Vec<Process> {
     let processes = list_process_tree(pid);
     processes.iter().for_each(|process| process.send_signal(signal));
+    let deadline = Instant::now() + TIMEOUT;
+    for process in processes.iter().filter(|_| signal == Signal::STOP) {
+        while is_stopping(process.pid) {
+            assert!(Instant::now() < deadline, "process {} has not stopped within {TIMEOUT:?}", process.pid);
+            std::thread::sleep(Duration::from_millis(1));
+        }
+    }
     processes
 }
 

@@ -175,7 +175,7 @@ async fn a_corrupt_journal_block_is_never_served() {
 /// Makes the server's open segments refer to `device`.
 #[allow(unsafe_code)]
 fn redirect_segments(cluster: &Cluster, index: usize, device: &str) {
-    let (segments, device) = (cluster.list_segments(index), std::fs::File::create(device).unwrap());
+    let (segments, device) = (cluster.list_segments(index), std::fs::File::options().write(true).open(device).unwrap());
     for entry in std::fs::read_dir("/proc/self/fd").unwrap().flatten() {
         if std::fs::read_link(entry.path()).is_ok_and(|path| segments.contains(&path)) {
             let number = entry.file_name().to_str().unwrap().parse().unwrap();
