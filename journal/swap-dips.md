@@ -76,3 +76,20 @@ was not measured by itself.
 In those 100 ms PostgreSQL used about 60% more CPU than later: the backlog of the pause, private page faults, and the
 first custom plans. A standby can plan a write but cannot execute it. With huge pages, the timelines showed no dip at the
 old server's exit.
+
+## On a quiet machine
+
+`SIZE=4GB CACHE_SIZE=6GB SWAP_COUNT=1 DURATION=10s benchmarks/swap.sh`, alternated. 2324bcd has none of the changes
+above, and ddab0f1 has all of them, besides other work on the commit path and the page servers.
+
+|Commit|Worst second|Its control|p99 afterwards, ms|Its control|
+|---|---|---|---|---|
+|2324bcd|96.0%, 96.7%, 97.5%|96.4%, 98.2%, 98.4%|9.5, 7.8, 7.7|16.9, 10.0, 10.5|
+|ddab0f1|97.3%, 97.8%, 97.7%|99.1%, 99.2%, 99.3%|5.0, 5.2, 4.7|4.5, 4.5, 4.6|
+
+So the old 68.5% was already gone at 2324bcd, which paces a standby's warming and lowers its priority. This case does
+not fill the cache before the switch, and so does not show the eviction order.
+
+With 40,000 small tables, the first swap's p99 afterwards was 2.3 times the control's, and the next two swaps' 1.2 and 1.3
+times. Only the first old server had created all those files, so we suspect their deletion on the log servers' disk. We
+did not trace it.
