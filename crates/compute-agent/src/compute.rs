@@ -54,7 +54,7 @@ impl Assignment {
 /// The supervisor owns the standby, and serves these in turn.
 pub enum StandbyRequest {
     GetStatus(Lsn, oneshot::Sender<Result<StandbyStatus>>),
-    Promote(PromoteStandby, oneshot::Sender<Result<()>>),
+    Promote(PromoteStandby, oneshot::Sender<Result<Option<String>>>),
 }
 
 /// How far the current primary has handed over the log.
@@ -267,8 +267,10 @@ impl Compute {
                 (Ok(StandbyRequest::GetStatus(_, reply)), Err(error)) => drop(reply.send(Err(convert_failure(error)))),
                 (Ok(StandbyRequest::Promote(call, reply)), _) => {
                     let result = async { standby?.promote_server(agent, self, call).await }.await;
-                    reply.send(result.as_ref().map(drop).map_err(convert_failure)).ok();
-                    return result.ok();
+                    reply
+                        .send(result.as_ref().map(|(_, slot_failure)| slot_failure.clone()).map_err(convert_failure))
+                        .ok();
+                    return result.ok().map(|(primary, _)| primary);
                 }
             }
         }

@@ -185,6 +185,9 @@ impl Server {
             self.shared.set_min_route_version(&endpoint.name, endpoint.version)?;
             if endpoint.read_only_branches.contains(&branch) {
                 self.shared.set_write_fence(endpoint.version, WriteFence::AllTransactions)?;
+            } else if !endpoint.is_read_only && endpoint.branch == branch {
+                // The fence of an earlier move can still arrive.
+                self.shared.set_write_fence(endpoint.version, WriteFence::None)?;
             }
         }
         Ok(())

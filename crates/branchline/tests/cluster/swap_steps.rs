@@ -31,7 +31,8 @@ async fn call_agent<C: Call>(cluster: &TestCluster, node: &NodeName, request: &C
 impl ManualSwap {
     /// Returns once the standby runs.
     async fn start(may_reconnect: bool) -> Self {
-        let cluster = TestCluster::start().await;
+        // The proxy has no certificate.
+        let cluster = TestCluster::start_with_exact_arguments(&[]).await;
         create_accounts(&cluster, "64MB").await;
         let (metadata, writers) = (cluster.open_metadata(), Writers::start(&cluster, may_reconnect).await);
         let ComputeRecord { branch, primary: old, .. } =
@@ -92,7 +93,7 @@ impl ManualSwap {
     }
 
     async fn promote_standby(&self, promotion: &PromoteStandby) -> Result<()> {
-        call_agent(&self.cluster, &self.new.node, promotion).await
+        call_agent(&self.cluster, &self.new.node, promotion).await.map(drop)
     }
 
     async fn verify_outcome(mut self, expected_primary: ComputeId) {

@@ -89,14 +89,22 @@ impl RetainedWal {
         Ok(retained)
     }
 
-    /// Call it after the end of replay, and before the promotion.
+    /// Call it after the end of replay, and before the promotion. After an error the server has no slots.
     pub async fn install_slots(&self, files: &SlotFiles, directory: &ServerDirectory, session: &Client) -> Result<()> {
         if files.0.is_empty() && !self.has_placeholders {
             return Ok(());
         }
-        for (path, text) in files.0.iter().filter(|(path, _)| !is_state_path(path)) {
-            directory.open_for_update(path)?.write_all_at(&decode_contents(text)?, 0)?;
+        let install_files = async {
+            for (path, text) in files.0.iter().filter(|(path, _)| !is_state_path(path)) {
+                directory.open_for_update(path)?.write_all_at(&decode_contents(text)?, 0)?;
+            }
+            replace_slots(session, &list_slots(files)?).await
+        };
+        let result = install_files.await;
+        if result.is_err() {
+            // Nothing would ever advance a placeholder.
+            replace_slots(session, &[]).await?;
         }
-        replace_slots(session, &list_slots(files)?).await
+        result
     }
 }

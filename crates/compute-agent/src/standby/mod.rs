@@ -164,8 +164,14 @@ impl Standby {
         })
     }
 
-    /// Takes over the log at the handover's end, which commits the swap, and makes PostgreSQL a primary there.
-    pub async fn promote_server(self, agent: &Agent, compute: &Compute, call: PromoteStandby) -> Result<Primary> {
+    /// Takes over the log at the handover's end, which commits the swap, and makes PostgreSQL a primary there. It also
+    /// returns the reason if the replication slots were lost.
+    pub async fn promote_server(
+        self,
+        agent: &Agent,
+        compute: &Compute,
+        call: PromoteStandby,
+    ) -> Result<(Primary, Option<String>)> {
         let PromoteStandby { handover, slot_files, record_revision, .. } = call;
         let handover: Handover = serde_json::from_value(handover.0).map_err(Error::invalid_input)?;
         let Self { server, feed, writer, session, retained_wal, .. } = self;
@@ -174,6 +180,7 @@ impl Standby {
             let writer = writer.accept_handover(handover, build_authority(compute, record_revision)).await?;
             Ok::<_, Error>((writer, start_time.elapsed()))
         };
+        let mut slot_failure = None;
         // PostgreSQL prepares its new timeline meanwhile. Its first WAL write waits for `attach_server`.
         let request_promotion = async {
             feed.wait_for_replay(end.lsn).await?;
@@ -182,9 +189,8 @@ impl Standby {
                 return Err(Error::fenced(format!("replay is at {}, past the end {}", progress.replay_lsn, end.lsn)));
             }
             // A failure here must not also end the connections.
-            if let Err(error) = retained_wal.install_slots(&slot_files, &server.directory, &session).await {
-                tracing::error!(%error, "the replication slots did not survive the swap");
-            }
+            let installation = retained_wal.install_slots(&slot_files, &server.directory, &session).await;
+            slot_failure = installation.err().map(|error| error.message);
             if progress.has_new_configuration {
                 server.postmaster.send_signal(Signal::HUP);
             }
@@ -205,7 +211,7 @@ impl Standby {
             writer.close_epoch().await;
             return Err(error);
         }
-        Ok(Primary { server, writer })
+        Ok((Primary { server, writer }, slot_failure))
     }
 }
 

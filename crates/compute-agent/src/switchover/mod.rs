@@ -201,13 +201,20 @@ impl Attempt<'_> {
             // Otherwise consumers get some transactions again, as after a crash.
             timeout(SAVE_TIMEOUT, self.primary.server.admin.save_slots()).await.ok();
         }
+        if !Arc::ptr_eq(&self.compute.get_primary()?, &self.primary) {
+            return Err(Error::unavailable("the old server has restarted"));
+        }
         let release = self.compute.begin_release();
         let handover = self.primary.writer.release_log().await?;
         let release_time = start_time.elapsed();
         let handover = EncodedHandover(serde_json::to_value(handover).expect("a handover serializes as JSON"));
-        let slot_files = read_slot_files(&self.primary.server.directory)?;
+        // A restart of the old server would lose the slots too, and the connections with them.
+        let slot_files = read_slot_files(&self.primary.server.directory);
+        let read_failure = slot_files.as_ref().err().map(|error| error.message.clone());
+        let slot_files = slot_files.unwrap_or_default();
         let promotion = PromoteStandby { compute: server.compute, handover, slot_files, record_revision };
-        self.agent.context.rpc.send_call(&self.call.replacement_address, &promotion, CALL_TIMEOUT).await?;
+        let installation_failure =
+            self.agent.context.rpc.send_call(&self.call.replacement_address, &promotion, CALL_TIMEOUT).await?;
         release.confirm_promotion();
         let promotion_time = start_time.elapsed();
         if report.listener_count > 0 {
@@ -216,6 +223,6 @@ impl Attempt<'_> {
         self.gateways.send_notification(&ResumeConnections { branch, server: Some(server) }, CALL_TIMEOUT).await;
         let (pause, pause_count) = (start_time.elapsed(), self.call.pause_count);
         tracing::info!(%branch, ?drain_time, ?release_time, ?promotion_time, ?pause, pause_count, "swapped a server");
-        Ok(SwitchOutcome::Switched { pause, report })
+        Ok(SwitchOutcome::Switched { pause, report, slot_failure: read_failure.or(installation_failure) })
     }
 }

@@ -154,7 +154,7 @@ define_call!(AttemptSwitch => SwitchOutcome);
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum SwitchOutcome {
     /// The replacement is the primary. Gateways held all connections for `pause`.
-    Switched { pause: Duration, report: SwapReport },
+    Switched { pause: Duration, report: SwapReport, slot_failure: Option<String> },
     /// No connection was held. The text describes the replacement's progress.
     NotReady(String),
     /// Connections were held and have resumed. The text names the cause.
@@ -194,7 +194,8 @@ pub struct WarmingProgress {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct EncodedHandover(pub serde_json::Value);
 
-/// Makes a replacement the primary, in the transaction that opens its epoch. Returns once it accepts writes.
+/// Makes a replacement the primary, in the transaction that opens its epoch. Returns once it accepts writes, with
+/// the reason if it could not take over the replication slots.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct PromoteStandby {
     pub compute: ComputeId,
@@ -203,7 +204,7 @@ pub struct PromoteStandby {
     /// Revision of the `ComputeRecord` that names `compute` as the replacement. Any later change prevents the promotion.
     pub record_revision: i64,
 }
-define_call!(PromoteStandby => ());
+define_call!(PromoteStandby => Option<String>);
 
 pub const BRANCH_OWNER_ROLE: &str = "branch_owner";
 
