@@ -8,7 +8,7 @@ const RULES: &str = include_str!("../../../../deploy/alerts.yml");
 
 #[tokio::test]
 async fn every_metric_of_an_alert_is_exported() {
-    let cluster = TestCluster::start().await;
+    let cluster = TestCluster::start_with_arguments(&["--tls"]).await;
     cluster.create_database("shop", &[]).await;
     let words = RULES.split(|character: char| !character.is_ascii_alphanumeric() && character != '_');
     let metrics: Vec<_> = words.filter(|word| word.starts_with("branchline_")).collect();
