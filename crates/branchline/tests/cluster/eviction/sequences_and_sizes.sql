@@ -11,7 +11,8 @@ SELECT pg_relation_size('sized'), count(*) FROM sized;
 
 -- Blocks that were truncated and extended again must not show their old contents.
 DELETE FROM sized WHERE id > 1000;
-VACUUM sized;
+-- Without FREEZE, a page that the background writer has pinned is skipped, and the truncation stops there.
+VACUUM (FREEZE) sized;
 SELECT pg_relation_size('sized'), evict_all_pages();
 COPY sized (id) FROM PROGRAM 'seq 1 100000';
 SELECT evict_all_pages();
