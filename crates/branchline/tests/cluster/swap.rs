@@ -131,6 +131,52 @@ async fn swaps_with_a_tiny_cache_lose_no_change_and_no_connection() {
     writers.stop_and_verify(&cluster).await;
 }
 
+/// Digests what the WAL determines of each page of `relation`: its LSN and, for a table, its tuples without hint bits.
+async fn list_page_digests(client: &Client, relation: &str, is_table: bool) -> Vec<String> {
+    let sql = "SELECT concat_ws(' ', block, lsn, lower, CASE WHEN $2 THEN
+            (SELECT md5(string_agg(concat_ws(' ', lp, lp_flags, t_xmin, t_xmax, t_data), ',')) FROM heap_page_items(page))
+        END)
+        FROM generate_series(0, pg_relation_size($1::text) / 8192 - 1) block, get_raw_page($1, block) page, page_header(page)
+        WHERE lsn > '0/0' ORDER BY block";
+    client.query(sql, &[&relation, &is_table]).await.unwrap().iter().map(|row| row.get(0)).collect()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn standby_that_fetches_during_replay_has_the_primarys_pages() {
+    let cluster = TestCluster::start().await;
+    create_accounts(&cluster, "16MB").await;
+    cluster
+        .run_sql("shop", "CREATE EXTENSION pageinspect; ALTER SYSTEM SET autovacuum = off; SELECT pg_reload_conf()")
+        .await;
+    let mut writers = Writers::start(&cluster, false).await;
+    let (blocker, primary_uri) =
+        (cluster.connect_to_branch("shop").await, cluster.get_compute("shop").await.unwrap().direct_uri);
+    blocker.batch_execute("BEGIN").await.unwrap();
+    let compare_pages = async {
+        for _ in 0..10 {
+            let standby = connect_to_standby(&cluster, &primary_uri).await;
+            // Replay may cancel this scan, which only has to fetch and evict pages.
+            let scan = standby.batch_execute("SELECT sum(balance) FROM accounts");
+            let _ = tokio::join!(scan, writers.wait_for_commits());
+        }
+        writers.stop_and_verify(&cluster).await;
+        let (primary, standby) =
+            (connect_to_uri(&primary_uri).await.unwrap(), connect_to_standby(&cluster, &primary_uri).await);
+        // This commit follows every change of the compared pages, including the pruning by the reads above.
+        primary.batch_execute("CREATE TABLE items AS SELECT 1").await.unwrap();
+        wait_until("the standby has replayed it", async || standby.batch_execute("TABLE items").await.is_ok()).await;
+        for (relation, is_table) in
+            [("accounts", true), ("entries", true), ("accounts_pkey", false), ("entries_pkey", false)]
+        {
+            let expected = list_page_digests(&primary, relation, is_table).await;
+            assert!(!expected.is_empty());
+            assert_eq!(list_page_digests(&standby, relation, is_table).await, expected, "{relation}");
+        }
+        blocker.batch_execute("COMMIT").await.unwrap();
+    };
+    tokio::join!(cluster.run_json(&["swap", "shop"]), compare_pages);
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn replacement_follows_a_bulk_update() {
     let cluster = TestCluster::start().await;
