@@ -40,11 +40,14 @@ pub fn build_gateway_uri(controller: &Controller, login: Login<'_>, route: &Rout
     }
     // Without a timeout, a client waits on a silent gateway instead of trying the next.
     let timeout = if hosts.contains(',') { "&connect_timeout=10" } else { "" };
-    // Such gateways require TLS, and by default a client would not verify it.
     let is_remote = |host: &str| !host.parse().is_ok_and(|address: std::net::SocketAddr| address.ip().is_loopback());
-    let tls =
-        if controller.context.tls.is_some() && hosts.split(',').any(is_remote) { "&sslmode=verify-full" } else { "" };
-    Ok(api::Uri { uri: format!("{}?{}{timeout}{tls}", format_uri(login, &hosts), route.format_uri_query()) })
+    let has_remote_host = hosts.split(',').any(is_remote);
+    // A client that awaits an answer sends nothing, so by default it notices a gateway's lost machine after two hours.
+    let keepalives = if has_remote_host { "&keepalives_idle=10&keepalives_interval=3" } else { "" };
+    // Such gateways require TLS, and by default a client would not verify it.
+    let tls = if controller.context.tls.is_some() && has_remote_host { "&sslmode=verify-full" } else { "" };
+    let (address, query) = (format_uri(login, &hosts), route.format_uri_query());
+    Ok(api::Uri { uri: format!("{address}?{query}{timeout}{keepalives}{tls}") })
 }
 
 /// `prefix` covers all of `databases`. The number of requests to etcd does not depend on how many they are.
