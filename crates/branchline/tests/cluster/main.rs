@@ -44,6 +44,7 @@ mod secrets;
 mod server_library;
 mod shards;
 mod storage_outages;
+mod stored_formats;
 mod swap;
 mod swap_slots;
 mod swap_steps;

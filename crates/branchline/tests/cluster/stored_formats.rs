@@ -1,0 +1,81 @@
+//! Opens the durable state that each release wrote with `scripts/write-format-fixture`.
+
+use std::fs;
+use std::path::Path;
+use std::process::Command;
+
+use branchline_local_cluster::{LocalCluster, Role};
+use branchline_runtime::run_command;
+use serde_json::Value;
+
+use crate::harness::{TestCluster, capture_output, wait_until};
+use crate::metadata_backup::restore_and_start;
+
+#[tokio::test]
+async fn data_of_every_release_opens_whole() {
+    let fixtures = fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures")).unwrap();
+    let paths: Vec<_> = fixtures.map(|entry| entry.unwrap().path()).collect();
+    assert!(!paths.is_empty());
+    for path in paths {
+        check_fixture(&path).await;
+    }
+}
+
+/// Gives a new cluster the object store and the log servers' disks of `directory`, and restores etcd from them.
+async fn start_from_disks(directory: &Path) -> TestCluster {
+    let cluster = TestCluster::start().await;
+    cluster.kill_all_nodes().await;
+    for node in cluster.list_nodes() {
+        cluster.erase_node(&node.name).await;
+        if matches!(node.role, Role::ObjectStore | Role::LogServer) {
+            fs::rename(directory.join("nodes").join(&node.name), node.data_directory).unwrap();
+        }
+    }
+    restore_and_start(&cluster).await;
+    cluster
+}
+
+async fn check_fixture(path: &Path) {
+    let directory = tempfile::tempdir().unwrap();
+    run_command(Command::new("tar").arg("-xzf").arg(path).arg("-C").arg(directory.path())).unwrap();
+    let read_expected =
+        |name: &str| fs::read_to_string(directory.path().join("expected").join(name)).unwrap().trim().to_owned();
+    let parse_expected = |name| serde_json::from_str::<Value>(&read_expected(name)).unwrap();
+    LocalCluster::open_directory(directory.path()).unwrap();
+    let cluster = start_from_disks(directory.path()).await;
+
+    cluster.run_json(&["branch", "create", "shop/past", "--at", &read_expected("past-time")]).await;
+    let query = read_expected("query.sql");
+    for branch in ["main", "child", "past"] {
+        assert_eq!(cluster.run_sql(&format!("shop/{branch}"), &query).await, read_expected(branch), "{branch}");
+    }
+    let reads = cluster.run_command(&["psql", "shop", "--endpoint", "reads", "--", "-XqAt", "-c", &query]).await;
+    assert_eq!(reads.stdout.trim(), read_expected("child"));
+    let has_warmed = async || cluster.read_metric(Role::ComputeAgent, "branchline_warmed_pages_total").await > 0.0;
+    wait_until("a hot set is loaded", has_warmed).await;
+
+    let history = cluster.run_json(&["history", "shop", "--table", "dropped"]).await;
+    assert_has_values(&history["transactions"][0], &parse_expected("history.json")[0]);
+    let audit_entry = parse_expected("audit.json");
+    let audit = cluster.run_json(&["audit", "--since", audit_entry["time"].as_str().unwrap(), "--limit=1"]).await;
+    assert_has_values(&audit[0], &audit_entry);
+    let mut command = cluster.build_command(&["database", "show", "shop"]);
+    command
+        .env("BRANCHLINE_API", cluster.get_node("controller-1").url)
+        .env("BRANCHLINE_TOKEN", read_expected("reader-token"));
+    assert_eq!(capture_output(&mut command).await.exit_code, Some(0));
+
+    // Compaction merges the release's layers with new ones.
+    cluster.run_sql("shop", "ROLLBACK PREPARED 'pending'; UPDATE items SET note = note").await;
+    let expected = cluster.run_sql("shop", &query).await;
+    cluster.run_json(&["gc", "shop"]).await;
+    cluster.run_json(&["branch", "create", "shop/compacted"]).await;
+    assert_eq!(cluster.run_sql("shop/compacted", &query).await, expected);
+}
+
+/// A later release may add fields.
+fn assert_has_values(actual: &Value, expected: &Value) {
+    for (field, value) in expected.as_object().unwrap() {
+        assert_eq!(&actual[field], value, "{field} of {actual}");
+    }
+}
