@@ -54,6 +54,11 @@ A server that cannot start has nothing to lose, so it now moves after 1 s instea
 move that does not help. That hid the cause from a client whose branch could not start without the object store: the
 gateway reported only that the newest server was starting. It now keeps the earlier error.
 
+**Comparing with one host was not enough.** On separate machines, with two of three hosts cut off from the log, a branch
+stayed down for the whole 10 s partition. The controller probed only the least loaded host, which was the other faulty one,
+and it could then choose a destination that it had not probed. It now probes up to four hosts at once, and moves only to one
+that passed.
+
 ## A stopped postmaster
 
 A connection probe forks a backend, which is too costly to repeat twice a second for 250 servers, and a short timeout

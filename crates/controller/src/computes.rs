@@ -42,7 +42,7 @@ pub fn build_assignment(
     avoided_node: Option<&NodeName>,
 ) -> Result<ComputeRecord> {
     let is_test_branch = matches!(priority, Priority::TestBranch);
-    let node = placement::reserve_compute_agent(controller, branch, priority, avoided_node)?;
+    let node = placement::reserve_compute_agent(controller, branch, priority, avoided_node, None)?;
     Ok(ComputeRecord {
         branch,
         primary: ComputeSpec { id: ComputeId(rand::random()), node, postgres_directory, is_test_branch },

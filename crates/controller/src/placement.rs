@@ -111,16 +111,20 @@ impl RecentFaults {
     }
 }
 
-/// Like `choose_compute_agent`, for a server of `branch` that the caller is about to record.
+/// Like `choose_compute_agent`, for a server of `branch` that the caller is about to record. If there are
+/// `permitted_nodes`, it chooses among them.
 pub fn reserve_compute_agent(
     controller: &Controller,
     branch: BranchId,
     priority: Priority,
     avoided_node: Option<&NodeName>,
+    permitted_nodes: Option<&[NodeName]>,
 ) -> Result<NodeName> {
     let mut reservations = controller.reservations.0.lock();
     reservations.retain(|other, (_, reserved_at)| *other != branch && reserved_at.elapsed() < RESERVATION_LIFETIME);
-    let node = select_agent(controller, priority, avoided_node, reservations.values().map(|(node, _)| node))?;
+    let agents = rank_agents(controller, priority, avoided_node, reservations.values().map(|(node, _)| node))?;
+    let node = agents.into_iter().find(|node| permitted_nodes.is_none_or(|permitted| permitted.contains(node)));
+    let node = node.ok_or_else(|| Error::unavailable(format!("none of {permitted_nodes:?} accepts a server")))?;
     reservations.insert(branch, (node.clone(), Instant::now()));
     Ok(node)
 }
@@ -131,15 +135,16 @@ pub fn choose_compute_agent(
     priority: Priority,
     avoided_node: Option<&NodeName>,
 ) -> Result<NodeName> {
-    select_agent(controller, priority, avoided_node, std::iter::empty())
+    Ok(rank_agents(controller, priority, avoided_node, std::iter::empty())?.swap_remove(0))
 }
 
-fn select_agent<'a>(
+/// Returns the agents that have capacity, in the order of `choose_compute_agent`. There is at least one.
+pub fn rank_agents<'a>(
     controller: &Controller,
     priority: Priority,
     avoided_node: Option<&NodeName>,
     reserved_nodes: impl Iterator<Item = &'a NodeName>,
-) -> Result<NodeName> {
+) -> Result<Vec<NodeName>> {
     let capacity = match priority {
         Priority::Production => controller.config.max_computes_per_agent,
         Priority::TestBranch => controller.config.max_computes_per_agent * TEST_BRANCH_CAPACITY_PERCENT / 100,
@@ -150,16 +155,16 @@ fn select_agent<'a>(
     }
     let reserved_counts = count_occurrences(reserved_nodes);
     agents.iter_mut().for_each(|(node, compute_count)| *compute_count += reserved_counts.get(node).unwrap_or(&0));
-    let agents_with_capacity = agents.into_iter().filter(|(_, compute_count)| *compute_count < capacity);
+    agents.retain(|(_, compute_count)| *compute_count < capacity);
+    if agents.is_empty() {
+        return Err(Error::refused(format!(
+            "every compute agent runs its limit of {capacity} servers; delete branches or add an agent"
+        )));
+    }
     let statuses = controller.compute_statuses.list_records(&());
     let failed_statuses = statuses.iter().filter(|status| status.is_faulty());
     let failing_nodes: HashSet<_> = failed_statuses.map(|status| &status.node).collect();
     let is_faulty = |node: &NodeName| failing_nodes.contains(node) || controller.recent_faults.has_recent_fault(node);
-    let best_agent = agents_with_capacity
-        .min_by_key(|(node, compute_count)| (avoided_node == Some(node), is_faulty(node), *compute_count));
-    best_agent.map(|(node, _)| node).ok_or_else(|| {
-        Error::refused(format!(
-            "every compute agent runs its limit of {capacity} servers; delete branches or add an agent"
-        ))
-    })
+    agents.sort_by_cached_key(|(node, compute_count)| (avoided_node == Some(node), is_faulty(node), *compute_count));
+    Ok(agents.into_iter().map(|(node, _)| node).collect())
 }

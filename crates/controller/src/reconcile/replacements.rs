@@ -7,6 +7,7 @@ use branchline_metadata::records::{ComputeRecord, ComputeSpec, ComputeState, Com
 use branchline_metadata::{Transaction, Versioned};
 use branchline_rpc::calls::agent::FindStorageFault;
 use branchline_types::{BranchId, ComputeId, Error, NodeName, Result};
+use futures::future::join_all;
 
 use crate::controller::Controller;
 use crate::placement::{self, Priority};
@@ -18,6 +19,8 @@ const LEASE_LOSS_TIMEOUT: Duration = Duration::from_secs(10);
 /// Both timeouts double with each move that does not help.
 const MAX_TIMEOUT_DOUBLINGS: u32 = 8;
 const STORAGE_CHECK_TIMEOUT: Duration = Duration::from_secs(2);
+/// The least loaded host can share the fault, all the more once its own servers have left.
+const MAX_COMPARED_HOSTS: usize = 4;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Fault {
@@ -66,41 +69,52 @@ impl ServerFailures {
     }
 }
 
-/// Returns whether a move would help. The other host must reach the same storage nodes both before and after the
+/// Returns the hosts to which a move would help. They must reach the same storage nodes both before and after the
 /// current host fails to, so that a storage node's own failure or recovery in between moves nothing.
-async fn compare_hosts(
-    controller: &Controller,
-    current: &ComputeRecord,
-    target: &NodeName,
-    fault: Fault,
-) -> Result<bool> {
+async fn list_better_hosts(controller: &Controller, current: &ComputeRecord, fault: Fault) -> Result<Vec<NodeName>> {
     let map = controller.shard_maps.get_record(&current.branch.get_database());
     let page_servers = map.iter().flat_map(|map| &map.shards).map(|shard| shard.node.clone()).collect();
-    let request = FindStorageFault { page_servers };
-    let find_fault = |node| controller.call_node(node, &request, STORAGE_CHECK_TIMEOUT);
-    let check_target = || async {
-        let build_error = |fault| Error::unavailable(format!("the server stays; on {target} too, {fault}"));
-        find_fault(target).await?.map_or(Ok(()), |fault| Err(build_error(fault)))
+    let (request, old_node) = (&FindStorageFault { page_servers }, &current.primary.node);
+    let check_host = |node: NodeName| async move {
+        match controller.call_node(&node, request, STORAGE_CHECK_TIMEOUT).await? {
+            Some(fault) => Err(Error::unavailable(format!("the server stays; on {node} too, {fault}"))),
+            None => Ok(node),
+        }
     };
-    check_target().await?;
-    if fault == Fault::FailingServer {
-        return Ok(true);
+    // It fails only if every host does.
+    let select_healthy_hosts = |hosts: Vec<NodeName>| async move {
+        let results = join_all(hosts.into_iter().map(check_host)).await;
+        let has_healthy_host = results.iter().any(Result::is_ok);
+        results.into_iter().filter(|result| result.is_ok() == has_healthy_host).collect::<Result<Vec<_>>>()
+    };
+    // Most comparisons move nothing, so they reserve no capacity.
+    let mut hosts = placement::rank_agents(controller, Priority::Production, Some(old_node), std::iter::empty())?;
+    if hosts.len() > 1 {
+        hosts.retain(|node| node != old_node);
     }
-    let has_fault = find_fault(&current.primary.node).await?.is_some();
-    check_target().await.map(|()| has_fault)
+    hosts.truncate(MAX_COMPARED_HOSTS);
+    let hosts = select_healthy_hosts(hosts).await?;
+    if fault == Fault::FailingServer {
+        return Ok(hosts);
+    }
+    match controller.call_node(old_node, request, STORAGE_CHECK_TIMEOUT).await? {
+        Some(_) => select_healthy_hosts(hosts).await,
+        None => Ok(Vec::new()),
+    }
 }
 
 /// The new server fences the old one when it starts.
 pub async fn replace_compute(controller: &Controller, current: &Versioned<ComputeRecord>, fault: Fault) -> Result<()> {
     let (branch, old_node) = (current.branch, &current.primary.node);
-    if fault != Fault::LostHost {
-        // Most comparisons move nothing, so they reserve no capacity.
-        let other_node = placement::choose_compute_agent(controller, Priority::Production, Some(old_node))?;
-        if !compare_hosts(controller, current, &other_node, fault).await? {
-            return Ok(());
-        }
+    let hosts = match fault {
+        Fault::LostHost => None,
+        _ => Some(list_better_hosts(controller, current, fault).await?),
+    };
+    if hosts.as_ref().is_some_and(Vec::is_empty) {
+        return Ok(());
     }
-    let node = placement::reserve_compute_agent(controller, branch, Priority::Production, Some(old_node))?;
+    let node =
+        placement::reserve_compute_agent(controller, branch, Priority::Production, Some(old_node), hosts.as_deref())?;
     tracing::warn!(%branch, %old_node, %node, ?fault, "replacing a server");
     let primary = ComputeSpec { id: ComputeId(rand::random()), node, ..current.primary.clone() };
     let record = ComputeRecord { branch, primary, replacement: None };
