@@ -104,3 +104,22 @@ handle, and initializing 64 for each took 3.8 ms in that profile.
 
 The start state was fetched over one connection for each shard, opened in turn. That is two round trips a shard, and more with
 TLS. Each page server now has one connection and a thread, and so has the load of the catalogs. Loopback shows no gain.
+
+## Result
+
+`START_COUNT=5 benchmarks/start.sh` on a machine that ran nothing else, in three alternating rounds. Medians and ranges in
+ms, including about 35 ms that `branchline psql` takes on a running server:
+
+|Measure|`97e2122`|`6179616`|
+|---|---|---|
+|First row, 50 MB|140 (127–231)|155 (130–211)|
+|With two tables of 20 TB|153 (134–298)|159 (137–203)|
+|With 40,000 tables|1,540 (1,456–1,699)|182 (158–225)|
+|An idle swap's pause with 40,000 tables|47.8 (38.7–60.8)|15.4 (10.9–25.2)|
+|First row of a 20 TB table|306 (294–395)|198 (181–226)|
+|The same from a running server|206 (182–247)|81 (67–96)|
+
+The cost of many files is mostly gone, but a small database's median rose by 15 ms and now misses 150 ms. This was not
+profiled, and the commits differ in much else. One candidate is that the first sessions now create their catalogs'
+placeholders themselves, which used to overlap with the postmaster's initialization. The agent could create just those during
+the start.

@@ -52,6 +52,56 @@ load still needed 5.8 and 5.9 s, and a later one 4.0 s. Low priority means that 
 Niceness probably does little on one machine. Linux's autogroups give every session an equal share, and each node and each
 backend is a session. It orders the threads within the agent and within a page server.
 
+## The last measurement was worse
+
+Commit `6179616` ran once more on the quiet machine, without the old commit beside it:
+
+|Database; hot set|Time to full speed, s|Load, s|Parent's worst second, %|Its p99 over the control's|Seconds that the cores waited for the host|
+|---|---|---|---|---|---|
+|1 GB; 1.1 to 1.4 GB|0.79, 1.20, 1.05|0.55, 0.71, 0.76|99.4, 99.4, 99.2|1.5, 1.5, 1.6|51|
+|4 GB; 4.3 to 4.8 GB|5.04, 3.37, 3.39|5.3, 3.9, 3.9|98.0, 99.0, 94.9|2.1, 1.2, 1.2|211|
+|16 GB; 4.8 GB|4.35, 2.67, 3.15|4.5, 2.4, 2.9|88.3, 89.2, 88.0|2.0, 1.6, 2.2|3|
+|4 GB, with page servers' disk caches of 256 MB|4.47, over 11.6, 7.35|5.1, 8.6, 8.1|96.4, 95.7, 99.2|1.6, 1.7, 1.6|6|
+
+The 4 GB runs had a starved host: its wait was 0.6 to 13 s in each round of the comparison above. So they neither confirm
+nor exclude a regression after `d9780d4`. Since then, a restored server also allocates huge pages for `shared_buffers`
+while it warms, and stripes are smaller. In the second run with small disk caches, the traffic ended 12.6 s after the
+restore began, before a second at full speed.
+
+At 16 GB the parent dips in all three runs, with controls of 98.3% or more. This was not profiled. That parent's data
+far exceeds its cache, so its own reads from the page servers are the first suspect.
+
+## Routing before or after warming
+
+`--max-warming-wait` selects either. They alternated three times in the 4 GB runs above:
+
+|Wait|Reads are correct after, s|Time to full speed, s|Parent's worst second, %|Its p99 over the control's|
+|---|---|---|---|---|
+|3 s|3.36, 3.37, 3.39|5.04, 3.37, 3.39|98.0, 99.0, 94.9|2.1, 1.2, 1.2|
+|0 s|0.31, 0.42, 0.27|1.97, 4.42, 1.79|97.3, 95.1, 99.0|2.0, 2.3, 1.8|
+
+We had expected routing first to delay full speed. It was sooner in two of three runs, before the load had finished, since
+demand reads fetch exactly the pages that matter. Its price shows in a timeline from the busy machine: reads ran at 22 to
+45% of their rate for 2.5 s, with a median of 0.4 to 0.9 ms instead of 0.26. The old code's median behind warming was 1.2 to
+2.9 ms, in another run.
+
+On separate machines with 50 GB, one run each, the default wait reached full speed after 20.4 s with a worst second of 7%
+for the reads. A wait of 60 s took 22.1 s, with 55%.
+
+So the order hardly moves the time to full speed. It trades seconds of wrong reads against seconds of slow ones, which only
+the operator can weigh. The default stays at 3 s: a small hot set is then loaded before any read moves, and a large one delays
+correct answers by no more than that.
+
+## The limit on separate machines
+
+Those two restores took 1.35 and 1.6 times the network's bound, of 15.1 and 13.7 s. Earlier ones, at `d9780d4` with a
+saturated parent, warmed in 26 and 23 s against a bound of 13 s, and in 52 s with a page server lost. The largest cost on the
+new server's host was the first touch of the cache's memory, at 16% of the machine. Decompression took 2.7%, and 32% was idle.
+More streams might use that idle time, and memory that the agent touches in advance would avoid the cost. Neither was tried.
+
+Reads also stopped around the route change, for 0.9 to 1.85 s in the earlier restores and for 0.22 s in a later one. The
+cause was not found. Each new backend connects to the page servers one after another, over a link that warming fills.
+
 ## Huge pages for the cache: rejected
 
 Half of the agent's time is the kernel allocating 4 kB pages. `MADV_COLLAPSE` gives a `memfd` huge pages whatever
