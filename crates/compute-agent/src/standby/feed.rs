@@ -27,9 +27,11 @@ use crate::settings::AUTO_CONFIGURATION_PATH;
 /// Names the feed's socket, beside the server's own.
 pub const FEED_PORT: u16 = 1;
 const MAX_BATCH_BYTES: usize = 2 << 20;
-/// Bounds the WAL that is sent but not replayed, so that its pages are not evicted before their use.
 const MAX_UNREPLAYED_BYTES: u64 = 16 << 20;
-const MAX_RECENT_KEY_COUNT: usize = 1 << 14;
+/// A window is a range of WAL whose pages are loaded once. At most two are unreplayed, and each touches at most this
+/// fraction of the cache, so that no page is evicted between its load and its replay.
+const WINDOW_CACHE_DIVISOR: usize = 8;
+const MAX_WINDOW_PAGES: usize = 1 << 14;
 
 #[derive(Clone, Debug, Default)]
 pub struct FeedProgress {
@@ -119,7 +121,10 @@ async fn run_feed(
 
     let mut loader = source.shared.create_page_loader(ReadClass::Demand);
     let mut decoder = WalDecoder::resume_at(source.start, source.control.segment_size);
-    let (mut recent_keys, mut keys, mut wal) = (HashSet::new(), Vec::new(), Vec::new());
+    let cache_pages = source.shared.get_statistics().capacity_pages as usize;
+    let window_pages = (cache_pages / WINDOW_CACHE_DIVISOR).clamp(1, MAX_WINDOW_PAGES);
+    let (mut window_keys, mut window_start) = (HashSet::new(), source.start.lsn);
+    let (mut keys, mut wal) = (Vec::new(), Vec::new());
     loop {
         let start_lsn = decoder.get_input_lsn();
         wait_for_replay(progress, Lsn(start_lsn.0.saturating_sub(MAX_UNREPLAYED_BYTES))).await?;
@@ -130,22 +135,31 @@ async fn run_feed(
         {
             wal.extend_from_slice(&batch?.bytes);
         }
-        keys.clear();
-        if recent_keys.len() > MAX_RECENT_KEY_COUNT {
-            recent_keys.clear();
-        }
-        let mut input = &wal[..];
-        while let Some(record) = decoder.decode_record(&mut input)? {
-            apply_configuration_change(&record, &source.directory, progress)?;
-            for block in record.iterate_blocks() {
-                let key = Key::for_page(block.file, block.block);
-                if recent_keys.insert(key) && !block.will_initialize && block.image.is_none() {
-                    keys.push(key);
+        let (mut input, mut sent_length) = (&wal[..], 0);
+        while sent_length < wal.len() {
+            let mut window_end = None;
+            keys.clear();
+            while window_end.is_none()
+                && let Some(record) = decoder.decode_record(&mut input)?
+            {
+                apply_configuration_change(&record, &source.directory, progress)?;
+                for block in record.iterate_blocks() {
+                    let key = Key::for_page(block.file, block.block);
+                    if window_keys.insert(key) && !block.will_initialize && block.image.is_none() {
+                        keys.push(key);
+                    }
                 }
+                window_end = (window_keys.len() >= window_pages).then_some(record.end_lsn);
+            }
+            loader.load_pages(&keys)?;
+            let end_offset = window_end.map_or(wal.len(), |end| wal.len().min((end - start_lsn) as usize));
+            sender.send_wal(start_lsn + sent_length as u64, &wal[sent_length..end_offset]).await?;
+            sent_length = end_offset;
+            if let Some(window_end) = window_end {
+                wait_for_replay(progress, std::mem::replace(&mut window_start, window_end)).await?;
+                window_keys.clear();
             }
         }
-        loader.load_pages(&keys)?;
-        sender.send_wal(start_lsn, &wal).await?;
     }
 }
 
