@@ -196,5 +196,25 @@ spread such work, and they were measured only together:
 
 On a machine at a load average of 90 to 200, whose disk also served other work, with the other roles' directories in
 memory: pausing each server in turn left a worst second of 98.9% and 97.7%. Killing and restarting each left 94.0%, 84.2%,
-98.6%, 98.2% and 96.5%. The 94.0% dip coincided with no event of the log. The 84.2% was one pause of 134 ms whose history
-was not kept; runs without any fault had pauses of 73 and 116 ms on that disk, the second on stock PostgreSQL.
+98.6%, 98.2% and 96.5%. I put the two misses down to that disk, on which runs without any fault had pauses of 73
+and 116 ms. That was probably wrong: see the next section.
+
+## On an idle machine
+
+docs/performance.md has the runs. The comparison covers all changes between two commits, not only those above.
+
+|Measure|Result|What limits it|
+|---|---|---|
+|Commit p99|0.87 to 0.93 of the earlier build's, and still 1.9 to 2.0 times stock's|With the other roles' files in memory it is 1.4 to 1.6 times, so about half of the excess is their writes. The rest is two flushes on one disk, and the wake-ups|
+|Storage CPU|From 204 to 210 µs down to 132 to 143 µs|The number of flushes. An idle machine completes them sooner, so its batches are smaller|
+|Peak rate|1.06 to 1.15 of the earlier build's, and 81 to 89% of stock's|Not profiled there. On the busy machine, 57 of 128 backends waited for the quorum and 24 for PostgreSQL's WAL locks|
+|Each log server paused in turn|Worst second of 98.5 to 99.3%||
+|Each killed and restarted in turn|92.8 to 95.5%, against 98.5% or more for a kill alone|**Cause not found**|
+
+The last miss needs the restart or the repeated faults, and it also occurs with the other roles' files in memory. A restarted
+server rereads its journal, starts with no spare segments, and later deletes all its old ones. It is needed for the quorum 2 s
+later, when the next server dies. Reusing the old segments is the first thing to try.
+
+A minimum interval between batches would cut the CPU further. Halving the number of flushes should save about 50 µs for
+each transaction and add about 150 µs to the median commit, and it would slow a few closed-loop clients by much more. That is
+an estimate; it was not built.
