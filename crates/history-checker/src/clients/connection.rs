@@ -46,7 +46,14 @@ const READ_SESSION_STATE: &str = "
         EXISTS (SELECT FROM pg_locks WHERE locktype = 'advisory' AND pid = pg_backend_pid()), pg_backend_pid();
     EXECUTE read_value";
 const READ_ENTRIES: &str = "
-    SELECT ARRAY(SELECT transaction_id FROM entries WHERE counter_id = id ORDER BY value) FROM counters ORDER BY id";
+    SELECT coalesce(transaction_ids, '{}') FROM counters LEFT JOIN (
+        SELECT counter_id AS id, array_agg(transaction_id ORDER BY value) AS transaction_ids FROM entries
+        WHERE counter_id = ANY(ARRAY(SELECT id FROM counters)) GROUP BY counter_id
+    ) AS entry_lists USING (id)
+    ORDER BY id";
+/// Finds each entry through the index, but reads each table page once. In index order, every counter would read the
+/// whole table again from the page servers.
+const FORCE_BITMAP_SCANS: &str = "SET enable_seqscan = off; SET enable_indexscan = off";
 
 /// Dropping it closes the socket, also during a statement.
 pub(crate) struct Connection {
@@ -146,6 +153,7 @@ impl Connection {
     }
 
     pub async fn read_entries(&self) -> Result<Vec<Vec<TransactionId>>, ClientError> {
+        self.execute_sql(FORCE_BITMAP_SCANS).await?;
         let rows = run_with_timeout(SCAN_TIMEOUT, self.client.query(READ_ENTRIES, &[])).await?;
         Ok(rows.iter().map(|row| row.get(0)).collect())
     }
