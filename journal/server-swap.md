@@ -65,6 +65,13 @@ Two failures:
   swap in fifteen failed: pruning of hot rows cancelled the agent's own starting session. The delay counts from the WAL's
   arrival, so a standby that is catching up has used it up already. It is now 1 s, and the session opens before the feed starts.
 
+**With a small cache the feed stopped prefetching.** On separate machines, with 96 MB of data, a 32 MB cache and round trips of
+2 ms, nine swaps in a row timed out with replay 1.7-21 MB behind, while the startup process used 4% of a core. The feed
+skipped the last 16,384 pages that it had seen and allowed 16 MB of unreplayed WAL, whatever the cache's size. So evicted
+pages were never loaded again, and replay read them at one per round trip. One machine had hidden it, because a miss costs
+0.1 ms there. The feed now cuts the WAL into windows that touch an eighth of the cache, and keeps at most two unreplayed.
+[history-checker.md](history-checker.md) has the runs.
+
 ## The commit point
 
 The first plan was driven by etcd watches alone: the controller names the new primary, the old agent closes its epoch,
