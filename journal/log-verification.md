@@ -63,3 +63,11 @@ only after all faults have healed.
 The rules for when each replica gets its chunks changed, and the messages and quorums did not. The simulation runs the new
 rules, and the long model check and seeds 0 to 29,999 passed again. The simulation's chunks are too small to reach the
 limit on catching up, so `tests/send_policy.rs` covers that directly.
+
+## A test that raced its own premise
+
+`the_head_of_a_dead_writer_is_a_recorded_end` timed out once in the suite, and then in 12% of 300 runs with 150 copies on one
+disk. My first guess was a connection reset in the test's proxy; draining the proxy changed nothing (37 timeouts against 35).
+The test polled for the head while an unacknowledged append was still on its way to the disks, and a search may close the
+epoch without such an append. It now waits until two replicas hold the append, and then requires the head at the first
+attempt. That passed 600 of 600 runs under the same load, alternated with the old test.

@@ -11,7 +11,7 @@ use crate::protocol::recoverer::Recoverer;
 use crate::protocol::{GRANTED_LEASE_DURATION, MAX_CLOCK_SKEW};
 
 impl LogClient {
-    fn create_recoverer<'a>(&'a self, branch: BranchId, epoch: &'a Epoch) -> Recoverer<'a, ServerPool> {
+    pub(crate) fn create_recoverer<'a>(&'a self, branch: BranchId, epoch: &'a Epoch) -> Recoverer<'a, ServerPool> {
         Recoverer { network: &self.0.pool, branch, epoch, archived: self.get_archived_cursor(branch) }
     }
 

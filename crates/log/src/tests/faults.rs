@@ -15,7 +15,9 @@ use super::etcd::Outage;
 use super::workload::START;
 use crate::Config;
 use crate::clock::BootTime;
+use crate::protocol::QUORUM_SIZE;
 use crate::protocol::messages::{Append, AppendReply, LeaseRequest, ReplicaAddress};
+use crate::protocol::recoverer::Network;
 
 #[tokio::test(flavor = "multi_thread")]
 async fn an_erased_server_does_not_undo_a_seal() {
@@ -58,7 +60,20 @@ async fn the_head_of_a_dead_writer_is_a_recorded_end() {
     drop(writer);
     (0..3).for_each(|index| cluster.set_paused(index, false));
     // The last transaction reaches the servers, but no writer announces it as committed.
-    wait_until(async || cluster.client.get_head(branch).await.unwrap() == end).await;
+    // A search for the head that overtook it on a slow server would rightly close the epoch without it.
+    let log = cluster.get_log(branch).await;
+    let recoverer = cluster.client.create_recoverer(branch, log.get_open_epoch().unwrap());
+    wait_until(async || {
+        let mut holder_count = 0;
+        for (index, replica) in recoverer.epoch.replicas.iter().enumerate() {
+            let address = ReplicaAddress::new(branch, recoverer.epoch, index);
+            let status = recoverer.network.get_status(&replica.node, address, false).await;
+            holder_count += usize::from(status.is_ok_and(|status| status.durable_lsn == end.lsn));
+        }
+        holder_count >= QUORUM_SIZE
+    })
+    .await;
+    assert_eq!(cluster.client.get_head(branch).await.unwrap(), end);
     assert_eq!(cluster.get_log(branch).await.get_closed_end(), end);
 }
 
