@@ -175,5 +175,77 @@ agent, and 11 s for a compute host with a full disk.
 
 With TLS at the gateway and the servers, two short runs passed, and a wrong CA certificate was refused.
 
-**Not covered:** power loss of the object store, error statuses from it (only delays and broken connections), corrupt
-caches on compute hosts, `restore --route writes`, and `LISTEN`.
+## Runs on the release candidate
+
+All used TLS between nodes and to clients. No run lost a commit, or gave a stale read or a wrong branch, but the data
+checks of two runs never ran, as the second table shows. One Recovery violation is open.
+
+On one machine, shared, at a load average of 10 to 170:
+
+|Commit|Seed, options|Faults|Commits|Branches read|Violations|
+|---|---|---|---|---|---|
+|66db336|21, 4 writers, 64 MB|72: all kinds|225,571|514|0|
+|039ee79|41, 12 writers, 96 MB|72: all kinds|157,206|319|0|
+|039ee79|42, 64 MB, 10 minutes|140: all kinds|103,600|850|0|
+|07d58f2|45, 12 writers, 96 MB|72: all kinds|324,203|400|0|
+|07d58f2|43, 24 writers, 96 MB|28: swaps, stalls and kills|171,372|268|0|
+|07d58f2|44|72: all fsyncs delayed, with 19 moves of `writes`|6,518|163|0|
+|bd11ca1|46, 12 writers, 96 MB|72: all kinds|374,529|417|0|
+|bd11ca1|44|52: all fsyncs delayed, with 13 moves of `writes`|7,056|136|0|
+
+The busiest second had 6,026 commits.
+
+Each deployment on separate machines had 17 virtual machines of 2 or 4 cores, 2 ms apart: three etcd members, two of them
+with a controller, 4 log servers, 3 page servers, 3 agents, 2 gateways, MinIO with added latency, and the checker. It
+followed docs/deployment.md, with a restart loop in place of systemd. chrony synchronized the clocks, so the time checks
+allowed 10 ms, and 1 s only with clock faults. Runs had 96 MB of data and mostly 500 to 1,800 commits a second.
+
+|Schedule|Faults|
+|---|---|
+|Power|Power loss of one log server, twice of all four, and twice of all nodes but the object store; 5 pauses and one of all compute hosts; 5 partitions, 3 of them one-way. From 07d58f2 on, 3 more cut two compute hosts off from the log. Seed 31, 24 writers|
+|Clocks|Skew of ±0.4 s; 10 steps of ±3 s, ±1 h or +40 days on computes, controllers, page servers or one log server. Seed 32, 24 writers|
+|Destruction|A log server, two compute hosts, a page server, a gateway, and a controller with its etcd member. Seed 33, 48 writers|
+|Replacement|After that, the log server and a compute host return on new machines, and a second log server is destroyed. Seed 34, 8 writers|
+
+|Commit|Schedule|Commits|Branches read|Swaps|Outcome|
+|---|---|---|---|---|---|
+|8707965|Power, until the hang|100,762|21|6|**Hang** of four reads. Data not checked|
+|8707965|Clocks|185,855|311|13|No violation|
+|039ee79|Power|156,929|234|10|No violation|
+|039ee79|Clocks|179,833|308|13|No violation|
+|07d58f2|Power|203,345|285|12|No violation|
+|07d58f2|Destruction|311,751|173|2|**No swap finished** after the faults. The final read timed out; the data checks passed with that read repeated by hand|
+|07d58f2|Replacement|72,898|42|11|No violation|
+|07d58f2|Clocks|259,760|361|9|**The final read timed out.** Data not checked: the cluster was erased before the read was repeated|
+|bd11ca1|Power|193,910|279|12|No violation|
+|bd11ca1|Destruction|304,742|155|5|**No swap finished** after the faults. The data checks passed with the final read made by hand|
+|bd11ca1|Clocks, shortened to 6 steps|109,817|144|10|No violation|
+
+The two runs with a final read by hand did not reach their last branches.
+
+**A client waited for a gateway that had lost power.** A client that awaits an answer sends nothing, so it never gets the
+restarted machine's reset, and drivers probe only after two hours. A killed process closes its sockets, which is why one
+machine never showed it. With keepalives `psql` failed after 10 s; without them it still waited after 53 s. 039ee79 puts
+them in the URI.
+
+**Two cut-off hosts kept `main` down, although the third was healthy.** That was no violation, and showed only as 10 s
+without commits. The controller probed one host but moved the server to another, and each retry probed the other faulty
+host, which was now the emptiest. From 07d58f2 on, such partitions stopped commits for at most about 7 s.
+
+**A swap's replacement fell up to 21 MB behind** at about 1,000 commits a second, while replay used 4% of a core. The feed
+remembered 16,384 pages as loaded, whatever the cache's size, so replay read evicted pages one round trip at a time.
+bd11ca1 bounds that by the cache. No swap of the repeated run then ended more than 662 kB behind.
+
+**Open: a swap can keep timing out under saturation.** In that repeated run, 48 writers that never pause and every server
+shared the last compute host, of 4 cores, whose load average had been 15 in the first run.
+All six swaps after the last fault reached their 20 s timeout with nothing changed: three because connections stayed
+busy, and three because replay did not catch up within 15 ms. Commits continued.
+`--force` and the default timeout of 5 minutes were not tried.
+
+**The final read's timeouts were the checker's.** One index scan for each counter read the whole table again through the
+32 MB cache. It is now one bitmap scan of the same index, which took 10 s for 609,000 entries. A first rewrite with
+`counter_id >= 0` did not help, because the planner then made no bitmap scan.
+
+**Not covered:** 12,000 commits a second; power loss of the object store, and error statuses from it (only delays and
+broken connections); corrupt caches on compute hosts; `restore --route writes`; `LISTEN` and replication slots; and
+disk faults on separate machines.
