@@ -249,3 +249,7 @@ busy, and three because replay did not catch up within 15 ms. Commits continued.
 **Not covered:** 12,000 commits a second; power loss of the object store, and error statuses from it (only delays and
 broken connections); corrupt caches on compute hosts; `restore --route writes`; `LISTEN` and replication slots; and
 disk faults on separate machines.
+
+A review of the bitmap read found it weaker than the index scans that it replaced: a bitmap merges duplicate index entries,
+ignores their order, and hides missing ones once it is lossy. The final read now also runs `bt_index_check`, with enough
+`work_mem` for an exact bitmap. Only the short form has run with that addition.

@@ -27,9 +27,10 @@ use crate::settings::AUTO_CONFIGURATION_PATH;
 /// Names the feed's socket, beside the server's own.
 pub const FEED_PORT: u16 = 1;
 const MAX_BATCH_BYTES: usize = 2 << 20;
+/// Bounds the WAL that is sent but not replayed.
 const MAX_UNREPLAYED_BYTES: u64 = 16 << 20;
-/// A window is a range of WAL whose pages are loaded once. At most two are unreplayed, and each touches at most this
-/// fraction of the cache, so that no page is evicted between its load and its replay.
+/// A window is a range of WAL whose pages are loaded once. At most two are unreplayed, and each touches about this
+/// fraction of the cache, so that later loads do not evict a page before its replay.
 const WINDOW_CACHE_DIVISOR: usize = 8;
 const MAX_WINDOW_PAGES: usize = 1 << 14;
 

@@ -52,8 +52,10 @@ const READ_ENTRIES: &str = "
     ) AS entry_lists USING (id)
     ORDER BY id";
 /// Finds each entry through the index, but reads each table page once. In index order, every counter would read the
-/// whole table again from the page servers.
-const FORCE_BITMAP_SCANS: &str = "SET enable_seqscan = off; SET enable_indexscan = off";
+/// whole table again from the page servers. A lossy bitmap would hide missing index entries, hence `work_mem`.
+const FORCE_BITMAP_SCANS: &str = "SET enable_seqscan = off; SET enable_indexscan = off; SET work_mem = '1GB'";
+/// A bitmap hides duplicate and misordered index entries.
+const CHECK_ENTRY_INDEX: &str = "SELECT bt_index_check('entries_pkey', false, true)";
 
 /// Dropping it closes the socket, also during a statement.
 pub(crate) struct Connection {
@@ -94,6 +96,7 @@ impl Connection {
              CREATE TABLE IF NOT EXISTS slots (
                  counter_id bigint, slot_index bigint, update_count bigint, padding text,
                  PRIMARY KEY (counter_id, slot_index)) WITH (fillfactor = 90);
+             CREATE EXTENSION IF NOT EXISTS amcheck;
              CREATE TABLE IF NOT EXISTS markers (branch text);
              CREATE TABLE IF NOT EXISTS appends (id bigint);
              INSERT INTO counters SELECT generate_series(0, {counter_count} - 1), 0, 0, {slots_per_counter}
@@ -153,6 +156,7 @@ impl Connection {
     }
 
     pub async fn read_entries(&self) -> Result<Vec<Vec<TransactionId>>, ClientError> {
+        run_with_timeout(SCAN_TIMEOUT, self.client.batch_execute(CHECK_ENTRY_INDEX)).await?;
         self.execute_sql(FORCE_BITMAP_SCANS).await?;
         let rows = run_with_timeout(SCAN_TIMEOUT, self.client.query(READ_ENTRIES, &[])).await?;
         Ok(rows.iter().map(|row| row.get(0)).collect())

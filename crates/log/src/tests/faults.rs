@@ -73,8 +73,25 @@ async fn the_head_of_a_dead_writer_is_a_recorded_end() {
         holder_count >= QUORUM_SIZE
     })
     .await;
-    assert_eq!(cluster.client.get_head(branch).await.unwrap(), end);
+    assert_eq!(limit_time(cluster.client.get_head(branch)).await.unwrap(), end);
     assert_eq!(cluster.get_log(branch).await.get_closed_end(), end);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_search_that_races_a_dead_writers_append_keeps_the_acknowledged_commit() {
+    let cluster = Cluster::start(3).await;
+    let branch = cluster.create_branch().await;
+    let mut writer = cluster.open_writer(branch).await;
+    let acknowledged = writer.commit_transactions(1, 100).await;
+    (0..3).for_each(|index| cluster.set_paused(index, true));
+    writer.encode_transaction(100);
+    let end = writer.append_encoded();
+    drop(writer);
+    (0..3).for_each(|index| cluster.set_paused(index, false));
+    let head = limit_time(cluster.client.get_head(branch)).await.unwrap();
+    let closed_end = limit_time(cluster.client.fence_branch(branch)).await.unwrap();
+    let is_valid = [(acknowledged, acknowledged), (acknowledged, end), (end, end)].contains(&(head, closed_end));
+    assert!(is_valid, "head={head:?} closed_end={closed_end:?} acknowledged={acknowledged:?} end={end:?}");
 }
 
 #[tokio::test(flavor = "multi_thread")]
