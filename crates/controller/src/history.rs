@@ -6,7 +6,9 @@ use std::time::Duration;
 use branchline_log::{CommitLocation, MAX_CLOCK_SKEW};
 use branchline_metadata::records::{BranchRecord, DatabaseRecord, ShardMapRecord};
 use branchline_rpc::Call;
-use branchline_rpc::calls::history::{CommitRate, CountCommits, HistoryPage, NotableCommit, SearchHistory};
+use branchline_rpc::calls::history::{
+    CommitRate, CountCommits, HistoryPage, LoggedXid, NotableCommit, SearchHistory, WidenXids,
+};
 use branchline_types::{BranchId, DatabaseId, Error, ErrorKind, Lsn, Result, TableChange};
 
 use crate::api::{CommitRateChart, History, HistoryChange, HistoryEntry, HistoryQuery};
@@ -34,27 +36,29 @@ pub async fn search_history(
     let (oldest_time, latest_time) = (targets::get_oldest_restorable_time(database, now), now + MAX_CLOCK_SKEW);
     let commit_times = query.since.map_or(oldest_time, |since| since.clamp(oldest_time, latest_time.max(oldest_time)))
         ..=query.until.map_or(latest_time, |until| until.min(latest_time));
-    let xid = query.xid.map(|xid| xid as u32);
-    let search = SearchHistory { branch: branch.id, commit_times, table: query.table, xid, max_count };
-    let Some(xid) = xid else {
-        let HistoryPage { commits, continue_until, rate } = call_first_shard(controller, database.id, &search).await?;
-        let transactions = commits.into_iter().map(convert_commit).collect();
+    let logged_xid = query.xid.map(|xid| xid as u32);
+    let search = SearchHistory { branch: branch.id, commit_times, table: query.table, xid: logged_xid, max_count };
+    let Some(xid) = query.xid else {
+        let HistoryPage { mut commits, continue_until, rate } =
+            call_first_shard(controller, database.id, &search).await?;
+        // The state before a commit at `oldest_time` is not retained.
+        commits.retain(|commit| commit.commit_time > oldest_time);
+        let xids = widen_xids(controller, commits.iter().map(|commit| locate_xid(branch, commit)).collect()).await?;
+        let transactions = std::iter::zip(commits, xids).map(|(commit, xid)| convert_commit(commit, xid)).collect();
         return Ok(History { transactions, continue_until, commit_rate: convert_rate(rate) });
     };
 
     // The log's index finds any XID, and its commit time then locates the summary.
     let mut transactions = Vec::new();
-    for CommitLocation { end, .. } in targets::list_commits(controller, database, branch, xid).await? {
-        if !search.commit_times.contains(&end.commit_time) {
-            continue;
-        }
+    if let Some(CommitLocation { end, .. }) = targets::find_commit(controller, database, branch, xid).await?
+        && search.commit_times.contains(&end.commit_time)
+    {
         let commit_times = end.commit_time - MAX_CLOCK_SKEW..=end.commit_time;
-        match call_first_shard(controller, database.id, &SearchHistory { commit_times, ..search.clone() })
-            .await?
-            .commits
-            .pop()
-        {
-            Some(commit) => transactions.push(convert_commit(NotableCommit { commit_time: end.commit_time, ..commit })),
+        let summary_search = SearchHistory { commit_times, ..search.clone() };
+        match call_first_shard(controller, database.id, &summary_search).await?.commits.pop() {
+            Some(commit) => {
+                transactions.push(convert_commit(NotableCommit { commit_time: end.commit_time, ..commit }, xid))
+            }
             None if search.table.is_some() => {}
             None => transactions.push(HistoryEntry {
                 commit_time: end.commit_time,
@@ -68,12 +72,22 @@ pub async fn search_history(
             }),
         }
     }
-    transactions.sort_by_key(|entry| std::cmp::Reverse(entry.lsn));
     let rate =
         call_first_shard(controller, database.id, &SearchHistory { xid: None, table: None, max_count: 0, ..search })
             .await?
             .rate;
     Ok(History { transactions, continue_until: None, commit_rate: convert_rate(rate) })
+}
+
+fn locate_xid(branch: &BranchRecord, commit: &NotableCommit) -> LoggedXid {
+    let fork = branch.ancestry.iter().rfind(|fork| commit.lsn <= fork.position.lsn);
+    LoggedXid { branch: fork.map_or(branch.id, |fork| fork.branch), lsn: commit.lsn, xid: commit.xid }
+}
+
+/// Returns the 64-bit form of each of `xids`, which belong to one database.
+pub async fn widen_xids(controller: &Controller, xids: Vec<LoggedXid>) -> Result<Vec<u64>> {
+    let Some(database) = xids.first().map(|logged| logged.branch.get_database()) else { return Ok(Vec::new()) };
+    call_first_shard(controller, database, &WidenXids { xids }).await
 }
 
 /// Returns the number of commits that the history of `branch` has and that of `other` lacks.
@@ -112,7 +126,7 @@ async fn call_first_shard<C: Call>(controller: &Controller, database: DatabaseId
     retry_until_timeout(SEARCH_TIMEOUT, call_owner).await
 }
 
-fn convert_commit(NotableCommit { commit_time, xid, lsn, summary }: NotableCommit) -> HistoryEntry {
+fn convert_commit(NotableCommit { commit_time, lsn, summary, .. }: NotableCommit, xid: u64) -> HistoryEntry {
     let convert_change = |TableChange { action, table, row_count }| HistoryChange { action, table, row_count };
     HistoryEntry {
         commit_time,

@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 use branchline_log::{CommitLocation, MAX_CLOCK_SKEW};
 use branchline_metadata::records::{BranchRecord, DatabaseRecord};
 use branchline_rpc::calls::agent::WriteTimeBarrier;
+use branchline_rpc::calls::history::LoggedXid;
 use branchline_types::{BranchId, Error, ErrorKind, ForkPoint, LogPosition, Lsn, Result, Timestamp};
 
 use crate::api::Target;
@@ -48,16 +49,16 @@ pub async fn resolve_target(
     Ok(ancestry)
 }
 
-/// Returns the commits of `xid` in the retained history of `source`.
-pub async fn list_commits(
+/// Returns the commit of the 64-bit `xid` in the retained history of `source`.
+pub async fn find_commit(
     controller: &Controller,
     database: &DatabaseRecord,
     source: &BranchRecord,
-    xid: u32,
-) -> Result<Vec<CommitLocation>> {
+    xid: u64,
+) -> Result<Option<CommitLocation>> {
     let now = controller.clock.get_time();
     let history = History { controller, source, oldest_time: get_oldest_restorable_time(database, now), now };
-    Ok(history.find_commits(xid.into()).await?.into_iter().map(|(_, commit)| commit).collect())
+    Ok(history.find_commit(xid).await?.map(|(_, commit)| commit))
 }
 
 /// What to do about a writer that does not append a barrier.
@@ -155,8 +156,9 @@ impl History<'_> {
         Ok(self.build_ancestry(depth, position))
     }
 
-    /// Returns each commit with the depth of its log.
-    async fn find_commits(&self, xid: u64) -> Result<Vec<(usize, CommitLocation)>> {
+    /// Returns the commit with the depth of its log. It refuses an `xid` whose low 32 bits committed only in other
+    /// epochs, such as one copied from `xmin`, and lists the 64-bit XIDs of those commits.
+    async fn find_commit(&self, xid: u64) -> Result<Option<(usize, CommitLocation)>> {
         let mut candidates = Vec::new();
         for depth in 0..=self.find_depth(|start| start.commit_time > self.oldest_time) {
             let end_lsn = depth.checked_sub(1).map_or(Lsn::MAX, |index| self.source.ancestry[index].position.lsn);
@@ -166,24 +168,34 @@ impl History<'_> {
                 commits.filter(|commit| commit.end.lsn <= end_lsn && commit.end.commit_time > self.oldest_time);
             candidates.extend(visible_commits.map(|commit| (depth, commit)));
         }
-        Ok(candidates)
+        if candidates.is_empty() {
+            return Ok(None);
+        }
+        // Reading the epoch before the commit lets a restore succeed while the transaction is still being ingested.
+        let build_logged_xid = |(depth, commit): &(usize, CommitLocation)| LoggedXid {
+            branch: self.get_branch(*depth),
+            lsn: commit.before.lsn,
+            xid: xid as u32,
+        };
+        let logged_xids = candidates.iter().map(build_logged_xid).collect();
+        let full_xids = crate::history::widen_xids(self.controller, logged_xids).await?;
+        if let Some(index) = full_xids.iter().position(|full_xid| *full_xid == xid) {
+            return Ok(Some(candidates[index]));
+        }
+        let choices: Vec<_> = std::iter::zip(full_xids, candidates)
+            .map(|(full_xid, (_, commit))| format!("{full_xid} (commit at {})", commit.end.commit_time))
+            .collect();
+        Err(Error::refused(format!(
+            "transaction {xid} has no commit in the retained history; an XID is 64 bits wide, as pg_current_xact_id() \
+             prints it, and these have the same low 32 bits: {}",
+            choices.join(", ")
+        )))
     }
 
     async fn resolve_xid(&self, xid: u64) -> Result<Vec<ForkPoint>> {
-        let candidates = self.find_commits(xid).await?;
-        match &candidates[..] {
-            [] => Err(self.build_refusal(format!("transaction {xid} has no commit in the retained history"))),
-            [(depth, commit)] => Ok(self.build_ancestry(*depth, commit.before)),
-            _ => {
-                let choices: Vec<_> = candidates
-                    .iter()
-                    .map(|(_, commit)| format!("--at-lsn {} (commit at {})", commit.before.lsn, commit.end.commit_time))
-                    .collect();
-                Err(Error::refused(format!(
-                    "XID {xid} is ambiguous after wraparound; use one of {}",
-                    choices.join(", ")
-                )))
-            }
+        match self.find_commit(xid).await? {
+            Some((depth, commit)) => Ok(self.build_ancestry(depth, commit.before)),
+            None => Err(self.build_refusal(format!("transaction {xid} has no commit in the retained history"))),
         }
     }
 }

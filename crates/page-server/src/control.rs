@@ -25,6 +25,7 @@ pub fn build_routes(attachments: Arc<Attachments>) -> Router {
     RpcRouter::new(attachments)
         .add_handler(crate::history::count_commits)
         .add_handler(crate::history::search_history)
+        .add_handler(crate::history::widen_xids)
         .add_handler(|attachments, GetLogicalSize { branch }| get_logical_size(attachments, branch))
         .add_handler(|attachments, EstimateLogicalSize { branch }| estimate_logical_size(attachments, branch))
         .add_handler(|attachments, GetIngestStatus { branch }| get_ingest_status(attachments, branch))

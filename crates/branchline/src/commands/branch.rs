@@ -58,7 +58,7 @@ pub struct TargetArguments {
     /// Include exactly the WAL records that end at or before this position, such as 0/1A2B3C8
     #[arg(long, value_name = "LSN")]
     at_lsn: Option<Lsn>,
-    /// Include everything before the commit of this transaction
+    /// Include everything before the commit of this transaction, as history or pg_current_xact_id() prints it
     #[arg(long, value_name = "XID")]
     before_xid: Option<u64>,
 }

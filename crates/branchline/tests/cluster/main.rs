@@ -20,6 +20,7 @@ mod drivers;
 mod durability;
 mod eviction;
 mod fencing;
+mod full_xids;
 mod harness;
 mod healing;
 mod history;

@@ -19,7 +19,7 @@ pub enum Target {
     /// Includes exactly the WAL records that end at or before this LSN.
     #[schema(value_type = String)]
     Lsn(Lsn),
-    /// Includes everything before the commit record of this 32-bit or 64-bit transaction ID.
+    /// Includes everything before the commit record of this 64-bit transaction ID.
     BeforeXid(u64),
 }
 

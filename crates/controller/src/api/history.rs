@@ -17,7 +17,7 @@ pub struct HistoryQuery {
     pub until: Option<Timestamp>,
     /// `NAME` or `SCHEMA.NAME`.
     pub table: Option<String>,
-    /// Selects this transaction, whether or not it is notable.
+    /// Selects the transaction with this 64-bit ID, whether or not it is notable.
     pub xid: Option<u64>,
     /// Defaults to 50, and is at most 1000.
     pub limit: Option<usize>,
@@ -38,7 +38,8 @@ pub struct History {
 pub struct HistoryEntry {
     #[schema(value_type = String, format = DateTime)]
     pub commit_time: Timestamp,
-    pub xid: u32,
+    /// 64 bits wide, as `pg_current_xact_id()` prints it.
+    pub xid: u64,
     /// End of the commit record.
     #[schema(value_type = String)]
     pub lsn: Lsn,

@@ -26,7 +26,7 @@ const INCREMENT_COUNTER: &str = "
         WHERE counter_id = $1 AND slot_index = (SELECT (value - 1) % slot_count FROM updated)
     )
     INSERT INTO entries SELECT $1, value, $2, md5(value::text) FROM updated
-    RETURNING value, pg_current_xact_id()::xid::text::bigint, (pg_current_wal_insert_lsn() - '0/0')::bigint";
+    RETURNING value, pg_current_xact_id()::text::bigint, (pg_current_wal_insert_lsn() - '0/0')::bigint";
 const READ_COUNTERS: &str = "SELECT value, transaction_id FROM counters ORDER BY id";
 const READ_SNAPSHOT: &str = "
     SELECT value, transaction_id, coalesce(entry_count, 0), coalesce(checksum, 0), ARRAY(SELECT branch FROM markers),

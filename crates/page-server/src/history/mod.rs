@@ -12,13 +12,17 @@
 
 mod recorder;
 mod search;
+mod xids;
 
 use branchline_page_store::{Branch, ReadClass, ValueKind, WriteBatch};
-use branchline_types::{Error, Key, KeyKind, Lsn, Result, Timestamp};
+use branchline_types::{BranchId, Error, Key, KeyKind, Lsn, Result, Timestamp};
 pub use recorder::HistoryRecorder;
 pub use search::{count_commits, search_history};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+pub use xids::widen_xids;
+
+use crate::attachment::Attachments;
 
 const HISTORY_KIND: KeyKind = KeyKind(5);
 const FORMAT_VERSION: u8 = 1;
@@ -65,6 +69,14 @@ fn get_interval_number(level: usize, time: Timestamp) -> i64 {
 fn put_value(batch: &mut WriteBatch, key: Key, lsn: Lsn, value: &impl Serialize) {
     let bytes = postcard::to_extend(value, vec![FORMAT_VERSION]).expect("a value serializes into memory");
     batch.put_value(key, lsn, ValueKind::Image, &bytes);
+}
+
+/// Opens the branch in the first shard, and waits until `lsn` is ingested.
+async fn open_branch_at(attachments: &Attachments, id: BranchId, lsn: Lsn) -> Result<Branch> {
+    let shard = attachments.find_shard(id.get_database(), |shard| shard.filter.is_first_shard()).await?;
+    let branch = shard.open_branch(id).await?;
+    shard.run_while_attached(shard.wait_for_lsn(&branch, lsn)).await?;
+    Ok(branch.store.clone())
 }
 
 async fn read_values<T: DeserializeOwned>(branch: &Branch, keys: &[Key], lsn: Lsn) -> Result<Vec<Option<T>>> {

@@ -35,11 +35,9 @@ struct Index {
 
 impl Index {
     async fn open(attachments: &Attachments, id: BranchId, lsn: Lsn) -> Result<Self> {
-        let shard = attachments.find_shard(id.get_database(), |shard| shard.filter.is_first_shard()).await?;
-        let branch = shard.open_branch(id).await?;
-        shard.run_while_attached(shard.wait_for_lsn(&branch, lsn)).await?;
-        let counters = read_or_default(&branch.store, COUNTERS_KEY, lsn).await?;
-        Ok(Self { branch: branch.store.clone(), lsn, counters })
+        let branch = open_branch_at(attachments, id, lsn).await?;
+        let counters = read_or_default(&branch, COUNTERS_KEY, lsn).await?;
+        Ok(Self { branch, lsn, counters })
     }
 
     async fn build_page(&self, request: &SearchHistory) -> Result<HistoryPage> {

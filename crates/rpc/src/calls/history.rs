@@ -15,6 +15,22 @@ pub struct CountCommits {
 }
 define_call!(CountCommits => u64);
 
+/// Returns the 64-bit form of each XID, as `pg_current_xact_id()` prints it.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct WidenXids {
+    pub xids: Vec<LoggedXid>,
+}
+define_call!(WidenXids => Vec<u64>);
+
+/// The XID of a commit record in the own log of `branch`.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct LoggedXid {
+    pub branch: BranchId,
+    /// A retained LSN that is fewer than 2^31 XIDs away from the record.
+    pub lsn: Lsn,
+    pub xid: u32,
+}
+
 /// Covers the branch's ancestors up to its fork points, and every commit that was acknowledged before the call.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SearchHistory {

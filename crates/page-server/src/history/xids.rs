@@ -1,0 +1,39 @@
+//! Adds the epoch to the 32-bit XIDs of WAL records, from the 64-bit XID counter that is stored for every LSN.
+
+use std::sync::Arc;
+
+use branchline_postgres_format::widen_xid;
+use branchline_rpc::calls::history::{LoggedXid, WidenXids};
+use branchline_types::Result;
+use futures::{StreamExt, TryStreamExt};
+
+use super::open_branch_at;
+use crate::attachment::Attachments;
+use crate::state::document::VersionedDocument;
+use crate::state::transactions::Transactions;
+
+const MAX_CONCURRENT_READS: usize = 32;
+
+pub async fn widen_xids(attachments: Arc<Attachments>, WidenXids { xids }: WidenXids) -> Result<Vec<u64>> {
+    let attachments = &*attachments;
+    let get_lsn = |logged: &&LoggedXid| logged.lsn;
+    let Some((&oldest, &newest)) = xids.iter().min_by_key(get_lsn).zip(xids.iter().max_by_key(get_lsn)) else {
+        return Ok(Vec::new());
+    };
+    let (min_counter, max_counter) =
+        tokio::try_join!(read_next_xid(attachments, oldest), read_next_xid(attachments, newest))?;
+    let widen_logged_xid = |logged: LoggedXid| async move {
+        // `widen_xid` is monotonic in the counter, so a result that both bounds give holds at every LSN between them.
+        let full_xid = widen_xid(logged.xid, min_counter);
+        if full_xid == widen_xid(logged.xid, max_counter) {
+            return Ok(full_xid);
+        }
+        Ok(widen_xid(logged.xid, read_next_xid(attachments, logged).await?))
+    };
+    futures::stream::iter(xids).map(widen_logged_xid).buffered(MAX_CONCURRENT_READS).try_collect().await
+}
+
+async fn read_next_xid(attachments: &Attachments, LoggedXid { branch, lsn, .. }: LoggedXid) -> Result<u64> {
+    let branch = open_branch_at(attachments, branch, lsn).await?;
+    Ok(VersionedDocument::<Transactions>::load_document(&branch, lsn).await?.counters.next_xid)
+}
