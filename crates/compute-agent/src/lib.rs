@@ -22,6 +22,7 @@ mod cache_memory;
 mod calls;
 mod compute;
 mod directory;
+mod duties;
 mod hot_set;
 mod huge_pages;
 mod import;

@@ -11,7 +11,7 @@ use crate::agent::Agent;
 use crate::primary::Primary;
 use crate::server::Server;
 use crate::status::StatusPublisher;
-use crate::{backpressure, hot_set, settings};
+use crate::{backpressure, duties, hot_set, settings};
 
 const PROBE_INTERVAL: Duration = Duration::from_secs(5);
 const LEASE_POLL_INTERVAL: Duration = Duration::from_millis(500);
@@ -39,6 +39,7 @@ pub async fn monitor_primary(agent: &Agent, branch: BranchId, primary: &Primary,
         error = primary.wait_for_failure() => error,
         error = wait_for_hang(server) => error,
         error = wait_for_stop_signal(server) => error,
+        error = duties::follow_endpoints(&agent.endpoints, branch, &server.shared) => error,
         error = run_tasks => error,
     }
 }

@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use branchline_compute_shared::{LOG_FREE_SPACE_SQL, WRITE_STATISTICS_SQL};
-use branchline_metadata::records::EndpointRecord;
 use branchline_page_protocol::{MAX_SMALL_FILE_BYTES, encode_file_change};
 use branchline_postgres_format::{ControlFile, ResourceManager, WalEncoder, build_primary_start};
 use branchline_types::{BranchId, Error, LogPosition, Result, Timestamp};
@@ -12,6 +11,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::agent::Agent;
 use crate::compute::Compute;
+use crate::duties::RoutePolicy;
 use crate::server::{PreparedServer, Server};
 use crate::stopwatch::Stopwatch;
 use crate::unlogged::{SNAPSHOT_PATH, Snapshot, list_unlogged_files};
@@ -165,7 +165,10 @@ async fn start_server(
     mut stopwatch: Stopwatch,
 ) -> Result<Server> {
     let position = writer.get_start();
-    let mut state = agent.fetch_start_state(compute.branch, position.lsn).await?;
+    let (mut state, route_policy) = tokio::try_join!(
+        agent.fetch_start_state(compute.branch, position.lsn),
+        RoutePolicy::load(&agent.context.metadata, compute.branch)
+    )?;
     stopwatch.finish_phase("state");
     let snapshot = Snapshot::take_from(&mut state, compute.branch, position)?;
     if is_retry && let Some(database) = agent.databases.get_record(&compute.branch.get_database()) {
@@ -181,10 +184,11 @@ async fn start_server(
         let read_lsn = if state.has_interrupted_drop { start.end.lsn } else { position.lsn };
         let prepared = PreparedServer::create(agent, compute, state, start.files, read_lsn).await?;
         stopwatch.finish_phase("files");
+        route_policy.apply_to_server(&prepared.shared)?;
         writer.attach_server(&prepared.shared, start.end).await?;
-        tokio::try_join!(prepared.start_postgres(agent, &[], snapshot.as_ref()), list_endpoints(agent, compute))
+        prepared.start_postgres(agent, &[], snapshot.as_ref()).await
     };
-    let (server, endpoints) = match (start_postgres.await, snapshot) {
+    let server = match (start_postgres.await, snapshot) {
         (Ok(started), Some(snapshot)) => {
             tokio::spawn(snapshot.delete_objects(agent.context.clone()));
             started
@@ -199,7 +203,6 @@ async fn start_server(
         (result, None) => result?,
     };
     stopwatch.finish_phase("postgres");
-    server.set_route_versions(&endpoints)?;
     // Stock recovery knows nothing of the epoch's time floor, so the WAL needs a stamp after it before any commit.
     // PostgreSQL refuses the XID close to wraparound, and that server must still start in order to be vacuumed.
     let revocation = crate::owner_role::revoke_stale_login(agent, compute.branch, &server.admin);
@@ -213,10 +216,4 @@ async fn start_server(
     stopwatch.finish_phase("session");
     tracing::info!("started a primary:{stopwatch}");
     Ok(server)
-}
-
-/// Call it after opening the epoch: a route change that this read misses sends `FenceRoute` or fences the epoch.
-pub async fn list_endpoints(agent: &Agent, compute: &Compute) -> Result<Vec<EndpointRecord>> {
-    let endpoints = agent.context.metadata.list_records::<EndpointRecord>(&compute.branch.get_database()).await?;
-    Ok(endpoints.into_iter().map(|endpoint| endpoint.value).collect())
 }

@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use branchline_compute_shared::{ServerConfig, SharedServer, WriteFence, list_logged_forks};
-use branchline_metadata::records::{DatabaseRecord, EndpointRecord};
+use branchline_compute_shared::{ServerConfig, SharedServer, list_logged_forks};
+use branchline_metadata::records::DatabaseRecord;
 use branchline_page_protocol::{ShardRoutes, StartState};
 use branchline_postgres_format::SparseFile;
 use branchline_runtime::PostgresInstallation;
@@ -176,20 +176,4 @@ pub struct Server {
     pub shared: Arc<SharedServer>,
     pub directory: Arc<ServerDirectory>,
     _shared_guard: SharedServerGuard,
-}
-
-impl Server {
-    pub fn set_route_versions(&self, endpoints: &[EndpointRecord]) -> Result<()> {
-        let branch = self.shared.get_routing()?.branch;
-        for endpoint in endpoints {
-            self.shared.set_min_route_version(&endpoint.name, endpoint.version)?;
-            if endpoint.read_only_branches.contains(&branch) {
-                self.shared.set_write_fence(endpoint.version, WriteFence::AllTransactions)?;
-            } else if !endpoint.is_read_only && endpoint.branch == branch {
-                // The fence of an earlier move can still arrive.
-                self.shared.set_write_fence(endpoint.version, WriteFence::None)?;
-            }
-        }
-        Ok(())
-    }
 }

@@ -24,6 +24,7 @@
 //! # }
 //! ```
 
+mod duties;
 mod huge_pages;
 mod lease;
 mod memory;
@@ -39,6 +40,7 @@ mod wal;
 #[cfg(test)]
 mod testing;
 
+pub use duties::Duty;
 pub use huge_pages::{HUGE_PAGE_BYTES, collapse_huge_page, map_aligned};
 pub use pages::{Access, Backend, BufferedPage, PageLoader, PageReader, ReadClass, Readahead, Statistics};
 pub use placeholder::{

@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use zerocopy::FromBytes;
 
 use crate::SharedServer;
+use crate::duties::Duties;
 use crate::sync::{ClosedFlag, Notifier, load_words, store_words};
 
 /// Enough for about 30,000 shards or endpoints.
@@ -26,6 +27,7 @@ pub struct Routing {
     pub(crate) min_versions: BTreeMap<String, u64>,
     /// The latest decision of the read-write endpoint about this branch, with its route version.
     pub(crate) write_fence: (u64, WriteFence),
+    pub(crate) duties: Duties,
 }
 
 /// What a branch refuses after the read-write endpoint has left it. One route version passes through these in order.
@@ -123,7 +125,7 @@ impl SharedServer {
         Ok(latest.insert((sequence, Arc::new(routing))).1.clone())
     }
 
-    fn update_routing(&self, change: impl FnOnce(&mut Routing)) -> Result<()> {
+    pub(crate) fn update_routing(&self, change: impl FnOnce(&mut Routing)) -> Result<()> {
         let RoutingCache::Writer(current) = &self.routing_cache else { panic!("only the creator changes the routing") };
         let mut current = current.lock().expect("no holder panics");
         let mut routing = Routing::clone(&current);

@@ -116,8 +116,14 @@ impl SharedServer {
         header.virtual_fork_count.store(layout.virtual_fork_count as u32, Relaxed);
         header.segment_bytes.store(segment_size.get_byte_count() as u32, Relaxed);
         header.pages.min_lsn.advance_to(start_lsn);
-        let routing =
-            Routing { branch, credential, routes, min_versions: Default::default(), write_fence: Default::default() };
+        let routing = Routing {
+            branch,
+            credential,
+            routes,
+            min_versions: Default::default(),
+            write_fence: Default::default(),
+            duties: Default::default(),
+        };
         header.routing.store_routing(&routing)?;
         DirBuilder::new()
             .recursive(true)

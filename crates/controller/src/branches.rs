@@ -68,6 +68,7 @@ pub async fn build_creation(
         created_at: now,
         expires_at: options.ttl_seconds.map(|ttl| now + Duration::from_secs(ttl)),
         is_protected: false,
+        allows_outbound: false,
         owner,
         postgres_directory: source.postgres_directory.clone(),
         deleted_at: None,

@@ -103,6 +103,7 @@ impl PendingDatabase {
             created_at: database.created_at,
             expires_at: None,
             is_protected: false,
+            allows_outbound: false,
             owner: None,
             postgres_directory: None,
             deleted_at: None,

@@ -41,6 +41,7 @@ mod random_sql;
 mod restore;
 mod retention;
 mod rolling_upgrade;
+mod route_fence;
 mod secrets;
 mod server_library;
 mod shards;

@@ -19,8 +19,9 @@ use crate::admin::convert_sql_error;
 use crate::agent::Agent;
 use crate::compute::Compute;
 use crate::directory::SOCKET_DIRECTORY;
+use crate::duties::RoutePolicy;
 use crate::postmaster::DATA_DIRECTORY_ALIAS;
-use crate::primary::{Primary, list_endpoints};
+use crate::primary::Primary;
 use crate::server::{PreparedServer, Server};
 use crate::slots::RetainedWal;
 use crate::writer::PreparedWalWriter;
@@ -178,7 +179,12 @@ impl Standby {
         let (start_time, end) = (Instant::now(), handover.get_end());
         let open_epoch = async {
             let writer = writer.accept_handover(handover, build_authority(compute, record_revision)).await?;
-            Ok::<_, Error>((writer, start_time.elapsed()))
+            let epoch_time = start_time.elapsed();
+            Ok::<_, Error>((
+                writer,
+                epoch_time,
+                run_with_timeout(RoutePolicy::load(&agent.context.metadata, compute.branch)).await,
+            ))
         };
         let mut slot_failure = None;
         // PostgreSQL prepares its new timeline meanwhile. Its first WAL write waits for `attach_server`.
@@ -199,13 +205,15 @@ impl Standby {
             Ok(start_time.elapsed())
         };
         let (opened, requested) = tokio::join!(open_epoch, run_with_timeout(request_promotion));
-        let (writer, epoch_time) = opened?;
+        let (writer, epoch_time, route_policy) = opened?;
         let finish_promotion = async {
             let replay_time = requested?;
+            // Recovery cannot end before `attach_server`, so no write precedes the fence.
+            route_policy?.apply_to_server(&server.shared)?;
             writer.attach_server(&server.shared, end).await?;
-            let (endpoints, ()) = tokio::try_join!(list_endpoints(agent, compute), wait_for_end_of_recovery(&session))?;
+            wait_for_end_of_recovery(&session).await?;
             tracing::info!(?epoch_time, ?replay_time, total_time = ?start_time.elapsed(), "promoted the standby");
-            server.set_route_versions(&endpoints)
+            Ok(())
         };
         if let Err(error) = run_with_timeout(finish_promotion).await {
             writer.close_epoch().await;

@@ -23,6 +23,9 @@ pub struct BranchRecord {
     pub created_at: Timestamp,
     pub expires_at: Option<Timestamp>,
     pub is_protected: bool,
+    /// Its server may open outbound connections although no endpoint points to it. Children do not inherit it.
+    #[serde(default)]
+    pub allows_outbound: bool,
     /// Name of the API token that created the branch, unless that token may do everything.
     pub owner: Option<String>,
     /// The PostgreSQL installation that a swap chose for this branch or its source, or `None` for each agent's default.

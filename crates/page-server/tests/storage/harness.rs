@@ -180,6 +180,7 @@ impl Storage {
             created_at: Timestamp::now(),
             expires_at: None,
             is_protected: false,
+            allows_outbound: false,
             owner: None,
             deleted_at: None,
         });

@@ -74,6 +74,7 @@ fn build_branch_record(id: BranchId, ancestry: Vec<ForkPoint>) -> BranchRecord {
         created_at: Timestamp(0),
         expires_at: None,
         is_protected: false,
+        allows_outbound: false,
         postgres_directory: None,
         deleted_at: None,
     }

@@ -1,0 +1,76 @@
+//! Tells a server which route versions it serves, whether it accepts writes, and which duties it has.
+
+use branchline_compute_shared::{Duty, SharedServer, WriteFence};
+use branchline_metadata::records::{BranchRecord, EndpointRecord};
+use branchline_metadata::{Metadata, TableCache};
+use branchline_types::{BranchId, Error, Result};
+
+/// What etcd says about one branch's endpoints and outbound connections.
+pub struct RoutePolicy {
+    endpoints: Vec<EndpointRecord>,
+    allows_outbound: bool,
+}
+
+impl RoutePolicy {
+    /// A primary calls it after opening its epoch: a route change that this read misses sends `FenceRoute` or fences
+    /// the epoch.
+    pub async fn load(metadata: &Metadata, branch: BranchId) -> Result<Self> {
+        let database = branch.get_database();
+        let (endpoints, record) = tokio::try_join!(
+            metadata.list_records::<EndpointRecord>(&database),
+            metadata.get_record::<BranchRecord>(&branch)
+        )?;
+        Ok(Self {
+            endpoints: endpoints.into_iter().map(|endpoint| endpoint.value).collect(),
+            allows_outbound: record.is_some_and(|record| record.allows_outbound),
+        })
+    }
+
+    /// Call it before PostgreSQL can accept a write. An older policy never overrides a newer one.
+    pub fn apply_to_server(&self, server: &SharedServer) -> Result<()> {
+        let branch = server.get_routing()?.branch;
+        for endpoint in &self.endpoints {
+            server.set_min_route_version(&endpoint.name, endpoint.version)?;
+            if endpoint.read_only_branches.contains(&branch) {
+                server.set_write_fence(endpoint.version, WriteFence::AllTransactions)?;
+            } else if !endpoint.is_read_only && endpoint.branch == branch {
+                // The fence of an earlier move can still arrive.
+                server.set_write_fence(endpoint.version, WriteFence::None)?;
+            }
+            grant_duties(server, endpoint)?;
+        }
+        if self.allows_outbound { server.allow_outbound() } else { Ok(()) }
+    }
+}
+
+pub fn grant_duties(server: &SharedServer, endpoint: &EndpointRecord) -> Result<()> {
+    if endpoint.branch != server.get_routing()?.branch {
+        return Ok(());
+    }
+    server.grant_duty(Duty::ServeEndpoint, &endpoint.name, endpoint.version)?;
+    if !endpoint.is_read_only && endpoint.unfenced_branches.is_empty() {
+        server.grant_duty(Duty::ReplicateExternally, &endpoint.name, endpoint.version)?;
+    }
+    Ok(())
+}
+
+/// Grants the duties of the endpoints that move to `branch`. `FenceRoute` ends those of an endpoint that leaves it.
+pub async fn follow_endpoints(
+    endpoints: &TableCache<EndpointRecord>,
+    branch: BranchId,
+    server: &SharedServer,
+) -> Error {
+    let mut applied = Vec::new();
+    loop {
+        let list_changed = |cache: &TableCache<EndpointRecord>| {
+            let records = cache.list_records(&branch.get_database());
+            let current: Vec<_> =
+                records.iter().filter(|record| record.branch == branch).map(|record| record.value.clone()).collect();
+            (current != applied).then_some(current)
+        };
+        applied = endpoints.wait_until(list_changed).await;
+        if let Err(error) = applied.iter().try_for_each(|endpoint| grant_duties(server, endpoint)) {
+            return error;
+        }
+    }
+}

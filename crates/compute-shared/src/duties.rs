@@ -1,0 +1,53 @@
+//! What a server may do outside Branchline. A branch copies production's configuration, so the endpoints decide this.
+//!
+//! A new server has no duty. Each grant names a route version, and ends when that version is fenced, so a delayed grant
+//! cannot restore a duty that a later route change has removed.
+
+use std::collections::BTreeMap;
+
+use branchline_types::Result;
+use serde::{Deserialize, Serialize};
+
+use crate::{Routing, SharedServer};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Duty {
+    /// An endpoint points to the branch, so the server may open outbound connections.
+    ServeEndpoint,
+    /// `writes` points to the branch and its previous targets are fenced, so the server runs subscriptions and
+    /// `archive_command`. At most one branch of a database has this duty.
+    ReplicateExternally,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Duties {
+    /// The latest route version that granted a duty, by duty and endpoint name.
+    grants: BTreeMap<(Duty, String), u64>,
+    /// The branch was created with `--allow-outbound`.
+    allows_outbound: bool,
+}
+
+impl Routing {
+    pub fn has_duty(&self, duty: Duty) -> bool {
+        let mut grants = self.duties.grants.iter();
+        grants.any(|((granted, endpoint), version)| *granted == duty && self.is_route_current(endpoint, *version))
+    }
+
+    pub fn may_connect_outbound(&self) -> bool {
+        self.duties.allows_outbound || self.has_duty(Duty::ServeEndpoint)
+    }
+}
+
+impl SharedServer {
+    /// The duty lasts until `set_min_route_version` raises the minimum of `endpoint` above `route_version`.
+    pub fn grant_duty(&self, duty: Duty, endpoint: &str, route_version: u64) -> Result<()> {
+        self.update_routing(|routing| {
+            let version = routing.duties.grants.entry((duty, endpoint.to_owned())).or_default();
+            *version = route_version.max(*version);
+        })
+    }
+
+    pub fn allow_outbound(&self) -> Result<()> {
+        self.update_routing(|routing| routing.duties.allows_outbound = true)
+    }
+}
