@@ -13,6 +13,7 @@ use futures::future::{join_all, try_join_all};
 use serde::{Deserialize, Serialize};
 
 use crate::layout::{Layout, PRIVATE_MODE, SEARCHABLE_MODE, create_directory, remove_directory};
+use crate::network::RELAY_NAME;
 use crate::process::{POLL_INTERVAL, Process, ProcessState};
 use crate::spec::{ClusterOptions, ClusterSpec, NodeSpec, Role};
 use crate::{etcd, launch};
@@ -73,6 +74,12 @@ impl LocalCluster {
         spec.save(&layout)?;
         layout.create_subdirectories()?;
         launch::write_node_files(&spec, &layout)?;
+        let relay_path = layout.get_process_path(RELAY_NAME);
+        if spec.network.is_some()
+            && Process::load(&relay_path).is_none_or(|relay| relay.get_state() == ProcessState::Stopped)
+        {
+            Process::spawn(launch::build_relay_command(&layout)?, &layout.get_log_path(RELAY_NAME), &relay_path)?;
+        }
 
         let mut cluster = Self { layout, spec };
         for roles in Role::START_STAGES {
@@ -150,7 +157,7 @@ impl LocalCluster {
             Role::ObjectStore => {
                 launch::build_minio_command(&install_services()?, &self.spec, &self.layout, node, &data_directory)?
             }
-            _ => launch::build_serve_command(&self.layout, node, &data_directory)?,
+            _ => launch::build_serve_command(&self.spec, &self.layout, node, &data_directory)?,
         };
         Process::spawn(command, &self.layout.get_log_path(&node.name), &record_path)
     }
@@ -205,7 +212,7 @@ impl LocalCluster {
     pub async fn stop_node(&self, name: &str) -> Result<()> {
         let node = self.spec.find_node(name)?;
         let _lock = self.layout.lock_directory().await?;
-        self.stop_process(node).await
+        self.stop_process(&node.name).await
     }
 
     /// Stops every node and keeps the data.
@@ -233,15 +240,16 @@ impl LocalCluster {
     async fn stop_all_nodes(&self) -> Result<()> {
         let mut results = Vec::new();
         for roles in Role::START_STAGES.iter().rev() {
-            results.extend(join_all(self.list_nodes(roles).map(|node| self.stop_process(node))).await);
+            results.extend(join_all(self.list_nodes(roles).map(|node| self.stop_process(&node.name))).await);
         }
+        results.push(self.stop_process(RELAY_NAME).await);
         results.into_iter().collect()
     }
 
-    async fn stop_process(&self, node: &NodeSpec) -> Result<()> {
-        let record_path = self.layout.get_process_path(&node.name);
+    async fn stop_process(&self, name: &str) -> Result<()> {
+        let record_path = self.layout.get_process_path(name);
         if let Some(process) = Process::load(&record_path) {
-            process.stop_tree().await.add_context(|| format!("stopping {}", node.name))?;
+            process.stop_tree().await.add_context(|| format!("stopping {name}"))?;
             fs::remove_file(record_path)?;
         }
         Ok(())

@@ -6,7 +6,7 @@ use std::process::Command;
 use branchline_runtime::{ServicePrograms, run_command};
 use branchline_types::{Error, Result};
 
-use crate::layout::Layout;
+use crate::layout::{LOOPBACK_HOST, Layout};
 use crate::spec::{ClusterSpec, NodeSpec, Role};
 
 pub(crate) fn build_etcd_command(
@@ -19,12 +19,13 @@ pub(crate) fn build_etcd_command(
     let peers: Vec<String> =
         spec.list_nodes(Role::Etcd).map(|peer| format!("{}={}", peer.name, spec.get_peer_url(peer))).collect();
     let initial_state = if spec.is_etcd_bootstrapped && peers.len() > 1 { "existing" } else { "new" };
+    let listen_host = spec.get_relayed_addresses(node).map_or(LOOPBACK_HOST.to_owned(), |(host, _)| host);
     let mut command = Command::new(&programs.etcd);
     command.env_clear().arg("--data-dir").arg(data_directory).args([
         format!("--name={}", node.name),
-        format!("--listen-client-urls={}", spec.get_control_url(node)),
+        format!("--listen-client-urls={}", spec.get_control_url(node).replace(LOOPBACK_HOST, &listen_host)),
         format!("--advertise-client-urls={}", spec.get_control_url(node)),
-        format!("--listen-peer-urls={}", spec.get_peer_url(node)),
+        format!("--listen-peer-urls={}", spec.get_peer_url(node).replace(LOOPBACK_HOST, &listen_host)),
         format!("--initial-advertise-peer-urls={}", spec.get_peer_url(node)),
         format!("--initial-cluster={}", peers.join(",")),
         format!("--initial-cluster-state={initial_state}"),

@@ -9,7 +9,8 @@ use branchline_types::{Error, Result};
 use toml::{Table, Value};
 
 use crate::layout::{LOOPBACK_HOST, Layout, PRIVATE_MODE, create_directory};
-use crate::spec::{ClusterSpec, NodeSpec};
+use crate::network::SERVER_PORTS;
+use crate::spec::{ClusterSpec, NodeSpec, Role};
 
 /// Writes the files that `serve` and the API's clients read.
 pub(crate) fn write_node_files(spec: &ClusterSpec, layout: &Layout) -> Result<()> {
@@ -21,7 +22,9 @@ pub(crate) fn write_node_files(spec: &ClusterSpec, layout: &Layout) -> Result<()
     sections.insert("object_store".to_owned(), object_store);
     if spec.has_tls {
         let authority = Authority::open_or_create(&layout.get_authority_directory())?;
-        let files = authority.create_certificate(&LOOPBACK_HOST.parse()?, DEFAULT_VALIDITY)?;
+        let addresses = spec.nodes.iter().filter_map(|node| spec.get_relayed_addresses(node));
+        let hosts = addresses.fold(LOOPBACK_HOST.to_owned(), |hosts, (_, host)| format!("{hosts},{host}"));
+        let files = authority.create_certificate(&hosts.parse()?, DEFAULT_VALIDITY)?;
         sections.insert("tls".to_owned(), Table::try_from(files).map_err(Error::invalid_input)?);
     }
     let mut config = Table::try_from(sections).map_err(Error::internal)?;
@@ -32,11 +35,24 @@ pub(crate) fn write_node_files(spec: &ClusterSpec, layout: &Layout) -> Result<()
 }
 
 /// Runs this executable's `serve` command.
-pub(crate) fn build_serve_command(layout: &Layout, node: &NodeSpec, data_directory: &Path) -> Result<Command> {
+pub(crate) fn build_serve_command(
+    spec: &ClusterSpec,
+    layout: &Layout,
+    node: &NodeSpec,
+    data_directory: &Path,
+) -> Result<Command> {
     let mut command = Command::new(std::env::current_exe()?);
     command.args(["serve", &node.role.to_string(), "--name", &node.name]);
     command.arg("--config").arg(layout.get_config_path()).arg("--data-directory").arg(data_directory);
     command.args(["--control-port", &node.control_port.to_string(), "--data-port", &node.data_port.to_string()]);
+    if let Some((listen_address, advertised_address)) = spec.get_relayed_addresses(node) {
+        let is_public = matches!(node.role, Role::Gateway | Role::Controller);
+        let host = if is_public { LOOPBACK_HOST } else { &advertised_address };
+        command.args(["--listen-address", &listen_address, "--advertise-host", host]);
+        if node.role == Role::ComputeAgent {
+            command.arg(format!("--server-ports={}-{}", SERVER_PORTS.start(), SERVER_PORTS.end()));
+        }
+    }
     // A proxy could not reach this machine's loopback addresses.
     command.env("NO_PROXY", "127.0.0.1").env_remove("no_proxy");
     Ok(command)
@@ -58,7 +74,9 @@ pub(crate) fn build_minio_command(
     }
     let config = spec.build_object_store_config(layout);
     let mut command = Command::new(&programs.minio);
-    command.args(["server", "--quiet", "--address", &format!("127.0.0.1:{}", node.control_port)]);
+    // MinIO always listens on 127.0.0.1 too, so behind the relay it changes its port and not its address.
+    let port = if spec.network.is_some() { node.data_port } else { node.control_port };
+    command.args(["server", "--quiet", "--address", &format!("127.0.0.1:{port}")]);
     command.arg(data_directory.join("objects")).env_clear().env("HOME", data_directory).envs([
         ("MINIO_ROOT_USER", config.access_key_id.as_str()),
         ("MINIO_ROOT_PASSWORD", config.secret_access_key.expose_value()),
@@ -71,5 +89,11 @@ pub(crate) fn build_minio_command(
         // By default, deleted objects occupy the disk for another five minutes.
         ("MINIO_API_DELETE_CLEANUP_INTERVAL", "10s"),
     ]);
+    Ok(command)
+}
+
+pub(crate) fn build_relay_command(layout: &Layout) -> Result<Command> {
+    let mut command = Command::new(std::env::current_exe()?);
+    command.args(["cluster", "relay", "--cluster-dir"]).arg(&layout.root);
     Ok(command)
 }

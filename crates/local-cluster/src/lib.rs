@@ -19,10 +19,12 @@ mod cluster;
 mod etcd;
 mod launch;
 mod layout;
+mod network;
 mod process;
 mod spec;
 
 pub use cluster::{LocalCluster, NodeStatus};
 pub use layout::get_default_directory;
+pub use network::run_relay;
 pub use process::{Process, ProcessState, list_process_tree};
 pub use spec::{ClusterOptions, Role};

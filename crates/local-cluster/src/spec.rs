@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::fmt::{self, Display};
 use std::path::PathBuf;
+use std::time::Duration;
 
 use branchline_metadata::EtcdConfig;
 use branchline_objects::{LatencyProfile, ObjectStoreConfig};
@@ -12,6 +13,7 @@ use branchline_wire::TlsFiles;
 use serde::{Deserialize, Serialize};
 
 use crate::layout::{LOOPBACK_HOST, Layout};
+use crate::network::NetworkSpec;
 
 const FORMAT_VERSION: u32 = 1;
 
@@ -61,8 +63,18 @@ pub struct ClusterOptions {
     pub object_latency: Option<LatencyProfile>,
     /// Every connection between nodes uses TLS. Only a new cluster can turn it on.
     pub has_tls: bool,
+    /// The round-trip time of every connection. Only a cluster that was created with a link setting can change one.
+    pub link_delay: Option<Duration>,
+    /// Bytes per second that each node can send, and receive.
+    pub link_bandwidth: Option<u64>,
     /// Entries of the configuration file of `serve`, by section and key.
     pub settings: BTreeMap<String, toml::Table>,
+}
+
+impl ClusterOptions {
+    fn has_link_settings(&self) -> bool {
+        self.link_delay.is_some() || self.link_bandwidth.is_some()
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -82,6 +94,7 @@ pub(crate) struct ClusterSpec {
     base_port: Option<u16>,
     pub object_latency: LatencyProfile,
     pub has_tls: bool,
+    pub network: Option<NetworkSpec>,
     pub settings: BTreeMap<String, toml::Table>,
     /// Replaces `nodes/` as the parent of the compute agents' data directories.
     pub external_compute_directory: Option<PathBuf>,
@@ -101,6 +114,7 @@ impl ClusterSpec {
             nodes: Vec::new(),
             base_port: options.base_port,
             has_tls: options.has_tls,
+            network: options.has_link_settings().then(NetworkSpec::generate),
             object_latency: LatencyProfile::S3,
             settings: BTreeMap::new(),
             external_compute_directory,
@@ -141,6 +155,18 @@ impl ClusterSpec {
             return Err(Error::refused(
                 "an existing cluster cannot turn on TLS, because etcd's members keep their URLs",
             ));
+        }
+        match &mut self.network {
+            Some(network) => {
+                network.round_trip_time = options.link_delay.unwrap_or(network.round_trip_time);
+                network.bytes_per_second = options.link_bandwidth.or(network.bytes_per_second);
+            }
+            None if options.has_link_settings() => {
+                return Err(Error::refused(
+                    "only a cluster that was created with --link-delay or --link-bandwidth can change them",
+                ));
+            }
+            None => {}
         }
         for &role in Role::START_STAGES.concat().iter() {
             let current_count = self.list_nodes(role).count();
@@ -189,6 +215,12 @@ impl ClusterSpec {
 
     pub fn get_peer_url(&self, node: &NodeSpec) -> String {
         self.format_url(node.data_port)
+    }
+
+    /// Returns the addresses that `node` listens on and advertises, if its connections pass through the relay.
+    pub fn get_relayed_addresses(&self, node: &NodeSpec) -> Option<(String, String)> {
+        let (network, index) = (self.network?, self.nodes.iter().position(|other| other.name == node.name)?);
+        Some((network.get_listen_address(index).to_string(), network.get_advertised_address(index).to_string()))
     }
 
     pub fn get_tls_files(&self, layout: &Layout) -> Option<TlsFiles> {

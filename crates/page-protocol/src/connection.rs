@@ -45,7 +45,7 @@ impl PageConnection {
             connection,
             pending_keys: VecDeque::new(),
             is_broken: false,
-            is_remote: !peer_ip.is_loopback() && peer_ip != local_ip,
+            is_remote: peer_ip != local_ip,
             received_byte_count: 0,
             decoder: ReplyDecoder::default(),
         })

@@ -2,11 +2,12 @@
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
+use std::time::Duration;
 
-use branchline_local_cluster::{ClusterOptions, LocalCluster, NodeStatus, Role};
+use branchline_local_cluster::{ClusterOptions, LocalCluster, NodeStatus, Role, run_relay};
 use branchline_objects::LatencyProfile;
 use branchline_runtime::{install_postgres, install_services};
-use branchline_types::{Error, Result, ResultExt};
+use branchline_types::{Error, Result, ResultExt, parse_duration, parse_size};
 use clap::builder::RangedU64ValueParser;
 use serde::Serialize;
 
@@ -16,6 +17,9 @@ use crate::serve::{OptionalSections, parse_value};
 use crate::values::parse_setting;
 
 const MAX_NODES_PER_ROLE: u64 = 200;
+/// The nodes' failure detectors assume shorter round trips.
+const MAX_LINK_DELAY: Duration = Duration::from_millis(100);
+const MIN_LINK_BYTES_PER_SECOND: u64 = 1 << 20;
 
 #[derive(clap::Subcommand)]
 pub enum ClusterCommand {
@@ -33,6 +37,9 @@ pub enum ClusterCommand {
     StartNode { name: String },
     /// Stop a node
     StopNode { name: String },
+    /// Apply the link settings; `cluster up` starts this process
+    #[command(hide = true)]
+    Relay,
 }
 
 #[derive(clap::Args)]
@@ -61,6 +68,12 @@ pub struct UpArguments {
     /// Delay added to each object-store request of the nodes that start from now on [default: s3]
     #[arg(long, value_name = "s3|none|DURATION")]
     object_latency: Option<LatencyProfile>,
+    /// Round-trip time of every connection to a node, such as 4ms; a new cluster needs a link option to change one later
+    #[arg(long, value_name = "DURATION", value_parser = parse_link_delay)]
+    link_delay: Option<Duration>,
+    /// What each node can send, and receive, in a second, such as 400MB [default: unlimited]
+    #[arg(long, value_name = "SIZE", value_parser = parse_link_bandwidth)]
+    link_bandwidth: Option<u64>,
     /// Use TLS on every connection between nodes, as on separate machines; only for a new cluster
     // It hides traffic from whoever can capture this machine's packets. It is off because it costs CPU and latency
     // (journal/node-tls.md). Turn it on to test or measure TLS on one machine.
@@ -73,6 +86,18 @@ pub struct UpArguments {
 
 fn build_count_parser(minimum: u64) -> RangedU64ValueParser<usize> {
     RangedU64ValueParser::new().range(minimum..=MAX_NODES_PER_ROLE)
+}
+
+fn parse_link_delay(text: &str) -> Result<Duration> {
+    Some(parse_duration(text)?)
+        .filter(|delay| *delay <= MAX_LINK_DELAY)
+        .ok_or_else(|| Error::invalid_input(format!("the link delay must be at most {MAX_LINK_DELAY:?}")))
+}
+
+fn parse_link_bandwidth(text: &str) -> Result<u64> {
+    Some(parse_size(text.strip_suffix("/s").unwrap_or(text))?)
+        .filter(|rate| *rate >= MIN_LINK_BYTES_PER_SECOND)
+        .ok_or_else(|| Error::invalid_input("the link bandwidth must be at least 1MB"))
 }
 
 impl UpArguments {
@@ -98,6 +123,8 @@ impl UpArguments {
             base_port: self.base_port,
             object_latency: self.object_latency,
             has_tls: self.tls,
+            link_delay: self.link_delay,
+            link_bandwidth: self.link_bandwidth,
             settings,
         })
     }
@@ -151,6 +178,7 @@ impl ClusterCommand {
                 );
                 (status, text)
             }
+            Self::Relay => return run_relay(&directory).await,
             Self::Status => {
                 let status = ClusterStatus::read_status(&LocalCluster::open_directory(&directory)?);
                 let text = status.format_nodes();

@@ -28,6 +28,7 @@ mod history_checker;
 mod import;
 mod incident;
 mod large_relations;
+mod link_emulation;
 mod listeners;
 mod local_cluster;
 mod log_faults;
