@@ -6,7 +6,7 @@ use branchline_metadata::records::*;
 use branchline_metadata::{RecordKey, Transaction, Versioned, pins};
 use branchline_types::{BranchId, Error, Result, Timestamp};
 
-use crate::api::{CreateBranch, MAIN_BRANCH, Target};
+use crate::api::{CreateBranch, MAIN_BRANCH, Target, WRITES_BRANCH};
 use crate::controller::Controller;
 use crate::request::RequestId;
 use crate::tokens::{self, Caller};
@@ -41,12 +41,13 @@ pub async fn build_creation(
     if options.ttl_seconds.is_some_and(|ttl| !(1..=MAX_TTL_SECONDS).contains(&ttl)) {
         return Err(Error::invalid_input(format!("ttl_seconds must be between 1 and {MAX_TTL_SECONDS}")));
     }
+    // After the deletion of `main`, its URIs must not lead to a branch that a token controls.
     if owner.is_some() && options.name == MAIN_BRANCH {
         return Err(Error::refused(format!("only an admin token can create a branch named {MAIN_BRANCH}")));
     }
     let id = BranchId::new(database.id, rand::random());
     let mut transaction = reserve_name(controller, database, &options.name, id).await?;
-    let source = names::find_branch(controller, database, options.parent.as_deref().unwrap_or(MAIN_BRANCH)).await?;
+    let source = names::find_branch(controller, database, options.parent.as_deref().unwrap_or(WRITES_BRANCH)).await?;
     let ancestry = targets::resolve_target(controller, database, &source, options.target).await?;
     if ancestry.len() > MAX_ANCESTOR_COUNT {
         return Err(Error::refused(format!("a branch can have at most {MAX_ANCESTOR_COUNT} ancestors")));

@@ -5,8 +5,7 @@ use std::time::Duration;
 
 use branchline_log::LogClient;
 use branchline_metadata::records::{
-    BranchNameRecord, BranchRecord, ComputeRecord, ComputeStatusRecord, DatabaseRecord, EndpointRecord, NodeRecord,
-    ShardMapRecord,
+    BranchRecord, ComputeRecord, ComputeStatusRecord, DatabaseRecord, EndpointRecord, NodeRecord, ShardMapRecord,
 };
 use branchline_metadata::{Metadata, TableCache};
 use branchline_node::NodeContext;
@@ -38,7 +37,6 @@ pub struct Controller {
     pub compute_statuses: TableCache<ComputeStatusRecord>,
     pub shard_maps: TableCache<ShardMapRecord>,
     pub purges: TableCache<PurgeRecord>,
-    pub branch_names: TableCache<BranchNameRecord>,
 }
 
 impl Controller {
@@ -57,7 +55,6 @@ impl Controller {
             compute_statuses: metadata.watch_table().await?,
             shard_maps: metadata.watch_table().await?,
             purges: metadata.watch_table().await?,
-            branch_names: metadata.watch_table().await?,
             context,
             config,
             metadata,

@@ -8,6 +8,7 @@
 
 use std::time::Duration;
 
+pub use branchline_gateway::WRITES_ENDPOINT;
 use branchline_metadata::records::{BranchRecord, ComputeRecord, DatabaseRecord, EndpointRecord, NodeRole};
 use branchline_metadata::{Transaction, Versioned};
 use branchline_rpc::Call;
@@ -22,7 +23,6 @@ use crate::placement::Priority;
 use crate::request::RequestId;
 use crate::{computes, history, names};
 
-pub const WRITES_ENDPOINT: &str = "writes";
 const GATEWAY_TIMEOUT: Duration = Duration::from_secs(1);
 /// A server that does not confirm a route change within this time is fenced and restarted.
 const AGENT_TIMEOUT: Duration = Duration::from_secs(3);

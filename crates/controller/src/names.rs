@@ -4,7 +4,9 @@ use branchline_metadata::Versioned;
 use branchline_metadata::records::{BranchNameRecord, BranchRecord, DatabaseNameRecord, DatabaseRecord};
 use branchline_types::{BranchId, Error, Result};
 
+use crate::api::WRITES_BRANCH;
 use crate::controller::Controller;
+use crate::endpoints::{WRITES_ENDPOINT, find_endpoint};
 
 const MAX_NAME_BYTES: usize = 63;
 
@@ -30,12 +32,15 @@ pub async fn find_database(controller: &Controller, name: &str) -> Result<Versio
     database.ok_or_else(|| Error::not_found(format!("database {name} does not exist; see `branchline database list`")))
 }
 
-/// Returns a branch that is not deleted.
+/// Returns a branch that is not deleted. `name` may be [`WRITES_BRANCH`].
 pub async fn find_branch(
     controller: &Controller,
     database: &DatabaseRecord,
     name: &str,
 ) -> Result<Versioned<BranchRecord>> {
+    if name == WRITES_BRANCH {
+        return get_live_branch(controller, find_endpoint(controller, database, WRITES_ENDPOINT).await?.branch).await;
+    }
     validate_name("branch", name)?;
     let branch = match controller.metadata.get_record::<BranchNameRecord>(&(database.id, name.to_owned())).await? {
         Some(record) => controller.metadata.get_record::<BranchRecord>(&record.id).await?,

@@ -24,14 +24,27 @@ pub fn get_superuser_login(database: &DatabaseRecord) -> Login<'_> {
     (&database.superuser, database.superuser_password.clone())
 }
 
-fn format_uri((user, password): Login<'_>, hosts: &str) -> String {
+fn format_uri((user, password): Login<'_>, hosts: &str, options: &api::UriQuery) -> String {
     let encode = |text| percent_encoding::utf8_percent_encode(text, percent_encoding::NON_ALPHANUMERIC);
-    let (user, password) = (encode(user), encode(password.expose_value()));
-    format!("postgresql://{user}:{password}@{hosts}/postgres")
+    let credentials = match options.role.as_deref() {
+        Some(role) if role != user => encode(role).to_string(),
+        _ => format!("{}:{}", encode(user), encode(password.expose_value())),
+    };
+    format!("postgresql://{credentials}@{hosts}/{}", encode(options.database.as_deref().unwrap_or("postgres")))
 }
 
 /// Lists every gateway that is not draining, so that libpq fails over between them.
-pub fn build_gateway_uri(controller: &Controller, login: Login<'_>, route: &RouteName) -> Result<api::Uri> {
+pub fn build_gateway_uri(
+    controller: &Controller,
+    login: Login<'_>,
+    route: &RouteName,
+    options: &api::UriQuery,
+) -> Result<api::Uri> {
+    for (parameter, value) in [("database", &options.database), ("role", &options.role)] {
+        if let Some(name) = value.as_ref().filter(|name| name.is_empty() || name.contains('\0')) {
+            return Err(Error::invalid_input(format!("{parameter}={name:?} is not a PostgreSQL name")));
+        }
+    }
     let nodes = controller.nodes.list_records(&());
     let gateways = nodes.iter().filter(|node| node.role == NodeRole::Gateway && !node.is_draining);
     let hosts = gateways.map(|gateway| gateway.data_address.as_str()).collect::<Vec<_>>().join(",");
@@ -46,7 +59,7 @@ pub fn build_gateway_uri(controller: &Controller, login: Login<'_>, route: &Rout
     let keepalives = if has_remote_host { "&keepalives_idle=10&keepalives_interval=3" } else { "" };
     // Such gateways require TLS, and by default a client would not verify it.
     let tls = if controller.context.tls.is_some() && has_remote_host { "&sslmode=verify-full" } else { "" };
-    let (address, query) = (format_uri(login, &hosts), route.format_uri_query());
+    let (address, query) = (format_uri(login, &hosts, options), route.format_uri_query());
     Ok(api::Uri { uri: format!("{address}?{query}{timeout}{keepalives}{tls}") })
 }
 
@@ -144,7 +157,7 @@ pub async fn list_branches(
             compute: running_computes.get(&branch.id).map(|(compute, backpressure)| api::Compute {
                 node: compute.node.to_string(),
                 pid: compute.pid,
-                direct_uri: format_uri(get_superuser_login(database), &compute.address),
+                direct_uri: format_uri(get_superuser_login(database), &compute.address, &Default::default()),
                 started_at: compute.started_at,
                 postgres_version: compute.postgres_version.clone(),
                 backpressure: backpressure.clone(),

@@ -48,7 +48,7 @@ use std::sync::Arc;
 use branchline_node::{Listeners, NodeContext};
 use branchline_types::{Error, Result};
 pub use config::Config;
-pub use route::RouteName;
+pub use route::{RouteName, WRITES_ENDPOINT};
 use tokio::sync::Semaphore;
 use tokio_util::task::AbortOnDropHandle;
 

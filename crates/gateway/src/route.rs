@@ -6,6 +6,8 @@ use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 
 use crate::protocol::{SqlError, SqlResult, sqlstate};
 
+/// The name of every database's read-write endpoint.
+pub const WRITES_ENDPOINT: &str = "writes";
 const BRANCH_SETTING: &str = "branchline.branch";
 pub const ENDPOINT_SETTING: &str = "branchline.endpoint";
 const RESERVED_PREFIX: &[u8] = b"branchline.";
@@ -30,9 +32,12 @@ impl RouteName {
         format!("options={}", utf8_percent_encode(&option, URI_ESCAPED))
     }
 
+    /// A database alone means its endpoint `writes`, so the connection follows that endpoint.
     fn parse_branch(text: &str) -> Self {
-        let (database, branch) = text.split_once('/').unwrap_or((text, "main"));
-        Self::Branch { database: database.to_owned(), branch: branch.to_owned() }
+        match text.split_once('/') {
+            Some((database, branch)) => Self::Branch { database: database.to_owned(), branch: branch.to_owned() },
+            None => Self::Endpoint { database: text.to_owned(), endpoint: WRITES_ENDPOINT.to_owned() },
+        }
     }
 
     fn parse_endpoint(text: &str, separator: char) -> Option<Self> {
@@ -135,7 +140,7 @@ mod tests {
     fn every_spelling_of_a_route_is_removed_from_the_parameters() {
         for (pairs, expected) in [
             (&[("options", "-c branchline.branch=shop/test")][..], r#"branch shop/test [""]"#),
-            (&[("options", r"-c a=b\ c --branchline.branch=shop -e")], r#"branch shop/main ["-c a=b\\ c -e"]"#),
+            (&[("options", r"-c a=b\ c --branchline.branch=shop -e")], r#"endpoint shop/writes ["-c a=b\\ c -e"]"#),
             (&[("options", "-cBranchline.Endpoint=shop/reads"), ("user", "a@b")], r#"endpoint shop/reads ["", "a@b"]"#),
             (&[("branchline.endpoint", "shop/reads")], "endpoint shop/reads []"),
             (&[("user", "a@example.com@shop/test")], r#"branch shop/test ["a@example.com"]"#),
@@ -150,7 +155,7 @@ mod tests {
         for (options, expected) in [
             ("", "names no route"),
             ("-c branchline.endpoint=shop", "is not DATABASE/ENDPOINT"),
-            ("-c branchline.branch=a -c branchline.branch=b", "names branch a/main and branch b/main"),
+            ("-c branchline.branch=a -c branchline.branch=b", "names endpoint a/writes and endpoint b/writes"),
             ("-c branchline.endpoint=shop/reads -c branchline.read_only=off", "cannot set"),
         ] {
             let message = extract_route(&[("user", "a"), ("options", options)]);

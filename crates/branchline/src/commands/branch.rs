@@ -2,7 +2,7 @@
 
 use std::collections::{HashMap, HashSet};
 
-use branchline_controller::api::{Branch, CreateBranch, Deleted, MAIN_BRANCH, RecoverBranch, Target};
+use branchline_controller::api::{Branch, CreateBranch, Deleted, RecoverBranch, Target, WRITES_BRANCH};
 use branchline_types::{Error, Lsn, Result, Timestamp};
 use reqwest::Method;
 
@@ -14,9 +14,9 @@ use crate::values::{BranchName, parse_name, parse_seconds, parse_time, strip_dat
 pub enum BranchCommand {
     /// Create a branch without copying data; its server starts at the first connection
     Create {
-        #[arg(value_name = "DATABASE/NAME", value_parser = parse_new_branch)]
+        #[arg(value_name = "DATABASE/NAME", value_parser = parse_qualified_branch)]
         name: BranchName,
-        /// Parent branch [default: main]
+        /// Parent branch [default: the branch that the endpoint writes points to]
         #[arg(long, value_name = "BRANCH")]
         from: Option<String>,
         #[command(flatten)]
@@ -35,7 +35,10 @@ pub enum BranchCommand {
     /// Delete a branch; its descendants stay whole
     Delete { branch: BranchName },
     /// Bring back a branch that was deleted within 24 hours and within the retention
-    Undelete { branch: BranchName },
+    Undelete {
+        #[arg(value_name = "DATABASE/NAME", value_parser = parse_qualified_branch)]
+        branch: BranchName,
+    },
     /// Refuse deletion and expiry of a branch
     Protect { branch: BranchName },
     /// Allow deletion and expiry of a branch again
@@ -79,7 +82,7 @@ pub fn format_target(target: Target) -> String {
     }
 }
 
-fn parse_new_branch(text: &str) -> Result<BranchName> {
+fn parse_qualified_branch(text: &str) -> Result<BranchName> {
     if text.contains('/') {
         text.parse()
     } else {
@@ -95,12 +98,12 @@ impl BranchCommand {
         };
         match self {
             Self::Create { name, from, target, ttl } => {
-                // A database's name alone means its branch `main`.
                 let from = from.filter(|from| *from != name.database);
-                let parent = strip_database(&name.database, from.as_deref().unwrap_or(MAIN_BRANCH))?;
+                let parent = strip_database(&name.database, from.as_deref().unwrap_or(WRITES_BRANCH))?;
+                let parent = BranchName { database: name.database.clone(), branch: parent };
                 let target = target.get_target();
-                let origin = format!("{name} from {}/{parent} {}", name.database, format_target(target));
-                let request = CreateBranch { name: name.branch, parent: Some(parent), target, ttl_seconds: ttl };
+                let origin = format!("{name} from {parent} {}", format_target(target));
+                let request = CreateBranch { name: name.branch, parent: Some(parent.branch), target, ttl_seconds: ttl };
                 let path = ["databases", &name.database, "branches"];
                 let branch =
                     show_spinner(format!("Creating {origin}"), client.send_body(Method::POST, &path, &request)).await?;

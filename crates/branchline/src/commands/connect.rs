@@ -4,10 +4,10 @@ use std::ffi::OsString;
 use std::os::unix::process::CommandExt;
 use std::process::Command;
 
-use branchline_controller::api::{MAIN_BRANCH, Uri};
+use branchline_controller::api::{Uri, UriQuery};
 use branchline_types::{Error, Result};
 use percent_encoding::percent_decode_str;
-use reqwest::Url;
+use reqwest::{Method, Url};
 
 use super::Session;
 use crate::output::start_spinner;
@@ -15,18 +15,24 @@ use crate::values::{BranchName, parse_name};
 
 #[derive(clap::Args)]
 pub struct Destination {
-    /// DATABASE/BRANCH, or DATABASE for its branch main or with --endpoint
+    /// DATABASE/BRANCH, or DATABASE for the branch that its endpoint writes points to now
     branch: BranchName,
     /// Connect through this endpoint, such as writes or reads, wherever it points
     #[arg(long, value_name = "NAME", value_parser = parse_name)]
     endpoint: Option<String>,
+    /// PostgreSQL database to connect to [default: postgres]
+    #[arg(long, value_name = "NAME")]
+    database: Option<String>,
+    /// Log in as this role; the URI then has no password, because Branchline does not know it
+    #[arg(long, value_name = "NAME")]
+    role: Option<String>,
 }
 
 impl Destination {
     async fn fetch_uri(&self, session: &Session) -> Result<Uri> {
         let path = match &self.endpoint {
             None => self.branch.build_path(&["uri"]),
-            Some(endpoint) if self.branch.branch == MAIN_BRANCH => {
+            Some(endpoint) if self.branch.is_database_alone() => {
                 vec!["databases", &self.branch.database, "endpoints", endpoint, "uri"]
             }
             Some(_) => {
@@ -36,7 +42,8 @@ impl Destination {
                 )));
             }
         };
-        session.location.create_api_client()?.get_resource(&path).await
+        let query = UriQuery { database: self.database.clone(), role: self.role.clone() };
+        session.location.create_api_client()?.send_request(Method::GET, &path, |request| request.query(&query)).await
     }
 
     pub async fn print_uri(self, session: &Session) -> Result<()> {
@@ -88,9 +95,9 @@ pub fn set_connection_variables(command: &mut Command, uri: &str) -> Result<()> 
         ("PGHOST", join_values(|url| url.host_str().unwrap_or_default().trim_matches(['[', ']']).to_owned())),
         ("PGPORT", join_values(|url| url.port().unwrap_or(5432).to_string())),
         ("PGUSER", decode(url.username())),
-        ("PGPASSWORD", decode(url.password().unwrap_or_default())),
         ("PGDATABASE", decode(url.path().trim_start_matches('/'))),
     ]);
+    command.envs(url.password().map(|password| ("PGPASSWORD", decode(password))));
     for (name, value) in url.query_pairs() {
         let inherited_options = std::env::var("PGOPTIONS").ok().filter(|_| name == "options");
         let value = inherited_options.map_or_else(|| value.to_string(), |options| format!("{options} {value}"));

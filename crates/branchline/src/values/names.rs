@@ -3,7 +3,7 @@
 use std::fmt::{self, Display};
 use std::str::FromStr;
 
-use branchline_controller::api::MAIN_BRANCH;
+use branchline_controller::api::WRITES_BRANCH;
 use branchline_types::{Error, Result};
 
 pub fn parse_name(text: &str) -> Result<String> {
@@ -13,7 +13,7 @@ pub fn parse_name(text: &str) -> Result<String> {
     Ok(text.to_owned())
 }
 
-/// `DATABASE/BRANCH`, or `DATABASE` for its branch `main`.
+/// `DATABASE/BRANCH`, or `DATABASE` for the branch that its endpoint `writes` points to.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct BranchName {
     pub database: String,
@@ -21,6 +21,10 @@ pub struct BranchName {
 }
 
 impl BranchName {
+    pub fn is_database_alone(&self) -> bool {
+        self.branch == WRITES_BRANCH
+    }
+
     /// Returns the API path of the branch, followed by `suffix`.
     pub fn build_path<'a>(&'a self, suffix: &[&'a str]) -> Vec<&'a str> {
         [&["databases", &self.database, "branches", &self.branch], suffix].concat()
@@ -31,7 +35,7 @@ impl FromStr for BranchName {
     type Err = Error;
 
     fn from_str(text: &str) -> Result<Self> {
-        let (database, branch) = text.split_once('/').unwrap_or((text, MAIN_BRANCH));
+        let (database, branch) = text.split_once('/').unwrap_or((text, WRITES_BRANCH));
         match (parse_name(database), parse_name(branch)) {
             (Ok(database), Ok(branch)) => Ok(Self { database, branch }),
             _ => Err(Error::invalid_input(format!("{text:?} is not DATABASE or DATABASE/BRANCH"))),
@@ -41,6 +45,9 @@ impl FromStr for BranchName {
 
 impl Display for BranchName {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        if self.is_database_alone() {
+            return formatter.write_str(&self.database);
+        }
         write!(formatter, "{}/{}", self.database, self.branch)
     }
 }
@@ -65,7 +72,7 @@ mod tests {
 
     #[test]
     fn branch_names_stay_within_their_path_segments() {
-        assert_eq!("shop".parse::<BranchName>().unwrap().to_string(), "shop/main");
+        assert_eq!("shop".parse::<BranchName>().unwrap().branch, WRITES_BRANCH);
         assert_eq!("shop/fix".parse::<BranchName>().unwrap().to_string(), "shop/fix");
         for text in ["", "shop/", "/fix", "shop/..", "shop/a/b", "shop/.\t."] {
             assert!(text.parse::<BranchName>().is_err(), "{text:?}");

@@ -14,6 +14,7 @@ mod commit_exposure;
 mod commit_time;
 mod compute;
 mod connections;
+mod default_branch;
 mod demo;
 mod deployment;
 mod drivers;

@@ -28,7 +28,7 @@ pub enum Target {
 #[serde(deny_unknown_fields)]
 pub struct CreateBranch {
     pub name: String,
-    /// Defaults to `main`.
+    /// Defaults to the branch that the endpoint `writes` points to.
     pub parent: Option<String>,
     #[serde(default)]
     pub target: Target,

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use branchline_types::Timestamp;
 use serde::{Deserialize, Serialize};
-use utoipa::ToSchema;
+use utoipa::{IntoParams, ToSchema};
 
 /// `POST /v1/databases` returns a [`Database`] once `main` accepts connections.
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
@@ -95,4 +95,15 @@ pub struct SetEndpoint {
 #[derive(Clone, Serialize, Deserialize, ToSchema)]
 pub struct Uri {
     pub uri: String,
+}
+
+/// The query string of the routes that return a [`Uri`].
+#[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct UriQuery {
+    /// The PostgreSQL database. Defaults to `postgres`.
+    pub database: Option<String>,
+    /// The URI of a role other than the caller's default one has no password.
+    pub role: Option<String>,
 }

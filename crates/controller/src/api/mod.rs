@@ -21,7 +21,10 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 pub const IDEMPOTENCY_KEY_HEADER: &str = "idempotency-key";
+/// The name of a new database's only branch.
 pub const MAIN_BRANCH: &str = "main";
+/// Wherever a request names an existing branch, this means the branch that the endpoint `writes` points to.
+pub const WRITES_BRANCH: &str = "+writes";
 
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
 pub struct ErrorBody {

@@ -8,7 +8,7 @@ use branchline_gateway::RouteName;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
-use super::{ApiResult, Body, Shared};
+use super::{ApiResult, Body, QueryString, Shared};
 use crate::api::*;
 use crate::controller::Controller;
 use crate::names::{find_branch, find_database};
@@ -149,11 +149,12 @@ async fn swap_compute(
     Ok(Json(Branch { swap, ..views::build_branch(&controller, &database, branch).await? }))
 }
 
-#[utoipa::path(get, path = "/v1/databases/{database}/branches/{branch}/uri", responses((status = OK, body = Uri)))]
+#[utoipa::path(get, path = "/v1/databases/{database}/branches/{branch}/uri", params(UriQuery), responses((status = OK, body = Uri)))]
 async fn get_branch_uri(
     State(controller): Shared,
     Extension(caller): Extension<Caller>,
     Path((database, branch)): Path<(String, String)>,
+    QueryString(options): QueryString<UriQuery>,
 ) -> ApiResult<Uri> {
     let record = find_database(&controller, &database).await?;
     let branch_record = find_branch(&controller, &record, &branch).await?;
@@ -162,7 +163,8 @@ async fn get_branch_uri(
         Some(token) => tokens::issue_owner_login(&controller, token, &branch_record).await?,
         None => views::get_superuser_login(&record),
     };
-    Ok(Json(views::build_gateway_uri(&controller, login, &RouteName::Branch { database, branch })?))
+    let route = RouteName::Branch { database, branch: branch_record.value.name };
+    Ok(Json(views::build_gateway_uri(&controller, login, &route, &options)?))
 }
 
 #[utoipa::path(

@@ -10,7 +10,7 @@ use futures::future::try_join_all;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
-use super::{ApiResult, Body, Shared};
+use super::{ApiResult, Body, QueryString, Shared};
 use crate::api::*;
 use crate::controller::Controller;
 use crate::names::find_database;
@@ -107,10 +107,11 @@ async fn set_endpoint(
     Ok(Json(Endpoint { left_behind, ..views::build_endpoint(&controller, &endpoint).await? }))
 }
 
-#[utoipa::path(get, path = "/v1/databases/{database}/endpoints/{endpoint}/uri", responses((status = OK, body = Uri)))]
+#[utoipa::path(get, path = "/v1/databases/{database}/endpoints/{endpoint}/uri", params(UriQuery), responses((status = OK, body = Uri)))]
 async fn get_endpoint_uri(
     State(controller): Shared,
     Path((database, endpoint)): Path<(String, String)>,
+    QueryString(options): QueryString<UriQuery>,
 ) -> ApiResult<Uri> {
     let record = find_database(&controller, &database).await?;
     endpoints::find_endpoint(&controller, &record, &endpoint).await?;
@@ -118,5 +119,6 @@ async fn get_endpoint_uri(
         &controller,
         views::get_superuser_login(&record),
         &RouteName::Endpoint { database, endpoint },
+        &options,
     )?))
 }

@@ -3,13 +3,11 @@
 use std::sync::Arc;
 
 use axum::Json;
-use axum::extract::rejection::QueryRejection;
-use axum::extract::{Path, Query, State};
-use branchline_types::Error;
+use axum::extract::{Path, State};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
-use super::{ApiResult, Shared};
+use super::{ApiResult, QueryString, Shared};
 use crate::api::{History, HistoryQuery};
 use crate::controller::Controller;
 use crate::history;
@@ -26,9 +24,8 @@ pub fn build_routes() -> OpenApiRouter<Arc<Controller>> {
 async fn search_history(
     State(controller): Shared,
     Path((database, branch)): Path<(String, String)>,
-    query: Result<Query<HistoryQuery>, QueryRejection>,
+    QueryString(query): QueryString<HistoryQuery>,
 ) -> ApiResult<History> {
-    let Query(query) = query.map_err(|rejection| Error::invalid_input(rejection.body_text()))?;
     let database = find_database(&controller, &database).await?;
     let branch = find_branch(&controller, &database, &branch).await?;
     Ok(Json(history::search_history(&controller, &database, &branch, query).await?))

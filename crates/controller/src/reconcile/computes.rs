@@ -10,7 +10,7 @@ use branchline_types::{BranchId, DatabaseId, Result, Timestamp};
 
 use super::StepRunner;
 use super::replacements::{Fault, ServerFailures, replace_compute};
-use crate::api::{MAIN_BRANCH, SwapCompute};
+use crate::api::SwapCompute;
 use crate::controller::Controller;
 use crate::placement::Priority;
 use crate::request::RequestId;
@@ -69,9 +69,7 @@ impl ComputeReconciler {
     /// Production branches always have a server.
     fn list_production_branches(&self) -> HashSet<BranchId> {
         let endpoints = self.controller.endpoints.list_records(&());
-        let find_main = |database| self.controller.branch_names.get_record(&(database, MAIN_BRANCH.to_owned()));
-        let main_branches = endpoints.iter().filter_map(|endpoint| find_main(endpoint.branch.get_database()));
-        endpoints.iter().map(|endpoint| endpoint.branch).chain(main_branches.map(|main| main.id)).collect()
+        endpoints.iter().map(|endpoint| endpoint.branch).collect()
     }
 
     /// A server that has been idle since before `idle_limit` is stopped.
