@@ -173,6 +173,16 @@ impl AdminSessions {
         Ok(rows.first().map(|row| Secret::new(row.get::<_, String>(0))))
     }
 
+    /// As in `pg_hba.conf`, a role is a member of itself, and a superuser is a member only by a grant.
+    pub async fn list_role_memberships(&self, role: &str) -> Result<Vec<String>> {
+        let query = "WITH RECURSIVE memberships(oid) AS (SELECT oid FROM pg_authid WHERE rolname = $1::name \
+            UNION SELECT roleid FROM pg_auth_members JOIN memberships ON member = memberships.oid) \
+            SELECT rolname FROM memberships JOIN pg_authid USING (oid)";
+        let session = self.get_shared_session().await?;
+        let rows = session.query_typed(query, &[(&role, Type::TEXT)]).await.map_err(convert_sql_error)?;
+        Ok(rows.iter().map(|row| row.get(0)).collect())
+    }
+
     pub async fn get_role_comment(&self, role: &str) -> Result<Option<String>> {
         let query = "SELECT shobj_description(oid, 'pg_authid') FROM pg_authid WHERE rolname = $1";
         let session = self.get_shared_session().await?;

@@ -6,6 +6,7 @@ use std::time::Duration;
 use axum::Router;
 use branchline_compute_shared::WriteFence;
 use branchline_rpc::RpcRouter;
+use branchline_rpc::calls::access::ListRoleMemberships;
 use branchline_rpc::calls::agent::*;
 use branchline_types::{Error, Result};
 use tokio::time::{sleep, timeout};
@@ -46,6 +47,9 @@ pub fn build_routes(agent: &Arc<Agent>) -> Router {
             agent.get_primary(branch).await?.write_time_barrier(time).await
         })
         .add_handler(|agent, call| async move { Ok(agent.storage_probes.find_storage_fault(call).await) })
+        .add_handler(|agent, ListRoleMemberships { branch, role }| async move {
+            agent.get_primary(branch).await?.server.admin.list_role_memberships(&role).await
+        })
         .add_handler(|agent, GetRoleVerifier { branch, role }| async move {
             let admin = &agent.get_primary(branch).await?.server.admin;
             if role == BRANCH_OWNER_ROLE {

@@ -83,6 +83,7 @@ pub fn build_database_record(controller: &Controller, options: &CreateDatabase) 
         history_start: now,
         cache_bytes: options.cache_bytes.unwrap_or(DEFAULT_CACHE_BYTES),
         settings: options.settings.clone(),
+        access_rules: None,
         wal_segment_bytes: WAL_SEGMENT_BYTES,
         superuser: "postgres".into(),
         superuser_password: Secret::new(format!("{:032x}", rand::random::<u128>())),

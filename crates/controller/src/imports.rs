@@ -2,11 +2,13 @@
 
 use std::time::Duration;
 
+use branchline_gateway::AccessRules;
 use branchline_metadata::records::*;
 use branchline_metadata::{Transaction, Versioned};
 use branchline_rpc::calls::agent::ValidateSettings;
-use branchline_rpc::calls::import::{FindCutoverLsn, InspectSource, SetRolePassword};
-use branchline_types::{Error, Result};
+use branchline_rpc::calls::import::*;
+use branchline_types::{Error, NodeName, Result};
+use futures::future::try_join_all;
 
 use crate::api::{CutOver, Import, ImportStage, StartImport};
 use crate::controller::{Controller, retry_until_timeout};
@@ -78,6 +80,9 @@ pub async fn start_import(controller: &Controller, request: &RequestId, options:
         database.wal_segment_bytes = source.wal_segment_bytes;
         database.superuser = source.superuser;
         database.superuser_password = source.password.unwrap_or(database.superuser_password);
+        database.access_rules = Some(load_access_rules(controller, &node, options).await?);
+        let list_call = ListDependencies { uri: options.source_uri.clone() };
+        check_dependencies(controller, &database, controller.call_node(&node, &list_call, CALL_TIMEOUT).await?).await?;
         let pending = PendingDatabase::create(controller, database, &options.database).await?;
         let import = ImportRecord {
             name: name.clone(),
@@ -98,6 +103,32 @@ pub async fn start_import(controller: &Controller, request: &RequestId, options:
         Ok((transaction.put_record(&import).put_record(&creation), ()))
     };
     request.commit_once(controller, "import", build_transaction).await
+}
+
+async fn load_access_rules(controller: &Controller, node: &NodeName, options: &StartImport) -> Result<String> {
+    if let Some(rules) = &options.access_rules {
+        return rules.parse::<AccessRules>().map(|_| rules.clone());
+    }
+    let rules = controller.call_node(node, &ReadAccessRules { uri: options.source_uri.clone() }, CALL_TIMEOUT).await?;
+    rules.parse::<AccessRules>().map_err(|error| {
+        Error::refused(format!(
+            "gateways cannot enforce the source's pg_hba.conf; change it, or pass --access-rules FILE:\n{}",
+            error.message
+        ))
+    })?;
+    Ok(rules)
+}
+
+/// Asks every compute agent that could be assigned a server of `database`.
+async fn check_dependencies(
+    controller: &Controller,
+    database: &DatabaseRecord,
+    dependencies: SourceDependencies,
+) -> Result<()> {
+    let call = CheckDependencies { dependencies, library_path: database.settings.get("dynamic_library_path").cloned() };
+    let mut agents = controller.nodes.list_records(&());
+    agents.retain(|node| node.role == NodeRole::ComputeAgent && node.is_reachable && !node.is_draining);
+    try_join_all(agents.iter().map(|agent| controller.call_node(&agent.name, &call, CALL_TIMEOUT))).await.map(drop)
 }
 
 pub async fn cancel_import(controller: &Controller, request: &RequestId, name: &String) -> Result<()> {
@@ -187,6 +218,12 @@ async fn stop_following(
                 "the copy of {name} is not complete; see `branchline database list-imports`"
             )));
         }
+    }
+    // The source can have gained an extension since the start. `FindCutoverLsn` handles a source that is unreachable.
+    let list_call = ListDependencies { uri: import.source_uri.clone() };
+    if let Ok(dependencies) = controller.call_node(&import.node, &list_call, CALL_TIMEOUT).await {
+        let database = controller.metadata.get_required::<DatabaseRecord>(&import.branch.get_database()).await?;
+        check_dependencies(controller, &database, dependencies).await?;
     }
     let lsn =
         controller.call_node(&import.node, &FindCutoverLsn { name: name.clone(), is_forced }, CALL_TIMEOUT).await?;

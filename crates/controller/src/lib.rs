@@ -9,6 +9,7 @@
 //! branch and its pin in one transaction, `computes` assigns a server and waits for it, and `endpoints` moves the route
 //! and fences the old one.
 
+mod access_rules;
 pub mod api;
 mod audit;
 mod branches;

@@ -249,9 +249,13 @@ impl Directory {
     }
 
     pub async fn fetch_verifier(&self, branch: BranchId, role: &str) -> Result<Option<Secret>> {
+        self.call_agent(branch, &GetRoleVerifier { branch, role: role.to_owned() }).await
+    }
+
+    /// Calls the compute agent of the branch's primary server.
+    pub async fn call_agent<C: Call>(&self, branch: BranchId, call: &C) -> Result<C::Response> {
         let agent = self.computes.get_record(&branch).and_then(|compute| self.nodes.get_record(&compute.primary.node));
         let agent = agent.ok_or_else(|| Error::unavailable("the branch has no compute agent"))?;
-        let call = GetRoleVerifier { branch, role: role.to_owned() };
-        self.rpc.send_call(&agent.control_address, &call, LOOKUP_TIMEOUT).await
+        self.rpc.send_call(&agent.control_address, call, LOOKUP_TIMEOUT).await
     }
 }

@@ -19,6 +19,8 @@
 //! assert!(uri.ends_with("?options=-c%20branchline.endpoint%3Dshop%2Freads"));
 //! ```
 
+mod access;
+mod access_rules;
 mod attempts;
 mod backend;
 mod config;
@@ -45,6 +47,9 @@ mod tracker;
 
 use std::sync::Arc;
 
+pub use access_rules::AccessRules;
+use branchline_metadata::TableCache;
+use branchline_metadata::records::DatabaseRecord;
 use branchline_node::{Listeners, NodeContext};
 use branchline_types::{Error, Result};
 pub use config::Config;
@@ -63,6 +68,7 @@ struct Gateway {
     /// Derives the SCRAM salts of absent roles, which are then the same on every gateway.
     salt_key: [u8; 32],
     directory: directory::Directory,
+    databases: TableCache<DatabaseRecord>,
     registry: registry::Registry,
     swaps: control::SwapTable,
     client_count: drain::ClientCount,
@@ -94,6 +100,7 @@ pub async fn run_service(context: NodeContext, listeners: Listeners, config: Con
             context.cluster_secret.expose_value().as_bytes(),
         ),
         directory,
+        databases: context.metadata.watch_table().await?,
         registry: Default::default(),
         swaps: Default::default(),
         client_count: Default::default(),
@@ -104,6 +111,7 @@ pub async fn run_service(context: NodeContext, listeners: Listeners, config: Con
         config,
     });
     let routes = control::build_router(gateway.clone()).into_routes(&context.cluster_secret);
+    let routes = routes.merge(access::build_router(gateway.clone()).into_routes(&context.cluster_secret));
     tokio::select! {
         result = context.serve_control(listeners.control, routes) => result,
         result = gateway.accept_clients(listeners.data) => result,

@@ -25,12 +25,15 @@ const MAX_AUTHENTICATION_BYTES: usize = 2048;
 const CANCEL_TIMEOUT: Duration = Duration::from_secs(5);
 const ERROR_DELIVERY_TIMEOUT: Duration = Duration::from_secs(5);
 
-fn get_parameter(parameters: &StartupParameters, name: &str) -> Option<String> {
-    let (_, value) = parameters.iter().find(|(found, _)| found == name.as_bytes())?;
-    Some(String::from_utf8_lossy(value).into_owned())
+pub fn find_parameter<'a>(parameters: &'a StartupParameters, name: &str) -> Option<&'a [u8]> {
+    parameters.iter().find(|(found, _)| found == name.as_bytes()).map(|(_, value)| value.as_slice())
 }
 
-fn is_replication(parameters: &StartupParameters) -> bool {
+fn get_parameter(parameters: &StartupParameters, name: &str) -> Option<String> {
+    Some(String::from_utf8_lossy(find_parameter(parameters, name)?).into_owned())
+}
+
+pub fn is_replication(parameters: &StartupParameters) -> bool {
     let is_off = |value: String| value.starts_with(['f', 'n', '0']) || value.starts_with("of");
     get_parameter(parameters, "replication").is_some_and(|value| !is_off(value.to_lowercase()))
 }
@@ -71,7 +74,7 @@ impl Gateway {
                 let binding = tls.as_ref().filter(|_| is_encrypted).and_then(|tls| tls.channel_binding.as_deref());
                 admission = self.admit_client();
                 let result = match &admission {
-                    Ok(_) => self.run_session(&mut relay, address, startup, binding).await,
+                    Ok(_) => self.run_session(&mut relay, address, startup, is_encrypted, binding).await,
                     Err(error) => Err(error.clone()),
                 };
                 let Err(error) = result else { return };
@@ -106,6 +109,7 @@ impl Gateway {
         relay: &mut Relay,
         client_address: SocketAddr,
         Startup { mut parameters, has_long_cancel_key, negotiation }: Startup,
+        is_encrypted: bool,
         binding: Option<&[u8]>,
     ) -> SqlResult<()> {
         let _permit = self.connection_permits.try_acquire().map_err(|_| {
@@ -118,6 +122,7 @@ impl Gateway {
         let role = get_parameter(&parameters, "user").filter(|role| !role.is_empty());
         let role = role.ok_or_else(|| Error::invalid_input("the startup packet names no user"))?;
         let route = self.directory.resolve_name(&route_name).await?;
+        self.check_access(&route, &parameters, client_address.ip(), is_encrypted).await?;
 
         let early_backend = self.start_early_backend(&route, &parameters);
         let verifier = self.fetch_verifier(&route, &role).await?;
@@ -166,7 +171,7 @@ impl Gateway {
         Session::new(self, &handle, login, relay).serve_client(backend).await
     }
 
-    async fn run_with_retries<T, F: Future<Output = SqlResult<T>>>(
+    pub(crate) async fn run_with_retries<T, F: Future<Output = SqlResult<T>>>(
         &self,
         route: &Route,
         start_attempt: impl Fn(Target) -> F,

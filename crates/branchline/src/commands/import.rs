@@ -1,5 +1,6 @@
 //! `branchline database import`, and the commands that follow it.
 
+use std::path::PathBuf;
 use std::time::Duration;
 
 use branchline_controller::api::{CutOver, Database, Deleted, Import, ImportStage, StartImport};
@@ -7,6 +8,7 @@ use branchline_types::{Error, Result, Secret};
 use reqwest::{Method, Url};
 
 use super::Session;
+use super::access_rules::read_rules_file;
 use super::database::CreateArguments;
 use crate::api_client::ApiClient;
 use crate::output::{Output, format_table, show_spinner, start_progress_bar};
@@ -23,6 +25,9 @@ pub enum ImportCommand {
         /// URI of a superuser on the source, as the compute agents reach it; the password may be in PGPASSWORD
         #[arg(long, value_name = "URI")]
         from: String,
+        /// Use this file instead of the source's pg_hba.conf
+        #[arg(long, value_name = "FILE")]
+        access_rules: Option<PathBuf>,
         /// Cut over as soon as the copy is complete
         #[arg(long)]
         cutover: bool,
@@ -51,8 +56,10 @@ impl ImportCommand {
     pub async fn run_command(self, session: &Session) -> Result<()> {
         let (client, output) = (session.location.create_api_client()?, session.output);
         match self {
-            Self::Import { database, from, cutover } => {
-                let request = StartImport { database: database.build_request(), source_uri: add_password(from) };
+            Self::Import { database, from, access_rules, cutover } => {
+                let access_rules = access_rules.as_deref().map(read_rules_file).transpose()?;
+                let request =
+                    StartImport { database: database.build_request(), source_uri: add_password(from), access_rules };
                 let name = &request.database.name;
                 let start = client.send_body(Method::POST, &["imports"], &request);
                 let import =

@@ -1,6 +1,7 @@
 //! The commands, one module for each group.
 
 mod access;
+mod access_rules;
 mod branch;
 mod certificates;
 mod cluster;
@@ -97,6 +98,8 @@ pub enum DatabaseGroup {
     Manage(database::DatabaseCommand),
     #[command(flatten)]
     Import(import::ImportCommand),
+    /// Show or replace the rules that admit logins by role, database and client address
+    AccessRules(access_rules::AccessRulesArguments),
 }
 
 impl Command {
@@ -109,6 +112,7 @@ impl Command {
             Self::Metadata(command) => command.run_command(session).await,
             Self::Database(DatabaseGroup::Manage(command)) => command.run_command(session).await,
             Self::Database(DatabaseGroup::Import(command)) => command.run_command(session).await,
+            Self::Database(DatabaseGroup::AccessRules(arguments)) => arguments.run_command(session).await,
             Self::Branch(command) => command.run_command(session).await,
             Self::Uri(destination) => destination.print_uri(session).await,
             Self::Psql(arguments) => arguments.run_command(session).await,

@@ -2,6 +2,7 @@
 //! the number of clusters that run at a time.
 
 mod access;
+mod access_rules;
 mod admission;
 mod alerts;
 mod base_backup;

@@ -56,10 +56,13 @@ pub fn parse_source_uri(uri: &Secret) -> Result<Config> {
 
 impl SourceConnection {
     pub async fn connect(uri: &Secret) -> Result<Self> {
-        let config = parse_source_uri(uri)?;
+        Self::connect_with(&parse_source_uri(uri)?).await
+    }
+
+    pub async fn connect_with(config: &Config) -> Result<Self> {
         let open_session = async {
-            let mut connection = Self { socket: open_socket(&config).await?, input: BytesMut::new() };
-            connection.start_session(&config).await.map(|()| connection)
+            let mut connection = Self { socket: open_socket(config).await?, input: BytesMut::new() };
+            connection.start_session(config).await.map(|()| connection)
         };
         let timeout_error = |_| Error::unavailable(format!("no answer within {CONNECT_TIMEOUT:?}"));
         let result = timeout(CONNECT_TIMEOUT, open_session).await.map_err(timeout_error).flatten();

@@ -6,8 +6,10 @@
 //! in stock recovery. No earlier version is ever read: the database has no name until the cutover, and its history
 //! starts there.
 
+mod access_rules;
 mod connection;
 mod copy;
+mod dependencies;
 mod follow;
 mod source;
 
@@ -21,7 +23,7 @@ use branchline_metadata::records::{DatabaseRecord, FollowState, ImportRecord, Im
 use branchline_metadata::{TableCache, Transaction, Versioned};
 use branchline_postgres_format::SegmentSize;
 use branchline_rpc::RpcRouter;
-use branchline_rpc::calls::import::{FindCutoverLsn, InspectSource, SetRolePassword};
+use branchline_rpc::calls::import::*;
 use branchline_types::{BranchId, Error, Lsn, Result, Secret};
 use tokio_util::task::AbortOnDropHandle;
 use tracing::Instrument;
@@ -35,6 +37,11 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(500);
 pub fn build_routes(agent: &Arc<Agent>) -> Router {
     RpcRouter::new(agent.clone())
         .add_handler(|_, InspectSource { uri }| async move { source::inspect_source(&uri).await })
+        .add_handler(|_, ReadAccessRules { uri }| async move {
+            access_rules::read_access_rules(&mut SourceConnection::connect(&uri).await?).await
+        })
+        .add_handler(|_, ListDependencies { uri }| async move { dependencies::list_dependencies(&uri).await })
+        .add_handler(|agent, call| async move { dependencies::check_dependencies(&agent, call).await })
         .add_handler(|agent, FindCutoverLsn { name, is_forced }| async move {
             source::find_cutover_lsn(&agent, &name, is_forced).await
         })

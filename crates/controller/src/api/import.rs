@@ -17,6 +17,8 @@ pub struct StartImport {
     /// A libpq URI of a superuser on a PostgreSQL 18 primary.
     #[schema(value_type = String)]
     pub source_uri: Secret,
+    /// Replaces the source's `pg_hba.conf`, and has its format.
+    pub access_rules: Option<String>,
 }
 
 /// `POST /v1/imports/{name}/cutover` returns the [`Database`](super::Database) once it accepts connections. It has

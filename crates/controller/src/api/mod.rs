@@ -4,6 +4,7 @@
 //! [`IDEMPOTENCY_KEY_HEADER`] continues that request and never acts twice. A failure has the body [`ErrorBody`].
 
 mod access;
+mod access_rules;
 mod branch;
 mod cluster;
 mod database;
@@ -11,6 +12,7 @@ mod history;
 mod import;
 
 pub use access::*;
+pub use access_rules::*;
 pub use branch::*;
 use branchline_types::Error;
 pub use cluster::*;

@@ -1,6 +1,7 @@
 //! Routes and error mapping. Handlers only translate between HTTP and the operations.
 
 mod access;
+mod access_rules;
 mod branches;
 mod databases;
 mod history;
@@ -46,6 +47,7 @@ pub fn build_routes(controller: Arc<Controller>) -> Result<Router> {
     }
     let (routes, document) = OpenApiRouter::with_openapi(ApiDocument::openapi())
         .merge(access::build_routes())
+        .merge(access_rules::build_routes())
         .merge(databases::build_routes())
         .merge(branches::build_routes())
         .merge(history::build_routes())

@@ -21,6 +21,9 @@ pub struct DatabaseRecord {
     pub cache_bytes: u64,
     /// PostgreSQL settings of every compute.
     pub settings: BTreeMap<String, String>,
+    /// Which logins gateways accept, in the format of `pg_hba.conf`. `None` accepts all.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub access_rules: Option<String>,
     pub wal_segment_bytes: u32,
     /// The bootstrap superuser.
     pub superuser: String,

@@ -1,5 +1,7 @@
 //! Calls that compute agents serve for imports. Controllers never connect to a source themselves.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use branchline_types::{BranchId, Lsn, Secret};
 use serde::{Deserialize, Serialize};
 
@@ -20,6 +22,36 @@ pub struct SourceDescription {
     pub password: Option<Secret>,
     pub wal_segment_bytes: u32,
 }
+
+/// Returns the rules for TCP connections in the source's `pg_hba.conf`, each with its origin in a comment.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ReadAccessRules {
+    pub uri: Secret,
+}
+define_call!(ReadAccessRules => String);
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ListDependencies {
+    pub uri: Secret,
+}
+define_call!(ListDependencies => SourceDependencies);
+
+/// What the source's catalogs need from the host that runs them.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct SourceDependencies {
+    /// Each shared library, with one database that uses it.
+    pub libraries: BTreeMap<String, String>,
+    pub locales: BTreeSet<String>,
+}
+
+/// Returns `Refused` if the agent's host lacks one of `dependencies`.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct CheckDependencies {
+    pub dependencies: SourceDependencies,
+    /// The database's setting `dynamic_library_path`.
+    pub library_path: Option<String>,
+}
+define_call!(CheckDependencies => ());
 
 /// Returns an LSN that covers every commit that the source has acknowledged. If the source is unreachable, it succeeds
 /// only if the source shut down cleanly or `is_forced` is set.

@@ -1,5 +1,6 @@
 //! Calls whose caller does not depend on the serving crate, one module for each serving role.
 
+pub mod access;
 pub mod agent;
 pub mod controller;
 pub mod gateway;

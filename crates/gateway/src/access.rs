@@ -1,0 +1,80 @@
+//! Enforces each database's access rules at the logins to all of its branches and endpoints.
+
+use std::net::IpAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use branchline_metadata::records::DatabaseRecord;
+use branchline_metadata::{Revision, Versioned};
+use branchline_rpc::RpcRouter;
+use branchline_rpc::calls::access::{ListRoleMemberships, WaitForAccessRules};
+use branchline_types::{DatabaseId, Error, Result};
+
+use crate::Gateway;
+use crate::access_rules::{AccessRules, LoginAttempt};
+use crate::directory::{Route, Target};
+use crate::login::{find_parameter, is_replication};
+use crate::protocol::{SqlError, SqlResult, sqlstate};
+use crate::route::StartupParameters;
+
+const CACHE_TIMEOUT: Duration = Duration::from_secs(5);
+
+pub fn build_router(gateway: Arc<Gateway>) -> RpcRouter<Arc<Gateway>> {
+    RpcRouter::new(gateway).add_handler(|gateway, WaitForAccessRules { database, revision }| async move {
+        gateway.wait_for_database(database, revision).await.map(drop)
+    })
+}
+
+impl Gateway {
+    async fn wait_for_database(
+        &self,
+        database: DatabaseId,
+        min_revision: Revision,
+    ) -> Result<Arc<Versioned<DatabaseRecord>>> {
+        let record = self
+            .databases
+            .wait_until(|cache| cache.get_record(&database).filter(|found| found.revision >= min_revision));
+        let build_error = |_| Error::unavailable("the gateway has not received the database's access rules from etcd");
+        tokio::time::timeout(CACHE_TIMEOUT, record).await.map_err(build_error)
+    }
+
+    /// Call it before authentication, so that a rejected client cannot test passwords.
+    pub(crate) async fn check_access(
+        &self,
+        route: &Route,
+        parameters: &StartupParameters,
+        address: IpAddr,
+        is_encrypted: bool,
+    ) -> SqlResult<()> {
+        let record = self.wait_for_database(route.get_database(), Revision::default()).await?;
+        let Some(text) = &record.access_rules else { return Ok(()) };
+        let rules: AccessRules = text.parse()?;
+        let role = find_parameter(parameters, "user").unwrap_or_default();
+        let role_name = &*String::from_utf8_lossy(role);
+        let is_physical_replication =
+            is_replication(parameters) && find_parameter(parameters, "replication") != Some(b"database");
+        let database = find_parameter(parameters, "database").filter(|name| !name.is_empty()).unwrap_or(role);
+        let database = (!is_physical_replication).then_some(database);
+        let mut memberships = Vec::new();
+        if rules.uses_memberships() {
+            let fetch_memberships = |Target { branch, .. }| async move {
+                Ok(self.directory.call_agent(branch, &ListRoleMemberships { branch, role: role_name.into() }).await?)
+            };
+            memberships = self.run_with_retries(route, fetch_memberships).await?;
+        }
+        if rules.allows_login(&LoginAttempt { address, is_encrypted, role, database, memberships: &memberships }) {
+            return Ok(());
+        }
+        let destination = database.map(|name| format!("database {:?}", String::from_utf8_lossy(name)));
+        let message = format!(
+            "the access rules of {} reject host \"{}\", user {role_name:?}, {}, {}",
+            record.name,
+            address.to_canonical(),
+            destination.as_deref().unwrap_or("replication"),
+            if is_encrypted { "TLS" } else { "no encryption" }
+        );
+        self.metrics.authentication_failures.inc();
+        tracing::info!("{message}");
+        Err(SqlError::create_fatal(sqlstate::INVALID_AUTHORIZATION, message))
+    }
+}

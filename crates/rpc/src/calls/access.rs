@@ -1,0 +1,22 @@
+//! Calls for the enforcement of access rules.
+
+use branchline_types::{BranchId, DatabaseId};
+use serde::{Deserialize, Serialize};
+
+use crate::define_call;
+
+/// To a compute agent. Returns `role` and each role that it is a direct or indirect member of.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ListRoleMemberships {
+    pub branch: BranchId,
+    pub role: String,
+}
+define_call!(ListRoleMemberships => Vec<String>);
+
+/// To a gateway. Returns once it has cached `revision` of the database's record, or a later one.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct WaitForAccessRules {
+    pub database: DatabaseId,
+    pub revision: i64,
+}
+define_call!(WaitForAccessRules => ());
