@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
-use branchline_compute_shared::SAVE_SLOTS_SQL;
+use branchline_compute_shared::{AGENT_APPLICATION_NAME, SAVE_SLOTS_SQL};
 use branchline_types::{Error, Result, Secret};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::UnixStream;
@@ -19,15 +19,18 @@ use crate::directory::get_socket_path;
 
 /// DROP DATABASE and CREATE DATABASE wait 5 s for other sessions of a database to end, so ours must be shorter.
 const SESSION_LIFETIME: Duration = Duration::from_secs(2);
+const LOGIN_TIMEOUT: Duration = Duration::from_secs(5);
 /// Users can drop either database, so each is tried in turn.
 const DATABASE_NAMES: [&str; 2] = ["postgres", "template1"];
 /// Overrides what users may have set for the server, the database or the role.
 const SESSION_OPTIONS: &str = "-c search_path=pg_catalog -c role=none -c statement_timeout=0 -c lock_timeout=0 \
     -c transaction_timeout=0 -c idle_session_timeout=0 -c idle_in_transaction_session_timeout=0 \
     -c default_transaction_read_only=off -c default_transaction_isolation=read\\ committed -c event_triggers=off \
-    -c log_statement=none -c log_min_duration_statement=-1";
+    -c log_statement=none -c log_min_duration_statement=-1 -c session_preload_libraries= -c local_preload_libraries= \
+    -c post_auth_delay=0 -c exit_on_error=off";
 
-const APPLICATION_NAME: &str = "branchline agent";
+/// Selects a client's process slot, for the case that autovacuum and the agent's other sessions use all others.
+const OVERFLOW_APPLICATION_NAME: &str = "branchline agent (overflow)";
 const SSL_REQUEST: [u8; 8] = [0, 0, 0, 8, 0x04, 0xD2, 0x16, 0x2F];
 
 pub fn convert_sql_error(error: tokio_postgres::Error) -> Error {
@@ -76,11 +79,16 @@ impl AdminSessions {
     }
 
     /// Opens a new session. Returns `None` if the database does not exist or allows no connections.
-    async fn connect_to_database(&self, database: &str) -> Result<Option<Client>> {
+    async fn connect_to_database(&self, database: &str, options: &str) -> Result<Option<Client>> {
         let mut config = tokio_postgres::Config::new();
-        config.user(&self.superuser).dbname(database).application_name(APPLICATION_NAME).options(SESSION_OPTIONS);
+        config.user(&self.superuser).dbname(database).application_name(AGENT_APPLICATION_NAME).options(options);
         let absence_codes = [SqlState::UNDEFINED_DATABASE, SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE];
-        match config.connect_raw(self.open_socket().await?, NoTls).await {
+        let mut result = config.connect_raw(self.open_socket().await?, NoTls).await;
+        if result.as_ref().is_err_and(|error| error.code() == Some(&SqlState::TOO_MANY_CONNECTIONS)) {
+            config.application_name(OVERFLOW_APPLICATION_NAME);
+            result = config.connect_raw(self.open_socket().await?, NoTls).await;
+        }
+        match result {
             Ok((client, connection)) => {
                 self.server_version.get_or_init(|| connection.parameter("server_version").unwrap_or_default().into());
                 tokio::spawn(connection);
@@ -92,8 +100,18 @@ impl AdminSessions {
     }
 
     pub async fn open_session(&self) -> Result<Client> {
+        self.open_session_with_options(SESSION_OPTIONS).await
+    }
+
+    /// Logs in with the settings that a client's session has.
+    pub async fn check_client_login(&self) -> Result<()> {
+        let login = tokio::time::timeout(LOGIN_TIMEOUT, self.open_session_with_options("-c event_triggers=off"));
+        login.await.map_err(|_| Error::unavailable(format!("a login took over {LOGIN_TIMEOUT:?}")))?.map(drop)
+    }
+
+    async fn open_session_with_options(&self, options: &str) -> Result<Client> {
         for database in DATABASE_NAMES {
-            if let Some(session) = self.connect_to_database(database).await? {
+            if let Some(session) = self.connect_to_database(database, options).await? {
                 return Ok(session);
             }
         }

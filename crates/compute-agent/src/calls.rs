@@ -15,7 +15,7 @@ use crate::agent::Agent;
 use crate::compute::{Assignment, STOP_POLL_INTERVAL, StandbyRequest};
 use crate::server::Server;
 use crate::switchover::attempt_switch;
-use crate::{initialize, run_blocking, settings, slots};
+use crate::{initialize, run_blocking, slots, trial_server};
 
 const PROBE_TIMEOUT: Duration = Duration::from_secs(4);
 const PENDING_COMMIT_TIMEOUT: Duration = Duration::from_secs(2);
@@ -41,7 +41,7 @@ pub fn build_routes(agent: &Arc<Agent>) -> Router {
             |agent, InitializeBranch { branch }| async move { initialize::initialize_branch(&agent, branch).await },
         )
         .add_handler(|agent, ValidateSettings { settings }| async move {
-            settings::validate_settings(&agent, &settings).await
+            trial_server::validate_settings(&agent, &settings).await
         })
         .add_handler(|agent, WriteTimeBarrier { branch, time }| async move {
             agent.get_primary(branch).await?.write_time_barrier(time).await

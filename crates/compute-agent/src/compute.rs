@@ -11,6 +11,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::agent::Agent;
 use crate::huge_pages::wait_for_huge_pages;
+use crate::ignored_settings::IgnoredSettings;
 use crate::monitor::monitor_primary;
 use crate::primary::Primary;
 use crate::standby::Standby;
@@ -90,6 +91,7 @@ impl Drop for Release<'_> {
 pub struct Compute {
     pub branch: BranchId,
     pub spec: ComputeSpec,
+    pub ignored_settings: IgnoredSettings,
     assignment: watch::Sender<Assignment>,
     /// Set while the server accepts clients.
     primary: watch::Sender<Option<Arc<Primary>>>,
@@ -104,10 +106,20 @@ impl Compute {
     /// The receiver is for `supervise_servers`.
     pub fn new(branch: BranchId, spec: ComputeSpec, assignment: Assignment) -> (Self, mpsc::Receiver<StandbyRequest>) {
         let (standby_requests, receiver) = mpsc::channel(1);
-        let (primary, switch_lock, release_state, has_stopped) = Default::default();
+        let (ignored_settings, primary, switch_lock, release_state, has_stopped) = Default::default();
         let assignment = watch::Sender::new(assignment);
         (
-            Self { branch, spec, assignment, primary, standby_requests, switch_lock, release_state, has_stopped },
+            Self {
+                branch,
+                spec,
+                ignored_settings,
+                assignment,
+                primary,
+                standby_requests,
+                switch_lock,
+                release_state,
+                has_stopped,
+            },
             receiver,
         )
     }
@@ -170,7 +182,7 @@ impl Compute {
         if let Some(primary) = self.run_standby(agent, standby_requests).await {
             self.run_primary(agent, primary, &status).await;
         }
-        let (mut retry_delay, mut is_retry) = (Duration::ZERO, false);
+        let mut retry_delay = Duration::ZERO;
         loop {
             let start_time = Instant::now();
             let start = async {
@@ -179,14 +191,13 @@ impl Compute {
                 }
                 self.wait_for_assignment(|assignment| assignment != Assignment::Standby).await;
                 self.stop_predecessors(agent).await?;
-                Primary::start(agent, self, is_retry).await
+                self.ignored_settings.retry_start(|| Primary::start(agent, self)).await
             };
             let started = tokio::select! {
                 biased;
                 _ = self.wait_for_assignment(Assignment::is_final) => break,
                 started = start => started,
             };
-            is_retry = started.is_err();
             match started {
                 Ok(primary) => {
                     agent.metrics.start_seconds.observe(start_time.elapsed().saturating_sub(retry_delay).as_secs_f64());
@@ -234,7 +245,7 @@ impl Compute {
             tokio::select! {
                 biased;
                 _ = wait_for_end() => None,
-                started = Standby::start(agent, self) => Some(started),
+                started = self.ignored_settings.retry_start(|| Standby::start(agent, self)) => Some(started),
             }
         };
         let mut standby = start_standby().await?;

@@ -121,7 +121,9 @@ impl ServerDirectory {
     fn open_path(&self, relative_path: &str, flags: OFlags) -> Result<File> {
         let mode = if flags.contains(OFlags::CREATE) { Mode::RUSR | Mode::WUSR } else { Mode::empty() };
         let (flags, resolution) = (flags | OFlags::CLOEXEC, ResolveFlags::BENEATH | ResolveFlags::NO_SYMLINKS);
-        let file = openat2(&self.handle, format!("data/{relative_path}"), flags, mode, resolution);
+        // With `BENEATH`, a `..` component fails with EAGAIN whenever any process renames a file during the call.
+        let path = relative_path.strip_prefix("../").map_or_else(|| format!("data/{relative_path}"), str::to_owned);
+        let file = openat2(&self.handle, path, flags, mode, resolution);
         file.map(File::from).map_err(std::io::Error::from).add_context(|| format!("opening {relative_path}"))
     }
 
@@ -242,5 +244,33 @@ impl Drop for ServerDirectory {
                 tracing::warn!(path = %path.display(), %error, "a server's directory was not deleted");
             }
         });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::{AtomicBool, Ordering};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn socket_directory_opens_during_unrelated_renames() {
+        let parent = tempfile::tempdir().unwrap();
+        let directory = ServerDirectory::create(parent.path()).unwrap();
+        let [first_path, second_path] = ["first", "second"].map(|name| parent.path().join(name));
+        File::create(&first_path).unwrap();
+        let is_finished = AtomicBool::new(false);
+        let first_error = std::thread::scope(|scope| {
+            scope.spawn(|| {
+                while !is_finished.load(Ordering::Relaxed) {
+                    std::fs::rename(&first_path, &second_path).unwrap();
+                    std::fs::rename(&second_path, &first_path).unwrap();
+                }
+            });
+            let first_error = (0..100_000).find_map(|_| directory.open_socket_directory().err());
+            is_finished.store(true, Ordering::Relaxed);
+            first_error
+        });
+        assert_eq!(first_error, None);
     }
 }

@@ -11,7 +11,7 @@ use branchline_types::{BranchId, Error, LogPosition, Result, Timestamp};
 use crate::agent::Agent;
 use crate::directory::ServerDirectory;
 use crate::postmaster::DATA_DIRECTORY_ALIAS;
-use crate::{run_blocking, settings};
+use crate::{run_blocking, trial_server};
 
 const PASSWORD_PATH: &str = "../password";
 
@@ -21,7 +21,7 @@ pub async fn initialize_branch(agent: &Agent, branch: BranchId) -> Result<LogPos
     if database.is_ready {
         return Err(Error::refused(format!("database {} is already initialized", database.name)));
     }
-    settings::validate_settings(agent, &database.settings).await?;
+    trial_server::validate_settings(agent, &database.settings).await?;
     let directory = Arc::new(agent.create_server_directory()?);
     let (installation, new_directory) = (agent.default_installation.clone(), directory.clone());
     let position = run_blocking(move || {

@@ -25,6 +25,7 @@ mod directory;
 mod duties;
 mod hot_set;
 mod huge_pages;
+mod ignored_settings;
 mod import;
 mod initialize;
 mod installation;
@@ -44,6 +45,7 @@ mod stopwatch;
 mod storage_probes;
 mod switchover;
 mod tls;
+mod trial_server;
 mod unlogged;
 mod writer;
 

@@ -31,8 +31,8 @@ const LOG_DRAIN_TIMEOUT: Duration = Duration::from_millis(200);
 const MAX_LOG_LINE_BYTES: u64 = 16 << 10;
 const RETAINED_LOG_LINE_COUNT: usize = 5;
 /// Lines that can explain an exit. Errors in configuration files and deaths by signal have the level `LOG`.
-const DIAGNOSIS_MARKERS: [&str; 8] =
-    ["FATAL:", "PANIC:", "DETAIL:", "HINT:", "parameter", "could not", "terminated by", "exited with"];
+const DIAGNOSIS_MARKERS: [&str; 9] =
+    ["FATAL:", "PANIC:", "DETAIL:", "HINT:", "parameter", "could not", "terminated by", "exited with", "postgres: "];
 
 /// Makes `directory` the command's working directory without resolving its path as the PostgreSQL user, and makes the
 /// process receive SIGQUIT, which is PostgreSQL's immediate shutdown, when the spawning thread ends.

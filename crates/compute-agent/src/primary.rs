@@ -16,7 +16,7 @@ use crate::server::{PreparedServer, Server};
 use crate::stopwatch::Stopwatch;
 use crate::unlogged::{SNAPSHOT_PATH, Snapshot, list_unlogged_files};
 use crate::writer::WalWriter;
-use crate::{hot_set, run_blocking, settings};
+use crate::{hot_set, run_blocking};
 
 const STATISTICS_PATH: &str = "pg_stat/pgstat.stat";
 const XLOG_NOOP: u8 = 0x20;
@@ -32,15 +32,12 @@ pub struct Primary {
 
 impl Primary {
     /// Takes over the log and starts PostgreSQL at its end, with no recovery.
-    ///
-    /// If `is_retry`, the previous start failed, and the database's and the managed settings override `ALTER SYSTEM`.
-    /// Nothing else could correct a value that prevents the start.
-    pub async fn start(agent: &Agent, compute: &Compute, is_retry: bool) -> Result<Self> {
+    pub async fn start(agent: &Agent, compute: &Compute) -> Result<Self> {
         let mut stopwatch = Stopwatch::start();
         let writer = WalWriter::open(agent, compute).await?;
         stopwatch.finish_phase("epoch");
         let started = tokio::select! {
-            started = start_server(agent, compute, &writer, is_retry, stopwatch) => started,
+            started = start_server(agent, compute, &writer, stopwatch) => started,
             error = writer.wait_for_failure() => Err(error),
         };
         match started {
@@ -161,7 +158,6 @@ async fn start_server(
     agent: &Agent,
     compute: &Compute,
     writer: &WalWriter,
-    is_retry: bool,
     mut stopwatch: Stopwatch,
 ) -> Result<Server> {
     let position = writer.get_start();
@@ -171,11 +167,6 @@ async fn start_server(
     )?;
     stopwatch.finish_phase("state");
     let snapshot = Snapshot::take_from(&mut state, compute.branch, position)?;
-    if is_retry && let Some(database) = agent.databases.get_record(&compute.branch.get_database()) {
-        for file in state.cluster.files.iter_mut().filter(|file| file.path == settings::AUTO_CONFIGURATION_PATH) {
-            file.contents = settings::remove_assignments(&file.contents, &database.settings);
-        }
-    }
     let control = state.cluster.control.clone();
     let start = build_primary_start(&control, position)?;
     writer.append_wal(position.lsn, &start.wal)?;

@@ -8,7 +8,7 @@ use branchline_page_protocol::{ShardRoutes, StartState};
 use branchline_postgres_format::SparseFile;
 use branchline_runtime::PostgresInstallation;
 use branchline_shim_launcher::{configure_command, split_cache_bytes};
-use branchline_types::{Lsn, Result};
+use branchline_types::{Error, Lsn, Result};
 use branchline_wire::Scope;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -19,10 +19,12 @@ use crate::compute::Compute;
 use crate::directory::ServerDirectory;
 use crate::hot_set::{Warmer, WarmingLimits};
 use crate::huge_pages::HugePages;
+use crate::ignored_settings::{IgnoredSettings, list_user_assignments};
 use crate::isolation::UserAllocator;
 use crate::postmaster::{DATA_DIRECTORY_ALIAS, Postmaster};
 use crate::routes::RouteTable;
 use crate::settings::Settings;
+use crate::trial_server::TrialServer;
 use crate::unlogged::Snapshot;
 use crate::{run_blocking, settings};
 
@@ -33,6 +35,7 @@ pub struct PreparedServer {
     warmer: Warmer,
     database: DatabaseRecord,
     installation: PostgresInstallation,
+    ignored_settings: IgnoredSettings,
     shared_guard: SharedServerGuard,
 }
 
@@ -109,13 +112,16 @@ impl PreparedServer {
         let shared_guard =
             SharedServerGuard::start(agent.routes.clone(), &database, routes, shared.clone(), reservation);
         let (new_directory, server, user_settings) = (directory.clone(), shared.clone(), database.settings.clone());
-        run_blocking(move || {
+        let ignored_settings = compute.ignored_settings.clone();
+        let ignored_settings = run_blocking(move || {
             new_directory.write_start_files(&state.cluster, &start_files)?;
             server.create_placeholders(&new_directory.get_data_path(), &state)?;
-            settings::write_configuration(&new_directory, &user_settings)
+            settings::write_configuration(&new_directory, &user_settings)?;
+            ignored_settings.remove_assignments(&new_directory)?;
+            Ok(ignored_settings)
         })
         .await?;
-        Ok(Self { shared, directory, warmer, database, installation, shared_guard })
+        Ok(Self { shared, directory, warmer, database, installation, ignored_settings, shared_guard })
     }
 
     /// Returns once PostgreSQL accepts connections. Users cannot override `extra_settings`.
@@ -125,8 +131,9 @@ impl PreparedServer {
         extra_settings: &[(&str, &str)],
         unlogged_snapshot: Option<&Snapshot>,
     ) -> Result<Server> {
-        let Self { shared, directory, warmer, database, installation, shared_guard, .. } = self;
-        let port = agent.ports.find_free_port()?;
+        let Self { shared, directory, warmer, database, installation, ignored_settings, shared_guard, .. } = self;
+        let port_reservation = agent.ports.reserve_port()?;
+        let port = port_reservation.port;
         let shared_buffer_bytes = split_cache_bytes(database.cache_bytes).shared_buffer_bytes;
         let start_timeline = directory.read_control_file()?.checkpoint.timeline;
         let mut command = installation.build_command("postgres");
@@ -146,10 +153,24 @@ impl PreparedServer {
         })
         .await?;
         let postmaster = Postmaster::spawn(command, &directory.get_data_path()).await?;
-        postmaster.wait_until_ready().await?;
+        let admin = Arc::new(AdminSessions::new(directory.open_socket_directory()?, port, database.superuser));
+        let readiness = postmaster.wait_until_ready().await;
+        let assignments = list_user_assignments(&directory)?;
+        if !assignments.is_empty() && (readiness.is_err() || admin.check_client_login().await.is_err()) {
+            let search = async {
+                let trial_server = TrialServer::create(agent, installation, shared_buffer_bytes).await?;
+                ignored_settings.add_fatal_assignments(&trial_server, &assignments).await
+            };
+            match search.await {
+                Ok(true) => return Err(Error::unavailable("a setting prevents the start or every login")),
+                Ok(false) => {}
+                Err(error) => tracing::warn!(%error, "the settings were not checked"),
+            }
+        }
+        readiness?;
         Ok(Server {
             address: format!("{}:{port}", agent.context.get_host()),
-            admin: Arc::new(AdminSessions::new(directory.open_socket_directory()?, port, database.superuser)),
+            admin,
             start_timeline,
             huge_pages: HugePages::new(shared_buffer_bytes),
             user_settings: database.settings,

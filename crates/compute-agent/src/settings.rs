@@ -1,6 +1,7 @@
 //! PostgreSQL's configuration. From lowest to highest priority: Branchline's defaults, the database's settings,
 //! `ALTER SYSTEM`, and the managed settings, which go on the command line.
 
+use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::net::IpAddr;
 use std::process::Command;
@@ -9,13 +10,11 @@ use branchline_compute_shared::PIPELINED_COMMIT_SETTING;
 use branchline_shim_launcher::ENFORCED_SETTINGS;
 use branchline_types::{Error, PAGE_SIZE, Result};
 
-use crate::agent::Agent;
 use crate::directory::{SOCKET_DIRECTORY, ServerDirectory};
-use crate::postmaster::DATA_DIRECTORY_ALIAS;
-use crate::run_blocking;
 
 pub type Settings = BTreeMap<String, String>;
 
+pub const CONFIGURATION_PATH: &str = "postgresql.conf";
 /// The file that `ALTER SYSTEM` writes.
 pub const AUTO_CONFIGURATION_PATH: &str = "postgresql.auto.conf";
 
@@ -107,14 +106,14 @@ fn format_setting(name: &str, value: &str) -> String {
     format!("{name} = '{value}'\n")
 }
 
-fn format_configuration(user_settings: &Settings) -> Result<String> {
+pub fn format_configuration(user_settings: &Settings) -> Result<String> {
     user_settings.iter().try_for_each(|(name, value)| check_setting(name, value))?;
     let user_settings = user_settings.iter().map(|(name, value)| (name.as_str(), value.as_str()));
     Ok(DEFAULT_SETTINGS.into_iter().chain(user_settings).map(|(name, value)| format_setting(name, value)).collect())
 }
 
 pub fn write_settings(directory: &ServerDirectory, user_settings: &Settings) -> Result<()> {
-    directory.write_file("postgresql.conf", format_configuration(user_settings)?.as_bytes())
+    directory.write_file(CONFIGURATION_PATH, format_configuration(user_settings)?.as_bytes())
 }
 
 pub fn write_configuration(directory: &ServerDirectory, user_settings: &Settings) -> Result<()> {
@@ -128,13 +127,19 @@ pub fn write_configuration(directory: &ServerDirectory, user_settings: &Settings
     Ok(())
 }
 
-/// Returns the lines of a file written by `ALTER SYSTEM` that assign neither a managed setting nor one of `settings`.
-pub fn remove_assignments(contents: &[u8], settings: &Settings) -> Vec<u8> {
-    let is_kept = |line: &&[u8]| {
-        let name = String::from_utf8_lossy(line.split(|byte| *byte == b' ').next().unwrap_or_default());
-        !is_managed(&name) && !settings.keys().any(|removed_name| removed_name.eq_ignore_ascii_case(&name))
-    };
-    contents.split_inclusive(|byte| *byte == b'\n').filter(is_kept).flatten().copied().collect()
+/// `line` is a line of either configuration file.
+pub fn get_assigned_name(line: &[u8]) -> Cow<'_, str> {
+    String::from_utf8_lossy(line.split(|byte| *byte == b' ').next().unwrap_or_default())
+}
+
+/// Returns `InvalidInput` if `line` assigns a managed setting, which `ALTER SYSTEM` can do for some.
+pub fn check_assignment(line: &[u8]) -> Result<()> {
+    match get_assigned_name(line) {
+        name if is_managed(&name) && !name.starts_with("branchline.") => {
+            Err(Error::invalid_input(format!("setting {name:?} is managed by Branchline")))
+        }
+        _ => Ok(()),
+    }
 }
 
 pub fn add_managed_settings(
@@ -155,27 +160,6 @@ pub fn add_managed_settings(
     .map(|(name, value)| format!("--{name}={value}"))
     .collect::<Vec<_>>();
     command.args(settings);
-}
-
-/// Has PostgreSQL parse the configuration, without starting a server.
-pub async fn validate_settings(agent: &Agent, user_settings: &Settings) -> Result<()> {
-    if user_settings.is_empty() {
-        return Ok(());
-    }
-    let directory = agent.create_server_directory()?;
-    write_settings(&directory, user_settings)?;
-    let mut command = agent.default_installation.build_command("postgres");
-    command.args(["-C", "port", "-D", DATA_DIRECTORY_ALIAS]);
-    let result = run_blocking(move || directory.run_program(command)).await;
-    result.map_err(|error| Error::invalid_input(format!("invalid settings: {}", extract_causes(&error.message))))
-}
-
-/// Reduces PostgreSQL's log to its complaints about settings, or returns all of `output` if it has none.
-fn extract_causes(output: &str) -> String {
-    let messages = output.lines().filter_map(|line| Some(line.split_once(":  ")?.1));
-    let causes = messages.filter(|message| !message.contains("configuration file"));
-    let causes: Vec<_> = causes.map(|cause| cause.rsplit_once(" in file ").map_or(cause, |(text, _)| text)).collect();
-    if causes.is_empty() { output.to_owned() } else { causes.join("; ") }
 }
 
 #[cfg(test)]

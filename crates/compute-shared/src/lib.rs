@@ -52,6 +52,8 @@ pub use settings::{ENFORCED_SETTINGS, PIPELINED_COMMIT_SETTING};
 
 /// The name of a server's shared directory, which is a sibling of its data directory.
 pub const SHARED_DIRECTORY_NAME: &str = "shim";
+/// A session on the Unix socket with this `application_name` takes none of the `max_connections` process slots.
+pub const AGENT_APPLICATION_NAME: &str = "branchline agent";
 /// The environment variable that tells the shim its inherited descriptors, separated by commas.
 pub const DESCRIPTORS_VARIABLE: &str = "BRANCHLINE_DESCRIPTORS";
 /// Makes a primary log the changed pages of its free-space maps, without the cost of a checkpoint. It requires a superuser.

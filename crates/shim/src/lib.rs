@@ -19,6 +19,7 @@
 #![cfg(not(test))]
 
 mod admission;
+mod agent_slots;
 mod commit;
 mod errors;
 mod files;
@@ -30,4 +31,5 @@ mod restrictions;
 mod session_state;
 mod slots;
 mod startup;
+mod system_v_memory;
 mod tasks;

@@ -1,5 +1,7 @@
 //! Closes epochs without their writers, and finds the head of a log.
 
+use std::time::Duration;
+
 use branchline_metadata::records::{Epoch, LogCursor, LogRecord, ManifestRecord};
 use branchline_metadata::{Transaction, Versioned};
 use branchline_types::{BranchId, Error, LogPosition, Result, ResultExt, Timestamp};
@@ -36,8 +38,8 @@ impl LogClient {
         Ok(())
     }
 
-    /// Closes any open epoch, and raises the time floor to at least `time_floor`.
-    async fn close_log(&self, branch: BranchId, time_floor: Option<Timestamp>) -> Result<LogPosition> {
+    /// Returns once the branch's writer, if any, can neither commit nor hold a lease. Returns the end of its WAL.
+    pub async fn fence_branch(&self, branch: BranchId) -> Result<LogPosition> {
         let mut backoff = Backoff::new();
         let mut first_writer = None;
         loop {
@@ -45,13 +47,11 @@ impl LogClient {
                 let log = self.get_metadata().get_required::<LogRecord>(&branch).await?;
                 if let Some(epoch) = log.get_open_epoch()
                     && *first_writer.get_or_insert(epoch.writer) != epoch.writer
-                    && time_floor.is_none()
                 {
                     // A successor has fenced the writer already.
                     return Ok(epoch.start.position);
                 }
-                let mut closed = self.recover_log(&log).await?;
-                closed.time_floor = closed.time_floor.max(time_floor.unwrap_or(closed.time_floor));
+                let closed = self.recover_log(&log).await?;
                 self.replace_log(&log, &closed).await.map(|()| closed.get_closed_end())
             };
             match attempt.await {
@@ -61,12 +61,17 @@ impl LogClient {
         }
     }
 
-    /// Returns once the branch's writer, if any, can neither commit nor hold a lease. Returns the end of its WAL.
-    pub async fn fence_branch(&self, branch: BranchId) -> Result<LogPosition> {
-        self.close_log(branch, None).await
+    /// Returns an upper bound of the time that is left of the writer's lease. It is zero if `log` has no open epoch.
+    pub async fn get_remaining_lease(&self, log: &LogRecord) -> Result<Duration> {
+        let Some(epoch) = log.get_open_epoch() else { return Ok(Duration::ZERO) };
+        let survey = self.create_recoverer(log.branch, epoch).survey_replicas(false).await;
+        survey.check_quorum()?;
+        Ok(survey.get_lease_expiry().get_duration_since(BootTime::now()))
     }
 
-    /// Fences the branch's writer, if any, and ensures that every later commit has a commit time after `time`.
+    /// Ensures that every later commit has a commit time after `time`, by closing the epoch and raising the time floor.
+    ///
+    /// Returns `Unavailable` while a writer holds its lease. Such a writer closes the time itself, with a barrier.
     pub async fn close_time(&self, branch: BranchId, time: Timestamp) -> Result<()> {
         let cluster_time = self.get_cluster_time().await?;
         if time > cluster_time + MAX_CLOCK_SKEW {
@@ -74,7 +79,13 @@ impl LogClient {
                 "time {time} is in the future: the log servers' time is {cluster_time}"
             )));
         }
-        self.close_log(branch, Some(time)).await.map(drop)
+        let log = self.get_metadata().get_required::<LogRecord>(&branch).await?;
+        if !self.get_remaining_lease(&log).await?.is_zero() {
+            return Err(Error::unavailable(format!("the writer of branch {branch} holds its lease")));
+        }
+        let mut closed = self.recover_log(&log).await?;
+        closed.time_floor = closed.time_floor.max(time);
+        self.replace_log(&log, &closed).await
     }
 
     /// Closes the open epoch at the longest replica that answers, even without a safe quorum.
@@ -108,10 +119,7 @@ impl LogClient {
 
     /// Closes the open epoch of `log` if a safe quorum confirms that its lease has expired.
     pub(crate) async fn close_abandoned_epoch(&self, log: &Versioned<LogRecord>) -> Result<()> {
-        let Some(epoch) = log.get_open_epoch() else { return Ok(()) };
-        let survey = self.create_recoverer(log.branch, epoch).survey_replicas(false).await;
-        survey.check_quorum()?;
-        if survey.get_lease_expiry() > BootTime::now() {
+        if !self.get_remaining_lease(log).await?.is_zero() {
             return Ok(());
         }
         self.replace_log(log, &self.recover_log(log).await?).await

@@ -201,7 +201,10 @@ async fn a_time_resolves_only_once_it_is_closed() {
     let time = Timestamp::now() + Duration::from_millis(50);
     assert_eq!(client.resolve_time(branch, time).await.unwrap(), None);
     assert_eq!(client.close_time(branch, time + Duration::from_secs(600)).await.unwrap_err().kind, ErrorKind::Refused);
-    client.close_time(branch, time).await.unwrap();
+    assert_eq!(client.close_time(branch, time).await.unwrap_err().kind, ErrorKind::Unavailable);
+    assert_eq!(client.resolve_time(branch, time).await.unwrap(), None);
+    drop(writer);
+    wait_until(async || client.close_time(branch, time).await.is_ok()).await;
     assert_eq!(client.resolve_time(branch, time).await.unwrap(), Some(barrier));
 
     // A commit whose stamp is before the floor gets a commit time after it.

@@ -15,6 +15,7 @@ declare_postgres_interface! {
         B_BACKEND: BackendType = 1;
         B_AUTOVAC_WORKER: BackendType = 4;
         B_WAL_SENDER: BackendType = 6;
+        B_SLOTSYNC_WORKER: BackendType = 7;
         B_CHECKPOINTER: BackendType = 11;
         B_STARTUP: BackendType = 13;
         B_WAL_RECEIVER: BackendType = 14;
@@ -109,7 +110,7 @@ declare_postgres_interface! {
             next: *mut PgStat_TableXactStatus = 80
         }
         PlannedStmt { utilityStmt: *mut Node = 144 }
-        Port { sock: c_int = 0 }
+        Port { sock: c_int = 0, remote_host: *mut c_char = 288, application_name: *mut c_char = 416 }
         PortalData {}
         QueryCompletion {}
         QueryDesc {}

@@ -1,0 +1,96 @@
+//! An empty stock server on which a configuration is tried. Only a start and a login show whether libraries load,
+//! limits agree with each other, and memory can be allocated.
+
+use std::net::Ipv4Addr;
+use std::time::Duration;
+
+use branchline_runtime::PostgresInstallation;
+use branchline_shim_launcher::ENFORCED_SETTINGS;
+use branchline_types::{Error, Result};
+use tokio::time::timeout;
+
+use crate::admin::AdminSessions;
+use crate::agent::Agent;
+use crate::directory::ServerDirectory;
+use crate::initialize::run_initdb;
+use crate::isolation::UserAllocator;
+use crate::postmaster::{DATA_DIRECTORY_ALIAS, Postmaster};
+use crate::run_blocking;
+use crate::settings::{self, CONFIGURATION_PATH, Settings};
+
+const TRIAL_TIMEOUT: Duration = Duration::from_secs(20);
+const SUPERUSER: &str = "postgres";
+/// It only names the Unix socket.
+const PORT: u16 = 5432;
+const VALIDATION_BUFFER_BYTES: u64 = 1 << 20;
+/// The server accepts no network connection, and writes nothing to the user's archive.
+const TRIAL_SETTINGS: &[(&str, &str)] = &[("listen_addresses", ""), ("fsync", "off"), ("archive_mode", "off")];
+/// The conditions under which the shim refuses to start, apart from `ENFORCED_SETTINGS`.
+const SHIM_CHECK_SQL: &str = "DO $$ BEGIN
+    IF current_setting('wal_level') = 'minimal' THEN RAISE 'wal_level is minimal'; END IF;
+    IF EXISTS (SELECT FROM pg_get_wal_resource_managers() WHERE NOT rm_builtin) THEN
+        RAISE 'page servers cannot replay the custom resource manager of a preloaded library';
+    END IF;
+END $$";
+
+pub struct TrialServer {
+    installation: PostgresInstallation,
+    directory: ServerDirectory,
+    shared_buffer_bytes: u64,
+}
+
+impl TrialServer {
+    pub async fn create(agent: &Agent, installation: PostgresInstallation, shared_buffer_bytes: u64) -> Result<Self> {
+        let directory = agent.create_server_directory()?;
+        let user_id = agent.users.as_ref().map(UserAllocator::allocate_user_id);
+        run_blocking(move || {
+            run_initdb(&installation, &directory, &[format!("--username={SUPERUSER}"), "--wal-segsize=1".into()])?;
+            settings::write_configuration(&directory, &Settings::new())?;
+            let directory = directory.assign_user(user_id);
+            directory.transfer_ownership()?;
+            Ok(Self { installation, directory, shared_buffer_bytes })
+        })
+        .await
+    }
+
+    /// Returns `InvalidInput` unless a server with `configuration` starts and accepts a login.
+    pub async fn check_configuration(&self, configuration: &[u8]) -> Result<()> {
+        self.directory.write_file(CONFIGURATION_PATH, configuration)?;
+        let mut command = self.installation.build_command("postgres");
+        self.directory.set_command_user(&mut command);
+        command.args(["-D", DATA_DIRECTORY_ALIAS]);
+        let overrides = [ENFORCED_SETTINGS, TRIAL_SETTINGS].concat();
+        let address = Ipv4Addr::LOCALHOST.into();
+        settings::add_managed_settings(&mut command, address, PORT, self.shared_buffer_bytes, &overrides);
+        let admin = AdminSessions::new(self.directory.open_socket_directory()?, PORT, SUPERUSER.into());
+        let postmaster = Postmaster::spawn(command, &self.directory.get_data_path()).await?;
+        let check_server = async {
+            postmaster.wait_until_ready().await?;
+            admin.check_client_login().await?;
+            admin.execute_statements(SHIM_CHECK_SQL).await
+        };
+        let build_timeout_error = |_| Error::unavailable(format!("PostgreSQL did not start in {TRIAL_TIMEOUT:?}"));
+        let result = timeout(TRIAL_TIMEOUT, check_server).await.map_err(build_timeout_error).flatten();
+        postmaster.terminate_processes().await;
+        result.map_err(|error| Error::invalid_input(format!("invalid settings: {}", extract_causes(&error.message))))
+    }
+}
+
+/// Returns `InvalidInput` if Branchline manages one of `user_settings`, or a server with them cannot serve clients.
+pub async fn validate_settings(agent: &Agent, user_settings: &Settings) -> Result<()> {
+    if user_settings.is_empty() {
+        return Ok(());
+    }
+    let configuration = settings::format_configuration(user_settings)?;
+    let server = TrialServer::create(agent, agent.default_installation.clone(), VALIDATION_BUFFER_BYTES).await?;
+    server.check_configuration(configuration.as_bytes()).await
+}
+
+/// Reduces PostgreSQL's log to its errors about settings, or returns all of `output` if it has none.
+fn extract_causes(output: &str) -> String {
+    let messages =
+        output.lines().filter_map(|line| line.strip_prefix("postgres: ").or_else(|| Some(line.split_once(":  ")?.1)));
+    let causes = messages.filter(|message| !message.contains("configuration file"));
+    let causes: Vec<_> = causes.map(|cause| cause.rsplit_once(" in file ").map_or(cause, |(text, _)| text)).collect();
+    if causes.is_empty() { output.to_owned() } else { causes.join("; ") }
+}
