@@ -7,7 +7,7 @@ use std::time::Duration;
 use branchline_gateway::{Config, run_service};
 use branchline_metadata::records::{
     BranchNameRecord, ComputeRecord, ComputeSpec, ComputeState, ComputeStatusRecord, DatabaseNameRecord,
-    EndpointRecord, NodeRecord, NodeRole,
+    DatabaseRecord, EndpointRecord, NodeRecord, NodeRole,
 };
 use branchline_metadata::{Metadata, Transaction};
 use branchline_node::{Listeners, NodeContext};
@@ -143,7 +143,14 @@ impl Setup {
             read_only_branches: Vec::new(),
             commit_deadline: None,
         };
+        let now = branchline_types::Timestamp::now();
+        let database = serde_json::json!({
+            "id": DATABASE, "name": "shop", "created_at": now, "is_ready": true, "retention_seconds": 1,
+            "history_start": now, "cache_bytes": 0, "settings": {}, "wal_segment_bytes": 0, "superuser": "postgres",
+            "superuser_password": "",
+        });
         let transaction = Transaction::new()
+            .put_record(&serde_json::from_value::<DatabaseRecord>(database).unwrap())
             .put_record(&DatabaseNameRecord { name: "shop".into(), id: DATABASE })
             .put_record(&BranchNameRecord { name: "main".into(), id: MAIN })
             .put_record(&BranchNameRecord { name: "copy".into(), id: COPY })
