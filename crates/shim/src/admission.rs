@@ -171,13 +171,12 @@ fn prepare_spare_backend() {
 
 fn admit_statement() {
     take_io_error();
+    crate::read_only::take_simulated_recovery();
     prepare_spare_backend();
     if HAS_UNCHECKED_INPUT.swap(false, Relaxed) {
         wait_for_lease();
     }
-    if !IS_ADMITTED.load(Relaxed) || HAS_COMMITTED_INTERNALLY.load(Relaxed) {
-        IS_WRITE_FENCED.store(get_write_fence() != WriteFence::None, Relaxed);
-    }
+    enforce_read_only();
     if HAS_COMMITTED_INTERNALLY.load(Relaxed) {
         // The statement has had effects, so this is not the error that makes a gateway repeat it elsewhere.
         if let Some(message) = describe_route_change() {
@@ -190,6 +189,13 @@ fn admit_statement() {
         None => IS_ADMITTED.store(!unsafe { sys::IsAbortedTransactionBlockState() }, Relaxed),
         Some(_) if is_reading_session_state() => force_read_only(),
         Some(message) => raise_error(sys::ERROR, STALE_ROUTE, message),
+    }
+}
+
+/// Makes the current transaction read-only if its endpoint or the branch's fence requires it.
+pub fn enforce_read_only() {
+    if !IS_ADMITTED.load(Relaxed) || HAS_COMMITTED_INTERNALLY.load(Relaxed) {
+        IS_WRITE_FENCED.store(get_write_fence() != WriteFence::None, Relaxed);
     }
     // PostgreSQL then refuses writes by itself, also after BEGIN READ WRITE.
     if explain_read_only().is_some() {
@@ -213,6 +219,15 @@ fn get_write_fence() -> WriteFence {
     let is_writing_route = !IS_READ_ONLY.load(Relaxed) && !ENDPOINT.lock().expect("a panic aborts").is_empty();
     let route_version = is_writing_route.then(|| ROUTE_VERSION.load(Relaxed));
     get_server().get_routing().map_or(WriteFence::AllTransactions, |routing| routing.get_write_fence(route_version))
+}
+
+pub fn is_read_only_endpoint() -> bool {
+    IS_READ_ONLY.load(Relaxed)
+}
+
+/// Tells whether the session's next transaction will be read-only.
+pub fn is_session_read_only() -> bool {
+    is_read_only_endpoint() || get_write_fence() != WriteFence::None
 }
 
 /// Returns why the current transaction must not write.
@@ -259,7 +274,10 @@ unsafe extern "C" fn start_executor(query: *mut sys::QueryDesc, flags: c_int) {
     admit_statement();
     let next_hook = NEXT_HOOKS.get().and_then(|hooks| hooks.0).unwrap_or(sys::standard_ExecutorStart);
     // SAFETY: the arguments are PostgreSQL's.
-    unsafe { next_hook(query, flags) }
+    unsafe {
+        crate::interception::builtins::record_plan(sys::QueryDesc::plannedstmt.read_value(query));
+        next_hook(query, flags)
+    }
 }
 
 unsafe extern "C" fn process_utility(

@@ -18,7 +18,7 @@ use crate::postgres::{borrow_text, read_global, sys};
 
 static HAS_CHANGED_BACKEND_TYPE: AtomicBool = AtomicBool::new(false);
 
-fn is_agent_session() -> bool {
+pub fn is_agent_session() -> bool {
     let port = read_global!(MyProcPort);
     // SAFETY: the port lives as long as the process, and both fields are null or C strings.
     !port.is_null()

@@ -30,6 +30,7 @@ pub const ADMIN_SHUTDOWN: SqlState = SqlState::new(b"57P01");
 pub const CANT_CHANGE_RUNTIME_PARAM: SqlState = SqlState::new(b"55P02");
 pub const FEATURE_NOT_SUPPORTED: SqlState = SqlState::new(b"0A000");
 pub const IO_ERROR: SqlState = SqlState::new(b"58030");
+const OBJECT_NOT_IN_PREREQUISITE_STATE: SqlState = SqlState::new(b"55000");
 pub const QUERY_CANCELED: SqlState = SqlState::new(b"57014");
 pub const SERIALIZATION_FAILURE: SqlState = SqlState::new(b"40001");
 pub const READ_ONLY_SQL_TRANSACTION: SqlState = SqlState::new(b"25006");
@@ -95,6 +96,12 @@ unsafe extern "C" fn amend_report(report: *mut ErrorData) {
             if level == sys::ERROR && cause.was_cancelled {
                 ErrorData::sqlerrcode.write_value(report, QUERY_CANCELED.0);
             }
+        }
+        // This is how a library refuses to write during recovery.
+        if ErrorData::sqlerrcode.read_value(report) == OBJECT_NOT_IN_PREREQUISITE_STATE.0
+            && crate::read_only::take_simulated_recovery()
+        {
+            ErrorData::sqlerrcode.write_value(report, READ_ONLY_SQL_TRANSACTION.0);
         }
         // PostgreSQL's own refusal says only that the transaction is read-only.
         if ErrorData::sqlerrcode.read_value(report) == READ_ONLY_SQL_TRANSACTION.0

@@ -21,12 +21,15 @@
 mod admission;
 mod agent_slots;
 mod commit;
+mod commit_exposure;
 mod errors;
 mod files;
 mod history;
 mod huge_pages;
+mod interception;
 mod pipeline;
 mod postgres;
+mod read_only;
 mod restrictions;
 mod session_state;
 mod slots;

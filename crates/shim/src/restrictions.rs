@@ -6,7 +6,7 @@ use std::ffi::OsStr;
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 
-use crate::admission::{check_transaction_may_write, explain_read_only};
+use crate::admission::{check_transaction_may_write, explain_read_only, is_read_only_endpoint};
 use crate::errors::{CANT_CHANGE_RUNTIME_PARAM, FEATURE_NOT_SUPPORTED, READ_ONLY_SQL_TRANSACTION, raise_error};
 use crate::pipeline;
 use crate::postgres::{borrow_text, sys};
@@ -32,7 +32,9 @@ pub unsafe fn check_utility_statement(statement: *mut sys::Node) {
         let command =
             str::from_utf8(borrow_text(sys::GetCommandTagName(sys::CreateCommandTag(statement)))).unwrap_or("");
         crate::session_state::record_command(command);
-        if let Some(reason) = explain_read_only().filter(|_| WRITING_COMMANDS.contains(&command)) {
+        // A hot standby refuses LISTEN too. A session that listened before its branch became read-only must still move.
+        let is_refused = WRITING_COMMANDS.contains(&command) || command == "LISTEN" && is_read_only_endpoint();
+        if let Some(reason) = explain_read_only().filter(|_| is_refused) {
             raise_error(sys::ERROR, READ_ONLY_SQL_TRANSACTION, format!("cannot execute {command}: {reason}"));
         }
         match command {
@@ -45,6 +47,7 @@ pub unsafe fn check_utility_statement(statement: *mut sys::Node) {
                 check_transaction_may_write();
                 pipeline::suspend_for_transaction();
             }
+            "LOCK TABLE" => crate::read_only::check_lock_mode(sys::LockStmt::mode.read_value(statement.cast())),
             "ALTER SYSTEM" => check_system_setting(sys::AlterSystemStmt::setstmt.read_value(statement.cast())),
             _ => {}
         }

@@ -42,7 +42,10 @@ extern "C" fn initialize_library() {
 
 /// Runs after `shared_preload_libraries` are loaded, so the shim's hooks come before theirs.
 extern "C" fn attach_postmaster() {
-    if let Err(error) = check_configuration().and_then(|()| open_server()) {
+    let attachment = (check_configuration().and_then(|()| open_server()))
+        .and_then(|()| crate::read_only::install_hooks())
+        .and_then(|()| crate::commit_exposure::install_hooks());
+    if let Err(error) = attachment {
         raise_error(sys::FATAL, FEATURE_NOT_SUPPORTED, format!("Branchline cannot run this server: {error}"));
     }
     errors::install_hook();

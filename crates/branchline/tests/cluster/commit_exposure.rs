@@ -159,3 +159,26 @@ async fn decoding_that_starts_during_a_pipelined_commit_waits_for_the_quorum() {
     let outcome = observe_without_quorum(&cluster, &statements, &observer_sql, &decoder_state).await;
     assert_eq!(outcome, ("active".to_owned(), vec![true, true]));
 }
+
+#[tokio::test]
+async fn commit_timestamps_and_flush_position_wait_for_the_quorum() {
+    let cluster = start_with_tables("track_commit_timestamp=on").await;
+    let (writer, reader) = (open_session(&cluster).await, open_session(&cluster).await);
+    writer.client.batch_execute("BEGIN; INSERT INTO orders VALUES (1)").await.unwrap();
+    let query = "SELECT pg_current_xact_id()::text, pg_current_wal_insert_lsn()::text";
+    let row = writer.client.query_one(query, &[]).await.unwrap();
+    let (xid, lsn_before_commit): (String, String) = (row.get(0), row.get(1));
+    let exposure = format!(
+        "concat_ws(' ', pg_xact_commit_timestamp('{xid}') IS NOT NULL,
+            (pg_xact_commit_timestamp_origin('{xid}')).timestamp IS NOT NULL, pg_xact_status('{xid}'),
+            pg_current_wal_flush_lsn() > '{lsn_before_commit}', (SELECT state FROM pg_stat_activity WHERE pid = {}))",
+        reader.pid
+    );
+    let wait_for_writer = build_wait_for_event(&writer, PIPELINED_WAIT_EVENTS);
+    let reader_sql = format!("{wait_for_writer}; DO $$ BEGIN ASSERT (pg_last_committed_xact()).xid = '{xid}'; END $$");
+    let observer_sql = build_wait_for_event(&reader, "'transactionid', 'ClientRead'");
+    let statements = [(&writer, "COMMIT"), (&reader, &reader_sql)];
+    let outcome = observe_without_quorum(&cluster, &statements, &observer_sql, &exposure).await;
+    assert_eq!(outcome, ("f f in progress f active".to_owned(), vec![true, true]));
+    assert_eq!(cluster.run_sql("shop", &format!("SELECT {exposure}")).await, "t t committed t idle");
+}

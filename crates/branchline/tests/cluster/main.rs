@@ -42,6 +42,7 @@ mod page_cache;
 #[cfg(feature = "postgres-suites")]
 mod postgres_suites;
 mod random_sql;
+mod read_only;
 mod restore;
 mod retention;
 mod rolling_upgrade;

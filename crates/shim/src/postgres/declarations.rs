@@ -6,11 +6,19 @@ declare_postgres_interface! {
         BackendType = c_uint; BlockNumber = u32; CommandTag = c_uint; Datum = usize; ForkNumber = c_int;
         GucContext = c_uint; GucSource = c_uint; ProcessUtilityContext = c_uint; RmgrId = u8; TimeLineID = u32;
         GucAction = c_uint; ObjectAccessType = c_uint; Oid = u32; TransactionId = u32; XLogRecPtr = u64; XactEvent = c_uint;
+        AttrNumber = i16; TimestampTz = i64; XLTW_Oper = c_uint;
         ReplicationSlotPersistency = c_uint;
         LogStmtLevel = c_uint; SubTransactionId = u32; SubXactEvent = c_uint;
     }
 
     constants {
+        Anum_pg_proc_probin: AttrNumber = 27;
+        FirstGenbkiObjectId: Oid = 10000;
+        FrozenTransactionId: TransactionId = 2;
+        GUC_ACTION_SAVE: GucAction = 2;
+        PROCOID: c_int = 47;
+        RowExclusiveLock: c_int = 3;
+        XLTW_None: XLTW_Oper = 0;
         B_INVALID: BackendType = 0;
         B_BACKEND: BackendType = 1;
         B_AUTOVAC_WORKER: BackendType = 4;
@@ -77,6 +85,11 @@ declare_postgres_interface! {
     expressions {
         XID_GEN_LOCK_INDEX = 3 => "(LWLockPadded *) XidGenLock - MainLWLockArray";
         PROC_ARRAY_LOCK_INDEX = 4 => "(LWLockPadded *) ProcArrayLock - MainLWLockArray";
+        BOOLEAN_SHOW_HOOK_OFFSET = 176 => "offsetof(struct config_bool, show_hook)";
+        BUILTIN_FUNCTION_OFFSET = 16 => "offsetof(FmgrBuiltin, func)";
+        BUILTIN_SIZE = 24 => "sizeof(FmgrBuiltin)";
+        FUNCTION_ARGUMENTS_OFFSET = 32 => "offsetof(FunctionCallInfoBaseData, args[0].value)";
+        FUNCTION_ARGUMENT_SIZE = 16 => "sizeof(NullableDatum)";
         BUFFER_TAG_OFFSET = 0 => "offsetof(BufferDesc, tag)";
         BUFFER_STATE_OFFSET = 24 => "offsetof(BufferDesc, state.value)";
         NONDEFAULT_LINK_OFFSET = 88 => "offsetof(struct config_generic, nondef_link)";
@@ -95,6 +108,12 @@ declare_postgres_interface! {
         ErrorContextCallback {}
         ErrorData { elevel: c_int = 0, sqlerrcode: c_int = 48, message: *mut c_char = 56, detail: *mut c_char = 64 }
         FormData_pg_class { relnamespace: Oid = 68, relpersistence: c_char = 118, relkind: c_char = 119 }
+        FmgrBuiltin { funcName: *const c_char = 8 }
+        HeapTupleData {}
+        HeapTupleHeaderData {}
+        ItemPointerData {}
+        LockStmt { mode: c_int = 16 }
+        text {}
         LWLock {}
         LWLockPadded {}
         Node {}
@@ -109,11 +128,11 @@ declare_postgres_interface! {
             tuples_updated: i64 = 8, tuples_deleted: i64 = 16, parent: *mut PgStat_TableStatus = 72,
             next: *mut PgStat_TableXactStatus = 80
         }
-        PlannedStmt { utilityStmt: *mut Node = 144 }
+        PlannedStmt { jitFlags: c_int = 32, utilityStmt: *mut Node = 144 }
         Port { sock: c_int = 0, remote_host: *mut c_char = 288, application_name: *mut c_char = 416 }
         PortalData {}
         QueryCompletion {}
-        QueryDesc {}
+        QueryDesc { plannedstmt: *mut PlannedStmt = 8 }
         QueryEnvironment {}
         RelFileLocator {}
         RelationData { rd_rel: *mut FormData_pg_class = 56 }
@@ -175,6 +194,7 @@ declare_postgres_interface! {
         XactLastRecEnd: XLogRecPtr;
         XactReadOnly: bool;
         debug_query_string: *const c_char;
+        jit_enabled: bool;
         emit_log_hook: emit_log_hook_type;
         object_access_hook: object_access_hook_type;
         error_context_stack: *mut ErrorContextCallback;
@@ -185,6 +205,7 @@ declare_postgres_interface! {
 
     arrays {
         RmgrTable: RmgrData;
+        fmgr_builtins: FmgrBuiltin;
     }
 
     functions {
@@ -198,11 +219,13 @@ declare_postgres_interface! {
         );
         fn EvictUnpinnedBuffer(buffer: c_int, was_flushed: *mut bool) -> bool;
         fn ForceSyncCommit();
+        fn GetAttributeByNum(row: *mut HeapTupleHeaderData, column: AttrNumber, is_null: *mut bool) -> Datum;
         fn GetCommandLogLevel(statement: *mut Node) -> LogStmtLevel;
         fn GetCommandTagName(tag: CommandTag) -> *const c_char;
         fn GetConfigOption(name: *const c_char, is_missing_allowed: bool, is_restricted: bool) -> *const c_char;
         fn GetCurrentReplayRecPtr(timeline: *mut TimeLineID) -> XLogRecPtr;
         fn GetCurrentSubTransactionId() -> SubTransactionId;
+        fn GetCurrentTransactionStartTimestamp() -> TimestampTz;
         fn GetFlushRecPtr(timeline: *mut TimeLineID) -> XLogRecPtr;
         fn GetRunningTransactionData() -> *mut RunningTransactionsData;
         fn GetTopTransactionIdIfAny() -> TransactionId;
@@ -228,16 +251,24 @@ declare_postgres_interface! {
         fn SearchNamedReplicationSlot(name: *const c_char, should_lock: bool) -> *mut ReplicationSlot;
         fn SetConfigOption(name: *const c_char, value: *const c_char, context: GucContext, source: GucSource);
         fn SyncRepCleanupAtProcExit();
+        fn ReleaseSysCache(row: *mut HeapTupleData);
+        fn SearchSysCache1(cache: c_int, key: Datum) -> *mut HeapTupleData;
+        fn SysCacheGetAttr(cache: c_int, row: *mut HeapTupleData, column: AttrNumber, is_null: *mut bool) -> Datum;
+        fn TransactionIdIsInProgress(xid: TransactionId) -> bool;
+        fn XactLockTableWait(xid: TransactionId, relation: *mut RelationData, row: *mut ItemPointerData, operation: XLTW_Oper);
         fn XLogBeginInsert();
         fn XLogFlush(lsn: XLogRecPtr);
         fn XLogInsert(resource_manager: RmgrId, info: u8) -> XLogRecPtr;
         fn XLogRegisterData(data: *const c_void, length: u32);
         fn XLogSetAsyncXactLSN(lsn: XLogRecPtr);
         fn assign_synchronous_commit(level: c_int, extra: *mut c_void);
+        fn cstring_to_text(value: *const c_char) -> *mut text;
+        fn text_to_cstring(value: *const text) -> *mut c_char;
         fn errcode(code: c_int) -> c_int;
         fn errfinish(file: *const c_char, line: c_int, function: *const c_char);
         fn errstart(level: c_int, domain: *const c_char) -> bool;
         fn find_option(name: *const c_char, should_create: bool, is_missing_allowed: bool, level: c_int) -> *mut config_generic;
+        fn fmgr_symbol(function: Oid, library: *mut *mut c_char, symbol: *mut *mut c_char);
         fn get_guc_variables(count: *mut c_int) -> *mut *mut config_generic;
         fn get_database_name(database: Oid) -> *mut c_char;
         fn get_namespace_name(schema: Oid) -> *mut c_char;
@@ -247,6 +278,7 @@ declare_postgres_interface! {
         fn get_rel_persistence(relation: Oid) -> c_char;
         fn get_rel_relispartition(relation: Oid) -> bool;
         fn get_rel_relkind(relation: Oid) -> c_char;
+        fn load_file(path: *const c_char, is_restricted: bool);
         fn log_newpage(
             relation: *mut RelFileLocator, fork: ForkNumber, block: BlockNumber, page: *mut c_char, is_standard: bool
         ) -> XLogRecPtr;

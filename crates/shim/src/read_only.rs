@@ -1,0 +1,237 @@
+//! Makes a read-only connection behave like a connection to a hot standby.
+//!
+//! A read-only transaction may still notify, take strong locks, assign an XID and write WAL. A standby refuses those
+//! because `RecoveryInProgress` is true, which would break snapshots on a primary. So the shim refuses them itself:
+//!
+//! |Caller|Rule|
+//! |---|---|
+//! |Utility statement|[`restrictions`](crate::restrictions)|
+//! |Built-in function|[`BUILTINS`]. The set is fixed in a major version, and a test compares all of it with a standby|
+//! |Any extension|Its calls of [`WRITING_IMPORTS`] fail. One that can write pages is told that recovery is in progress|
+
+#![allow(unsafe_code)]
+
+use std::collections::BTreeSet;
+use std::ffi::{CStr, c_char, c_int, c_void};
+use std::ptr;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Mutex, OnceLock};
+
+use branchline_types::Result;
+
+use crate::admission::{self, is_read_only_endpoint};
+use crate::agent_slots::is_agent_session;
+use crate::errors::{READ_ONLY_SQL_TRANSACTION, raise_error};
+use crate::interception::builtins::{disable_jit_if_intercepted, intercept_builtins};
+use crate::interception::libraries::list_loaded_objects;
+use crate::interception::{Call, Interception, define_interceptions};
+use crate::postgres::{is_in_recovery, read_global, sys};
+
+static BUILTINS: &[Interception] = define_interceptions! {
+    refuse_write => [
+        brin_desummarize_range, brin_summarize_new_values, brin_summarize_range, gin_clean_pending_list,
+        pg_clear_attribute_stats, pg_clear_relation_stats, pg_restore_attribute_stats, pg_restore_relation_stats,
+        pg_create_restore_point, pg_log_standby_snapshot, pg_switch_wal,
+        pg_logical_emit_message_bytea, pg_logical_emit_message_text, pg_notify,
+        pg_current_xact_id, pg_import_system_collations, pg_nextoid, pg_stop_making_pinned_objects,
+        pg_replication_origin_advance, pg_replication_origin_create, pg_replication_origin_drop,
+        pg_replication_origin_session_reset, pg_replication_origin_session_setup,
+        pg_replication_origin_xact_reset, pg_replication_origin_xact_setup,
+        pg_replication_origin_session_progress, pg_sync_replication_slots,
+    ],
+    refuse_server_state_change => [
+        pg_copy_logical_replication_slot_a, pg_copy_logical_replication_slot_b, pg_copy_logical_replication_slot_c,
+        pg_copy_physical_replication_slot_a, pg_copy_physical_replication_slot_b,
+        pg_create_logical_replication_slot, pg_create_physical_replication_slot, pg_drop_replication_slot,
+        pg_logical_slot_get_binary_changes, pg_logical_slot_get_changes, pg_replication_slot_advance,
+        pg_stat_reset, pg_stat_reset_backend_stats, pg_stat_reset_replication_slot, pg_stat_reset_shared,
+        pg_stat_reset_single_function_counters, pg_stat_reset_single_table_counters, pg_stat_reset_slru,
+        pg_stat_reset_subscription_stats,
+    ],
+    report_recovery_to_client => [pg_is_in_recovery],
+    report_replay_lsn => [pg_last_wal_receive_lsn, pg_last_wal_replay_lsn],
+    report_replay_time => [pg_last_xact_replay_timestamp],
+    report_replay_pause => [pg_is_wal_replay_paused],
+    report_replay_pause_state => [pg_get_wal_replay_pause_state],
+};
+
+static WRITING_IMPORTS: &[Interception] = define_interceptions! {
+    refuse_write => [
+        Async_Notify, GenericXLogStart, LogLogicalMessage, XLogBeginInsert, RequestXLogSwitch, replorigin_advance,
+        log_newpage, log_newpage_buffer, log_newpage_range, PreventCommandDuringRecovery,
+        GetCurrentFullTransactionId, GetCurrentTransactionId, GetTopFullTransactionId, GetTopTransactionId,
+    ],
+    refuse_strong_lock => [
+        ConditionalLockRelation, ConditionalLockRelationOid, LockRelation, LockRelationOid, RangeVarGetRelidExtended,
+        index_open, relation_open, relation_openrv, relation_openrv_extended, table_open, table_openrv,
+        table_openrv_extended, try_index_open, try_relation_open, try_table_open,
+    ],
+};
+
+/// Other libraries, such as `pg_walinspect`, ask about recovery only to choose how to read, and need the true answer.
+const PAGE_WRITING_SYMBOLS: [&CStr; 3] = [c"MarkBufferDirty", c"GenericXLogFinish", c"XLogInsert"];
+static RECOVERY_IMPORTS: &[Interception] = define_interceptions!(report_recovery_to_library => [RecoveryInProgress]);
+
+/// A library was told during the current statement that recovery is in progress.
+static HAS_SIMULATED_RECOVERY: AtomicBool = AtomicBool::new(false);
+static NEXT_ACCESS_HOOK: OnceLock<sys::object_access_hook_type> = OnceLock::new();
+
+pub fn install_hooks() -> Result<()> {
+    NEXT_ACCESS_HOOK.get_or_init(|| read_global!(object_access_hook));
+    // SAFETY: the postmaster has one thread, and the setting is a Boolean.
+    unsafe {
+        sys::object_access_hook = Some(observe_access);
+        let setting = sys::find_option(c"in_hot_standby".as_ptr(), false, false, sys::FATAL);
+        setting.byte_add(sys::BOOLEAN_SHOW_HOOK_OFFSET).cast::<sys::GucShowHook>().write(Some(show_in_hot_standby));
+    }
+    intercept_builtins(BUILTINS)
+}
+
+/// The agent writes time barriers also on a branch that the read-write endpoint has left.
+fn explain_refusal() -> Option<&'static str> {
+    admission::explain_read_only().filter(|_| !is_agent_session())
+}
+
+fn refuse_write(call: Call) -> usize {
+    // An error in a critical section would stop the server, and the page has already changed.
+    if let Some(reason) = explain_refusal().filter(|_| read_global!(CritSectionCount) == 0) {
+        raise_error(
+            sys::ERROR,
+            READ_ONLY_SQL_TRANSACTION,
+            format!("cannot execute {}(): {reason}", call.function_name),
+        );
+    }
+    call.run_original()
+}
+
+/// A standby has its own slots and statistics, while these are the writer's. A branch that the read-write endpoint has
+/// left allows the call, so that a consumer can drain its slot.
+fn refuse_server_state_change(call: Call) -> usize {
+    if is_read_only_endpoint() { refuse_write(call) } else { call.run_original() }
+}
+
+/// Refuses a relation lock that would block writers.
+pub fn check_lock_mode(mode: c_int) {
+    if let Some(reason) = explain_refusal().filter(|_| mode > sys::RowExclusiveLock) {
+        let message = format!("cannot acquire a lock stronger than ROW EXCLUSIVE: {reason}");
+        raise_error(sys::ERROR, READ_ONLY_SQL_TRANSACTION, message);
+    }
+}
+
+fn refuse_strong_lock(call: Call) -> usize {
+    check_lock_mode(call.arguments[1] as c_int);
+    call.run_original()
+}
+
+fn report_recovery_to_library(_: Call) -> usize {
+    let is_simulated = explain_refusal().is_some();
+    HAS_SIMULATED_RECOVERY.fetch_or(is_simulated, Relaxed);
+    (is_simulated || is_in_recovery()).into()
+}
+
+pub fn take_simulated_recovery() -> bool {
+    HAS_SIMULATED_RECOVERY.load(Relaxed) && HAS_SIMULATED_RECOVERY.swap(false, Relaxed)
+}
+
+/// libpq and other drivers evaluate `target_session_attrs` with this setting.
+extern "C" fn show_in_hot_standby() -> *const c_char {
+    let is_standby = is_in_recovery() || admission::is_session_read_only() && !is_agent_session();
+    if is_standby { c"on".as_ptr() } else { c"off".as_ptr() }
+}
+
+fn report_recovery_to_client(call: Call) -> usize {
+    if is_read_only_endpoint() { true.into() } else { call.run_original() }
+}
+
+/// Clients that find a standby go on to measure its lag, which is zero here.
+fn report_replay_lsn(call: Call) -> usize {
+    if !is_read_only_endpoint() || is_in_recovery() {
+        return call.run_original();
+    }
+    // SAFETY: the server is a primary.
+    unsafe { sys::GetXLogInsertRecPtr() as usize }
+}
+
+fn report_replay_time(call: Call) -> usize {
+    if is_read_only_endpoint() {
+        // SAFETY: it only reads a variable.
+        unsafe { sys::GetCurrentTransactionStartTimestamp() as usize }
+    } else {
+        call.run_original()
+    }
+}
+
+fn report_replay_pause(call: Call) -> usize {
+    if is_read_only_endpoint() { false.into() } else { call.run_original() }
+}
+
+fn report_replay_pause_state(call: Call) -> usize {
+    if !is_read_only_endpoint() {
+        return call.run_original();
+    }
+    // SAFETY: the argument is a C string.
+    unsafe { sys::cstring_to_text(c"not paused".as_ptr()) }.expose_provenance()
+}
+
+unsafe extern "C" fn observe_access(
+    access: sys::ObjectAccessType,
+    class: sys::Oid,
+    object: sys::Oid,
+    column: c_int,
+    argument: *mut c_void,
+) {
+    if let Some(Some(next_hook)) = NEXT_ACCESS_HOOK.get() {
+        // SAFETY: the arguments are PostgreSQL's.
+        unsafe { next_hook(access, class, object, column, argument) }
+    }
+    if access == sys::OAT_FUNCTION_EXECUTE {
+        // The planner and the input of parameters run functions before any statement hook.
+        admission::enforce_read_only();
+        disable_jit_if_intercepted(object);
+        if object >= sys::FirstGenbkiObjectId && explain_refusal().is_some() {
+            restrict_function(object);
+        }
+    }
+}
+
+/// Loads the library of `function`, which PostgreSQL is about to do, and intercepts its imports.
+fn restrict_function(function: sys::Oid) {
+    static RESTRICTED_FUNCTIONS: Mutex<BTreeSet<sys::Oid>> = Mutex::new(BTreeSet::new());
+    if RESTRICTED_FUNCTIONS.lock().expect("a panic aborts").contains(&function) {
+        return;
+    }
+    // SAFETY: a transaction is open. The attribute is text, which is copied before the row is released.
+    unsafe {
+        let row = sys::SearchSysCache1(sys::PROCOID, function as sys::Datum);
+        if row.is_null() {
+            return;
+        }
+        let mut is_null = false;
+        let library = sys::SysCacheGetAttr(sys::PROCOID, row, sys::Anum_pg_proc_probin, &mut is_null);
+        let library = (!is_null).then(|| sys::text_to_cstring(ptr::with_exposed_provenance(library)));
+        sys::ReleaseSysCache(row);
+        if let Some(library) = library {
+            sys::load_file(library, false);
+        }
+    }
+    if let Err(message) = restrict_libraries().map_err(|error| format!("cannot make a library read-only: {error}")) {
+        raise_error(sys::ERROR, READ_ONLY_SQL_TRANSACTION, message);
+    }
+    RESTRICTED_FUNCTIONS.lock().expect("a panic aborts").insert(function);
+}
+
+fn restrict_libraries() -> std::io::Result<()> {
+    static VISITED_ADDRESSES: Mutex<BTreeSet<usize>> = Mutex::new(BTreeSet::new());
+    let mut visited_addresses = VISITED_ADDRESSES.lock().expect("a panic aborts");
+    for library in list_loaded_objects() {
+        if !visited_addresses.contains(&library.base_address) && library.is_extension() {
+            if PAGE_WRITING_SYMBOLS.iter().any(|symbol| library.has_import(symbol)) {
+                library.intercept_imports(RECOVERY_IMPORTS)?;
+            }
+            library.intercept_imports(WRITING_IMPORTS)?;
+        }
+        visited_addresses.insert(library.base_address);
+    }
+    Ok(())
+}
