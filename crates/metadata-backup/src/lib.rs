@@ -1,8 +1,8 @@
 //! A copy of etcd's contents in the object store, from which a lost etcd is rebuilt.
 //!
-//! An old copy is of no use: log servers trim, and page servers delete, what only old records refer to. So controllers
-//! follow etcd and upload each change at once. They often share etcd's machines, so log servers follow it too, and
-//! upload when they lose it. No metadata changes without etcd, so one survivor leaves a copy of its final state.
+//! Controllers follow etcd and upload each change at once. They often share etcd's machines, so log servers follow it
+//! too, and upload when they lose it or when no controller answers a request for a backup. Nodes make such a request
+//! before each deletion (`Metadata::wait_for_backup`), so everything that the latest backup refers to exists.
 
 mod format;
 mod mirror;

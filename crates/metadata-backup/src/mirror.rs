@@ -2,9 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use branchline_metadata::records::{ClusterRecord, LeaderRecord};
+use branchline_metadata::records::{BackupConfirmationRecord, BackupRequestRecord, ClusterRecord, LeaderRecord};
 use branchline_metadata::store::{Entry, Event};
-use branchline_metadata::{KEY_ROOT, Metadata, Revision, format_key};
+use branchline_metadata::{KEY_ROOT, Metadata, Revision, Transaction, Versioned, format_key};
 use branchline_types::{Error, Result, Timestamp};
 use futures::StreamExt;
 use object_store::path::Path;
@@ -12,16 +12,19 @@ use parking_lot::Mutex;
 
 use crate::format::{Backup, FORMAT_VERSION, Sequence};
 
-/// etcd's contents between two transactions, without the leader's heartbeat.
+/// etcd's contents between two transactions, without the leader's heartbeat and the records of backup requests.
 #[derive(Default)]
 pub struct Mirror {
     /// The first cluster that this process saw. It follows no other.
     cluster: Option<ClusterRecord>,
+    cluster_revision: Revision,
+    requested_revision: Revision,
+    confirmed_revision: Revision,
     entries: BTreeMap<String, String>,
     pub sequence: Sequence,
     /// Keys that changed since the last full backup began.
     pub changed_keys: BTreeSet<String>,
-    /// Whether the contents changed since the last backup was built.
+    /// Whether the contents changed, or a backup was requested, since the last backup was built.
     pub has_changed: bool,
 }
 
@@ -37,6 +40,17 @@ impl Mirror {
                 (key, None)
             }
         };
+        if key == format_key::<BackupRequestRecord>(&()) {
+            // Unchanged contents are uploaded too, so that the name sorts after every backup that lacks a deletion.
+            self.has_changed |= self.sequence.revision > self.requested_revision;
+            self.requested_revision = self.sequence.revision;
+            return Ok(());
+        }
+        if key == format_key::<BackupConfirmationRecord>(&()) {
+            let record = value.and_then(|value| serde_json::from_str::<BackupConfirmationRecord>(&value).ok());
+            self.confirmed_revision = record.map_or(0, |record| record.included_revision);
+            return Ok(());
+        }
         if key == format_key::<LeaderRecord>(&()) || self.entries.get(&key) == value.as_ref() {
             return Ok(());
         }
@@ -57,6 +71,7 @@ impl Mirror {
         if listed_cluster != Some(cluster) || revision < self.sequence.revision {
             return Err(Error::fenced("etcd was erased or replaced, so it is not backed up; restart this node"));
         }
+        self.cluster_revision = cluster_entry.map_or(0, |entry| entry.revision);
         let is_deleted = |key: &&String| entries.binary_search_by(|entry| entry.key.cmp(key)).is_err();
         let deletions: Vec<_> =
             self.entries.keys().filter(is_deleted).map(|key| Event::Delete { key: key.clone() }).collect();
@@ -65,6 +80,23 @@ impl Mirror {
         }
         self.sequence = Sequence { restore_count: cluster.restore_count, revision, delete_count: 0 };
         Ok(())
+    }
+
+    /// Returns the revision of the last request, unless a node has confirmed it.
+    pub fn get_pending_request(&self) -> Option<Revision> {
+        Some(self.requested_revision).filter(|&revision| !self.is_confirmed(revision))
+    }
+
+    pub fn is_confirmed(&self, revision: Revision) -> bool {
+        self.confirmed_revision >= revision
+    }
+
+    /// Returns the answer to a pending request, after an upload of `included_revision`. The transaction fails in a
+    /// restored etcd, whose revisions are unrelated.
+    pub fn build_confirmation(&self, included_revision: Revision) -> Option<Transaction> {
+        self.get_pending_request().filter(|_| !self.is_confirmed(included_revision))?;
+        let cluster = Versioned { value: self.cluster?, revision: self.cluster_revision };
+        Some(Transaction::new().require_unchanged(&cluster).put_record(&BackupConfirmationRecord { included_revision }))
     }
 
     pub fn build_backup(&mut self, base: Option<&Path>) -> Backup {
@@ -82,15 +114,15 @@ impl Mirror {
 }
 
 /// Updates `mirror` until the watch ends, and calls `on_update` after each batch of etcd's transactions.
-pub async fn follow_etcd(metadata: &Metadata, mirror: &Mutex<Mirror>, on_update: impl Fn()) -> Result<()> {
+pub async fn follow_etcd(metadata: &Metadata, mirror: &Mutex<Mirror>, on_update: impl Fn(&Mirror)) -> Result<()> {
     let (entries, revision) = metadata.get_store().list_entries(KEY_ROOT).await?;
     mirror.lock().replace_entries(entries, revision)?;
-    on_update();
+    on_update(&mirror.lock());
     let mut batches = metadata.get_store().watch_entries(KEY_ROOT, revision + 1).await?;
     while let Some(events) = batches.next().await {
         let mut mirror = mirror.lock();
         events?.into_iter().try_for_each(|event| mirror.apply_event(event))?;
-        on_update();
+        on_update(&mirror);
     }
     Ok(())
 }

@@ -1,9 +1,10 @@
 //! Uploads the mirror's state, and deletes the backups that it replaces.
 
 use std::convert::Infallible;
+use std::ops::Range;
 use std::time::Duration;
 
-use branchline_metadata::Metadata;
+use branchline_metadata::{Metadata, Revision};
 use branchline_types::{Error, Result};
 use object_store::path::Path;
 use object_store::{ObjectStore, ObjectStoreExt};
@@ -21,12 +22,14 @@ const MAX_CHANGED_KEYS: usize = 1000;
 const MAX_BASE_AGE: Duration = Duration::from_secs(600);
 /// The objects of other processes are deleted once they are this much older than a full backup.
 const FOREIGN_BACKUP_RETENTION: Duration = Duration::from_secs(3600);
+/// A fallback uploader leaves a request to the controllers for a random time in this range, so that few upload at once.
+const FALLBACK_DELAY: Range<Duration> = Duration::from_secs(2)..Duration::from_secs(6);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum UploadTrigger {
     EachChange,
-    /// Costs no upload while etcd is reachable.
-    LostConnection,
+    /// Uploads only when etcd becomes unreachable, or no other node answers a request for a backup.
+    Fallback,
 }
 
 /// This process's objects.
@@ -36,10 +39,12 @@ struct Uploader {
     base: Option<(Path, Instant)>,
     /// Deleted after the next upload that does not need them.
     uploaded: Vec<Path>,
+    /// The revision that the last successful upload includes.
+    included_revision: Revision,
 }
 
 impl Uploader {
-    async fn upload_state(&mut self, objects: &dyn ObjectStore, mirror: &Mutex<Mirror>) -> Result<()> {
+    async fn upload_state(&mut self, objects: &dyn ObjectStore, mirror: &Mutex<Mirror>) -> Result<Path> {
         let (backup, sequence) = {
             let mut mirror = mirror.lock();
             self.base
@@ -47,8 +52,20 @@ impl Uploader {
             (mirror.build_backup(self.base.as_ref().map(|(path, _)| path)), mirror.sequence)
         };
         let path = backup.write_object(objects, sequence).await?;
-        let (base, _) = self.base.get_or_insert((path.clone(), Instant::now()));
+        self.included_revision = sequence.revision;
+        self.base.get_or_insert((path.clone(), Instant::now()));
         self.uploaded.push(path.clone());
+        Ok(path)
+    }
+
+    async fn confirm_request(&self, metadata: &Metadata, mirror: &Mutex<Mirror>) -> Result<()> {
+        let Some(confirmation) = mirror.lock().build_confirmation(self.included_revision) else { return Ok(()) };
+        metadata.commit_transaction(confirmation).await.map(drop)
+    }
+
+    /// `path` is the last upload.
+    async fn delete_replaced_backups(&mut self, objects: &dyn ObjectStore, path: Path) -> Result<()> {
+        let (base, _) = self.base.as_ref().expect("an upload sets the base");
         let mut obsolete: Vec<_> = self.uploaded.extract_if(.., |old| old != base && *old != path).collect();
         if *base == path {
             let backups = list_backups(objects).await?;
@@ -68,38 +85,66 @@ impl Uploader {
 }
 
 pub async fn back_up_metadata(metadata: &Metadata, objects: &dyn ObjectStore, trigger: UploadTrigger) -> Infallible {
-    let (mirror, upload_request) = (Mutex::<Mirror>::default(), Notify::new());
-    let request_upload_on = |event| {
-        if event == trigger {
+    let mirror = Mutex::<Mirror>::default();
+    let upload_request = Notify::new();
+    let pending_request = Notify::new();
+    let handle_update = |mirror: &Mirror| {
+        if trigger == UploadTrigger::EachChange {
             upload_request.notify_one();
+        } else if mirror.get_pending_request().is_some() {
+            pending_request.notify_one();
         }
     };
     let follow_changes = async {
         loop {
-            match follow_etcd(metadata, &mirror, || request_upload_on(UploadTrigger::EachChange)).await {
+            match follow_etcd(metadata, &mirror, handle_update).await {
                 Err(error) if !error.is_retryable() => tracing::error!(%error, "cannot follow etcd for its backup"),
                 result => tracing::debug!(?result, "restarting the watch of the metadata backup"),
             }
-            request_upload_on(UploadTrigger::LostConnection);
+            upload_request.notify_one();
             sleep(RETRY_DELAY).await;
+        }
+    };
+    let answer_overdue_requests = async {
+        loop {
+            pending_request.notified().await;
+            let Some(revision) = mirror.lock().get_pending_request() else { continue };
+            sleep(rand::random_range(FALLBACK_DELAY)).await;
+            if !mirror.lock().is_confirmed(revision) {
+                upload_request.notify_one();
+            }
         }
     };
     let upload_changes = async {
         let mut uploader = Uploader::default();
         loop {
             upload_request.notified().await;
-            if !mirror.lock().has_changed {
-                continue;
+            let has_changed = mirror.lock().has_changed;
+            let mut uploaded_path = None;
+            while has_changed && uploaded_path.is_none() {
+                match uploader.upload_state(objects, &mirror).await {
+                    Ok(path) => uploaded_path = Some(path),
+                    Err(error) => {
+                        tracing::warn!(%error, "cannot back up the metadata");
+                        sleep(RETRY_DELAY).await;
+                    }
+                }
             }
-            while let Err(error) = uploader.upload_state(objects, &mirror).await {
-                tracing::warn!(%error, "cannot back up the metadata");
-                sleep(RETRY_DELAY).await;
+            // The requester repeats a request that gets no confirmation.
+            if let Err(error) = uploader.confirm_request(metadata, &mirror).await {
+                tracing::debug!(%error, "cannot confirm a metadata backup");
             }
-            sleep(MIN_UPLOAD_INTERVAL).await;
+            if let Some(path) = uploaded_path {
+                let deletion = uploader.delete_replaced_backups(objects, path);
+                if let (Err(error), ()) = tokio::join!(deletion, sleep(MIN_UPLOAD_INTERVAL)) {
+                    tracing::warn!(%error, "cannot delete replaced metadata backups");
+                }
+            }
         }
     };
     tokio::select! {
         never = follow_changes => never,
+        never = answer_overdue_requests => never,
         never = upload_changes => never,
     }
 }

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use branchline_types::{Error, Result};
 use branchline_wire::NodeTls;
 
+use crate::backup_barrier::BackupBarrier;
 use crate::record::format_key;
 use crate::store::Store;
 use crate::store::etcd::EtcdStore;
@@ -15,11 +16,12 @@ use crate::{EtcdConfig, Record, RecordKey, Revision, TableCache, Transaction, Ve
 #[derive(Clone)]
 pub struct Metadata {
     store: Arc<dyn Store>,
+    pub(crate) backup_barrier: Arc<BackupBarrier>,
 }
 
 impl Metadata {
     pub fn new(store: Arc<dyn Store>) -> Self {
-        Self { store }
+        Self { store, backup_barrier: Arc::default() }
     }
 
     /// Connects on first use. It requires a Tokio runtime.

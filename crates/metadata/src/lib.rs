@@ -18,6 +18,7 @@
 //! # Ok::<(), Error>(()) }).unwrap();
 //! ```
 
+mod backup_barrier;
 mod cache;
 mod client;
 pub mod pins;

@@ -2,12 +2,17 @@
 //!
 //! A pin below a horizon must exist before that horizon is published. [`require_retained`] enforces this, and
 //! [`load_cleanup_limits`] reads the horizons before the pins, so cleanup sees every pin below the horizon it uses.
+//!
+//! A manifest pins the archived WAL after its durable LSN, which a repair lowers. [`require_wal_from`] and
+//! [`advance_wal_deletion_limit`] both replace the `ArchiveRecord` that they read first, so one of them sees the other.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use branchline_types::{BranchId, DatabaseId, Error, Lsn, Result};
 
-use crate::records::{BranchRecord, HorizonRecord, ReaderPinRecord};
+use crate::records::{
+    ArchiveRecord, BranchRecord, HorizonRecord, ManifestRecord, ReaderPinRecord, Shard, ShardMapRecord,
+};
 use crate::{Metadata, Transaction};
 
 /// Adds the conditions under which `transaction` may pin `lsn` in the log of `branch`.
@@ -68,4 +73,43 @@ pub async fn load_cleanup_limits(
         }
     }
     Ok(limits)
+}
+
+/// Extends `transaction`, which lowers a manifest's durable LSN to `lsn`. Returns `Refused` if that WAL is deleted.
+pub async fn require_wal_from(
+    metadata: &Metadata,
+    transaction: Transaction,
+    branch: BranchId,
+    lsn: Lsn,
+) -> Result<Transaction> {
+    match metadata.get_record::<ArchiveRecord>(&branch).await? {
+        None => Ok(transaction.require_absent::<ArchiveRecord>(&branch)),
+        Some(archive) if lsn < archive.deleted_below => Err(Error::refused(format!(
+            "the WAL of branch {branch} at {lsn} is deleted: deleted_below={}",
+            archive.deleted_below
+        ))),
+        Some(archive) => Ok(transaction.require_unchanged(&archive).put_record(&archive.value)),
+    }
+}
+
+/// Raises `ArchiveRecord::deleted_below` towards `lsn`, as far as every shard's manifest allows, and returns it.
+pub async fn advance_wal_deletion_limit(metadata: &Metadata, branch: BranchId, lsn: Lsn) -> Result<Lsn> {
+    loop {
+        let Some(archive) = metadata.get_record::<ArchiveRecord>(&branch).await? else { return Ok(Lsn::ZERO) };
+        let requested_lsn = lsn.min(archive.end.get_lsn());
+        if requested_lsn <= archive.deleted_below {
+            return Ok(archive.deleted_below);
+        }
+        let shard_map = metadata.get_record::<ShardMapRecord>(&branch.get_database()).await?;
+        let manifests = metadata.list_records::<ManifestRecord>(&branch).await?;
+        let get_durable_lsn =
+            |shard: &Shard| shard.find_manifest(&manifests).map_or(Lsn::ZERO, |manifest| manifest.durable_lsn);
+        let shards = shard_map.iter().flat_map(|map| &map.shards);
+        let deleted_below = shards.map(get_durable_lsn).fold(requested_lsn, Lsn::min).max(archive.deleted_below);
+        let advanced = ArchiveRecord { deleted_below, ..archive.value.clone() };
+        let transaction = Transaction::new().require_unchanged(&archive).put_record(&advanced);
+        if advanced == archive.value || metadata.commit_transaction(transaction).await?.is_some() {
+            return Ok(deleted_below);
+        }
+    }
 }

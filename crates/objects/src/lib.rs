@@ -21,6 +21,7 @@
 //! # Ok::<(), branchline_types::Error>(())
 //! ```
 
+mod absence;
 mod latency;
 mod partitioned;
 mod transport;
@@ -29,6 +30,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
+pub use absence::classify_not_found;
 use branchline_types::{Error, Result, ResultExt, Secret};
 pub use latency::LatencyProfile;
 use object_store::aws::{AmazonS3Builder, AwsAuthorizer, AwsCredential};

@@ -4,9 +4,9 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use branchline_metadata::records::{BranchRecord, ManifestRecord, Shard, ShardMapRecord};
-use branchline_metadata::{Metadata, Transaction, Versioned};
+use branchline_metadata::{Metadata, Transaction, Versioned, pins};
 use branchline_page_store::{ManifestPointer, ManifestRegistry};
-use branchline_types::{BranchId, DatabaseId, Error, Result, ShardId};
+use branchline_types::{BranchId, DatabaseId, Error, ErrorKind, Result, ShardId};
 use futures::future::try_join_all;
 use parking_lot::Mutex;
 
@@ -34,6 +34,15 @@ impl EtcdRegistry {
         let keys: Vec<_> = [self.shard.id].iter().chain(&self.shard.split_from).map(|&id| (branch, id)).collect();
         let records = try_join_all(keys.iter().map(|key| self.metadata.get_record::<ManifestRecord>(key))).await?;
         Ok(records.into_iter().flatten().next())
+    }
+
+    async fn end_generation(&self) -> Result<()> {
+        let advance_generation = |map: &mut ShardMapRecord| {
+            let own_shards = map.shards.iter_mut().filter(|shard| **shard == self.shard);
+            own_shards.for_each(|shard| shard.assign_to(self.shard.node.clone()));
+            Ok(())
+        };
+        self.metadata.update_record(&self.database, advance_generation).await.map(drop)
     }
 
     /// Returns the current shard map, or `Fenced` if it has no such generation of this shard.
@@ -81,7 +90,7 @@ impl ManifestRegistry for EtcdRegistry {
                     "branch {branch} of shard {shard} has manifest {current:?}, expected {previous:?}"
                 )));
             }
-            let transaction = Transaction::new()
+            let mut transaction = Transaction::new()
                 .require_unchanged(&map)
                 .require_present::<BranchRecord>(&branch)
                 .require_current(&(branch, shard), record.as_ref().filter(|record| record.shard == shard))
@@ -91,12 +100,27 @@ impl ManifestRegistry for EtcdRegistry {
                     object: next.object.clone(),
                     durable_lsn: next.durable_lsn,
                 });
+            if previous.is_some_and(|previous| next.durable_lsn < previous.durable_lsn) {
+                transaction = match pins::require_wal_from(&self.metadata, transaction, branch, next.durable_lsn).await
+                {
+                    Err(error) if error.kind == ErrorKind::Refused => {
+                        // The view in memory is rewound. The next generation starts from the published manifest.
+                        self.end_generation().await?;
+                        return Err(Error::fenced(error));
+                    }
+                    result => result?,
+                };
+            }
             let is_committed = self.metadata.commit_transaction(transaction).await?.is_some();
             *self.confirmed_map.lock() = is_committed.then_some(map);
             if is_committed {
                 return Ok(());
             }
         }
+    }
+
+    async fn wait_for_backup(&self) -> Result<()> {
+        self.metadata.wait_for_backup().await
     }
 
     async fn list_manifests(&self, branch: BranchId) -> Result<Vec<(ShardId, Option<ManifestPointer>)>> {

@@ -3,12 +3,17 @@
 //! A `Corruption` error starts a verification of the branch's lineage, during which ingest and reads continue. If a
 //! layer is damaged, the branch is rewound to before it and ingested again. Until then, the reads that need the layer
 //! fail; afterwards they wait for ingest.
+//!
+//! A rewind also discards the intact layers after the damaged one, so it has three preconditions: all the WAL that
+//! replaces them was read, the damage persisted meanwhile, and the rewound manifest is published in a transaction that
+//! conflicts with the deletion of that WAL (`pins::require_wal_from`).
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use branchline_metadata::records::{ArchiveRecord, LogRecord};
-use branchline_types::{BranchId, Error, ErrorKind, Result};
+use branchline_types::{BranchId, Error, ErrorKind, Lsn, Result, ResultExt};
 
 use crate::shard::AttachedShard;
 
@@ -16,6 +21,7 @@ use crate::shard::AttachedShard;
 /// cause, such as a record that redo rejects, or the WAL for a rebuild is gone.
 const VERIFICATION_INTERVAL: Duration = Duration::from_secs(600);
 const RETRY_DELAY: Duration = Duration::from_secs(1);
+const CONFIRMATION_DELAY: Duration = Duration::from_secs(1);
 
 impl AttachedShard {
     /// Call it with every error that an operation on `branch` returns. It never waits.
@@ -43,6 +49,16 @@ impl AttachedShard {
         self.verified_branches.lock().remove(&branch);
     }
 
+    /// Succeeds if the log can deliver all of `range`.
+    async fn verify_wal(&self, branch: BranchId, range: Range<Lsn>) -> Result<()> {
+        let mut subscription = self.node.log.subscribe_wal(branch, range.start);
+        let mut lsn = range.start;
+        while lsn < range.end {
+            lsn = subscription.receive_batch().await?.get_end_lsn();
+        }
+        Ok(())
+    }
+
     /// Returns true if the branch was rewound.
     async fn repair_branch(self: &Arc<Self>, id: BranchId) -> Result<bool> {
         let (branch, metadata) = (self.open_branch(id).await?, &self.node.context.metadata);
@@ -50,6 +66,12 @@ impl AttachedShard {
             let log = metadata.get_required::<LogRecord>(&id).await?;
             let archive = metadata.get_record::<ArchiveRecord>(&id).await?;
             let first_wal_lsn = archive.map_or(log.start.lsn, |archive| archive.deleted_below.max(log.start.lsn));
+            if damage.get_start_lsn() >= first_wal_lsn {
+                let wal_range = damage.get_start_lsn()..branch.store.get_last_lsn();
+                self.verify_wal(id, wal_range).await.add_context(|| &damage.error)?;
+            }
+            tokio::time::sleep(CONFIRMATION_DELAY).await;
+            let Some(damage) = branch.store.confirm_damage(damage).await? else { continue };
             // The lock is requested before the holder is stopped, so that no other task can take it in between.
             let (writer_guard, ()) =
                 tokio::join!(biased; branch.writer_lock.lock(), async { self.ingest.stop_task(id) });

@@ -77,6 +77,10 @@ impl ManifestRegistry for ShardOwner {
         })
     }
 
+    async fn wait_for_backup(&self) -> Result<()> {
+        Ok(())
+    }
+
     async fn list_manifests(&self, branch: BranchId) -> Result<Vec<(ShardId, Option<ManifestPointer>)>> {
         let shards = self.registry.shards.lock();
         Ok(shards.iter().map(|(&shard, entry)| (shard, entry.manifests.get(&branch).cloned())).collect())

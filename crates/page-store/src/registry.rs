@@ -32,6 +32,9 @@ pub trait ManifestRegistry: Send + Sync + 'static {
 
     /// Returns every shard of one current shard map, with the pointer that `load_manifest` would return to it.
     async fn list_manifests(&self, branch: BranchId) -> Result<Vec<(ShardId, Option<ManifestPointer>)>>;
+
+    /// Returns once a recovery of the registry can no longer bring back a pointer that was replaced before the call.
+    async fn wait_for_backup(&self) -> Result<()>;
 }
 
 impl ManifestPointer {

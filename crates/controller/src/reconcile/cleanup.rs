@@ -103,20 +103,9 @@ pub(super) async fn advance_horizons(
 /// WAL stays while a restore target, a reader, or a shard that must ingest it again can need it.
 pub(super) async fn delete_archived_wal(controller: &Controller, database: DatabaseId) -> Result<()> {
     let limits = pins::load_cleanup_limits(&controller.metadata, database).await?;
-    let shard_map = controller.metadata.get_required::<ShardMapRecord>(&database).await?;
-    let manifests = controller.metadata.list_records::<ManifestRecord>(&database).await?;
-    let manifests: HashMap<_, _> = manifests
-        .chunk_by(|left, right| left.branch == right.branch)
-        .map(|records| (records[0].branch, records))
-        .collect();
     for (branch, limit) in limits {
-        let get_durable_lsn = |shard: &Shard| {
-            let manifest = manifests.get(&branch).and_then(|records| shard.find_manifest(records));
-            manifest.map_or(Lsn::ZERO, |manifest| manifest.durable_lsn)
-        };
         // The commit record that ends at the horizon is the answer for the oldest restorable time, so it stays.
-        let horizon = Lsn(limit.horizon.0.saturating_sub(1));
-        let needed_lsn = shard_map.shards.iter().map(get_durable_lsn).fold(horizon, Lsn::min);
+        let needed_lsn = Lsn(limit.horizon.0.saturating_sub(1));
         ignore_purged(controller.log.delete_wal_below(branch, needed_lsn).await)?;
     }
     Ok(())

@@ -121,6 +121,8 @@ pub async fn expire_branches(controller: &Controller, database: DatabaseId, now:
 }
 
 async fn sweep_prefix(controller: &Controller, purge: &PurgeRecord, now: Timestamp) -> Result<()> {
+    // A backup that lacks `purge` still refers to the objects.
+    controller.metadata.wait_for_backup().await?;
     let objects = &controller.context.objects;
     let paths = objects.list(Some(&purge.object_prefix.as_str().into())).map_ok(|object| object.location).boxed();
     objects

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use branchline_metadata::Metadata;
 use branchline_metadata::records::{ArchiveExtent, ArchiveRecord, LogCursor};
+use branchline_objects::classify_not_found;
 use branchline_postgres_format::{SegmentSize, Xid};
 use branchline_types::{BranchId, Error, Lsn, Result};
 use bytes::Bytes;
@@ -90,7 +91,10 @@ impl Archive {
         let limit = Path::from(format!("{}/{:016x}", self.get_prefix(), lsn.0));
         // S3 lists in key order, so the listing stops at the first object that stays.
         let paths = self.objects.list(Some(&self.get_prefix())).map_ok(|object| object.location);
-        let paths = paths.try_take_while(move |path| future::ok(*path < limit));
+        let mut paths = paths.try_take_while(move |path| future::ok(*path < limit));
+        let Some(first_path) = paths.try_next().await.map_err(Error::unavailable)? else { return Ok(()) };
+        self.metadata.wait_for_backup().await?;
+        let paths = stream::iter([Ok(first_path)]).chain(paths);
         self.objects.delete_stream(paths.boxed()).try_for_each(|_| future::ok(())).await.map_err(Error::unavailable)
     }
 
@@ -101,7 +105,7 @@ impl Archive {
             Ok(record) if extent.object_end < record.deleted_below => {
                 Error::unavailable(format!("cleanup deleted archive object {path} during the read"))
             }
-            Ok(_) => Error::corruption(format!("archive object {path} is missing")),
+            Ok(_) => classify_not_found(&*self.objects, &path).await,
             Err(error) => error,
         }
     }

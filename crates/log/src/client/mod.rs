@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use branchline_metadata::records::{ArchiveRecord, LogCursor, LogRecord, NodeRecord, NodeRole};
-use branchline_metadata::{Metadata, TableCache, Versioned};
+use branchline_metadata::{Metadata, TableCache, Versioned, pins};
 use branchline_node::NodeContext;
 use branchline_types::{BranchId, Error, Lsn, NodeName, Result, Timestamp};
 pub use fetch_pace::FetchPace;
@@ -163,16 +163,21 @@ impl LogClient {
         Ok(times[(times.len() - 1) / 2])
     }
 
-    /// Deletes archived WAL below `lsn`, in whole objects. Reads and searches at or after `lsn` still work.
+    /// Deletes the archive objects below `lsn` that no shard needs. Reads and searches at or after `lsn` still work.
     pub async fn delete_wal_below(&self, branch: BranchId, lsn: Lsn) -> Result<()> {
-        let Some(mut archive) = self.get_metadata().get_record::<ArchiveRecord>(&branch).await? else { return Ok(()) };
-        if archive.deleted_below < lsn.min(archive.end.get_lsn()) {
-            let raise_limit = |archive: &mut ArchiveRecord| {
-                archive.deleted_below = archive.deleted_below.max(lsn.min(archive.end.get_lsn()));
-                Ok(())
-            };
-            archive = self.get_metadata().update_record(&branch, raise_limit).await?;
+        match pins::advance_wal_deletion_limit(self.get_metadata(), branch, lsn).await? {
+            Lsn::ZERO => Ok(()),
+            deleted_below => self.open_archive(branch).delete_objects_below(deleted_below).await,
         }
-        self.open_archive(branch).delete_objects_below(archive.deleted_below).await
+    }
+
+    /// Returns once even a recovery from the object store alone ends the log after `lsn`.
+    pub async fn wait_for_archive_backup(&self, branch: BranchId, lsn: Lsn) -> Result<()> {
+        let archival = self.0.archives.wait_until(|_| (self.get_archived_cursor(branch).get_lsn() > lsn).then_some(()));
+        let purge = self.0.logs.wait_until(|logs| logs.get_record(&branch).is_none().then_some(()));
+        tokio::select! {
+            () = archival => self.get_metadata().wait_for_backup().await,
+            () = purge => Err(Error::not_found(format!("branch {branch} has no log"))),
+        }
     }
 }

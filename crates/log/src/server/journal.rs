@@ -181,20 +181,35 @@ impl Journal {
         self.flushed.notify_all();
     }
 
-    /// Reuses or deletes the segments that no chunk refers to, and preallocates spare ones.
-    pub fn recycle_segments(&self) -> Result<()> {
-        let free_segments: Vec<_> =
-            self.state.lock().used.extract_if(.., |segment| Arc::strong_count(segment) == 1).collect();
-        let get_spare_count = || self.state.lock().spares.len();
-        for mut segment in free_segments.into_iter().filter_map(Arc::into_inner) {
-            if segment.is_preallocated && get_spare_count() < MAX_SPARE_SEGMENTS && segment.reset_contents().is_ok() {
+    /// Returns the segments that no chunk refers to. They stay free, and count towards the limit until they are recycled.
+    pub fn list_free_segments(&self) -> Vec<Arc<Segment>> {
+        self.state.lock().used.iter().filter(|segment| Arc::strong_count(segment) == 1).cloned().collect()
+    }
+
+    fn get_spare_count(&self) -> usize {
+        self.state.lock().spares.len()
+    }
+
+    /// Reuses or deletes `free_segments`. Until then, a restart finds their chunks again.
+    pub fn recycle_segments(&self, free_segments: Vec<Arc<Segment>>) -> Result<()> {
+        for segment in free_segments {
+            self.state.lock().used.retain(|used| !Arc::ptr_eq(used, &segment));
+            let mut segment = Arc::into_inner(segment).expect("a free segment gains no reference");
+            if segment.is_preallocated
+                && self.get_spare_count() < MAX_SPARE_SEGMENTS
+                && segment.reset_contents().is_ok()
+            {
                 self.state.lock().spares.push(segment);
             } else {
                 segment.delete_file()?;
                 std::thread::sleep(DELETION_INTERVAL);
             }
         }
-        for _ in get_spare_count()..MIN_SPARE_SEGMENTS {
+        Ok(())
+    }
+
+    pub fn preallocate_segments(&self) -> Result<()> {
+        for _ in self.get_spare_count()..MIN_SPARE_SEGMENTS {
             let segment = Segment::create(&self.directory, true)?;
             self.state.lock().spares.push(segment);
         }

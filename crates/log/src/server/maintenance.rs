@@ -5,8 +5,8 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use branchline_metadata::Versioned;
 use branchline_metadata::records::{ClusterRecord, Epoch, LogCursor, LogRecord};
+use branchline_metadata::{Metadata, Versioned};
 use branchline_types::{BranchId, Result};
 use tokio::sync::Semaphore;
 use tokio_util::task::AbortOnDropHandle;
@@ -31,12 +31,34 @@ const PRESSURE_DIVISOR: u64 = 16;
 /// Bounds the memory of archiving, because each job holds a few objects.
 const MAX_ARCHIVE_JOBS: usize = 8;
 
-pub async fn maintain_journal(store: &Arc<Store>) -> Infallible {
+async fn repeat_journal_step<F: Future<Output = Result<()>>>(
+    description: &str,
+    run_step: impl Fn() -> F,
+) -> Infallible {
     loop {
-        let store = store.clone();
-        let result = run_blocking(move || store.journal.recycle_segments()).await;
-        let result = result.inspect_err(|error| tracing::error!(%error, "cannot prepare journal segments"));
+        let result = run_step().await.inspect_err(|error| tracing::warn!(%error, "{description} failed"));
         tokio::time::sleep(if result.is_ok() { TICK_INTERVAL } else { RETRY_DELAY }).await;
+    }
+}
+
+pub async fn maintain_journal(metadata: &Metadata, store: &Arc<Store>) -> Infallible {
+    let preallocate_segments = || {
+        let store = store.clone();
+        run_blocking(move || store.journal.preallocate_segments())
+    };
+    let recycle_segments = || async {
+        let free_segments = store.journal.list_free_segments();
+        if free_segments.is_empty() {
+            return Ok(());
+        }
+        // A backup that lacks the record which freed a chunk, such as a later archive end, still needs that chunk.
+        metadata.wait_for_backup().await?;
+        let store = store.clone();
+        run_blocking(move || store.journal.recycle_segments(free_segments)).await
+    };
+    tokio::select! {
+        never = repeat_journal_step("preallocating journal segments", preallocate_segments) => never,
+        never = repeat_journal_step("recycling journal segments", recycle_segments) => never,
     }
 }
 

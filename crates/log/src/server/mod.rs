@@ -57,7 +57,7 @@ pub async fn run_service(context: NodeContext, listeners: Listeners, config: Con
         result = connection::accept_connections(listeners.data, store.clone(), context.clone()) => result,
         result = context.serve_control(listeners.control, axum::Router::new()) => result,
         never = maintenance::maintain_branches(&client, &store, config) => match never {},
-        never = maintenance::maintain_journal(&store) => match never {},
-        never = back_up_metadata(&context.metadata, &context.objects, UploadTrigger::LostConnection) => match never {},
+        never = maintenance::maintain_journal(&context.metadata, &store) => match never {},
+        never = back_up_metadata(&context.metadata, &context.objects, UploadTrigger::Fallback) => match never {},
     }
 }

@@ -81,7 +81,8 @@ fn a_reused_segment_does_not_replay_its_old_entries() {
     for index in 0..400 {
         retained.push((build_chunk(index, length), store_chunk(&journal, &build_chunk(index, length))));
         retained.drain(..retained.len().saturating_sub(10));
-        journal.recycle_segments().unwrap();
+        journal.recycle_segments(journal.list_free_segments()).unwrap();
+        journal.preallocate_segments().unwrap();
     }
     assert!(list_segments(directory.path()).len() <= 4);
     drop(journal);

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use branchline_metadata::Metadata;
 use branchline_metadata::records::{ComputeRecord, ComputeSpec, Epoch, LogRecord, NodeRecord, NodeRole};
+use branchline_metadata_backup::{UploadTrigger, back_up_metadata, claim_metadata};
 use branchline_node::{Listeners, NodeContext};
 use branchline_rpc::RpcClient;
 use branchline_types::{BranchId, ComputeId, DatabaseId, ErrorKind, NodeName, Result, Secret, Timestamp};
@@ -93,6 +94,8 @@ pub struct Cluster {
     pub objects: Arc<ThrottledStore<InMemory>>,
     servers: Vec<Option<Server>>,
     directory: TempDir,
+    /// Does the part of a controller.
+    _backup: AbortOnDropHandle<std::convert::Infallible>,
 }
 
 /// Archives and trims as early as possible.
@@ -129,6 +132,9 @@ impl Cluster {
             objects: objects.clone(),
             metrics: Arc::default(),
         };
+        claim_metadata(&context.metadata, &context.objects).await.unwrap();
+        let NodeContext { metadata, objects: backup_objects, .. } = context.clone();
+        let backup = async move { back_up_metadata(&metadata, &backup_objects, UploadTrigger::EachChange).await };
         let client = LogClient::start(&context).await.unwrap();
         let mut cluster = Self {
             context,
@@ -140,6 +146,7 @@ impl Cluster {
             objects,
             servers: Vec::new(),
             directory,
+            _backup: AbortOnDropHandle::new(tokio::spawn(backup)),
         };
         cluster.servers.resize_with(server_count, || None);
         for index in 0..server_count {

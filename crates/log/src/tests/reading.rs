@@ -171,7 +171,16 @@ async fn deleting_archived_wal_keeps_every_later_target() {
     let history = History::write_log(&cluster).await;
     let (branch, end) = (history.branch, *history.boundaries.last().unwrap());
     leave_only_the_archive(&mut cluster, branch, end.lsn).await;
-    let count_objects = async || cluster.context.objects.list(None).try_collect::<Vec<_>>().await.unwrap().len();
+    let count_objects = async || {
+        cluster
+            .context
+            .objects
+            .list(Some(&branch.get_object_prefix().into()))
+            .try_collect::<Vec<_>>()
+            .await
+            .unwrap()
+            .len()
+    };
     let (client, object_count) = (&cluster.client, count_objects().await);
     let (_, _, limit) = history.completions[130];
     client.delete_wal_below(branch, limit.lsn).await.unwrap();

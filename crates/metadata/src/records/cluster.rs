@@ -3,7 +3,7 @@
 use branchline_types::NodeName;
 use serde::{Deserialize, Serialize};
 
-use crate::define_record;
+use crate::{Revision, define_record};
 
 /// Proves that etcd holds the cluster's metadata, so that a missing record was deleted and not lost.
 ///
@@ -21,3 +21,16 @@ pub struct LeaderRecord {
     pub controller: NodeName,
 }
 define_record!(LeaderRecord, "leader", (), |_leader| ());
+
+/// Any node rewrites it to ask for a backup of the resulting revision. See [`crate::Metadata::wait_for_backup`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct BackupRequestRecord {}
+define_record!(BackupRequestRecord, "backup-request", (), |_request| ());
+
+/// Written by the node that uploaded a requested backup.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct BackupConfirmationRecord {
+    /// The latest backup in the object store includes every transaction up to this revision.
+    pub included_revision: Revision,
+}
+define_record!(BackupConfirmationRecord, "backup-confirmation", (), |_confirmation| ());

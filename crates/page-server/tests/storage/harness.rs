@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 use branchline_log::{LogClient, LogWriter, WriterObserver};
 use branchline_metadata::Metadata;
 use branchline_metadata::records::*;
+use branchline_metadata_backup::{UploadTrigger, back_up_metadata, claim_metadata};
 use branchline_node::{Listeners, NodeContext};
 use branchline_page_protocol::*;
 use branchline_page_server::Config;
@@ -91,6 +92,9 @@ impl Storage {
             objects: Arc::new(InMemory::new()),
             metrics: Arc::default(),
         };
+        runtime.block_on(claim_metadata(&context.metadata, &context.objects)).unwrap();
+        let NodeContext { metadata, objects, .. } = context.clone();
+        runtime.spawn(async move { back_up_metadata(&metadata, &objects, UploadTrigger::EachChange).await });
         let log = runtime.block_on(LogClient::start(&context)).unwrap();
         let storage =
             Self { nodes: Mutex::default(), runtime, context, log, config, next_number: AtomicU64::new(2), directory };

@@ -14,7 +14,8 @@ use crate::state::BranchState;
 use crate::storage::StoredObject;
 use crate::view::View;
 
-/// Objects that can be deleted once `manifest_number` is published and `runs` have no readers.
+/// Objects that can be deleted once `manifest_number` is published and backed up, and `runs` have no readers.
+#[derive(Clone)]
 pub(super) struct ObsoleteObjects {
     pub manifest_number: u64,
     pub runs: Vec<Weak<Run>>,

@@ -1,7 +1,7 @@
 //! The life cycle of a branch's objects.
 //!
 //! ```text
-//! uploaded --(in the view)--> in use --(replaced, manifest published, last reader done)--> deleted
+//! uploaded --(in the view)--> in use --(replaced, manifest published and backed up, last reader done)--> deleted
 //!     \--(job failed)--> deleted            anything that a crash leaves behind: `orphans`
 //! ```
 //!

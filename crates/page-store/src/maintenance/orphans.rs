@@ -37,7 +37,10 @@ impl Branch {
         }
         orphans.extend(select_retired_orphans(branch, foreign_names).await?);
         let orphan_count = orphans.len();
-        branch.get_storage().delete_objects(branch.id, orphans).await?;
+        if orphan_count > 0 {
+            shard.registry.wait_for_backup().await?;
+            branch.get_storage().delete_objects(branch.id, orphans).await?;
+        }
         Ok(orphan_count)
     }
 }

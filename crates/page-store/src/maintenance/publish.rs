@@ -48,14 +48,25 @@ pub(super) async fn run_publications(branch: Arc<BranchState>) -> Result<()> {
 }
 
 pub(super) async fn run_deletions(branch: Arc<BranchState>) -> Result<()> {
+    // The registry's backup names this manifest or a later one.
+    let mut backed_up_number = 0;
     loop {
         let find_published_entry = || {
             let ledger = branch.ledger.lock();
-            let entry = ledger.obsolete_objects.front()?;
-            (entry.manifest_number <= ledger.published_manifest_number)
-                .then(|| (entry.runs.clone(), entry.objects.clone()))
+            ledger
+                .obsolete_objects
+                .front()
+                .filter(|entry| entry.manifest_number <= ledger.published_manifest_number)
+                .cloned()
         };
-        let (runs, objects) = branch.wait_for_value(&branch.state_changed, find_published_entry).await?;
+        let ObsoleteObjects { manifest_number, runs, objects } =
+            branch.wait_for_value(&branch.state_changed, find_published_entry).await?;
+        assert!(manifest_number > 0, "the manifest that branch {} was opened with drops no object", branch.id);
+        if manifest_number > backed_up_number {
+            let published_number = branch.ledger.lock().published_manifest_number;
+            retry_operation(&branch, "metadata backup", || branch.shard.registry.wait_for_backup()).await?;
+            backed_up_number = published_number;
+        }
         while runs.iter().any(|run| run.strong_count() > 0) {
             tokio::time::sleep(READER_POLL_INTERVAL).await;
         }

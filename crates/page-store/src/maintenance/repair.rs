@@ -16,7 +16,28 @@ pub struct Damage {
     pub error: Error,
 }
 
+impl Damage {
+    /// Returns the LSN from which a rebuild needs the WAL.
+    pub fn get_start_lsn(&self) -> Lsn {
+        self.run.descriptor.start_lsn
+    }
+}
+
 impl Branch {
+    async fn find_run_damage(&self, run: Arc<Run>) -> Result<Option<Damage>> {
+        let (branch, input) = (&self.state, run.clone());
+        let result = run_job(JobKind::Foreground, &NewObjects::new(branch), move |job| verify_run(job, &input)).await;
+        match branch.shard.confirm_corruption(branch.id, result).await {
+            Err(error) if error.kind == ErrorKind::Corruption => Ok(Some(Damage { run, error })),
+            result => result.map(|()| None),
+        }
+    }
+
+    /// Reads the damaged run again, and returns `None` if it is intact now.
+    pub async fn confirm_damage(&self, damage: Damage) -> Result<Option<Damage>> {
+        self.find_run_damage(damage.run).await
+    }
+
     /// Reads all of the branch's own layers from the object store, and returns the oldest damage. Ingest can continue.
     pub async fn find_damage(&self) -> Result<Option<Damage>> {
         let branch = &self.state;
@@ -26,13 +47,9 @@ impl Branch {
         while verified_lsn < end_lsn {
             let is_unverified = |run: &&Arc<Run>| run.descriptor.end_lsn > verified_lsn;
             let Some(run) = branch.view.load().runs.iter().find(is_unverified).cloned() else { break };
-            let input = run.clone();
-            let result =
-                run_job(JobKind::Foreground, &NewObjects::new(branch), move |job| verify_run(job, &input)).await;
-            match branch.shard.confirm_corruption(branch.id, result).await {
-                Ok(()) => verified_lsn = run.descriptor.end_lsn,
-                Err(error) if error.kind == ErrorKind::Corruption => return Ok(Some(Damage { run, error })),
-                Err(error) => return Err(error),
+            verified_lsn = run.descriptor.end_lsn;
+            if let Some(damage) = self.find_run_damage(run).await? {
+                return Ok(Some(damage));
             }
         }
         Ok(None)

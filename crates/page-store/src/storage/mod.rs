@@ -8,6 +8,7 @@ use std::collections::HashSet;
 use std::ops::Range;
 use std::sync::Arc;
 
+use branchline_objects::classify_not_found;
 use branchline_types::{BranchId, Error, Result, ShardId};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -65,12 +66,8 @@ pub(crate) struct Storage {
     pub metrics: Metrics,
 }
 
-/// An object that a manifest names is either present or lost, so its absence is corruption.
 fn convert_error(error: object_store::Error) -> Error {
-    match error {
-        object_store::Error::NotFound { path, .. } => Error::corruption(format!("object {path} is missing")),
-        error => Error::unavailable(format!("object store: {error}")),
-    }
+    Error::unavailable(format!("object store: {error}"))
 }
 
 impl Storage {
@@ -132,6 +129,7 @@ impl Storage {
             {
                 Bytes::new()
             }
+            Err(object_store::Error::NotFound { .. }) => return Err(classify_not_found(&*self.objects, path).await),
             Err(error) => return Err(convert_error(error)),
         };
         self.metrics.object_read_bytes.inc_by(bytes.len() as u64);

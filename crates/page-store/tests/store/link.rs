@@ -165,6 +165,10 @@ impl ManifestRegistry for LinkedRegistry {
         self.0.run_operation(Operation::Publish, self.1.publish_manifest(branch, previous, next)).await?
     }
 
+    async fn wait_for_backup(&self) -> Result<()> {
+        self.1.wait_for_backup().await
+    }
+
     async fn list_manifests(&self, branch: BranchId) -> Result<Vec<(ShardId, Option<ManifestPointer>)>> {
         self.0.run_operation(Operation::List, self.1.list_manifests(branch)).await?
     }
