@@ -8,6 +8,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use branchline_compute_shared::SharedServer;
+use branchline_node::get_memory_bytes;
 use branchline_types::BranchId;
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -16,13 +17,6 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 const DEFAULT_BUDGET_DIVISOR: u64 = 4;
 const MEGABYTE: u64 = 1 << 20;
 const RELEASE_POLL_INTERVAL: Duration = Duration::from_millis(100);
-
-/// Returns the host's memory, or the container's limit if that is lower.
-fn get_memory_bytes() -> u64 {
-    let system = rustix::system::sysinfo();
-    let limit = std::fs::read_to_string("/sys/fs/cgroup/memory.max").ok().and_then(|text| text.trim().parse().ok());
-    (system.totalram * u64::from(system.mem_unit)).min(limit.unwrap_or(u64::MAX))
-}
 
 /// Memory for one branch's cache on this host.
 pub type Reservation = Arc<OwnedSemaphorePermit>;

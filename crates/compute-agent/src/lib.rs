@@ -25,6 +25,7 @@ mod directory;
 mod duties;
 mod hot_set;
 mod huge_pages;
+mod hung_processes;
 mod ignored_settings;
 mod import;
 mod initialize;

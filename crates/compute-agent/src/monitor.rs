@@ -8,6 +8,7 @@ use rustix::process::Signal;
 use tokio::time::{sleep, timeout};
 
 use crate::agent::Agent;
+use crate::hung_processes::wait_for_hung_process;
 use crate::primary::Primary;
 use crate::server::Server;
 use crate::status::StatusPublisher;
@@ -25,6 +26,7 @@ const MAX_STOPPED_POLLS: u32 = 3;
 /// Publishes the server's state and hot sets, and applies setting changes. It returns when the server fails.
 pub async fn monitor_primary(agent: &Agent, branch: BranchId, primary: &Primary, status: &StatusPublisher) -> Error {
     let server = &primary.server;
+    let get_committed_lsn = || primary.writer.get_committed_position().lsn;
     let run_tasks = async {
         tokio::join!(
             report_state(server, status),
@@ -40,6 +42,7 @@ pub async fn monitor_primary(agent: &Agent, branch: BranchId, primary: &Primary,
         error = wait_for_hang(server) => error,
         error = wait_for_stop_signal(server) => error,
         error = duties::follow_endpoints(&agent.endpoints, branch, &server.shared) => error,
+        error = wait_for_hung_process(server.postmaster.get_pid(), get_committed_lsn) => error,
         error = run_tasks => error,
     }
 }

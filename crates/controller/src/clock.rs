@@ -105,6 +105,8 @@ mod tests {
             data_address: String::new(),
             is_reachable: true,
             is_draining: false,
+            faults: Default::default(),
+            resources: None,
             version: String::new(),
         };
         (0..node_count).map(build_node).collect()

@@ -200,6 +200,7 @@ pub fn build_nodes(controller: &Controller, nodes: &[Versioned<NodeRecord>]) -> 
             failure_domain: node.failure_domain.clone(),
             reachable: node.is_reachable,
             draining: node.is_draining,
+            faults: node.faults.iter().map(ToString::to_string).collect(),
             assignment_count: counts.get(&node.name).copied().unwrap_or(0),
         }
     };

@@ -212,6 +212,7 @@ async fn start_servers(directory: &Path) -> Result<(NodeContext, LogClient)> {
         metadata: Metadata::create_in_memory(),
         objects: Arc::new(ThrottledStore::new(InMemory::new(), latency)),
         metrics: Arc::default(),
+        health: Default::default(),
     };
     for name in ["a", "b", "c"] {
         let listeners =

@@ -5,6 +5,8 @@
 
 mod certificate_watch;
 mod control_listener;
+mod health;
+mod metadata_relay;
 
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -18,6 +20,8 @@ use branchline_rpc::{RpcClient, RpcRouter};
 use branchline_types::{Error, NodeName, Result, Secret, Timestamp};
 use branchline_wire::{Credential, NodeTls, Scope};
 pub use certificate_watch::CERTIFICATE_RELOAD_INTERVAL;
+pub use health::{LINK_TIMEOUT, NodeHealth, ProbeObjectStore, get_memory_bytes};
+pub use metadata_relay::add_metadata_relay;
 use object_store::ObjectStore;
 use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
@@ -40,6 +44,7 @@ pub struct NodeContext {
     pub objects: Arc<dyn ObjectStore>,
     pub rpc: RpcClient,
     pub metrics: Arc<Mutex<Registry>>,
+    pub health: NodeHealth,
 }
 
 /// Bound sockets in blocking mode.
@@ -67,8 +72,19 @@ impl NodeContext {
     /// Registers the node, then serves `routes` with the routes that all nodes have. It returns only on failure.
     pub async fn serve_control(&self, listener: std::net::TcpListener, routes: Router) -> Result<()> {
         self.register_node().await?;
-        let common_calls = RpcRouter::new(self.name.clone())
-            .add_handler(|name, ProbeNode| async { Ok(ProbeReply { name, time: Timestamp::now() }) });
+        let common_calls = RpcRouter::new(Arc::new(self.clone()))
+            .add_handler(|node, ProbeNode| async move {
+                Ok(ProbeReply { name: node.name.clone(), time: Timestamp::now(), links: *node.health.links.lock() })
+            })
+            .add_handler(|node, ProbeObjectStore { timeout }| async move {
+                Ok(health::probe_object_store(&*node.objects, timeout).await)
+            });
+        let routes = match self.role {
+            NodeRole::Controller => {
+                routes.merge(metadata_relay::build_routes(self.metadata.clone(), &self.cluster_secret))
+            }
+            _ => routes,
+        };
         let metrics = self.metrics.clone();
         let encode_metrics = move || async move {
             let mut text = String::new();
@@ -100,6 +116,8 @@ impl NodeContext {
                 data_address: self.data_address.clone(),
                 is_reachable: true,
                 is_draining: existing.as_ref().is_some_and(|existing| existing.is_draining),
+                faults: Default::default(),
+                resources: self.health.resources,
             };
             let transaction = Transaction::new().require_current(&self.name, existing.as_ref()).put_record(&record);
             if self.metadata.commit_transaction(transaction).await?.is_some() {

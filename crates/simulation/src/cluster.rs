@@ -166,6 +166,7 @@ impl Cluster {
             tls: None,
             cluster_secret,
             metrics: Arc::default(),
+            health: Default::default(),
         }
     }
 

@@ -54,12 +54,16 @@ async fn serve_node(name: NodeName, role: NodeRole, metadata: Metadata, secret: 
         data_address: address,
         is_reachable: true,
         is_draining: false,
+        faults: Default::default(),
+        resources: None,
         version: String::new(),
     };
     metadata.put_record(&record).await?;
     let start = LogPosition { lsn: Lsn(0x10_0100), last_record_lsn: Lsn(0x10_0080), commit_time: Timestamp::now() };
     let routes = RpcRouter::new(name)
-        .add_handler(|name, ProbeNode| async { Ok(ProbeReply { name, time: Timestamp::now() }) })
+        .add_handler(|name, ProbeNode| async {
+            Ok(ProbeReply { name, time: Timestamp::now(), links: Default::default() })
+        })
         .add_handler(move |_, InitializeBranch { .. }| async move { Ok(start) })
         .add_handler(|_, GetLogicalSize { .. }| async { Ok(0) })
         .add_handler(|_, EstimateLogicalSize { .. }| async { Ok(0) });

@@ -61,6 +61,7 @@ fn format_row(node: Node) -> [String; 7] {
         (true, true) => "draining",
         (true, false) => "active",
     };
+    let state = [&[state.to_owned()][..], &node.faults].concat().join(", ");
     let assignment_count = node.assignment_count.to_string();
-    [node.name, node.role, node.version, state.to_owned(), assignment_count, node.address, node.failure_domain]
+    [node.name, node.role, node.version, state, assignment_count, node.address, node.failure_domain]
 }

@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use branchline_metadata::Metadata;
 use branchline_metadata::records::{NodeRecord, NodeRole};
-use branchline_node::{Listeners, NodeContext};
+use branchline_node::{Listeners, NodeContext, NodeHealth, add_metadata_relay};
 use branchline_rpc::RpcClient;
 use branchline_types::{Error, NodeName, Result, ResultExt};
 pub use config::{ConfigFile, OptionalSections, parse_value};
@@ -124,7 +124,7 @@ impl<C: clap::Args> ServeArguments<C> {
             control: bind_listener((listen_address, node.control_port.unwrap_or(default_control_port)).into())?,
             data: bind_listener((listen_address, node.data_port.unwrap_or(default_data_port)).into())?,
         };
-        let context = NodeContext {
+        let mut context = NodeContext {
             role,
             failure_domain: node.failure_domain.unwrap_or_else(|| name.clone()),
             name: NodeName(name),
@@ -137,7 +137,12 @@ impl<C: clap::Args> ServeArguments<C> {
             metadata,
             objects,
             metrics: Arc::new(Mutex::new(metrics)),
+            health: NodeHealth::measure_resources(&data_directory)?,
         };
+        add_metadata_relay(&mut context).await?;
+        if role != NodeRole::Gateway {
+            tokio::spawn(context.health.clone().monitor_object_store(context.objects.clone()));
+        }
         tracing::info!(name = %context.name, %role, address = context.control_address, "starting");
         run_service(context, listeners, service_config).await
     }

@@ -32,6 +32,7 @@ mod import;
 mod incident;
 mod large_relations;
 mod link_emulation;
+mod link_faults;
 mod listeners;
 mod local_cluster;
 mod log_faults;

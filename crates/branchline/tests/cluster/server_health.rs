@@ -1,6 +1,6 @@
 //! Servers that are full, hung or killed.
 
-use branchline_local_cluster::ProcessState;
+use branchline_local_cluster::{ProcessState, list_process_tree};
 use branchline_types::Timestamp;
 use tokio_postgres::error::SqlState;
 
@@ -55,4 +55,26 @@ async fn killed_postmaster_leaves_no_system_v_segment() {
     let have_exited = async || processes.iter().all(|process| process.get_state() == ProcessState::Stopped);
     wait_until("the server has exited", have_exited).await;
     wait_until("the segment is deleted", async || count_segments() < segment_count).await;
+}
+
+#[tokio::test]
+async fn server_with_hung_backends_and_a_live_postmaster_is_restarted() {
+    let cluster = TestCluster::start().await;
+    cluster.create_database("shop", &[]).await;
+    cluster.run_sql("shop", "CREATE TABLE items AS SELECT 1").await;
+    for stops_background_processes in [true, false] {
+        let client = cluster.connect_to_branch("shop").await;
+        client.batch_execute("BEGIN; LOCK items").await.unwrap();
+        let backend_pid: i32 = client.query_one("SELECT pg_backend_pid()", &[]).await.unwrap().get(0);
+        let postmaster_pid = cluster.get_compute("shop").await.unwrap().pid;
+        for process in &list_process_tree(postmaster_pid as i32)[1..] {
+            if stops_background_processes || process.pid == backend_pid {
+                process.send_signal(Signal::STOP);
+            }
+        }
+        let start_time = std::time::Instant::now();
+        client.batch_execute("DELETE FROM items; COMMIT").await.unwrap_err();
+        assert_eq!(cluster.run_sql("shop", "TABLE items").await, "1");
+        println!("the server answered again after {:?}", start_time.elapsed());
+    }
 }

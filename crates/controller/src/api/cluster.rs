@@ -13,6 +13,9 @@ pub struct Node {
     pub failure_domain: String,
     pub reachable: bool,
     pub draining: bool,
+    /// What keeps a reachable node from doing its job, such as `cannot reach etcd`.
+    #[serde(default)]
+    pub faults: Vec<String>,
     /// Computes, shards or log replicas, according to the role.
     pub assignment_count: usize,
 }

@@ -1,15 +1,19 @@
-//! Probes every node, for its reachability and its clock.
+//! Probes every node, for its reachability, its faults and its clock.
 
-use std::collections::HashMap;
+use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use branchline_metadata::records::NodeRecord;
-use branchline_metadata::{Revision, Transaction, Versioned};
-use branchline_rpc::calls::ProbeNode;
-use branchline_types::NodeName;
-use parking_lot::Mutex;
+use branchline_metadata::records::{NodeFault, NodeRecord, NodeRole};
+use branchline_metadata::{Transaction, Versioned};
+use branchline_node::{LINK_TIMEOUT, ProbeObjectStore};
+use branchline_rpc::calls::{LinkStatus, ProbeNode, ProbeReply};
+use branchline_types::{NodeName, Result};
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use rand::seq::IndexedRandom;
+use tokio::time::{sleep, timeout};
 
 use super::StepRunner;
 use super::leader::Leadership;
@@ -21,41 +25,90 @@ const PROBE_INTERVAL: Duration = Duration::from_millis(200);
 const FAILURE_COUNT_LIMIT: u32 = 3;
 const MAX_CONCURRENT_PROBES: usize = 1024;
 
-/// Consecutive failed probes of each node, with the revision of its record: a new registration resets the count.
-type FailureCounts = Mutex<HashMap<NodeName, (Revision, u32)>>;
-
 pub async fn run_probes(controller: &Arc<Controller>, leadership: &Leadership) -> Infallible {
-    let probes = StepRunner::new(controller, "recording a node's reachability", MAX_CONCURRENT_PROBES);
-    let failure_counts = Arc::new(FailureCounts::default());
+    let probes = StepRunner::new(controller, "recording a node's health", MAX_CONCURRENT_PROBES);
+    let comparisons = StepRunner::new(controller, "comparing links to the object store", MAX_CONCURRENT_PROBES);
     loop {
+        let is_leader = leadership.is_leader();
         for node in controller.nodes.list_records(&()) {
-            let (failure_counts, is_leader) = (failure_counts.clone(), leadership.is_leader());
+            if is_leader
+                && node.is_eligible_for(NodeRole::PageServer)
+                && node.faults.contains(&NodeFault::ObjectStoreUnreachable)
+            {
+                let node = node.clone();
+                comparisons.start_step(node.name.clone(), |controller| async move {
+                    let mut changed = node.value.clone();
+                    if is_own_link_down(&controller, &node.name).await {
+                        changed.faults.insert(NodeFault::ObjectStoreLinkDown);
+                    }
+                    record_health(&controller, &node, changed).await
+                });
+            }
             probes.start_step(node.name.clone(), |controller| async move {
-                let is_reachable = probe_node(&controller, &node, &failure_counts).await;
-                if is_leader && is_reachable != node.is_reachable {
-                    tracing::warn!(node = %node.name, is_reachable, "a node's reachability changed");
-                    let changed = NodeRecord { is_reachable, ..node.value.clone() };
-                    let transaction = Transaction::new().require_unchanged(&node).put_record(&changed);
-                    controller.metadata.commit_transaction(transaction).await?;
+                let mut changed = NodeRecord { is_reachable: false, ..node.value.clone() };
+                if let Some(reply) = probe_node(&controller, &node.name).await {
+                    controller.clock.record_sample(reply.name, reply.time);
+                    changed.is_reachable = true;
+                    changed.faults = list_faults(reply.links, &node.faults);
                 }
-                Ok(())
+                if is_leader { record_health(&controller, &node, changed).await } else { Ok(()) }
             });
         }
-        tokio::time::sleep(PROBE_INTERVAL).await;
+        sleep(PROBE_INTERVAL).await;
     }
 }
 
-/// Returns whether the node counts as reachable afterwards.
-async fn probe_node(controller: &Controller, node: &Versioned<NodeRecord>, failure_counts: &FailureCounts) -> bool {
-    let timeout = Duration::from_millis(controller.config.failure_timeout_millis) / FAILURE_COUNT_LIMIT;
-    let reply = controller.call_node(&node.name, &ProbeNode, timeout).await;
-    let mut failure_counts = failure_counts.lock();
-    let previous = failure_counts.remove(&node.name).filter(|(revision, _)| *revision == node.revision);
-    if let Some(reply) = reply.ok().filter(|reply| reply.name == node.name) {
-        controller.clock.record_sample(reply.name, reply.time);
-        return true;
+/// Does nothing if the node has registered again since `current` was read.
+async fn record_health(controller: &Controller, current: &Versioned<NodeRecord>, changed: NodeRecord) -> Result<()> {
+    if changed != current.value {
+        let transaction = Transaction::new().require_unchanged(current).put_record(&changed);
+        if controller.metadata.commit_transaction(transaction).await?.is_some() {
+            let NodeRecord { name, is_reachable, faults, .. } = changed;
+            tracing::warn!(node = %name, is_reachable, ?faults, "a node's health changed");
+        }
     }
-    let failure_count = previous.map_or(1, |(_, count)| count.saturating_add(1));
-    failure_counts.insert(node.name.clone(), (node.revision, failure_count));
-    node.is_reachable && failure_count < FAILURE_COUNT_LIMIT
+    Ok(())
+}
+
+/// Returns `None` if the node is unreachable. Earlier probes stay open, so that a busy node's late reply counts.
+async fn probe_node(controller: &Controller, name: &NodeName) -> Option<ProbeReply> {
+    let failure_timeout = Duration::from_millis(controller.config.failure_timeout_millis);
+    let mut calls = FuturesUnordered::new();
+    for attempt_number in 1..=FAILURE_COUNT_LIMIT {
+        calls.push(controller.call_node(name, &ProbeNode, failure_timeout));
+        match timeout(failure_timeout / FAILURE_COUNT_LIMIT, calls.next()).await {
+            Ok(Some(Ok(reply))) if reply.name == *name => return Some(reply),
+            Ok(_) if attempt_number < FAILURE_COUNT_LIMIT => sleep(PROBE_INTERVAL).await,
+            _ => {}
+        }
+    }
+    None
+}
+
+fn list_faults(links: LinkStatus, recorded_faults: &BTreeSet<NodeFault>) -> BTreeSet<NodeFault> {
+    let was_link_down = recorded_faults.contains(&NodeFault::ObjectStoreLinkDown);
+    let conditions = [
+        (NodeFault::EtcdUnreachable, links.is_etcd_unreachable),
+        (NodeFault::ObjectStoreUnreachable, links.is_object_store_unreachable),
+        (NodeFault::ObjectStoreLinkDown, links.is_object_store_unreachable && was_link_down),
+    ];
+    conditions.into_iter().filter_map(|(fault, is_present)| is_present.then_some(fault)).collect()
+}
+
+/// A shard that moves during an outage of the object store cannot open. So another page server must reach the store
+/// both before and after `suspect` fails to, and in half the time, which a uniformly slow store does not allow.
+async fn is_own_link_down(controller: &Controller, suspect: &NodeName) -> bool {
+    let mut peers = controller.nodes.list_records(&());
+    peers.retain(|peer| {
+        peer.is_eligible_for(NodeRole::PageServer) && !peer.faults.contains(&NodeFault::ObjectStoreUnreachable)
+    });
+    let Some(peer) = peers.choose(&mut rand::rng()) else { return false };
+    for (node, timeout, expected_reply) in
+        [(&peer.name, LINK_TIMEOUT / 2, true), (suspect, LINK_TIMEOUT, false), (&peer.name, LINK_TIMEOUT / 2, true)]
+    {
+        if controller.call_node(node, &ProbeObjectStore { timeout }, timeout * 2).await != Ok(expected_reply) {
+            return false;
+        }
+    }
+    true
 }

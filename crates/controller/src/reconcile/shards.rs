@@ -4,7 +4,7 @@ use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use branchline_metadata::records::{NodeRole, ShardMapRecord};
+use branchline_metadata::records::{NodeFault, NodeRole, ShardMapRecord};
 use branchline_metadata::{Transaction, Versioned};
 use branchline_types::{DatabaseId, NodeName};
 
@@ -53,8 +53,11 @@ impl ShardReconciler {
     fn publish_map(&mut self, current: &Versioned<ShardMapRecord>, map: ShardMapRecord) {
         self.last_move_at = Instant::now();
         let transaction = Transaction::new().require_unchanged(current).put_record(&map);
-        let is_planned =
-            list_changed_shards(current, &map).iter().all(|(source, _)| self.controller.is_reachable(&source.node));
+        let can_flush = |name: &NodeName| {
+            let node = self.controller.nodes.get_record(name);
+            node.is_some_and(|node| node.is_reachable && !node.faults.contains(&NodeFault::ObjectStoreLinkDown))
+        };
+        let is_planned = list_changed_shards(current, &map).iter().all(|(source, _)| can_flush(&source.node));
         let (runner, current) = (if is_planned { &self.moves } else { &self.failovers }, current.value.clone());
         runner.start_step(map.database, |controller| async move {
             if is_planned {

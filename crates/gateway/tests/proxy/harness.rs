@@ -61,6 +61,7 @@ fn create_node(name: &str, role: NodeRole, metadata: &Metadata) -> (NodeContext,
         metadata: metadata.clone(),
         objects: Arc::new(object_store::memory::InMemory::new()),
         metrics: Default::default(),
+        health: Default::default(),
     };
     (context, Listeners { control, data })
 }

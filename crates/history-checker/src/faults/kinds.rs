@@ -86,6 +86,10 @@ pub enum FaultKind {
     DropObjectStoreResponses,
     /// Closes connections after etcd has received a request, before or during its response
     DropEtcdResponses,
+    /// Cuts the host, a gateway or a page server off from etcd only
+    CutEtcdLink,
+    /// Cuts a page server off from the object store only
+    CutObjectStoreLink,
 }
 
 impl FaultKind {
@@ -122,6 +126,8 @@ impl FaultKind {
                 | PartitionHostFromLog
                 | PartitionHostFromPageServers
                 | PartitionGateway
+                | CutEtcdLink
+                | CutObjectStoreLink
                 | PartitionNode
                 | PartitionRandomLinks
         )

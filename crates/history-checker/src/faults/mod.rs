@@ -24,7 +24,7 @@ use rand::seq::{IndexedRandom, SliceRandom};
 use self::actions::{Action, Repair};
 use self::disks::{FSYNC_DELAY, FSYNC_ERROR};
 pub use self::kinds::FaultKind;
-use self::network::STORAGE_ADDRESS;
+use self::network::{ETCD_ADDRESS, OBJECT_STORE_ADDRESS};
 use self::nodes::Node;
 pub use self::nodes::Nodes;
 use self::proxy::ResponseFault;
@@ -224,6 +224,8 @@ impl Injector<'_> {
             | PartitionHostFromLog
             | PartitionHostFromPageServers
             | PartitionGateway
+            | CutEtcdLink
+            | CutObjectStoreLink
             | PartitionNode
             | PartitionRandomLinks => return self.inject_partition(kind, host).await,
         };
@@ -252,7 +254,8 @@ impl Injector<'_> {
             addresses
         };
         let all_addresses = list_addresses(&|_| true);
-        let control_plane = [list_addresses(&|role| role == Role::Controller), vec![STORAGE_ADDRESS]].concat();
+        let control_plane =
+            [list_addresses(&|role| role == Role::Controller), vec![ETCD_ADDRESS, OBJECT_STORE_ADDRESS]].concat();
         let (node, peers) = match kind {
             FaultKind::PartitionHost => (host, all_addresses),
             FaultKind::PartitionHostFromControlPlane => {
@@ -261,6 +264,11 @@ impl Injector<'_> {
             FaultKind::PartitionHostFromLog => (host, list_addresses(&|role| role == Role::LogServer)),
             FaultKind::PartitionHostFromPageServers => (host, list_addresses(&|role| role == Role::PageServer)),
             FaultKind::PartitionGateway => (self.choose_node(Role::Gateway)?, control_plane),
+            FaultKind::CutEtcdLink => {
+                let nodes = [host, self.choose_node(Role::Gateway)?, self.choose_node(Role::PageServer)?];
+                (nodes.choose(&mut self.random).expect("not empty").clone(), vec![ETCD_ADDRESS])
+            }
+            FaultKind::CutObjectStoreLink => (self.choose_node(Role::PageServer)?, vec![OBJECT_STORE_ADDRESS]),
             FaultKind::PartitionNode => {
                 let role =
                     *[Role::LogServer, Role::PageServer, Role::Controller].choose(&mut self.random).expect("not empty");

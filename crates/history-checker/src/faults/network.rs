@@ -24,10 +24,11 @@ use super::nodes::{Node, POLL_INTERVAL, run_program, signal_processes};
 use super::proxy::Proxy;
 use crate::clients::command_line::CommandLine;
 
-/// The address at which the nodes reach etcd and the object store. The clients use another one, so that a partition can
+/// The address at which the nodes reach etcd. The clients use another one, so that a partition can
 /// separate a node from the cluster but not from them.
-pub(super) const STORAGE_ADDRESS: Ipv4Addr = Ipv4Addr::new(192, 0, 2, 1);
+pub(super) const ETCD_ADDRESS: Ipv4Addr = Ipv4Addr::new(192, 0, 2, 1);
 const CLIENT_ADDRESS: Ipv4Addr = Ipv4Addr::new(192, 0, 2, 2);
+pub(super) const OBJECT_STORE_ADDRESS: Ipv4Addr = Ipv4Addr::new(192, 0, 2, 3);
 const CONTROL_PORT: u16 = 7400;
 const START_TIMEOUT: Duration = Duration::from_secs(120);
 
@@ -58,7 +59,7 @@ impl Network {
         // The rules of a partition must come before the one that delivers to local addresses.
         run_ip(None, "rule add priority 1000 table local").await?;
         run_ip(None, "rule delete priority 0").await?;
-        for address in [STORAGE_ADDRESS, CLIENT_ADDRESS] {
+        for address in [ETCD_ADDRESS, OBJECT_STORE_ADDRESS, CLIENT_ADDRESS] {
             run_ip(None, &format!("address add {address}/32 dev lo")).await?;
         }
         let mut namespaces = BTreeMap::new();
@@ -80,19 +81,21 @@ impl Network {
 
     /// Forwards the loopback ports that the configuration file names, and writes a copy of it with the new addresses.
     fn forward_storage_ports(&self) -> Result<()> {
-        let config = fs::read_to_string(self.cluster_directory.join("branchline.toml"))?;
+        let mut config = fs::read_to_string(self.cluster_directory.join("branchline.toml"))?;
         let sections: toml::Table = config.parse()?;
-        for (section, proxy) in [("etcd", &self.etcd_proxy), ("object_store", &self.object_store_proxy)] {
+        for (section, address, proxy) in
+            [("etcd", ETCD_ADDRESS, &self.etcd_proxy), ("object_store", OBJECT_STORE_ADDRESS, &self.object_store_proxy)]
+        {
             for url in sections[section]["endpoints"].clone().try_into::<Vec<String>>()? {
                 let port: u16 = url.rsplit(':').next().unwrap_or_default().parse()?;
-                let listener = TcpListener::bind((STORAGE_ADDRESS, port))?;
+                config = config.replace(&url, &url.replace("127.0.0.1", &address.to_string()));
+                let listener = TcpListener::bind((address, port))?;
                 listener.set_nonblocking(true)?;
                 tokio::spawn(proxy.clone().forward_connections(tokio::net::TcpListener::from_std(listener)?, port));
             }
         }
         let mut file =
             File::options().write(true).create(true).truncate(true).mode(0o600).open(self.get_config_path())?;
-        let config = config.replace("://127.0.0.1:", &format!("://{STORAGE_ADDRESS}:"));
         Ok(std::io::Write::write_all(&mut file, config.as_bytes())?)
     }
 
@@ -106,7 +109,7 @@ impl Network {
         let directory = self.cluster_directory.join("tls");
         ensure!(directory.join("ca.crt").exists(), "nodes off loopback need TLS: start the cluster with --tls");
         let addresses = self.namespaces.values().map(|namespace| namespace.address);
-        let addresses: Vec<String> = [Ipv4Addr::LOCALHOST, STORAGE_ADDRESS]
+        let addresses: Vec<String> = [Ipv4Addr::LOCALHOST, ETCD_ADDRESS, OBJECT_STORE_ADDRESS]
             .into_iter()
             .chain(addresses)
             .map(|address| address.to_string())
@@ -135,7 +138,9 @@ impl Network {
     }
 
     pub fn get_address(&self, name: &str) -> Ipv4Addr {
-        self.namespaces.get(name).map_or(STORAGE_ADDRESS, |namespace| namespace.address)
+        let is_object_store = name.starts_with(&Role::ObjectStore.to_string());
+        let service_address = if is_object_store { OBJECT_STORE_ADDRESS } else { ETCD_ADDRESS };
+        self.namespaces.get(name).map_or(service_address, |namespace| namespace.address)
     }
 
     pub fn get_pid(&self, name: &str) -> Option<i32> {

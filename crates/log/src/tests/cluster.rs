@@ -131,6 +131,7 @@ impl Cluster {
             metadata: Metadata::new(etcd.clone()),
             objects: objects.clone(),
             metrics: Arc::default(),
+            health: Default::default(),
         };
         claim_metadata(&context.metadata, &context.objects).await.unwrap();
         let NodeContext { metadata, objects: backup_objects, .. } = context.clone();

@@ -1,5 +1,6 @@
 //! Cluster membership.
 
+use std::collections::BTreeSet;
 use std::fmt::{self, Display};
 
 use branchline_types::NodeName;
@@ -23,6 +24,33 @@ impl Display for NodeRole {
     }
 }
 
+/// A fault of a node that answers the controllers' probes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum NodeFault {
+    /// The node keeps working if a controller relays its requests.
+    EtcdUnreachable,
+    ObjectStoreUnreachable,
+    /// Controllers add it to a page server's `ObjectStoreUnreachable` if another page server reaches the store.
+    ObjectStoreLinkDown,
+}
+
+impl Display for NodeFault {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(match self {
+            Self::EtcdUnreachable => "cannot reach etcd",
+            Self::ObjectStoreUnreachable => "cannot reach the object store",
+            Self::ObjectStoreLinkDown => "serves no shards",
+        })
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HostResources {
+    pub memory_bytes: u64,
+    pub disk_bytes: u64,
+}
+
 /// Written by the node at each start, and by controllers.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NodeRecord {
@@ -37,11 +65,19 @@ pub struct NodeRecord {
     pub is_reachable: bool,
     /// A draining node receives no new work, and its work moves elsewhere.
     pub is_draining: bool,
+    /// As of the last probe that the node answered.
+    #[serde(default)]
+    pub faults: BTreeSet<NodeFault>,
+    /// The host's memory, and the size of the file system that holds the node's data directory.
+    pub resources: Option<HostResources>,
 }
 define_record!(NodeRecord, "nodes", NodeName, |node| node.name.clone());
 
 impl NodeRecord {
     pub fn is_eligible_for(&self, role: NodeRole) -> bool {
-        self.role == role && self.is_reachable && !self.is_draining
+        self.role == role
+            && self.is_reachable
+            && !self.is_draining
+            && !self.faults.contains(&NodeFault::ObjectStoreLinkDown)
     }
 }

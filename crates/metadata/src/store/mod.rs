@@ -7,17 +7,18 @@ pub mod memory;
 use async_trait::async_trait;
 use branchline_types::Result;
 use futures::stream::BoxStream;
+use serde::{Deserialize, Serialize};
 
 use crate::Revision;
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Entry {
     pub key: String,
     pub value: Vec<u8>,
     pub revision: Revision,
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Condition {
     /// An absent key has revision 0.
     HasRevision {
@@ -29,13 +30,13 @@ pub enum Condition {
     },
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Operation {
     Put { key: String, value: Vec<u8> },
     DeletePrefix { prefix: String },
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Event {
     Put(Entry),
     Delete { key: String },

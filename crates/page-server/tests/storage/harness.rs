@@ -91,6 +91,7 @@ impl Storage {
             metadata: Metadata::create_in_memory(),
             objects: Arc::new(InMemory::new()),
             metrics: Arc::default(),
+            health: Default::default(),
         };
         runtime.block_on(claim_metadata(&context.metadata, &context.objects)).unwrap();
         let NodeContext { metadata, objects, .. } = context.clone();

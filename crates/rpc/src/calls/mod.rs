@@ -21,4 +21,13 @@ pub struct ProbeReply {
     pub name: NodeName,
     /// The node's wall clock.
     pub time: Timestamp,
+    #[serde(default)]
+    pub links: LinkStatus,
+}
+
+/// The results of a node's own probes.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct LinkStatus {
+    pub is_etcd_unreachable: bool,
+    pub is_object_store_unreachable: bool,
 }
