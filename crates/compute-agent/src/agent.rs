@@ -7,7 +7,9 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use branchline_log::LogClient;
-use branchline_metadata::records::{ComputeRecord, ComputeSpec, ComputeStatusRecord, DatabaseRecord, EndpointRecord};
+use branchline_metadata::records::{
+    BranchRecord, ComputeRecord, ComputeSpec, ComputeStatusRecord, DatabaseRecord, EndpointRecord,
+};
 use branchline_metadata::{Change, Record, TableCache, Transaction};
 use branchline_node::NodeContext;
 use branchline_page_protocol::{StartState, fetch_start_state};
@@ -39,6 +41,7 @@ pub struct Agent {
     pub routes: RouteTable,
     pub storage_probes: StorageProbes,
     pub databases: TableCache<DatabaseRecord>,
+    pub branches: TableCache<BranchRecord>,
     pub endpoints: TableCache<EndpointRecord>,
     pub assignments: TableCache<ComputeRecord>,
     pub default_installation: PostgresInstallation,
@@ -78,6 +81,7 @@ impl Agent {
             cache_memory: CacheMemory::new(config.cache_memory_megabytes),
             routes: RouteTable { shard_maps, nodes: log.get_nodes().clone() },
             databases: metadata.watch_table().await?,
+            branches: metadata.watch_table().await?,
             endpoints: metadata.watch_table().await?,
             assignments: metadata.watch_table().await?,
             ports: PortAllocator::new(listen_address, config.server_ports.clone()),

@@ -8,12 +8,14 @@ use branchline_compute_shared::WriteFence;
 use branchline_rpc::RpcRouter;
 use branchline_rpc::calls::access::ListRoleMemberships;
 use branchline_rpc::calls::agent::*;
+use branchline_rpc::calls::subscriptions::{DisableSubscriptions, ListSubscriptions};
 use branchline_types::{Error, Result};
 use tokio::time::{sleep, timeout};
 
 use crate::agent::Agent;
 use crate::compute::{Assignment, STOP_POLL_INTERVAL, StandbyRequest};
 use crate::server::Server;
+use crate::subscriptions::{disable_subscriptions, list_subscriptions, stop_workers};
 use crate::switchover::attempt_switch;
 use crate::{initialize, run_blocking, slots, trial_server};
 
@@ -23,6 +25,9 @@ const PENDING_COMMIT_POLL_INTERVAL: Duration = Duration::from_millis(1);
 
 async fn fence_writes(server: &Server, route_version: u64, open_transaction_timeout: Duration) -> Result<()> {
     server.shared.set_write_fence(route_version, WriteFence::NewTransactions)?;
+    // A subscription's worker that survives a failure here exits at its next commit, which the fence refuses.
+    let admin = server.admin.clone();
+    tokio::spawn(async move { stop_workers(&admin).await.ok() });
     // The fence is what guarantees safety, so a failure to wait only makes it earlier.
     timeout(open_transaction_timeout, server.admin.wait_for_open_transactions()).await.ok();
     server.shared.set_write_fence(route_version, WriteFence::AllTransactions)?;
@@ -69,6 +74,12 @@ pub fn build_routes(agent: &Arc<Agent>) -> Router {
         })
         .add_handler(|agent, AllowWrites { branch, route_version }| async move {
             agent.get_primary(branch).await?.server.shared.set_write_fence(route_version, WriteFence::None)
+        })
+        .add_handler(|agent, ListSubscriptions { branch }| async move {
+            list_subscriptions(&agent.get_primary(branch).await?.server.admin).await
+        })
+        .add_handler(|agent, DisableSubscriptions { branch, oids }| async move {
+            disable_subscriptions(&agent.get_primary(branch).await?.server, &oids).await
         })
         .add_handler(|agent, StopCompute { compute }| async move {
             let Ok(compute) = agent.find_compute(compute) else { return Ok(true) };

@@ -1,29 +1,21 @@
 //! Tells a server which route versions it serves, whether it accepts writes, and which duties it has.
 
 use branchline_compute_shared::{Duty, SharedServer, WriteFence};
-use branchline_metadata::records::{BranchRecord, EndpointRecord};
+use branchline_metadata::records::EndpointRecord;
 use branchline_metadata::{Metadata, TableCache};
 use branchline_types::{BranchId, Error, Result};
 
-/// What etcd says about one branch's endpoints and outbound connections.
+/// What etcd says about the endpoints of one branch's database.
 pub struct RoutePolicy {
     endpoints: Vec<EndpointRecord>,
-    allows_outbound: bool,
 }
 
 impl RoutePolicy {
     /// A primary calls it after opening its epoch: a route change that this read misses sends `FenceRoute` or fences
     /// the epoch.
     pub async fn load(metadata: &Metadata, branch: BranchId) -> Result<Self> {
-        let database = branch.get_database();
-        let (endpoints, record) = tokio::try_join!(
-            metadata.list_records::<EndpointRecord>(&database),
-            metadata.get_record::<BranchRecord>(&branch)
-        )?;
-        Ok(Self {
-            endpoints: endpoints.into_iter().map(|endpoint| endpoint.value).collect(),
-            allows_outbound: record.is_some_and(|record| record.allows_outbound),
-        })
+        let endpoints = metadata.list_records::<EndpointRecord>(&branch.get_database()).await?;
+        Ok(Self { endpoints: endpoints.into_iter().map(|endpoint| endpoint.value).collect() })
     }
 
     /// Call it before PostgreSQL can accept a write. An older policy never overrides a newer one.
@@ -39,7 +31,7 @@ impl RoutePolicy {
             }
             grant_duties(server, endpoint)?;
         }
-        if self.allows_outbound { server.allow_outbound() } else { Ok(()) }
+        Ok(())
     }
 }
 

@@ -6,9 +6,10 @@ use std::os::fd::OwnedFd;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, ExitStatus, Stdio};
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
+use branchline_compute_shared::SharedServer;
 use branchline_types::{Error, Result, ResultExt};
 use parking_lot::Mutex;
 use rustix::fd::AsFd;
@@ -18,6 +19,8 @@ use tokio::net::unix::pipe;
 use tokio::sync::{oneshot, watch};
 use tokio::time::{sleep, timeout};
 use tracing::Instrument;
+
+use crate::socket_filter::filter_sockets;
 
 /// The data directory as PostgreSQL's programs name it. The real path can be longer than a socket address, or lead
 /// through a directory that the PostgreSQL user may not search.
@@ -65,8 +68,13 @@ pub struct Postmaster {
 }
 
 impl Postmaster {
-    /// Runs `command` in `data_directory`, and copies its standard error to the agent's log.
-    pub async fn spawn(mut command: Command, data_directory: &Path) -> Result<Self> {
+    /// Runs `command` in `data_directory`, and copies its standard error to the agent's log. `server` decides which
+    /// sockets the processes may create.
+    pub async fn spawn(
+        mut command: Command,
+        data_directory: &Path,
+        server: Option<Weak<SharedServer>>,
+    ) -> Result<Self> {
         confine_command(&mut command, data_directory)?;
         let (log_reader, log_writer) = std::io::pipe()?;
         command.stdin(Stdio::null()).stdout(Stdio::null()).stderr(log_writer);
@@ -75,7 +83,7 @@ impl Postmaster {
         let (exit_sender, exit_status) = watch::channel(None);
         // The parent-death signal follows the spawning thread, so that thread lives as long as the process.
         std::thread::Builder::new().name("postmaster".into()).spawn(move || {
-            let spawned = command.spawn().and_then(|child| {
+            let spawned = server.map_or(Ok(()), filter_sockets).and_then(|()| command.spawn()).and_then(|child| {
                 let process = pidfd_open(Pid::from_child(&child), PidfdFlags::empty())?;
                 Ok((child, process))
             });

@@ -85,6 +85,7 @@ impl PreparedServer {
     ) -> Result<Self> {
         let branch = compute.branch;
         let database = agent.databases.wait_until(|cache| cache.get_record(&branch.get_database())).await.value.clone();
+        let branch_record = agent.branches.wait_until(|cache| cache.get_record(&branch)).await;
         let installation = match &compute.spec.postgres_directory {
             Some(path) => agent.open_installation(path).await?,
             None => agent.default_installation.clone(),
@@ -107,6 +108,9 @@ impl PreparedServer {
             agent.create_server_directory()?.assign_user(agent.users.as_ref().map(UserAllocator::allocate_user_id)),
         );
         let shared = Arc::new(SharedServer::create(&directory.get_shared_path(), config)?);
+        if branch_record.allows_outbound {
+            shared.allow_outbound()?;
+        }
         let limits = WarmingLimits::choose(&compute.spec, compute.is_standby());
         let warmer = Warmer::start(agent, branch, read_lsn, &state, shared.clone(), limits);
         let shared_guard =
@@ -152,7 +156,7 @@ impl PreparedServer {
             Ok(command)
         })
         .await?;
-        let postmaster = Postmaster::spawn(command, &directory.get_data_path()).await?;
+        let postmaster = Postmaster::spawn(command, &directory.get_data_path(), Some(Arc::downgrade(&shared))).await?;
         let admin = Arc::new(AdminSessions::new(directory.open_socket_directory()?, port, database.superuser));
         let readiness = postmaster.wait_until_ready().await;
         let assignments = list_user_assignments(&directory)?;

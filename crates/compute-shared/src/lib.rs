@@ -33,6 +33,7 @@ mod placeholder;
 mod routing;
 mod server;
 mod settings;
+mod socket_permits;
 mod sync;
 mod virtual_files;
 mod wal;

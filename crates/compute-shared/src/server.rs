@@ -19,6 +19,7 @@ use crate::lease::Lease;
 use crate::memory::SharedMemory;
 use crate::pages::{CacheFiles, CacheSet, LastSpillFile, PageState, SPILL_DIRECTORY_NAME, WriteRecord};
 use crate::routing::{Routing, RoutingCache, SharedRouting};
+use crate::socket_permits::SocketPermits;
 use crate::sync::ClosedFlag;
 use crate::virtual_files::VirtualFork;
 use crate::wal::WalRing;
@@ -51,6 +52,7 @@ pub(crate) struct Header {
     pub closed: ClosedFlag,
     pub lease: Lease,
     pub routing: SharedRouting,
+    pub socket_permits: SocketPermits,
     pub pages: PageState,
     pub wal: WalRing,
 }

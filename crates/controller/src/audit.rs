@@ -21,7 +21,8 @@ const MAX_LISTED_ENTRIES: usize = 10_000;
 const MAX_CONCURRENT_READS: usize = 64;
 const MAX_PARAMETER_BYTES: usize = 1000;
 /// Other fields, such as an import's URI and a database's settings, can hold passwords.
-const RECORDED_FIELDS: &str = "branch cache_bytes databases endpoints force name node parent postgres_directory \
+const RECORDED_FIELDS: &str = "allow_outbound branch cache_bytes databases endpoints force lifetime_seconds \
+                               max_branch_count max_branch_ttl_seconds name node parent postgres_directory \
                                retention_seconds scope shard_count target ttl_seconds";
 
 pub fn extract_parameters(body: &[u8]) -> serde_json::Map<String, serde_json::Value> {

@@ -45,6 +45,9 @@ pub async fn build_creation(
     if owner.is_some() && options.name == MAIN_BRANCH {
         return Err(Error::refused(format!("only an admin token can create a branch named {MAIN_BRANCH}")));
     }
+    if owner.is_some() && options.allow_outbound {
+        return Err(Error::refused("only an admin token can create a branch with --allow-outbound"));
+    }
     let id = BranchId::new(database.id, rand::random());
     let mut transaction = reserve_name(controller, database, &options.name, id).await?;
     let source = names::find_branch(controller, database, options.parent.as_deref().unwrap_or(WRITES_BRANCH)).await?;
@@ -69,7 +72,7 @@ pub async fn build_creation(
         created_at: now,
         expires_at: options.ttl_seconds.map(|ttl| now + Duration::from_secs(ttl)),
         is_protected: false,
-        allows_outbound: false,
+        allows_outbound: options.allow_outbound,
         owner,
         postgres_directory: source.postgres_directory.clone(),
         deleted_at: None,

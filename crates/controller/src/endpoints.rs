@@ -93,7 +93,8 @@ async fn describe_left_behind(controller: &Controller, previous: BranchId, curre
         tokio::time::timeout(COUNT_TIMEOUT, history::count_missing_commits(controller, &previous, &current)).await;
     let result = result.map_err(Error::unavailable).flatten();
     let commit_count = result.inspect_err(|error| tracing::warn!(%error, "cannot count the commits left behind")).ok();
-    Ok(LeftBehind { branch: previous.name, commit_count })
+    let disabled_subscriptions = crate::subscriptions::list_disabled_names(controller, current.id).await?;
+    Ok(LeftBehind { branch: previous.name, commit_count, disabled_subscriptions })
 }
 
 pub async fn complete_route_change(controller: &Controller, endpoint: &EndpointRecord) -> Result<()> {
@@ -116,6 +117,7 @@ pub async fn complete_route_change(controller: &Controller, endpoint: &EndpointR
     }
     if let Some(deadline) = endpoint.commit_deadline {
         move_write_access(controller, endpoint, deadline).await?;
+        crate::subscriptions::disable_outdated_subscriptions(controller, endpoint).await?;
     }
     let clear_unfenced = |current: &mut EndpointRecord| {
         if current.version == endpoint.version {

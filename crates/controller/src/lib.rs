@@ -30,6 +30,7 @@ mod request;
 mod restore;
 mod shard_handover;
 mod splits;
+mod subscriptions;
 mod swap;
 mod targets;
 mod tokens;

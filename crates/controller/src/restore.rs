@@ -33,7 +33,7 @@ pub async fn restore_branch(
     let build_transaction = || async {
         let name = options.name.clone().unwrap_or_else(|| generate_name(controller));
         let creation =
-            CreateBranch { name, parent: Some(source_name.into()), target: options.target, ttl_seconds: None };
+            CreateBranch { name, parent: Some(source_name.into()), target: options.target, ..CreateBranch::default() };
         let (transaction, branch) = branches::build_creation(controller, database, &creation, None).await?;
         let source = names::find_branch(controller, database, source_name).await?.value;
         // Warming would compete with the source's traffic for that host's cores and network.

@@ -152,6 +152,7 @@ pub async fn list_branches(
             created_at: branch.created_at,
             expires_at: branch.expires_at,
             protected: branch.is_protected,
+            allow_outbound: branch.allows_outbound,
             owner: branch.owner.clone(),
             endpoints: endpoints.iter().filter(|e| e.branch == branch.id).map(|e| e.name.clone()).collect(),
             compute: running_computes.get(&branch.id).map(|(compute, backpressure)| api::Compute {

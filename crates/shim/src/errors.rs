@@ -28,6 +28,7 @@ impl SqlState {
 
 pub const ADMIN_SHUTDOWN: SqlState = SqlState::new(b"57P01");
 pub const CANT_CHANGE_RUNTIME_PARAM: SqlState = SqlState::new(b"55P02");
+pub const UNABLE_TO_CONNECT: SqlState = SqlState::new(b"08001");
 pub const FEATURE_NOT_SUPPORTED: SqlState = SqlState::new(b"0A000");
 pub const IO_ERROR: SqlState = SqlState::new(b"58030");
 const OBJECT_NOT_IN_PREREQUISITE_STATE: SqlState = SqlState::new(b"55000");
@@ -106,6 +107,11 @@ unsafe extern "C" fn amend_report(report: *mut ErrorData) {
         // PostgreSQL's own refusal says only that the transaction is read-only.
         if ErrorData::sqlerrcode.read_value(report) == READ_ONLY_SQL_TRANSACTION.0
             && let Some(reason) = admission::explain_read_only()
+        {
+            ErrorData::detail.write_value(report, allocate_text(reason));
+        }
+        if ErrorData::sqlerrcode.read_value(report) == UNABLE_TO_CONNECT.0
+            && let Some(reason) = crate::outbound::explain_refused_connection()
         {
             ErrorData::detail.write_value(report, allocate_text(reason));
         }

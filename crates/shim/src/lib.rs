@@ -27,6 +27,7 @@ mod files;
 mod history;
 mod huge_pages;
 mod interception;
+mod outbound;
 mod pipeline;
 mod postgres;
 mod read_only;

@@ -24,6 +24,9 @@ pub enum BranchCommand {
         /// Delete the branch after this time
         #[arg(long, value_name = "DURATION", value_parser = parse_seconds)]
         ttl: Option<u64>,
+        /// Let it connect to other servers, such as those of its parent's foreign tables
+        #[arg(long)]
+        allow_outbound: bool,
     },
     /// List a database's branches as a tree
     List {
@@ -97,13 +100,19 @@ impl BranchCommand {
             output.print_result(&client.run_action(&branch.build_path(&[action])).await?, format_branch)
         };
         match self {
-            Self::Create { name, from, target, ttl } => {
+            Self::Create { name, from, target, ttl, allow_outbound } => {
                 let from = from.filter(|from| *from != name.database);
                 let parent = strip_database(&name.database, from.as_deref().unwrap_or(WRITES_BRANCH))?;
                 let parent = BranchName { database: name.database.clone(), branch: parent };
                 let target = target.get_target();
                 let origin = format!("{name} from {parent} {}", format_target(target));
-                let request = CreateBranch { name: name.branch, parent: Some(parent.branch), target, ttl_seconds: ttl };
+                let request = CreateBranch {
+                    name: name.branch,
+                    parent: Some(parent.branch),
+                    target,
+                    ttl_seconds: ttl,
+                    allow_outbound,
+                };
                 let path = ["databases", &name.database, "branches"];
                 let branch =
                     show_spinner(format!("Creating {origin}"), client.send_body(Method::POST, &path, &request)).await?;

@@ -35,9 +35,17 @@ pub enum EndpointCommand {
 
 /// Returns a sentence on a new line, or nothing.
 pub fn format_left_behind(database: &str, left_behind: &Option<LeftBehind>) -> String {
-    let Some(LeftBehind { branch, commit_count }) = left_behind else { return String::new() };
+    let Some(LeftBehind { branch, commit_count, disabled_subscriptions }) = left_behind else { return String::new() };
     let count = commit_count.map_or("unknown".to_owned(), |count| count.to_string());
-    format!("\n{database}/{branch} is now read-only. Commits that stay behind there: {count}.")
+    let subscriptions: String = disabled_subscriptions.iter().map(|name| format_disabled_subscription(name)).collect();
+    format!("\n{database}/{branch} is now read-only. Commits that stay behind there: {count}.{subscriptions}")
+}
+
+fn format_disabled_subscription(name: &str) -> String {
+    format!(
+        "\nSubscription {name} is disabled. Its publisher will not resend the changes that other branches received; copy \
+         them, and then run ALTER SUBSCRIPTION ... ENABLE."
+    )
 }
 
 impl EndpointCommand {

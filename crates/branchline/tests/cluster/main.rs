@@ -39,6 +39,7 @@ mod log_faults;
 mod logical_replication;
 mod metadata_backup;
 mod orders;
+mod outbound;
 mod page_cache;
 #[cfg(feature = "postgres-suites")]
 mod postgres_suites;

@@ -43,10 +43,12 @@ impl Link {
     /// Connects if necessary. `check_wait` receives the address.
     fn open_connection(
         &mut self,
+        server: &SharedServer,
         routing: &Routing,
         check_wait: impl Fn(&str) -> Result<()>,
     ) -> Result<&mut PageConnection> {
         if self.connection.is_none() {
+            let _permit = server.acquire_socket_permit();
             let check_wait = || check_wait(&self.address);
             let connection =
                 PageConnection::connect_while(&self.address, &routing.credential, POLL_INTERVAL, &check_wait)?;
@@ -147,8 +149,9 @@ impl<'a> Fetcher<'a> {
         let routing = self.server.get_routing()?;
         for shard in &routing.routes.shards {
             let link_index = self.find_link(&shard.address);
-            self.links[link_index]
-                .open_connection(&routing, |address| Err(Error::unavailable(format!("{address} is slow"))))?;
+            self.links[link_index].open_connection(self.server, &routing, |address| {
+                Err(Error::unavailable(format!("{address} is slow")))
+            })?;
         }
         Ok(())
     }
@@ -188,7 +191,7 @@ impl<'a> Fetcher<'a> {
         let link = &mut self.links[link_index];
         let check_wait =
             |address: &str| check_wait().and_then(|()| check_route(self.server, &request.keys[0], address));
-        let connection = link.open_connection(routing, check_wait)?;
+        let connection = link.open_connection(self.server, routing, check_wait)?;
         let PendingRequest { ref keys, not_modified_since } = request;
         // A standby has committed nothing, so it reads at a position that it has replayed. The bound also keeps a
         // deposed primary from reading its successor's changes.

@@ -33,6 +33,9 @@ pub struct CreateBranch {
     #[serde(default)]
     pub target: Target,
     pub ttl_seconds: Option<u64>,
+    /// Lets its server open outbound connections while no endpoint points to it. It requires an admin token.
+    #[serde(default)]
+    pub allow_outbound: bool,
 }
 
 /// `POST /v1/databases/{database}/branches/{branch}/restore` returns the new [`Branch`] once it serves the endpoints.
@@ -76,6 +79,8 @@ pub struct Branch {
     #[schema(value_type = Option<String>, format = DateTime)]
     pub expires_at: Option<Timestamp>,
     pub protected: bool,
+    #[serde(default)]
+    pub allow_outbound: bool,
     /// The token with the scope `branches` that created it.
     pub owner: Option<String>,
     /// The endpoints that point to this branch.

@@ -78,6 +78,9 @@ pub struct LeftBehind {
     pub branch: String,
     /// Commits that the endpoint's new branch lacks. Null if the page servers did not answer in time.
     pub commit_count: Option<u64>,
+    /// The subscriptions that are disabled on the new branch, as `DATABASE.NAME`.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub disabled_subscriptions: Vec<String>,
 }
 
 /// `PUT /v1/databases/{database}/endpoints/{endpoint}` returns an [`Endpoint`] once none of its connections can start a

@@ -31,3 +31,4 @@ pub struct LinkStatus {
     pub is_etcd_unreachable: bool,
     pub is_object_store_unreachable: bool,
 }
+pub mod subscriptions;

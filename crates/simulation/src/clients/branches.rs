@@ -90,7 +90,7 @@ impl Clients {
         let acknowledged_lsn = oracle.lock().get_acknowledged_lsn(source.id);
         let creation = Creation { name: name.clone(), source: source.id, target, acknowledged_lsn };
         self.creations.borrow_mut().push(creation.clone());
-        let options = CreateBranch { name, parent: Some(source.name), target, ttl_seconds };
+        let options = CreateBranch { name, parent: Some(source.name), target, ttl_seconds, ..CreateBranch::default() };
         let result = self.send_database_request(Method::POST, "/branches", &options).await;
         let oracle = oracle.lock();
         match result {

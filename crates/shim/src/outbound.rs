@@ -1,0 +1,58 @@
+//! The shim's part in keeping a branch away from what production is connected to.
+//!
+//! The agent decides each `socket` call. This module marks PostgreSQL's own sockets for it, and keeps every branch but
+//! one away from publishers, also a branch that may open other connections.
+
+#![allow(unsafe_code)]
+
+use std::ffi::{c_char, c_int, c_void};
+
+use branchline_compute_shared::Duty;
+
+use crate::errors::{FEATURE_NOT_SUPPORTED, raise_error};
+use crate::postgres::{borrow_text, read_global, sys};
+use crate::startup::{find_server, get_server};
+
+type ConnectFunction = unsafe extern "C" fn(*const *const c_char, *const *const c_char, c_int) -> *mut c_void;
+
+/// The postmaster creates the listening sockets, and a standby's WAL receiver connects to the agent.
+#[unsafe(no_mangle)]
+extern "C" fn socket(family: c_int, kind: c_int, protocol: c_int) -> c_int {
+    let is_internal = [sys::B_INVALID, sys::B_WAL_RECEIVER].contains(&read_global!(MyBackendType));
+    let _permit = find_server().filter(|_| is_internal).map(|server| server.acquire_socket_permit());
+    // SAFETY: the arguments are integers.
+    unsafe { libc::syscall(libc::SYS_socket, family, kind, protocol) as c_int }
+}
+
+/// Replaces libpq's function, through which subscriptions' workers and commands reach a publisher. A worker would
+/// consume the publisher's slot, and `DROP SUBSCRIPTION` would drop it.
+#[unsafe(no_mangle)]
+unsafe extern "C" fn PQconnectStartParams(
+    keywords: *const *const c_char,
+    values: *const *const c_char,
+    should_expand_name: c_int,
+) -> *mut c_void {
+    let has_duty = || get_server().get_routing().is_ok_and(|routing| routing.has_duty(Duty::ReplicateExternally));
+    // SAFETY: the arrays are parallel, and a null keyword ends them. The caller links to libpq, and PostgreSQL loads
+    // libraries with `RTLD_GLOBAL`, so the next definition is libpq's.
+    unsafe {
+        let mut indexes = (0..).take_while(|index| !(*keywords.add(*index)).is_null());
+        let is_logical_replication = indexes.any(|index| {
+            borrow_text(*keywords.add(index)) == b"replication" && borrow_text(*values.add(index)) == b"database"
+        });
+        if is_logical_replication && !has_duty() {
+            let message = "only the branch that the endpoint \"writes\" points to connects to a publisher";
+            raise_error(sys::ERROR, FEATURE_NOT_SUPPORTED, message.to_owned());
+        }
+        let address = libc::dlsym(libc::RTLD_NEXT, c"PQconnectStartParams".as_ptr());
+        let connect = std::mem::transmute::<*mut c_void, Option<ConnectFunction>>(address);
+        connect.expect("the caller links to libpq")(keywords, values, should_expand_name)
+    }
+}
+
+/// Returns why a connection to another server failed, if the branch may open none.
+pub fn explain_refused_connection() -> Option<&'static str> {
+    let explanation = "No endpoint points to this branch, so it opens no outbound connection. An administrator can \
+                       create a branch with --allow-outbound.";
+    get_server().get_routing().is_ok_and(|routing| !routing.may_connect_outbound()).then_some(explanation)
+}
