@@ -56,14 +56,14 @@ pub fn build_routes(agent: &Arc<Agent>) -> Router {
             agent.get_primary(branch).await?.server.admin.list_role_memberships(&role).await
         })
         .add_handler(|agent, GetRoleVerifier { branch, role }| async move {
-            let admin = &agent.get_primary(branch).await?.server.admin;
+            let server = &agent.get_primary(branch).await?.server;
             if role == BRANCH_OWNER_ROLE {
-                crate::owner_role::revoke_stale_login(&agent, branch, admin).await?;
+                crate::owner_role::revoke_stale_login(&agent, branch, server).await?;
             }
-            admin.get_role_verifier(&role).await
+            server.admin.get_role_verifier(&role).await
         })
         .add_handler(|agent, RevokeStaleLogin { branch }| async move {
-            crate::owner_role::revoke_stale_login(&agent, branch, &agent.get_primary(branch).await?.server.admin).await
+            crate::owner_role::revoke_stale_login(&agent, branch, &agent.get_primary(branch).await?.server).await
         })
         .add_handler(|agent, call| async move { crate::owner_role::create_owner_role(&agent, call).await })
         .add_handler(|agent, FenceRoute { branch, endpoint, min_version }| async move {

@@ -21,6 +21,7 @@ mod backpressure;
 mod cache_memory;
 mod calls;
 mod compute;
+mod credentials;
 mod directory;
 mod duties;
 mod hot_set;

@@ -32,6 +32,7 @@ pub async fn monitor_primary(agent: &Agent, branch: BranchId, primary: &Primary,
             report_state(server, status),
             report_idleness(server, status),
             follow_settings(agent, branch, server),
+            crate::owner_role::follow_token(agent, branch, server),
             backpressure::regulate_writer(agent, branch, &primary.writer, status),
             hot_set::publish_hot_sets(agent, branch, primary),
         );

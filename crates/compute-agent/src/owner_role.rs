@@ -4,20 +4,24 @@
 //! child branch inherits it, and a stopped branch keeps it after its token is deleted. Its comment therefore names the
 //! branch and the token for which the password was set, and the agent revokes a login that matches neither any more.
 
+use std::time::Duration;
+
 use branchline_metadata::records::TokenGrantRecord;
 use branchline_rpc::calls::agent::{BRANCH_OWNER_ROLE, CreateOwnerRole};
-use branchline_types::{BranchId, Result};
+use branchline_types::{BranchId, Error, Result, ResultExt, Secret, Timestamp};
+use tokio::time::{sleep, timeout};
 
-use crate::admin::AdminSessions;
+use crate::admin::{AdminSessions, convert_sql_error};
 use crate::agent::Agent;
+use crate::credentials::remove_credentials;
+use crate::server::Server;
 
 const COMMENT_PREFIX: &str = "Branchline login ";
+const REVOCATION_TIMEOUT: Duration = Duration::from_secs(8);
+const CHECK_INTERVAL: Duration = Duration::from_secs(5);
 
-/// Setting the same password again would change its salt, and open connections could then not move.
 const CREATE_ROLE_SQL: &str = "
     DO $do$ DECLARE name text; BEGIN
-        LOCK pg_shdescription IN SHARE ROW EXCLUSIVE MODE;
-        IF shobj_description(to_regrole('{role}'), 'pg_authid') = '{comment}' THEN RETURN; END IF;
         IF to_regrole('{role}') IS NULL THEN CREATE ROLE {role} CREATEDB; END IF;
         ALTER ROLE {role} LOGIN NOSUPERUSER PASSWORD '{verifier}';
         COMMENT ON ROLE {role} IS '{comment}';
@@ -30,43 +34,113 @@ const CREATE_ROLE_SQL: &str = "
         IF to_regnamespace('public') IS NOT NULL THEN GRANT CREATE ON SCHEMA public TO {role}; END IF;
     END $do$";
 
-/// The sessions end before the change, because they could block it, and again after it, because they could reconnect.
+/// The login can set the password of any ordinary role, and create roles through one that has `CREATEROLE`. It cannot
+/// affect the bootstrap superuser, whose OID is 10.
+const END_SESSIONS_SQL: &str =
+    "SELECT pg_terminate_backend(pid) FROM pg_stat_get_activity(NULL) WHERE usesysid <> 10 AND client_addr IS NOT NULL";
 const REVOKE_LOGIN_SQL: &str = "
-    BEGIN;
-    SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE usename = '{role}';
-    DO $do$ BEGIN
-        LOCK pg_shdescription IN SHARE ROW EXCLUSIVE MODE;
-        IF shobj_description(to_regrole('{role}'), 'pg_authid') = '{comment}' THEN
-            ALTER ROLE {role} NOLOGIN PASSWORD NULL;
-            COMMENT ON ROLE {role} IS NULL;
-        END IF;
-    END $do$;
-    COMMIT;
-    SELECT pg_terminate_backend(pid, 5000) FROM pg_stat_activity WHERE usename = '{role}'";
+    ALTER ROLE {role} NOLOGIN;
+    COMMENT ON ROLE {role} IS NULL;
+    UPDATE pg_authid SET rolpassword = NULL WHERE oid <> 10 AND rolpassword IS NOT NULL";
+const LIST_BLOCKING_TRANSACTIONS_SQL: &str = "
+    SELECT DISTINCT prepared.database::text, format('ROLLBACK PREPARED %L', gid) FROM pg_prepared_xacts AS prepared
+    JOIN pg_locks AS own_lock ON own_lock.transactionid = prepared.transaction AND own_lock.granted
+    JOIN pg_locks AS shared_lock ON shared_lock.virtualtransaction = own_lock.virtualtransaction AND shared_lock.database = 0";
 
-fn format_statement(template: &str, branch: BranchId, grant_id: u64) -> String {
-    template.replace("{role}", BRANCH_OWNER_ROLE).replace("{comment}", &format!("{COMMENT_PREFIX}{branch} {grant_id}"))
-}
-
-fn parse_comment(comment: &str) -> Option<(BranchId, u64)> {
-    let (branch, grant_id) = comment.strip_prefix(COMMENT_PREFIX)?.split_once(' ')?;
-    Some((branch.parse().ok()?, grant_id.parse().ok()?))
+/// A login of release 0.1.0 lacks the version, and counts as stale, because its branch still has the credentials.
+fn format_comment_prefix(branch: BranchId) -> String {
+    format!("{COMMENT_PREFIX}v2 {branch} ")
 }
 
 pub async fn create_owner_role(agent: &Agent, call: CreateOwnerRole) -> Result<()> {
     let CreateOwnerRole { branch, grant_id, password } = call;
-    let verifier = postgres_protocol::password::scram_sha_256(password.expose_value().as_bytes());
-    let statement = format_statement(CREATE_ROLE_SQL, branch, grant_id).replace("{verifier}", &verifier);
-    agent.get_primary(branch).await?.server.admin.execute_statements(&statement).await
-}
-
-/// Removes the role's password and ends its sessions if it was set for another branch, or for a deleted token.
-pub async fn revoke_stale_login(agent: &Agent, branch: BranchId, admin: &AdminSessions) -> Result<()> {
-    let comment = admin.get_role_comment(BRANCH_OWNER_ROLE).await?;
-    let Some((login_branch, grant_id)) = comment.as_deref().and_then(parse_comment) else { return Ok(()) };
-    let metadata = &agent.context.metadata;
-    if login_branch == branch && metadata.get_record::<TokenGrantRecord>(&grant_id.to_string()).await?.is_some() {
+    let build_verifier =
+        |password: &Secret| postgres_protocol::password::scram_sha_256(password.expose_value().as_bytes());
+    let server = &agent.get_primary(branch).await?.server;
+    let _lock = server.owner_login_lock.lock().await;
+    let comment = format!("{}{grant_id}", format_comment_prefix(branch));
+    // Setting the same password again would change its salt, and open connections could then not move.
+    if server.admin.get_role_comment(BRANCH_OWNER_ROLE).await?.as_ref() == Some(&comment) {
         return Ok(());
     }
-    admin.execute_statements(&format_statement(REVOKE_LOGIN_SQL, login_branch, grant_id)).await
+    if has_stale_login(agent, branch, &server.admin).await? {
+        revoke_login(&server.admin).await?;
+    }
+    let database = agent.databases.get_record(&branch.get_database());
+    let database = database.ok_or_else(|| Error::not_found(format!("the database of branch {branch} was deleted")))?;
+    remove_credentials(&server.admin, &build_verifier(&database.superuser_password)).await?;
+    let statement = CREATE_ROLE_SQL.replace("{role}", BRANCH_OWNER_ROLE).replace("{comment}", &comment);
+    server.admin.execute_statements(&statement.replace("{verifier}", &build_verifier(&password))).await
+}
+
+/// Tells whether the role's password was set for another branch, or for a token that is deleted or has expired.
+async fn has_stale_login(agent: &Agent, branch: BranchId, admin: &AdminSessions) -> Result<bool> {
+    let comment = admin.get_role_comment(BRANCH_OWNER_ROLE).await?;
+    let Some(comment) = comment.filter(|comment| comment.starts_with(COMMENT_PREFIX)) else { return Ok(false) };
+    let Some(key) = comment.strip_prefix(&format_comment_prefix(branch)).map(str::to_owned) else { return Ok(true) };
+    let grant = agent.context.metadata.get_record::<TokenGrantRecord>(&key).await?;
+    Ok(grant.is_none_or(|grant| grant.expires_at.is_some_and(|time| time <= Timestamp::now())))
+}
+
+async fn end_sessions(session: &tokio_postgres::Client) -> Result<()> {
+    while !session.query_typed(END_SESSIONS_SQL, &[]).await.map_err(convert_sql_error)?.is_empty() {
+        sleep(Duration::from_millis(5)).await;
+    }
+    Ok(())
+}
+
+/// Sessions and prepared transactions end before the change, because they could block it. Sessions end again after it,
+/// because they could reconnect.
+async fn revoke_login(admin: &AdminSessions) -> Result<()> {
+    let revocation = async {
+        let session = admin.open_session().await?;
+        session.batch_execute(END_SESSIONS_SQL).await.map_err(convert_sql_error)?;
+        for row in session.query_typed(LIST_BLOCKING_TRANSACTIONS_SQL, &[]).await.map_err(convert_sql_error)? {
+            if let Some(database_session) = admin.open_database_session(row.get(0)).await? {
+                database_session.batch_execute(row.get(1)).await.map_err(convert_sql_error)?;
+            }
+        }
+        session
+            .batch_execute(&REVOKE_LOGIN_SQL.replace("{role}", BRANCH_OWNER_ROLE))
+            .await
+            .map_err(convert_sql_error)?;
+        end_sessions(&session).await
+    };
+    let result = timeout(REVOCATION_TIMEOUT, revocation).await.map_err(Error::unavailable).flatten();
+    result.add_context(|| "revoking a token's login")
+}
+
+/// If there is a stale login and it cannot be revoked, this ends the server, whose next start tries again.
+pub async fn revoke_stale_login(agent: &Agent, branch: BranchId, server: &Server) -> Result<()> {
+    let _lock = server.owner_login_lock.lock().await;
+    if has_stale_login(agent, branch, &server.admin).await?
+        && let Err(error) = revoke_login(&server.admin).await
+    {
+        tracing::error!(%error, "ending a server that has a stale login");
+        server.postmaster.terminate_processes().await;
+        return Err(error);
+    }
+    Ok(())
+}
+
+/// A server that can have a stale login does not start unless the check succeeds. Other servers do not depend on it.
+pub async fn check_login_at_start(agent: &Agent, branch: BranchId, server: &Server) -> Result<()> {
+    let may_have_owner = |id: &BranchId| agent.branches.get_record(id).is_none_or(|record| record.owner.is_some());
+    let record = agent.branches.get_record(&branch);
+    if may_have_owner(&branch)
+        || record.is_some_and(|record| record.ancestry.iter().any(|fork| may_have_owner(&fork.branch)))
+    {
+        revoke_stale_login(agent, branch, server).await?;
+    }
+    Ok(())
+}
+
+/// Revokes the login of a token's branch once the token expires, or if the call of its deletion was lost.
+pub async fn follow_token(agent: &Agent, branch: BranchId, server: &Server) {
+    while agent.branches.get_record(&branch).is_some_and(|record| record.owner.is_some()) {
+        sleep(CHECK_INTERVAL).await;
+        if let Err(error) = revoke_stale_login(agent, branch, server).await {
+            tracing::warn!(%error, "the check of a token's login failed, and will be repeated");
+        }
+    }
 }

@@ -196,14 +196,12 @@ async fn start_server(
     stopwatch.finish_phase("postgres");
     // Stock recovery knows nothing of the epoch's time floor, so the WAL needs a stamp after it before any commit.
     // PostgreSQL refuses the XID close to wraparound, and that server must still start in order to be vacuumed.
-    let revocation = crate::owner_role::revoke_stale_login(agent, compute.branch, &server.admin);
+    let revocation = crate::owner_role::check_login_at_start(agent, compute.branch, &server);
     let (floor_result, revocation_result) = tokio::join!(server.admin.write_abort_record(), revocation);
     if let Err(error) = floor_result {
         tracing::warn!(%error, "the time floor was not written to the WAL");
     }
-    if let Err(error) = revocation_result {
-        tracing::warn!(%error, "a stale login may remain valid on direct connections");
-    }
+    revocation_result?;
     stopwatch.finish_phase("session");
     tracing::info!("started a primary:{stopwatch}");
     Ok(server)

@@ -16,6 +16,7 @@ use crate::admin::AdminSessions;
 use crate::agent::Agent;
 use crate::cache_memory::{Reservation, release_cache};
 use crate::compute::Compute;
+use crate::credentials::CLEARED_SETTINGS;
 use crate::directory::ServerDirectory;
 use crate::hot_set::{Warmer, WarmingLimits};
 use crate::huge_pages::HugePages;
@@ -36,6 +37,7 @@ pub struct PreparedServer {
     database: DatabaseRecord,
     installation: PostgresInstallation,
     ignored_settings: IgnoredSettings,
+    is_token_branch: bool,
     shared_guard: SharedServerGuard,
 }
 
@@ -125,7 +127,8 @@ impl PreparedServer {
             Ok(ignored_settings)
         })
         .await?;
-        Ok(Self { shared, directory, warmer, database, installation, ignored_settings, shared_guard })
+        let is_token_branch = branch_record.owner.is_some();
+        Ok(Self { shared, directory, warmer, database, installation, ignored_settings, is_token_branch, shared_guard })
     }
 
     /// Returns once PostgreSQL accepts connections. Users cannot override `extra_settings`.
@@ -144,7 +147,8 @@ impl PreparedServer {
         directory.set_command_user(&mut command);
         command.args(["-D", DATA_DIRECTORY_ALIAS]);
         let tls_settings = if agent.context.tls.is_some() { crate::tls::create_certificate(&directory)? } else { &[] };
-        let extra_settings = &[extra_settings, tls_settings].concat();
+        let cleared_settings = if self.is_token_branch { CLEARED_SETTINGS } else { &[] };
+        let extra_settings = &[extra_settings, tls_settings, cleared_settings].concat();
         settings::add_managed_settings(&mut command, agent.listen_address, port, shared_buffer_bytes, extra_settings);
         if let Some(snapshot) = unlogged_snapshot {
             snapshot.download_files(&agent.context, &directory).await?;
@@ -178,6 +182,7 @@ impl PreparedServer {
             start_timeline,
             huge_pages: HugePages::new(shared_buffer_bytes),
             user_settings: database.settings,
+            owner_login_lock: Default::default(),
             warmer,
             postmaster,
             shared,
@@ -196,6 +201,8 @@ pub struct Server {
     pub start_timeline: u32,
     /// The database's settings at the start.
     pub user_settings: Settings,
+    /// Held while a token's login is created or revoked.
+    pub owner_login_lock: tokio::sync::Mutex<()>,
     pub warmer: Warmer,
     pub postmaster: Postmaster,
     pub shared: Arc<SharedServer>,

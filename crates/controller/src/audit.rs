@@ -1,4 +1,5 @@
-//! The audit log: one JSON object for each request that could change state, named `audit/v1/TIME-RANDOM.json`.
+//! The audit log: one JSON object for each request that could change state or reveal a password, named
+//! `audit/v1/TIME-RANDOM.json`.
 //!
 //! It is in the object store because a controller's disk is disposable. No request waits for it, so an outage of the
 //! object store cannot delay a restore. The controller's own log gets each entry too.

@@ -13,7 +13,7 @@ use crate::tokens::{self, Caller};
 use crate::{computes, names, targets};
 
 const MAX_UNDELETE_WINDOW: Duration = Duration::from_secs(86_400);
-const MAX_TTL_SECONDS: u64 = 3650 * 86_400;
+pub const MAX_TTL_SECONDS: u64 = 3650 * 86_400;
 /// Keeps a branch record far below etcd's limit on the size of a request.
 const MAX_ANCESTOR_COUNT: usize = 1000;
 

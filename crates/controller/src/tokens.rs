@@ -1,20 +1,23 @@
 //! Scoped API tokens. A token is `NAME:SECRET`, and etcd holds only its hash.
 
+use std::time::Duration;
+
 use branchline_metadata::records::{BranchRecord, DatabaseRecord, TokenGrantRecord};
 use branchline_metadata::{Transaction, define_record};
 use branchline_rpc::calls::agent::{BRANCH_OWNER_ROLE, CreateOwnerRole, RevokeStaleLogin};
-use branchline_types::{Error, Result, Secret};
+use branchline_types::{BranchId, Error, Result, Secret};
 use futures::StreamExt;
 use serde::{Deserialize, Serialize};
 
-use crate::api::{CreateToken, NewToken, Token, TokenScope};
+use crate::api::{CreateBranch, CreateToken, NewToken, Token, TokenScope};
+use crate::branches::{self, MAX_TTL_SECONDS};
 use crate::controller::Controller;
 use crate::placement::Priority;
 use crate::request::RequestId;
 use crate::{computes, names};
 
-const CREATE_ROLE_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(30);
-const REVOCATION_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(10);
+const CREATE_ROLE_TIMEOUT: Duration = Duration::from_secs(30);
+const REVOCATION_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_CONCURRENT_REVOCATIONS: usize = 64;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -70,6 +73,36 @@ pub fn check_unowned(database: &DatabaseRecord, branch: &BranchRecord) -> Result
     )))
 }
 
+/// Returns the transaction that creates a branch within the limits of the caller's token.
+pub async fn build_limited_creation(
+    controller: &Controller,
+    caller: &Caller,
+    database: &DatabaseRecord,
+    options: &CreateBranch,
+) -> Result<(Transaction, BranchId)> {
+    let Some(Token { name, max_branch_count, max_branch_ttl_seconds, .. }) = caller.get_limited_token() else {
+        return branches::build_creation(controller, database, options, None).await;
+    };
+    if let Some((ttl, max_ttl)) =
+        options.ttl_seconds.zip(*max_branch_ttl_seconds).filter(|(ttl, max_ttl)| ttl > max_ttl)
+    {
+        return Err(Error::refused(format!("token {name} allows a TTL of at most {max_ttl} s, not {ttl} s")));
+    }
+    let options = CreateBranch { ttl_seconds: options.ttl_seconds.or(*max_branch_ttl_seconds), ..options.clone() };
+    let (transaction, id) = branches::build_creation(controller, database, &options, Some(name.clone())).await?;
+    let Some(max_count) = *max_branch_count else { return Ok((transaction, id)) };
+    // Each creation rewrites the token's record, so concurrent ones conflict and count again.
+    let record = controller.metadata.get_required::<TokenRecord>(name).await?;
+    let branches = controller.metadata.list_records::<BranchRecord>(&()).await?;
+    let owned = branches.iter().filter(|branch| branch.owner.as_ref() == Some(name) && branch.deleted_at.is_none());
+    if owned.count() >= max_count as usize {
+        return Err(Error::refused(format!(
+            "token {name} has reached its limit of {max_count} branches; delete one first"
+        )));
+    }
+    Ok((transaction.require_unchanged(&record).put_record(&record.value), id))
+}
+
 /// The secret never enters etcd, and every controller derives the same one from `seed`.
 fn derive_secret(controller: &Controller, purpose: &str, seed: &str) -> String {
     let key = blake3::derive_key(purpose, controller.context.cluster_secret.expose_value().as_bytes());
@@ -82,11 +115,24 @@ fn derive_grant_id(token: &Token) -> u64 {
 }
 
 pub async fn create_token(controller: &Controller, request: &RequestId, options: &CreateToken) -> Result<NewToken> {
-    let CreateToken { name, scope, databases } = options;
+    let CreateToken { name, scope, databases, lifetime_seconds, max_branch_count, max_branch_ttl_seconds } = options;
     names::validate_name("token", name)?;
     databases.iter().try_for_each(|database| names::validate_name("database", database))?;
     if *scope == TokenScope::Admin && !databases.is_empty() {
         return Err(Error::invalid_input("an admin token cannot be limited to databases"));
+    }
+    let owns_branches = matches!(scope, TokenScope::Branches | TokenScope::Restore);
+    if !owns_branches && (max_branch_count.is_some() || max_branch_ttl_seconds.is_some()) {
+        return Err(Error::invalid_input("only the scopes branches and restore can have limits on branches"));
+    }
+    if [lifetime_seconds, max_branch_ttl_seconds]
+        .into_iter()
+        .flatten()
+        .any(|seconds| !(1..=MAX_TTL_SECONDS).contains(seconds))
+    {
+        return Err(Error::invalid_input(format!(
+            "lifetime_seconds and max_branch_ttl_seconds must be between 1 and {MAX_TTL_SECONDS}"
+        )));
     }
     let format_token = |seed: &str| format!("{name}:{}", derive_secret(controller, "branchline API token v1", seed));
     let build_transaction = || async {
@@ -94,8 +140,17 @@ pub async fn create_token(controller: &Controller, request: &RequestId, options:
             return Err(Error::refused(format!("token {name} already exists")));
         }
         let (seed, created_at) = (RequestId::generate().0, controller.clock.get_time());
-        let token = Token { name: name.clone(), scope: *scope, databases: databases.clone(), created_at };
-        let grant = TokenGrantRecord { id: derive_grant_id(&token) };
+        let expires_at = lifetime_seconds.map(|seconds| created_at + Duration::from_secs(seconds));
+        let token = Token {
+            name: name.clone(),
+            scope: *scope,
+            databases: databases.clone(),
+            created_at,
+            expires_at,
+            max_branch_count: *max_branch_count,
+            max_branch_ttl_seconds: *max_branch_ttl_seconds,
+        };
+        let grant = TokenGrantRecord { id: derive_grant_id(&token), expires_at };
         let record = TokenRecord { token, hash: blake3::hash(format_token(&seed).as_bytes()).to_string() };
         Ok((Transaction::new().require_absent::<TokenRecord>(name).put_record(&record).put_record(&grant), seed))
     };
@@ -117,7 +172,7 @@ pub async fn delete_token(controller: &Controller, request: &RequestId, name: &S
     Ok(())
 }
 
-/// A server that misses the call revokes the login at its next start, or when the role next logs in at a gateway.
+/// A server that misses the call revokes the login at its next periodic check.
 async fn end_owner_sessions(controller: &Controller, token_name: &String) {
     let is_owned =
         |branch| controller.branches.get_record(branch).is_some_and(|branch| branch.owner.as_ref() == Some(token_name));
@@ -125,7 +180,7 @@ async fn end_owner_sessions(controller: &Controller, token_name: &String) {
     let revocations = computes.iter().filter(|compute| is_owned(&compute.branch)).map(|compute| async move {
         let call = RevokeStaleLogin { branch: compute.branch };
         if let Err(error) = controller.call_node(&compute.primary.node, &call, REVOCATION_TIMEOUT).await {
-            tracing::warn!(token = token_name, branch = %compute.branch, %error, "a deleted token's sessions may remain");
+            tracing::warn!(token = token_name, branch = %compute.branch, %error, "a server did not confirm a revocation");
         }
     });
     futures::stream::iter(revocations.collect::<Vec<_>>()).buffer_unordered(MAX_CONCURRENT_REVOCATIONS).count().await;
@@ -140,7 +195,13 @@ pub async fn find_token(controller: &Controller, bearer: &str) -> Result<Option<
     // `blake3::Hash` compares in constant time.
     let is_match =
         |record: &TokenRecord| record.hash.parse::<blake3::Hash>().ok() == Some(blake3::hash(bearer.as_bytes()));
-    Ok(record.map(|record| record.value).filter(is_match).map(|record| record.token))
+    let token = record.map(|record| record.value).filter(is_match).map(|record| record.token);
+    match token.as_ref().and_then(|token| token.expires_at) {
+        Some(time) if time <= controller.clock.get_time() => {
+            Err(Error::unauthorized(format!("token {name} expired at {time}")))
+        }
+        _ => Ok(token),
+    }
 }
 
 /// Starts the branch's server, and returns the name and the password of a role that exists only on this branch. The

@@ -6,7 +6,7 @@ use reqwest::Method;
 
 use super::Session;
 use crate::output::{format_list, format_optional, format_table};
-use crate::values::{parse_name, parse_time};
+use crate::values::{parse_name, parse_seconds, parse_time};
 
 #[derive(clap::Subcommand)]
 pub enum TokenCommand {
@@ -20,6 +20,15 @@ pub enum TokenCommand {
         /// Limit it to this database; repeatable [default: all databases]
         #[arg(long = "database", value_name = "NAME", value_parser = parse_name)]
         databases: Vec<String>,
+        /// Make it and its branch logins stop working after this time [default: never]
+        #[arg(long, value_name = "DURATION", value_parser = parse_seconds)]
+        expires_in: Option<u64>,
+        /// The most branches that it can own at a time
+        #[arg(long, value_name = "COUNT")]
+        max_branches: Option<u32>,
+        /// The longest and the default --ttl of its branches
+        #[arg(long, value_name = "DURATION", value_parser = parse_seconds)]
+        max_ttl: Option<u64>,
     },
     /// List the tokens
     List,
@@ -34,14 +43,21 @@ impl TokenCommand {
     pub async fn run_command(self, session: &Session) -> Result<()> {
         let client = session.location.create_api_client()?;
         match self {
-            Self::Create { name, scope, databases } => {
-                let options = CreateToken { name, scope, databases };
+            Self::Create { name, scope, databases, expires_in, max_branches, max_ttl } => {
+                let options = CreateToken {
+                    name,
+                    scope,
+                    databases,
+                    lifetime_seconds: expires_in,
+                    max_branch_count: max_branches,
+                    max_branch_ttl_seconds: max_ttl,
+                };
                 let created: NewToken = client.send_body(Method::POST, &["tokens"], &options).await?;
                 session.output.print_result(&created, |created| created.token.expose_value().to_owned())
             }
             Self::List => {
                 let tokens: Vec<Token> = client.get_resource(&["tokens"]).await?;
-                let header = ["NAME", "SCOPE", "DATABASES", "CREATED"];
+                let header = ["NAME", "SCOPE", "DATABASES", "CREATED", "EXPIRES", "MAX BRANCHES", "MAX TTL"];
                 session.output.print_result(&tokens, |tokens| format_table(header, tokens.iter().map(format_token)))
             }
             Self::Delete { name } => {
@@ -52,9 +68,17 @@ impl TokenCommand {
     }
 }
 
-fn format_token(token: &Token) -> [String; 4] {
+fn format_token(token: &Token) -> [String; 7] {
     let databases = if token.databases.is_empty() { "all".to_owned() } else { format_list(&token.databases) };
-    [token.name.clone(), format!("{:?}", token.scope).to_lowercase(), databases, token.created_at.to_string()]
+    [
+        token.name.clone(),
+        format!("{:?}", token.scope).to_lowercase(),
+        databases,
+        token.created_at.to_string(),
+        format_optional(token.expires_at),
+        format_optional(token.max_branch_count),
+        format_optional(token.max_branch_ttl_seconds.map(|seconds| format!("{seconds}s"))),
+    ]
 }
 
 #[derive(clap::Args)]

@@ -168,3 +168,149 @@ async fn audit_log_has_changes_and_refusals_without_secrets_and_outlives_its_con
     assert_eq!(summarize_entries().await, expected);
     assert_eq!(cluster.run_json(&["audit", "--since", "0s ago"]).await, json!([]));
 }
+
+#[tokio::test]
+async fn token_branch_reveals_no_credential_and_its_roles_end_with_the_token() {
+    let cluster = TestCluster::start().await;
+    cluster.create_database("shop", &["--set=archive_command=true hunter2"]).await;
+    let foreign_objects = "CREATE FOREIGN DATA WRAPPER wrapper;
+        CREATE SERVER remote FOREIGN DATA WRAPPER wrapper OPTIONS (region 'north', api_key 'hunter2');
+        ALTER SERVER remote OWNER TO app;
+        CREATE USER MAPPING FOR app SERVER remote OPTIONS (password 'hunter2');
+        CREATE USER MAPPING FOR PUBLIC SERVER remote OPTIONS (password 'hunter2'); ANALYZE;";
+    let schema = format!(
+        "CREATE ROLE app LOGIN CREATEROLE REPLICATION PASSWORD 'hunter2'; CREATE DATABASE closed OWNER app;
+         CREATE SUBSCRIPTION feed CONNECTION 'password=hunter2' PUBLICATION feed WITH (connect = false);
+         {foreign_objects}"
+    );
+    cluster.run_sql("shop", &schema).await;
+    let direct_uri = cluster.get_compute("shop").await.unwrap().direct_uri;
+    let closed_uri = format!("{}/closed", direct_uri.rsplit_once('/').unwrap().0);
+    connect_to_uri(&closed_uri).await.unwrap().batch_execute(foreign_objects).await.unwrap();
+    cluster.run_sql("shop", "ALTER DATABASE closed ALLOW_CONNECTIONS false").await;
+    let verifiers = cluster.run_sql("shop", "SELECT rolpassword FROM pg_authid WHERE rolpassword IS NOT NULL").await;
+    assert_eq!(verifiers.lines().count(), 2);
+
+    let bot = TokenUser::create(&cluster, "bot", &["--scope", "branches"]).await;
+    assert!(bot.expect_failure(3, "branch create shop/mine --allow-outbound").await.contains("admin token"));
+    for command in ["database show shop", "database list"] {
+        assert!(!bot.run_json(command).await.to_string().contains("hunter2"), "{command}");
+    }
+    bot.run_json("branch create shop/mine").await;
+    let uri = get_text(&bot.run_json("uri shop/mine").await["uri"]);
+    let direct_uri = cluster.get_compute("shop/mine").await.unwrap().direct_uri;
+    let address = direct_uri.split(['@', '/']).nth(3).unwrap();
+    let client = connect_to_uri(&uri).await.unwrap();
+    client.batch_execute("ALTER DATABASE closed ALLOW_CONNECTIONS true").await.unwrap();
+    let closed_client = connect_to_uri(&format!("{}@{address}/closed", uri.split_once('@').unwrap().0)).await.unwrap();
+    for client in [&client, &closed_client] {
+        for table in ["pg_authid", "pg_subscription", "pg_user_mapping", "pg_foreign_server", "pg_stats", "pg_settings"]
+        {
+            let query = format!("SELECT string_agg(entry::text, ' ') FROM {table} AS entry");
+            let text: String = client.query_typed_one(&query, &[]).await.unwrap().get(0);
+            assert!(verifiers.lines().chain(["hunter2"]).all(|secret| !text.contains(secret)), "{table}");
+            assert!(table != "pg_foreign_server" || text.contains("region=north"), "{text}");
+        }
+    }
+    assert_eq!(cluster.run_sql("shop/mine", "SELECT rolname FROM pg_roles WHERE rolreplication").await, "postgres");
+
+    let roles = "SET ROLE app; CREATE ROLE helper LOGIN PASSWORD 'chosen'; ALTER ROLE app PASSWORD 'chosen'";
+    client.batch_execute(roles).await.unwrap();
+    let role_uris = ["helper", "app"].map(|role| format!("postgresql://{role}:chosen@{address}/postgres"));
+    let session = connect_to_uri(&role_uris[0]).await.unwrap();
+    closed_client
+        .batch_execute("BEGIN; ALTER ROLE branch_owner PASSWORD 'new'; PREPARE TRANSACTION 'it''s open'")
+        .await
+        .unwrap();
+    cluster.run_json(&["token", "delete", "bot"]).await;
+    assert!(session.batch_execute("SELECT").await.is_err());
+    for uri in role_uris {
+        assert_eq!(connect_to_uri(&uri).await.unwrap_err().code(), Some(&SqlState::INVALID_PASSWORD), "{uri}");
+    }
+}
+
+#[tokio::test]
+async fn server_that_cannot_revoke_a_login_stops_serving() {
+    let cluster = TestCluster::start().await;
+    cluster.create_database("shop", &[]).await;
+    let bot = TokenUser::create(&cluster, "bot", &["--scope", "branches"]).await;
+    bot.run_json("branch create shop/mine").await;
+    bot.run_json("uri shop/mine").await;
+    let blocker = cluster.connect_to_branch("shop/mine").await;
+    blocker.batch_execute("BEGIN; LOCK pg_authid IN SHARE MODE").await.unwrap();
+    cluster.run_json(&["token", "delete", "bot"]).await;
+    wait_until("the server has ended", async || blocker.batch_execute("SELECT").await.is_err()).await;
+    assert_eq!(
+        cluster.run_sql("shop/mine", "SELECT rolname FROM pg_authid WHERE rolpassword IS NOT NULL").await,
+        "postgres"
+    );
+}
+
+#[tokio::test]
+async fn restore_token_moves_endpoints_without_the_superusers_password() {
+    let cluster = TestCluster::start().await;
+    cluster.create_database("shop", &[]).await;
+    let superuser_uri = cluster.get_uri("shop/main").await;
+    let on_call = TokenUser::create(&cluster, "on-call", &["--scope", "restore"]).await;
+    let restored = on_call.run_json("restore shop --at now --name restored --route reads").await;
+    assert_eq!(restored["endpoints"], json!(["reads"]));
+    assert!(!restored.to_string().contains(superuser_uri.split([':', '@']).nth(2).unwrap()), "{restored}");
+    assert_eq!(on_call.run_json("endpoint set shop writes --branch restored").await["branch"], "restored");
+    on_call.run_json("branch create shop/inspection --from restored").await;
+    connect_to_uri(&get_text(&on_call.run_json("uri shop/inspection").await["uri"])).await.unwrap();
+    for command in [
+        "uri shop/restored",
+        "uri shop --endpoint writes",
+        "restore shop/inspection --at now --route reads",
+        "endpoint set shop reads --branch inspection",
+        "branch delete shop/main",
+        "database delete shop",
+        "database update shop --retention 1s",
+        "token create mine --scope admin",
+    ] {
+        assert!(on_call.expect_failure(3, command).await.contains("token"), "{command}");
+    }
+
+    cluster.run_json(&["branch", "show", "shop/main"]).await;
+    on_call.run_json("branch show shop/main").await;
+    let expected = json!([
+        [null, "/v1/databases/shop/branches/main/uri", 200],
+        ["on-call", "/v1/databases/shop/branches/inspection/uri", 200],
+        ["on-call", "/v1/databases/shop/branches/restored/uri", 409],
+        ["on-call", "/v1/databases/shop/endpoints/writes/uri", 409],
+        [null, "/v1/databases/shop/branches/main", 200],
+    ]);
+    let list_audited_reads = async || {
+        let entries = cluster.run_json(&["audit"]).await;
+        let reads = entries.as_array().unwrap().iter().filter(|entry| entry["method"] == "GET");
+        reads.map(|entry| json!([entry["token"], entry["path"], entry["status"]])).collect::<Value>()
+    };
+    wait_until("the requests for passwords are audited", async || list_audited_reads().await == expected).await;
+}
+
+#[tokio::test]
+async fn token_has_a_branch_quota_a_maximum_ttl_and_an_expiry() {
+    let cluster = TestCluster::start().await;
+    cluster.create_database("shop", &[]).await;
+    let bot = TokenUser::create(&cluster, "bot", &["--scope=branches", "--max-branches=2", "--max-ttl=1h"]).await;
+    assert!(bot.expect_failure(3, "branch create shop/long --ttl 2h").await.contains("at most 3600 s"));
+    assert!(bot.run_json("branch create shop/first").await["expires_at"].is_string());
+    let commands: Vec<_> = (0..6).map(|index| format!("branch create shop/parallel-{index}")).collect();
+    let creations =
+        commands.iter().map(async |command| cluster.run_command(&bot.split_command(command)).await.exit_code);
+    let mut exit_codes = futures::future::join_all(creations).await;
+    exit_codes.sort();
+    assert_eq!(exit_codes, [0, 3, 3, 3, 3, 3].map(Some));
+    bot.run_json("branch delete shop/first").await;
+    bot.run_json("branch create shop/second").await;
+
+    // The server starts before the token's lifetime does.
+    cluster.run_json(&["token", "delete", "bot"]).await;
+    cluster.run_sql("shop/second", "SELECT").await;
+    let bot = TokenUser::create(&cluster, "bot", &["--scope=branches", "--expires-in=20s"]).await;
+    let uri = get_text(&bot.run_json("uri shop/second").await["uri"]);
+    let session = connect_to_uri(&uri).await.unwrap();
+    wait_until("the session has ended", async || session.batch_execute("SELECT").await.is_err()).await;
+    assert!(bot.expect_failure(1, "branch list shop").await.contains("token bot expired"));
+    assert!(connect_to_uri(&uri).await.is_err());
+}

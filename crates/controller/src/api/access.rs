@@ -4,13 +4,16 @@ use branchline_types::{Secret, Timestamp};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema, clap::ValueEnum)]
+/// Each scope includes the previous ones.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema, clap::ValueEnum)]
 #[serde(rename_all = "snake_case")]
 pub enum TokenScope {
     /// Inspect databases, branches, endpoints and nodes, without any credentials
     Read,
     /// Also create branches, and connect to and delete those that this token created
     Branches,
+    /// Also restore branches and move endpoints
+    Restore,
     /// Everything
     Admin,
 }
@@ -24,6 +27,12 @@ pub struct CreateToken {
     /// Names of the databases that the token reaches. Empty means all.
     #[serde(default)]
     pub databases: Vec<String>,
+    /// The token and its branch logins stop working after this time. By default they never do.
+    pub lifetime_seconds: Option<u64>,
+    /// The most branches that the token can own at a time.
+    pub max_branch_count: Option<u32>,
+    /// The longest and the default TTL of the branches that the token creates.
+    pub max_branch_ttl_seconds: Option<u64>,
 }
 
 /// `GET /v1/tokens` returns an array of these.
@@ -34,6 +43,10 @@ pub struct Token {
     pub databases: Vec<String>,
     #[schema(value_type = String, format = DateTime)]
     pub created_at: Timestamp,
+    #[schema(value_type = Option<String>, format = DateTime)]
+    pub expires_at: Option<Timestamp>,
+    pub max_branch_count: Option<u32>,
+    pub max_branch_ttl_seconds: Option<u64>,
 }
 
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
@@ -54,7 +67,7 @@ pub struct AuditQuery {
     pub limit: usize,
 }
 
-/// One request that could change state.
+/// One request that could change state or reveal a password.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct AuditEntry {
     #[schema(value_type = String, format = DateTime)]

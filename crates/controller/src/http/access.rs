@@ -21,7 +21,7 @@ use crate::tokens::{Caller, TokenRecord};
 use crate::{audit, tokens};
 
 /// The least scope of each route that does not need `admin`. The handlers check who owns a branch.
-const ROUTE_SCOPES: [(Method, &str, TokenScope); 10] = [
+const ROUTE_SCOPES: [(Method, &str, TokenScope); 12] = [
     (Method::GET, "/v1/nodes", TokenScope::Read),
     (Method::GET, "/v1/databases", TokenScope::Read),
     (Method::GET, "/v1/databases/{database}", TokenScope::Read),
@@ -32,6 +32,8 @@ const ROUTE_SCOPES: [(Method, &str, TokenScope); 10] = [
     (Method::POST, "/v1/databases/{database}/branches", TokenScope::Branches),
     (Method::GET, "/v1/databases/{database}/branches/{branch}/uri", TokenScope::Branches),
     (Method::DELETE, "/v1/databases/{database}/branches/{branch}", TokenScope::Branches),
+    (Method::POST, "/v1/databases/{database}/branches/{branch}/restore", TokenScope::Restore),
+    (Method::PUT, "/v1/databases/{database}/endpoints/{endpoint}", TokenScope::Restore),
 ];
 
 pub fn build_routes() -> OpenApiRouter<Arc<Controller>> {
@@ -58,7 +60,7 @@ async fn authenticate_caller(
 fn authorize_request(caller: &Caller, method: &Method, route: &str, parameters: &RawPathParams) -> Result<()> {
     let Some(Token { name, scope, .. }) = caller.get_limited_token() else { return Ok(()) };
     let is_allowed = |(allowed_method, allowed_route, min_scope): &(Method, &str, TokenScope)| {
-        allowed_method == method && *allowed_route == route && [TokenScope::Read, *scope].contains(min_scope)
+        allowed_method == method && *allowed_route == route && scope >= min_scope
     };
     if !ROUTE_SCOPES.iter().any(is_allowed) {
         return Err(Error::refused(format!("the scope of token {name} does not allow {method} {route}")));
@@ -67,6 +69,12 @@ fn authorize_request(caller: &Caller, method: &Method, route: &str, parameters: 
         Some((_, database)) => Err(Error::refused(format!("token {name} does not reach database {database}"))),
         None => Ok(()),
     }
+}
+
+/// A branch's `direct_uri` has the superuser's password if the caller may do everything.
+fn can_reveal_password(caller: &Caller, route: &str) -> bool {
+    let returns_branches = route.ends_with("/branches") || route.ends_with("/branches/{branch}");
+    route.ends_with("/uri") || (returns_branches && caller.get_limited_token().is_none())
 }
 
 pub async fn serve_request(
@@ -82,7 +90,7 @@ pub async fn serve_request(
     let caller = authenticate_caller(&controller, cluster_token_hash, bearer).await?;
     let body =
         Bytes::from_request(Request::new(body), &()).await.map_err(|error| Error::invalid_input(error.body_text()))?;
-    let status_sender = (!parts.method.is_safe()).then(|| {
+    let status_sender = (!parts.method.is_safe() || can_reveal_password(&caller, route.as_str())).then(|| {
         let entry = AuditEntry {
             time: controller.clock.get_time(),
             token: caller.get_name(),

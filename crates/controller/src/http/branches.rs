@@ -5,6 +5,7 @@ use std::sync::Arc;
 use axum::extract::{Path, State};
 use axum::{Extension, Json};
 use branchline_gateway::RouteName;
+use branchline_types::Error;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
@@ -57,7 +58,7 @@ async fn create_branch(
     Body(options): Body<CreateBranch>,
 ) -> ApiResult<Branch> {
     let database = find_database(&controller, &database).await?;
-    let build_transaction = || branches::build_creation(&controller, &database, &options, caller.get_owner_name());
+    let build_transaction = || tokens::build_limited_creation(&controller, &caller, &database, &options);
     let branch = request.commit_once(&controller, "create", build_transaction).await?;
     Ok(Json(redact_branch(&caller, views::build_branch(&controller, &database, branch).await?)))
 }
@@ -123,14 +124,24 @@ async fn unprotect_branch(
     request_body = RestoreBranch, responses((status = OK, body = Branch))
 )]
 async fn restore_branch(
+    Extension(caller): Extension<Caller>,
     State(controller): Shared,
     request: RequestId,
     Path((database, branch)): Path<(String, String)>,
     Body(options): Body<RestoreBranch>,
 ) -> ApiResult<Branch> {
     let database = find_database(&controller, &database).await?;
+    // A copy of a token's branch could serve an endpoint, and so put that token's writes into production.
+    if caller.get_limited_token().is_some() && find_branch(&controller, &database, &branch).await?.owner.is_some() {
+        return Err(
+            Error::refused(format!("only an admin token can restore {branch}, which belongs to a token")).into()
+        );
+    }
     let (branch, left_behind) = restore::restore_branch(&controller, &request, &database, &branch, &options).await?;
-    Ok(Json(Branch { left_behind, ..views::build_branch(&controller, &database, branch).await? }))
+    Ok(Json(redact_branch(
+        &caller,
+        Branch { left_behind, ..views::build_branch(&controller, &database, branch).await? },
+    )))
 }
 
 #[utoipa::path(

@@ -29,6 +29,15 @@ pub fn build_routes() -> OpenApiRouter<Arc<Controller>> {
         .routes(routes!(get_endpoint_uri))
 }
 
+/// A command line, such as `archive_command`, often holds a key.
+fn redact_settings(caller: &Caller, database: &mut DatabaseSummary) {
+    for (name, value) in &mut database.settings {
+        if caller.get_limited_token().is_some() && name.to_ascii_lowercase().ends_with("_command") {
+            *value = "(hidden)".to_owned();
+        }
+    }
+}
+
 #[utoipa::path(get, path = "/v1/databases", responses((status = OK, body = [DatabaseSummary])))]
 async fn list_databases(
     State(controller): Shared,
@@ -38,7 +47,9 @@ async fn list_databases(
     records.retain(|database| database.is_ready && caller.may_reach_database(&database.name));
     records.sort_by(|left, right| left.name.cmp(&right.name));
     let databases: Vec<_> = records.iter().map(|record| &record.value).collect();
-    Ok(Json(views::build_database_summaries(&controller, &databases, &()).await?))
+    let mut summaries = views::build_database_summaries(&controller, &databases, &()).await?;
+    summaries.iter_mut().for_each(|summary| redact_settings(&caller, summary));
+    Ok(Json(summaries))
 }
 
 #[utoipa::path(post, path = "/v1/databases", request_body = CreateDatabase, responses((status = OK, body = Database)))]
@@ -48,13 +59,23 @@ async fn create_database(
     Body(options): Body<CreateDatabase>,
 ) -> ApiResult<Database> {
     databases::create_database(&controller, &request, &options).await?;
-    show_database(State(controller), Path(options.name)).await
+    describe_database(&controller, &options.name).await
 }
 
 #[utoipa::path(get, path = "/v1/databases/{database}", responses((status = OK, body = Database)))]
-async fn show_database(State(controller): Shared, Path(database): Path<String>) -> ApiResult<Database> {
-    let database = find_database(&controller, &database).await?;
-    Ok(Json(views::build_database(&controller, &database).await?))
+async fn show_database(
+    State(controller): Shared,
+    Extension(caller): Extension<Caller>,
+    Path(database): Path<String>,
+) -> ApiResult<Database> {
+    let mut database = describe_database(&controller, &database).await?;
+    redact_settings(&caller, &mut database.summary);
+    Ok(database)
+}
+
+async fn describe_database(controller: &Controller, name: &str) -> ApiResult<Database> {
+    let database = find_database(controller, name).await?;
+    Ok(Json(views::build_database(controller, &database).await?))
 }
 
 #[utoipa::path(patch, path = "/v1/databases/{database}", request_body = UpdateDatabase, responses((status = OK, body = Database)))]
@@ -65,7 +86,7 @@ async fn update_database(
     Body(changes): Body<UpdateDatabase>,
 ) -> ApiResult<Database> {
     databases::update_database(&controller, &request, &database, &changes).await?;
-    show_database(State(controller), Path(database)).await
+    describe_database(&controller, &database).await
 }
 
 #[utoipa::path(delete, path = "/v1/databases/{database}", responses((status = OK, body = Deleted)))]
@@ -81,7 +102,7 @@ async fn delete_database(
 #[utoipa::path(post, path = "/v1/databases/{database}/gc", responses((status = OK, body = Database)))]
 async fn collect_garbage(State(controller): Shared, Path(database): Path<String>) -> ApiResult<Database> {
     reconcile::collect_garbage(&controller, &find_database(&controller, &database).await?).await?;
-    show_database(State(controller), Path(database)).await
+    describe_database(&controller, &database).await
 }
 
 #[utoipa::path(get, path = "/v1/databases/{database}/endpoints", responses((status = OK, body = [Endpoint])))]

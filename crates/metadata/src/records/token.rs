@@ -1,13 +1,16 @@
 //! What compute agents know of API tokens.
 
+use branchline_types::Timestamp;
 use serde::{Deserialize, Serialize};
 
 use crate::define_record;
 
-/// Exists exactly as long as one API token, whose branch logins are valid until then. Controllers write it.
+/// Exists exactly as long as one API token, whose branch logins are valid until then or `expires_at`. Controllers write it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct TokenGrantRecord {
     /// A new token of the same name has another ID.
     pub id: u64,
+    #[serde(default)]
+    pub expires_at: Option<Timestamp>,
 }
 define_record!(TokenGrantRecord, "token-grants", String, |grant| grant.id.to_string());

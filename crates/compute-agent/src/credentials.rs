@@ -1,0 +1,66 @@
+//! Removes production's credentials from a token's branch, before the token gets a login there.
+//!
+//! The login can act as every ordinary role, and those can read their own user mappings. So the values are overwritten
+//! instead of hidden. Only a superuser or a replication connection could read the old row versions.
+
+use branchline_types::Result;
+use tokio_postgres::types::Type;
+
+use crate::admin::{AdminSessions, convert_sql_error};
+
+/// Every role can read these settings, and a command line often holds a key.
+pub const CLEARED_SETTINGS: &[(&str, &str)] = &[
+    ("archive_command", ""),
+    ("archive_cleanup_command", ""),
+    ("recovery_end_command", ""),
+    ("ssl_passphrase_command", ""),
+];
+
+/// Options of wrappers, servers and foreign tables have no fixed names, so those that suggest a secret are removed.
+/// `ANALYZE` copies a catalog's values into `pg_statistic`.
+const CLEAR_DATABASE_SQL: &str = "
+    UPDATE pg_user_mapping SET umoptions = NULL WHERE umoptions IS NOT NULL;
+    DO $do$ DECLARE target text[]; BEGIN
+        FOREACH target SLICE 1 IN ARRAY '{{pg_foreign_data_wrapper, fdwoptions}, {pg_foreign_server, srvoptions},
+            {pg_foreign_table, ftoptions}}'::text[]
+        LOOP
+            EXECUTE format('UPDATE %1$I SET %2$I = (SELECT array_agg(item) FROM unnest(%2$I) AS item WHERE item !~* $1)
+                WHERE EXISTS (SELECT FROM unnest(%2$I) AS item WHERE item ~* $1)', target[1], target[2])
+            USING '^[^=]*(pass|pwd|secret|token|key|credential|conn_?str|conninfo|program)[^=]*=|://|password|pwd=';
+        END LOOP;
+    END $do$;
+    DELETE FROM pg_statistic WHERE starelid = ANY ('{pg_authid, pg_subscription, pg_user_mapping,
+        pg_foreign_data_wrapper, pg_foreign_server, pg_foreign_table}'::regclass[])";
+
+/// The bootstrap superuser (OID 10) keeps its random password under a new salt, so its verifier matches no other server.
+const CLEAR_ROLES_SQL: &str = "
+    UPDATE pg_authid SET rolpassword = CASE WHEN oid = 10 THEN $1 END, rolreplication = rolsuper
+    WHERE rolpassword IS NOT NULL OR rolreplication";
+const CLEAR_SUBSCRIPTIONS_SQL: &str =
+    "UPDATE pg_subscription SET subconninfo = '', subenabled = false, subslotname = NULL";
+/// A connection limit of -2 marks an interrupted `DROP DATABASE`.
+const LIST_DATABASES_SQL: &str =
+    "SELECT datname::text, datallowconn FROM pg_database WHERE datname <> 'template0' AND datconnlimit <> -2";
+const ALLOW_CONNECTIONS_SQL: &str =
+    "UPDATE pg_database SET datallowconn = $2 WHERE datname = $1 AND datallowconn <> $2";
+
+pub async fn remove_credentials(admin: &AdminSessions, superuser_verifier: &str) -> Result<()> {
+    let session = admin.open_session().await?;
+    session.query_typed(CLEAR_ROLES_SQL, &[(&superuser_verifier, Type::TEXT)]).await.map_err(convert_sql_error)?;
+    session.batch_execute(CLEAR_SUBSCRIPTIONS_SQL).await.map_err(convert_sql_error)?;
+    for row in session.query_typed(LIST_DATABASES_SQL, &[]).await.map_err(convert_sql_error)? {
+        let name: &str = row.get(0);
+        let allow_connections = async |is_allowed: bool| {
+            let result =
+                session.query_typed(ALLOW_CONNECTIONS_SQL, &[(&name, Type::NAME), (&is_allowed, Type::BOOL)]).await;
+            result.map_err(convert_sql_error)
+        };
+        // The login could open such a database as its owner, or copy it as a template.
+        allow_connections(true).await?;
+        if let Some(database_session) = admin.open_database_session(name).await? {
+            database_session.batch_execute(CLEAR_DATABASE_SQL).await.map_err(convert_sql_error)?;
+        }
+        allow_connections(row.get(1)).await?;
+    }
+    Ok(())
+}
