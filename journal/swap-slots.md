@@ -34,3 +34,5 @@ overwrites each placeholder before the promotion.
   each segment, and a physical slot can stand at any byte. The segments come from the old server's `pg_wal`.
 
 A database without slots pays one directory listing in the pause.
+
+This mechanism was later replaced: see [durable-slots.md](durable-slots.md).

@@ -150,7 +150,12 @@ impl AdminSessions {
     }
 
     pub async fn save_slots(&self) -> Result<()> {
-        self.get_shared_session().await?.batch_execute(SAVE_SLOTS_SQL).await.map_err(convert_sql_error)
+        self.run_task(SAVE_SLOTS_SQL).await
+    }
+
+    /// `statement` must be short, because it uses the shared session.
+    pub async fn run_task(&self, statement: &str) -> Result<()> {
+        self.get_shared_session().await?.batch_execute(statement).await.map_err(convert_sql_error)
     }
 
     /// Returns the release that the server reported to an earlier session, such as `18.6`.

@@ -17,7 +17,7 @@ use crate::compute::{Assignment, STOP_POLL_INTERVAL, StandbyRequest};
 use crate::server::Server;
 use crate::subscriptions::{disable_subscriptions, list_subscriptions, stop_workers};
 use crate::switchover::attempt_switch;
-use crate::{initialize, run_blocking, slots, trial_server};
+use crate::{initialize, trial_server};
 
 const PROBE_TIMEOUT: Duration = Duration::from_secs(4);
 const PENDING_COMMIT_TIMEOUT: Duration = Duration::from_secs(2);
@@ -101,14 +101,6 @@ pub fn build_routes(agent: &Arc<Agent>) -> Router {
         .add_handler(|agent, PublishServerState { compute }| async move {
             let compute = agent.find_compute(compute)?;
             compute.get_primary()?.publish_state(&agent, compute.branch).await
-        })
-        .add_handler(|agent, GetSlotFiles { compute }| async move {
-            let primary = agent.find_compute(compute)?.get_primary()?;
-            run_blocking(move || slots::read_slot_files(&primary.server.directory)).await
-        })
-        .add_handler(|agent, GetWalSegment { compute, lsn }| async move {
-            let primary = agent.find_compute(compute)?.get_primary()?;
-            run_blocking(move || slots::read_wal_segment(&primary.server, lsn)).await
         })
         .add_handler(|agent, call| async move { attempt_switch(&agent, call).await })
         .add_handler(|agent, GetStandbyStatus { compute, head_lsn }| async move {

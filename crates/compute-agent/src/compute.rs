@@ -55,7 +55,7 @@ impl Assignment {
 /// The supervisor owns the standby, and serves these in turn.
 pub enum StandbyRequest {
     GetStatus(Lsn, oneshot::Sender<Result<StandbyStatus>>),
-    Promote(PromoteStandby, oneshot::Sender<Result<Option<String>>>),
+    Promote(PromoteStandby, oneshot::Sender<Result<()>>),
 }
 
 /// How far the current primary has handed over the log.
@@ -278,10 +278,8 @@ impl Compute {
                 (Ok(StandbyRequest::GetStatus(_, reply)), Err(error)) => drop(reply.send(Err(convert_failure(error)))),
                 (Ok(StandbyRequest::Promote(call, reply)), _) => {
                     let result = async { standby?.promote_server(agent, self, call).await }.await;
-                    reply
-                        .send(result.as_ref().map(|(_, slot_failure)| slot_failure.clone()).map_err(convert_failure))
-                        .ok();
-                    return result.ok().map(|(primary, _)| primary);
+                    reply.send(result.as_ref().map(drop).map_err(convert_failure)).ok();
+                    return result.ok();
                 }
             }
         }

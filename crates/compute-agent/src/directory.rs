@@ -6,7 +6,6 @@
 //! SERVER/socket  the Unix socket, which only the agent and the PostgreSQL user can reach
 //! ```
 
-use std::ffi::OsString;
 use std::fs::{DirBuilder, File};
 use std::io::{ErrorKind, Read, Write};
 use std::os::fd::AsRawFd;
@@ -211,11 +210,6 @@ impl ServerDirectory {
             start_file.extents.iter().try_for_each(|(offset, bytes)| file.write_all_at(bytes, *offset))?;
         }
         Ok(())
-    }
-
-    /// Returns the name of any replication slot. Slots exist only in this directory.
-    pub fn find_replication_slot(&self) -> Option<OsString> {
-        Some(std::fs::read_dir(self.get_data_path().join("pg_replslot")).ok()?.flatten().next()?.file_name())
     }
 
     /// Omits temporary relations, virtual files, and files that a running server deletes during the listing.

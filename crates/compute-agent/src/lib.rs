@@ -17,12 +17,14 @@
 
 mod admin;
 mod agent;
+mod archiving;
 mod backpressure;
 mod cache_memory;
 mod calls;
 mod compute;
 mod credentials;
 mod directory;
+mod directory_entries;
 mod duties;
 mod hot_set;
 mod huge_pages;
@@ -38,6 +40,7 @@ mod owner_role;
 mod postmaster;
 mod primary;
 mod routes;
+mod segment_reader;
 mod server;
 mod settings;
 mod slots;
@@ -51,6 +54,8 @@ mod switchover;
 mod tls;
 mod trial_server;
 mod unlogged;
+mod wal_service;
+mod wal_setup;
 mod writer;
 
 use std::path::PathBuf;

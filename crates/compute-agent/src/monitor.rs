@@ -78,9 +78,9 @@ async fn report_idleness(server: &Server, status: &StatusPublisher) {
     let mut idle_since = None;
     loop {
         sleep(PROBE_INTERVAL).await;
-        // A stop would drop the slots.
-        let is_idle =
-            server.directory.find_replication_slot().is_none() && server.admin.has_been_idle().await.unwrap_or(false);
+        // A stopped branch archives nothing.
+        let is_idle = !server.wal_service.get_archive_queue().has_backlog()
+            && server.admin.has_been_idle().await.unwrap_or(false);
         idle_since = is_idle.then(|| idle_since.unwrap_or_else(Timestamp::now));
         status.set_idle_since(idle_since);
     }

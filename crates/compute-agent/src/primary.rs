@@ -15,6 +15,7 @@ use crate::duties::RoutePolicy;
 use crate::server::{PreparedServer, Server};
 use crate::stopwatch::Stopwatch;
 use crate::unlogged::{SNAPSHOT_PATH, Snapshot, list_unlogged_files};
+use crate::wal_setup::begin_branch_timeline;
 use crate::writer::WalWriter;
 use crate::{hot_set, run_blocking};
 
@@ -102,6 +103,7 @@ impl Primary {
         let (postmaster, directory) = (&self.server.postmaster, &self.server.directory);
         // Stale free space maps only waste space, so a failure does not prevent the shutdown.
         timeout(FREE_SPACE_TIMEOUT, self.server.admin.execute_statements(LOG_FREE_SPACE_SQL)).await.ok();
+        self.server.wal_service.get_archive_queue().begin_shutdown();
         postmaster.send_signal(Signal::INT);
         tokio::select! {
             status = timeout(FAST_SHUTDOWN_TIMEOUT, postmaster.wait_for_exit()) => match status {
@@ -122,6 +124,9 @@ impl Primary {
         }
         let statistics = directory.read_file(STATISTICS_PATH)?;
         let mut position = shutdown;
+        for main_data in crate::slots::encode_final_states(directory, branch)? {
+            position = append_noop_record(&self.writer, &control, position, &main_data)?;
+        }
         if statistics.len() <= MAX_SMALL_FILE_BYTES {
             position = append_file(&self.writer, &control, position, STATISTICS_PATH, &statistics)?;
         }
@@ -148,8 +153,17 @@ fn append_file(
     path: &str,
     contents: &[u8],
 ) -> Result<LogPosition> {
+    append_noop_record(writer, control, position, &encode_file_change(path, Some(contents))?)
+}
+
+fn append_noop_record(
+    writer: &WalWriter,
+    control: &ControlFile,
+    position: LogPosition,
+    main_data: &[u8],
+) -> Result<LogPosition> {
     let mut encoder = WalEncoder::new(control.get_wal_identity(), position);
-    let end = encoder.append_record(ResourceManager::XLOG, XLOG_NOOP, 0, &encode_file_change(path, Some(contents))?);
+    let end = encoder.append_record(ResourceManager::XLOG, XLOG_NOOP, 0, main_data);
     writer.append_wal(position.lsn, &encoder.take_bytes())?;
     Ok(end)
 }
@@ -160,13 +174,21 @@ async fn start_server(
     writer: &WalWriter,
     mut stopwatch: Stopwatch,
 ) -> Result<Server> {
-    let position = writer.get_start();
+    let mut position = writer.get_start();
     let (mut state, route_policy) = tokio::try_join!(
         agent.fetch_start_state(compute.branch, position.lsn),
         RoutePolicy::load(&agent.context.metadata, compute.branch)
     )?;
     stopwatch.finish_phase("state");
     let snapshot = Snapshot::take_from(&mut state, compute.branch, position)?;
+    let database = agent.databases.wait_until(|cache| cache.get_record(&compute.branch.get_database())).await;
+    if let Some((wal, end)) =
+        begin_branch_timeline(&agent.context.metadata, compute.branch, &database.settings, &mut state.cluster, position)
+            .await?
+    {
+        writer.append_wal(position.lsn, &wal)?;
+        position = end;
+    }
     let control = state.cluster.control.clone();
     let start = build_primary_start(&control, position)?;
     writer.append_wal(position.lsn, &start.wal)?;

@@ -27,6 +27,8 @@ use crate::routes::RouteTable;
 use crate::settings::Settings;
 use crate::trial_server::TrialServer;
 use crate::unlogged::Snapshot;
+use crate::wal_service::WalService;
+use crate::wal_setup::WalSetup;
 use crate::{run_blocking, settings};
 
 /// The shared memory and the directory, before PostgreSQL runs.
@@ -34,6 +36,7 @@ pub struct PreparedServer {
     pub shared: Arc<SharedServer>,
     pub directory: Arc<ServerDirectory>,
     warmer: Warmer,
+    wal_setup: WalSetup,
     database: DatabaseRecord,
     installation: PostgresInstallation,
     ignored_settings: IgnoredSettings,
@@ -81,7 +84,7 @@ impl PreparedServer {
     pub async fn create(
         agent: &Agent,
         compute: &Compute,
-        state: StartState,
+        mut state: StartState,
         start_files: Vec<SparseFile>,
         read_lsn: Lsn,
     ) -> Result<Self> {
@@ -92,6 +95,9 @@ impl PreparedServer {
             Some(path) => agent.open_installation(path).await?,
             None => agent.default_installation.clone(),
         };
+        let (metadata, is_standby) = (&agent.context.metadata, compute.is_standby());
+        let wal_setup =
+            WalSetup::prepare(metadata, branch, &database.settings, &mut state.cluster, read_lsn, is_standby).await?;
         let routes = agent.routes.wait_for_routes(database.id, None).await;
         let page_cache_bytes = split_cache_bytes(database.cache_bytes).page_cache_bytes;
         let reservation =
@@ -128,7 +134,17 @@ impl PreparedServer {
         })
         .await?;
         let is_token_branch = branch_record.owner.is_some();
-        Ok(Self { shared, directory, warmer, database, installation, ignored_settings, is_token_branch, shared_guard })
+        Ok(Self {
+            shared,
+            directory,
+            warmer,
+            wal_setup,
+            database,
+            installation,
+            ignored_settings,
+            is_token_branch,
+            shared_guard,
+        })
     }
 
     /// Returns once PostgreSQL accepts connections. Users cannot override `extra_settings`.
@@ -138,21 +154,23 @@ impl PreparedServer {
         extra_settings: &[(&str, &str)],
         unlogged_snapshot: Option<&Snapshot>,
     ) -> Result<Server> {
-        let Self { shared, directory, warmer, database, installation, ignored_settings, shared_guard, .. } = self;
+        let Self {
+            shared, directory, warmer, wal_setup, database, installation, ignored_settings, shared_guard, ..
+        } = self;
         let port_reservation = agent.ports.reserve_port()?;
         let port = port_reservation.port;
         let shared_buffer_bytes = split_cache_bytes(database.cache_bytes).shared_buffer_bytes;
-        let start_timeline = directory.read_control_file()?.checkpoint.timeline;
         let mut command = installation.build_command("postgres");
         directory.set_command_user(&mut command);
         command.args(["-D", DATA_DIRECTORY_ALIAS]);
         let tls_settings = if agent.context.tls.is_some() { crate::tls::create_certificate(&directory)? } else { &[] };
         let cleared_settings = if self.is_token_branch { CLEARED_SETTINGS } else { &[] };
-        let extra_settings = &[extra_settings, tls_settings, cleared_settings].concat();
+        let extra_settings = &[extra_settings, &wal_setup.list_settings(), tls_settings, cleared_settings].concat();
         settings::add_managed_settings(&mut command, agent.listen_address, port, shared_buffer_bytes, extra_settings);
         if let Some(snapshot) = unlogged_snapshot {
             snapshot.download_files(&agent.context, &directory).await?;
         }
+        let wal_service = wal_setup.start_service(&agent.log, &agent.context.metadata, &shared, &directory).await?;
         let (server_directory, shared_server) = (directory.clone(), shared.clone());
         let command = run_blocking(move || {
             configure_command(&mut command, &shared_server)?;
@@ -176,10 +194,11 @@ impl PreparedServer {
             }
         }
         readiness?;
+        wal_service.write_timeline_history()?;
         Ok(Server {
             address: format!("{}:{port}", agent.context.get_host()),
             admin,
-            start_timeline,
+            wal_service,
             huge_pages: HugePages::new(shared_buffer_bytes),
             user_settings: database.settings,
             owner_login_lock: Default::default(),
@@ -198,7 +217,7 @@ pub struct Server {
     pub address: String,
     pub admin: Arc<AdminSessions>,
     pub huge_pages: HugePages,
-    pub start_timeline: u32,
+    pub wal_service: WalService,
     /// The database's settings at the start.
     pub user_settings: Settings,
     /// Held while a token's login is created or revoked.

@@ -34,6 +34,11 @@ impl SharedServer {
         lease.renewal.notify_all();
     }
 
+    /// Tells whether the server is a primary whose lease is valid.
+    pub fn has_lease(&self) -> bool {
+        self.is_primary() && self.get_header().lease.is_valid()
+    }
+
     /// Returns once the lease was valid at some instant during the call. A standby needs no lease.
     pub fn wait_for_lease(&self, timeout: Duration, is_cancelled: impl Fn() -> bool) -> Result<()> {
         let header = self.get_header();

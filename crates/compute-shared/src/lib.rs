@@ -33,10 +33,12 @@ mod placeholder;
 mod routing;
 mod server;
 mod settings;
+mod slot_log;
 mod socket_permits;
 mod sync;
 mod virtual_files;
 mod wal;
+mod wal_service;
 
 #[cfg(test)]
 mod testing;
@@ -50,6 +52,8 @@ pub use placeholder::{
 pub use routing::{Routing, WriteFence};
 pub use server::{ServerConfig, SharedServer};
 pub use settings::{ENFORCED_SETTINGS, PIPELINED_COMMIT_SETTING};
+pub use slot_log::{SLOT_LOG_PREFIX, SlotChange, SlotLog};
+pub use wal_service::{ARCHIVE_REQUEST, WAL_SERVICE_PORT, call_wal_service, encode_wal_service_reply};
 
 /// The name of a server's shared directory, which is a sibling of its data directory.
 pub const SHARED_DIRECTORY_NAME: &str = "shim";
@@ -65,7 +69,9 @@ pub const WRITE_STATISTICS_SQL: &str = "SET branchline.run_task = write_statisti
 pub const LIST_BUFFERS_SQL: &str = "SET branchline.run_task = list_buffers";
 /// Allocates all of the server's shared memory as huge pages. It requires a superuser.
 pub const USE_HUGE_PAGES_SQL: &str = "SET branchline.run_task = use_huge_pages";
-/// Writes the replication slots' latest positions to their files. It requires a superuser.
+/// Makes a primary log a record that ends in a later WAL page. It requires a superuser.
+pub const FILL_WAL_PAGE_SQL: &str = "SET branchline.run_task = fill_wal_page";
+/// Logs the replication slots' latest positions. It requires a superuser.
 pub const SAVE_SLOTS_SQL: &str = "SET branchline.run_task = save_slots";
 
 /// Returns the statement that gives a standby a replication slot, from its state in hexadecimal. It requires a superuser.

@@ -188,6 +188,8 @@ pub fn delete_branch_records(transaction: Transaction, prefix: &impl RecordKey) 
         .delete_records::<ArchiveRecord>(prefix)
         .delete_records::<HorizonRecord>(prefix)
         .delete_records::<ReaderPinRecord>(prefix)
+        .delete_records::<SlotPinRecord>(prefix)
+        .delete_records::<ArchivingCursorRecord>(prefix)
         .delete_records::<ManifestRecord>(prefix)
         .delete_records::<ComputeRecord>(prefix)
 }

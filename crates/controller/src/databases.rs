@@ -222,6 +222,7 @@ pub fn build_deletion(database: DatabaseId, now: Timestamp) -> Transaction {
         .delete_records::<BranchNameRecord>(&database)
         .delete_records::<EndpointRecord>(&database)
         .delete_records::<ShardMapRecord>(&database)
+        .delete_records::<ArchivingRecord>(&database)
         .put_record(&PurgeRecord::new(database, database.get_object_prefix(), now))
 }
 

@@ -138,6 +138,7 @@ impl SessionHandle {
             role: self.role.clone(),
             application_name: self.application_name.clone(),
             backend_pid: self.progress.lock().cancel_target.get_pid(),
+            is_replication: self.is_replication,
             reason,
         }
     }

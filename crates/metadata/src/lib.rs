@@ -26,6 +26,7 @@ mod record;
 pub mod records;
 pub mod store;
 mod transaction;
+pub mod wal_pins;
 
 pub use cache::{Change, TableCache};
 pub use client::Metadata;

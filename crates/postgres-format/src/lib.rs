@@ -27,7 +27,9 @@ mod control;
 mod event;
 mod page;
 mod path;
+mod slot;
 mod start;
+mod timeline;
 mod wal;
 mod xid;
 
@@ -41,7 +43,9 @@ pub use page::{
     HEAP_BLOCKS_PER_MAP_PAGE, LINE_POINTER_SIZE, LinePointer, LinePointerState, PAGE_HEADER_SIZE, Page, PageHeader,
 };
 pub use path::{BLOCKS_PER_SEGMENT_FILE, DEFAULT_TABLESPACE, DatabaseDirectory, GLOBAL_TABLESPACE, RelationPath};
+pub use slot::{SLOT_DIRECTORY, SlotState};
 pub use start::{PrimaryStart, SparseFile, build_primary_start, build_standby_start};
+pub use timeline::{TimelineHistory, switch_timeline};
 pub use wal::{
     BlockImage, BlockReference, ImageCompression, RECORD_HEADER_SIZE, Record, RecordBuilder, RecordHeader,
     ResourceManager, SegmentSize, WalDecoder, WalEncoder, WalIdentity, find_last_whole_record,

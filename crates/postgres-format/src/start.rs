@@ -35,9 +35,15 @@ pub struct PrimaryStart {
 /// that are open at `position` count as aborted, unless they are prepared.
 pub fn build_primary_start(control: &ControlFile, position: LogPosition) -> Result<PrimaryStart> {
     validate_position(position, control.segment_size)?;
-    let checkpoint_lsn = control.segment_size.skip_page_header(position.lsn);
-    let checkpoint = derive_checkpoint(control, checkpoint_lsn, 0);
     let mut encoder = WalEncoder::new(control.get_wal_identity(), position);
+    // The server loads an unfinished last page into its WAL buffers, and WAL senders read from those. So the page with
+    // the fabricated bytes must be finished.
+    let page_remainder = (position.lsn.0.next_multiple_of(PAGE_SIZE as u64) - position.lsn.0) as usize;
+    if page_remainder > align_to_eight(encode_checkpoint(&control.checkpoint, xlog_opcode::CHECKPOINT_SHUTDOWN).len()) {
+        encoder.append_encoded_record(RecordBuilder::build_noop(page_remainder));
+    }
+    let checkpoint_lsn = control.segment_size.skip_page_header(encoder.get_position().lsn);
+    let checkpoint = derive_checkpoint(control, checkpoint_lsn, 0);
     let end = encoder.append_encoded_record(encode_checkpoint(&checkpoint, xlog_opcode::CHECKPOINT_SHUTDOWN));
     let wal = encoder.take_bytes();
     let mut files = build_segment_files(control.get_wal_identity(), position.lsn, &wal);
@@ -74,7 +80,9 @@ pub fn build_standby_start(
         last_record_offset.checked_sub(prefix_length).map(|offset| convert_to_lsn(offset, segment_size)).ok_or_else(
             || Error::refused(format!("{prefix_length} bytes of standby state do not fit before {position:?}")),
         )?;
-    let checkpoint = derive_checkpoint(control, checkpoint_lsn, oldest_running_xid);
+    // A change of this setting would be logged before the record that marks the start of the promoted server's timeline.
+    let checkpoint =
+        CheckPoint { full_page_writes: false, ..derive_checkpoint(control, checkpoint_lsn, oldest_running_xid) };
     records[0] = encode_online_checkpoint(checkpoint);
     // A stand-in for the last real record, which the next real record links to.
     let last_record_length = convert_to_record_offset(position.lsn, segment_size) - last_record_offset;

@@ -1,18 +1,41 @@
-//! Lets a standby take over the replication slots of the server that it replaces.
+//! Saves a primary's replication slots to the log, and gives them to the standby that replaces it.
 //!
 //! PostgreSQL reads slot files only at its start, and its own synchronization needs a connection to a live primary.
 
 #![allow(unsafe_code)]
 
-use crate::postgres::{read_global, sys};
+use std::sync::atomic::AtomicI64;
+use std::sync::atomic::Ordering::Relaxed;
 
-/// Writes each slot's latest positions to its file.
-pub fn save_slots() {
-    // SAFETY: it takes its own locks.
-    unsafe { sys::CheckPointReplicationSlots(true) };
+use branchline_compute_shared::Backend;
+
+use crate::postgres::{CurrentProcess, insert_noop_record, read_global, sys};
+
+/// The start time of the last statement that called [`save_slots`]. Unlike a flag, it needs no reset after an error.
+static SAVE_STATEMENT_TIME: AtomicI64 = AtomicI64::new(i64::MIN);
+
+fn get_statement_time() -> i64 {
+    // SAFETY: it only reads a variable.
+    unsafe { sys::GetCurrentStatementStartTimestamp() }
 }
 
-/// Creates or overwrites a slot. `text` is its `ReplicationSlotPersistentData` in hexadecimal.
+/// Logs each slot's latest positions, with one wait for the log in all.
+pub fn save_slots() {
+    SAVE_STATEMENT_TIME.store(get_statement_time(), Relaxed);
+    // SAFETY: it takes its own locks.
+    unsafe { sys::CheckPointReplicationSlots(true) };
+    CurrentProcess.flush_wal(CurrentProcess.get_wal_position());
+}
+
+/// Inserts `XLOG_NOOP` records with this main data. Outside [`save_slots`], it returns once they are committed.
+pub fn log_slot_records(records: Vec<Vec<u8>>) {
+    let end_lsn = records.into_iter().map(|main_data| insert_noop_record(&main_data)).max();
+    if let Some(end_lsn) = end_lsn.filter(|_| SAVE_STATEMENT_TIME.load(Relaxed) != get_statement_time()) {
+        CurrentProcess.flush_wal(end_lsn);
+    }
+}
+
+/// Creates a slot. `text` is its `ReplicationSlotPersistentData` in hexadecimal.
 pub fn restore_slot(text: &[u8]) -> Result<(), String> {
     let mut data = [0; sys::SLOT_DATA_SIZE];
     hex::decode_to_slice(text, &mut data).map_err(|error| format!("the slot's state is malformed: {error}"))?;
@@ -22,12 +45,7 @@ pub fn restore_slot(text: &[u8]) -> Result<(), String> {
     // SAFETY: the data starts with the name. This process owns the slot until it releases it, and an error releases it
     // too. A standby has no cleanup of its own that could pass the slot's XIDs meanwhile.
     unsafe {
-        let name = data.as_ptr().cast();
-        if sys::SearchNamedReplicationSlot(name, true).is_null() {
-            sys::ReplicationSlotCreate(name, false, sys::RS_PERSISTENT, false, false, false);
-        } else {
-            sys::ReplicationSlotAcquire(name, true, false);
-        }
+        sys::ReplicationSlotCreate(data.as_ptr().cast(), false, sys::RS_PERSISTENT, false, false, false);
         let slot = read_global!(MyReplicationSlot);
         let slot_data = slot.byte_add(sys::SLOT_DATA_OFFSET).cast::<sys::ReplicationSlotPersistentData>();
         slot_data.cast::<u8>().copy_from_nonoverlapping(data.as_ptr(), data.len());

@@ -42,6 +42,10 @@ unsafe extern "C" fn run_task(value: *mut *mut c_char, _: *mut *mut c_void, sour
             unsafe { sys::pgstat_before_server_shutdown(0, 0) };
             Ok(())
         }
+        b"fill_wal_page" => {
+            crate::postgres::log_noop_record(&[0; branchline_types::PAGE_SIZE]);
+            Ok(())
+        }
         b"save_slots" => {
             crate::slots::save_slots();
             Ok(())

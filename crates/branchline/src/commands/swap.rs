@@ -128,10 +128,7 @@ impl SwapArguments {
                 "the swap held transactions for {pause:?}, which exceeds --max-pause"
             )));
         }
-        if let Some(reason) = &summary.slot_failure {
-            return Err(Error::internal(format!("the swap lost the replication slots: {reason}")));
-        }
-        if !self.force && !summary.ended_connections.is_empty() {
+        if !self.force && summary.ended_connections.len() > summary.ended_replication_count {
             return Err(Error::internal(format!(
                 "the swap ended connections: {}",
                 summary.ended_connections.join("; ")
@@ -154,8 +151,7 @@ async fn show_swap_progress(client: &ApiClient, name: &BranchName) -> Infallible
 fn format_summary(summary: &SwapSummary) -> String {
     let (connection_count, pause_millis) = (summary.connection_count, summary.pause_micros as f64 / 1000.0);
     let ended = summary.ended_connections.iter().map(|connection| format!("\nEnded the connection of {connection}"));
-    let lost_slots = summary.slot_failure.iter().map(|reason| format!("\nLost the replication slots: {reason}"));
-    let losses: String = ended.chain(lost_slots).collect();
+    let losses: String = ended.collect();
     format!(" The switch held {connection_count} connections for {pause_millis:.1} ms.{losses}")
 }
 

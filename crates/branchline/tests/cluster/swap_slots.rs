@@ -1,11 +1,15 @@
 //! Replication slots across swaps.
 
+use branchline_postgres_format::ControlFile;
 use branchline_runtime::StockServer;
+use branchline_types::Lsn;
 use tokio_postgres::Client;
+use walkdir::WalkDir;
 
-use crate::harness::{TestCluster, wait_until};
+use crate::cold_branch::run_client_program;
+use crate::harness::{TestCluster, connect_to_uri, wait_until};
 
-async fn consume_inserts(client: &Client) -> Vec<String> {
+pub async fn consume_inserts(client: &Client) -> Vec<String> {
     let query =
         "SELECT data FROM pg_logical_slot_get_changes('changes', NULL, NULL) WHERE data LIKE 'table public.items%'";
     let rows = client.query_typed(query, &[]).await.unwrap();
@@ -91,4 +95,79 @@ async fn subscriptions_continue_in_both_directions() {
     let summary =
         "SELECT (SELECT array_agg(id ORDER BY id) FROM orders), (SELECT array_agg(id ORDER BY id) FROM shipments)";
     assert_eq!(cluster.run_sql("shop", summary).await, stock.run_sql(summary).unwrap());
+}
+
+/// Returns the contents of the control file of the cluster's only standby.
+fn read_standby_control_file(cluster: &TestCluster) -> Option<ControlFile> {
+    let mut entries = WalkDir::new(cluster.get_directory()).max_depth(7).into_iter().flatten();
+    let signal_file = entries.find(|entry| entry.file_name() == "standby.signal")?;
+    let contents = std::fs::read(signal_file.path().with_file_name("global/pg_control")).ok()?;
+    ControlFile::parse(&contents).ok()
+}
+
+#[tokio::test]
+async fn swap_finishes_with_slots_in_any_state() {
+    let cluster = TestCluster::start().await;
+    let settings = ["--set=wal_level=logical", "--set=max_wal_size=4MB", "--set=min_wal_size=2MB"];
+    cluster.create_database("shop", &[&settings[..], &["--set=checkpoint_completion_target=0"]].concat()).await;
+    let fill_segments = "INSERT INTO filler SELECT repeat('x', 1000) FROM generate_series(1, 3000); CHECKPOINT;";
+    let setup = format!(
+        "CREATE TABLE items (id int); CREATE TABLE filler (text text);
+        CREATE TABLE catalog (id int) WITH (user_catalog_table);
+        SELECT pg_create_logical_replication_slot('invalidated', 'test_decoding');
+        ALTER SYSTEM SET max_slot_wal_keep_size = '1MB'; SELECT pg_reload_conf(); {fill_segments} {fill_segments}
+        ALTER SYSTEM RESET max_slot_wal_keep_size; SELECT pg_reload_conf();
+        SELECT pg_create_physical_replication_slot('dropped', true)"
+    );
+    cluster.run_sql("shop", &setup).await;
+    let uri = cluster.get_compute("shop").await.unwrap().direct_uri;
+    let client = connect_to_uri(&uri).await.unwrap();
+    let other = connect_to_uri(&uri).await.unwrap();
+    let blocker = cluster.connect_to_branch("shop").await;
+    // It has no XID, so slots can be created meanwhile.
+    blocker.batch_execute("BEGIN; LOCK TABLE items IN ROW EXCLUSIVE MODE").await.unwrap();
+    let list_slots =
+        "SELECT string_agg(concat_ws(' ', slot_name, invalidation_reason, restart_lsn, confirmed_flush_lsn), ','
+        ORDER BY slot_name) FROM pg_replication_slots WHERE NOT temporary";
+
+    let change_slots = async {
+        wait_until("the replacement has started", async || read_standby_control_file(&cluster).is_some()).await;
+        for (session, statement) in [
+            (&client, "SELECT pg_drop_replication_slot('dropped')"),
+            (&client, "SELECT pg_create_physical_replication_slot('physical', true)"),
+            (&client, "SELECT pg_create_logical_replication_slot('temporary', 'test_decoding', true)"),
+            (&client, "SELECT pg_create_logical_replication_slot('changes', 'test_decoding')"),
+            (&other, "BEGIN; INSERT INTO items VALUES (1)"),
+            // The rewrite's mapping file has 720 kB.
+            (&client, "INSERT INTO catalog SELECT generate_series(1, 20000)"),
+            (&client, "VACUUM FULL catalog"),
+            (&other, "COMMIT"),
+        ] {
+            session.batch_execute(statement).await.unwrap();
+        }
+        let lsn =
+            client.query_typed("SELECT pg_current_wal_lsn()::text", &[]).await.unwrap()[0].get::<_, &str>(0).parse();
+        let lsn: Lsn = lsn.unwrap();
+        wait_until("the replacement has removed the slots' WAL", async || {
+            client.batch_execute(fill_segments).await.unwrap();
+            read_standby_control_file(&cluster).is_some_and(|control| control.checkpoint.redo > lsn + (4 << 20))
+        })
+        .await;
+        let slots: String = client.query_typed(list_slots, &[]).await.unwrap()[0].get(0);
+        blocker.batch_execute("COMMIT").await.unwrap();
+        slots
+    };
+    let (_, slots) = tokio::join!(cluster.run_json(&["swap", "shop", "--timeout=280s"]), change_slots);
+    assert!(slots.contains("invalidated wal_removed"), "{slots}");
+    assert_eq!(cluster.run_sql("shop", list_slots).await, slots);
+    assert_eq!(cluster.run_sql("shop", "SELECT count(*) FROM pg_replication_slots").await, "3");
+    assert_eq!(cluster.run_sql("shop", "SELECT max(size) FROM pg_ls_logicalmapdir()").await, "720000");
+    // Unlike the SQL functions, a WAL sender refuses segments that its server has removed.
+    let end_option = format!("--endpos={}", cluster.run_sql("shop", "SELECT pg_current_wal_lsn()").await);
+    let output = tempfile::NamedTempFile::new().unwrap();
+    let uri = cluster.get_uri("shop").await;
+    let options =
+        ["--start", "--no-loop", "--slot=changes", &end_option, "-d", &uri, "-f", output.path().to_str().unwrap()];
+    run_client_program("pg_recvlogical", &options).await;
+    assert!(std::fs::read_to_string(output).unwrap().contains("table public.items: INSERT: id[integer]:1\n"));
 }

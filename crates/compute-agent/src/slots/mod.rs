@@ -1,110 +1,125 @@
-//! Carries replication slots over a swap (journal/swap-slots.md).
+//! Restores replication slots from the log, in which the shim versions them (journal/durable-slots.md).
 //!
-//! A starting replacement copies the WAL that the slots retain, and keeps it with placeholder slots. The slots' final
-//! state follows with the promotion. It is read after the old server has stopped writing, and installed before the new
-//! one can remove a catalog row, so the rows that a slot needs are protected throughout.
+//! A primary starts with the slots in `pg_replslot`. A standby keeps their state in staging files until its promotion:
+//! PostgreSQL reads slot files only at its start, and replay would invalidate a slot that does not advance.
 
-mod files;
+mod pin;
 
 use std::os::unix::fs::FileExt;
-use std::time::Duration;
 
-use branchline_compute_shared::format_restore_slot_sql;
-use branchline_metadata::records::ComputeRecord;
-use branchline_postgres_format::ControlFile;
-use branchline_rpc::calls::agent::{GetSlotFiles, GetWalSegment, SlotFiles};
-use branchline_types::{BranchId, Error, Lsn, Result};
-use futures::{StreamExt, TryStreamExt, stream};
+use branchline_compute_shared::{FILL_WAL_PAGE_SQL, SLOT_LOG_PREFIX, SlotChange, SlotLog, format_restore_slot_sql};
+use branchline_page_protocol::SmallFile;
+use branchline_postgres_format::{SLOT_DIRECTORY, SlotState};
+use branchline_types::{BranchId, Result};
 use tokio_postgres::Client;
 
-use self::files::{Slot, decode_contents, is_state_path};
-pub use self::files::{find_oldest_lsn, list_slots, read_slot_files};
-use crate::admin::convert_sql_error;
-use crate::agent::Agent;
-use crate::directory::{ServerDirectory, format_segment_path};
-use crate::server::Server;
+pub use self::pin::publish_pins;
+use crate::admin::{AdminSessions, convert_sql_error};
+use crate::directory::ServerDirectory;
 
-const CALL_TIMEOUT: Duration = Duration::from_secs(10);
-const MAX_CONCURRENT_SEGMENTS: usize = 4;
+const STAGING_DIRECTORY: &str = "pg_logical";
+const STAGING_SUFFIX: &str = ".slot";
+const DEFAULT_MAX_SLOT_COUNT: usize = 10;
 
-/// Returns the newest timeline's version of the segment, which also holds what earlier timelines wrote into it.
-pub fn read_wal_segment(server: &Server, lsn: Lsn) -> Result<Option<String>> {
-    // A server is promoted at most once.
-    for timeline in [server.start_timeline + 1, server.start_timeline] {
-        let path = format!("pg_wal/{}", server.shared.get_segment_size().format_file_name(timeline, lsn));
-        if let Some(contents) = server.directory.read_file_if_present(&path)? {
-            return Ok(Some(hex::encode(contents)));
-        }
-    }
-    Ok(None)
+/// The slots of a branch at a server's start.
+pub struct LoggedSlots {
+    slot_log: SlotLog,
+    files: Vec<SmallFile>,
 }
 
-async fn replace_slots(session: &Client, slots: &[Slot]) -> Result<()> {
-    let restorations: String = slots.iter().map(|slot| format_restore_slot_sql(&slot.encode_state()) + ";").collect();
-    let names = slots.iter().map(Slot::get_name).collect::<Vec<_>>().join(",");
-    let statements = format!(
-        "{restorations} SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots \
-         WHERE NOT temporary AND slot_name <> ALL (string_to_array('{names}', ','))"
-    );
-    session.batch_execute(&statements).await.map_err(convert_sql_error)
-}
-
-/// The WAL that a standby keeps for the slots of the primary.
-pub struct RetainedWal {
-    pub oldest_lsn: Option<Lsn>,
-    has_placeholders: bool,
-}
-
-impl RetainedWal {
-    /// Call it once the standby accepts sessions, and before it gets any WAL. It overwrites the fabricated records below
-    /// `start_lsn`, which PostgreSQL has read by then.
-    pub async fn copy_from_primary(
-        agent: &Agent,
-        branch: BranchId,
-        (control, start_lsn): (&ControlFile, Lsn),
-        directory: &ServerDirectory,
-        session: &Client,
-    ) -> Result<Self> {
-        let primary = agent.context.metadata.get_required::<ComputeRecord>(&branch).await?.value.primary;
-        let node = agent.routes.nodes.get_record(&primary.node);
-        let node = node.ok_or_else(|| Error::unavailable(format!("node {} is unknown", primary.node)))?;
-        let (rpc, address, compute) = (&agent.context.rpc, &node.control_address, primary.id);
-        let slots = list_slots(&rpc.send_call(address, &GetSlotFiles { compute }, CALL_TIMEOUT).await?)?;
-        if !slots.is_empty() {
-            replace_slots(session, &slots.iter().map(Slot::build_placeholder).collect::<Vec<_>>()).await?;
-        }
-        let retained = Self { oldest_lsn: find_oldest_lsn(&slots), has_placeholders: !slots.is_empty() };
-        let Some(oldest_lsn) = retained.oldest_lsn else { return Ok(retained) };
-        let copy_segment = |lsn| async move {
-            let Some(text) = rpc.send_call(address, &GetWalSegment { compute, lsn }, CALL_TIMEOUT).await? else {
-                return Ok::<_, Error>(());
-            };
-            let mut contents = decode_contents(&text)?;
-            contents.iter_mut().skip((start_lsn - lsn) as usize).for_each(|byte| *byte = 0);
-            Ok(directory.open_for_update(&format_segment_path(control, lsn))?.write_all_at(&contents, 0)?)
-        };
-        let first_lsn = control.segment_size.get_segment_start(oldest_lsn);
-        let segments = (first_lsn.0..start_lsn.0).step_by(control.segment_size.get_byte_count() as usize).map(Lsn);
-        stream::iter(segments).map(copy_segment).buffer_unordered(MAX_CONCURRENT_SEGMENTS).try_collect::<()>().await?;
-        Ok(retained)
+impl LoggedSlots {
+    /// Removes the slots of all branches from `files`.
+    pub fn take_from(files: &mut Vec<SmallFile>, branch: BranchId) -> Self {
+        let files = files.extract_if(.., |file| file.path.starts_with(SLOT_LOG_PREFIX)).collect();
+        Self { slot_log: SlotLog(branch), files }
     }
 
-    /// Call it after the end of replay, and before the promotion. After an error the server has no slots.
-    pub async fn install_slots(&self, files: &SlotFiles, directory: &ServerDirectory, session: &Client) -> Result<()> {
-        if files.0.is_empty() && !self.has_placeholders {
-            return Ok(());
-        }
-        let install_files = async {
-            for (path, text) in files.0.iter().filter(|(path, _)| !is_state_path(path)) {
-                directory.open_for_update(path)?.write_all_at(&decode_contents(text)?, 0)?;
+    fn iterate_changes(&self) -> impl Iterator<Item = SlotChange<'_>> {
+        self.files.iter().filter_map(|file| self.slot_log.decode_change(&file.path, Some(&file.contents)))
+    }
+
+    /// Returns the settings without which PostgreSQL would refuse to start, so that nobody could drop the slots.
+    pub fn list_required_settings(&self, max_slot_count: Option<usize>) -> Result<Vec<(&'static str, String)>> {
+        let mut slots = Vec::new();
+        for change in self.iterate_changes() {
+            if let SlotChange::SaveSlot { contents, .. } = change {
+                slots.extend(SlotState::parse_file(contents)?);
             }
-            replace_slots(session, &list_slots(files)?).await
-        };
-        let result = install_files.await;
-        if result.is_err() {
-            // Nothing would ever advance a placeholder.
-            replace_slots(session, &[]).await?;
         }
-        result
+        let mut settings = Vec::new();
+        if slots.iter().any(SlotState::is_logical) {
+            settings.push(("wal_level", "logical".to_owned()));
+        }
+        if slots.len() > max_slot_count.unwrap_or(DEFAULT_MAX_SLOT_COUNT) {
+            settings.push(("max_replication_slots", slots.len().to_string()));
+        }
+        Ok(settings)
     }
+
+    pub fn write_files(&self, directory: &ServerDirectory, is_standby: bool) -> Result<()> {
+        self.iterate_changes().try_for_each(|change| match change {
+            SlotChange::SaveSlot { name, contents } if !is_standby => {
+                directory.create_directory(&format!("{SLOT_DIRECTORY}/{name}"))?;
+                directory.write_file(&SlotState::format_path(name), contents)
+            }
+            change => stage_change(directory, change),
+        })
+    }
+}
+
+/// Applies a change from the log to a standby's directory.
+pub fn stage_change(directory: &ServerDirectory, change: SlotChange) -> Result<()> {
+    let format_staging_path = |name| format!("{STAGING_DIRECTORY}/{name}{STAGING_SUFFIX}");
+    match change {
+        SlotChange::SaveSlot { name, contents } => directory.write_file(&format_staging_path(name), contents),
+        SlotChange::DropSlot { name } => directory.remove_file_if_present(&format_staging_path(name)),
+        SlotChange::WriteChunk { path, offset, contents } => {
+            Ok(directory.open_for_update(path)?.write_all_at(contents, offset)?)
+        }
+    }
+}
+
+/// Gives a standby its staged slots. Call it after the end of replay, and before the promotion lets it remove rows.
+pub async fn install_slots(directory: &ServerDirectory, session: &Client) -> Result<()> {
+    let mut statements = Vec::new();
+    for name in directory.list_file_names(STAGING_DIRECTORY)?.iter().filter(|name| name.ends_with(STAGING_SUFFIX)) {
+        let path = format!("{STAGING_DIRECTORY}/{name}");
+        let slot = SlotState::parse_file(&directory.read_file(&path)?)?;
+        statements.extend(slot.map(|slot| format_restore_slot_sql(&hex::encode(slot.get_data()))));
+        directory.remove_file_if_present(&path)?;
+    }
+    if statements.is_empty() {
+        return Ok(());
+    }
+    session.batch_execute(&statements.join(";")).await.map_err(convert_sql_error)
+}
+
+/// Call it on the primary after its replacement has started. Returns whether the pause must call `save_slots`.
+pub async fn prepare_switch(directory: &ServerDirectory, admin: &AdminSessions) -> Result<bool> {
+    // The replacement's first WAL page is partly fabricated. If it were promoted there, it would load that page into its
+    // WAL buffers, from which WAL senders read. This statement also opens the session that the pause uses.
+    admin.run_task(FILL_WAL_PAGE_SQL).await?;
+    Ok(!directory.list_file_names(SLOT_DIRECTORY)?.is_empty())
+}
+
+/// Returns the name and the state file of each of a primary's slots.
+fn read_state_files(directory: &ServerDirectory) -> Result<Vec<(String, Vec<u8>)>> {
+    let mut files = Vec::new();
+    // A name with a suffix is a slot that is being created or dropped.
+    for name in directory.list_file_names(SLOT_DIRECTORY)?.into_iter().filter(|name| !name.contains('.')) {
+        files.extend(directory.read_file_if_present(&SlotState::format_path(&name))?.map(|contents| (name, contents)));
+    }
+    Ok(files)
+}
+
+/// Returns the main data of the `XLOG_NOOP` records that log the slots as the shutdown checkpoint saved them.
+pub fn encode_final_states(directory: &ServerDirectory, branch: BranchId) -> Result<Vec<Vec<u8>>> {
+    let mut records = Vec::new();
+    for (name, contents) in read_state_files(directory)? {
+        records.extend(
+            SlotLog(branch)
+                .encode_slot_change(&name, None, Some(&contents), |path| directory.read_file_if_present(path))?,
+        );
+    }
+    Ok(records)
 }

@@ -8,7 +8,7 @@ use std::collections::HashSet;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 
-use branchline_compute_shared::{ReadClass, SharedServer};
+use branchline_compute_shared::{ReadClass, SharedServer, SlotLog};
 use branchline_log::{Subscription, WalBatch};
 use branchline_page_protocol::decode_file_change;
 use branchline_postgres_format::{ControlFile, Record, ResourceManager, WalDecoder};
@@ -143,7 +143,7 @@ async fn run_feed(
             while window_end.is_none()
                 && let Some(record) = decoder.decode_record(&mut input)?
             {
-                apply_configuration_change(&record, &source.directory, progress)?;
+                apply_file_change(&record, &source, progress)?;
                 for block in record.iterate_blocks() {
                     let key = Key::for_page(block.file, block.block);
                     if window_keys.insert(key) && !block.will_initialize && block.image.is_none() {
@@ -178,17 +178,17 @@ async fn send_segment_prefix(source: &FeedSource, requested_lsn: Lsn, sender: &m
 }
 
 /// PostgreSQL's replay ignores the records that version small files.
-fn apply_configuration_change(
-    record: &Record,
-    directory: &ServerDirectory,
-    progress: &watch::Sender<FeedProgress>,
-) -> Result<()> {
-    if record.header.resource_manager == ResourceManager::XLOG
-        && let Some(change) = decode_file_change(record.main_data)?
-        && change.path == AUTO_CONFIGURATION_PATH
-    {
-        directory.write_file(change.path, change.contents.map_or(&[], |contents| contents.0))?;
+fn apply_file_change(record: &Record, source: &FeedSource, progress: &watch::Sender<FeedProgress>) -> Result<()> {
+    if record.header.resource_manager != ResourceManager::XLOG {
+        return Ok(());
+    }
+    let Some(change) = decode_file_change(record.main_data)? else { return Ok(()) };
+    let contents = change.contents.map(|contents| contents.0);
+    if change.path == AUTO_CONFIGURATION_PATH {
+        source.directory.write_file(change.path, contents.unwrap_or_default())?;
         progress.send_modify(|progress| progress.has_new_configuration = true);
+    } else if let Some(change) = SlotLog(source.shared.get_routing()?.branch).decode_change(change.path, contents) {
+        crate::slots::stage_change(&source.directory, change)?;
     }
     Ok(())
 }

@@ -23,7 +23,7 @@ use crate::duties::RoutePolicy;
 use crate::postmaster::DATA_DIRECTORY_ALIAS;
 use crate::primary::Primary;
 use crate::server::{PreparedServer, Server};
-use crate::slots::RetainedWal;
+use crate::slots::install_slots;
 use crate::writer::PreparedWalWriter;
 
 const CATCH_UP_TIMEOUT: Duration = Duration::from_millis(200);
@@ -55,7 +55,6 @@ pub struct Standby {
     writer: PreparedWalWriter,
     /// Opened in advance, to observe the promotion.
     session: tokio_postgres::Client,
-    retained_wal: RetainedWal,
     writer_connected_at: Instant,
     started_at: Instant,
     /// From the start until the cache was warm, which is what a restart would cost.
@@ -92,25 +91,12 @@ impl Standby {
         let server = prepared.start_postgres(agent, &settings, None).await?;
         // Replay would end a starting session that conflicts with it, so the feed starts last.
         let session = server.admin.open_session().await?;
-        let (writer, retained_wal) = tokio::try_join!(
-            PreparedWalWriter::connect(agent, compute),
-            RetainedWal::copy_from_primary(agent, compute.branch, (&control, start.lsn), &server.directory, &session)
-        )?;
+        let writer = PreparedWalWriter::connect(agent, compute).await?;
         let (shared, directory) = (server.shared.clone(), server.directory.clone());
         let subscription = agent.log.subscribe_wal(compute.branch, start.lsn);
         let feed = WalFeed::start(listener, FeedSource { subscription, control, start, shared, directory })?;
         let (writer_connected_at, lag_marker) = (Instant::now(), (start.lsn, started_at));
-        Ok(Self {
-            server,
-            feed,
-            writer,
-            session,
-            retained_wal,
-            writer_connected_at,
-            started_at,
-            warming_time: None,
-            lag_marker,
-        })
+        Ok(Self { server, feed, writer, session, writer_connected_at, started_at, warming_time: None, lag_marker })
     }
 
     /// Tells whether a new start at the log's head would be current sooner than this server. That bounds the lag when
@@ -159,23 +145,16 @@ impl Standby {
             pid: self.server.postmaster.get_pid(),
             warming: self.server.warmer.get_progress(),
             is_allocating_memory: self.server.poll_huge_pages(0),
-            retained_lsn: self.retained_wal.oldest_lsn,
             lag_bytes: head_lsn.0.saturating_sub(self.feed.get_progress().replay_lsn.0),
             catch_up_time: replay.is_ok().then(|| start_time.elapsed()),
         })
     }
 
-    /// Takes over the log at the handover's end, which commits the swap, and makes PostgreSQL a primary there. It also
-    /// returns the reason if the replication slots were lost.
-    pub async fn promote_server(
-        self,
-        agent: &Agent,
-        compute: &Compute,
-        call: PromoteStandby,
-    ) -> Result<(Primary, Option<String>)> {
-        let PromoteStandby { handover, slot_files, record_revision, .. } = call;
+    /// Takes over the log at the handover's end, which commits the swap, and makes PostgreSQL a primary there.
+    pub async fn promote_server(self, agent: &Agent, compute: &Compute, call: PromoteStandby) -> Result<Primary> {
+        let PromoteStandby { handover, record_revision, .. } = call;
         let handover: Handover = serde_json::from_value(handover.0).map_err(Error::invalid_input)?;
-        let Self { server, feed, writer, session, retained_wal, .. } = self;
+        let Self { server, feed, writer, session, .. } = self;
         let (start_time, end) = (Instant::now(), handover.get_end());
         let open_epoch = async {
             let writer = writer.accept_handover(handover, build_authority(compute, record_revision)).await?;
@@ -186,7 +165,6 @@ impl Standby {
                 run_with_timeout(RoutePolicy::load(&agent.context.metadata, compute.branch)).await,
             ))
         };
-        let mut slot_failure = None;
         // PostgreSQL prepares its new timeline meanwhile. Its first WAL write waits for `attach_server`.
         let request_promotion = async {
             feed.wait_for_replay(end.lsn).await?;
@@ -194,9 +172,7 @@ impl Standby {
             if progress.replay_lsn != end.lsn {
                 return Err(Error::fenced(format!("replay is at {}, past the end {}", progress.replay_lsn, end.lsn)));
             }
-            // A failure here must not also end the connections.
-            let installation = retained_wal.install_slots(&slot_files, &server.directory, &session).await;
-            slot_failure = installation.err().map(|error| error.message);
+            install_slots(&server.directory, &session).await?;
             if progress.has_new_configuration {
                 server.postmaster.send_signal(Signal::HUP);
             }
@@ -219,7 +195,7 @@ impl Standby {
             writer.close_epoch().await;
             return Err(error);
         }
-        Ok((Primary { server, writer }, slot_failure))
+        Ok(Primary { server, writer })
     }
 }
 

@@ -21,7 +21,7 @@ use self::gateways::Gateways;
 use crate::agent::Agent;
 use crate::compute::{Assignment, Compute};
 use crate::primary::Primary;
-use crate::slots::{find_oldest_lsn, list_slots, read_slot_files};
+use crate::slots;
 
 /// How long all connections may be held while open transactions end, in successive attempts. The last value repeats.
 /// Longer budgets suit slow networks and loaded hosts, and the longest still leaves over 90% of that second.
@@ -144,12 +144,12 @@ impl Attempt<'_> {
         if !is_forced {
             self.primary.check_local_data().await?;
         }
-        let status = match self.wait_for_standby(CATCH_UP_TIMEOUT).await? {
-            Ok(status) if status.pid == server.pid => status,
+        let has_slots = slots::prepare_switch(&self.primary.server.directory, &self.primary.server.admin).await?;
+        match self.wait_for_standby(CATCH_UP_TIMEOUT).await? {
+            Ok(status) if status.pid == server.pid => {}
             Ok(_) => return Ok(Err("the replacement has restarted".into())),
             Err(description) => return Ok(Err(description)),
-        };
-        let has_slots = self.check_slots(&status).await?;
+        }
         let record = self.agent.context.metadata.get_required::<ComputeRecord>(&self.compute.branch).await?;
         if Assignment::from_record(Some(&record), server.compute) != Assignment::Standby {
             return Err(Error::refused("the swap was abandoned"));
@@ -159,19 +159,6 @@ impl Attempt<'_> {
         let start_time = Instant::now();
         let report = self.hold_connections(HoldScope::All, budget).await;
         Ok(report.map(|report| Pause { start_time, report, has_slots, record_revision: record.revision }))
-    }
-
-    /// Returns whether the primary has replication slots, which the replacement can then take over.
-    async fn check_slots(&self, standby: &StandbyStatus) -> Result<bool> {
-        let slots = list_slots(&read_slot_files(&self.primary.server.directory)?)?;
-        if find_oldest_lsn(&slots).is_some_and(|lsn| standby.retained_lsn.is_none_or(|retained| lsn < retained)) {
-            return Err(Error::refused("a replication slot was created during the swap; repeat the command"));
-        }
-        if !slots.is_empty() {
-            // This opens the session that the pause uses.
-            self.primary.server.admin.save_slots().await?;
-        }
-        Ok(!slots.is_empty())
     }
 
     /// The error names the blockers.
@@ -208,13 +195,8 @@ impl Attempt<'_> {
         let handover = self.primary.writer.release_log().await?;
         let release_time = start_time.elapsed();
         let handover = EncodedHandover(serde_json::to_value(handover).expect("a handover serializes as JSON"));
-        // A restart of the old server would lose the slots too, and the connections with them.
-        let slot_files = read_slot_files(&self.primary.server.directory);
-        let read_failure = slot_files.as_ref().err().map(|error| error.message.clone());
-        let slot_files = slot_files.unwrap_or_default();
-        let promotion = PromoteStandby { compute: server.compute, handover, slot_files, record_revision };
-        let installation_failure =
-            self.agent.context.rpc.send_call(&self.call.replacement_address, &promotion, CALL_TIMEOUT).await?;
+        let promotion = PromoteStandby { compute: server.compute, handover, record_revision };
+        self.agent.context.rpc.send_call(&self.call.replacement_address, &promotion, CALL_TIMEOUT).await?;
         release.confirm_promotion();
         let promotion_time = start_time.elapsed();
         if report.listener_count > 0 {
@@ -223,6 +205,6 @@ impl Attempt<'_> {
         self.gateways.send_notification(&ResumeConnections { branch, server: Some(server) }, CALL_TIMEOUT).await;
         let (pause, pause_count) = (start_time.elapsed(), self.call.pause_count);
         tracing::info!(%branch, ?drain_time, ?release_time, ?promotion_time, ?pause, pause_count, "swapped a server");
-        Ok(SwitchOutcome::Switched { pause, report, slot_failure: read_failure.or(installation_failure) })
+        Ok(SwitchOutcome::Switched { pause, report })
     }
 }

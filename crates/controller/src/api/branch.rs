@@ -121,8 +121,9 @@ pub struct SwapSummary {
     pub connection_count: usize,
     /// The connections that the swap ended, each with the reason.
     pub ended_connections: Vec<String>,
-    /// Why the new server does not have the replication slots, if they were lost during the switch.
-    pub slot_failure: Option<String>,
+    /// How many of `ended_connections` are replication connections, whose consumers reconnect and lose nothing.
+    #[serde(default)]
+    pub ended_replication_count: usize,
 }
 
 /// `POST /v1/databases/{database}/branches/{branch}/recover` returns the [`Branch`]. It ends the branch's log at the

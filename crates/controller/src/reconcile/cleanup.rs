@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use branchline_log::MAX_CLOCK_SKEW;
 use branchline_metadata::records::*;
-use branchline_metadata::{Versioned, pins};
+use branchline_metadata::{Versioned, pins, wal_pins};
 use branchline_types::{DatabaseId, ErrorKind, Lsn, Result, Timestamp};
 use futures::{FutureExt, StreamExt, TryStreamExt};
 
@@ -103,9 +103,11 @@ pub(super) async fn advance_horizons(
 /// WAL stays while a restore target, a reader, or a shard that must ingest it again can need it.
 pub(super) async fn delete_archived_wal(controller: &Controller, database: DatabaseId) -> Result<()> {
     let limits = pins::load_cleanup_limits(&controller.metadata, database).await?;
+    let wal_pins = wal_pins::load_wal_pins(&controller.metadata, database).await?;
     for (branch, limit) in limits {
         // The commit record that ends at the horizon is the answer for the oldest restorable time, so it stays.
         let needed_lsn = Lsn(limit.horizon.0.saturating_sub(1));
+        let needed_lsn = wal_pins.get(&branch).map_or(needed_lsn, |pin| needed_lsn.min(*pin));
         ignore_purged(controller.log.delete_wal_below(branch, needed_lsn).await)?;
     }
     Ok(())

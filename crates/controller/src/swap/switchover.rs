@@ -72,14 +72,14 @@ impl Switchover<'_> {
             }
             let retry_delay;
             (progress, retry_delay) = match self.attempt_switch(&record.primary, &spec, pause_count).await? {
-                SwitchOutcome::Switched { pause, report, slot_failure } => {
+                SwitchOutcome::Switched { pause, report } => {
                     let ended_connections = report.blockers.iter().chain(&report.unmovable).map(ToString::to_string);
                     return Ok(Some(SwapSummary {
                         pause_micros: pause.as_micros() as u64,
                         abandoned_pause_count: pause_count,
                         connection_count: report.connection_count,
                         ended_connections: ended_connections.collect(),
-                        slot_failure,
+                        ended_replication_count: report.unmovable.iter().filter(|ended| ended.is_replication).count(),
                     }));
                 }
                 SwitchOutcome::NotReady(description) => (description, RETRY_DELAY),

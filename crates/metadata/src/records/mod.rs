@@ -7,6 +7,7 @@ mod database;
 mod import;
 mod log;
 mod node;
+mod replication;
 mod shard;
 mod token;
 
@@ -17,5 +18,6 @@ pub use database::*;
 pub use import::*;
 pub use log::*;
 pub use node::*;
+pub use replication::*;
 pub use shard::*;
 pub use token::*;

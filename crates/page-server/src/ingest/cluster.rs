@@ -1,10 +1,10 @@
 //! The first shard's part of ingest: transaction status, multixacts, counters and small files.
 
-use branchline_page_protocol::decode_file_change;
+use branchline_page_protocol::{TIMELINE_HISTORY_PATH, decode_file_change};
 use branchline_page_store::{Branch, WriteBatch};
 use branchline_postgres_format::{
     CONTROL_FILE_PATH, CheckPoint, Completion, DatabaseDirectory, Event, FIRST_NORMAL_XID, MultixactMember,
-    PackedArray, Prepare, Record, ResourceManager, ServerParameters, Slru, Xid, encode_two_phase_file,
+    PackedArray, Prepare, Record, ResourceManager, ServerParameters, Slru, TimelineHistory, Xid, encode_two_phase_file,
     format_two_phase_path, is_before_wrapping,
 };
 use branchline_types::{Error, Lsn, Result};
@@ -109,7 +109,8 @@ impl ClusterIngester {
                 }
             }
             Event::Checkpoint { checkpoint, is_shutdown } => self.apply_checkpoint(checkpoint, is_shutdown)?,
-            Event::EndOfRecovery { timeline, .. } => {
+            Event::EndOfRecovery { timeline, previous_timeline } => {
+                self.end_timeline(previous_timeline, record)?;
                 self.update_counters(|counters| (counters.timeline, counters.previous_timeline) = (timeline, timeline));
                 self.transactions.record_change(TransactionChange::AbortUnprepared);
             }
@@ -280,6 +281,16 @@ impl ClusterIngester {
             advance_oldest_multixact(counters, checkpoint.oldest_multixact, checkpoint.oldest_multixact_database);
             (counters.time, counters.full_page_writes) = (checkpoint.time, checkpoint.full_page_writes);
         });
+        Ok(())
+    }
+
+    /// `record` is the first of the next timeline.
+    fn end_timeline(&mut self, timeline: u32, record: &Record) -> Result<()> {
+        let contents = self.files.contents.get(TIMELINE_HISTORY_PATH).map_or(&[][..], Vec::as_slice);
+        let mut history = TimelineHistory::parse_file(contents)?;
+        history
+            .add_entry(timeline, self.files.parse_control_file()?.segment_size.get_boundary_before(record.start_lsn));
+        self.write_file(TIMELINE_HISTORY_PATH.to_owned(), history.encode_file());
         Ok(())
     }
 

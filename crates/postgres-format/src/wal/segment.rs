@@ -72,6 +72,12 @@ impl SegmentSize {
         }
     }
 
+    /// Inverts [`Self::skip_page_header`].
+    pub fn get_boundary_before(self, record_lsn: Lsn) -> Lsn {
+        let page_lsn = Lsn(record_lsn.0 - get_page_offset(record_lsn) as u64);
+        if self.skip_page_header(page_lsn) == record_lsn { page_lsn } else { record_lsn }
+    }
+
     /// Returns the header size of the page that contains `lsn`.
     #[inline]
     pub(crate) fn get_page_header_size(self, lsn: Lsn) -> usize {

@@ -113,25 +113,6 @@ pub struct PublishServerState {
 }
 define_call!(PublishServerState => ());
 
-/// The files of a server's replication slots, in hexadecimal by their paths in the data directory.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct SlotFiles(pub BTreeMap<String, String>);
-
-/// Sent by a starting replacement.
-#[derive(Debug, Serialize, Deserialize)]
-pub struct GetSlotFiles {
-    pub compute: ComputeId,
-}
-define_call!(GetSlotFiles => SlotFiles);
-
-/// Returns the primary's WAL segment that contains `lsn` in hexadecimal, or `None` if no slot retains it any longer.
-#[derive(Debug, Serialize, Deserialize)]
-pub struct GetWalSegment {
-    pub compute: ComputeId,
-    pub lsn: Lsn,
-}
-define_call!(GetWalSegment => Option<String>);
-
 /// Has the primary's agent make one attempt to switch to the replacement. It sends the remaining calls and the gateways'
 /// itself, so the caller's failure cannot prolong the pause. An error other than `Unavailable` ends the swap.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -154,7 +135,7 @@ define_call!(AttemptSwitch => SwitchOutcome);
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum SwitchOutcome {
     /// The replacement is the primary. Gateways held all connections for `pause`.
-    Switched { pause: Duration, report: SwapReport, slot_failure: Option<String> },
+    Switched { pause: Duration, report: SwapReport },
     /// No connection was held. The text describes the replacement's progress.
     NotReady(String),
     /// Connections were held and have resumed. The text names the cause.
@@ -176,8 +157,6 @@ pub struct StandbyStatus {
     pub pid: u32,
     pub warming: WarmingProgress,
     pub is_allocating_memory: bool,
-    /// The replacement keeps the WAL from here on, for replication slots.
-    pub retained_lsn: Option<Lsn>,
     pub lag_bytes: u64,
     /// How long replay took to reach `head_lsn` during this call, or `None` if it did not.
     pub catch_up_time: Option<Duration>,
@@ -194,17 +173,15 @@ pub struct WarmingProgress {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct EncodedHandover(pub serde_json::Value);
 
-/// Makes a replacement the primary, in the transaction that opens its epoch. Returns once it accepts writes, with
-/// the reason if it could not take over the replication slots.
+/// Makes a replacement the primary, in the transaction that opens its epoch. Returns once it accepts writes.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct PromoteStandby {
     pub compute: ComputeId,
     pub handover: EncodedHandover,
-    pub slot_files: SlotFiles,
     /// Revision of the `ComputeRecord` that names `compute` as the replacement. Any later change prevents the promotion.
     pub record_revision: i64,
 }
-define_call!(PromoteStandby => Option<String>);
+define_call!(PromoteStandby => ());
 
 pub const BRANCH_OWNER_ROLE: &str = "branch_owner";
 

@@ -120,12 +120,14 @@ pub struct ConnectionReport {
     pub role: String,
     pub application_name: String,
     pub backend_pid: i32,
+    #[serde(default)]
+    pub is_replication: bool,
     pub reason: String,
 }
 
 impl Display for ConnectionReport {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { client_address, role, application_name, backend_pid, reason } = self;
+        let Self { client_address, role, application_name, backend_pid, reason, .. } = self;
         write!(
             formatter,
             "pid {backend_pid} (role {role:?}, application {application_name:?}, {client_address}): {reason}"

@@ -15,6 +15,8 @@ pub enum Descriptor {
     Relation(RelationFile),
     /// A WAL segment that is open for writing, with the LSN of its first byte.
     Wal(Lsn),
+    /// A rewrite mapping for logical decoding, which a sync logs.
+    RewriteMapping,
     /// Any other file in the data directory. It needs no sync, because a crash discards the directory.
     Disposable,
 }

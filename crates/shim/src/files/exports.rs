@@ -15,7 +15,7 @@ use rustix::io::Errno;
 
 use super::descriptors::{Descriptor, get_descriptor, remove_descriptor};
 use super::paths::{self, DataPath};
-use super::{CallResult, wal};
+use super::{CallResult, slot_files, wal, wal_directory};
 use crate::admission::check_lease;
 use crate::pipeline;
 use crate::postgres::{borrow_text, read_global};
@@ -82,6 +82,9 @@ fn refuse_wal_write() -> c_long {
 unsafe fn sync_file(descriptor: c_int, call_number: c_long) -> c_long {
     match get_descriptor(descriptor) {
         Some(Descriptor::Wal(_)) => convert_result(pipeline::finish_flush().map(|()| 0).map_err(Into::into)),
+        Some(Descriptor::RewriteMapping) => {
+            convert_result(slot_files::log_mapping(descriptor).map(|()| 0).map_err(Into::into))
+        }
         Some(_) => 0,
         // The postmaster's lock file is the only one that it syncs before it attaches.
         None if find_server().is_none() => 0,
@@ -224,7 +227,7 @@ export_functions! {
     }
 
     fn [unlink] (path: *const c_char) -> c_int {
-        let preparation = parse_data_path(path).map_or(Ok(()), |path| paths::discard_contents(path, 0));
+        let preparation = parse_data_path(path).map_or(Ok(()), paths::prepare_removal);
         continue_call(preparation, || syscall(libc::SYS_unlinkat, AT_FDCWD, path, 0))
     }
 
@@ -252,9 +255,11 @@ export_functions! {
     }
 
     fn [opendir] (path: *const c_char) -> *mut libc::DIR {
-        let preparation = parse_data_path(path).map_or(Ok(()), paths::materialize_directory);
         let flags = libc::O_RDONLY | libc::O_DIRECTORY | libc::O_NONBLOCK | libc::O_CLOEXEC;
-        let descriptor = continue_call(preparation, || syscall(libc::SYS_openat, AT_FDCWD, path, flags));
+        let descriptor = match parse_data_path(path).map(paths::locate_directory).transpose() {
+            Ok(located_path) => syscall(libc::SYS_openat, AT_FDCWD, located_path.map_or(path, CStr::as_ptr), flags),
+            Err(error) => convert_result(Err(error)),
+        };
         if descriptor < 0 { 0 } else { libc::fdopendir(descriptor as c_int).expose_provenance() as c_long }
     }
 
@@ -284,6 +289,7 @@ export_functions! {
     }
 
     fn [epoll_wait] (descriptor: c_int, events: *mut c_void, max_count: c_int, timeout: c_int) -> c_int {
+        let timeout = wal_directory::limit_wait_timeout(timeout);
         let no_mask = ptr::null::<c_void>();
         if pipeline::replace_standby_wait() { 0 } else { syscall(libc::SYS_epoll_pwait, descriptor, events, max_count, timeout, no_mask, 0) }
     }

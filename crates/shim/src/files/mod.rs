@@ -7,7 +7,9 @@ mod descriptors;
 mod exports;
 mod paths;
 mod relation;
+mod slot_files;
 mod wal;
+mod wal_directory;
 
 use std::cell::Cell;
 use std::mem::ManuallyDrop;

@@ -15,7 +15,7 @@ use rustix::io::Errno;
 
 use super::descriptors::{Descriptor, get_copy_source, set_copy_source, set_descriptor};
 use super::relation::{RelationFile, discard_tail};
-use super::{CallResult, use_page_reader};
+use super::{CallResult, slot_files, use_page_reader, wal_directory};
 use crate::pipeline;
 use crate::postgres::{CurrentProcess, is_in_recovery, log_noop_record, read_global, sys};
 use crate::startup::get_server;
@@ -53,8 +53,13 @@ pub fn locate_file(path: DataPath<'_>) -> CallResult<Cow<'_, CStr>> {
     Ok(substitute.map_or(path.original.into(), |path| convert_path(path).into()))
 }
 
-/// Prepares for a listing of `path`.
-pub fn materialize_directory(path: DataPath) -> CallResult<()> {
+/// Prepares for a listing of `path`, and returns the directory to list.
+pub fn locate_directory(path: DataPath<'_>) -> CallResult<&CStr> {
+    materialize_directory(path)?;
+    Ok(wal_directory::redirect_listing(path.relative)?.unwrap_or(path.original))
+}
+
+fn materialize_directory(path: DataPath) -> CallResult<()> {
     // Outside redo, the postmaster and the startup process list directories only to find temporary and unlogged
     // relations, whose files are never virtual. They do so at every start and promotion.
     let is_starting = [sys::B_INVALID, sys::B_STARTUP].contains(&read_global!(MyBackendType));
@@ -82,7 +87,8 @@ pub fn open_file(path: DataPath, flags: OFlags, mode: Mode) -> CallResult<OwnedF
             use_page_reader(|reader| reader.read_slru_segment(segment, is_cancelled))
         })?;
     }
-    let file = fs::open(path.original, flags, mode)?;
+    let substitute = if is_read_only(flags) { wal_directory::open_substitute(path.relative)? } else { None };
+    let file = substitute.map_or_else(|| fs::open(path.original, flags, mode), Ok)?;
     let segment =
         path.relative.strip_prefix("pg_wal/").and_then(|name| get_server().get_segment_size().parse_file_name(name));
     if segment.is_some() && is_read_only(flags) {
@@ -93,6 +99,7 @@ pub fn open_file(path: DataPath, flags: OFlags, mode: Mode) -> CallResult<OwnedF
         Some((_, lsn)) if !is_read_only(flags) && read_global!(MyBackendType) != sys::B_WAL_RECEIVER => {
             Descriptor::Wal(lsn)
         }
+        _ if slot_files::is_new_mapping(path.relative) => Descriptor::RewriteMapping,
         _ => Descriptor::Disposable,
     };
     set_descriptor(file.as_raw_fd(), descriptor);
@@ -156,8 +163,15 @@ pub fn discard_contents(path: DataPath, new_size: u64) -> CallResult<()> {
     }
 }
 
+pub fn prepare_removal(path: DataPath) -> CallResult<()> {
+    slot_files::log_removal(path.relative)?;
+    discard_contents(path, 0)
+}
+
 /// Prepares for the replacement of `target`, by versioning the new contents in the WAL if later servers need them.
 pub fn log_replacement(source: DataPath, target: DataPath) -> CallResult<()> {
+    slot_files::log_rename(source.relative, target.relative)?;
+    wal_directory::normalize_history(source.relative, target.relative)?;
     // The checkpointer writes the statistics after the shutdown checkpoint, so the agent logs that version.
     let is_statistics = target.relative == STATISTICS_PATH && read_global!(MyBackendType) == sys::B_BACKEND;
     if !is_statistics && target.relative != AUTO_CONFIGURATION_PATH {

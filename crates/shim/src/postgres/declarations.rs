@@ -24,6 +24,7 @@ declare_postgres_interface! {
         B_AUTOVAC_WORKER: BackendType = 4;
         B_WAL_SENDER: BackendType = 6;
         B_SLOTSYNC_WORKER: BackendType = 7;
+        B_ARCHIVER: BackendType = 9;
         B_CHECKPOINTER: BackendType = 11;
         B_STARTUP: BackendType = 13;
         B_WAL_RECEIVER: BackendType = 14;
@@ -74,11 +75,13 @@ declare_postgres_interface! {
         SYNCHRONOUS_COMMIT_REMOTE_FLUSH: c_int = 3;
         SYNC_REP_WAITING: c_int = 1;
         SYNC_REP_WAIT_COMPLETE: c_int = 2;
+        WAIT_EVENT_ARCHIVER_MAIN: u32 = 0x0500_0000;
         XACT_EVENT_COMMIT: XactEvent = 0;
         XACT_EVENT_ABORT: XactEvent = 2;
         XACT_EVENT_PREPARE: XactEvent = 4;
         XACT_EVENT_PRE_COMMIT: XactEvent = 5;
         XACT_EVENT_PRE_PREPARE: XactEvent = 7;
+        XLOG_MARK_UNIMPORTANT: u8 = 0x02;
         XLOG_NOOP: u8 = 0x20;
     }
 
@@ -198,6 +201,7 @@ declare_postgres_interface! {
         emit_log_hook: emit_log_hook_type;
         object_access_hook: object_access_hook_type;
         error_context_stack: *mut ErrorContextCallback;
+        my_wait_event_info: *mut u32;
         proc_exit_inprogress: bool;
         shmem_request_hook: shmem_request_hook_type;
         synchronous_commit: c_int;
@@ -224,9 +228,11 @@ declare_postgres_interface! {
         fn GetCommandTagName(tag: CommandTag) -> *const c_char;
         fn GetConfigOption(name: *const c_char, is_missing_allowed: bool, is_restricted: bool) -> *const c_char;
         fn GetCurrentReplayRecPtr(timeline: *mut TimeLineID) -> XLogRecPtr;
+        fn GetCurrentStatementStartTimestamp() -> i64;
         fn GetCurrentSubTransactionId() -> SubTransactionId;
         fn GetCurrentTransactionStartTimestamp() -> TimestampTz;
         fn GetFlushRecPtr(timeline: *mut TimeLineID) -> XLogRecPtr;
+        fn GetRedoRecPtr() -> XLogRecPtr;
         fn GetRunningTransactionData() -> *mut RunningTransactionsData;
         fn GetTopTransactionIdIfAny() -> TransactionId;
         fn GetXLogInsertRecPtr() -> XLogRecPtr;
@@ -238,7 +244,6 @@ declare_postgres_interface! {
         fn RegisterXactCallback(callback: XactCallback, argument: *mut c_void);
         fn RelationClose(relation: *mut RelationData);
         fn RelationIdGetRelation(relation: Oid) -> *mut RelationData;
-        fn ReplicationSlotAcquire(name: *const c_char, is_nonblocking: bool, must_be_valid: bool);
         fn ReplicationSlotCreate(
             name: *const c_char, is_logical: bool, persistency: ReplicationSlotPersistency, is_two_phase: bool,
             is_failover: bool, is_synced: bool
@@ -248,7 +253,6 @@ declare_postgres_interface! {
         fn ReplicationSlotSave();
         fn ReplicationSlotsComputeRequiredLSN();
         fn ReplicationSlotsComputeRequiredXmin(is_locked: bool);
-        fn SearchNamedReplicationSlot(name: *const c_char, should_lock: bool) -> *mut ReplicationSlot;
         fn SetConfigOption(name: *const c_char, value: *const c_char, context: GucContext, source: GucSource);
         fn SyncRepCleanupAtProcExit();
         fn ReleaseSysCache(row: *mut HeapTupleData);
@@ -261,6 +265,7 @@ declare_postgres_interface! {
         fn XLogInsert(resource_manager: RmgrId, info: u8) -> XLogRecPtr;
         fn XLogRegisterData(data: *const c_void, length: u32);
         fn XLogSetAsyncXactLSN(lsn: XLogRecPtr);
+        fn XLogSetRecordFlags(flags: u8);
         fn assign_synchronous_commit(level: c_int, extra: *mut c_void);
         fn cstring_to_text(value: *const c_char) -> *mut text;
         fn text_to_cstring(value: *const text) -> *mut c_char;

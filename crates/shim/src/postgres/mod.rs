@@ -10,7 +10,7 @@ use std::ptr;
 
 use branchline_compute_shared::Backend;
 use branchline_postgres_format::{Page, Xid};
-use branchline_types::{Key, Lsn, PAGE_SIZE};
+use branchline_types::{Key, Lsn};
 
 use crate::errors::{IO_ERROR, raise_error};
 use crate::startup::get_server;
@@ -120,15 +120,31 @@ pub fn request_background_flush() {
     }
 }
 
-/// Logs a record that stock PostgreSQL ignores, and returns once it is committed.
-pub fn log_noop_record(main_data: &[u8]) {
-    // SAFETY: the caller is a primary's backend, and `main_data` outlives the insertion.
-    let end_lsn = unsafe {
+/// Inserts a record that stock PostgreSQL ignores, and returns its end.
+pub fn insert_noop_record(main_data: &[u8]) -> Lsn {
+    // SAFETY: the server is a primary, and `main_data` outlives the insertion.
+    Lsn(unsafe {
         sys::XLogBeginInsert();
+        // Otherwise an idle server would log a snapshot in response, which advances a slot, which is logged again.
+        sys::XLogSetRecordFlags(sys::XLOG_MARK_UNIMPORTANT);
         sys::XLogRegisterData(main_data.as_ptr().cast(), main_data.len() as u32);
         sys::XLogInsert(sys::RM_XLOG_ID, sys::XLOG_NOOP)
-    };
-    CurrentProcess.flush_wal(Lsn(end_lsn));
+    })
+}
+
+/// Like `insert_noop_record`, but returns once the record is committed.
+pub fn log_noop_record(main_data: &[u8]) {
+    CurrentProcess.flush_wal(insert_noop_record(main_data));
+}
+
+pub fn get_redo_lsn() -> Lsn {
+    // SAFETY: shared memory exists.
+    Lsn(unsafe { sys::GetRedoRecPtr() })
+}
+
+pub fn get_wait_event() -> u32 {
+    // SAFETY: the pointer leads to a static variable or to this process's entry in shared memory.
+    unsafe { read_global!(my_wait_event_info).read_volatile() }
 }
 
 pub struct CurrentProcess;
@@ -142,12 +158,7 @@ impl Backend for CurrentProcess {
         // SAFETY: shared memory exists.
         let next_record_lsn = Lsn(unsafe { sys::GetXLogInsertRecPtr() });
         // The position after a page header is not the end of a record, and cannot be flushed.
-        let page_lsn = Lsn(next_record_lsn.0 - next_record_lsn.0 % PAGE_SIZE as u64);
-        if get_server().get_segment_size().skip_page_header(page_lsn) == next_record_lsn {
-            page_lsn
-        } else {
-            next_record_lsn
-        }
+        get_server().get_segment_size().get_boundary_before(next_record_lsn)
     }
 
     fn flush_wal(&self, lsn: Lsn) {

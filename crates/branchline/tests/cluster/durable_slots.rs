@@ -1,0 +1,139 @@
+//! Replication slots across crashes, lost hosts, stops and branches.
+
+use std::time::Duration;
+
+use branchline_metadata::records::{ArchiveRecord, HorizonRecord};
+use branchline_runtime::{StockServer, StopMode, install_postgres};
+use branchline_types::Lsn;
+
+use crate::cold_branch::run_client_program;
+use crate::harness::{TestCluster, wait_until};
+use crate::server_events::ServerEvent;
+use crate::swap_slots::consume_inserts;
+
+const CREATE_TABLES: &str = "CREATE TABLE items (id int); CREATE TABLE filler (text text);";
+const CREATE_SLOT: &str = "SELECT pg_create_logical_replication_slot('changes', 'test_decoding');";
+const FILL_SEGMENTS: &str = "INSERT INTO filler SELECT repeat('x', 1000) FROM generate_series(1, 3000);";
+const LIST_SLOTS: &str = "SELECT slot_name, plugin, catalog_xmin, restart_lsn, confirmed_flush_lsn, wal_status
+    FROM pg_replication_slots ORDER BY 1";
+
+#[tokio::test]
+async fn lagging_slot_returns_each_change_once_after_every_kind_of_restart() {
+    let cluster = TestCluster::start().await;
+    cluster.create_database("shop", &["--set=wal_level=logical"]).await;
+    let other_slots = "SELECT pg_create_physical_replication_slot('reserved', true);
+        SELECT pg_create_physical_replication_slot('dropped', true); SELECT pg_drop_replication_slot('dropped')";
+    cluster.run_sql("shop", &[CREATE_TABLES, CREATE_SLOT, other_slots].concat()).await;
+    let client = cluster.connect_to_branch("shop").await;
+    let other = cluster.connect_to_branch("shop").await;
+    // The slot then restarts where a transaction is running, so it depends on a saved snapshot.
+    other.batch_execute("BEGIN; INSERT INTO filler VALUES ('')").await.unwrap();
+    client.batch_execute("CHECKPOINT").await.unwrap();
+    client.batch_execute("BEGIN; INSERT INTO items VALUES (-1)").await.unwrap();
+    other.batch_execute("COMMIT; INSERT INTO items VALUES (-2); COMMIT; CHECKPOINT").await.unwrap();
+    assert_eq!(consume_inserts(&other).await, ["id[integer]:-2"]);
+    client.batch_execute("COMMIT; CHECKPOINT").await.unwrap();
+
+    let slots = cluster.run_sql("shop", LIST_SLOTS).await;
+    let mut expected_changes = vec!["id[integer]:-1".to_owned()];
+    let mut column = "id".to_owned();
+    for (index, event) in ServerEvent::ALL.into_iter().enumerate() {
+        // Decoding a transaction with DDL after a rewrite of the catalog needs the rewrite's mapping files.
+        let changes = format!(
+            "{FILL_SEGMENTS} BEGIN; ALTER TABLE items RENAME COLUMN {column} TO id{index}; INSERT INTO items VALUES ({index});
+            COMMIT; VACUUM FULL pg_attribute; VACUUM pg_class; CHECKPOINT"
+        );
+        cluster.run_sql("shop", &changes).await;
+        column = format!("id{index}");
+        expected_changes.push(format!("{column}[integer]:{index}"));
+        event.replace_server(&cluster, "shop").await;
+        assert_eq!(cluster.run_sql("shop", LIST_SLOTS).await, slots, "after {event:?}");
+    }
+    assert_eq!(consume_inserts(&cluster.connect_to_branch("shop").await).await, expected_changes);
+
+    // Only the shutdown checkpoint saves this position.
+    cluster.run_sql("shop", "INSERT INTO items VALUES (9)").await;
+    assert_eq!(consume_inserts(&cluster.connect_to_branch("shop").await).await.len(), 1);
+    cluster.run_json(&["database", "update", "shop", "--set=wal_level=replica", "--set=max_replication_slots=1"]).await;
+    ServerEvent::CleanStop.replace_server(&cluster, "shop").await;
+    assert_eq!(consume_inserts(&cluster.connect_to_branch("shop").await).await, [""; 0]);
+
+    cluster.run_json(&["branch", "create", "shop/copy"]).await;
+    assert_eq!(cluster.run_sql("shop/copy", LIST_SLOTS).await, "");
+    ServerEvent::Swap.replace_server(&cluster, "shop/copy").await;
+    assert_eq!(cluster.run_sql("shop/copy", LIST_SLOTS).await, "");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn stock_replica_follows_every_kind_of_restart() {
+    let cluster = TestCluster::start().await;
+    cluster.create_database("shop", &[]).await;
+    cluster.run_sql("shop", CREATE_TABLES).await;
+    let replica = StockServer::create(install_postgres().unwrap()).unwrap();
+    let target = replica.get_data_directory();
+    let uri = cluster.get_uri("shop").await;
+    let options = ["--checkpoint=fast", "--no-sync", "--create-slot", "--slot=replica", "--write-recovery-conf"];
+    run_client_program("pg_basebackup", &[&options[..], &["-D", target.to_str().unwrap(), "-d", &uri]].concat()).await;
+    let settings = [("wal_retrieve_retry_interval", "100ms")];
+    let count_rows = "SELECT count(*) FROM items";
+    let insert_row = async || {
+        let row_count = cluster.run_sql("shop", &format!("INSERT INTO items VALUES (1); {count_rows}")).await;
+        wait_until("the replica has the row", async || replica.run_sql(count_rows).unwrap() == row_count).await;
+    };
+
+    replica.start_server(&settings).unwrap();
+    for event in ServerEvent::ALL {
+        event.replace_server(&cluster, "shop").await;
+        insert_row().await;
+    }
+    cluster.run_json(&["swap", "--all"]).await;
+    insert_row().await;
+
+    replica.stop_server(StopMode::Fast).unwrap();
+    for event in [ServerEvent::Swap, ServerEvent::BackendCrash, ServerEvent::LostHost] {
+        cluster.run_sql("shop", FILL_SEGMENTS).await;
+        ServerEvent::Swap.replace_server(&cluster, "shop").await;
+        event.replace_server(&cluster, "shop").await;
+    }
+    replica.start_server(&settings).unwrap();
+    insert_row().await;
+}
+
+#[tokio::test]
+async fn slot_keeps_its_wal_beyond_retention_until_it_is_dropped() {
+    let cluster = TestCluster::start_with_arguments(&[
+        "--set=log_server.archive_interval_millis=100",
+        "--set=log_server.trim_delay_millis=100",
+    ])
+    .await;
+    cluster.create_database("shop", &["--set=wal_level=logical", "--retention=1s"]).await;
+    let setup = [CREATE_TABLES, FILL_SEGMENTS, CREATE_SLOT, "INSERT INTO items VALUES (1);", FILL_SEGMENTS];
+    cluster.run_sql("shop", &setup.concat()).await;
+    let lsn: Lsn = cluster.run_sql("shop", "SELECT pg_current_wal_lsn()").await.parse().unwrap();
+    let metadata = cluster.open_metadata();
+    let run_cleanup = async || {
+        cluster.run_sql("shop", "INSERT INTO filler VALUES ('')").await;
+        tokio::time::sleep(Duration::from_millis(500)).await;
+        cluster.run_json(&["gc", "shop"]).await;
+        metadata.list_records::<ArchiveRecord>(&()).await.unwrap().pop()
+    };
+    let mut archived_lsn = Lsn::ZERO;
+    while archived_lsn < lsn {
+        archived_lsn = run_cleanup().await.map_or(Lsn::ZERO, |archive| archive.end.get_lsn());
+    }
+    wait_until("the horizon has passed the objects with the slot's WAL", async || {
+        run_cleanup().await;
+        metadata.list_records::<HorizonRecord>(&()).await.unwrap().iter().any(|horizon| horizon.lsn > archived_lsn)
+    })
+    .await;
+    ServerEvent::LostHost.replace_server(&cluster, "shop").await;
+    assert_eq!(consume_inserts(&cluster.connect_to_branch("shop").await).await, ["id[integer]:1"]);
+
+    cluster.run_sql("shop", "SELECT pg_drop_replication_slot('changes')").await;
+    let is_deleted = async || run_cleanup().await.unwrap().deleted_below > archived_lsn;
+    wait_until("the WAL is deleted", is_deleted).await;
+    // This slot begins in a segment whose start no log holds.
+    cluster.run_sql("shop", &[CREATE_SLOT, "INSERT INTO items VALUES (2);", FILL_SEGMENTS].concat()).await;
+    ServerEvent::BackendCrash.replace_server(&cluster, "shop").await;
+    assert_eq!(consume_inserts(&cluster.connect_to_branch("shop").await).await, ["id[integer]:2"]);
+}

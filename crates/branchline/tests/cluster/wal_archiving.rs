@@ -1,0 +1,133 @@
+//! The archive of `archive_command` and `archive_library`, checked by recovery on stock PostgreSQL.
+
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+use std::process::Command;
+
+use branchline_runtime::{StockServer, install_postgres, run_command};
+use tempfile::TempDir;
+
+use crate::cold_branch::run_client_program;
+use crate::harness::{TestCluster, wait_until};
+use crate::server_events::ServerEvent;
+
+const SUMMARY: &str = "SELECT label, count(*) FROM items GROUP BY 1 ORDER BY 1";
+
+struct Archive {
+    directory: TempDir,
+    base_backup: TempDir,
+}
+
+impl Archive {
+    fn create() -> Self {
+        let archive = Self { directory: TempDir::new().unwrap(), base_backup: TempDir::new().unwrap() };
+        fs::set_permissions(&archive.directory, fs::Permissions::from_mode(0o777)).unwrap();
+        archive
+    }
+
+    fn get_path(&self) -> &str {
+        self.directory.path().to_str().unwrap()
+    }
+
+    fn has_file(&self, name: &str) -> bool {
+        self.directory.path().join(name).exists()
+    }
+
+    async fn create_database(&self, cluster: &TestCluster, settings: &[&str]) {
+        cluster.create_database("shop", &[&["--set=archive_mode=on"], settings].concat()).await;
+        cluster.run_sql("shop", "CREATE TABLE items (label text, padding text)").await;
+        let uri = cluster.get_uri("shop").await;
+        let target = self.base_backup.path().to_str().unwrap();
+        let options = ["--checkpoint=fast", "--no-sync", "--wal-method=none", "-D", target, "-d", &uri];
+        run_client_program("pg_basebackup", &options).await;
+    }
+
+    /// Asserts that recovery with default settings gives the current contents of `branch`.
+    async fn check_recovery(&self, cluster: &TestCluster, branch: &str) {
+        let switch_segment = "INSERT INTO items VALUES ('marker'); SELECT pg_walfile_name(pg_switch_wal() - 1)";
+        let last_name = cluster.run_sql(branch, switch_segment).await;
+        let is_archived = format!("SELECT '{last_name}.done' IN (SELECT name FROM pg_ls_archive_statusdir())");
+        wait_until("the last segment is archived", async || cluster.run_sql(branch, &is_archived).await == "t").await;
+        let stock = StockServer::create(install_postgres().unwrap()).unwrap();
+        let mut copy = Command::new("cp");
+        run_command(copy.arg("-RT").arg(self.base_backup.path()).arg(stock.get_data_directory())).unwrap();
+        run_command(Command::new("chmod").args(["-R", "a+r", self.get_path()])).unwrap();
+        fs::write(stock.get_data_directory().join("recovery.signal"), "").unwrap();
+        let restore_command = format!("cp {}/%f %p", self.get_path());
+        stock.start_server(&[("restore_command", &restore_command), ("archive_mode", "off")]).unwrap();
+        wait_until("recovery has ended", async || stock.run_sql("SELECT pg_is_in_recovery()").unwrap() == "f").await;
+        let expected = cluster.run_sql(branch, SUMMARY).await;
+        assert_eq!(stock.run_sql(SUMMARY).unwrap(), expected, "{}", stock.read_log().unwrap());
+    }
+}
+
+/// Writes about two segments.
+async fn insert_rows(cluster: &TestCluster, branch: &str, label: &str) {
+    let statement = format!("INSERT INTO items SELECT '{label}', repeat('x', 1000) FROM generate_series(1, 2000)");
+    cluster.run_sql(branch, &statement).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn archive_is_complete_after_every_kind_of_restart() {
+    let cluster = TestCluster::start().await;
+    let archive = Archive::create();
+    // Like the manual's example, the command refuses a file that the archive has. Two marker files make it fail, and
+    // make it hang after the copy.
+    let command = format!(
+        "--set=archive_command=d={}; test ! -f $d/fail && test ! -f $d/%f && cp %p $d/$$ && mv $d/$$ $d/%f && \
+         while test -f $d/hang; do touch $d/hanging; sleep 0.1; done",
+        archive.get_path()
+    );
+    archive.create_database(&cluster, &[&command]).await;
+    let [fail_path, hang_path] = ["fail", "hang"].map(|name| archive.directory.path().join(name));
+    fs::write(&hang_path, "").unwrap();
+    insert_rows(&cluster, "shop", "unconfirmed").await;
+    wait_until("the command has copied a file", async || archive.has_file("hanging")).await;
+    fs::write(&fail_path, "").unwrap();
+    ServerEvent::LostHost.replace_server(&cluster, "shop").await;
+    fs::remove_file(hang_path).unwrap();
+    for event in ServerEvent::ALL.into_iter().chain([ServerEvent::Swap]) {
+        insert_rows(&cluster, "shop", &format!("{event:?}")).await;
+        event.replace_server(&cluster, "shop").await;
+    }
+    fs::remove_file(fail_path).unwrap();
+    ServerEvent::Swap.replace_server(&cluster, "shop").await;
+    archive.check_recovery(&cluster, "shop").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn archive_follows_the_writes_endpoint() {
+    let cluster = TestCluster::start().await;
+    let archive = Archive::create();
+    // This library stops at a file that the archive has with other contents.
+    let directory_setting = format!("--set=basic_archive.archive_directory={}", archive.get_path());
+    archive.create_database(&cluster, &["--set=archive_library=basic_archive", &directory_setting]).await;
+    insert_rows(&cluster, "shop/main", "common").await;
+    let lsn = cluster.run_sql("shop/main", "SELECT pg_current_wal_lsn()").await;
+    cluster.run_json(&["branch", "create", "shop/test"]).await;
+    for branch in ["shop/test", "shop/main"] {
+        insert_rows(&cluster, branch, branch).await;
+        ServerEvent::Swap.replace_server(&cluster, branch).await;
+        insert_rows(&cluster, branch, branch).await;
+    }
+    let test_name = cluster.run_sql("shop/test", "SELECT pg_walfile_name(pg_switch_wal() - 1)").await;
+    // A branch that does not archive must not wait for the archive either.
+    cluster.run_sql("shop/test", "SELECT pg_backup_start('test', true); SELECT pg_backup_stop(true)").await;
+    archive.check_recovery(&cluster, "shop/main").await;
+    assert!(!archive.has_file(&test_name));
+
+    cluster.run_json(&["restore", "shop/main", "--at-lsn", &lsn, "--name=restored", "--route=writes"]).await;
+    insert_rows(&cluster, "shop/restored", "restored").await;
+    archive.check_recovery(&cluster, "shop/restored").await;
+
+    // `main` has an older timeline, and `nested` has an ancestor that never archived.
+    cluster.run_json(&["branch", "create", "shop/nested", "--from=test"]).await;
+    for name in ["main", "nested"] {
+        let branch = format!("shop/{name}");
+        cluster.run_json(&["endpoint", "set", "shop", "writes", "--branch", name]).await;
+        insert_rows(&cluster, &branch, "moved").await;
+        archive.check_recovery(&cluster, &branch).await;
+    }
+    ServerEvent::Swap.replace_server(&cluster, "shop/nested").await;
+    archive.check_recovery(&cluster, "shop/nested").await;
+}

@@ -1,0 +1,278 @@
+//! Decides what a server's `archive_command` or `archive_library` receives (journal/archive-command.md).
+//!
+//! PostgreSQL's archiver asks for one file at a time. Progress is in etcd and the contents come from the committed log,
+//! so any later server continues where this one ended, and a name always has the same contents. Only the target of
+//! `writes` gets files.
+
+mod schedule;
+mod status_files;
+mod timelines;
+
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use branchline_compute_shared::{Duty, SharedServer};
+use branchline_metadata::records::{ArchivingCursorRecord, ArchivingRecord, WalFile};
+use branchline_metadata::{Metadata, Transaction};
+use branchline_postgres_format::TimelineHistory;
+use branchline_types::{BranchId, Error, Lsn, Result};
+use futures::future::try_join_all;
+use tokio::sync::Mutex;
+use tokio::time::{Instant, sleep};
+
+use self::schedule::{LogPart, Schedule};
+pub use self::timelines::{allocate_timeline, configure_promotion};
+use crate::directory::ServerDirectory;
+use crate::segment_reader::SegmentReader;
+
+const RETRY_DELAY: Duration = Duration::from_secs(1);
+const STATUS_SCAN_INTERVAL: Duration = Duration::from_millis(400);
+/// A shutdown waits for the archiver. The next server archives what remains after this time.
+const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// A file that the archiver has received.
+struct Attempt {
+    file: WalFile,
+    name: String,
+    /// The file is in `pg_wal` only for this attempt.
+    is_temporary: bool,
+}
+
+#[derive(Default)]
+struct QueueState {
+    attempt: Option<Attempt>,
+    /// The last attempt's file and whether it succeeded, until etcd has recorded that.
+    outcome: Option<(WalFile, bool)>,
+    archived_lsn: Lsn,
+    /// Nothing is left to archive until the log is committed up to this LSN.
+    idle_until_lsn: Lsn,
+    retry_time: Option<Instant>,
+    last_scan_time: Option<Instant>,
+}
+
+pub struct ArchiveQueue {
+    metadata: Metadata,
+    reader: Arc<SegmentReader>,
+    server: Arc<SharedServer>,
+    directory: Arc<ServerDirectory>,
+    branch: BranchId,
+    /// `None` if the server runs without `archive_mode`.
+    timeline: Option<u32>,
+    state: Mutex<QueueState>,
+    has_backlog: AtomicBool,
+    shutdown_deadline: OnceLock<Instant>,
+}
+
+impl ArchiveQueue {
+    pub fn new(
+        metadata: &Metadata,
+        reader: &Arc<SegmentReader>,
+        server: &Arc<SharedServer>,
+        directory: &Arc<ServerDirectory>,
+        timeline: Option<u32>,
+    ) -> Result<Self> {
+        Ok(Self {
+            metadata: metadata.clone(),
+            reader: reader.clone(),
+            server: server.clone(),
+            directory: directory.clone(),
+            branch: server.get_routing()?.branch,
+            timeline,
+            state: Mutex::default(),
+            has_backlog: AtomicBool::new(false),
+            shutdown_deadline: OnceLock::new(),
+        })
+    }
+
+    pub fn has_backlog(&self) -> bool {
+        self.has_backlog.load(Ordering::Relaxed)
+    }
+
+    pub fn begin_shutdown(&self) {
+        self.shutdown_deadline.get_or_init(|| Instant::now() + SHUTDOWN_TIMEOUT);
+    }
+
+    /// Releases the WAL that was kept for the archive, once the branch's primary runs without `archive_mode`.
+    pub async fn delete_unused_cursor(&self) {
+        let delete_cursor = async || {
+            let Some(cursor) = self.metadata.get_record::<ArchivingCursorRecord>(&self.branch).await? else {
+                return Ok(true);
+            };
+            let deletion =
+                Transaction::new().require_unchanged(&cursor).delete_record::<ArchivingCursorRecord>(&self.branch);
+            Ok::<_, Error>(self.server.has_lease() && self.metadata.commit_transaction(deletion).await?.is_some())
+        };
+        while self.timeline.is_none() && !(self.server.has_lease() && delete_cursor().await == Ok(true)) {
+            sleep(RETRY_DELAY).await;
+        }
+    }
+
+    /// Ends the previous attempt, and returns the name of the file in `pg_wal` that the archiver must archive next.
+    pub async fn prepare_next_file(&self) -> Option<String> {
+        let mut state = self.state.lock().await;
+        self.advance_queue(&mut state).await.unwrap_or_else(|error| {
+            tracing::warn!(%error, "no file was passed to the archiver");
+            state.retry_time = Some(Instant::now() + RETRY_DELAY);
+            None
+        })
+    }
+
+    async fn advance_queue(&self, state: &mut QueueState) -> Result<Option<String>> {
+        self.collect_outcome(state)?;
+        let has_duty = self.server.get_routing()?.has_duty(Duty::ReplicateExternally);
+        if !has_duty {
+            // Another branch can archive a history file meanwhile.
+            state.idle_until_lsn = Lsn::ZERO;
+        }
+        let has_backlog = has_duty && self.server.get_committed_lsn() >= state.idle_until_lsn;
+        self.has_backlog.store(has_backlog, Ordering::Relaxed);
+        let now = Instant::now();
+        let may_archive = has_duty
+            && self.server.has_lease()
+            && state.retry_time.is_none_or(|time| time <= now)
+            && self.shutdown_deadline.get().is_none_or(|deadline| now < *deadline);
+        let backup_name = self.scan_status_files(state, has_duty)?.filter(|_| may_archive);
+        let should_begin = may_archive && has_backlog;
+        if should_begin || state.outcome.is_some() {
+            self.update_schedule(state, should_begin).await?;
+        }
+        Ok(state.attempt.as_ref().map(|attempt| attempt.name.clone()).or(backup_name))
+    }
+
+    fn collect_outcome(&self, state: &mut QueueState) -> Result<()> {
+        let Some(Attempt { file, name, is_temporary }) = state.attempt.take() else { return Ok(()) };
+        let is_archived = status_files::is_done(&self.directory, &name)?;
+        state.outcome = Some((file, is_archived));
+        state.retry_time = (!is_archived).then(|| Instant::now() + RETRY_DELAY);
+        if is_temporary { status_files::remove_wal_file(&self.directory, &name) } else { Ok(()) }
+    }
+
+    /// Marks the files that this server will never archive as done. Returns the name of a backup history file that is
+    /// ready: those are informational and not in the log, so they bypass the schedule.
+    fn scan_status_files(&self, state: &mut QueueState, has_duty: bool) -> Result<Option<String>> {
+        if state.last_scan_time.is_some_and(|time| time.elapsed() < STATUS_SCAN_INTERVAL) {
+            return Ok(None);
+        }
+        let mut backup_name = None;
+        for name in status_files::list_ready_names(&self.directory)? {
+            let segment = self.server.get_segment_size().parse_file_name(&name);
+            if has_duty && name.ends_with(".backup") {
+                backup_name = Some(name);
+            } else if !has_duty || segment.is_none_or(|(_, lsn)| lsn < state.archived_lsn) {
+                status_files::mark_done(&self.directory, &name)?;
+            }
+        }
+        state.last_scan_time = Some(Instant::now());
+        Ok(backup_name)
+    }
+
+    /// Records `state.outcome` and, if `should_begin`, the next attempt, in one etcd transaction.
+    async fn update_schedule(&self, state: &mut QueueState, should_begin: bool) -> Result<()> {
+        let (mut schedule, mut transaction) = self.load_schedule().await?;
+        let stored = schedule.clone();
+        if let Some((file, is_archived)) = state.outcome
+            && schedule.finish_attempt(file, is_archived)
+            && !is_archived
+        {
+            tracing::warn!(
+                name = self.format_name(file),
+                "the archiver refuses a file that an earlier server archived"
+            );
+        }
+        let mut attempt = None;
+        if should_begin {
+            let mut next_schedule = schedule.clone();
+            match self.begin_attempt(&mut next_schedule).await {
+                Ok(next_attempt) => (schedule, attempt) = (next_schedule, next_attempt),
+                // The outcome is recorded regardless, and the next request reports the error.
+                Err(_) if state.outcome.is_some() => return Box::pin(self.update_schedule(state, false)).await,
+                Err(error) => return Err(error),
+            }
+        }
+        for (part, _) in schedule.parts.iter().zip(&stored.parts).filter(|(part, old)| part.cursor != old.cursor) {
+            transaction = transaction.put_record(&part.cursor);
+        }
+        let revision = self.metadata.commit_transaction(transaction.put_record(&schedule.archiving)).await?;
+        if revision.is_none() {
+            return Box::pin(self.update_schedule(state, should_begin)).await;
+        }
+        state.outcome = None;
+        state.archived_lsn = schedule.get_archived_lsn();
+        if should_begin && attempt.is_none() {
+            state.idle_until_lsn = state.archived_lsn + schedule.segment_size.get_byte_count();
+        }
+        if let Some((file, contents)) = attempt {
+            // If a write below fails, the archiver has not received the file.
+            state.outcome = Some((file, false));
+            let name = self.format_name(file);
+            let path = format!("pg_wal/{name}");
+            status_files::mark_ready(&self.directory, &name)?;
+            let is_temporary = !self.directory.has_file(&path)?;
+            self.directory.replace_file(&path, &contents)?;
+            (state.outcome, state.attempt) = (None, Some(Attempt { file, name, is_temporary }));
+        }
+        Ok(())
+    }
+
+    /// Also returns a transaction that requires the schedule's records to be unchanged.
+    async fn load_schedule(&self) -> Result<(Schedule, Transaction)> {
+        let timeline = self.timeline.ok_or_else(|| Error::internal("the server has no timeline for archiving"))?;
+        let history_path = format!("pg_wal/{}", TimelineHistory::format_file_name(timeline));
+        let history_file = if timeline > 1 { self.directory.read_file(&history_path)? } else { Vec::new() };
+        let history = TimelineHistory::parse_file(&history_file)?;
+        let committed_lsn = self.server.get_committed_lsn();
+        // After a crash at this point, the branch would continue on the previous timeline.
+        if history.find_entry(Lsn(committed_lsn.0 - 1)).is_some() {
+            return Err(Error::unavailable(format!("the log has not yet committed the start of timeline {timeline}")));
+        }
+        let lineage = self.reader.get_lineage().await?;
+        let database = self.branch.get_database();
+        let cursors = lineage.iter().map(|(branch, _)| self.metadata.get_record::<ArchivingCursorRecord>(branch));
+        let (archiving, cursors) =
+            tokio::try_join!(self.metadata.get_required::<ArchivingRecord>(&database), try_join_all(cursors))?;
+        let mut transaction = Transaction::new().require_unchanged(&archiving);
+        let mut parts = Vec::new();
+        for (cursor, (_, range)) in cursors.into_iter().zip(lineage) {
+            let Some(cursor) = cursor else { continue };
+            let end_lsn = range.end.min(committed_lsn);
+            transaction = transaction.require_unchanged(&cursor);
+            parts.push(LogPart { cursor: cursor.value, end_lsn });
+        }
+        let segment_size = self.server.get_segment_size();
+        Ok((Schedule { archiving: archiving.value, parts, segment_size, timeline, history }, transaction))
+    }
+
+    /// Returns the next file of `schedule`, with its contents.
+    async fn begin_attempt(&self, schedule: &mut Schedule) -> Result<Option<(WalFile, Vec<u8>)>> {
+        while let Some(file) = schedule.begin_attempt() {
+            let (branch, lsn) = match file {
+                WalFile::Segment { branch, lsn, .. } => (branch, lsn),
+                WalFile::History { timeline } => {
+                    return Ok(Some((
+                        file,
+                        schedule.history.derive_history(schedule.timeline, timeline).encode_file(),
+                    )));
+                }
+            };
+            if let Some(segment) = self.reader.read_segment(lsn..lsn + schedule.segment_size.get_byte_count()).await? {
+                return Ok(Some((file, segment.bytes)));
+            }
+            // Cleanup keeps unarchived WAL only in the ancestry of the target of `writes`.
+            let retained_lsn = schedule.segment_size.get_segment_start(self.reader.find_retained_lsn(branch).await?);
+            tracing::error!(%branch, %lsn, %retained_lsn, "the archive lacks WAL outside retention; take a base backup");
+            schedule.finish_attempt(file, true);
+            for part in schedule.parts.iter_mut().filter(|part| part.cursor.branch == branch) {
+                part.cursor.next_lsn = part.cursor.next_lsn.max(retained_lsn);
+            }
+        }
+        Ok(None)
+    }
+
+    fn format_name(&self, file: WalFile) -> String {
+        match file {
+            WalFile::Segment { timeline, lsn, .. } => self.server.get_segment_size().format_file_name(timeline, lsn),
+            WalFile::History { timeline } => TimelineHistory::format_file_name(timeline),
+        }
+    }
+}

@@ -1,0 +1,68 @@
+//! Gives each branch timelines of its own, so that no two branches have a segment name in common.
+
+use branchline_metadata::records::{ArchivingCursorRecord, ArchivingRecord, BranchRecord};
+use branchline_metadata::{Metadata, Transaction};
+use branchline_page_protocol::{ClusterState, SmallFile};
+use branchline_postgres_format::{ControlFile, TimelineHistory};
+use branchline_types::{BranchId, Lsn, Result};
+
+/// Returns the timeline on which a server that starts from `control` at `lsn` must write.
+pub async fn allocate_timeline(
+    metadata: &Metadata,
+    branch: BranchId,
+    control: &ControlFile,
+    lsn: Lsn,
+    is_standby: bool,
+) -> Result<u32> {
+    let database = branch.get_database();
+    let current_timeline = control.checkpoint.timeline;
+    loop {
+        let (stored_archiving, stored_cursor, branch_record) = tokio::try_join!(
+            metadata.get_record::<ArchivingRecord>(&database),
+            metadata.get_record::<ArchivingCursorRecord>(&branch),
+            metadata.get_required::<BranchRecord>(&branch)
+        )?;
+        let transaction = Transaction::new()
+            .require_current(&database, stored_archiving.as_ref())
+            .require_current(&branch, stored_cursor.as_ref())
+            .require_present::<BranchRecord>(&branch);
+        let next_lsn = control.segment_size.get_segment_start(lsn);
+        let new_cursor = ArchivingCursorRecord { branch, timelines: Vec::new(), next_lsn };
+        let mut cursor = stored_cursor.map_or(new_cursor, |cursor| cursor.value);
+        if !is_standby && cursor.timelines.contains(&current_timeline) {
+            return Ok(current_timeline);
+        }
+        // A root branch that is the first to archive shares its timeline with no ancestor and no other archiver.
+        let keeps_timeline = !is_standby && stored_archiving.is_none() && branch_record.ancestry.is_empty();
+        let new_archiving = ArchivingRecord {
+            database,
+            last_timeline: current_timeline,
+            last_history_timeline: current_timeline,
+            recovery_timeline: current_timeline,
+            pending_files: Vec::new(),
+        };
+        let mut archiving = stored_archiving.map_or(new_archiving, |archiving| archiving.value);
+        if !keeps_timeline {
+            archiving.last_timeline = archiving.last_timeline.max(current_timeline) + 1;
+        }
+        cursor.timelines.push(archiving.last_timeline);
+        if metadata.commit_transaction(transaction.put_record(&archiving).put_record(&cursor)).await?.is_some() {
+            return Ok(archiving.last_timeline);
+        }
+    }
+}
+
+/// Returns the setting, and adds the file to `state`, that make a standby's promotion begin `timeline`.
+///
+/// PostgreSQL chooses the successor of its recovery target, so the target is an alias of the current timeline.
+pub fn configure_promotion(state: &mut ClusterState, timeline: u32) -> (&'static str, String) {
+    let current_timeline = state.control.checkpoint.timeline;
+    let target_timeline = timeline - 1;
+    if target_timeline > current_timeline {
+        state.files.push(SmallFile {
+            path: format!("pg_wal/{}", TimelineHistory::format_file_name(target_timeline)),
+            contents: TimelineHistory::default().derive_history(current_timeline, target_timeline).encode_file(),
+        });
+    }
+    ("recovery_target_timeline", target_timeline.to_string())
+}

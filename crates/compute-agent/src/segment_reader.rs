@@ -1,0 +1,149 @@
+//! Assembles WAL segments from the logs of a branch and its ancestors.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::time::Duration;
+
+use branchline_log::{LogClient, Subscription, WalBatch};
+use branchline_metadata::Metadata;
+use branchline_metadata::records::{ArchiveRecord, BranchRecord, LogRecord};
+use branchline_postgres_format::WalIdentity;
+use branchline_types::{BranchId, Error, ErrorKind, Lsn, PAGE_SIZE, Result};
+use parking_lot::Mutex;
+use tokio::sync::OnceCell;
+
+const READ_TIMEOUT: Duration = Duration::from_secs(10);
+/// This many consumers can read sequentially, each with its own prefetching subscription.
+const MAX_IDLE_STREAMS: usize = 4;
+
+pub struct Segment {
+    /// From the segment's start. Before `first_lsn` it holds only the page headers that PostgreSQL's reader checks.
+    pub bytes: Vec<u8>,
+    /// Earlier WAL of the segment was deleted, or precedes the database's first state.
+    pub first_lsn: Lsn,
+}
+
+struct Stream {
+    branch: BranchId,
+    subscription: Subscription<WalBatch>,
+    last_batch: WalBatch,
+}
+
+pub struct SegmentReader {
+    log: LogClient,
+    metadata: Metadata,
+    branch: BranchId,
+    identity: WalIdentity,
+    lineage: OnceCell<Vec<(BranchId, Range<Lsn>)>>,
+    idle_streams: Mutex<VecDeque<Stream>>,
+}
+
+impl SegmentReader {
+    pub fn new(log: LogClient, metadata: Metadata, branch: BranchId, identity: WalIdentity) -> Self {
+        Self { log, metadata, branch, identity, lineage: OnceCell::new(), idle_streams: Mutex::default() }
+    }
+
+    /// Returns the logs that make up the branch's WAL, oldest first, each with the range that it contributes.
+    pub async fn get_lineage(&self) -> Result<&[(BranchId, Range<Lsn>)]> {
+        let load_lineage = || async {
+            let record = self.metadata.get_required::<BranchRecord>(&self.branch).await?;
+            let ends = record.ancestry.iter().rev().map(|fork| (fork.branch, fork.position.lsn));
+            let mut start_lsn = Lsn::ZERO;
+            let add_start = |(branch, end_lsn)| (branch, std::mem::replace(&mut start_lsn, end_lsn)..end_lsn);
+            Ok::<_, Error>(ends.chain([(self.branch, Lsn::MAX)]).map(add_start).collect())
+        };
+        Ok(self.lineage.get_or_try_init(load_lineage).await?)
+    }
+
+    /// Reads `range`, which starts a segment. Returns `None` if the logs no longer hold any of it.
+    pub async fn read_segment(&self, range: Range<Lsn>) -> Result<Option<Segment>> {
+        let mut segment = Segment { bytes: vec![0; (range.end - range.start) as usize], first_lsn: range.start };
+        let build_error = |_| Error::unavailable(format!("the log did not return {range:?} in {READ_TIMEOUT:?}"));
+        tokio::time::timeout(READ_TIMEOUT, self.fill_segment(&mut segment, &range)).await.map_err(build_error)??;
+        if segment.first_lsn >= range.end {
+            return Ok(None);
+        }
+        let first_offset = (segment.first_lsn - range.start) as usize;
+        segment.bytes[..first_offset].fill(0);
+        for offset in [0, first_offset - first_offset % PAGE_SIZE].into_iter().filter(|offset| *offset < first_offset) {
+            let mut header = Vec::new();
+            // The timelines of successive pages must not decrease.
+            WalIdentity { timeline: 1, ..self.identity }.append_page_header(
+                range.start + offset as u64,
+                0,
+                &mut header,
+            );
+            segment.bytes[offset..][..header.len()].copy_from_slice(&header);
+        }
+        Ok(Some(segment))
+    }
+
+    async fn fill_segment(&self, segment: &mut Segment, range: &Range<Lsn>) -> Result<()> {
+        for (branch, log_range) in self.get_lineage().await? {
+            let part = log_range.start.max(range.start)..log_range.end.min(range.end);
+            if part.is_empty() {
+                continue;
+            }
+            let Some(mut stream) = self.open_stream(*branch, &part).await? else {
+                segment.first_lsn = part.end;
+                continue;
+            };
+            if stream.last_batch.start_lsn > part.start {
+                segment.first_lsn = stream.last_batch.start_lsn;
+            }
+            loop {
+                let batch = &stream.last_batch;
+                let overlap = batch.start_lsn.max(part.start)..batch.get_end_lsn().min(part.end);
+                if !overlap.is_empty() {
+                    let get_offsets = |base_lsn| (overlap.start - base_lsn) as usize..(overlap.end - base_lsn) as usize;
+                    segment.bytes[get_offsets(range.start)].copy_from_slice(&batch.bytes[get_offsets(batch.start_lsn)]);
+                }
+                let end_lsn = batch.get_end_lsn();
+                if end_lsn >= part.end {
+                    break;
+                }
+                stream.last_batch = stream.subscription.receive_batch().await?;
+                assert_eq!(stream.last_batch.start_lsn, end_lsn, "a subscription's batches are contiguous");
+            }
+            let mut idle_streams = self.idle_streams.lock();
+            idle_streams.push_front(stream);
+            idle_streams.truncate(MAX_IDLE_STREAMS);
+        }
+        Ok(())
+    }
+
+    /// Returns the LSN from which the log of `branch` is certain to hold its WAL.
+    pub async fn find_retained_lsn(&self, branch: BranchId) -> Result<Lsn> {
+        let archive = self.metadata.get_record::<ArchiveRecord>(&branch).await?;
+        Ok(archive.map_or(Lsn::ZERO, |archive| archive.deleted_below))
+    }
+
+    /// Returns a stream at or before the first retained byte of `range`, or `None` if no byte is retained.
+    async fn open_stream(&self, branch: BranchId, range: &Range<Lsn>) -> Result<Option<Stream>> {
+        {
+            let mut idle_streams = self.idle_streams.lock();
+            let continues_at_range = |Stream { branch: stream_branch, last_batch, .. }: &Stream| {
+                *stream_branch == branch && (last_batch.start_lsn..=last_batch.get_end_lsn()).contains(&range.start)
+            };
+            if let Some(index) = idle_streams.iter().position(continues_at_range) {
+                return Ok(idle_streams.remove(index));
+            }
+        }
+        let mut lsn = range.start.max(self.metadata.get_required::<LogRecord>(&branch).await?.start.lsn);
+        while lsn < range.end {
+            match self.log.resolve_lsn(branch, lsn).await {
+                Ok(boundary) => {
+                    let subscription = self.log.subscribe_wal(branch, boundary.lsn);
+                    let last_batch = WalBatch { start_lsn: boundary.lsn, bytes: Default::default() };
+                    return Ok(Some(Stream { branch, subscription, last_batch }));
+                }
+                Err(error) if error.kind == ErrorKind::Refused => {
+                    lsn =
+                        Some(self.find_retained_lsn(branch).await?).filter(|retained| *retained > lsn).ok_or(error)?;
+                }
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(None)
+    }
+}

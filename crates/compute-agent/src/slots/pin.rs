@@ -1,0 +1,67 @@
+//! Tells cleanup which WAL a primary's replication slots retain.
+
+use std::convert::Infallible;
+use std::time::Duration;
+
+use branchline_compute_shared::SharedServer;
+use branchline_metadata::records::{BranchRecord, SlotPinRecord};
+use branchline_metadata::{Metadata, Transaction};
+use branchline_postgres_format::SlotState;
+use branchline_types::{BranchId, Error, Lsn, Result};
+
+use super::read_state_files;
+use crate::directory::ServerDirectory;
+
+/// Cleanup trails the log by at least this bound and the retention, so a new slot's pin precedes it.
+const POLL_INTERVAL: Duration = branchline_log::MAX_CLOCK_SKEW.checked_div(2).expect("the divisor is not zero");
+
+pub async fn publish_pins(
+    metadata: &Metadata,
+    branch: BranchId,
+    server: &SharedServer,
+    directory: &ServerDirectory,
+) -> Infallible {
+    let mut published_pin = None;
+    loop {
+        tokio::time::sleep(POLL_INTERVAL).await;
+        let update_pin = async {
+            let pin = find_needed_lsn(server, directory)?;
+            if published_pin != Some(pin) {
+                published_pin = None;
+                write_pin(metadata, branch, server, pin).await?;
+                published_pin = Some(pin);
+            }
+            Ok::<_, Error>(())
+        };
+        if server.has_lease()
+            && let Err(error) = update_pin.await
+        {
+            tracing::debug!(%error, "the pin of the replication slots was not updated");
+        }
+    }
+}
+
+/// A physical consumer resumes at the start of a segment.
+fn find_needed_lsn(server: &SharedServer, directory: &ServerDirectory) -> Result<Option<Lsn>> {
+    let mut restart_lsns = Vec::new();
+    for (_, contents) in read_state_files(directory)? {
+        restart_lsns.extend(SlotState::parse_file(&contents)?.and_then(|slot| slot.get_restart_lsn()));
+    }
+    Ok(restart_lsns.into_iter().min().map(|lsn| server.get_segment_size().get_segment_start(lsn)))
+}
+
+async fn write_pin(metadata: &Metadata, branch: BranchId, server: &SharedServer, lsn: Option<Lsn>) -> Result<()> {
+    let current = metadata.get_record::<SlotPinRecord>(&branch).await?;
+    let transaction =
+        Transaction::new().require_current(&branch, current.as_ref()).require_present::<BranchRecord>(&branch);
+    let transaction = match lsn {
+        Some(lsn) => transaction.put_record(&SlotPinRecord { branch, lsn }),
+        None if current.is_some() => transaction.delete_record::<SlotPinRecord>(&branch),
+        None => return Ok(()),
+    };
+    // A lease after the read proves that `current` is not a successor's record.
+    if server.has_lease() && metadata.commit_transaction(transaction).await?.is_some() {
+        return Ok(());
+    }
+    Err(Error::fenced(format!("the lease of branch {branch} has lapsed, or another server has changed its pin")))
+}

@@ -1,0 +1,159 @@
+//! Gives a server's WAL senders, logical decoding and archiver the files of `pg_wal` that predate the server.
+//!
+//! They are read from the log when a process opens them, so a start does not depend on how much WAL is retained.
+
+use std::collections::HashSet;
+use std::os::unix::fs::FileExt;
+use std::sync::Arc;
+use std::time::Duration;
+
+use branchline_compute_shared::{ARCHIVE_REQUEST, SharedServer, WAL_SERVICE_PORT, encode_wal_service_reply};
+use branchline_log::LogClient;
+use branchline_metadata::Metadata;
+use branchline_postgres_format::{TimelineHistory, WalIdentity};
+use branchline_types::{Lsn, Result};
+use parking_lot::Mutex;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{UnixListener, UnixStream};
+use tokio::task::JoinSet;
+use tokio_util::task::AbortOnDropHandle;
+use tracing::Instrument;
+
+use crate::archiving::ArchiveQueue;
+use crate::directory::{ServerDirectory, get_socket_path};
+use crate::segment_reader::SegmentReader;
+use crate::slots::publish_pins;
+
+const MAX_REQUEST_BYTES: u64 = 256;
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+
+/// The WAL before a server's start.
+pub struct WalOrigin {
+    /// Local WAL below this LSN is absent or fabricated.
+    pub start_lsn: Lsn,
+    pub identity: WalIdentity,
+    pub history: TimelineHistory,
+}
+
+struct Handler {
+    origin: WalOrigin,
+    reader: Arc<SegmentReader>,
+    server: Arc<SharedServer>,
+    directory: Arc<ServerDirectory>,
+    archive_queue: ArchiveQueue,
+    /// The local files that contain `origin.start_lsn`, and whose earlier bytes are real by now.
+    completed_names: Mutex<HashSet<String>>,
+}
+
+/// Dropping it stops the service.
+pub struct WalService {
+    handler: Arc<Handler>,
+    _task: AbortOnDropHandle<()>,
+}
+
+impl WalService {
+    /// Call it before PostgreSQL starts. `archive_timeline` is the timeline on which the server will write, if it runs
+    /// with `archive_mode`.
+    pub fn start(
+        log: &LogClient,
+        metadata: &Metadata,
+        server: &Arc<SharedServer>,
+        directory: &Arc<ServerDirectory>,
+        origin: WalOrigin,
+        archive_timeline: Option<u32>,
+    ) -> Result<Self> {
+        let listener = UnixListener::bind(get_socket_path(&directory.open_socket_directory()?, WAL_SERVICE_PORT))?;
+        let branch = server.get_routing()?.branch;
+        let reader = Arc::new(SegmentReader::new(log.clone(), metadata.clone(), branch, origin.identity));
+        let handler = Arc::new(Handler {
+            archive_queue: ArchiveQueue::new(metadata, &reader, server, directory, archive_timeline)?,
+            origin,
+            reader,
+            server: server.clone(),
+            directory: directory.clone(),
+            completed_names: Mutex::default(),
+        });
+        let task_handler = handler.clone();
+        let metadata = metadata.clone();
+        let run_tasks = async move {
+            let Handler { server, directory, archive_queue, .. } = &*task_handler;
+            tokio::select! {
+                never = publish_pins(&metadata, branch, server, directory) => match never {},
+                _ = async { tokio::join!(task_handler.accept_connections(listener), archive_queue.delete_unused_cursor()) } => {}
+            }
+        };
+        Ok(Self { handler, _task: AbortOnDropHandle::new(tokio::spawn(run_tasks.in_current_span())) })
+    }
+
+    /// Call it once PostgreSQL has started. A standby's fabricated checkpoint can lie before the start of its timeline,
+    /// so it starts with a history that names no earlier one.
+    pub fn write_timeline_history(&self) -> Result<()> {
+        let WalOrigin { identity, history, .. } = &self.handler.origin;
+        let path = format!("pg_wal/{}", TimelineHistory::format_file_name(identity.timeline));
+        if identity.timeline > 1 { self.handler.directory.replace_file(&path, &history.encode_file()) } else { Ok(()) }
+    }
+
+    pub fn get_archive_queue(&self) -> &ArchiveQueue {
+        &self.handler.archive_queue
+    }
+}
+
+impl Handler {
+    /// It never returns.
+    async fn accept_connections(self: &Arc<Self>, listener: UnixListener) {
+        let mut requests = JoinSet::new();
+        loop {
+            match listener.accept().await {
+                Ok((socket, _)) => _ = requests.spawn(self.clone().serve_request(socket).in_current_span()),
+                Err(error) => {
+                    tracing::warn!(%error, "the WAL service did not accept a connection");
+                    tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
+                }
+            }
+            while requests.try_join_next().is_some() {}
+        }
+    }
+
+    async fn serve_request(self: Arc<Self>, mut socket: UnixStream) -> std::io::Result<()> {
+        let mut request = String::new();
+        (&mut socket).take(MAX_REQUEST_BYTES).read_to_string(&mut request).await?;
+        let WalOrigin { identity, history, .. } = &self.origin;
+        let reply = if !self.server.is_primary() {
+            Ok(None)
+        } else if request == ARCHIVE_REQUEST {
+            Ok(self.archive_queue.prepare_next_file().await.map(String::into_bytes))
+        } else if let Some((_, lsn)) = identity.segment_size.parse_file_name(&request) {
+            self.restore_segment(request, lsn).await
+        } else {
+            let timeline = TimelineHistory::parse_file_name(&request).filter(|timeline| *timeline < identity.timeline);
+            Ok(timeline.map(|timeline| history.derive_history(identity.timeline, timeline).encode_file()))
+        };
+        socket.write_all(&encode_wal_service_reply(reply)).await
+    }
+
+    /// Returns `None` if the local file is correct, or is absent because no log holds the segment at `lsn`.
+    async fn restore_segment(&self, name: String, lsn: Lsn) -> Result<Option<Vec<u8>>> {
+        let start_lsn = self.origin.start_lsn;
+        let end_lsn = lsn + self.origin.identity.segment_size.get_byte_count();
+        let path = format!("pg_wal/{name}");
+        if end_lsn > start_lsn && self.directory.has_file(&path)? {
+            // PostgreSQL may still append to this file, but it never writes the page that contains `start_lsn`.
+            if lsn < start_lsn && !self.completed_names.lock().contains(&name) {
+                if let Some(segment) = self.reader.read_segment(lsn..start_lsn).await? {
+                    self.directory.open_for_update(&path)?.write_all_at(&segment.bytes, 0)?;
+                }
+                self.completed_names.lock().insert(name);
+            }
+            return Ok(None);
+        }
+        // An unfinished segment without a local file belongs to a timeline that ended before `start_lsn`.
+        let read_end_lsn = if end_lsn <= self.server.get_committed_lsn() { end_lsn } else { start_lsn };
+        if read_end_lsn <= lsn {
+            return Ok(None);
+        }
+        Ok(self.reader.read_segment(lsn..read_end_lsn).await?.map(|mut segment| {
+            segment.bytes.resize((end_lsn - lsn) as usize, 0);
+            segment.bytes
+        }))
+    }
+}

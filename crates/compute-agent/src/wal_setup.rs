@@ -1,0 +1,110 @@
+//! What a starting server needs for its replication slots and its archiver.
+
+use std::sync::Arc;
+
+use branchline_compute_shared::SharedServer;
+use branchline_log::LogClient;
+use branchline_metadata::Metadata;
+use branchline_page_protocol::{ClusterState, SmallFile, TIMELINE_HISTORY_PATH};
+use branchline_postgres_format::{TimelineHistory, switch_timeline};
+use branchline_types::{BranchId, LogPosition, Lsn, Result};
+
+use crate::archiving::{allocate_timeline, configure_promotion};
+use crate::directory::ServerDirectory;
+use crate::run_blocking;
+use crate::settings::{AUTO_CONFIGURATION_PATH, Settings};
+use crate::slots::LoggedSlots;
+use crate::wal_service::{WalOrigin, WalService};
+
+/// Returns the value that `ALTER SYSTEM`, or else the database's settings, give to the enum or number `name`.
+fn find_setting<'a>(settings: &'a Settings, state: &'a ClusterState, name: &str) -> Option<&'a str> {
+    let files = state.files.iter().filter(|file| file.path == AUTO_CONFIGURATION_PATH);
+    let lines = files.flat_map(|file| file.contents.split(|byte| *byte == b'\n'));
+    let overrides = lines.filter_map(|line| str::from_utf8(line).ok()?.split_once('='));
+    let mut assignments = settings.iter().map(|(key, value)| (key.as_str(), value.as_str())).chain(overrides);
+    assignments
+        .rfind(|(key, _)| key.trim().eq_ignore_ascii_case(name))
+        .map(|(_, value)| value.trim_matches([' ', '\'']))
+}
+
+fn has_archiver(settings: &Settings, state: &ClusterState) -> bool {
+    let is_off = |mode: &str| ["off", "false", "no", "0"].iter().any(|spelling| mode.eq_ignore_ascii_case(spelling));
+    !find_setting(settings, state, "archive_mode").is_none_or(is_off)
+}
+
+fn take_history(state: &mut ClusterState) -> Result<TimelineHistory> {
+    let file = state.files.extract_if(.., |file| file.path == TIMELINE_HISTORY_PATH).next();
+    TimelineHistory::parse_file(&file.map(|file| file.contents).unwrap_or_default())
+}
+
+/// Moves the `state` of a primary with an archiver to a timeline of its own branch, unless it is on one. Returns the WAL
+/// to append at `position`, and the position after it.
+pub async fn begin_branch_timeline(
+    metadata: &Metadata,
+    branch: BranchId,
+    settings: &Settings,
+    state: &mut ClusterState,
+    position: LogPosition,
+) -> Result<Option<(Vec<u8>, LogPosition)>> {
+    if !has_archiver(settings, state) {
+        return Ok(None);
+    }
+    let previous_timeline = state.control.checkpoint.timeline;
+    let timeline = allocate_timeline(metadata, branch, &state.control, position.lsn, false).await?;
+    if timeline == previous_timeline {
+        return Ok(None);
+    }
+    let mut history = take_history(state)?;
+    history.add_entry(previous_timeline, position.lsn);
+    state.files.push(SmallFile { path: TIMELINE_HISTORY_PATH.to_owned(), contents: history.encode_file() });
+    Ok(Some(switch_timeline(&mut state.control, position, timeline)))
+}
+
+pub struct WalSetup {
+    slots: LoggedSlots,
+    origin: WalOrigin,
+    archive_timeline: Option<u32>,
+    is_standby: bool,
+    settings: Vec<(&'static str, String)>,
+}
+
+impl WalSetup {
+    /// Removes the slots and the timeline history from the files of `state`, which is the state at `start_lsn`.
+    pub async fn prepare(
+        metadata: &Metadata,
+        branch: BranchId,
+        user_settings: &Settings,
+        state: &mut ClusterState,
+        start_lsn: Lsn,
+        is_standby: bool,
+    ) -> Result<Self> {
+        let slots = LoggedSlots::take_from(&mut state.files, branch);
+        let origin = WalOrigin { start_lsn, identity: state.control.get_wal_identity(), history: take_history(state)? };
+        let max_slot_count = find_setting(user_settings, state, "max_replication_slots");
+        let mut settings = slots.list_required_settings(max_slot_count.and_then(|count| count.parse().ok()))?;
+        let mut archive_timeline = has_archiver(user_settings, state).then_some(origin.identity.timeline);
+        if is_standby && let Some(timeline) = &mut archive_timeline {
+            *timeline = allocate_timeline(metadata, branch, &state.control, start_lsn, true).await?;
+            settings.push(configure_promotion(state, *timeline));
+        }
+        Ok(Self { slots, origin, archive_timeline, is_standby, settings })
+    }
+
+    /// Returns settings for PostgreSQL's command line.
+    pub fn list_settings(&self) -> Vec<(&str, &str)> {
+        self.settings.iter().map(|(name, value)| (*name, value.as_str())).collect()
+    }
+
+    /// Call it once the data directory exists, and before its ownership passes to PostgreSQL's user.
+    pub async fn start_service(
+        self,
+        log: &LogClient,
+        metadata: &Metadata,
+        server: &Arc<SharedServer>,
+        directory: &Arc<ServerDirectory>,
+    ) -> Result<WalService> {
+        let slot_directory = directory.clone();
+        run_blocking(move || self.slots.write_files(&slot_directory, self.is_standby)).await?;
+        WalService::start(log, metadata, server, directory, self.origin, self.archive_timeline)
+    }
+}

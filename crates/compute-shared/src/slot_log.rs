@@ -1,0 +1,106 @@
+//! The representation of replication slots as versioned small files in the log (journal/durable-slots.md).
+//!
+//! ```text
+//! branchline/slots/BRANCH/GROUP/PATH/OFFSET
+//! ```
+//!
+//! `PATH` is relative to the data directory, and the small file holds its bytes from `OFFSET`. `GROUP` is the name of
+//! the slot that needs the file, so one record deletes a slot. A server ignores the files of every other `BRANCH`,
+//! so a new branch inherits no slot.
+
+use branchline_page_protocol::encode_file_change;
+use branchline_postgres_format::SlotState;
+use branchline_types::{BranchId, Result};
+
+pub const SLOT_LOG_PREFIX: &str = "branchline/slots/";
+/// The group of rewrite mappings, which all logical slots share. No slot's name contains a hyphen.
+const MAPPING_GROUP: &str = "rewrite-mappings";
+const CHUNK_BYTES: usize = 256 << 10;
+
+/// The main data of `XLOG_NOOP` records. The log is consistent after each of them.
+type Records = Vec<Vec<u8>>;
+
+/// Encodes and decodes the slot files of one branch.
+#[derive(Clone, Copy)]
+pub struct SlotLog(pub BranchId);
+
+#[derive(Debug, PartialEq, Eq)]
+pub enum SlotChange<'a> {
+    SaveSlot {
+        name: &'a str,
+        contents: &'a [u8],
+    },
+    DropSlot {
+        name: &'a str,
+    },
+    /// Writes a part of a snapshot or of a rewrite mapping.
+    WriteChunk {
+        path: &'a str,
+        offset: u64,
+        contents: &'a [u8],
+    },
+}
+
+impl SlotLog {
+    fn format_group_path(self, group: &str) -> String {
+        format!("{SLOT_LOG_PREFIX}{}/{group}", self.0)
+    }
+
+    /// `contents` is `None` for a deletion.
+    fn encode_file(self, group: &str, path: &str, contents: Option<&[u8]>) -> Result<Records> {
+        let path = format!("{}/{path}", self.format_group_path(group));
+        let Some(contents) = contents else { return Ok(vec![encode_file_change(&path, None)?]) };
+        let chunks = contents.chunks(CHUNK_BYTES).enumerate();
+        chunks
+            .map(|(index, chunk)| encode_file_change(&format!("{path}/{}", index * CHUNK_BYTES), Some(chunk)))
+            .collect()
+    }
+
+    pub fn encode_mapping(self, path: &str, contents: Option<&[u8]>) -> Result<Records> {
+        self.encode_file(MAPPING_GROUP, path, contents)
+    }
+
+    /// Encodes a change of the state file of the slot `name`. `None` stands for an absent file, also in the result of
+    /// `read_file`. A slot that ends with its session counts as absent.
+    pub fn encode_slot_change(
+        self,
+        name: &str,
+        old_file: Option<&[u8]>,
+        new_file: Option<&[u8]>,
+        read_file: impl Fn(&str) -> Result<Option<Vec<u8>>>,
+    ) -> Result<Records> {
+        let old_state = old_file.map_or(Ok(None), SlotState::parse_file)?;
+        let Some(new_state) = new_file.map_or(Ok(None), SlotState::parse_file)? else {
+            return old_state.iter().map(|_| encode_file_change(&self.format_group_path(name), None)).collect();
+        };
+        let mut records = Records::new();
+        let old_snapshot_path = old_state.and_then(|state| state.format_snapshot_path());
+        let new_snapshot_path = new_state.format_snapshot_path();
+        let has_new_snapshot = old_snapshot_path != new_snapshot_path;
+        if let Some(path) = new_snapshot_path.filter(|_| has_new_snapshot)
+            && let Some(contents) = read_file(&path)?
+        {
+            records.extend(self.encode_file(name, &path, Some(&contents))?);
+        }
+        if old_file != new_file {
+            records.extend(self.encode_file(name, &SlotState::format_path(name), new_file)?);
+        }
+        if let Some(path) = old_snapshot_path.filter(|_| has_new_snapshot) {
+            records.extend(self.encode_file(name, &path, None)?);
+        }
+        Ok(records)
+    }
+
+    /// Returns `None` for other small files, and for the deletion of a snapshot or a mapping: a server's own
+    /// checkpoints remove those that it does not need.
+    pub fn decode_change<'a>(self, logged_path: &'a str, contents: Option<&'a [u8]>) -> Option<SlotChange<'a>> {
+        let path = logged_path.strip_prefix(&self.format_group_path(""))?;
+        let Some((group, path)) = path.split_once('/') else { return Some(SlotChange::DropSlot { name: path }) };
+        let (path, offset) = path.rsplit_once('/')?;
+        Some(if path == SlotState::format_path(group) {
+            SlotChange::SaveSlot { name: group, contents: contents? }
+        } else {
+            SlotChange::WriteChunk { path, offset: offset.parse().ok()?, contents: contents? }
+        })
+    }
+}

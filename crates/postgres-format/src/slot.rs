@@ -1,0 +1,51 @@
+//! The state file of a replication slot.
+
+use branchline_types::{Error, Lsn, Result};
+
+pub const SLOT_DIRECTORY: &str = "pg_replslot";
+
+/// A state file has this header, and then a `ReplicationSlotPersistentData`, to which the offsets below refer.
+const HEADER_BYTES: usize = 16;
+const DATA_BYTES: usize = 184;
+const DATABASE_OFFSET: usize = 64;
+const PERSISTENCY_OFFSET: usize = 68;
+const RESTART_LSN_OFFSET: usize = 80;
+const INVALIDATION_OFFSET: usize = 88;
+
+#[derive(Clone, Copy)]
+pub struct SlotState([u8; DATA_BYTES]);
+
+impl SlotState {
+    /// Returns `None` for a slot that ends with its session.
+    pub fn parse_file(contents: &[u8]) -> Result<Option<Self>> {
+        let data = contents.get(HEADER_BYTES..).and_then(|data| data.try_into().ok());
+        let build_error = || Error::corruption(format!("a replication slot's file has {} bytes", contents.len()));
+        Ok(Some(Self(data.ok_or_else(build_error)?)).filter(|slot| slot.0[PERSISTENCY_OFFSET] == 0))
+    }
+
+    pub fn format_path(slot_name: &str) -> String {
+        format!("{SLOT_DIRECTORY}/{slot_name}/state")
+    }
+
+    /// Returns the `ReplicationSlotPersistentData`.
+    pub fn get_data(&self) -> &[u8] {
+        &self.0
+    }
+
+    pub fn is_logical(&self) -> bool {
+        self.0[DATABASE_OFFSET..PERSISTENCY_OFFSET] != [0; 4]
+    }
+
+    /// Returns `None` if the slot retains no WAL.
+    pub fn get_restart_lsn(&self) -> Option<Lsn> {
+        let lsn = u64::from_le_bytes(*self.0[RESTART_LSN_OFFSET..].first_chunk().expect("the offset is a field's"));
+        (lsn != 0 && self.0[INVALIDATION_OFFSET] == 0).then_some(Lsn(lsn))
+    }
+
+    /// Returns the path of the snapshot from which decoding resumes. Without it, decoding would wait for a new
+    /// consistent point and skip the commits before that. A slot that has never advanced has no such file.
+    pub fn format_snapshot_path(&self) -> Option<String> {
+        let Lsn(lsn) = self.get_restart_lsn().filter(|_| self.is_logical())?;
+        Some(format!("pg_logical/snapshots/{:X}-{:X}.snap", lsn >> 32, lsn as u32))
+    }
+}

@@ -1,0 +1,81 @@
+//! Logs the files of replication slots at the points where stock PostgreSQL makes them durable.
+//!
+//! PostgreSQL lets vacuum pass a slot's old `catalog_xmin` only after it has replaced the state file. The slot's record
+//! therefore precedes every removal of a row that its previous state protected.
+
+use std::io::ErrorKind;
+use std::os::fd::RawFd;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+
+use branchline_compute_shared::SlotLog;
+use branchline_postgres_format::{SLOT_DIRECTORY, SlotState};
+use branchline_types::{Result, ResultExt};
+
+use crate::postgres::{is_in_recovery, read_global, sys};
+use crate::slots::log_slot_records;
+use crate::startup::get_server;
+
+const MAPPING_PREFIX: &str = "pg_logical/mappings/";
+
+fn read_file_if_present(path: &str) -> Result<Option<Vec<u8>>> {
+    match std::fs::read(path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        result => result.map(Some).add_context(|| path),
+    }
+}
+
+fn log_change(encode_records: impl FnOnce(SlotLog) -> Result<Vec<Vec<u8>>>) -> Result<()> {
+    // Any other record during the shutdown checkpoint is a PANIC, so the agent logs that version of the slots.
+    let is_shutting_down = read_global!(MyBackendType) == sys::B_CHECKPOINTER && read_global!(ExitOnAnyError);
+    // A standby's slots come from the log.
+    if !is_shutting_down && !is_in_recovery() {
+        log_slot_records(encode_records(SlotLog(get_server().get_routing()?.branch))?);
+    }
+    Ok(())
+}
+
+/// Prepares for a `rename`, with which PostgreSQL saves, creates and drops a slot.
+pub fn log_rename(source: &str, target: &str) -> Result<()> {
+    let Some(entry) = target.strip_prefix(SLOT_DIRECTORY).and_then(|path| path.strip_prefix('/')) else {
+        return Ok(());
+    };
+    let (name, new_state_path) = match (entry.split_once('/'), entry.strip_suffix(".tmp")) {
+        (Some((name, "state")), _) if !name.ends_with(".tmp") => (name, Some(source.to_owned())),
+        (Some(_), _) => return Ok(()),
+        (None, Some(name)) => (name, None),
+        (None, None) => (entry, Some(format!("{source}/state"))),
+    };
+    log_change(move |slot_log| {
+        let old_file = read_file_if_present(&SlotState::format_path(name))?;
+        let new_file = new_state_path.map(std::fs::read).transpose()?;
+        slot_log.encode_slot_change(name, old_file.as_deref(), new_file.as_deref(), read_file_if_present)
+    })
+}
+
+/// Tells whether an `fsync` of `path` by this process completes a rewrite mapping. Each checkpoint syncs all of them again.
+pub fn is_new_mapping(path: &str) -> bool {
+    path.starts_with(MAPPING_PREFIX) && read_global!(MyBackendType) != sys::B_CHECKPOINTER
+}
+
+pub fn log_mapping(descriptor: RawFd) -> Result<()> {
+    log_change(|slot_log| {
+        let absolute_path = std::fs::read_link(format!("/proc/self/fd/{descriptor}"))?;
+        let path = format!("{MAPPING_PREFIX}{}", absolute_path.file_name().unwrap_or_default().display());
+        slot_log.encode_mapping(&path, Some(&std::fs::read(&path)?))
+    })
+}
+
+/// Tells whether the checkpointer must find the directory `path` empty. A standby has no slots yet, so its restartpoints
+/// would remove every snapshot and mapping. The first listing outside recovery can still belong to a restartpoint.
+pub fn should_hide_directory(path: &str) -> bool {
+    static WAS_LISTED_AS_PRIMARY: [(&str, AtomicBool); 2] =
+        [("pg_logical/snapshots", AtomicBool::new(false)), ("pg_logical/mappings", AtomicBool::new(false))];
+    let entry = WAS_LISTED_AS_PRIMARY.iter().find(|(directory, _)| *directory == path);
+    entry.is_some_and(|(_, was_listed)| !was_listed.swap(!is_in_recovery(), Relaxed))
+}
+
+/// Prepares for an `unlink`.
+pub fn log_removal(path: &str) -> Result<()> {
+    if path.starts_with(MAPPING_PREFIX) { log_change(|slot_log| slot_log.encode_mapping(path, None)) } else { Ok(()) }
+}

@@ -1,0 +1,96 @@
+//! The contents of `pg_wal` that come from the agent: WAL from before the server's start, and the archiver's queue.
+
+use std::ffi::{CStr, c_int};
+use std::fs::File;
+use std::os::fd::OwnedFd;
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+
+use branchline_compute_shared::{ARCHIVE_REQUEST, Backend, call_wal_service};
+use branchline_postgres_format::TimelineHistory;
+use branchline_types::Result;
+use rustix::fs::{MemfdFlags, memfd_create};
+
+use super::{CallResult, slot_files};
+use crate::postgres::{CurrentProcess, get_redo_lsn, get_wait_event, is_in_recovery, read_global, sys};
+use crate::startup::get_server;
+
+const EMPTY_DIRECTORY: &CStr = c"../shim/empty";
+const ARCHIVE_QUEUE_DIRECTORY: &CStr = c"../shim/archive-queue";
+/// PostgreSQL wakes the archiver only for its own new files, not when the agent has one.
+const ARCHIVER_POLL_MILLIS: c_int = 500;
+
+/// Returns the file that replaces `path` for reading, or `None` if `path` itself is correct.
+pub fn open_substitute(path: &str) -> CallResult<Option<OwnedFd>> {
+    // Other readers, such as COMMIT PREPARED, read only this server's records, and must not wait for the log's archive.
+    let is_consumer = read_global!(MyBackendType) == sys::B_WAL_SENDER || !read_global!(MyReplicationSlot).is_null();
+    let Some(name) = path.strip_prefix("pg_wal/").filter(|_| is_consumer) else { return Ok(None) };
+    let Some(contents) = call_wal_service(get_server(), name, || CurrentProcess.is_cancelled())? else {
+        return Ok(None);
+    };
+    let file = File::from(memfd_create("wal", MemfdFlags::CLOEXEC)?);
+    file.write_all_at(&contents, 0).map_err(branchline_types::Error::from)?;
+    Ok(Some(file.into()))
+}
+
+/// Prepares for a `rename`. If it installs a promotion's history file, the alias that was the recovery target is removed.
+pub fn normalize_history(source: &str, target: &str) -> Result<()> {
+    let is_history = target.strip_prefix("pg_wal/").and_then(TimelineHistory::parse_file_name).is_some();
+    if is_history && read_global!(MyBackendType) == sys::B_STARTUP {
+        std::fs::write(source, TimelineHistory::parse_file(&std::fs::read(source)?)?.encode_file())?;
+    }
+    Ok(())
+}
+
+/// Returns the directory to list instead of `path`, if any.
+pub fn redirect_listing(path: &str) -> Result<Option<&'static CStr>> {
+    match (read_global!(MyBackendType), path) {
+        (sys::B_ARCHIVER, "pg_wal/archive_status") => {
+            let name = call_wal_service(get_server(), ARCHIVE_REQUEST, || false)?;
+            let directory = reset_directory(ARCHIVE_QUEUE_DIRECTORY)?;
+            if let Some(name) = name {
+                File::create(directory.join(format!("{}.ready", name.escape_ascii())))?;
+            }
+            Ok(Some(ARCHIVE_QUEUE_DIRECTORY))
+        }
+        // PostgreSQL refuses to send any segment up to the last one that it has removed. A standby learns of its slots
+        // only at its promotion, so its segments are removed without PostgreSQL's knowledge.
+        (sys::B_CHECKPOINTER, "pg_wal") if is_in_recovery() => {
+            remove_replayed_segments()?;
+            reset_directory(EMPTY_DIRECTORY).map(|_| Some(EMPTY_DIRECTORY))
+        }
+        (sys::B_CHECKPOINTER, _) if slot_files::should_hide_directory(path) => {
+            reset_directory(EMPTY_DIRECTORY).map(|_| Some(EMPTY_DIRECTORY))
+        }
+        _ => Ok(None),
+    }
+}
+
+fn reset_directory(path: &CStr) -> Result<&Path> {
+    let path = Path::new(path.to_str().expect("the path is ASCII"));
+    // If the removal fails for any reason but absence, so does the creation.
+    std::fs::remove_dir_all(path).ok();
+    std::fs::create_dir(path)?;
+    Ok(path)
+}
+
+fn remove_replayed_segments() -> Result<()> {
+    let segment_size = get_server().get_segment_size();
+    let first_needed_lsn = segment_size.get_segment_start(get_redo_lsn());
+    // `std::fs::read_dir` would be redirected too.
+    let directory = rustix::fs::Dir::new(File::open("pg_wal")?).map_err(std::io::Error::from)?;
+    for entry in directory.flatten() {
+        let name = entry.file_name().to_string_lossy();
+        if segment_size.parse_file_name(&name).is_some_and(|(_, lsn)| lsn < first_needed_lsn) {
+            std::fs::remove_file(format!("pg_wal/{name}"))?;
+            for suffix in ["ready", "done"] {
+                std::fs::remove_file(format!("pg_wal/archive_status/{name}.{suffix}")).ok();
+            }
+        }
+    }
+    Ok(())
+}
+
+pub fn limit_wait_timeout(timeout_millis: c_int) -> c_int {
+    if get_wait_event() == sys::WAIT_EVENT_ARCHIVER_MAIN { ARCHIVER_POLL_MILLIS } else { timeout_millis }
+}

@@ -1,0 +1,54 @@
+# A complete `archive_command` archive
+
+## Problem
+
+PostgreSQL's archive queue is a set of `.ready` files in the data directory, which a swap or a crash discards. With a slow
+command, 25 of 46 segments were missing after a swap, and stock recovery reported success. A new server's first segment
+was archived with a fabricated beginning. Every branch ran the command too, under its parent's segment names.
+
+## Options
+
+They were judged from PostgreSQL 18's source. Only the last of each table was built.
+
+|Queue|Verdict|
+|---|---|
+|The agent runs the command|Cannot run an `archive_library`, and leaves `pg_stat_archiver` and `pg_backup_stop` wrong|
+|The start recreates the segments and `.ready` files|Costs in proportion to the backlog, and cannot hold back a branch: PostgreSQL creates the files with `fopen`|
+|The shim replaces the archiver's directory listing with one file from the agent|PostgreSQL still runs the command. The agent decides the order, the contents and whether the branch archives at all|
+
+Contents always come from the committed log. PostgreSQL marks a segment ready while its last record is incomplete, and a
+takeover would discard that record and write other bytes under the same name.
+
+Progress is in etcd, one transaction for each file, and not in the log: a restore forks before the parent's latest
+progress, and two branches must agree on who has archived their common past.
+
+|Segment names|Verdict|
+|---|---|
+|Rename segments while archiving|A base backup of the branch names the real timeline, and recovery checks it against the history|
+|Switch timelines when `writes` arrives|Only a start or a promotion switches timelines, so every move would restart its target|
+|A range of timelines for each branch|`recovery_target_timeline = latest` probes consecutive numbers, and would silently follow the abandoned branch|
+|One counter for each database, drawn at a branch's first start and at each swap|Chosen. Numbers of other branches become small history files: 400 a day, beside over a million segments at peak rates|
+
+## Aliases
+
+A history file whose last timeline ends at `FFFFFFFF/FFFFFFFF` makes recovery stay on that timeline. It solves two problems:
+
+- `writes` returns to a branch with a lower timeline. An alias becomes the last history file, so `latest` follows it.
+- A promotion takes the first number after its recovery target that has no history file. Creating a file for each
+  number that other branches hold would put one `fopen` for each of them in the pause. The standby's target is an alias
+  just below its allocated number instead.
+
+A stock standby that both streams and reads this archive can pick an alias as its target, which is above the primary's
+timeline. It then follows only the archive until the next swap.
+
+## Unknown outcomes
+
+A server can die after the command succeeded and before etcd knew. The manual's own example, `test ! -f ... && cp`,
+then refuses the file forever. Blocking would end the backup at the first crash under load, and skipping at the first
+failure would leave a gap during an outage. So only a file with an unknown outcome is set aside, and it is given up only
+after four refusals with a success between each two.
+
+## Limits
+
+Files are archived one at a time, as on a stock server, and each adds two sequential etcd round trips. The rate was not
+measured. `metadata restore` also restores older progress, so the command then receives files again that it must accept.
