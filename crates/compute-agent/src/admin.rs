@@ -28,6 +28,9 @@ const SESSION_OPTIONS: &str = "-c search_path=pg_catalog -c role=none -c stateme
     -c default_transaction_read_only=off -c default_transaction_isolation=read\\ committed -c event_triggers=off \
     -c log_statement=none -c log_min_duration_statement=-1 -c session_preload_libraries= -c local_preload_libraries= \
     -c post_auth_delay=0 -c exit_on_error=off";
+/// No write fence applies to the greatest route version. The timeout ends a session that its caller has abandoned.
+const UNFENCED_OPTIONS: &str = "-c branchline.endpoint=+agent -c branchline.route_version=18446744073709551615 \
+    -c lock_timeout=5s -c timezone=UTC";
 
 /// Selects a client's process slot, for the case that autovacuum and the agent's other sessions use all others.
 const OVERFLOW_APPLICATION_NAME: &str = "branchline agent (overflow)";
@@ -105,6 +108,15 @@ impl AdminSessions {
 
     pub async fn open_session(&self) -> Result<Client> {
         self.open_session_with_options(SESSION_OPTIONS).await
+    }
+
+    /// Opens a session that can also write on a branch that the read-write endpoint has left.
+    pub async fn open_unfenced_session(&self) -> Result<Client> {
+        self.open_session_with_options(&format!("{SESSION_OPTIONS} {UNFENCED_OPTIONS}")).await
+    }
+
+    pub async fn open_unfenced_session_in(&self, database: &str) -> Result<Option<Client>> {
+        self.connect_to_database(database, &format!("{SESSION_OPTIONS} {UNFENCED_OPTIONS}")).await
     }
 
     /// Logs in with the settings that a client's session has.

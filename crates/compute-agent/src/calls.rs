@@ -60,6 +60,9 @@ pub fn build_routes(agent: &Arc<Agent>) -> Router {
             if role == BRANCH_OWNER_ROLE {
                 crate::owner_role::revoke_stale_login(&agent, branch, server).await?;
             }
+            if agent.databases.get_record(&branch.get_database()).is_some_and(|database| database.superuser == role) {
+                crate::endpoint_state::apply_password_rotation(&agent, branch, &server.admin).await?;
+            }
             server.admin.get_role_verifier(&role).await
         })
         .add_handler(|agent, RevokeStaleLogin { branch }| async move {
@@ -110,4 +113,5 @@ pub fn build_routes(agent: &Arc<Agent>) -> Router {
             agent.find_compute(call.compute)?.call_standby(|reply| StandbyRequest::Promote(call, reply)).await
         })
         .into_routes(&agent.context.cluster_secret)
+        .merge(crate::endpoint_state::build_routes(agent))
 }

@@ -26,6 +26,7 @@ mod credentials;
 mod directory;
 mod directory_entries;
 mod duties;
+mod endpoint_state;
 mod hot_set;
 mod huge_pages;
 mod hung_processes;

@@ -12,6 +12,7 @@ use tokio::time::{sleep, timeout};
 use crate::agent::Agent;
 use crate::compute::Compute;
 use crate::duties::RoutePolicy;
+use crate::endpoint_state::apply_password_rotation;
 use crate::server::{PreparedServer, Server};
 use crate::stopwatch::Stopwatch;
 use crate::unlogged::{SNAPSHOT_PATH, Snapshot, list_unlogged_files};
@@ -224,6 +225,9 @@ async fn start_server(
         tracing::warn!(%error, "the time floor was not written to the WAL");
     }
     revocation_result?;
+    if let Err(error) = apply_password_rotation(agent, compute.branch, &server.admin).await {
+        tracing::warn!(%error, "the superuser keeps an earlier password until its first login at a gateway");
+    }
     stopwatch.finish_phase("session");
     tracing::info!("started a primary:{stopwatch}");
     Ok(server)

@@ -8,11 +8,11 @@ use branchline_types::{BranchId, Error, Result, Timestamp};
 
 use crate::api::{CreateBranch, MAIN_BRANCH, Target, WRITES_BRANCH};
 use crate::controller::Controller;
+use crate::records::ReplacedLoginsRecord;
 use crate::request::RequestId;
 use crate::tokens::{self, Caller};
 use crate::{computes, names, targets};
 
-const MAX_UNDELETE_WINDOW: Duration = Duration::from_secs(86_400);
 pub const MAX_TTL_SECONDS: u64 = 3650 * 86_400;
 /// Keeps a branch record far below etcd's limit on the size of a request.
 const MAX_ANCESTOR_COUNT: usize = 1000;
@@ -127,7 +127,7 @@ pub async fn delete_branch(
 
 /// Returns `None` for a branch that is not deleted.
 pub fn get_undelete_deadline(database: &DatabaseRecord, branch: &BranchRecord) -> Option<Timestamp> {
-    Some(branch.deleted_at? + MAX_UNDELETE_WINDOW.min(Duration::from_secs(database.retention_seconds)))
+    Some(database.get_undelete_deadline(branch.deleted_at?))
 }
 
 /// Restores the most recently deleted branch of this name, without its TTL if that has expired.
@@ -184,6 +184,7 @@ pub async fn set_protection(
 pub fn delete_branch_records(transaction: Transaction, prefix: &impl RecordKey) -> Transaction {
     transaction
         .delete_records::<BranchRecord>(prefix)
+        .delete_records::<ReplacedLoginsRecord>(prefix)
         .delete_records::<LogRecord>(prefix)
         .delete_records::<ArchiveRecord>(prefix)
         .delete_records::<HorizonRecord>(prefix)

@@ -1,13 +1,13 @@
-//! Creates, updates and deletes databases.
+//! Creates and updates databases.
 
 use std::num::NonZeroU32;
 use std::time::Duration;
 
+use branchline_metadata::Transaction;
 use branchline_metadata::records::*;
-use branchline_metadata::{Transaction, Versioned};
 use branchline_rpc::calls::agent::{InitializeBranch, ValidateSettings};
 use branchline_types::{
-    BranchId, DatabaseId, Error, Generation, HashRange, LogPosition, Result, Secret, ShardId, StripeSize, Timestamp,
+    BranchId, DatabaseId, Error, Generation, HashRange, LogPosition, Result, ShardId, StripeSize, Timestamp,
 };
 
 use crate::api::{CreateDatabase, MAIN_BRANCH, UpdateDatabase};
@@ -15,7 +15,7 @@ use crate::controller::Controller;
 use crate::placement::{self, Candidates, Priority};
 use crate::records::{CreationRecord, HorizonAdvanceRecord, PurgeRecord};
 use crate::request::RequestId;
-use crate::{computes, names, splits, targets};
+use crate::{computes, names, passwords, splits};
 
 const DEFAULT_RETENTION_SECONDS: u64 = 30 * 86_400;
 const MAX_RETENTION_SECONDS: u64 = 3650 * 86_400;
@@ -80,13 +80,16 @@ pub fn build_database_record(controller: &Controller, options: &CreateDatabase) 
         created_at: now,
         is_ready: false,
         retention_seconds: options.retention_seconds.unwrap_or(DEFAULT_RETENTION_SECONDS),
+        previous_retention: None,
         history_start: now,
         cache_bytes: options.cache_bytes.unwrap_or(DEFAULT_CACHE_BYTES),
         settings: options.settings.clone(),
         access_rules: None,
         wal_segment_bytes: WAL_SEGMENT_BYTES,
         superuser: "postgres".into(),
-        superuser_password: Secret::new(format!("{:032x}", rand::random::<u128>())),
+        superuser_password: passwords::generate_password(),
+        password_rotation: None,
+        deleted_at: None,
     }
 }
 
@@ -132,6 +135,7 @@ impl PendingDatabase {
             unfenced_branches: Vec::new(),
             read_only_branches: Vec::new(),
             commit_deadline: None,
+            transfer: None,
         };
         Ok(Transaction::new()
             .require_unchanged(&creation)
@@ -201,12 +205,17 @@ pub async fn update_database(
         if let Some(shard_count) = changes.shard_count {
             transaction = splits::add_splits(controller, transaction, database.id, shard_count).await?;
         }
-        if database.retention_seconds > current.retention_seconds {
-            // History that left the old window may be gone, so a longer retention does not bring it back. The old window
+        if database.retention_seconds != current.retention_seconds || changes.discard_history {
+            // History that cleanup no longer keeps may be gone, so a longer retention does not bring it back. That window
             // keeps moving until this transaction commits, so no horizon may advance after the time is read.
             let advance = controller.metadata.get_record::<HorizonAdvanceRecord>(&database.id).await?;
             transaction = transaction.require_current(&database.id, advance.as_ref());
-            database.history_start = targets::get_oldest_restorable_time(&current, controller.clock.get_time());
+            let now = controller.clock.get_time();
+            let kept_duration = current.get_cleanup_retention(now);
+            database.history_start = current.history_start.max(now - kept_duration);
+            let previous = PreviousRetention { seconds: kept_duration.as_secs(), expires_at: now + UNDO_WINDOW };
+            let is_delayed = previous.seconds > database.retention_seconds && !changes.discard_history;
+            database.previous_retention = is_delayed.then_some(previous);
         }
         Ok((transaction.put_record(&database), ()))
     };
@@ -224,25 +233,4 @@ pub fn build_deletion(database: DatabaseId, now: Timestamp) -> Transaction {
         .delete_records::<ShardMapRecord>(&database)
         .delete_records::<ArchivingRecord>(&database)
         .put_record(&PurgeRecord::new(database, database.get_object_prefix(), now))
-}
-
-pub async fn delete_database(controller: &Controller, request: &RequestId, name: &str) -> Result<DatabaseId> {
-    let build_transaction = || async {
-        // Protecting a branch rewrites the database record, so the list below cannot miss a concurrent protection.
-        let database: Versioned<DatabaseRecord> = names::find_database(controller, name).await?;
-        let branches = controller.metadata.list_records::<BranchRecord>(&database.id).await?;
-        if let Some(branch) = branches.iter().find(|branch| branch.is_protected) {
-            let path = format!("{name}/{}", branch.name);
-            return Err(Error::refused(format!(
-                "branch {path} is protected; run `branchline branch unprotect {path}` first"
-            )));
-        }
-        let transaction = build_deletion(database.id, controller.clock.get_time())
-            .require_unchanged(&database)
-            .delete_record::<DatabaseNameRecord>(&database.name);
-        Ok((transaction, database.id))
-    };
-    let database = request.commit_once(controller, "delete", build_transaction).await?;
-    computes::wait_for_stop(controller, &database).await;
-    Ok(database)
 }

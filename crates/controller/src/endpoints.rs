@@ -9,17 +9,21 @@
 use std::time::Duration;
 
 pub use branchline_gateway::WRITES_ENDPOINT;
-use branchline_metadata::records::{BranchRecord, ComputeRecord, DatabaseRecord, EndpointRecord, NodeRole};
-use branchline_metadata::{Transaction, Versioned};
+use branchline_metadata::records::{
+    BranchRecord, ComputeRecord, DatabaseRecord, EndpointRecord, NodeRole, PendingTransfer, Transfer,
+};
+use branchline_metadata::{Record, Transaction, Versioned};
 use branchline_rpc::Call;
 use branchline_rpc::calls::agent::{AllowWrites, FenceRoute, FenceWrites};
 use branchline_rpc::calls::gateway::SyncRoute;
-use branchline_types::{BranchId, Error, Result, Timestamp};
+use branchline_types::{BranchId, Error, Result};
 use futures::future::{join_all, try_join_all};
 
 use crate::api::{LeftBehind, SetEndpoint};
 use crate::controller::{Controller, retry_until_timeout};
+use crate::endpoint_transfer::{self, LoginPolicy};
 use crate::placement::Priority;
+use crate::records::ReplacedLoginsRecord;
 use crate::request::RequestId;
 use crate::{computes, history, names};
 
@@ -45,44 +49,79 @@ pub async fn find_endpoint(
     })
 }
 
-/// Starts the branch's server, and then routes the endpoint to it.
+/// Starts the branch's server, and then routes the endpoint to it. `login_policy` applies before the route changes.
 pub async fn set_endpoint(
     controller: &Controller,
     request: &RequestId,
     database: &DatabaseRecord,
     name: &str,
     options: &SetEndpoint,
+    login_policy: LoginPolicy,
 ) -> Result<Option<LeftBehind>> {
-    let timeout = options.timeout_millis.map_or(DEFAULT_COMMIT_TIMEOUT, Duration::from_millis).min(MAX_COMMIT_TIMEOUT);
-    let build_transaction = || async {
-        find_endpoint(controller, database, name).await?;
-        let branch = names::find_branch(controller, database, &options.branch).await?;
-        crate::tokens::check_unowned(database, &branch)?;
-        computes::assign_compute(controller, branch.id, Priority::Production).await?;
-        computes::wait_for_compute(controller, branch.id).await?;
-        let current = find_endpoint(controller, database, name).await?;
-        let mut endpoint = current.value.clone();
-        if endpoint.branch != branch.id {
-            endpoint.unfenced_branches.push(endpoint.branch);
-            endpoint.unfenced_branches.retain(|unfenced| *unfenced != branch.id);
-            if !endpoint.is_read_only {
-                endpoint.read_only_branches.push(endpoint.branch);
-                endpoint.read_only_branches.retain(|read_only| *read_only != branch.id);
-                endpoint.commit_deadline = Some(controller.clock.get_time() + timeout);
-            }
-            endpoint.branch = branch.id;
-            endpoint.version += 1;
-        }
-        let transaction = Transaction::new().require_unchanged(&current).put_record(&endpoint);
-        Ok((transaction.require_unchanged(&branch).put_record(&branch.value), (current.branch, endpoint)))
-    };
+    let build_transaction = || build_route_change(controller, database, name, options, login_policy);
     let (previous_branch, endpoint) =
         request.commit_once(controller, &format!("route-{name}"), build_transaction).await?;
     complete_route_change(controller, &find_endpoint(controller, database, name).await?.value).await?;
     if endpoint.is_read_only || previous_branch == endpoint.branch {
         return Ok(None);
     }
-    describe_left_behind(controller, previous_branch, endpoint.branch).await.map(Some)
+    let current = find_endpoint(controller, database, name).await?.value;
+    let warning = match current.transfer {
+        Some(Transfer::Reverted(error)) if current.version == endpoint.version + 1 => return Err(error),
+        Some(Transfer::Forced { warning }) if current.version == endpoint.version => Some(warning),
+        _ => None,
+    };
+    Ok(Some(LeftBehind { warning, ..describe_left_behind(controller, previous_branch, endpoint.branch).await? }))
+}
+
+/// Prepares the new branch. The outcome is the endpoint's previous branch and its new record.
+async fn build_route_change(
+    controller: &Controller,
+    database: &DatabaseRecord,
+    name: &str,
+    options: &SetEndpoint,
+    login_policy: LoginPolicy,
+) -> Result<(Transaction, (BranchId, EndpointRecord))> {
+    let mut current = find_endpoint(controller, database, name).await?;
+    while current.get_pending_transfer().is_some() {
+        complete_route_change(controller, &current).await?;
+        current = find_endpoint(controller, database, name).await?;
+    }
+    let branch = names::find_branch(controller, database, &options.branch).await?;
+    crate::tokens::check_unowned(database, &branch)?;
+    computes::assign_compute(controller, branch.id, Priority::Production).await?;
+    computes::wait_for_compute(controller, branch.id).await?;
+    // A read-write endpoint's transfer copies the current logins.
+    if current.is_read_only || login_policy != LoginPolicy::Current {
+        endpoint_transfer::prepare_logins(controller, database, branch.id, login_policy).await?;
+    }
+    let mut endpoint = current.value.clone();
+    if !endpoint.is_read_only && endpoint.branch != branch.id {
+        let transfer = PendingTransfer {
+            source: endpoint.branch,
+            copies_logins: !options.restore_logins,
+            is_forced: options.force,
+            previous_read_only_branches: endpoint.read_only_branches.clone(),
+        };
+        endpoint_transfer::prepare_transfer(controller, database, &transfer, branch.id).await?;
+        let timeout = options.timeout_millis.map_or(DEFAULT_COMMIT_TIMEOUT, Duration::from_millis);
+        endpoint.transfer = Some(Transfer::Pending(transfer));
+        endpoint.read_only_branches.push(endpoint.branch);
+        endpoint.read_only_branches.retain(|read_only| *read_only != branch.id);
+        endpoint.commit_deadline = Some(controller.clock.get_time() + timeout.min(MAX_COMMIT_TIMEOUT));
+    }
+    set_branch(&mut endpoint, branch.id);
+    let transaction = Transaction::new().require_unchanged(&current).put_record(&endpoint);
+    Ok((transaction.require_unchanged(&branch).put_record(&branch.value), (current.branch, endpoint)))
+}
+
+fn set_branch(endpoint: &mut EndpointRecord, branch: BranchId) {
+    if endpoint.branch != branch {
+        endpoint.unfenced_branches.push(endpoint.branch);
+        endpoint.unfenced_branches.retain(|unfenced| *unfenced != branch);
+        endpoint.branch = branch;
+        endpoint.version += 1;
+    }
 }
 
 async fn describe_left_behind(controller: &Controller, previous: BranchId, current: BranchId) -> Result<LeftBehind> {
@@ -94,7 +133,7 @@ async fn describe_left_behind(controller: &Controller, previous: BranchId, curre
     let result = result.map_err(Error::unavailable).flatten();
     let commit_count = result.inspect_err(|error| tracing::warn!(%error, "cannot count the commits left behind")).ok();
     let disabled_subscriptions = crate::subscriptions::list_disabled_names(controller, current.id).await?;
-    Ok(LeftBehind { branch: previous.name, commit_count, disabled_subscriptions })
+    Ok(LeftBehind { warning: None, branch: previous.name, commit_count, disabled_subscriptions })
 }
 
 pub async fn complete_route_change(controller: &Controller, endpoint: &EndpointRecord) -> Result<()> {
@@ -111,12 +150,26 @@ pub async fn complete_route_change(controller: &Controller, endpoint: &EndpointR
             tracing::warn!(%error, endpoint = endpoint.name, "a gateway did not confirm a route change");
         }
     }
-    for branch in &endpoint.unfenced_branches {
-        let fence = FenceRoute { branch: *branch, endpoint: endpoint.name.clone(), min_version: endpoint.version };
-        fence_server(controller, *branch, &fence, AGENT_TIMEOUT).await?;
+    let fence_result = fence_previous_branches(controller, endpoint).await;
+    if let Some(transfer) = endpoint.get_pending_transfer() {
+        let outcome =
+            endpoint_transfer::complete_transfer(controller, transfer, endpoint.branch, &fence_result).await?;
+        let current = end_transfer(controller, endpoint, outcome).await?;
+        if current.version != endpoint.version {
+            return Box::pin(complete_route_change(controller, &current)).await;
+        }
     }
-    if let Some(deadline) = endpoint.commit_deadline {
-        move_write_access(controller, endpoint, deadline).await?;
+    fence_result?;
+    if !endpoint.is_read_only {
+        let request = AllowWrites { branch: endpoint.branch, route_version: endpoint.version };
+        let send_request = || computes::call_agent(controller, endpoint.branch, &request, AGENT_TIMEOUT);
+        retry_until_timeout(AGENT_TIMEOUT, send_request).await?;
+        // The branch's logins are production's from now on, so `--restore-logins` must not replace them.
+        let deletion = Transaction::new().delete_record::<ReplacedLoginsRecord>(&endpoint.branch);
+        controller.metadata.commit_transaction(deletion).await?;
+    }
+    // A reverted move has no deadline, and its target never ran a subscription.
+    if endpoint.commit_deadline.is_some() {
         crate::subscriptions::disable_outdated_subscriptions(controller, endpoint).await?;
     }
     let clear_unfenced = |current: &mut EndpointRecord| {
@@ -128,19 +181,41 @@ pub async fn complete_route_change(controller: &Controller, endpoint: &EndpointR
     controller.metadata.update_record(&(database, endpoint.name.clone()), clear_unfenced).await.map(drop)
 }
 
-async fn move_write_access(controller: &Controller, endpoint: &EndpointRecord, deadline: Timestamp) -> Result<()> {
-    let route_version = endpoint.version;
-    let allow_writes = async {
-        let request = AllowWrites { branch: endpoint.branch, route_version };
-        let send_request = || computes::call_agent(controller, endpoint.branch, &request, AGENT_TIMEOUT);
-        retry_until_timeout(AGENT_TIMEOUT, send_request).await
+/// Lets gateways serve the endpoint again, on its new branch or back on the source. The first caller's `outcome` wins.
+async fn end_transfer(
+    controller: &Controller,
+    endpoint: &EndpointRecord,
+    outcome: Option<Transfer>,
+) -> Result<EndpointRecord> {
+    let record_outcome = |current: &mut EndpointRecord| {
+        if let Some(transfer) = current.get_pending_transfer().filter(|_| current.version == endpoint.version).cloned()
+        {
+            if let Some(Transfer::Reverted(_)) = outcome {
+                set_branch(current, transfer.source);
+                current.read_only_branches = transfer.previous_read_only_branches;
+                current.commit_deadline = None;
+            }
+            current.transfer = outcome.clone();
+        }
+        Ok(())
     };
-    let timeout = deadline.get_duration_since(controller.clock.get_time()).min(MAX_COMMIT_TIMEOUT);
-    let fences = endpoint.unfenced_branches.iter().map(|&branch| async move {
+    Ok(controller.metadata.update_record(&endpoint.get_key(), record_outcome).await?.value)
+}
+
+async fn fence_previous_branches(controller: &Controller, endpoint: &EndpointRecord) -> Result<()> {
+    let route_version = endpoint.version;
+    for &branch in &endpoint.unfenced_branches {
+        let fence = FenceRoute { branch, endpoint: endpoint.name.clone(), min_version: route_version };
+        fence_server(controller, branch, &fence, AGENT_TIMEOUT).await?;
+    }
+    let now = controller.clock.get_time();
+    let timeout = endpoint.commit_deadline.unwrap_or(now).get_duration_since(now).min(MAX_COMMIT_TIMEOUT);
+    let mut branches = endpoint.unfenced_branches.clone();
+    branches.retain(|branch| endpoint.read_only_branches.contains(branch));
+    let fences = branches.into_iter().map(|branch| async move {
         fence_server(controller, branch, &FenceWrites { branch, route_version, timeout }, timeout + AGENT_TIMEOUT).await
     });
-    let (allowed, fenced) = tokio::join!(allow_writes, try_join_all(fences));
-    fenced.and(allowed).map(drop)
+    try_join_all(fences).await.map(drop)
 }
 
 /// Has the branch's server confirm `fence`, or else fences the whole server.

@@ -16,7 +16,7 @@ use crate::controller::{Controller, retry_until_timeout};
 use crate::targets;
 
 const DEFAULT_LIMIT: usize = 50;
-const MAX_LIMIT: usize = 1000;
+pub const MAX_LIMIT: usize = 1000;
 const SEARCH_TIMEOUT: Duration = Duration::from_secs(30);
 
 pub async fn search_history(
@@ -90,6 +90,19 @@ pub async fn widen_xids(controller: &Controller, xids: Vec<LoggedXid>) -> Result
     call_first_shard(controller, database, &WidenXids { xids }).await
 }
 
+/// Returns the last log that the histories of `branch`, up to `head_lsn`, and of `other` share, and its last shared LSN.
+pub fn find_shared_end(branch: &BranchRecord, head_lsn: Lsn, other: &BranchRecord) -> Result<(BranchId, Lsn)> {
+    let list_logs = |record: &BranchRecord, end_lsn| -> Vec<(BranchId, Lsn)> {
+        std::iter::once((record.id, end_lsn))
+            .chain(record.ancestry.iter().map(|fork| (fork.branch, fork.position.lsn)))
+            .collect()
+    };
+    let other_logs: HashMap<_, _> = list_logs(other, Lsn::MAX).into_iter().collect();
+    let get_shared_end = |(log, lsn): (BranchId, Lsn)| Some((log, lsn.min(*other_logs.get(&log)?)));
+    let shared_end = list_logs(branch, head_lsn).into_iter().find_map(get_shared_end);
+    shared_end.ok_or_else(|| Error::internal(format!("{} and {} have no common ancestor", branch.id, other.id)))
+}
+
 /// Returns the number of commits that the history of `branch` has and that of `other` lacks.
 pub async fn count_missing_commits(
     controller: &Controller,
@@ -97,17 +110,8 @@ pub async fn count_missing_commits(
     other: &BranchRecord,
 ) -> Result<u64> {
     let head_lsn = controller.log.get_head(branch.id).await?.lsn;
-    let list_logs = |record: &BranchRecord, end_lsn| -> Vec<(BranchId, Lsn)> {
-        std::iter::once((record.id, end_lsn))
-            .chain(record.ancestry.iter().map(|fork| (fork.branch, fork.position.lsn)))
-            .collect()
-    };
-    let other_logs: HashMap<_, _> = list_logs(other, Lsn::MAX).into_iter().collect();
-    let find_shared_end =
-        |(log, lsn): (BranchId, Lsn)| Some(CountCommits { branch: log, lsn: lsn.min(*other_logs.get(&log)?) });
-    let shared_end = list_logs(branch, head_lsn).into_iter().find_map(find_shared_end);
-    let shared_end =
-        shared_end.ok_or_else(|| Error::internal(format!("{} and {} have no common ancestor", branch.id, other.id)))?;
+    let (shared_log, shared_lsn) = find_shared_end(branch, head_lsn, other)?;
+    let shared_end = CountCommits { branch: shared_log, lsn: shared_lsn };
     let (database, head) = (branch.id.get_database(), CountCommits { branch: branch.id, lsn: head_lsn });
     let (count, shared_count) = tokio::try_join!(
         call_first_shard(controller, database, &head),

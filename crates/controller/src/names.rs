@@ -51,9 +51,14 @@ pub async fn find_branch(
     })
 }
 
+/// Returns `NotFound` if the branch or its database is deleted.
 pub async fn get_live_branch(controller: &Controller, id: BranchId) -> Result<Versioned<BranchRecord>> {
-    let branch = controller.metadata.get_record::<BranchRecord>(&id).await?;
+    let database = id.get_database();
+    let (branch, database) = tokio::try_join!(
+        controller.metadata.get_record::<BranchRecord>(&id),
+        controller.metadata.get_record::<DatabaseRecord>(&database)
+    )?;
     branch
-        .filter(|branch| branch.deleted_at.is_none())
+        .filter(|branch| branch.deleted_at.is_none() && database.is_some_and(|database| database.deleted_at.is_none()))
         .ok_or_else(|| Error::not_found(format!("branch {id} was deleted")))
 }

@@ -1,7 +1,7 @@
 //! Records that only controllers read.
 
 use branchline_metadata::define_record;
-use branchline_types::{DatabaseId, Timestamp};
+use branchline_types::{BranchId, DatabaseId, Lsn, Timestamp};
 use serde::{Deserialize, Serialize};
 
 /// Proves that one step of an API request took effect.
@@ -36,6 +36,14 @@ pub struct HorizonAdvanceRecord {
     pub database: DatabaseId,
 }
 define_record!(HorizonAdvanceRecord, "horizon-advances", DatabaseId, |advance| advance.database);
+
+/// The branch had its own logins at `lsn`, before a read-only endpoint's move replaced them.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReplacedLoginsRecord {
+    pub branch: BranchId,
+    pub lsn: Lsn,
+}
+define_record!(ReplacedLoginsRecord, "replaced-logins", BranchId, |record| record.branch);
 
 /// Authorizes the deletion of all objects under a prefix. A missing branch record alone never does, so an empty or
 /// restored etcd cannot destroy data.

@@ -4,10 +4,11 @@ use std::time::Duration;
 
 use branchline_metadata::Transaction;
 use branchline_metadata::records::{BranchRecord, DatabaseRecord};
-use branchline_types::{BranchId, Error, Result};
+use branchline_types::{BranchId, Error, ErrorKind, Result};
 
-use crate::api::{CreateBranch, LeftBehind, RecoverBranch, RestoreBranch, SetEndpoint};
+use crate::api::{CreateBranch, LeftBehind, RecoverBranch, RestoreBranch, SetEndpoint, WRITES_BRANCH};
 use crate::controller::Controller;
+use crate::endpoint_transfer::{self, LoginPolicy};
 use crate::placement::Priority;
 use crate::request::RequestId;
 use crate::{branches, computes, endpoints, names};
@@ -27,41 +28,85 @@ pub async fn restore_branch(
     if warming_wait > MAX_WARMING_WAIT {
         return Err(Error::invalid_input(format!("the warming wait of {warming_wait:?} exceeds {MAX_WARMING_WAIT:?}")));
     }
-    for endpoint in &options.endpoints {
-        endpoints::find_endpoint(controller, database, endpoint).await?;
+    let mut has_read_only_endpoint = false;
+    let mut writes_source = None;
+    for name in &options.endpoints {
+        match endpoints::find_endpoint(controller, database, name).await? {
+            endpoint if endpoint.is_read_only => has_read_only_endpoint = true,
+            endpoint => writes_source = Some(endpoint.branch),
+        }
     }
     let build_transaction = || async {
+        if let Some(source) = writes_source.filter(|_| !options.force) {
+            endpoint_transfer::check_source(controller, database, source).await?;
+        }
         let name = options.name.clone().unwrap_or_else(|| generate_name(controller));
         let creation =
             CreateBranch { name, parent: Some(source_name.into()), target: options.target, ..CreateBranch::default() };
-        let (transaction, branch) = branches::build_creation(controller, database, &creation, None).await?;
-        let source = names::find_branch(controller, database, source_name).await?.value;
-        // Warming would compete with the source's traffic for that host's cores and network.
-        let source_node = controller.computes.get_record(&source.id).map(|compute| compute.primary.node.clone());
-        let assignment = computes::build_assignment(
-            controller,
-            branch,
-            source.postgres_directory,
-            Priority::Production,
-            source_node.as_ref(),
-        )?;
-        Ok((transaction.put_record(&assignment), branch))
+        build_started_branch(controller, database, &creation).await
     };
     let branch = request.commit_once(controller, "create", build_transaction).await?;
-    computes::wait_for_compute(controller, branch).await?;
-    if computes::wait_for_state(controller, branch, warming_wait, |compute| compute.is_warm).await.is_err() {
-        tracing::info!(%branch, "completing a restore while its server is still warming");
-    }
-    let name = controller.metadata.get_required::<BranchRecord>(&branch).await?.value.name;
-    let route = SetEndpoint { branch: name, timeout_millis: None };
+    let login_policy = LoginPolicy::from_flag(options.restore_logins);
+    let prepare_logins = async {
+        if has_read_only_endpoint {
+            endpoint_transfer::prepare_logins(controller, database, branch, login_policy).await?;
+        }
+        Ok(())
+    };
+    let (start_result, login_result) = tokio::join!(wait_for_warming(controller, branch, warming_wait), prepare_logins);
+    start_result.and(login_result)?;
+    let route = SetEndpoint {
+        branch: controller.metadata.get_required::<BranchRecord>(&branch).await?.value.name,
+        timeout_millis: None,
+        restore_logins: options.restore_logins,
+        force: options.force,
+    };
     let mut endpoints = options.endpoints.clone();
     // Moving the writes waits for open transactions, which must not delay the reads.
     endpoints.sort_by_key(|endpoint| endpoint == endpoints::WRITES_ENDPOINT);
     let mut left_behind = None;
     for endpoint in &endpoints {
-        left_behind = endpoints::set_endpoint(controller, request, database, endpoint, &route).await?.or(left_behind);
+        match endpoints::set_endpoint(controller, request, database, endpoint, &route, LoginPolicy::Prepared).await {
+            // A refusal promises that nothing has changed.
+            Err(error) if error.kind == ErrorKind::Refused => {
+                return Err(Error::internal(format!(
+                    "created branch {}, but {endpoint} did not move: {error}",
+                    route.branch
+                )));
+            }
+            result => left_behind = result?.or(left_behind),
+        }
     }
     Ok((branch, left_behind))
+}
+
+/// Returns the transaction that creates a branch and assigns its server.
+pub async fn build_started_branch(
+    controller: &Controller,
+    database: &DatabaseRecord,
+    creation: &CreateBranch,
+) -> Result<(Transaction, BranchId)> {
+    let (transaction, branch) = branches::build_creation(controller, database, creation, None).await?;
+    let source =
+        names::find_branch(controller, database, creation.parent.as_deref().unwrap_or(WRITES_BRANCH)).await?.value;
+    // Warming would compete with the source's traffic for that host's cores and network.
+    let source_node = controller.computes.get_record(&source.id).map(|compute| compute.primary.node.clone());
+    let assignment = computes::build_assignment(
+        controller,
+        branch,
+        source.postgres_directory,
+        Priority::Production,
+        source_node.as_ref(),
+    )?;
+    Ok((transaction.put_record(&assignment), branch))
+}
+
+async fn wait_for_warming(controller: &Controller, branch: BranchId, timeout: Duration) -> Result<()> {
+    computes::wait_for_compute(controller, branch).await?;
+    if computes::wait_for_state(controller, branch, timeout, |compute| compute.is_warm).await.is_err() {
+        tracing::info!(%branch, "completing a restore while its server is still warming");
+    }
+    Ok(())
 }
 
 /// Makes a branch writable again after more log disks were lost than a takeover tolerates.

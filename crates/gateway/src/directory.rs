@@ -143,21 +143,23 @@ impl Directory {
         })
     }
 
-    fn resolve_route(&self, route: &Route) -> Result<(BranchId, Option<EndpointVersion>)> {
+    /// Returns `None` while the endpoint's new branch is getting its logins and sequences.
+    fn resolve_route(&self, route: &Route) -> Result<Option<(BranchId, Option<EndpointVersion>)>> {
         match route {
-            Route::Branch(branch) => Ok((*branch, None)),
+            Route::Branch(branch) => Ok(Some((*branch, None))),
             Route::Endpoint(key) => {
                 let record = self.endpoints.get_record(key);
                 let record = record.ok_or_else(|| Error::not_found(format!("endpoint {:?} was deleted", key.1)))?;
-                let (version, is_read_only) = (record.version, record.is_read_only);
-                Ok((record.branch, Some(EndpointVersion { name: key.1.clone(), version, is_read_only })))
+                let endpoint =
+                    EndpointVersion { name: key.1.clone(), version: record.version, is_read_only: record.is_read_only };
+                Ok(record.get_pending_transfer().is_none().then_some((record.branch, Some(endpoint))))
             }
         }
     }
 
-    /// Returns `None` while the route's branch has no running server.
+    /// Returns `None` while the route has no branch, or its branch has no running server.
     pub fn find_target(&self, route: &Route) -> Result<Option<Target>> {
-        let (branch, endpoint) = self.resolve_route(route)?;
+        let Some((branch, endpoint)) = self.resolve_route(route)? else { return Ok(None) };
         Ok(self.find_server(branch).map(|server| Target { branch, endpoint, server }))
     }
 
@@ -217,7 +219,7 @@ impl Directory {
 
     /// Asks a controller for a server if the route's branch has none assigned.
     pub async fn request_server(&self, route: &Route) -> Result<()> {
-        let (branch, _) = self.resolve_route(route)?;
+        let (branch, _) = self.resolve_route(route)?.ok_or_else(|| Error::unavailable("the endpoint is moving"))?;
         if let Some(message) = self.get_state(branch).as_ref().and_then(|(_, state)| state.get_failure()) {
             return Err(Error::unavailable(format!("the branch's server failed to start: {message}")));
         }

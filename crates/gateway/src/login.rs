@@ -133,7 +133,12 @@ impl Gateway {
             self.metrics.authentication_failures.inc();
             tracing::info!(client = %client_address, role, route = %route_name, "authentication failed");
             let message = format!("password authentication failed for user {role:?}");
-            return Err(SqlError::create_fatal(sqlstate::INVALID_PASSWORD, message));
+            let (RouteName::Branch { database, .. } | RouteName::Endpoint { database, .. }) = &route_name;
+            // Every role gets the hint, so it does not tell which one is the superuser.
+            let hint = format!(
+                "If the password that `branchline uri` now prints fails, run `branchline database rotate-password {database}`."
+            );
+            return Err(SqlError::create_fatal(sqlstate::INVALID_PASSWORD, message).add_hint(&hint));
         };
         let mut messages = Messages::default();
         messages.put_authentication(authentication::SASL_FINAL, server_final.as_bytes());

@@ -109,6 +109,12 @@ impl SqlError {
         Self::create_fatal(sqlstate::PROTOCOL_VIOLATION, message)
     }
 
+    pub fn add_hint(mut self, hint: &str) -> Self {
+        self.0.pop();
+        self.0.extend(format!("H{}\0\0", hint.replace('\0', " ")).bytes());
+        self
+    }
+
     pub fn has_code(&self, code: &str) -> bool {
         has_error_code(&self.0, code)
     }

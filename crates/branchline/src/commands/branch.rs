@@ -2,13 +2,13 @@
 
 use std::collections::{HashMap, HashSet};
 
-use branchline_controller::api::{Branch, CreateBranch, Deleted, RecoverBranch, Target, WRITES_BRANCH};
+use branchline_controller::api::{Branch, CreateBranch, Deleted, RecoverBranch, Target};
 use branchline_types::{Error, Lsn, Result, Timestamp};
 use reqwest::Method;
 
 use super::Session;
 use crate::output::{format_fields, format_list, format_optional, format_table, show_spinner};
-use crate::values::{BranchName, parse_name, parse_seconds, parse_time, strip_database};
+use crate::values::{BranchName, parse_branch_of, parse_name, parse_seconds, parse_time};
 
 #[derive(clap::Subcommand)]
 pub enum BranchCommand {
@@ -101,8 +101,7 @@ impl BranchCommand {
         };
         match self {
             Self::Create { name, from, target, ttl, allow_outbound } => {
-                let from = from.filter(|from| *from != name.database);
-                let parent = strip_database(&name.database, from.as_deref().unwrap_or(WRITES_BRANCH))?;
+                let parent = parse_branch_of(&name.database, from.as_ref().unwrap_or(&name.database))?;
                 let parent = BranchName { database: name.database.clone(), branch: parent };
                 let target = target.get_target();
                 let origin = format!("{name} from {parent} {}", format_target(target));

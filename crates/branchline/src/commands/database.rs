@@ -1,6 +1,8 @@
 //! `branchline database` and `branchline gc`.
 
-use branchline_controller::api::{CreateDatabase, Database, DatabaseSummary, Deleted, UpdateDatabase};
+use branchline_controller::api::{
+    CreateDatabase, Database, DatabaseSummary, Deleted, UndeleteDatabase, UpdateDatabase,
+};
 use branchline_types::Result;
 use reqwest::Method;
 
@@ -20,12 +22,15 @@ pub enum DatabaseCommand {
         name: String,
     },
     /// Change a database; the cache size and settings apply to servers that start later, as in a swap
-    #[command(group = clap::ArgGroup::new("change").required(true).multiple(true).args(["retention", "cache_size", "settings", "unset", "shards"]))]
+    #[command(group = clap::ArgGroup::new("change").required(true).multiple(true).args(["retention", "discard_history", "cache_size", "settings", "unset", "shards"]))]
     Update {
         #[arg(value_parser = parse_name)]
         name: String,
         #[command(flatten)]
         options: MutableOptions,
+        /// Let cleanup discard the history outside the retention now, not 24 hours after the retention was shortened
+        #[arg(long)]
+        discard_history: bool,
         /// PostgreSQL setting to remove
         #[arg(long, value_name = "SETTING")]
         unset: Vec<String>,
@@ -35,6 +40,19 @@ pub enum DatabaseCommand {
     },
     /// Delete a database with all its branches and history
     Delete {
+        #[arg(value_parser = parse_name)]
+        name: String,
+    },
+    /// Bring back a database that was deleted within 24 hours and within its retention
+    Undelete {
+        #[arg(value_parser = parse_name)]
+        name: String,
+        /// Give it another name, if its own is in use
+        #[arg(long = "as", value_name = "NAME", value_parser = parse_name)]
+        new_name: Option<String>,
+    },
+    /// Give the superuser a new password on every branch; it also repairs uri and psql after ALTER ROLE
+    RotatePassword {
         #[arg(value_parser = parse_name)]
         name: String,
     },
@@ -99,11 +117,12 @@ impl DatabaseCommand {
             Self::Show { name } => {
                 output.print_result(&client.get_resource(&["databases", &name]).await?, format_database)
             }
-            Self::Update { name, options, unset, shards } => {
+            Self::Update { name, options, discard_history, unset, shards } => {
                 let removals = unset.into_iter().map(|setting| (setting, None));
                 let changes = options.settings.into_iter().map(|(setting, value)| (setting, Some(value)));
                 let request = UpdateDatabase {
                     retention_seconds: options.retention,
+                    discard_history,
                     cache_bytes: options.cache_size,
                     shard_count: shards,
                     settings: removals.chain(changes).collect(),
@@ -116,7 +135,19 @@ impl DatabaseCommand {
             Self::Delete { name } => {
                 let deleted: Deleted =
                     show_spinner(format!("Deleting {name}"), client.delete_resource(&["databases", &name])).await?;
-                output.print_result(&deleted, |_| format!("Deleted {name}."))
+                output.print_result(&deleted, |_| {
+                    format!("Deleted {name}. Undo it with `branchline database undelete {name}`.")
+                })
+            }
+            Self::Undelete { name, new_name } => {
+                let (path, request) = (["databases", &name, "undelete"], UndeleteDatabase { name: new_name });
+                output.print_result(&client.send_body(Method::POST, &path, &request).await?, format_database)
+            }
+            Self::RotatePassword { name } => {
+                let database: Database = client.run_action(&["databases", &name, "rotate-password"]).await?;
+                output.print_result(&database, |_| {
+                    format!("Rotated the superuser's password. `branchline uri {name}` prints the new one.")
+                })
             }
         }
     }

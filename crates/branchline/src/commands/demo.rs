@@ -169,10 +169,10 @@ impl Demo {
         let target_time = mistake.commit_time - Duration::from_micros(1);
         self.print_detail(&format!("$ branchline restore {DATABASE} --at {target_time} --route reads"));
         let request = RestoreBranch {
-            max_warming_wait_millis: None,
             target: Target::Time(target_time),
             name: Some(RESTORED_BRANCH.to_owned()),
             endpoints: vec!["reads".to_owned()],
+            ..Default::default()
         };
         let (path, started_at) = (["databases", DATABASE, "branches", "main", "restore"], Timestamp::now());
         let _: Branch =
@@ -221,7 +221,7 @@ impl Demo {
     async fn swap_under_load(&self) -> Result<SwapReport> {
         self.output.print_note("7. Swap");
         self.print_detail(&format!("$ branchline endpoint set {DATABASE} writes --branch {RESTORED_BRANCH}"));
-        let route = SetEndpoint { branch: RESTORED_BRANCH.to_owned(), timeout_millis: None };
+        let route = SetEndpoint { branch: RESTORED_BRANCH.to_owned(), ..Default::default() };
         let _: Endpoint =
             self.client.send_body(Method::PUT, &["databases", DATABASE, "endpoints", "writes"], &route).await?;
         let traffic = Traffic::start(&self.write_uri, &self.read_uri, &self.traffic).await?;

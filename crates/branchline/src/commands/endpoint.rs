@@ -8,7 +8,7 @@ use reqwest::Method;
 
 use super::Session;
 use crate::output::{format_table, show_spinner};
-use crate::values::{parse_duration, parse_name, strip_database};
+use crate::values::{parse_branch_of, parse_duration, parse_name};
 
 #[derive(clap::Subcommand)]
 pub enum EndpointCommand {
@@ -24,21 +24,36 @@ pub enum EndpointCommand {
         /// Endpoint, such as writes or reads
         #[arg(value_parser = parse_name)]
         name: String,
-        /// Branch of the same database
+        /// Branch of the same database, or DATABASE for the one that writes points to
         #[arg(long, value_name = "NAME")]
         branch: String,
         /// How long open transactions can still commit on the previous branch [default: 5s]
         #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
         timeout: Option<Duration>,
+        #[command(flatten)]
+        transfer: TransferArguments,
     },
+}
+
+#[derive(clap::Args)]
+pub struct TransferArguments {
+    /// Keep the branch's own roles and passwords instead of copying the current ones, as when the mistake was in the roles
+    #[arg(long)]
+    pub restore_logins: bool,
+    /// Move writes even if that strands prepared transactions, or its logins and sequences cannot be carried over
+    #[arg(long)]
+    pub force: bool,
 }
 
 /// Returns a sentence on a new line, or nothing.
 pub fn format_left_behind(database: &str, left_behind: &Option<LeftBehind>) -> String {
-    let Some(LeftBehind { branch, commit_count, disabled_subscriptions }) = left_behind else { return String::new() };
+    let Some(LeftBehind { warning, branch, commit_count, disabled_subscriptions }) = left_behind else {
+        return String::new();
+    };
     let count = commit_count.map_or("unknown".to_owned(), |count| count.to_string());
+    let warning = warning.as_ref().map(|warning| format!("\nWarning: {warning}.")).unwrap_or_default();
     let subscriptions: String = disabled_subscriptions.iter().map(|name| format_disabled_subscription(name)).collect();
-    format!("\n{database}/{branch} is now read-only. Commits that stay behind there: {count}.{subscriptions}")
+    format!("\n{database}/{branch} is now read-only. Commits that stay behind there: {count}.{warning}{subscriptions}")
 }
 
 fn format_disabled_subscription(name: &str) -> String {
@@ -63,10 +78,12 @@ impl EndpointCommand {
                     .output
                     .print_result(&endpoints, |endpoints| format_table(header, endpoints.iter().map(format_row)))
             }
-            Self::Set { database, name, branch, timeout } => {
+            Self::Set { database, name, branch, timeout, transfer: TransferArguments { restore_logins, force } } => {
                 let request = SetEndpoint {
-                    branch: strip_database(&database, &branch)?,
+                    branch: parse_branch_of(&database, &branch)?,
                     timeout_millis: timeout.map(|timeout| timeout.as_millis() as u64),
+                    restore_logins,
+                    force,
                 };
                 let path = ["databases", &database, "endpoints", &name];
                 let endpoint: Endpoint =

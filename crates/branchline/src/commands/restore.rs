@@ -8,7 +8,7 @@ use reqwest::Method;
 
 use super::Session;
 use super::branch::{TargetArguments, format_branch, format_target};
-use super::endpoint::format_left_behind;
+use super::endpoint::{TransferArguments, format_left_behind};
 use crate::output::show_spinner;
 use crate::values::{BranchName, parse_duration, parse_name, strip_database};
 
@@ -25,6 +25,8 @@ pub struct RestoreArguments {
     /// Endpoint to point to the new branch, such as reads; repeat the flag for several
     #[arg(long, value_name = "ENDPOINT", value_delimiter = ',', value_parser = parse_name)]
     route: Vec<String>,
+    #[command(flatten)]
+    transfer: TransferArguments,
     /// Longest wait for the new server's cache before the endpoints move; 0s gives correct answers soonest, but slow ones [default: 3s]
     // Zero ends wrong reads earlier by the warming's duration. It is not the default, because reads then run at a
     // fraction of their rate for that time (journal/warming.md). Use it when a wrong read costs more than a slow one.
@@ -37,8 +39,15 @@ impl RestoreArguments {
         let client = session.location.create_api_client()?;
         let name = self.name.map(|name| strip_database(&self.branch.database, &name)).transpose()?;
         let max_warming_wait_millis = self.max_warming_wait.map(|wait| wait.as_millis() as u64);
-        let request =
-            RestoreBranch { target: self.target.get_target(), name, endpoints: self.route, max_warming_wait_millis };
+        let TransferArguments { restore_logins, force } = self.transfer;
+        let request = RestoreBranch {
+            target: self.target.get_target(),
+            name,
+            endpoints: self.route,
+            max_warming_wait_millis,
+            restore_logins,
+            force,
+        };
         let origin = format!("{} {}", self.branch, format_target(request.target));
         let (path, start_time) = (self.branch.build_path(&["restore"]), Instant::now());
         let branch: Branch =

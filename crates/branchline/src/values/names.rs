@@ -61,6 +61,11 @@ pub fn strip_database(database: &str, text: &str) -> Result<String> {
     }
 }
 
+/// Like `strip_database` for a branch that exists, so `text` may also be the database alone.
+pub fn parse_branch_of(database: &str, text: &str) -> Result<String> {
+    if text == database { Ok(WRITES_BRANCH.to_owned()) } else { strip_database(database, text) }
+}
+
 pub fn parse_setting(text: &str) -> Result<(String, String)> {
     let (name, value) = text.split_once('=').ok_or_else(|| Error::invalid_input("expected NAME=VALUE"))?;
     Ok((name.trim().to_owned(), value.trim().to_owned()))

@@ -39,7 +39,7 @@ pub struct CreateBranch {
 }
 
 /// `POST /v1/databases/{database}/branches/{branch}/restore` returns the new [`Branch`] once it serves the endpoints.
-#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct RestoreBranch {
     pub target: Target,
@@ -49,6 +49,12 @@ pub struct RestoreBranch {
     pub endpoints: Vec<String>,
     /// How long the endpoints' move waits for the new server to load its hot set. Defaults to 3,000.
     pub max_warming_wait_millis: Option<u64>,
+    /// As in `SetEndpoint`.
+    #[serde(default)]
+    pub restore_logins: bool,
+    /// As in `SetEndpoint`.
+    #[serde(default)]
+    pub force: bool,
 }
 
 /// `POST /v1/databases/{database}/branches/{branch}/swap` returns the [`Branch`] once its new server accepts writes.

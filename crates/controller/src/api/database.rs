@@ -26,13 +26,25 @@ pub struct CreateDatabase {
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct UpdateDatabase {
+    /// After a shortening, cleanup keeps the previous window for 24 hours, so that changing it back loses nothing.
     pub retention_seconds: Option<u64>,
+    /// Lets cleanup discard the history outside the retention at once.
+    #[serde(default)]
+    pub discard_history: bool,
     pub cache_bytes: Option<u64>,
     /// Splits shards until there are this many. Shards never merge.
     pub shard_count: Option<u32>,
     /// A null value removes the setting.
     #[serde(default)]
     pub settings: BTreeMap<String, Option<String>>,
+}
+
+/// `POST /v1/databases/{database}/undelete` returns the most recently deleted [`Database`] of that name.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct UndeleteDatabase {
+    /// Defaults to its previous name.
+    pub name: Option<String>,
 }
 
 /// `GET /v1/databases` returns an array of these.
@@ -50,7 +62,7 @@ pub struct DatabaseSummary {
     pub settings: BTreeMap<String, String>,
 }
 
-/// `GET /v1/databases/{database}`, and the result of `POST /v1/databases/{database}/gc`.
+/// `GET /v1/databases/{database}`, and the result of `POST /v1/databases/{database}/gc` and `…/rotate-password`.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Database {
     #[serde(flatten)]
@@ -75,6 +87,9 @@ pub struct Endpoint {
 /// What stays on the branch that a read-write endpoint has left. The endpoint's connections cannot add to it.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct LeftBehind {
+    /// What would have prevented the move if it had not been forced.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub warning: Option<String>,
     pub branch: String,
     /// Commits that the endpoint's new branch lacks. Null if the page servers did not answer in time.
     pub commit_count: Option<u64>,
@@ -85,13 +100,19 @@ pub struct LeftBehind {
 
 /// `PUT /v1/databases/{database}/endpoints/{endpoint}` returns an [`Endpoint`] once none of its connections can start a
 /// transaction on the previous branch.
-#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct SetEndpoint {
     pub branch: String,
     /// For this long, by default 5 s, open transactions can still commit on the previous branch. Later commits fail with
     /// SQLSTATE 40001.
     pub timeout_millis: Option<u64>,
+    /// The branch keeps its own roles, instead of getting those of the branch that `writes` points to.
+    #[serde(default)]
+    pub restore_logins: bool,
+    /// Moves a read-write endpoint even if that strands prepared transactions, or its branch cannot be read.
+    #[serde(default)]
+    pub force: bool,
 }
 
 /// `GET /v1/databases/{database}/branches/{branch}/uri` and `GET /v1/databases/{database}/endpoints/{endpoint}/uri`.

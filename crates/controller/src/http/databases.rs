@@ -13,16 +13,19 @@ use utoipa_axum::routes;
 use super::{ApiResult, Body, QueryString, Shared};
 use crate::api::*;
 use crate::controller::Controller;
+use crate::endpoint_transfer::LoginPolicy;
 use crate::names::find_database;
 use crate::reconcile;
 use crate::request::RequestId;
 use crate::tokens::Caller;
-use crate::{databases, endpoints, views};
+use crate::{database_deletion, databases, endpoints, passwords, views};
 
 pub fn build_routes() -> OpenApiRouter<Arc<Controller>> {
     OpenApiRouter::new()
         .routes(routes!(list_databases, create_database))
         .routes(routes!(show_database, update_database, delete_database))
+        .routes(routes!(undelete_database))
+        .routes(routes!(rotate_password))
         .routes(routes!(collect_garbage))
         .routes(routes!(list_endpoints))
         .routes(routes!(set_endpoint))
@@ -44,7 +47,9 @@ async fn list_databases(
     Extension(caller): Extension<Caller>,
 ) -> ApiResult<Vec<DatabaseSummary>> {
     let mut records = controller.metadata.list_records::<DatabaseRecord>(&()).await?;
-    records.retain(|database| database.is_ready && caller.may_reach_database(&database.name));
+    records.retain(|database| {
+        database.is_ready && database.deleted_at.is_none() && caller.may_reach_database(&database.name)
+    });
     records.sort_by(|left, right| left.name.cmp(&right.name));
     let databases: Vec<_> = records.iter().map(|record| &record.value).collect();
     let mut summaries = views::build_database_summaries(&controller, &databases, &()).await?;
@@ -95,8 +100,35 @@ async fn delete_database(
     request: RequestId,
     Path(database): Path<String>,
 ) -> ApiResult<Deleted> {
-    databases::delete_database(&controller, &request, &database).await?;
+    database_deletion::delete_database(&controller, &request, &database).await?;
     Ok(Json(Deleted { name: database }))
+}
+
+#[utoipa::path(
+    post, path = "/v1/databases/{database}/undelete",
+    request_body = UndeleteDatabase, responses((status = OK, body = Database))
+)]
+async fn undelete_database(
+    caller: Extension<Caller>,
+    State(controller): Shared,
+    request: RequestId,
+    Path(database): Path<String>,
+    Body(options): Body<UndeleteDatabase>,
+) -> ApiResult<Database> {
+    let new_name = options.name.unwrap_or_else(|| database.clone());
+    database_deletion::undelete_database(&controller, &request, &database, &new_name).await?;
+    show_database(State(controller), caller, Path(new_name)).await
+}
+
+#[utoipa::path(post, path = "/v1/databases/{database}/rotate-password", responses((status = OK, body = Database)))]
+async fn rotate_password(
+    caller: Extension<Caller>,
+    State(controller): Shared,
+    request: RequestId,
+    Path(database): Path<String>,
+) -> ApiResult<Database> {
+    passwords::rotate_password(&controller, &request, &database).await?;
+    show_database(State(controller), caller, Path(database)).await
 }
 
 #[utoipa::path(post, path = "/v1/databases/{database}/gc", responses((status = OK, body = Database)))]
@@ -123,7 +155,9 @@ async fn set_endpoint(
     Body(options): Body<SetEndpoint>,
 ) -> ApiResult<Endpoint> {
     let database = find_database(&controller, &database).await?;
-    let left_behind = endpoints::set_endpoint(&controller, &request, &database, &endpoint, &options).await?;
+    let login_policy = LoginPolicy::from_flag(options.restore_logins);
+    let left_behind =
+        endpoints::set_endpoint(&controller, &request, &database, &endpoint, &options, login_policy).await?;
     let endpoint = endpoints::find_endpoint(&controller, &database, &endpoint).await?;
     Ok(Json(Endpoint { left_behind, ..views::build_endpoint(&controller, &endpoint).await? }))
 }

@@ -66,7 +66,7 @@ pub(super) async fn advance_horizons(
     now: Timestamp,
     min_bytes: u64,
 ) -> Result<()> {
-    let time = now - Duration::from_secs(database.retention_seconds) - get_step(database) - MAX_CLOCK_SKEW;
+    let time = now - database.get_cleanup_retention(now) - get_step(database) - MAX_CLOCK_SKEW;
     let horizons = controller.metadata.list_records::<HorizonRecord>(&database.id).await?;
     let horizon_lsns: HashMap<_, _> = horizons.iter().map(|horizon| (horizon.branch, horizon.lsn)).collect();
     let logs = controller.metadata.list_records::<LogRecord>(&database.id).await?;

@@ -69,7 +69,13 @@ impl ComputeReconciler {
     /// Production branches always have a server.
     fn list_production_branches(&self) -> HashSet<BranchId> {
         let endpoints = self.controller.endpoints.list_records(&());
-        endpoints.iter().map(|endpoint| endpoint.branch).collect()
+        let is_deleted = |branch: &BranchId| {
+            self.controller
+                .databases
+                .get_record(&branch.get_database())
+                .is_some_and(|record| record.deleted_at.is_some())
+        };
+        endpoints.iter().map(|endpoint| endpoint.branch).filter(|branch| !is_deleted(branch)).collect()
     }
 
     /// A server that has been idle since before `idle_limit` is stopped.

@@ -1,4 +1,4 @@
-//! Deletes what has outlived its deadline: branches, abandoned databases, objects and request records.
+//! Deletes what has outlived its deadline: branches, deleted and abandoned databases, objects and request records.
 
 use std::collections::HashSet;
 use std::sync::Arc;
@@ -12,7 +12,7 @@ use futures::{StreamExt, TryStreamExt};
 use super::StepRunner;
 use crate::controller::Controller;
 use crate::records::{CreationRecord, PurgeRecord, RequestRecord};
-use crate::{branches, databases, swap};
+use crate::{branches, database_deletion, databases, swap};
 
 /// A retry of an API request must arrive within this time.
 const REQUEST_LIFETIME: Duration = Duration::from_secs(86_400);
@@ -47,6 +47,12 @@ impl ExpiryReconciler {
         self.swap_expiries.start_step((), |controller| async move { swap::clean_up_swaps(&controller).await });
         let Ok(now) = self.controller.get_cleanup_time() else { return };
         for database in self.controller.databases.list_records(&()) {
+            if let Some(expiry) = database_deletion::build_expiry(&self.controller, &database, now) {
+                self.branch_expiries.start_step(database.id, |controller| async move {
+                    controller.metadata.commit_transaction(expiry.require_unchanged(&database)).await.map(drop)
+                });
+                continue;
+            }
             let branches = self.controller.branches.list_records(&database.id);
             let endpoints = self.controller.endpoints.list_records(&database.id);
             let is_routed = |branch: &BranchRecord| endpoints.iter().any(|endpoint| endpoint.branch == branch.id);

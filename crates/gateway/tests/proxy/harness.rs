@@ -143,6 +143,7 @@ impl Setup {
             unfenced_branches: Vec::new(),
             read_only_branches: Vec::new(),
             commit_deadline: None,
+            transfer: None,
         };
         let now = branchline_types::Timestamp::now();
         let database = serde_json::json!({

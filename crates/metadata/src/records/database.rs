@@ -1,11 +1,15 @@
 //! Databases and their endpoints. Controllers write these records.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
-use branchline_types::{BranchId, DatabaseId, Secret, Timestamp};
+use branchline_types::{BranchId, DatabaseId, Error, Secret, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use crate::define_record;
+
+/// How long a deletion or a shortening of the retention can be undone.
+pub const UNDO_WINDOW: Duration = Duration::from_secs(86_400);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DatabaseRecord {
@@ -15,7 +19,10 @@ pub struct DatabaseRecord {
     /// False until the root branch holds a complete PostgreSQL cluster. Users cannot see such a database.
     pub is_ready: bool,
     pub retention_seconds: u64,
-    /// No earlier time is restorable: the first state's time, or the start of retention when it was last lengthened.
+    #[serde(default)]
+    pub previous_retention: Option<PreviousRetention>,
+    /// No earlier time is restorable: the first state's time, or the start of what cleanup kept when the retention last
+    /// changed.
     pub history_start: Timestamp,
     /// Bound on the sum of a compute's shared buffers and local page cache.
     pub cache_bytes: u64,
@@ -28,8 +35,48 @@ pub struct DatabaseRecord {
     /// The bootstrap superuser.
     pub superuser: String,
     pub superuser_password: Secret,
+    #[serde(default)]
+    pub password_rotation: Option<PasswordRotation>,
+    /// A deleted database has no name record and no server.
+    #[serde(default)]
+    pub deleted_at: Option<Timestamp>,
 }
 define_record!(DatabaseRecord, "databases", DatabaseId, |database| database.id);
+
+/// The retention before it was shortened. Cleanup keeps its window until `expires_at`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PreviousRetention {
+    pub seconds: u64,
+    pub expires_at: Timestamp,
+}
+
+impl DatabaseRecord {
+    pub fn get_rotation_number(&self) -> u64 {
+        self.password_rotation.as_ref().map_or(0, |rotation| rotation.number)
+    }
+
+    /// Returns the length of the history that cleanup must keep at `now`.
+    pub fn get_cleanup_retention(&self, now: Timestamp) -> Duration {
+        let previous = self.previous_retention.filter(|previous| now <= previous.expires_at);
+        Duration::from_secs(self.retention_seconds.max(previous.map_or(0, |previous| previous.seconds)))
+    }
+
+    /// Returns the last time at which a deletion of the database or of one of its branches can be undone.
+    pub fn get_undelete_deadline(&self, deleted_at: Timestamp) -> Timestamp {
+        let get_deadline = |seconds| deleted_at + UNDO_WINDOW.min(Duration::from_secs(seconds));
+        let previous = self.previous_retention.map(|previous| get_deadline(previous.seconds).min(previous.expires_at));
+        get_deadline(self.retention_seconds).max(previous.unwrap_or(deleted_at))
+    }
+}
+
+/// The latest rotation of `superuser_password`. Every branch gets the same verifier, because a gateway can move a
+/// connection only between servers that have the same salt.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PasswordRotation {
+    pub verifier: Secret,
+    /// Counts the rotations.
+    pub number: u64,
+}
 
 /// Reserves a database's name.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -52,8 +99,37 @@ pub struct EndpointRecord {
     pub read_only_branches: Vec<BranchId>,
     /// Until this time, transactions that were open on `unfenced_branches` can still commit there.
     pub commit_deadline: Option<Timestamp>,
+    /// `None` once the latest move has carried over the logins and sequences, and for a read-only endpoint.
+    #[serde(default)]
+    pub transfer: Option<Transfer>,
 }
 define_record!(EndpointRecord, "endpoints", (DatabaseId, String), |endpoint| (
     endpoint.branch.get_database(),
     endpoint.name.clone()
 ));
+
+impl EndpointRecord {
+    pub fn get_pending_transfer(&self) -> Option<&PendingTransfer> {
+        if let Some(Transfer::Pending(transfer)) = &self.transfer { Some(transfer) } else { None }
+    }
+}
+
+/// The state of carrying logins and sequences over to a read-write endpoint's new branch.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Transfer {
+    /// Gateways hold the endpoint's requests. The state ends without a change of the route version.
+    Pending(PendingTransfer),
+    /// The endpoint has returned to the source, for this reason.
+    Reverted(Error),
+    /// The endpoint has moved although it would otherwise have returned.
+    Forced { warning: String },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PendingTransfer {
+    pub source: BranchId,
+    pub copies_logins: bool,
+    pub is_forced: bool,
+    pub previous_read_only_branches: Vec<BranchId>,
+}

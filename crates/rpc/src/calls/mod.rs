@@ -3,6 +3,7 @@
 pub mod access;
 pub mod agent;
 pub mod controller;
+pub mod endpoint_state;
 pub mod gateway;
 pub mod history;
 pub mod import;

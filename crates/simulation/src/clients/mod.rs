@@ -119,9 +119,11 @@ impl Clients {
 
     async fn update_database(&self) {
         let changes = match rand::random_bool(0.7) {
-            true => {
-                UpdateDatabase { retention_seconds: Some(rand::random_range(RETENTION_SECONDS)), ..Default::default() }
-            }
+            true => UpdateDatabase {
+                retention_seconds: Some(rand::random_range(RETENTION_SECONDS)),
+                discard_history: true,
+                ..Default::default()
+            },
             false => {
                 UpdateDatabase { shard_count: Some(rand::random_range(2..=MAX_SHARD_COUNT)), ..Default::default() }
             }

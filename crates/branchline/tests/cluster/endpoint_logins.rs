@@ -1,0 +1,135 @@
+//! Logins do not go back in time with an endpoint or a branch.
+
+use tokio_postgres::Client;
+
+use crate::harness::{Signal, TestCluster, connect_to_uri, get_text};
+
+const HISTORICAL_ROLES: &str = r#"
+    CREATE ROLE readers; CREATE ROLE auditors;
+    CREATE ROLE app LOGIN PASSWORD 'old' IN ROLE readers, auditors;
+    CREATE ROLE dropped LOGIN PASSWORD 'old';
+    CREATE ROLE expired LOGIN PASSWORD 'old';
+    CREATE ROLE original LOGIN PASSWORD 'old';
+    CREATE TABLE orders AS SELECT 1 AS id;
+    GRANT SELECT ON orders TO readers, original"#;
+const ROLE_CHANGES: &str = r#"
+    ALTER ROLE app PASSWORD 'new';
+    REVOKE auditors FROM app;
+    DROP ROLE dropped;
+    ALTER ROLE expired VALID UNTIL '2001-02-03';
+    ALTER ROLE original RENAME TO renamed;
+    CREATE ROLE "it's ""new""; --" LOGIN PASSWORD 'new' IN ROLE readers;
+    ALTER ROLE "it's ""new""; --" SET search_path = "a b", public;
+    DELETE FROM orders"#;
+const NEW_ROLE: &str = r#"it's "new"; --"#;
+
+async fn log_in(cluster: &TestCluster, endpoint: &str, role: &str, password: &str) -> Option<Client> {
+    let uri = get_text(&cluster.run_json(&["uri", "shop", "--endpoint", endpoint, "--role", role]).await["uri"]);
+    let mut uri: reqwest::Url = uri.parse().unwrap();
+    uri.set_password(Some(password)).unwrap();
+    match connect_to_uri(uri.as_str()).await {
+        Err(error) if error.code().is_some_and(|code| code.code().starts_with("28")) => None,
+        result => Some(result.unwrap()),
+    }
+}
+
+async fn query_text(client: &Client, expression: &str) -> String {
+    client.query_typed_one(&format!("SELECT ({expression})::text"), &[]).await.unwrap().get(0)
+}
+
+/// Returns the flag of a target before `ROLE_CHANGES`.
+async fn change_roles(cluster: &TestCluster) -> String {
+    cluster.create_database("shop", &[]).await;
+    let lsn = cluster.run_sql("shop", &format!("{HISTORICAL_ROLES}; SELECT pg_current_wal_flush_lsn()")).await;
+    cluster.run_sql("shop", ROLE_CHANGES).await;
+    format!("--at-lsn={lsn}")
+}
+
+async fn check_current_logins(cluster: &TestCluster, endpoint: &str) {
+    for role in ["app", "dropped", "expired", "original"] {
+        assert!(log_in(cluster, endpoint, role, "old").await.is_none(), "{role}");
+    }
+    for (role, password) in [("app", "new"), ("renamed", "old"), (NEW_ROLE, "new")] {
+        let client = log_in(cluster, endpoint, role, password).await.expect(role);
+        assert_eq!(query_text(&client, "SELECT count(*) FROM orders").await, "1");
+        assert_eq!(query_text(&client, "pg_has_role('auditors', 'MEMBER')").await, "false");
+        assert_eq!(query_text(&client, "current_setting('search_path')").await == r#""a b", public"#, role == NEW_ROLE);
+    }
+}
+
+async fn check_historical_logins(cluster: &TestCluster, endpoint: &str) {
+    for role in ["app", "dropped", "expired", "original"] {
+        assert!(log_in(cluster, endpoint, role, "old").await.is_some(), "{role}");
+    }
+    for role in ["app", NEW_ROLE] {
+        assert!(log_in(cluster, endpoint, role, "new").await.is_none(), "{role}");
+    }
+}
+
+#[tokio::test]
+async fn endpoints_keep_their_logins_unless_those_are_restored() {
+    let cluster = TestCluster::start().await;
+    let target = change_roles(&cluster).await;
+    let reader = log_in(&cluster, "reads", "app", "new").await.unwrap();
+    cluster.run_json(&["restore", "shop", &target, "--name=past", "--route=reads"]).await;
+    assert_eq!(query_text(&reader, "SELECT count(*) FROM orders").await, "1");
+    check_current_logins(&cluster, "reads").await;
+    cluster.run_json(&["endpoint", "set", "shop", "reads", "--branch=past", "--restore-logins"]).await;
+    check_historical_logins(&cluster, "reads").await;
+    cluster.run_json(&["endpoint", "set", "shop", "writes", "--branch=past"]).await;
+    check_current_logins(&cluster, "writes").await;
+
+    // `main` refuses clients' writes now.
+    cluster.run_sql("shop", "ALTER ROLE app PASSWORD 'newest'").await;
+    cluster.run_json(&["endpoint", "set", "shop", "reads", "--branch=main"]).await;
+    assert!(log_in(&cluster, "reads", "app", "newest").await.is_some());
+    cluster.run_json(&["restore", "shop", &target, "--route=reads,writes", "--restore-logins"]).await;
+    check_historical_logins(&cluster, "writes").await;
+}
+
+#[tokio::test]
+async fn logins_and_sequences_are_carried_over_from_a_hung_host() {
+    let cluster = TestCluster::start().await;
+    let target = change_roles(&cluster).await;
+    let node = cluster.get_compute("shop").await.unwrap().node;
+    cluster.signal_node(&node, Signal::STOP);
+    cluster.run_json(&["restore", "shop", &target, "--name=past", "--route=reads"]).await;
+    check_current_logins(&cluster, "reads").await;
+    cluster.signal_node(&node, Signal::CONT);
+
+    cluster.run_sql("shop", "CREATE SEQUENCE ids").await;
+    cluster.run_json(&["branch", "create", "shop/next"]).await;
+    cluster.run_sql("shop", "SELECT setval('ids', 500)").await;
+    cluster.signal_node(&cluster.get_compute("shop").await.unwrap().node, Signal::STOP);
+    cluster.run_json(&["endpoint", "set", "shop", "writes", "--branch=next"]).await;
+    assert_eq!(cluster.run_sql("shop", "SELECT nextval('ids')").await, "501");
+    assert_eq!(cluster.run_json(&["branch", "list", "shop"]).await.as_array().unwrap().len(), 3);
+}
+
+#[tokio::test]
+async fn rotation_repairs_the_superuser_login_and_reaches_every_branch() {
+    let cluster = TestCluster::start().await;
+    let target = change_roles(&cluster).await;
+    cluster.run_json(&["branch", "create", "shop/stopped"]).await;
+    cluster.run_json(&["restore", "shop", "--at=now", "--name=current", "--route=writes"]).await;
+    cluster.run_sql("shop", "ALTER ROLE postgres PASSWORD 'manual'").await;
+    let output = cluster.run_command(&["psql", "shop", "--", "-c", "SELECT 1"]).await;
+    assert!(output.stderr.contains("branchline database rotate-password shop"), "{output:?}");
+
+    let previous_uri = cluster.get_uri("shop/main").await;
+    cluster.run_json(&["database", "rotate-password", "shop"]).await;
+    cluster.run_json(&["branch", "create", "shop/past", &target]).await;
+    for branch in ["main", "current", "stopped", "past"] {
+        assert_eq!(cluster.run_sql(&format!("shop/{branch}"), "SELECT 1").await, "1");
+        assert!(connect_to_uri(&previous_uri.replace("main", branch)).await.is_err(), "{branch}");
+    }
+    assert!(log_in(&cluster, "writes", "postgres", "manual").await.is_none());
+    let reader = connect_to_uri(&cluster.get_endpoint_uri("shop", "reads").await).await.unwrap();
+    cluster.run_json(&["restore", "shop", &target, "--route=reads", "--restore-logins"]).await;
+    assert_eq!(query_text(&reader, "SELECT count(*) FROM orders").await, "1");
+
+    cluster.run_sql("shop", "ALTER ROLE postgres PASSWORD 'manual'").await;
+    cluster.kill_all_nodes().await;
+    cluster.start_all_nodes().await;
+    assert!(log_in(&cluster, "writes", "postgres", "manual").await.is_some(), "a restart undid a commit");
+}

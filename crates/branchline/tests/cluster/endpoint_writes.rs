@@ -1,0 +1,119 @@
+//! A move of `writes` reissues no sequence value and strands no prepared transaction.
+
+use std::cell::Cell;
+use std::collections::HashSet;
+
+use futures::future::join_all;
+use tokio_postgres::Client;
+
+use crate::harness::{TestCluster, connect_to_uri, get_text, wait_until};
+
+const REFUSED: i32 = 3;
+const MOVE_WRITES: [&str; 6] = ["endpoint", "set", "shop", "writes", "--branch=past", "--timeout=1h"];
+
+async fn connect_to_writes(cluster: &TestCluster) -> Client {
+    connect_to_uri(&cluster.get_endpoint_uri("shop", "writes").await).await.unwrap()
+}
+
+async fn get_writes_branch(cluster: &TestCluster) -> String {
+    get_text(&cluster.run_json(&["branch", "show", "shop"]).await["name"])
+}
+
+/// Runs `statements`, and creates the branch `past` after them.
+async fn start_shop(statements: &str) -> TestCluster {
+    let cluster = TestCluster::start().await;
+    cluster.create_database("shop", &[]).await;
+    cluster.run_sql("shop", statements).await;
+    cluster.run_json(&["branch", "create", "shop/past"]).await;
+    cluster
+}
+
+#[tokio::test]
+async fn every_kind_of_sequence_continues_after_the_last_issued_value() {
+    let cluster = start_shop(
+        r#"CREATE DATABASE "other db"; \connect "other db"
+        CREATE SEQUENCE descending INCREMENT -1; CREATE SEQUENCE renamed; CREATE SEQUENCE unused;
+        CREATE TABLE dropped (id serial); CREATE TABLE truncated (id int GENERATED ALWAYS AS IDENTITY)"#,
+    )
+    .await;
+    let next_values =
+        "nextval('descending'), nextval('renamed'), nextval('dropped_id_seq'), nextval('truncated_id_seq')";
+    let changes = format!(
+        r#"\connect "other db"
+        SELECT {next_values} FROM generate_series(1, 100);
+        CREATE TABLE unrelated (); DROP TABLE unrelated;
+        SELECT {next_values} FROM generate_series(1, 100);
+        DROP TABLE dropped; ALTER SEQUENCE renamed RENAME TO other; CREATE SEQUENCE later;
+        INSERT INTO truncated SELECT FROM generate_series(1, 100); TRUNCATE truncated RESTART IDENTITY"#
+    );
+    cluster.run_sql("shop", &changes).await;
+    cluster.run_json(&MOVE_WRITES).await;
+    let values =
+        cluster.run_sql("shop", &format!("\\connect \"other db\"\nSELECT nextval('unused'), {next_values}")).await;
+    let values: Vec<i64> = values.split('|').map(|value| value.parse().unwrap()).collect();
+    // The WAL has a sequence's position up to 32 values ahead.
+    assert!(matches!(values[..], [1, -201, 201, 201..=233, 301..=333]), "{values:?}");
+}
+
+#[tokio::test]
+async fn no_id_is_issued_twice_while_transactions_finish_and_the_controller_restarts() {
+    let cluster = start_shop("CREATE TABLE orders (id bigserial)").await;
+    let insert_rows = async |client: &Client, row_count: u32| -> Vec<i64> {
+        let statement = format!("INSERT INTO orders SELECT FROM generate_series(1, {row_count}) RETURNING id");
+        client.query_typed(&statement, &[]).await.unwrap().iter().map(|row| row.get(0)).collect()
+    };
+    let has_moved = Cell::new(false);
+    let run_writer = async |_| {
+        let (client, mut ids) = (connect_to_writes(&cluster).await, Vec::new());
+        while !has_moved.get() {
+            ids.extend(insert_rows(&client, 1).await);
+        }
+        [ids, insert_rows(&client, 1).await].concat()
+    };
+    let slow_writer = connect_to_writes(&cluster).await;
+    slow_writer.batch_execute("BEGIN; SELECT 1").await.unwrap();
+    let finish_transaction = async {
+        wait_until("the route has changed", async || get_writes_branch(&cluster).await == "past").await;
+        cluster.kill_nodes(&["controller-1"]).await;
+        cluster.start_node("controller-1").await;
+        let ids = insert_rows(&slow_writer, 100_000).await;
+        slow_writer.batch_execute("COMMIT").await.unwrap();
+        ids
+    };
+    let move_writes = async {
+        cluster.run_json(&MOVE_WRITES).await;
+        has_moved.set(true);
+    };
+    let (ids, late_ids, ()) = tokio::join!(join_all((0..4).map(run_writer)), finish_transaction, move_writes);
+    let ids = [ids.concat(), late_ids].concat();
+    assert_eq!(ids.iter().collect::<HashSet<_>>().len(), ids.len());
+}
+
+#[tokio::test]
+async fn prepared_transactions_are_named_and_refuse_the_move_unless_it_is_forced() {
+    let cluster = start_shop("CREATE TABLE orders (id int)").await;
+    let writer = connect_to_writes(&cluster).await;
+    writer.batch_execute("BEGIN; INSERT INTO orders VALUES (1); PREPARE TRANSACTION 'early'").await.unwrap();
+    for command in [&MOVE_WRITES[..], &["restore", "shop", "--at=now", "--route=reads,writes"]] {
+        let message = cluster.expect_failure(REFUSED, command).await;
+        assert!(message.contains("'early' in database postgres"), "{message}");
+    }
+    assert_eq!(cluster.run_json(&["branch", "list", "shop"]).await.as_array().unwrap().len(), 2);
+    writer.batch_execute("COMMIT PREPARED 'early'").await.unwrap();
+
+    writer.batch_execute("BEGIN; INSERT INTO orders VALUES (2)").await.unwrap();
+    let prepare_during_move = async {
+        wait_until("the route has changed", async || get_writes_branch(&cluster).await == "past").await;
+        writer.batch_execute("PREPARE TRANSACTION 'late'").await.unwrap();
+    };
+    let (message, ()) = tokio::join!(cluster.expect_failure(REFUSED, &MOVE_WRITES), prepare_during_move);
+    assert!(message.contains("'late'"), "{message}");
+    writer.batch_execute("COMMIT PREPARED 'late'").await.unwrap();
+    assert_eq!(cluster.run_sql("shop/main", "INSERT INTO orders VALUES (3); SELECT sum(id) FROM orders").await, "6");
+    cluster.run_sql("shop/past", "INSERT INTO orders VALUES (4)").await;
+
+    writer.batch_execute("BEGIN; INSERT INTO orders VALUES (5); PREPARE TRANSACTION 'forced'").await.unwrap();
+    let endpoint = cluster.run_json(&[&MOVE_WRITES[..], &["--force"]].concat()).await;
+    assert!(get_text(&endpoint["left_behind"]["warning"]).contains("'forced'"), "{endpoint}");
+    assert_eq!(cluster.run_sql("shop", "SELECT sum(id) FROM orders").await, "4");
+}

@@ -1,0 +1,72 @@
+//! The state that must not go back in time with a branch's data: logins, sequences and the superuser's password.
+
+mod logins;
+mod password;
+mod sequences;
+
+use std::sync::Arc;
+
+use axum::Router;
+use axum::extract::DefaultBodyLimit;
+use branchline_rpc::RpcRouter;
+use branchline_rpc::calls::endpoint_state::*;
+use branchline_types::{BranchId, Error, Result};
+pub use password::apply_password_rotation;
+use serde::de::DeserializeOwned;
+use tokio_postgres::Client;
+
+use crate::admin::{AdminSessions, convert_sql_error};
+use crate::agent::Agent;
+
+/// Enough for a million sequences or roles.
+const MAX_REQUEST_BYTES: usize = 512 << 20;
+const PREPARED_TRANSACTIONS_QUERY: &str = "SELECT to_json(ARRAY(\
+    SELECT format('%L in database %I', gid, database) FROM pg_prepared_xacts ORDER BY prepared))::text";
+
+pub fn build_routes(agent: &Arc<Agent>) -> Router {
+    RpcRouter::new(agent.clone())
+        .add_handler(|agent, ReadLogins { branch }| async move {
+            logins::read_logins(&get_admin(&agent, branch).await?.open_unfenced_session().await?).await
+        })
+        .add_handler(|agent, ReplaceLogins { branch, logins }| async move {
+            logins::replace_logins(&get_admin(&agent, branch).await?.open_unfenced_session().await?, &logins).await
+        })
+        .add_handler(|agent, ReadWriteState { branch }| async move {
+            read_write_state(&*get_admin(&agent, branch).await?).await
+        })
+        .add_handler(|agent, AdvanceSequences { branch, sequences }| async move {
+            sequences::advance_sequences(&*get_admin(&agent, branch).await?, &sequences).await
+        })
+        .add_handler(|agent, ApplyPasswordRotation { branch, min_number }| async move {
+            let database = branch.get_database();
+            agent
+                .databases
+                .wait_until(|cache| {
+                    cache.get_record(&database).filter(|record| record.get_rotation_number() >= min_number)
+                })
+                .await;
+            apply_password_rotation(&agent, branch, &*get_admin(&agent, branch).await?).await
+        })
+        .into_routes(&agent.context.cluster_secret)
+        .layer(DefaultBodyLimit::max(MAX_REQUEST_BYTES))
+}
+
+async fn get_admin(agent: &Agent, branch: BranchId) -> Result<Arc<AdminSessions>> {
+    Ok(agent.get_primary(branch).await?.server.admin.clone())
+}
+
+async fn read_write_state(admin: &AdminSessions) -> Result<WriteState> {
+    let session = admin.open_unfenced_session().await?;
+    let (sequences, logins, prepared_transactions) = tokio::try_join!(
+        sequences::read_sequences(admin, &session),
+        logins::read_logins(&session),
+        query_json(&session, PREPARED_TRANSACTIONS_QUERY)
+    )?;
+    Ok(WriteState { logins, sequences, prepared_transactions })
+}
+
+/// Runs a query whose only value is a JSON text.
+async fn query_json<T: DeserializeOwned>(session: &Client, query: &str) -> Result<T> {
+    let row = session.query_typed_one(query, &[]).await.map_err(convert_sql_error)?;
+    serde_json::from_str(row.get(0)).map_err(Error::internal)
+}

@@ -1,0 +1,12 @@
+//! Carries over what an endpoint's move must not take back in time.
+//!
+//! The branch that `writes` points to is the source of all of it. Any endpoint's new branch gets its logins. The new
+//! branch of `writes` also gets its sequence positions, and the move is refused if it has prepared transactions.
+
+mod logins;
+mod reader;
+mod replaced_sequences;
+mod writes;
+
+pub use logins::{LoginPolicy, prepare_logins};
+pub use writes::{check_source, complete_transfer, prepare_transfer};

@@ -1,0 +1,102 @@
+//! Queries a branch whose server may be stopped, dead or hung, through a temporary branch with a server of its own.
+
+use std::pin::pin;
+use std::time::Duration;
+
+use branchline_metadata::records::{BranchRecord, DatabaseRecord};
+use branchline_rpc::Call;
+use branchline_types::{BranchId, Error, Result};
+use tokio::time::timeout;
+
+use crate::api::{CreateBranch, Target};
+use crate::controller::{Controller, retry_until_timeout};
+use crate::placement::Priority;
+use crate::{branches, computes, names, restore};
+
+/// Bounds the start of a server together with one call.
+const SERVER_TIMEOUT: Duration = Duration::from_secs(60);
+const RETRY_TIMEOUT: Duration = Duration::from_secs(10);
+/// Deletes the temporary branch of a request that was interrupted.
+const COPY_TTL: Duration = SERVER_TIMEOUT.saturating_mul(2);
+
+/// Sends `call` to the branch's server, which it starts if necessary.
+pub async fn call_server<C: Call>(controller: &Controller, branch: BranchId, call: &C) -> Result<C::Response> {
+    let send_call = || async {
+        computes::assign_compute(controller, branch, Priority::Production).await?;
+        let node = computes::wait_for_compute(controller, branch).await?.node;
+        tokio::select! {
+            result = controller.call_node(&node, call, SERVER_TIMEOUT) => result,
+            () = controller.nodes.wait_until(|_| (!controller.is_reachable(&node)).then_some(())) => {
+                Err(Error::unavailable(format!("{node} is unreachable")))
+            }
+        }
+    };
+    let build_error = |_| Error::unavailable(format!("the server did not answer within {SERVER_TIMEOUT:?}"));
+    timeout(SERVER_TIMEOUT, retry_until_timeout(RETRY_TIMEOUT, send_call)).await.map_err(build_error)?
+}
+
+pub struct BranchReader<'a> {
+    pub controller: &'a Controller,
+    pub database: &'a DatabaseRecord,
+    pub branch: BranchId,
+}
+
+impl BranchReader<'_> {
+    /// Returns the answer at the branch's head. If its own server has not answered after `hedge_delay`, a temporary
+    /// branch competes with it.
+    pub async fn read_head<C: Call>(
+        &self,
+        hedge_delay: Duration,
+        build_call: fn(BranchId) -> C,
+    ) -> Result<C::Response> {
+        let call = build_call(self.branch);
+        let mut own_answer = pin!(computes::call_agent(self.controller, self.branch, &call, SERVER_TIMEOUT));
+        let is_pending = match timeout(hedge_delay, &mut own_answer).await {
+            Ok(Ok(Some(response))) => return Ok(response),
+            result => result.is_err(),
+        };
+        let copy = self.create_copy(Target::Head).await?;
+        let copy_call = build_call(copy);
+        let result = tokio::select! {
+            Ok(Some(response)) = own_answer, if is_pending => Ok(response),
+            result = call_server(self.controller, copy, &copy_call) => result,
+        };
+        self.delete_copy(copy).await;
+        result
+    }
+
+    pub async fn read_target<C: Call>(&self, target: Target, build_call: fn(BranchId) -> C) -> Result<C::Response> {
+        let copy = self.create_copy(target).await?;
+        let result = call_server(self.controller, copy, &build_call(copy)).await;
+        self.delete_copy(copy).await;
+        result
+    }
+
+    async fn create_copy(&self, target: Target) -> Result<BranchId> {
+        let source: BranchRecord = names::get_live_branch(self.controller, self.branch).await?.value;
+        let creation = CreateBranch {
+            name: format!("temporary-{:016x}", rand::random::<u64>()),
+            parent: Some(source.name),
+            target,
+            ttl_seconds: Some(COPY_TTL.as_secs()),
+            ..Default::default()
+        };
+        loop {
+            let (transaction, copy) = restore::build_started_branch(self.controller, self.database, &creation).await?;
+            if self.controller.metadata.commit_transaction(transaction).await?.is_some() {
+                return Ok(copy);
+            }
+        }
+    }
+
+    async fn delete_copy(&self, copy: BranchId) {
+        let deletion = async {
+            let record = names::get_live_branch(self.controller, copy).await?;
+            let transaction = branches::build_deletion(self.controller, self.database, &record).await?;
+            self.controller.metadata.commit_transaction(transaction).await
+        };
+        if let Err(error) = deletion.await {
+            tracing::warn!(%error, branch = %copy, "a temporary branch stays until its TTL expires");
+        }
+    }
+}

@@ -1,0 +1,80 @@
+//! Advances the sequences that the source has dropped or restarted, as a mistaken `DROP TABLE` does.
+//!
+//! The source's head no longer shows how far such a sequence got. Only DDL removes a sequence's file, so a binary search
+//! over the source's notable commits finds the last state that has it.
+
+use std::collections::HashSet;
+
+use branchline_rpc::calls::endpoint_state::{AdvanceSequences, DatabaseSequences, ReadWriteState};
+use branchline_types::{BranchId, Lsn, Result};
+
+use super::reader::{BranchReader, call_server};
+use crate::api::{HistoryEntry, HistoryQuery, Target};
+use crate::{history, names};
+
+/// The commands that can remove a sequence's file start with one of these.
+const REPLACING_COMMANDS: [&str; 4] = ["DROP", "TRUNCATE", "ALTER SEQUENCE", "ALTER TABLE"];
+
+/// Returns pairs of database OID and file number.
+fn list_files(databases: &[DatabaseSequences]) -> HashSet<(u32, u32)> {
+    let mut files = HashSet::new();
+    for database in databases {
+        files.extend(database.sequences.iter().map(|sequence| (database.oid, sequence.file_number)));
+    }
+    files
+}
+
+/// Returns an LSN just before each commit that may have removed a file since the branches diverged, newest first.
+async fn list_candidate_lsns(source: &BranchReader<'_>, target: BranchId) -> Result<Vec<Lsn>> {
+    let controller = source.controller;
+    let (source_record, target_record) = tokio::try_join!(
+        names::get_live_branch(controller, source.branch),
+        names::get_live_branch(controller, target)
+    )?;
+    let shared_lsn = history::find_shared_end(&source_record, Lsn::MAX, &target_record)?.1;
+    let may_replace_file = |entry: &&HistoryEntry| {
+        let is_replacing = |action: &str| REPLACING_COMMANDS.iter().any(|command| action.starts_with(command));
+        entry.lsn > shared_lsn && (entry.incomplete || entry.changes.iter().any(|change| is_replacing(&change.action)))
+    };
+    let mut lsns = Vec::new();
+    let mut query = HistoryQuery { limit: Some(history::MAX_LIMIT), ..Default::default() };
+    loop {
+        let page = history::search_history(controller, source.database, &source_record, query.clone()).await?;
+        lsns.extend(page.transactions.iter().filter(may_replace_file).map(|entry| Lsn(entry.lsn.0 - 1)));
+        let has_reached_shared = page.transactions.last().is_some_and(|entry| entry.lsn <= shared_lsn);
+        if has_reached_shared || page.continue_until.is_none() || page.continue_until == query.until {
+            return Ok(lsns);
+        }
+        query.until = page.continue_until;
+    }
+}
+
+pub async fn advance_replaced_sequences(
+    source: &BranchReader<'_>,
+    head_sequences: &[DatabaseSequences],
+    target: BranchId,
+) -> Result<()> {
+    let target_state = call_server(source.controller, target, &ReadWriteState { branch: target }).await?;
+    let missing_files = &list_files(&target_state.sequences) - &list_files(head_sequences);
+    if missing_files.is_empty() {
+        return Ok(());
+    }
+    let lsns = list_candidate_lsns(source, target).await?;
+    let mut searches = vec![(&lsns[..], missing_files)];
+    while let Some((lsns, files)) = searches.pop() {
+        let (newer_lsns, [lsn, older_lsns @ ..]) = lsns.split_at(lsns.len() / 2) else { continue };
+        let mut sequences = source.read_target(Target::Lsn(*lsn), |branch| ReadWriteState { branch }).await?.sequences;
+        for database in &mut sequences {
+            database.sequences.retain(|sequence| files.contains(&(database.oid, sequence.file_number)));
+        }
+        let present_files = list_files(&sequences);
+        if present_files.len() < files.len() {
+            searches.push((older_lsns, &files - &present_files));
+        }
+        if !present_files.is_empty() {
+            call_server(source.controller, target, &AdvanceSequences { branch: target, sequences }).await?;
+            searches.push((newer_lsns, present_files));
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,53 @@
+//! Rotates the superuser's password, which all branches of a database share.
+
+use std::time::Duration;
+
+use branchline_metadata::Transaction;
+use branchline_metadata::records::{ComputeRecord, DatabaseRecord, PasswordRotation};
+use branchline_rpc::calls::endpoint_state::ApplyPasswordRotation;
+use branchline_types::{BranchId, Result, ResultExt, Secret};
+use futures::StreamExt;
+
+use crate::controller::{Controller, retry_until_timeout};
+use crate::request::RequestId;
+use crate::{computes, names};
+
+const AGENT_TIMEOUT: Duration = Duration::from_secs(15);
+const MAX_CONCURRENT_CALLS: usize = 64;
+
+pub fn generate_password() -> Secret {
+    Secret::new(format!("{:032x}", rand::random::<u128>()))
+}
+
+/// Returns once no running server accepts the previous password. Every other server applies the rotation as it starts.
+pub async fn rotate_password(controller: &Controller, request: &RequestId, name: &str) -> Result<()> {
+    let build_transaction = || async {
+        let current = names::find_database(controller, name).await?;
+        let password = generate_password();
+        let number = current.get_rotation_number() + 1;
+        let rotation = PasswordRotation {
+            verifier: Secret::new(postgres_protocol::password::scram_sha_256(password.expose_value().as_bytes())),
+            number,
+        };
+        let database =
+            DatabaseRecord { superuser_password: password, password_rotation: Some(rotation), ..current.value.clone() };
+        Ok((Transaction::new().require_unchanged(&current).put_record(&database), (current.id, number)))
+    };
+    let (database, min_number) = request.commit_once(controller, "rotate", build_transaction).await?;
+    let apply_rotation = |branch: BranchId| async move {
+        let call = ApplyPasswordRotation { branch, min_number };
+        let result =
+            retry_until_timeout(AGENT_TIMEOUT, || computes::call_agent(controller, branch, &call, AGENT_TIMEOUT));
+        result.await.map(drop).add_context(|| {
+            let branch =
+                controller.branches.get_record(&branch).map_or(branch.to_string(), |record| record.name.clone());
+            format!(
+                "the password was rotated, but the server of {name}/{branch} keeps the previous one until it restarts"
+            )
+        })
+    };
+    let computes = controller.metadata.list_records::<ComputeRecord>(&database).await?;
+    let branches: Vec<_> = computes.iter().map(|compute| compute.branch).collect();
+    let results = futures::stream::iter(branches).map(apply_rotation).buffer_unordered(MAX_CONCURRENT_CALLS);
+    results.collect::<Vec<_>>().await.into_iter().collect()
+}

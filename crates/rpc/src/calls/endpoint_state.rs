@@ -1,0 +1,102 @@
+//! Calls that carry over what an endpoint's move must not take back in time. Compute agents serve them.
+
+use std::collections::BTreeSet;
+
+use branchline_types::{BranchId, Lsn, Secret};
+use serde::{Deserialize, Serialize};
+
+use crate::define_call;
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ReadLogins {
+    pub branch: BranchId,
+}
+define_call!(ReadLogins => Logins);
+
+/// Gives the branch's roles the names, attributes and memberships of `logins`, and disables the login of all others.
+/// It also works on a read-only branch. Returns an LSN before the change, or `None` if nothing differed.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ReplaceLogins {
+    pub branch: BranchId,
+    pub logins: Logins,
+}
+define_call!(ReplaceLogins => Option<Lsn>);
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Logins {
+    pub roles: Vec<Role>,
+    pub memberships: BTreeSet<Membership>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Role {
+    pub oid: u32,
+    pub name: String,
+    /// Every option of `ALTER ROLE`, including the password's verifier.
+    pub options: Secret,
+    /// The `NAME=VALUE` entries of `ALTER ROLE SET`, by database. `None` stands for all databases.
+    pub settings: Vec<(Option<String>, Vec<String>)>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Membership {
+    pub role: String,
+    pub member: String,
+    /// Every option of `GRANT`.
+    pub options: String,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ReadWriteState {
+    pub branch: BranchId,
+}
+define_call!(ReadWriteState => WriteState);
+
+/// What a move of the read-write endpoint needs from the branch that it leaves.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct WriteState {
+    pub logins: Logins,
+    pub sequences: Vec<DatabaseSequences>,
+    /// Each has the form `'GID' in database NAME`.
+    pub prepared_transactions: Vec<String>,
+}
+
+/// Durably advances each of the branch's sequences that is behind its counterpart in `sequences`.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct AdvanceSequences {
+    pub branch: BranchId,
+    pub sequences: Vec<DatabaseSequences>,
+}
+define_call!(AdvanceSequences => ());
+
+/// The sequences of one PostgreSQL database.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct DatabaseSequences {
+    pub oid: u32,
+    pub name: String,
+    pub sequences: Vec<Sequence>,
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Sequence {
+    pub oid: u32,
+    /// Of the schema-qualified name, which need not be valid in any encoding.
+    pub name_hash: i64,
+    /// Changes when the sequence is restarted.
+    pub file_number: u32,
+    pub last_value: i64,
+    /// `last_value` was issued. Otherwise it is the next value.
+    pub is_called: bool,
+    pub is_ascending: bool,
+    /// The last value before the sequence is exhausted or cycles.
+    pub limit: i64,
+}
+
+/// Gives the superuser the password of the database's latest rotation, unless the branch already had that rotation.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ApplyPasswordRotation {
+    pub branch: BranchId,
+    /// The agent waits until it knows of this rotation.
+    pub min_number: u64,
+}
+define_call!(ApplyPasswordRotation => ());
