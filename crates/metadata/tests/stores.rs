@@ -5,9 +5,11 @@ use std::process::Stdio;
 use std::time::Duration;
 
 use branchline_metadata::records::HorizonRecord;
+use branchline_metadata::store::Store;
 use branchline_metadata::store::etcd::EtcdStore;
 use branchline_metadata::{Change, EtcdConfig, Metadata, Transaction};
 use branchline_types::{BranchId, DatabaseId, Lsn, Secret, Timestamp};
+use futures::StreamExt;
 use tokio::process::{Child, Command};
 use tokio::time::{sleep, timeout};
 
@@ -45,13 +47,14 @@ async fn check_store_semantics(metadata: &Metadata) {
     assert_eq!(cache.list_records(&()).iter().map(|record| record.lsn).collect::<Vec<_>>(), [Lsn(32)]);
 }
 
-async fn start_etcd(directory: &Path, ports: &[u16], config: &EtcdConfig) -> Child {
+async fn start_etcd(directory: &Path, ports: &[u16], config: &EtcdConfig, token_type: &str) -> Child {
     let (client_url, peer_url) = (&config.endpoints[0], format!("http://127.0.0.1:{}", ports[1]));
     let child = Command::new(branchline_runtime::install_services().unwrap().etcd)
         .args(["--listen-client-urls", client_url, "--advertise-client-urls", client_url])
         .args(["--listen-peer-urls", &peer_url, "--initial-advertise-peer-urls", &peer_url])
         .args(["--initial-cluster", &format!("default={peer_url}"), "--bcrypt-cost", "4", "--data-dir"])
         .arg(directory.join("etcd"))
+        .args(["--auth-token", token_type])
         .stderr(Stdio::null())
         .kill_on_drop(true)
         .spawn()
@@ -76,7 +79,7 @@ async fn etcd_requires_credentials_and_clients_survive_its_restart() {
     let ports = branchline_runtime::reserve_ports(directory.path(), 2).unwrap();
     let endpoints = vec![format!("http://127.0.0.1:{}", ports[0])];
     let config = EtcdConfig { endpoints, user: "root".into(), password: Secret::new("correct") };
-    let mut etcd = start_etcd(directory.path(), &ports, &config).await;
+    let mut etcd = start_etcd(directory.path(), &ports, &config, "simple").await;
     let metadata = Metadata::connect_to_etcd(config.clone(), None).unwrap();
     check_store_semantics(&metadata).await;
 
@@ -89,9 +92,44 @@ async fn etcd_requires_credentials_and_clients_survive_its_restart() {
     etcd.kill().await.unwrap();
     assert!(metadata.list_records::<HorizonRecord>(&()).await.unwrap_err().is_retryable());
     assert_eq!(cache.list_records(&()).len(), 1);
-    let _etcd = start_etcd(directory.path(), &ports, &config).await;
+    let _etcd = start_etcd(directory.path(), &ports, &config, "simple").await;
     let record = build_horizon(3, 1, 40);
     Metadata::connect_to_etcd(config, None).unwrap().put_record(&record).await.unwrap();
     timeout(TIMEOUT, cache.wait_until(|cache| cache.get_record(&record.branch))).await.unwrap();
     assert_eq!(metadata.list_records::<HorizonRecord>(&()).await.unwrap().len(), 2);
+}
+
+#[tokio::test]
+async fn requests_and_watches_renew_a_jwt_after_a_user_is_added() {
+    let directory = tempfile::tempdir().unwrap();
+    let ports = branchline_runtime::reserve_ports(directory.path(), 2).unwrap();
+    let endpoint = format!("http://127.0.0.1:{}", ports[0]);
+    let config =
+        EtcdConfig { endpoints: vec![endpoint.clone()], user: "root".into(), password: Secret::new("correct") };
+    let key_path = directory.path().join("jwt.key");
+    std::fs::write(&key_path, "signing key").unwrap();
+    let token_type = format!("jwt,priv-key={},sign-method=HS256", key_path.display());
+    let _etcd = start_etcd(directory.path(), &ports, &config, &token_type).await;
+    let add_user = async |name| {
+        let mut command = Command::new(branchline_runtime::install_services().unwrap().etcd.with_file_name("etcdctl"));
+        command.env_clear().args([
+            "--endpoints",
+            &endpoint,
+            "--user=root:correct",
+            "user",
+            "add",
+            "--no-password",
+            name,
+        ]);
+        assert!(command.status().await.unwrap().success());
+    };
+    let metadata = Metadata::connect_to_etcd(config.clone(), None).unwrap();
+    let store = EtcdStore::new(config, None).unwrap();
+    assert_eq!(metadata.list_records::<HorizonRecord>(&()).await.unwrap().len(), 0);
+    let (_, revision) = store.list_entries("branchline/").await.unwrap();
+
+    add_user("monitor").await;
+    metadata.put_record(&build_horizon(1, 1, 8)).await.unwrap();
+    let mut batches = store.watch_entries("branchline/", revision + 1).await.unwrap();
+    assert_eq!(timeout(TIMEOUT, batches.next()).await.unwrap().unwrap().unwrap().len(), 1);
 }

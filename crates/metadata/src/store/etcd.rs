@@ -26,6 +26,14 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 /// etcd closes a connection that pings more often than every 5 s.
 const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(6);
 const MAX_RESPONSE_BYTES: usize = 1 << 30;
+/// etcd 3.4 to 3.6 send these with generic status codes, or as the reason for canceling a watch.
+const TOKEN_ERRORS: [&str; 4] = [
+    "etcdserver: invalid auth token",
+    "etcdserver: user name is empty",
+    // A JWT predates a change of users or roles. Early releases of 3.4 and 3.5 send the second text.
+    "etcdserver: revision of auth store is old",
+    "auth: revision in header is old",
+];
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct EtcdConfig {
@@ -59,7 +67,7 @@ fn convert_status(status: Status) -> Error {
 
 /// etcd rejects these requests before it applies them, so repeating one is safe.
 fn is_token_rejected(status: &Status) -> bool {
-    status.code() == Code::Unauthenticated || status.message().contains("revision in header is old")
+    status.code() == Code::Unauthenticated || TOKEN_ERRORS.iter().any(|text| status.message().contains(text))
 }
 
 fn build_prefix_range(prefix: &str) -> KeyRange {
@@ -99,6 +107,27 @@ impl Member {
         let response = responses.message().await?.ok_or_else(|| Status::unavailable("empty response"))?;
         responses.trailers().await?;
         Ok(response)
+    }
+
+    /// Consumes the first response, which confirms the watch and has no events.
+    async fn open_watch(
+        &self,
+        request: WatchRequest,
+        token: Option<MetadataValue<Ascii>>,
+    ) -> Result<Streaming<WatchResponse>, Status> {
+        let messages = stream::iter([request]).chain(stream::pending());
+        let mut responses = self.open_stream("/etcdserverpb.Watch/Watch", messages, token).await?;
+        match responses.message().await? {
+            // Early releases give this reason for every rejected token.
+            Some(WatchResponse { canceled: true, cancel_reason, .. })
+                if cancel_reason.contains("permission denied") =>
+            {
+                Err(Status::unauthenticated(cancel_reason))
+            }
+            Some(WatchResponse { canceled: true, cancel_reason, .. }) => Err(Status::unavailable(cancel_reason)),
+            Some(WatchResponse { events, .. }) if events.is_empty() => Ok(responses),
+            _ => Err(Status::unavailable("the watch was not confirmed")),
+        }
     }
 
     async fn get_token(&self, config: &EtcdConfig) -> Result<MetadataValue<Ascii>, Status> {
@@ -250,12 +279,7 @@ impl Store for EtcdStore {
     async fn watch_entries(&self, prefix: &str, first_revision: Revision) -> Result<EventStream> {
         let KeyRange { key, range_end } = build_prefix_range(prefix);
         let request = WatchRequest { create: WatchCreateRequest { key, range_end, start_revision: first_revision } };
-        let responses: Streaming<WatchResponse> = self
-            .call_member(|member, token| {
-                let messages = stream::iter([request.clone()]).chain(stream::pending());
-                member.open_stream("/etcdserverpb.Watch/Watch", messages, token)
-            })
-            .await?;
+        let responses = self.call_member(|member, token| member.open_watch(request.clone(), token)).await?;
         let convert_event = |event: WatchEvent| match event.is_delete {
             true => Event::Delete { key: event.kv.key },
             false => Event::Put(convert_key_value(event.kv)),
@@ -268,4 +292,19 @@ impl Store for EtcdStore {
         };
         Ok(responses.map(convert_response).boxed())
     }
+}
+
+#[test]
+fn rejected_tokens_are_recognized_as_each_release_reports_them() {
+    for status in [
+        Status::unknown("auth: revision in header is old"),
+        Status::invalid_argument("etcdserver: revision of auth store is old"),
+        Status::invalid_argument("etcdserver: user name is empty"),
+        Status::unavailable("rpc error: code = Unauthenticated desc = etcdserver: invalid auth token"),
+    ] {
+        assert!(is_token_rejected(&status) && convert_status(status.clone()).is_retryable(), "{status}");
+    }
+    assert!(!is_token_rejected(&Status::invalid_argument(
+        "etcdserver: authentication failed, invalid user ID or password"
+    )));
 }
