@@ -55,6 +55,9 @@ pub(crate) fn build_serve_command(
     }
     // A proxy could not reach this machine's loopback addresses.
     command.env("NO_PROXY", "127.0.0.1").env_remove("no_proxy");
+    // A local cluster never uses the machine's cloud role, even if its configuration loses the static key.
+    command.env("AWS_EC2_METADATA_DISABLED", "true").env_remove("AWS_CONTAINER_CREDENTIALS_RELATIVE_URI");
+    command.env_remove("AWS_CONTAINER_CREDENTIALS_FULL_URI").env_remove("AWS_ROLE_ARN");
     Ok(command)
 }
 
@@ -72,14 +75,13 @@ pub(crate) fn build_minio_command(
         std::fs::copy(files.certificate_file, directory.join("public.crt"))?;
         std::fs::copy(files.key_file, directory.join("private.key"))?;
     }
-    let config = spec.build_object_store_config(layout);
     let mut command = Command::new(&programs.minio);
     // MinIO always listens on 127.0.0.1 too, so behind the relay it changes its port and not its address.
     let port = if spec.network.is_some() { node.data_port } else { node.control_port };
     command.args(["server", "--quiet", "--address", &format!("127.0.0.1:{port}")]);
     command.arg(data_directory.join("objects")).env_clear().env("HOME", data_directory).envs([
-        ("MINIO_ROOT_USER", config.access_key_id.as_str()),
-        ("MINIO_ROOT_PASSWORD", config.secret_access_key.expose_value()),
+        ("MINIO_ROOT_USER", crate::spec::OBJECT_STORE_KEY_ID),
+        ("MINIO_ROOT_PASSWORD", spec.object_store_key.expose_value()),
         ("MINIO_BROWSER", "off"),
         ("MINIO_UPDATE", "off"),
         ("MINIO_CALLHOME_ENABLE", "off"),

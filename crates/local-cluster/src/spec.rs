@@ -15,6 +15,8 @@ use serde::{Deserialize, Serialize};
 use crate::layout::{LOOPBACK_HOST, Layout};
 use crate::network::NetworkSpec;
 
+pub(crate) const OBJECT_STORE_KEY_ID: &str = "branchline";
+
 const FORMAT_VERSION: u32 = 1;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -103,7 +105,7 @@ pub(crate) struct ClusterSpec {
     pub cluster_secret: Secret,
     pub api_token: Secret,
     etcd_password: Secret,
-    object_store_key: Secret,
+    pub(crate) object_store_key: Secret,
 }
 
 impl ClusterSpec {
@@ -253,8 +255,9 @@ impl ClusterSpec {
             endpoints: self.list_control_urls(Role::ObjectStore),
             bucket: "branchline".to_owned(),
             region: "us-east-1".to_owned(),
-            access_key_id: "branchline".to_owned(),
-            secret_access_key: self.object_store_key.clone(),
+            virtual_hosted_style: false,
+            access_key_id: Some(OBJECT_STORE_KEY_ID.to_owned()),
+            secret_access_key: Some(self.object_store_key.clone()),
             ca_file: self.get_tls_files(layout).map(|files| files.ca_file),
             allow_plaintext: false,
             added_latency: self.object_latency,

@@ -1,7 +1,8 @@
 //! Connects to the object store: any S3 service, or several that share the objects.
 //!
-//! Credentials and endpoints come only from [`ObjectStoreConfig`], never from an instance metadata service. Every HTTP
-//! request is counted and, for local clusters and benchmarks, can be delayed as a public object store would delay it.
+//! Endpoints come only from [`ObjectStoreConfig`]. If it has a key, no other source of credentials is consulted. Reads
+//! are hedged. Every HTTP request is counted and, for local clusters and benchmarks, can be delayed as a public object
+//! store would delay it.
 //!
 //! ```
 //! use branchline_objects::{LatencyProfile, ObjectStoreConfig, open_object_store};
@@ -11,8 +12,9 @@
 //!     endpoints: vec!["http://127.0.0.1:9000".to_owned()],
 //!     bucket: "branchline".to_owned(),
 //!     region: "us-east-1".to_owned(),
-//!     access_key_id: "branchline".to_owned(),
-//!     secret_access_key: Secret::new("example"),
+//!     virtual_hosted_style: false,
+//!     access_key_id: Some("branchline".to_owned()),
+//!     secret_access_key: Some(Secret::new("example")),
 //!     ca_file: None,
 //!     allow_plaintext: false,
 //!     added_latency: LatencyProfile::S3,
@@ -22,8 +24,12 @@
 //! ```
 
 mod absence;
+mod credentials;
+mod hedging;
 mod latency;
 mod partitioned;
+#[cfg(test)]
+mod tests;
 mod transport;
 
 use std::path::PathBuf;
@@ -33,16 +39,17 @@ use std::time::Duration;
 pub use absence::classify_not_found;
 use branchline_types::{Error, Result, ResultExt, Secret};
 pub use latency::LatencyProfile;
-use object_store::aws::{AmazonS3Builder, AwsAuthorizer, AwsCredential};
+use object_store::aws::{AmazonS3Builder, AwsAuthorizer};
 use object_store::client::{HttpConnector, HttpRequestBody, ReqwestConnector};
 use object_store::{Certificate, ClientOptions, ObjectStore};
 use prometheus_client::registry::Registry;
 use serde::{Deserialize, Serialize};
 
+use crate::credentials::{Environment, add_credentials, read_process_variable};
 use crate::partitioned::PartitionedStore;
 use crate::transport::InstrumentedConnector;
 
-/// A large upload on a slow link must be able to finish.
+/// A large transfer on a slow link must be able to finish. `hedging` has shorter timeouts for most requests.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(120);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -53,8 +60,15 @@ pub struct ObjectStoreConfig {
     pub endpoints: Vec<String>,
     pub bucket: String,
     pub region: String,
-    pub access_key_id: String,
-    pub secret_access_key: Secret,
+    /// Omits the bucket from request paths. It is off because self-hosted services need a DNS name for each bucket to
+    /// support it. Turn it on if the host names in `endpoints` include the bucket; see journal/object-requests.md.
+    #[serde(default)]
+    pub virtual_hosted_style: bool,
+    /// Without a key, credentials come from the environment, a web identity, the container or the instance's role.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub access_key_id: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub secret_access_key: Option<Secret>,
     /// PEM certificates of authorities to trust besides the system's.
     pub ca_file: Option<PathBuf>,
     /// Lets a node use an `http` endpoint off loopback. It saves CPU, and is off because all data is then readable on
@@ -69,21 +83,30 @@ pub struct ObjectStoreConfig {
 
 /// Builds a client without contacting the store, and registers its counters in `metrics`.
 pub fn open_object_store(config: &ObjectStoreConfig, metrics: &mut Registry) -> Result<Arc<dyn ObjectStore>> {
+    open_in_environment(config, metrics, &read_process_variable)
+}
+
+fn configure_client(config: &ObjectStoreConfig, endpoint: &str, environment: Environment) -> Result<AmazonS3Builder> {
+    let builder = AmazonS3Builder::new()
+        .with_endpoint(endpoint.trim_end_matches('/'))
+        .with_virtual_hosted_style_request(config.virtual_hosted_style)
+        .with_bucket_name(&config.bucket)
+        .with_region(&config.region)
+        // Every object carries its own checksums, so a SHA-256 of each upload would only cost CPU time.
+        .with_unsigned_payload(true)
+        .with_client_options(build_client_options(config, endpoint)?);
+    add_credentials(builder, config, environment)
+}
+
+fn open_in_environment(
+    config: &ObjectStoreConfig,
+    metrics: &mut Registry,
+    environment: Environment,
+) -> Result<Arc<dyn ObjectStore>> {
     let connector = InstrumentedConnector::new(config.added_latency, metrics);
     let open_endpoint = |endpoint: &String| -> Result<Arc<dyn ObjectStore>> {
-        let store = AmazonS3Builder::new()
-            .with_endpoint(endpoint)
-            .with_bucket_name(&config.bucket)
-            .with_region(&config.region)
-            .with_access_key_id(&config.access_key_id)
-            .with_secret_access_key(config.secret_access_key.expose_value())
-            // Every object carries its own checksums, so a SHA-256 of each upload would only cost CPU time.
-            .with_unsigned_payload(true)
-            .with_client_options(build_client_options(config, endpoint)?)
-            .with_http_connector(connector.clone())
-            .build()
-            .map_err(Error::invalid_input)?;
-        Ok(Arc::new(store))
+        let builder = configure_client(config, endpoint, environment)?.with_http_connector(connector.clone());
+        Ok(Arc::new(builder.build().map_err(Error::invalid_input)?))
     };
     let mut stores = config.endpoints.iter().map(open_endpoint).collect::<Result<Vec<_>>>()?;
     match stores.len() {
@@ -112,13 +135,12 @@ fn build_client_options(config: &ObjectStoreConfig, endpoint: &str) -> Result<Cl
 
 /// Creates the bucket at each endpoint that lacks it.
 pub async fn create_bucket(config: &ObjectStoreConfig) -> Result<()> {
-    let credential = AwsCredential {
-        key_id: config.access_key_id.clone(),
-        secret_key: config.secret_access_key.expose_value().to_owned(),
-        token: None,
-    };
     for endpoint in &config.endpoints {
-        let url = format!("{}/{}", endpoint.trim_end_matches('/'), config.bucket);
+        let store =
+            configure_client(config, endpoint, &read_process_variable)?.build().map_err(Error::invalid_input)?;
+        let credential = store.credentials().get_credential().await.map_err(Error::unavailable)?;
+        let path = if config.virtual_hosted_style { "" } else { &config.bucket };
+        let url = format!("{}/{path}", endpoint.trim_end_matches('/'));
         let mut request = http::Request::put(&url).body(HttpRequestBody::empty()).map_err(Error::invalid_input)?;
         let authorizer = AwsAuthorizer::new(&credential, "s3", &config.region);
         authorizer.try_authorize(&mut request, None).map_err(Error::invalid_input)?;

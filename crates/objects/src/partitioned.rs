@@ -1,11 +1,12 @@
 //! Spreads objects over several stores, for data that no single S3 server can hold.
 
 use std::fmt::{self, Display};
+use std::pin::Pin;
 use std::sync::Arc;
 
 use async_trait::async_trait;
-use futures::future::try_join_all;
-use futures::stream::{self, BoxStream};
+use futures::future::{join_all, try_join_all};
+use futures::stream::{self, BoxStream, Peekable};
 use futures::{StreamExt, TryStreamExt};
 use object_store::path::Path;
 use object_store::{
@@ -68,13 +69,16 @@ impl ObjectStore for PartitionedStore {
     }
 
     fn list(&self, prefix: Option<&Path>) -> BoxStream<'static, Result<ObjectMeta>> {
-        let listings = self.stores.iter().map(|store| store.list(prefix).try_collect::<Vec<_>>());
-        // Sorted as S3 sorts, so that callers see no difference from a single store.
-        let list_sorted = try_join_all(listings);
-        stream::once(list_sorted)
-            .map_ok(|listings| stream::iter(merge_listings(listings.concat()).into_iter().map(Ok)))
-            .try_flatten()
-            .boxed()
+        // Sorted and lazy like S3's, so that callers see no difference from a single store.
+        let listings: Vec<_> = self.stores.iter().map(|store| store.list(prefix).peekable()).collect();
+        let take_next = |mut listings: Vec<Peekable<BoxStream<'static, Result<ObjectMeta>>>>| async move {
+            let heads = join_all(listings.iter_mut().map(|listing| Pin::new(listing).peek())).await;
+            // An error has no location, so it sorts first.
+            let locations = heads.into_iter().map(|head| Some(head?.as_ref().ok().map(|object| &object.location)));
+            let (_, index) = locations.enumerate().filter_map(|(index, location)| Some((location?, index))).min()?;
+            Some((listings[index].next().await?, listings))
+        };
+        stream::unfold(listings, take_next).boxed()
     }
 
     async fn list_with_delimiter(&self, prefix: Option<&Path>) -> Result<ListResult> {
@@ -82,7 +86,8 @@ impl ObjectStore for PartitionedStore {
         let mut common_prefixes: Vec<_> = listings.iter().flat_map(|listing| listing.common_prefixes.clone()).collect();
         common_prefixes.sort();
         common_prefixes.dedup();
-        let objects = merge_listings(listings.into_iter().flat_map(|listing| listing.objects).collect());
+        let mut objects: Vec<_> = listings.into_iter().flat_map(|listing| listing.objects).collect();
+        objects.sort_by(|left, right| left.location.cmp(&right.location));
         Ok(ListResult { common_prefixes, objects, extensions: Default::default() })
     }
 
@@ -93,11 +98,6 @@ impl ObjectStore for PartitionedStore {
         };
         self.put_opts(to, self.get(from).await?.bytes().await?.into(), mode.into()).await.map(drop)
     }
-}
-
-fn merge_listings(mut objects: Vec<ObjectMeta>) -> Vec<ObjectMeta> {
-    objects.sort_by(|left, right| left.location.cmp(&right.location));
-    objects
 }
 
 #[cfg(test)]

@@ -57,6 +57,12 @@ pub struct CreateArguments {
     /// Region of the bucket
     #[arg(long, value_name = "NAME", default_value = "us-east-1")]
     region: String,
+    /// The host name in --object-store includes the bucket, as in https://BUCKET.s3.REGION.amazonaws.com
+    #[arg(long)]
+    virtual_hosted_style: bool,
+    /// Store no key: each node uses its environment, web identity, container credentials or instance role
+    #[arg(long)]
+    use_credential_chain: bool,
     /// Accept an http URL of the object store, on a network that is already encrypted
     #[arg(long)]
     allow_plaintext_object_store: bool,
@@ -74,7 +80,9 @@ struct CreatedDeployment {
 }
 
 fn read_required_variable(name: &str) -> Result<String> {
-    std::env::var(name).map_err(|_| Error::invalid_input(format!("set {name} to the object store's credential")))
+    std::env::var(name).map_err(|_| {
+        Error::invalid_input(format!("set {name} to the object store's credential, or pass --use-credential-chain"))
+    })
 }
 
 fn format_url(host: &HostNames, port: u16) -> String {
@@ -119,6 +127,7 @@ impl CreateArguments {
     fn format_config(&self) -> Result<String> {
         let files = locate_files(Path::new(CONFIG_DIRECTORY));
         let endpoints = self.etcd_hosts.iter().map(|host| format_url(host, ETCD_CLIENT_PORT)).collect();
+        let read_key_part = |name| (!self.use_credential_chain).then(|| read_required_variable(name)).transpose();
         let config = ConfigFile {
             cluster_secret: generate_secret(),
             etcd: EtcdConfig { endpoints, user: "root".to_owned(), password: generate_secret() },
@@ -126,8 +135,9 @@ impl CreateArguments {
                 endpoints: self.object_store.clone(),
                 bucket: self.bucket.clone(),
                 region: self.region.clone(),
-                access_key_id: read_required_variable("AWS_ACCESS_KEY_ID")?,
-                secret_access_key: Secret::new(read_required_variable("AWS_SECRET_ACCESS_KEY")?),
+                virtual_hosted_style: self.virtual_hosted_style,
+                access_key_id: read_key_part("AWS_ACCESS_KEY_ID")?,
+                secret_access_key: read_key_part("AWS_SECRET_ACCESS_KEY")?.map(Secret::new),
                 // An S3 server on one of the hosts can then use that host's certificate.
                 ca_file: Some(files.ca_file.clone()),
                 allow_plaintext: self.allow_plaintext_object_store,

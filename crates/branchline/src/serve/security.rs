@@ -5,7 +5,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 use branchline_metadata::records::NodeRole;
-use branchline_types::{Error, Result};
+use branchline_types::{Error, Result, Secret};
 use reqwest::Url;
 
 use super::ConfigFile;
@@ -21,12 +21,12 @@ fn find_exposed_url(urls: &[String]) -> Option<&String> {
 pub fn check_services(config: &ConfigFile) -> Result<()> {
     let (etcd, objects) = (&config.etcd, &config.object_store);
     for (key, value) in [
-        ("etcd.user", etcd.user.as_str()),
-        ("etcd.password", etcd.password.expose_value()),
-        ("object_store.access_key_id", &objects.access_key_id),
-        ("object_store.secret_access_key", objects.secret_access_key.expose_value()),
+        ("etcd.user", Some(etcd.user.as_str())),
+        ("etcd.password", Some(etcd.password.expose_value())),
+        ("object_store.access_key_id", objects.access_key_id.as_deref()),
+        ("object_store.secret_access_key", objects.secret_access_key.as_ref().map(Secret::expose_value)),
     ] {
-        if value.is_empty() {
+        if value == Some("") {
             return Err(Error::invalid_input(format!("{key} is empty; {DEPLOYMENT_HINT}")));
         }
     }

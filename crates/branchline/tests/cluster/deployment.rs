@@ -11,7 +11,7 @@ use crate::harness::{CommandOutput, PROGRAM, capture_output};
 
 async fn run_program(directory: &Path, command_line: &str) -> CommandOutput {
     let mut command = Command::new(PROGRAM);
-    command.current_dir(directory).args(command_line.split(' '));
+    command.current_dir(directory).args(command_line.split(' ')).env("AWS_EC2_METADATA_DISABLED", "true");
     capture_output(command.env("AWS_ACCESS_KEY_ID", "id").env("AWS_SECRET_ACCESS_KEY", "a\"b\\c")).await
 }
 
@@ -49,6 +49,15 @@ async fn created_files_are_private_and_never_overwritten() {
     for entry in WalkDir::new(path.join("files")).into_iter().map(Result::unwrap) {
         assert_eq!(fs::metadata(entry.path()).unwrap().permissions().mode() & 0o077, 0, "{entry:?}");
     }
+}
+
+#[tokio::test]
+async fn deployment_with_the_credential_chain_stores_no_key() {
+    let directory = tempfile::tempdir().unwrap();
+    let creation = format!("{CREATION} https://bucket.s3.invalid --virtual-hosted-style --use-credential-chain");
+    assert_eq!(run_program(directory.path(), &creation).await.exit_code, Some(0));
+    let config = fs::read_to_string(directory.path().join("files/shared/branchline.toml")).unwrap();
+    assert!(!config.contains("access_key") && config.contains("virtual_hosted_style = true"));
 }
 
 #[tokio::test]

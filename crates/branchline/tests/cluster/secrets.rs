@@ -17,7 +17,7 @@ fn list_node_secrets(cluster: &TestCluster) -> Vec<String> {
     let secrets = [
         cluster.read_config_section::<Secret>("cluster_secret"),
         cluster.read_config_section::<EtcdConfig>("etcd").password,
-        cluster.read_config_section::<ObjectStoreConfig>("object_store").secret_access_key,
+        cluster.read_config_section::<ObjectStoreConfig>("object_store").secret_access_key.unwrap(),
     ];
     let key = fs::read_to_string(&cluster.load_tls().unwrap().get_files().key_file).unwrap();
     let secrets = secrets.iter().map(Secret::expose_value).chain(key.lines().nth(2)).map(str::to_owned);
