@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::thread;
 use std::time::Duration;
 
-use branchline_postgres_format::{ControlFile, DatabaseDirectory, StandbyLock, Xid};
+use branchline_postgres_format::{ControlFile, DatabaseDirectory, RunningXid, StandbyLock, Xid};
 use branchline_types::{BranchId, Error, Fork, HashRange, Lsn, Result, ResultExt};
 use branchline_wire::Credential;
 use branchline_wire::blocking::Connection;
@@ -16,6 +16,8 @@ use crate::{MAX_PENDING_REQUESTS, Request, ShardRoutes, ShardTarget, SlruSegment
 /// Longer than a server waits for ingest, so it expires only for a server that hangs.
 const REPLY_TIMEOUT: Duration = Duration::from_secs(15);
 const MAX_LISTED_XIDS: u64 = 1 << 24;
+/// A range takes at most 14 bytes, so these leave 30% of a reply for the rest of the state.
+const MAX_XID_RANGES: usize = branchline_wire::MAX_FRAME_BYTES / 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ForkSize {
@@ -48,18 +50,8 @@ pub struct ClusterState {
     pub tablespace_directories: Vec<String>,
 }
 
-impl ClusterState {
-    /// Returns the list that a standby's start needs.
-    pub fn list_running_xids(&self) -> Result<Vec<Xid>> {
-        let xid_count: u64 = self.running_xids.iter().map(|range| range.end - range.start).sum();
-        if xid_count > MAX_LISTED_XIDS {
-            return Err(Error::unavailable(format!(
-                "{xid_count} XIDs are unfinished, over the limit of {MAX_LISTED_XIDS}"
-            )));
-        }
-        Ok(self.running_xids.iter().cloned().flatten().map(|xid| xid as Xid).collect())
-    }
-}
+/// The 64-bit XIDs of subtransactions, finished or not, by unfinished top-level XID.
+pub type SubtransactionRanges = BTreeMap<u64, Vec<Range<u64>>>;
 
 /// One shard's part of a [`StartState`].
 #[derive(Debug, Serialize, Deserialize)]
@@ -68,6 +60,21 @@ pub struct ShardStartState {
     pub directories: Vec<DirectoryListing>,
     pub cluster: Option<ClusterState>,
     pub has_interrupted_drop: bool,
+    pub subtransactions: SubtransactionRanges,
+}
+
+impl ShardStartState {
+    /// Replaces more XID ranges than a reply can hold with one that `list_running_xids` refuses. A read-write start does
+    /// not use them, so it still succeeds.
+    pub fn limit_xid_ranges(mut self) -> Self {
+        if let Some(cluster) = &mut self.cluster
+            && cluster.running_xids.len() + self.subtransactions.values().map(Vec::len).sum::<usize>() > MAX_XID_RANGES
+        {
+            cluster.running_xids = std::iter::once(0..u64::MAX).collect();
+            self.subtransactions.clear();
+        }
+        self
+    }
 }
 
 #[derive(Clone, Debug)]
@@ -78,6 +85,29 @@ pub struct StartState {
     /// A `DROP DATABASE` had not committed. Storage makes that database valid again when it ingests the next shutdown
     /// checkpoint, so a read-write server's lowest `not_modified_since` must be the end of its start checkpoint.
     pub has_interrupted_drop: bool,
+    subtransactions: SubtransactionRanges,
+}
+
+impl StartState {
+    /// Returns the list that a standby's start needs.
+    pub fn list_running_xids(&self) -> Result<Vec<RunningXid>> {
+        let ranges = &self.cluster.running_xids;
+        if ranges.iter().map(|range| range.end - range.start).sum::<u64>() > MAX_LISTED_XIDS {
+            return Err(Error::unavailable(format!(
+                "a standby cannot start while over {MAX_LISTED_XIDS} XIDs or {MAX_XID_RANGES} ranges of XIDs are unfinished"
+            )));
+        }
+        let full_xids: Vec<u64> = ranges.iter().cloned().flatten().collect();
+        let mut xids: Vec<_> =
+            full_xids.iter().map(|&xid| RunningXid { xid: xid as Xid, top_level_xid: None }).collect();
+        let find_index = |bound| full_xids.partition_point(|&xid| xid < bound);
+        for (&top_level_xid, ranges) in &self.subtransactions {
+            for index in ranges.iter().flat_map(|range| find_index(range.start)..find_index(range.end)) {
+                xids[index].top_level_xid = Some(top_level_xid as Xid);
+            }
+        }
+        Ok(xids)
+    }
 }
 
 /// Queries all shards concurrently. Each waits until it has ingested `lsn`, which is a record boundary.
@@ -133,9 +163,11 @@ fn receive_part(connection: &mut Connection) -> Result<ShardStartState> {
 fn merge_start_states(parts: Vec<ShardStartState>) -> Result<StartState> {
     let has_interrupted_drop = parts.iter().any(|part| part.has_interrupted_drop);
     let mut cluster = None;
+    let mut subtransactions = SubtransactionRanges::new();
     let mut forks_by_directory = BTreeMap::<_, Vec<_>>::new();
     for part in parts {
         cluster = cluster.or(part.cluster);
+        subtransactions.extend(part.subtransactions);
         for listing in part.directories {
             forks_by_directory.entry(listing.directory).or_default().extend(listing.forks);
         }
@@ -146,5 +178,5 @@ fn merge_start_states(parts: Vec<ShardStartState>) -> Result<StartState> {
         DirectoryListing { directory, forks }
     });
     let cluster = cluster.ok_or_else(|| Error::invalid_input("the shard routes do not include the first shard"))?;
-    Ok(StartState { directories: directories.collect(), cluster, has_interrupted_drop })
+    Ok(StartState { directories: directories.collect(), cluster, has_interrupted_drop, subtransactions })
 }

@@ -5,7 +5,7 @@
 //! | 1 | Relation page | The one that its stripe hashes to |
 //! | 2 | SLRU page | The first |
 //! | 3 | The `Relations` document | Each has its own |
-//! | 4 | The `Transactions` and `Files` documents | The first |
+//! | 4 | The `Transactions`, `Files` and `Subtransactions` documents | The first |
 //! | 5 | The index of `history` | The first |
 
 use std::ops::RangeInclusive;
@@ -27,6 +27,7 @@ const fn get_document_key(kind: KeyKind, index: u32) -> Key {
 pub const RELATIONS_KEY: Key = get_document_key(SHARD_DOCUMENT_KIND, 0);
 pub const TRANSACTIONS_KEY: Key = get_document_key(CLUSTER_DOCUMENT_KIND, 0);
 pub const FILES_KEY: Key = get_document_key(CLUSTER_DOCUMENT_KIND, 1);
+pub const SUBTRANSACTIONS_KEY: Key = get_document_key(CLUSTER_DOCUMENT_KIND, 2);
 
 pub fn get_fork_range(file: RelationFork, first_block: u32) -> RangeInclusive<Key> {
     Key::for_page(file, first_block)..=Key::for_page(file, u32::MAX)

@@ -10,6 +10,7 @@
 //! page's deltas with the redo functions that `keys` selects.
 
 mod attachment;
+mod blocking;
 mod control;
 mod history;
 mod ingest;
@@ -47,6 +48,7 @@ struct Node {
     horizons: TableCache<HorizonRecord>,
     reader_pins: TableCache<ReaderPinRecord>,
     background_read_permits: Semaphore,
+    threads: serve::ConnectionThreads,
     metrics: Metrics,
 }
 
@@ -60,6 +62,7 @@ impl Node {
 /// Returns only on failure.
 pub async fn run_service(context: NodeContext, listeners: Listeners, config: Config) -> Result<()> {
     attachment::take_new_generations(&context).await?;
+    let threads = serve::ConnectionThreads::new(config.memory_cache_mb);
     let store = PageStore::open(config, &context.data_directory.join("cache"), context.objects.clone())?;
     store.register_metrics(&mut context.metrics.lock());
     let metrics = Metrics::register_metrics(&mut context.metrics.lock());
@@ -80,6 +83,7 @@ pub async fn run_service(context: NodeContext, listeners: Listeners, config: Con
         horizons,
         reader_pins,
         background_read_permits: Semaphore::new(serve::MAX_DEFERRED_BACKGROUND_READS),
+        threads,
         metrics,
     });
     let attachments = Arc::new(Attachments::new(node));

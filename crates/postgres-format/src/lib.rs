@@ -44,7 +44,7 @@ pub use page::{
 };
 pub use path::{BLOCKS_PER_SEGMENT_FILE, DEFAULT_TABLESPACE, DatabaseDirectory, GLOBAL_TABLESPACE, RelationPath};
 pub use slot::{SLOT_DIRECTORY, SlotState};
-pub use start::{PrimaryStart, SparseFile, build_primary_start, build_standby_start};
+pub use start::{PrimaryStart, RunningXid, SparseFile, build_primary_start, build_standby_start};
 pub use timeline::{TimelineHistory, switch_timeline};
 pub use wal::{
     BlockImage, BlockReference, ImageCompression, RECORD_HEADER_SIZE, Record, RecordBuilder, RecordHeader,

@@ -3,10 +3,12 @@
 //! Both recipes take a control file whose checkpoint holds the counters and the timeline at that boundary. The caller
 //! supplies the rest of the data directory as of the same boundary.
 
+use std::collections::BTreeMap;
+
 use branchline_types::{Error, LogPosition, Lsn, PAGE_SIZE, Result};
 
 use crate::event::RunningTransactionsHeader;
-use crate::wal::{MAX_RECORD_LENGTH, standby_opcode, xlog_opcode};
+use crate::wal::{MAX_RECORD_LENGTH, standby_opcode, xact_opcode, xlog_opcode};
 use crate::{CONTROL_FILE_PATH, CheckPoint, ClusterState, ControlFile, FIRST_NORMAL_XID, Packed, RECORD_HEADER_SIZE};
 use crate::{RecordBuilder, ResourceManager, SegmentSize, StandbyLock, WalEncoder, WalIdentity, Xid};
 use crate::{align_to_eight, ensure_valid};
@@ -29,6 +31,13 @@ pub struct PrimaryStart {
     pub wal: Vec<u8>,
     /// Where the server writes its first record.
     pub end: LogPosition,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct RunningXid {
+    pub xid: Xid,
+    /// Set for a subtransaction that the WAL has assigned to its top-level transaction.
+    pub top_level_xid: Option<Xid>,
 }
 
 /// Continues the WAL with a shutdown checkpoint, so that the server starts read-write without recovery. Transactions
@@ -54,26 +63,35 @@ pub fn build_primary_start(control: &ControlFile, position: LogPosition) -> Resu
 /// Fabricates WAL that ends at `position`, so that the server starts as a hot standby and then replays the real stream.
 ///
 /// `running_xids` are all unfinished XIDs below the checkpoint's `next_xid`, including subtransactions and XIDs that
-/// never appeared in WAL. The standby has room for 65 of them per process slot. `locks` are their locks. Received WAL
-/// overwrites the fabricated records, so the files are good for one start.
+/// never appeared in WAL. For those without a `top_level_xid`, the standby has room for 65 per process slot. `locks` are
+/// their locks. Received WAL overwrites the fabricated records, so the files are good for one start.
 pub fn build_standby_start(
     control: &ControlFile,
     position: LogPosition,
-    running_xids: &[Xid],
+    running_xids: &[RunningXid],
     locks: &[StandbyLock],
 ) -> Result<Vec<SparseFile>> {
     let segment_size = control.segment_size;
     validate_position(position, segment_size)?;
     let next_xid = control.checkpoint.next_xid as Xid;
-    let oldest_running_xid =
-        running_xids.iter().copied().max_by_key(|&xid| next_xid.wrapping_sub(xid)).unwrap_or(next_xid);
+    let oldest_running_xid = running_xids
+        .iter()
+        .map(|running| running.xid)
+        .max_by_key(|&xid| next_xid.wrapping_sub(xid))
+        .unwrap_or(next_xid);
+    let mut xids_by_parent = BTreeMap::<_, Vec<_>>::new();
+    running_xids.iter().for_each(|running| xids_by_parent.entry(running.top_level_xid).or_default().push(running.xid));
+    let unassigned_xids = xids_by_parent.remove(&None).unwrap_or_default();
     // A shutdown checkpoint would make the standby treat the running transactions as aborted.
     let encode_online_checkpoint = |checkpoint| encode_checkpoint(&checkpoint, xlog_opcode::CHECKPOINT_ONLINE);
     let mut records = vec![
         encode_online_checkpoint(control.checkpoint),
         encode_locks(locks),
-        encode_running_transactions(next_xid, oldest_running_xid, running_xids),
+        encode_running_transactions(next_xid, oldest_running_xid, &unassigned_xids),
     ];
+    // Replay stores the parents in `pg_subtrans`, and marks snapshots as overflowed so that they look there. The list of
+    // running transactions would reset that mark, so it comes first.
+    records.extend(xids_by_parent.into_iter().filter_map(|(parent, xids)| Some(encode_assignment(parent?, &xids))));
     let prefix_length = records.iter().map(|record| align_to_eight(record.len()) as u64).sum();
     let last_record_offset = convert_to_record_offset(position.last_record_lsn, segment_size);
     let checkpoint_lsn =
@@ -163,6 +181,12 @@ fn encode_locks(locks: &[StandbyLock]) -> Vec<u8> {
     let mut main_data = (locks.len() as u32).to_le_bytes().to_vec();
     locks.iter().for_each(|lock| lock.append_to(&mut main_data));
     RecordBuilder::new(ResourceManager::STANDBY, standby_opcode::LOCK, 0).build(&main_data)
+}
+
+fn encode_assignment(top_level_xid: Xid, subtransactions: &[Xid]) -> Vec<u8> {
+    let header = [top_level_xid, subtransactions.len() as u32];
+    let main_data: Vec<u8> = header.iter().chain(subtransactions).flat_map(|word| word.to_le_bytes()).collect();
+    RecordBuilder::new(ResourceManager::XACT, xact_opcode::ASSIGNMENT, 0).build(&main_data)
 }
 
 fn encode_running_transactions(next_xid: Xid, oldest_running_xid: Xid, running_xids: &[Xid]) -> Vec<u8> {

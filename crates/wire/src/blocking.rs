@@ -218,6 +218,11 @@ impl FrameWriter {
         self.try_flush_frames()?.then_some(()).ok_or_else(|| Error::unavailable("the write timeout expired"))
     }
 
+    /// Frees the memory that no queued frame uses.
+    pub fn shrink_buffers(&mut self) {
+        self.buffer.shrink_to_fit();
+    }
+
     pub fn send_message(&mut self, message: &impl Serialize) -> Result<()> {
         self.queue_message(message);
         self.flush_frames()

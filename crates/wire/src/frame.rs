@@ -62,6 +62,11 @@ impl SendBuffer {
         }
     }
 
+    pub fn shrink_to_fit(&mut self) {
+        self.output.shrink_to_fit();
+        self.tls.iter_mut().for_each(|(_, plaintext)| plaintext.shrink_to_fit());
+    }
+
     pub fn push_message(&mut self, message: &impl Serialize) {
         self.push_frame(|buffer| {
             postcard::to_io(message, buffer).expect("messages serialize into memory");

@@ -82,7 +82,7 @@ impl Standby {
             ..cluster.control.parameters
         };
         let control = cluster.control.clone();
-        let files = build_standby_start(&control, start, &cluster.list_running_xids()?, &cluster.standby_locks)?;
+        let files = build_standby_start(&control, start, &state.list_running_xids()?, &state.cluster.standby_locks)?;
 
         let prepared = PreparedServer::create(agent, compute, state, files, start.lsn).await?;
         let listener = WalFeed::bind_listener(&prepared.directory)?;

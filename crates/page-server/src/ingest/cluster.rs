@@ -14,6 +14,7 @@ use crate::history::HistoryRecorder;
 use crate::state::document::VersionedDocument;
 use crate::state::files::{Files, FilesChange};
 use crate::state::slru_patch::{ABORTED_STATUS, COMMITTED_STATUS, SlruEntry, get_entries_per_page};
+use crate::state::subtransactions::{SubtransactionChange, Subtransactions};
 use crate::state::transactions::{TransactionChange, Transactions};
 
 const OPCODE_MASK: u8 = 0xF0;
@@ -23,6 +24,7 @@ const RELATION_MAP_FILE_NAME: &str = "pg_filenode.map";
 
 pub(super) struct ClusterIngester {
     pub transactions: VersionedDocument<Transactions>,
+    pub subtransactions: VersionedDocument<Subtransactions>,
     pub files: VersionedDocument<Files>,
     history: HistoryRecorder,
     slru_delta: Vec<u8>,
@@ -47,16 +49,22 @@ fn advance_oldest_multixact(counters: &mut CheckPoint, multixact: u32, database:
 
 impl ClusterIngester {
     pub async fn load_state(branch: &Branch, lsn: Lsn) -> Result<Self> {
-        let (transactions, files, history) = tokio::try_join!(
+        let (transactions, subtransactions, files, history) = tokio::try_join!(
+            VersionedDocument::load_document(branch, lsn),
             VersionedDocument::load_document(branch, lsn),
             VersionedDocument::load_document(branch, lsn),
             HistoryRecorder::load(branch, lsn)
         )?;
-        Ok(Self { transactions, files, history, slru_delta: Vec::new() })
+        Ok(Self { transactions, subtransactions, files, history, slru_delta: Vec::new() })
+    }
+
+    pub fn get_document_bytes(&self) -> usize {
+        self.transactions.get_stored_bytes() + self.subtransactions.get_stored_bytes() + self.files.get_stored_bytes()
     }
 
     pub fn write_changes(&mut self, batch: &mut WriteBatch, lsn: Lsn) {
         self.transactions.write_changes(batch, lsn);
+        self.subtransactions.write_changes(batch, lsn);
         self.files.write_changes(batch, lsn);
     }
 
@@ -91,7 +99,12 @@ impl ClusterIngester {
             Event::None if record.header.resource_manager == ResourceManager::XLOG => self.apply_file_change(record)?,
             Event::Completion(completion) => self.complete_transaction(record, &completion, batch),
             Event::Prepare(prepare) => self.prepare_transaction(record, &prepare),
-            Event::Assignment { subtransactions, .. } => subtransactions.iter().for_each(|xid| self.observe_xid(xid)),
+            Event::Assignment { top_level_xid, subtransactions } => {
+                subtransactions.iter().for_each(|xid| self.observe_xid(xid));
+                let xids = subtransactions.iter().map(|xid| self.transactions.widen_xid(xid));
+                let change = SubtransactionChange::build_assignment(self.transactions.widen_xid(top_level_xid), xids);
+                self.subtransactions.record_change(change);
+            }
             Event::AcquireLocks(locks) => {
                 for lock in locks {
                     self.observe_xid(lock.xid);
@@ -108,7 +121,13 @@ impl ClusterIngester {
                     self.transactions.record_change(TransactionChange::AbortOlder(oldest_xid));
                 }
             }
-            Event::Checkpoint { checkpoint, is_shutdown } => self.apply_checkpoint(checkpoint, is_shutdown)?,
+            Event::Checkpoint { checkpoint, is_shutdown } => {
+                self.apply_checkpoint(checkpoint, is_shutdown)?;
+                // A crash ends transactions without a record.
+                Vec::from_iter(self.subtransactions.0.keys().copied())
+                    .into_iter()
+                    .for_each(|xid| self.release_assignments(xid));
+            }
             Event::EndOfRecovery { timeline, previous_timeline } => {
                 self.end_timeline(previous_timeline, record)?;
                 self.update_counters(|counters| (counters.timeline, counters.previous_timeline) = (timeline, timeline));
@@ -168,6 +187,13 @@ impl ClusterIngester {
         Ok(())
     }
 
+    fn release_assignments(&mut self, top_level_xid: u64) {
+        if self.subtransactions.0.contains_key(&top_level_xid) && !self.transactions.running.contains_xid(top_level_xid)
+        {
+            self.subtransactions.record_change(SubtransactionChange::EndTransaction(top_level_xid));
+        }
+    }
+
     fn complete_transaction(&mut self, record: &Record, completion: &Completion, batch: &mut WriteBatch) {
         // A time barrier is an abort record without an XID.
         if completion.xid < FIRST_NORMAL_XID {
@@ -180,6 +206,7 @@ impl ClusterIngester {
                 if completion.is_commit { TransactionChange::Commit(xid) } else { TransactionChange::Abort(xid) };
             self.transactions.record_change(change);
         }
+        self.release_assignments(self.transactions.widen_xid(completion.xid));
         let has_timestamp = completion.is_commit && self.transactions.has_commit_timestamps;
         let mut writer = self.create_slru_writer(batch, record.end_lsn);
         let status = SlruEntry::Status(if completion.is_commit { COMMITTED_STATUS } else { ABORTED_STATUS });

@@ -20,6 +20,7 @@ use branchline_redo::RecordSplitter;
 use branchline_types::{Lsn, PAGE_SIZE, Result, ResultExt, ShardFilter};
 
 use self::cluster::ClusterIngester;
+use crate::blocking::poll_computation;
 use crate::state::document::VersionedDocument;
 use crate::state::relations::Relations;
 
@@ -65,6 +66,19 @@ impl Ingester {
     ///
     /// If a record fails, the branch becomes readable up to the one before it.
     pub async fn ingest_records(
+        self,
+        records: &[ShardRecord<'_>],
+        end_lsn: Lsn,
+        segment_size: SegmentSize,
+    ) -> Result<Self> {
+        // Even a short record can scan a whole document, or cause its snapshot.
+        let input_bytes = records.iter().map(|record| record.bytes.len()).sum::<usize>()
+            + self.relations.get_stored_bytes()
+            + self.cluster.as_ref().map_or(0, ClusterIngester::get_document_bytes);
+        poll_computation(input_bytes, self.store_records(records, end_lsn, segment_size)).await
+    }
+
+    async fn store_records(
         mut self,
         records: &[ShardRecord<'_>],
         end_lsn: Lsn,

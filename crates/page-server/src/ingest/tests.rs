@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use branchline_page_store::memory_registry::MemoryRegistry;
-use branchline_page_store::{PageStore, ValueKind};
+use branchline_page_store::{PageStore, Shard, ValueKind};
 use branchline_postgres_format::{CheckPoint, RecordBuilder, ResourceManager};
 use branchline_types::{BranchId, DatabaseId, ShardId};
 use rand::rngs::StdRng;
@@ -49,6 +49,11 @@ fn is_directory_copy(bytes: &[u8]) -> bool {
     matches!(event, Ok(Event::CreateDatabase { copy_from: Some(_), .. }))
 }
 
+fn open_shard(store: &PageStore) -> Shard {
+    let (generation, registry) = MemoryRegistry::default().assign_shard(ShardId(0));
+    store.open_shard(ShardId(0), generation, registry, Arc::new(ShardMaterializer(ShardFilter::ALL)))
+}
+
 fn create_documents(branch: &Branch) {
     let mut transactions = Transactions::default();
     transactions.counters = CheckPoint { next_xid: 750, next_multixact: 1, ..Default::default() };
@@ -62,9 +67,14 @@ fn create_documents(branch: &Branch) {
     branch.write_batch(&batch, lsn).unwrap();
 }
 
-fn encode_documents(ingester: &Ingester) -> [Vec<u8>; 3] {
+fn encode_documents(ingester: &Ingester) -> [Vec<u8>; 4] {
     let cluster = ingester.cluster.as_ref().unwrap();
-    [ingester.relations.encode_snapshot(), cluster.transactions.encode_snapshot(), cluster.files.encode_snapshot()]
+    [
+        ingester.relations.encode_snapshot(),
+        cluster.transactions.encode_snapshot(),
+        cluster.subtransactions.encode_snapshot(),
+        cluster.files.encode_snapshot(),
+    ]
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -74,8 +84,7 @@ async fn arbitrary_records_never_panic_and_stored_documents_equal_those_in_memor
         PageStore::open(Default::default(), directory.path(), Arc::new(object_store::memory::InMemory::new())).unwrap();
     for seed in 0..SEED_COUNT {
         eprintln!("seed={seed}");
-        let (generation, registry) = MemoryRegistry::default().assign_shard(ShardId(0));
-        let shard = store.open_shard(ShardId(0), generation, registry, Arc::new(ShardMaterializer(ShardFilter::ALL)));
+        let shard = open_shard(&store);
         let branch = shard.open_branch(BranchId::new(DatabaseId(seed), 1), &[]).await.unwrap();
         create_documents(&branch);
         let load_ingester = async || Ingester::load_state(branch.clone(), ShardFilter::ALL).await.unwrap();
@@ -97,4 +106,45 @@ async fn arbitrary_records_never_panic_and_stored_documents_equal_those_in_memor
         }
         assert!(accepted_count > RECORDS_PER_SEED / 20, "only {accepted_count} records were well-formed");
     }
+}
+
+/// Returns the abort records of every second subtransaction, and then the commit of the others.
+fn build_alternating_subtransactions(top_level_xid: u32, committed_count: u32) -> Vec<Vec<u8>> {
+    const ABORT_OPCODE: u8 = 0x20;
+    const COMMIT_WITH_FLAGS_OPCODE: u8 = 0x80;
+    const HAS_SUBTRANSACTIONS: u32 = 2;
+    let committed_xids = (1..=committed_count).map(|index| top_level_xid + 2 * index);
+    let build_abort = |xid| RecordBuilder::new(ResourceManager::XACT, ABORT_OPCODE, xid - 1).build(&[0; 8]);
+    let words = [0, 0, HAS_SUBTRANSACTIONS, committed_count].into_iter().chain(committed_xids.clone());
+    let commit = RecordBuilder::new(ResourceManager::XACT, COMMIT_WITH_FLAGS_OPCODE, top_level_xid)
+        .build(&words.flat_map(u32::to_le_bytes).collect::<Vec<_>>());
+    committed_xids.map(build_abort).chain([commit]).collect()
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn million_subtransactions_block_no_other_task_and_leave_a_small_document() {
+    let directory = tempfile::tempdir().unwrap();
+    let store =
+        PageStore::open(Default::default(), directory.path(), Arc::new(object_store::memory::InMemory::new())).unwrap();
+    let shard = open_shard(&store);
+    let branch = shard.open_branch(BranchId::new(DatabaseId(1), 1), &[]).await.unwrap();
+    create_documents(&branch);
+    let ingest = async move {
+        let (first_lsn, encoded_records) = (branch.get_last_lsn(), build_alternating_subtransactions(750, 1_000_000));
+        let records = encoded_records.iter().zip(0..).map(|(bytes, index)| {
+            let start_lsn = first_lsn + index * 8;
+            ShardRecord { start_lsn, end_lsn: start_lsn + 8, bytes, is_header_only: false }
+        });
+        let records: Vec<_> = records.collect();
+        let ingester = Ingester::load_state(branch.clone(), ShardFilter::ALL).await.unwrap();
+        // The ingest never yields, and occupies the only worker.
+        let other_task = tokio::spawn(async move { branch.get_last_lsn() });
+        let end_lsn = records.last().unwrap().end_lsn;
+        let ingester = ingester.ingest_records(&records, end_lsn, SegmentSize::DEFAULT).await.unwrap();
+        assert_eq!(other_task.await.unwrap(), first_lsn, "the other task ran only after the ingest");
+        let transactions = ingester.cluster.unwrap().transactions;
+        assert_eq!(transactions.running.get_oldest(), None);
+        assert!(transactions.get_stored_bytes() < 1000);
+    };
+    tokio::spawn(ingest).await.unwrap();
 }

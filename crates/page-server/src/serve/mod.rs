@@ -1,19 +1,19 @@
 //! Data connections.
 //!
-//! Each connection has a thread, which answers a cached read by itself: one `read`, one `write` and no hand-off. The
-//! kernel schedules these threads, so neither ingest nor another client's large batch delays such a read. A request that
-//! must wait becomes a task, and the thread goes on to the next request.
+//! A connection normally has a thread, which answers a cached read by itself: one `read`, one `write` and no hand-off.
+//! The kernel schedules these threads, so neither ingest nor another client's large batch delays such a read. A request
+//! that must wait becomes a task, and the thread goes on to the next request. `threads` bounds their number.
 
 mod page_read;
 mod reply_queue;
 mod start_state;
+mod threads;
 
 use std::net::TcpStream;
 use std::sync::Arc;
 use std::time::Duration;
 
 use branchline_page_protocol::{Request, ShardTarget};
-use branchline_page_store::lower_thread_priority;
 use branchline_types::{Error, Result};
 use branchline_wire::Scope;
 use branchline_wire::blocking::{Connection, FrameReader};
@@ -24,14 +24,17 @@ use tokio::sync::Semaphore;
 pub use self::page_read::MAX_DEFERRED_BACKGROUND_READS;
 use self::page_read::{PageBatch, check_request, read_pages};
 use self::reply_queue::ReplyQueue;
+pub use self::threads::ConnectionThreads;
 use crate::attachment::Attachments;
 use crate::ingest::import::ShardImport;
 
 const MAX_CONNECTIONS: usize = 16_384;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
-/// Frees the threads of a client host that has vanished. An idle client may stay connected for ever.
+/// Frees the connections of a client host that has vanished. An idle client may stay connected for ever.
 const KEEPALIVE_TIME: Duration = Duration::from_secs(60);
 const WRITE_TIMEOUT: Duration = Duration::from_secs(60);
+/// After this time without a request, a connection can lose its thread.
+const READ_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub async fn accept_connections(attachments: Arc<Attachments>, listener: std::net::TcpListener) -> Result<()> {
     listener.set_nonblocking(true)?;
@@ -39,17 +42,16 @@ pub async fn accept_connections(attachments: Arc<Attachments>, listener: std::ne
     let permits = Arc::new(Semaphore::new(MAX_CONNECTIONS));
     loop {
         let permit = permits.clone().acquire_owned().await.expect("the semaphore is never closed");
-        let (attachments, runtime) = (attachments.clone(), Handle::current());
+        let attachments = attachments.clone();
         let spawned = listener.accept().await.and_then(|(socket, peer)| {
             let socket = socket.into_std()?;
-            std::thread::Builder::new().name("page-reads".to_owned()).spawn(move || {
-                let (_permit, _runtime_context) = (permit, runtime.enter());
+            Ok(tokio::spawn(async move {
                 attachments.node.metrics.connections.inc();
-                if let Err(error) = serve_connection(&attachments, socket) {
-                    tracing::debug!(%peer, %error, "a data connection ended");
-                }
+                let Err(error) = threads::serve_connection(&attachments, socket).await;
+                tracing::debug!(%peer, %error, "a data connection ended");
                 attachments.node.metrics.connections.dec();
-            })
+                drop(permit);
+            }))
         });
         if let Err(error) = spawned {
             tracing::warn!(%error, "accepting a data connection failed");
@@ -58,22 +60,40 @@ pub async fn accept_connections(attachments: Arc<Attachments>, listener: std::ne
     }
 }
 
-fn serve_connection(attachments: &Arc<Attachments>, socket: TcpStream) -> Result<()> {
-    socket.set_nonblocking(false)?;
-    socket.set_write_timeout(Some(WRITE_TIMEOUT))?;
-    SockRef::from(&socket).set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE_TIME))?;
-    let context = &attachments.node.context;
-    let (connection, scope) = Connection::accept(socket, &context.cluster_secret, context.tls.as_ref())?;
-    let socket = connection.get_socket().clone();
-    let Connection { mut reader, writer } = connection;
-    let mut replies = ReplyQueue::new(writer, socket, attachments.node.metrics.failed_requests.clone());
-    let mut batch = PageBatch::default();
-    loop {
+/// An authenticated connection. Its methods block, and it can move between threads.
+struct DataConnection {
+    attachments: Arc<Attachments>,
+    scope: Scope,
+    socket: Arc<TcpStream>,
+    reader: FrameReader,
+    replies: ReplyQueue,
+    /// The client has sent a background read.
+    is_background: bool,
+}
+
+impl DataConnection {
+    fn accept(attachments: Arc<Attachments>, socket: TcpStream) -> Result<Self> {
+        socket.set_nonblocking(false)?;
+        socket.set_write_timeout(Some(WRITE_TIMEOUT))?;
+        SockRef::from(&socket).set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE_TIME))?;
+        let context = &attachments.node.context;
+        let (connection, scope) = Connection::accept(socket, &context.cluster_secret, context.tls.as_ref())?;
+        let socket = connection.get_socket().clone();
+        socket.set_read_timeout(Some(READ_TIMEOUT))?;
+        let Connection { reader, writer } = connection;
+        let replies = ReplyQueue::new(writer, socket.clone(), attachments.node.clone());
+        Ok(Self { attachments, scope, socket, reader, replies, is_background: false })
+    }
+
+    /// Returns false if no request arrived within `READ_TIMEOUT`.
+    fn serve_request(&mut self, batch: &mut PageBatch) -> Result<bool> {
+        let Self { ref attachments, scope, ref mut reader, ref mut replies, .. } = *self;
+        if !reader.wait_for_frame()? {
+            return Ok(false);
+        }
         match reader.receive_message()? {
             Request::ReadPages(request) => {
-                if request.is_background {
-                    lower_thread_priority();
-                }
+                self.is_background |= request.is_background;
                 let validity = check_request(&request, scope);
                 if validity.is_ok() && batch.read_cached_pages(attachments, &request) {
                     replies.send_frame(|frame| batch.encode_reply(frame))?;
@@ -97,18 +117,18 @@ fn serve_connection(attachments: &Arc<Attachments>, socket: TcpStream) -> Result
                 replies.defer_reply(state, |state, frame| encode_message(frame, &Ok::<_, Error>(state)));
             }
             Request::BeginImport(target) => {
-                let result = serve_import(attachments, scope, target, &mut reader, &mut replies);
+                self.socket.set_read_timeout(None)?;
+                let result = serve_import(attachments, scope, target, reader, replies);
                 replies.send_frame(|frame| encode_message(frame, &result))?;
-                if result.is_err() {
-                    // Closing a socket with unread requests would reset it, and the client would lose the error.
-                    while reader.receive_frame().is_ok() {}
-                    return result;
-                }
+                // Closing a socket with unread requests would reset it, and the client would lose the error.
+                result.inspect_err(|_| while reader.receive_frame().is_ok() {})?;
+                self.socket.set_read_timeout(Some(READ_TIMEOUT))?;
             }
             Request::AddImportItem(_) | Request::FinishImport => {
                 return Err(Error::invalid_input("no import is in progress"));
             }
         }
+        Ok(true)
     }
 }
 

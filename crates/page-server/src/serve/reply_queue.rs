@@ -9,9 +9,9 @@ use branchline_types::{Error, Result};
 use branchline_wire::MAX_FRAME_BYTES;
 use branchline_wire::blocking::FrameWriter;
 use parking_lot::{Condvar, Mutex};
-use prometheus_client::metrics::counter::Counter;
 
 use super::encode_message;
+use crate::Node;
 
 struct Output {
     writer: FrameWriter,
@@ -19,13 +19,25 @@ struct Output {
     slots: VecDeque<Option<Vec<u8>>>,
     /// Sequence number of the first slot.
     first_sequence: usize,
+    /// Whether the writer keeps its memory between replies.
+    reuses_buffers: bool,
+}
+
+impl Output {
+    fn flush_frames(&mut self) -> Result<()> {
+        self.writer.flush_frames()?;
+        if !self.reuses_buffers {
+            self.writer.shrink_buffers();
+        }
+        Ok(())
+    }
 }
 
 struct Shared {
     output: Mutex<Output>,
     has_free_slot: Condvar,
     socket: Arc<TcpStream>,
-    failed_requests: Counter,
+    node: Arc<Node>,
 }
 
 impl Shared {
@@ -37,7 +49,7 @@ impl Shared {
             output.first_sequence += 1;
             output.writer.queue_frame(|buffer| buffer.extend_from_slice(&frame));
         }
-        if output.writer.flush_frames().is_err() {
+        if output.flush_frames().is_err() {
             // The connection's thread sees the shutdown at its next read.
             let _ = self.socket.shutdown(Shutdown::Both);
         }
@@ -56,7 +68,7 @@ impl Shared {
             }
         });
         if result.is_err() {
-            self.failed_requests.inc();
+            self.node.metrics.failed_requests.inc();
             frame.clear();
             encode_message(&mut frame, &result);
         }
@@ -67,9 +79,15 @@ impl Shared {
 pub struct ReplyQueue(Arc<Shared>);
 
 impl ReplyQueue {
-    pub fn new(writer: FrameWriter, socket: Arc<TcpStream>, failed_requests: Counter) -> Self {
-        let output = Mutex::new(Output { writer, slots: VecDeque::new(), first_sequence: 0 });
-        Self(Arc::new(Shared { output, has_free_slot: Condvar::new(), socket, failed_requests }))
+    pub fn new(writer: FrameWriter, socket: Arc<TcpStream>, node: Arc<Node>) -> Self {
+        let output = Mutex::new(Output { writer, slots: VecDeque::new(), first_sequence: 0, reuses_buffers: false });
+        Self(Arc::new(Shared { output, has_free_slot: Condvar::new(), socket, node }))
+    }
+
+    pub fn set_buffer_reuse(&mut self, reuses_buffers: bool) {
+        let mut output = self.0.output.lock();
+        output.reuses_buffers = reuses_buffers;
+        output.writer.shrink_buffers();
     }
 
     fn lock_with_free_slot(&self) -> parking_lot::MutexGuard<'_, Output> {
@@ -82,7 +100,7 @@ impl ReplyQueue {
         let mut output = self.lock_with_free_slot();
         if output.slots.is_empty() {
             output.writer.queue_frame(write_payload);
-            return output.writer.flush_frames();
+            return output.flush_frames();
         }
         let mut frame = Vec::new();
         write_payload(&mut frame);
@@ -105,9 +123,9 @@ impl ReplyQueue {
         tokio::spawn(async move {
             let result = operation.await;
             // Compression and a slow client must not occupy a runtime thread.
-            tokio::task::spawn_blocking(move || {
-                shared.complete_reply(sequence, shared.encode_result(result, encode_value))
-            });
+            let node = shared.node.clone();
+            let send_reply = move || shared.complete_reply(sequence, shared.encode_result(result, encode_value));
+            node.threads.run_in_pool(send_reply).await
         });
     }
 }

@@ -8,10 +8,12 @@ use branchline_postgres_format::{
 use branchline_types::{Lsn, Result, ShardFilter};
 
 use crate::attachment::Attachments;
+use crate::blocking::run_computation;
 use crate::state::document::{Document, VersionedDocument};
 use crate::state::files::{Files, FilesChange};
 use crate::state::relations::Relations;
 use crate::state::slru_patch::get_entries_per_page;
+use crate::state::subtransactions::{SubtransactionChange, Subtransactions};
 use crate::state::transactions::{ORIGINS_PATH, Transactions, encode_origins};
 
 pub async fn read_start_state(attachments: &Attachments, target: ShardTarget) -> Result<ShardStartState> {
@@ -32,19 +34,38 @@ async fn load_start_state(branch: &Branch, filter: &ShardFilter, lsn: Lsn) -> Re
         if !filter.is_first_shard() {
             return Ok(None);
         }
-        let (transactions, files) = tokio::try_join!(
+        let (transactions, subtransactions, files) = tokio::try_join!(
             VersionedDocument::<Transactions>::load_document(branch, lsn),
+            VersionedDocument::<Subtransactions>::load_document(branch, lsn),
             VersionedDocument::<Files>::load_document(branch, lsn)
         )?;
-        build_cluster_state(&transactions, files.into_document()).map(Some)
+        run_computation(transactions.get_stored_bytes() + files.get_stored_bytes(), move || {
+            let subtransactions = add_prepared_subtransactions(&transactions, subtransactions.into_document());
+            Ok(Some((build_cluster_state(&transactions, files.into_document())?, subtransactions.0)))
+        })
     };
     let (relations, cluster) =
         tokio::try_join!(VersionedDocument::<Relations>::load_document(branch, lsn), load_cluster)?;
-    Ok(ShardStartState {
-        directories: relations.list_forks(),
-        cluster,
-        has_interrupted_drop: !relations.invalidations.is_empty(),
+    let (cluster, subtransactions) = cluster.unzip();
+    run_computation(relations.get_stored_bytes(), move || {
+        Ok(ShardStartState {
+            directories: relations.list_forks(),
+            cluster,
+            has_interrupted_drop: !relations.invalidations.is_empty(),
+            subtransactions: subtransactions.unwrap_or_default(),
+        }
+        .limit_xid_ranges())
     })
+}
+
+/// The assignment records of an imported prepared transaction precede the branch's log.
+fn add_prepared_subtransactions(transactions: &Transactions, mut subtransactions: Subtransactions) -> Subtransactions {
+    for (&top_level_xid, xids) in &transactions.prepared {
+        let xids = xids.iter().map(|&xid| transactions.widen_xid(xid));
+        subtransactions
+            .apply_change(SubtransactionChange::build_assignment(transactions.widen_xid(top_level_xid), xids));
+    }
+    subtransactions
 }
 
 fn build_cluster_state(transactions: &Transactions, mut files: Files) -> Result<ClusterState> {
@@ -75,7 +96,7 @@ fn build_cluster_state(transactions: &Transactions, mut files: Files) -> Result<
         |&tablespace| Some(DatabaseDirectory { tablespace, database: 1 }.to_string().rsplit_once('/')?.0.to_owned());
     Ok(ClusterState {
         control,
-        running_xids: transactions.running.get_ranges().to_vec(),
+        running_xids: transactions.running.iterate_ranges().collect(),
         standby_locks: transactions.iterate_locks().collect(),
         slru_segments: files.iterate_slru_segments().collect(),
         tablespace_directories: tablespaces.filter_map(format_parent).collect(),

@@ -13,11 +13,18 @@ use branchline_types::{Error, Key, Lsn, Result};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use crate::blocking::run_computation;
+
 const FORMAT_VERSION: u8 = 1;
 const MIN_CHANGE_BYTES_PER_SNAPSHOT: usize = 2048;
+/// A record whose changes exceed this fraction of the snapshot gets a new one. It may have emptied the document, as the
+/// commit of many subtransactions does, and later reads must not pay for the former size.
+const LARGE_CHANGE_DIVISOR: usize = 8;
 
 pub trait Document: Serialize + DeserializeOwned {
     const KEY: Key;
+    /// The document before its first change, or `None` if an import stores it.
+    const INITIAL_VALUE: Option<Self> = None;
     type Change: Serialize + DeserializeOwned;
 
     /// Ingest and reads both use this function, so they cannot disagree.
@@ -33,6 +40,7 @@ pub struct VersionedDocument<D> {
     document: D,
     /// The changes of the current record.
     pending_changes: Vec<u8>,
+    /// It is 0 until a snapshot is stored.
     snapshot_length: usize,
     /// Bytes of changes that were written after the snapshot.
     change_length: usize,
@@ -49,12 +57,15 @@ impl<D> Deref for VersionedDocument<D> {
 impl<D: Document> VersionedDocument<D> {
     pub async fn load_document(branch: &Branch, lsn: Lsn) -> Result<Self> {
         let value = branch.read_value(&D::KEY, lsn).await?;
+        if let (None, Some(document)) = (&value, D::INITIAL_VALUE) {
+            return Ok(Self { document, pending_changes: Vec::new(), snapshot_length: 0, change_length: 0 });
+        }
         let value = value.ok_or_else(|| Error::not_found(format!("storage holds no PostgreSQL cluster at {lsn}")))?;
         let Some((&FORMAT_VERSION, bytes)) = value.bytes.split_first() else {
             let version = value.bytes.first();
             return Err(Error::corruption(format!("document {:?} has unknown format version {version:?}", D::KEY)));
         };
-        Self::decode_value(bytes)
+        run_computation(bytes.len(), || Self::decode_value(bytes))
             .map_err(|error| Error::corruption(format!("document {:?} at {lsn} is malformed: {error}", D::KEY)))
     }
 
@@ -67,6 +78,10 @@ impl<D: Document> VersionedDocument<D> {
             changes = rest;
         }
         Ok(Self { document, pending_changes: Vec::new(), snapshot_length: bytes.len() - change_length, change_length })
+    }
+
+    pub fn get_stored_bytes(&self) -> usize {
+        self.snapshot_length + self.change_length
     }
 
     pub fn into_document(self) -> D {
@@ -84,7 +99,11 @@ impl<D: Document> VersionedDocument<D> {
             return;
         }
         self.change_length += self.pending_changes.len();
-        if self.change_length > self.snapshot_length.max(MIN_CHANGE_BYTES_PER_SNAPSHOT) {
+        let large_change_length = (self.snapshot_length / LARGE_CHANGE_DIVISOR).max(MIN_CHANGE_BYTES_PER_SNAPSHOT);
+        if self.snapshot_length == 0
+            || self.change_length > self.snapshot_length.max(MIN_CHANGE_BYTES_PER_SNAPSHOT)
+            || self.pending_changes.len() > large_change_length
+        {
             batch.put_value(D::KEY, lsn, ValueKind::Image, &self.take_snapshot());
         } else {
             batch.put_value(D::KEY, lsn, ValueKind::Delta, &self.pending_changes);
@@ -95,7 +114,7 @@ impl<D: Document> VersionedDocument<D> {
     /// The caller must store the result, which includes the pending changes.
     pub fn take_snapshot(&mut self) -> Vec<u8> {
         let snapshot = self.document.encode_snapshot();
-        self.pending_changes.clear();
+        self.pending_changes = Vec::new();
         (self.snapshot_length, self.change_length) = (snapshot.len(), 0);
         snapshot
     }

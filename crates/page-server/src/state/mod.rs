@@ -1,8 +1,9 @@
-//! The stored form of everything but relation pages. A start reads it in three look-ups, at any LSN.
+//! The stored form of everything but relation pages. A start reads it in four look-ups, at any LSN.
 
 pub mod document;
 pub mod files;
 pub mod relations;
 pub mod slru_patch;
+pub mod subtransactions;
 pub mod transactions;
 pub mod xid_set;

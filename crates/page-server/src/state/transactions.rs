@@ -25,7 +25,7 @@ pub struct Transactions {
     /// AccessExclusive locks, as (XID, database, relation). Each XID is running.
     locks: BTreeSet<(Xid, u32, u32)>,
     /// The subtransactions of each prepared transaction.
-    prepared: BTreeMap<Xid, Vec<Xid>>,
+    pub prepared: BTreeMap<Xid, Vec<Xid>>,
     /// The remote LSN of each replication origin.
     pub origins: BTreeMap<u16, Lsn>,
 }

@@ -1,42 +1,48 @@
 //! A set of 64-bit XIDs whose size does not depend on the length of its runs.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-/// Ascending, non-empty and non-adjacent ranges.
+/// Maps the start of each non-empty, non-adjacent range to its exclusive end. One transaction can leave millions of
+/// ranges, so each operation takes logarithmic time for each range that it changes.
 #[derive(Default, Serialize, Deserialize)]
-pub struct XidSet(Vec<Range<u64>>);
+pub struct XidSet(BTreeMap<u64, u64>);
 
 impl XidSet {
     /// `xids` is above every member.
     pub fn append_range(&mut self, xids: Range<u64>) {
-        match self.0.last_mut() {
-            Some(last) if last.end == xids.start => last.end = xids.end,
+        match self.0.values_mut().next_back() {
+            Some(end) if *end == xids.start => *end = xids.end,
             _ if xids.is_empty() => {}
-            _ => self.0.push(xids),
+            _ => _ = self.0.insert(xids.start, xids.end),
         }
     }
 
     pub fn remove_range(&mut self, xids: Range<u64>) {
-        let start = self.0.partition_point(|range| range.end <= xids.start);
-        let end = self.0.partition_point(|range| range.start < xids.end);
-        if start < end {
-            let remainders = [self.0[start].start..xids.start, xids.end..self.0[end - 1].end];
-            self.0.splice(start..end, remainders.into_iter().filter(|range| !range.is_empty()));
+        while let Some((&start, &end)) = self.0.range(..xids.end).next_back().filter(|(_, end)| **end > xids.start) {
+            if start < xids.start {
+                self.0.insert(start, xids.start);
+            } else {
+                self.0.remove(&start);
+            }
+            if end > xids.end {
+                self.0.insert(xids.end, end);
+            }
         }
     }
 
     pub fn contains_xid(&self, xid: u64) -> bool {
-        self.0.get(self.0.partition_point(|range| range.end <= xid)).is_some_and(|range| range.start <= xid)
+        self.0.range(..=xid).next_back().is_some_and(|(_, &end)| xid < end)
     }
 
-    pub fn get_ranges(&self) -> &[Range<u64>] {
-        &self.0
+    pub fn iterate_ranges(&self) -> impl ExactSizeIterator<Item = Range<u64>> {
+        self.0.iter().map(|(&start, &end)| start..end)
     }
 
     pub fn get_oldest(&self) -> Option<u64> {
-        self.0.first().map(|range| range.start)
+        self.0.keys().next().copied()
     }
 }
 
@@ -47,6 +53,13 @@ mod tests {
     use proptest::prelude::*;
 
     use super::*;
+
+    #[test]
+    fn stored_form_is_a_list_of_ranges() {
+        let ranges = vec![3..5, 900..1u64 << 40];
+        let set: XidSet = postcard::from_bytes(&postcard::to_stdvec(&ranges).unwrap()).unwrap();
+        assert!(set.iterate_ranges().eq(ranges));
+    }
 
     proptest! {
         #[test]
@@ -59,7 +72,7 @@ mod tests {
                 let removed = first_removed..first_removed + removed_count;
                 expected.retain(|xid| !removed.contains(xid));
                 set.remove_range(removed);
-                prop_assert!(set.get_ranges().iter().cloned().flatten().eq(expected.iter().copied()));
+                prop_assert!(set.iterate_ranges().flatten().eq(expected.iter().copied()));
                 prop_assert!((0..next_xid).all(|xid| set.contains_xid(xid) == expected.contains(&xid)));
             }
         }

@@ -5,7 +5,7 @@ use branchline_postgres_format::{Page, RecordBuilder, ResourceManager, WalEncode
 use branchline_rpc::calls::page_server::GetIngestStatus;
 use branchline_types::*;
 
-use crate::harness::{ROOT, Storage, Writer};
+use crate::harness::{ROOT, Storage, Writer, wait_until};
 use crate::server::{import_postgres, initialize_postgres};
 
 const TABLE: RelationFork =
@@ -157,4 +157,34 @@ fn bad_record_stops_only_the_reads_that_need_it() {
     assert!(last_lsn <= good_position.lsn);
     assert_eq!(read_markers(&storage, early_grandchild, good_position.lsn, 8), Ok(vec![2; 8]));
     assert_eq!(read_markers(&storage, ROOT, parent.commit_images(0..8, 4).lsn, 8), Ok(vec![4; 8]));
+}
+
+#[test]
+fn connections_beyond_the_thread_limit_are_served_without_a_thread_each() {
+    const CONNECTION_COUNT: usize = 400;
+    let storage = Storage::start(1);
+    let mut images = ImageWriter::start_root(&storage);
+    let mut connections: Vec<_> = (0..CONNECTION_COUNT).map(|_| connect_to_first_shard(&storage)).collect();
+    let count_threads = || {
+        let threads = std::fs::read_dir("/proc/self/task").unwrap().flatten();
+        threads
+            .filter(|thread| std::fs::read(thread.path().join("comm")).is_ok_and(|name| name == b"page-reads\n"))
+            .count()
+    };
+    // Each round pipelines a read that waits for ingest and a cached one. The last two use background reads.
+    let mut previous_lsn = images.commit_images(0..3, 0).lsn;
+    for (marker, block) in [(1, 0), (2, 1), (3, 2), (4, 2)] {
+        let lsn = images.append_images(0..3, marker).lsn;
+        for connection in &mut connections {
+            connection.send_read(build_request(ROOT, lsn, lsn, block)).unwrap();
+            connection.send_read(build_request(ROOT, previous_lsn, previous_lsn, block)).unwrap();
+        }
+        previous_lsn = images.commit_images(0..0, marker).lsn;
+        for connection in &mut connections {
+            assert_eq!(receive_marker(connection), Ok(Some(marker)));
+            assert_eq!(receive_marker(connection), Ok(Some(marker - 1)));
+        }
+        // The other tests' page servers share this process.
+        wait_until("most connections have no thread", || (count_threads() < CONNECTION_COUNT / 2).then_some(()));
+    }
 }

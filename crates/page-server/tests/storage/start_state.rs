@@ -78,15 +78,16 @@ fn standby_start_knows_open_subtransactions_and_their_locks() {
     let commit_index = records.iter().position(|record| record.is_commit).unwrap();
     let position = records[commit_index - 1].position;
     let state = storage.fetch_state(ROOT, position.lsn).unwrap();
-    let running_xids = state.cluster.list_running_xids().unwrap();
+    let running_xids = state.list_running_xids().unwrap();
     assert_eq!((running_xids.len(), state.cluster.standby_locks.len()), (101, 1));
+    assert_eq!(running_xids.iter().filter(|running| running.top_level_xid == Some(running_xids[0].xid)).count(), 64);
 
     let files =
         build_standby_start(&state.cluster.control, position, &running_xids, &state.cluster.standby_locks).unwrap();
     let standby = start_postgres(&storage, ROOT, &state, position.lsn, &files);
     let query = format!(
         "SELECT count(*) FROM events; SELECT pg_xact_status('{}'); SELECT mode FROM pg_locks WHERE relation = 'locked'::regclass",
-        running_xids[50]
+        running_xids[50].xid
     );
     assert_eq!(standby.run_sql(&query).unwrap(), "0\nin progress\nAccessExclusiveLock");
 
@@ -116,7 +117,7 @@ fn import_keeps_prepared_transactions_and_replication_origins() {
         BEGIN; SELECT pg_replication_origin_xact_setup('2/20', now()); INSERT INTO events VALUES (2); COMMIT",
     );
     let state = storage.fetch_state(ROOT, server.writer.position.lsn).unwrap();
-    assert_eq!(state.cluster.list_running_xids().unwrap().len(), 2);
+    assert_eq!(state.list_running_xids().unwrap().len(), 2);
     let query = "COMMIT PREPARED 'pending'; SELECT sum(id) FROM events; SELECT remote_lsn FROM pg_replication_origin_status ORDER BY 1";
     assert_eq!(server.start_child_at_head(&storage).run_sql(query), "3\n1/10\n2/20");
 }

@@ -83,7 +83,7 @@ fn primary_continues_the_log_at_page_and_segment_boundaries() -> Result<()> {
 /// Returns a stopped standby at the end of `primary`'s WAL. `primary` must be idle since a checkpoint.
 fn create_standby(
     primary: &StockServer,
-    running_xids: &[Xid],
+    running_xids: &[RunningXid],
     locks: &[StandbyLock],
 ) -> Result<(StockServer, LogPosition)> {
     let standby = StockServer::create(primary.get_installation().clone())?;
@@ -115,7 +115,12 @@ fn standby_sees_open_transactions_commit_and_promotes() -> Result<()> {
         let relation = primary.run_sql("SELECT 'locked_items'::regclass::oid")?.parse().unwrap();
         primary.run_sql(&format!("CHECKPOINT; {last_statement}"))?;
 
-        let running_xids: Vec<Xid> = (first_xid..=first_xid + 100).collect();
+        // The primary has logged the assignment of the first 64 subtransactions.
+        let build_xid = |index| RunningXid {
+            xid: first_xid + index,
+            top_level_xid: (1..=64).contains(&index).then_some(first_xid),
+        };
+        let running_xids: Vec<_> = (0..=100).map(build_xid).collect();
         let (standby, position) =
             create_standby(&primary, &running_xids, &[StandbyLock { xid: first_xid, database: 5, relation }])?;
         let connection =
