@@ -9,7 +9,7 @@ use std::collections::HashSet;
 use std::time::Duration;
 
 use branchline_compute_shared::LIST_BUFFERS_SQL;
-use branchline_types::{BranchId, Key, Result};
+use branchline_types::{BranchId, ErrorKind, Key, Result};
 use tokio::time::sleep;
 pub use warmer::{Warmer, WarmingLimits};
 
@@ -24,10 +24,29 @@ const SIGNIFICANT_CHANGE_DIVISOR: usize = 20;
 /// A server that reads fewer pages than this loads them on demand about as fast as it would load a hot set.
 const MIN_ACCESS_COUNT: u64 = 1024;
 
-async fn list_hot_pages(primary: &Primary) -> Result<Vec<Key>> {
+/// A partly warmed cache must not replace a complete hot set, so its pages are followed by the rest of the last one.
+async fn list_hot_pages(agent: &Agent, branch: BranchId, primary: &Primary) -> Result<Vec<Key>> {
+    let mut previous_keys = Vec::new();
+    if !primary.server.warmer.has_loaded_all_pages() {
+        previous_keys =
+            match catalog::load_hot_set(&agent.context, branch, primary.writer.get_committed_position().lsn).await {
+                Err(error) if error.kind == ErrorKind::Corruption => Vec::new(),
+                result => result?,
+            };
+    }
     primary.server.admin.execute_statements(LIST_BUFFERS_SQL).await?;
     let shared = primary.server.shared.clone();
-    run_blocking(move || shared.list_hot_pages(shared.get_statistics().capacity_pages as usize)).await
+    run_blocking(move || {
+        let capacity_pages = shared.get_statistics().capacity_pages as usize;
+        let mut keys = shared.list_hot_pages(capacity_pages)?;
+        if !previous_keys.is_empty() {
+            let listed_keys: HashSet<Key> = keys.iter().copied().collect();
+            keys.extend(previous_keys.iter().filter(|key| !listed_keys.contains(key)));
+            keys.truncate(capacity_pages.max(previous_keys.len()));
+        }
+        Ok(keys)
+    })
+    .await
 }
 
 async fn store_hot_pages(agent: &Agent, branch: BranchId, primary: &Primary, keys: Vec<Key>) -> Result<()> {
@@ -38,7 +57,7 @@ async fn store_hot_pages(agent: &Agent, branch: BranchId, primary: &Primary, key
 }
 
 pub async fn publish_hot_set(agent: &Agent, branch: BranchId, primary: &Primary) -> Result<()> {
-    store_hot_pages(agent, branch, primary, list_hot_pages(primary).await?).await
+    store_hot_pages(agent, branch, primary, list_hot_pages(agent, branch, primary).await?).await
 }
 
 /// Publishes the hot set whenever it has changed significantly. An idle server causes no request. It never returns.
@@ -48,7 +67,7 @@ pub async fn publish_hot_sets(agent: &Agent, branch: BranchId, primary: &Primary
         statistics.hit_count + statistics.miss_count + primary.writer.get_committed_position().lsn.0 / 8192
     };
     let (mut published, mut checked_access_count) = (HashSet::new(), get_access_count());
-    // A partly loaded cache would replace a complete hot set.
+    // Until then, the last hot set ranks the pages better than this cache does.
     primary.server.warmer.wait_until_complete().await;
     let mut interval = MIN_PUBLICATION_INTERVAL;
     loop {
@@ -75,7 +94,7 @@ async fn publish_if_changed(
     primary: &Primary,
     published: &mut HashSet<Key>,
 ) -> Result<bool> {
-    let (keys, previous) = (list_hot_pages(primary).await?, std::mem::take(published));
+    let (keys, previous) = (list_hot_pages(agent, branch, primary).await?, std::mem::take(published));
     let compare_keys = move || {
         let new_page_count = keys.iter().filter(|key| !previous.contains(key)).count();
         let has_changed = new_page_count > keys.len() / SIGNIFICANT_CHANGE_DIVISOR;

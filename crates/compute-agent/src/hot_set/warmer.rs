@@ -1,6 +1,7 @@
 //! Loads a hot set into a new server's page cache.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use branchline_compute_shared::{ReadClass, SharedServer};
 use branchline_metadata::records::ComputeSpec;
@@ -60,6 +61,7 @@ impl WarmingLimits {
 /// Its threads end when the shared server is closed.
 pub struct Warmer {
     progress: watch::Sender<WarmingProgress>,
+    has_loaded_all_pages: Arc<AtomicBool>,
     _task: AbortOnDropHandle<()>,
 }
 
@@ -80,10 +82,13 @@ impl Warmer {
         let progress = watch::Sender::new(WarmingProgress::default());
         let (task_progress, context) = (progress.clone(), agent.context.clone());
         let (warmed_pages, warmed_bytes) = (agent.metrics.warmed_pages.clone(), agent.metrics.warmed_bytes.clone());
+        let has_loaded_all_pages = Arc::new(AtomicBool::new(false));
+        let task_has_loaded_all_pages = has_loaded_all_pages.clone();
         let task = async move {
             let mut stopwatch = Stopwatch::start();
             let warm_cache = async {
                 let mut keys = load_hot_set(&context, branch, lsn).await?;
+                let is_within_limit = keys.len() <= limits.max_page_count;
                 keys.truncate(limits.max_page_count.min(capacity_pages));
                 stopwatch.finish_phase("list");
                 let page_count = keys.len();
@@ -93,6 +98,7 @@ impl Warmer {
                 let received_bytes =
                     run_blocking(move || load_pages(&server, &keys, limits.streams, report_batch)).await?;
                 stopwatch.finish_phase("load");
+                task_has_loaded_all_pages.store(is_within_limit, Ordering::Release);
                 tracing::info!(page_count, received_bytes, "warmed the page cache:{stopwatch}");
                 warmed_pages.inc_by(page_count as u64);
                 Ok::<_, Error>(warmed_bytes.inc_by(received_bytes))
@@ -103,11 +109,16 @@ impl Warmer {
             }
             task_progress.send_modify(|progress| progress.is_complete = true);
         };
-        Self { progress, _task: AbortOnDropHandle::new(tokio::spawn(task.in_current_span())) }
+        Self { progress, has_loaded_all_pages, _task: AbortOnDropHandle::new(tokio::spawn(task.in_current_span())) }
     }
 
     pub fn get_progress(&self) -> WarmingProgress {
         *self.progress.borrow()
+    }
+
+    /// False during the warming, and after one that failed or that `WarmingLimits` cut short.
+    pub fn has_loaded_all_pages(&self) -> bool {
+        self.has_loaded_all_pages.load(Ordering::Acquire)
     }
 
     pub async fn wait_until_complete(&self) {
