@@ -33,6 +33,7 @@ mod request;
 mod restore;
 mod shard_handover;
 mod splits;
+mod storage_size;
 mod subscriptions;
 mod swap;
 mod targets;

@@ -8,11 +8,11 @@ use branchline_metadata::records::*;
 use branchline_metadata::{RecordKey, Versioned};
 use branchline_rpc::calls::page_server::GetLogicalSize;
 use branchline_types::{BranchId, Error, Result, Secret};
-use futures::TryStreamExt;
 
 use crate::computes::RunningCompute;
 use crate::controller::{Controller, retry_until_timeout};
 use crate::placement::{self, Candidates};
+use crate::storage_size::get_storage_size;
 use crate::{api, endpoints, targets};
 
 const SIZE_TIMEOUT: Duration = Duration::from_secs(30);
@@ -96,16 +96,13 @@ pub async fn build_database(controller: &Controller, database: &DatabaseRecord) 
         let page_server = Candidates::load(controller, NodeRole::PageServer).choose_page_server(&[])?;
         controller.call_node(&page_server, &GetLogicalSize { branch }, SIZE_TIMEOUT).await
     };
-    let objects = controller.context.objects.list(Some(&database.id.get_object_prefix().into()));
-    let (logical_bytes, storage_bytes) = tokio::try_join!(
+    let (logical_bytes, (storage_bytes, storage_measured_at)) = tokio::try_join!(
         retry_until_timeout(SIZE_TIMEOUT, get_logical_size),
-        objects
-            .map_err(|error| Error::unavailable(format!("object store: {error}")))
-            .try_fold(0, |total, object| async move { Ok(total + object.size) }),
+        get_storage_size(controller, database.id)
     )?;
     // The oldest restorable time is computed last, so that it is as fresh as possible.
     let summary = build_database_summaries(controller, &[database], &database.id).await?.remove(0);
-    Ok(api::Database { summary, logical_bytes, storage_bytes })
+    Ok(api::Database { summary, logical_bytes, storage_bytes, storage_measured_at })
 }
 
 /// Builds the branches under `prefix` that are not deleted, oldest first.

@@ -172,13 +172,17 @@ fn format_row(database: &DatabaseSummary) -> [String; 5] {
 
 fn format_database(database: &Database) -> String {
     let summary = &database.summary;
+    let storage_size = match database.storage_measured_at {
+        Some(time) => format!("{} at {time}", format_size(database.storage_bytes)),
+        None => format!("over {}, not yet measured", format_size(database.storage_bytes)),
+    };
     format_fields([
         ("Database", summary.name.clone()),
         ("Created", summary.created_at.to_string()),
         ("Retention", format_seconds(summary.retention_seconds)),
         ("Restorable from", summary.oldest_restorable_time.to_string()),
         ("Logical size", format_size(database.logical_bytes)),
-        ("Storage size", format_size(database.storage_bytes)),
+        ("Storage size", storage_size),
         ("Branches", summary.branch_count.to_string()),
         ("Shards", summary.shard_count.to_string()),
         ("Cache size", format_size(summary.cache_bytes)),

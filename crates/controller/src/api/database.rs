@@ -71,6 +71,10 @@ pub struct Database {
     pub logical_bytes: u64,
     /// Size of all of the database's objects in the object store.
     pub storage_bytes: u64,
+    /// A database with 2,000 objects or more is measured periodically, and by `gc`. Until its first measurement this is
+    /// null, and `storage_bytes` is a lower bound.
+    #[schema(value_type = Option<String>, format = DateTime)]
+    pub storage_measured_at: Option<Timestamp>,
 }
 
 /// `GET /v1/databases/{database}/endpoints` returns an array of these.

@@ -133,7 +133,9 @@ async fn rotate_password(
 
 #[utoipa::path(post, path = "/v1/databases/{database}/gc", responses((status = OK, body = Database)))]
 async fn collect_garbage(State(controller): Shared, Path(database): Path<String>) -> ApiResult<Database> {
-    reconcile::collect_garbage(&controller, &find_database(&controller, &database).await?).await?;
+    let record = find_database(&controller, &database).await?;
+    reconcile::collect_garbage(&controller, &record).await?;
+    crate::storage_size::measure_storage_size(&controller, record.id).await?;
     describe_database(&controller, &database).await
 }
 

@@ -26,6 +26,7 @@ use tokio::sync::Semaphore;
 pub use self::garbage_collection::collect_garbage;
 use self::leader::Leadership;
 use crate::controller::Controller;
+use crate::storage_size::refresh_storage_sizes;
 
 const FAST_INTERVAL: Duration = Duration::from_millis(100);
 const FAST_DURATION: Duration = Duration::from_secs(5);
@@ -64,6 +65,7 @@ pub async fn run_reconcilers(controller: Arc<Controller>) -> Infallible {
     };
     tokio::select! {
         never = update_gauges => never,
+        never = refresh_storage_sizes(&controller, || leadership.is_leader()) => never,
         never = leadership.run_election(&controller) => never,
         never = probes::run_probes(&controller, &leadership) => never,
         never = repeat_as_leader(&leadership, FAST_INTERVAL, heal_cluster) => never,
