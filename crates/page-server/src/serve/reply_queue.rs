@@ -124,7 +124,12 @@ impl ReplyQueue {
             let result = operation.await;
             // Compression and a slow client must not occupy a runtime thread.
             let node = shared.node.clone();
-            let send_reply = move || shared.complete_reply(sequence, shared.encode_result(result, encode_value));
+            let send_reply = move |slot| {
+                let frame = shared.encode_result(result, encode_value);
+                // All of a connection's replies can wait for a client that has stopped reading.
+                drop(slot);
+                shared.complete_reply(sequence, frame);
+            };
             node.threads.run_in_pool(send_reply).await
         });
     }

@@ -28,6 +28,11 @@ const MIN_POOL_JOBS: usize = 16;
 /// A longer job is probably waiting for its client, so it stops counting towards the limit of pool jobs.
 const MAX_COUNTED_JOB_DURATION: Duration = Duration::from_millis(100);
 
+/// A job drops it to stop counting towards the limit of pool jobs.
+pub struct PoolSlot {
+    _sender: oneshot::Sender<Infallible>,
+}
+
 pub struct ConnectionThreads {
     dedicated_permits: Arc<Semaphore>,
     pool_permits: Semaphore,
@@ -44,15 +49,13 @@ impl ConnectionThreads {
         }
     }
 
-    pub async fn run_in_pool<T: Send + 'static>(&self, job: impl FnOnce() -> T + Send + 'static) -> Result<T> {
+    pub async fn run_in_pool<T: Send + 'static>(&self, job: impl FnOnce(PoolSlot) -> T + Send + 'static) -> Result<T> {
         let permit = self.pool_permits.acquire().await.expect("the semaphore is never closed");
-        let mut task = tokio::task::spawn_blocking(job);
-        let early_result = tokio::time::timeout(MAX_COUNTED_JOB_DURATION, &mut task).await;
+        let (sender, receiver) = oneshot::channel();
+        let task = tokio::task::spawn_blocking(move || job(PoolSlot { _sender: sender }));
+        tokio::time::timeout(MAX_COUNTED_JOB_DURATION, receiver).await.ok();
         drop(permit);
-        match early_result {
-            Ok(result) => result.map_err(Error::internal),
-            Err(_) => task.await.map_err(Error::internal),
-        }
+        task.await.map_err(Error::internal)
     }
 }
 
@@ -77,7 +80,8 @@ pub(super) async fn serve_connection(attachments: &Arc<Attachments>, socket: Tcp
         connection = match permit.is_some() || connection.is_background {
             true => run_on_new_thread(move || serve_until_idle(connection, permit)).await?,
             false => {
-                let serve_request = move || connection.serve_request(&mut PageBatch::default()).map(|_| connection);
+                let serve_request =
+                    move |_slot| connection.serve_request(&mut PageBatch::default()).map(|_| connection);
                 threads.run_in_pool(serve_request).await??
             }
         };
