@@ -57,6 +57,18 @@ pub enum BenchCommand {
         #[arg(long, value_name = "TIME")]
         to: Option<Timestamp>,
     },
+    /// Report the worst second and the longest pause of another load generator's run.
+    Summarize {
+        /// Each line is the time of one completion, in seconds.
+        #[arg(long, value_name = "FILE")]
+        times_file: PathBuf,
+        /// Each line is a window's name, start and end.
+        #[arg(long, value_name = "FILE")]
+        windows_file: PathBuf,
+        /// Offered transactions per second. With 0, each window is compared with its own mean.
+        #[arg(long, default_value_t = 0)]
+        rate: u32,
+    },
 }
 
 #[derive(clap::Args)]
@@ -202,6 +214,11 @@ pub async fn run_bench(command: BenchCommand, is_json: bool) -> Result<()> {
             let text =
                 format!("All {required} required orders are whole, and all {forbidden} forbidden ones are absent.");
             (json!({"present_count": present, "required_count": required, "forbidden_count": forbidden}), Some(text))
+        }
+        BenchCommand::Summarize { times_file, windows_file, rate } => {
+            let summaries = crate::external::summarize_windows(&times_file, &windows_file, rate)?;
+            let format_line = |(name, summary): &(String, Summary)| format!("{name}: {}", summary.format_throughput());
+            (json!(summaries), Some(summaries.iter().map(format_line).collect::<Vec<_>>().join("\n")))
         }
         BenchCommand::Report { history_file, from, to } => {
             let history = read_history(&history_file)?;

@@ -33,14 +33,21 @@ pub struct Summary {
     pub scheduled_p99_ms: f64,
 }
 
+impl Summary {
+    pub(crate) fn format_throughput(&self) -> String {
+        let Self { rate, longest_pause_ms, .. } = self;
+        let worst_percent = 100.0 * self.worst_second_ratio;
+        format!("{rate:.0}/s, worst second {worst_percent:.1}%, longest pause {longest_pause_ms:.1} ms")
+    }
+}
+
 impl Display for Summary {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { rate, longest_pause_ms, p50_ms, p99_ms, scheduled_p99_ms, .. } = self;
-        let worst_percent = 100.0 * self.worst_second_ratio;
+        let Self { p50_ms, p99_ms, scheduled_p99_ms, .. } = self;
+        let throughput = self.format_throughput();
         write!(
             formatter,
-            "{rate:.0}/s, worst second {worst_percent:.1}%, longest pause {longest_pause_ms:.1} ms, p50 {p50_ms:.2} ms, \
-             p99 {p99_ms:.2} ms ({scheduled_p99_ms:.2} ms with queueing)"
+            "{throughput}, p50 {p50_ms:.2} ms, p99 {p99_ms:.2} ms ({scheduled_p99_ms:.2} ms with queueing)"
         )
     }
 }
@@ -63,7 +70,7 @@ fn find_indexes(samples: &[ReadRecord], window: &Range<Timestamp>) -> Range<usiz
     count_before(window.start)..count_before(window.end.max(window.start))
 }
 
-fn summarize_samples(samples: &[ReadRecord], window: Range<Timestamp>, offered_rate: u32) -> Summary {
+pub(crate) fn summarize_samples(samples: &[ReadRecord], window: Range<Timestamp>, offered_rate: u32) -> Summary {
     let samples = &samples[find_indexes(samples, &window)];
     let times = || samples.iter().map(|sample| sample.finished_at);
     let rate = 1000.0 * samples.len() as f64 / measure_milliseconds(window.start, window.end).max(f64::MIN_POSITIVE);

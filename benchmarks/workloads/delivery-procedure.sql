@@ -1,0 +1,2 @@
+\set w random(1, :warehouses)
+CALL deliver_orders(:w);
