@@ -126,7 +126,8 @@ the only option without a dip. `--force` ends the waiters instead.
 - **Limits.** A standby refuses `max_connections` below the primary's, so a swap could never lower it. The fabricated
   control file holds zeros instead.
 - **Unlogged tables** would have to be copied inside the pause, at a cost in proportion to their size. The swap refuses.
-  It does so for empty ones too, since they can gain rows between the check and the switch.
+  It does so for empty ones too, since they can gain rows between the check and the switch. unlogged-relations.md
+  replaces this decision.
 
 ## First measurements
 

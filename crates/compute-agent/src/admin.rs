@@ -34,6 +34,9 @@ const UNFENCED_OPTIONS: &str = "-c branchline.endpoint=+agent -c branchline.rout
 
 /// Selects a client's process slot, for the case that autovacuum and the agent's other sessions use all others.
 const OVERFLOW_APPLICATION_NAME: &str = "branchline agent (overflow)";
+/// PostgreSQL does not flush abort records. A flushed logical message is the shortest record that follows one.
+pub const WRITE_ABORT_RECORD_SQL: &str = "BEGIN; SELECT pg_current_xact_id(); ROLLBACK; \
+    SELECT pg_logical_emit_message(false, 'branchline.barrier', '', true)";
 const SSL_REQUEST: [u8; 8] = [0, 0, 0, 8, 0x04, 0xD2, 0x16, 0x2F];
 
 pub fn convert_sql_error(error: tokio_postgres::Error) -> Error {
@@ -231,9 +234,6 @@ impl AdminSessions {
 
     /// Inserts an abort record with the current time into the WAL, and returns once the log has committed it.
     pub async fn write_abort_record(&self) -> Result<()> {
-        // PostgreSQL does not flush abort records. A flushed logical message is the shortest record that follows one.
-        let statements = "BEGIN; SELECT pg_current_xact_id(); ROLLBACK; \
-            SELECT pg_logical_emit_message(false, 'branchline.barrier', '', true)";
-        self.get_shared_session().await?.batch_execute(statements).await.map_err(convert_sql_error)
+        self.execute_statements(WRITE_ABORT_RECORD_SQL).await
     }
 }

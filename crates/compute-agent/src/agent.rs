@@ -28,6 +28,7 @@ use crate::metrics::Metrics;
 use crate::primary::Primary;
 use crate::routes::RouteTable;
 use crate::storage_probes::StorageProbes;
+use crate::unlogged::StagingRegistry;
 use crate::{Config, run_blocking};
 
 /// How long a call waits for a starting server.
@@ -40,6 +41,7 @@ pub struct Agent {
     pub cache_memory: CacheMemory,
     pub routes: RouteTable,
     pub storage_probes: StorageProbes,
+    pub unlogged_stagings: StagingRegistry,
     pub databases: TableCache<DatabaseRecord>,
     pub branches: TableCache<BranchRecord>,
     pub endpoints: TableCache<EndpointRecord>,
@@ -80,6 +82,7 @@ impl Agent {
             storage_probes: StorageProbes::new(log.clone(), context.rpc.clone(), shard_maps.clone()),
             cache_memory: CacheMemory::new(config.cache_memory_megabytes),
             routes: RouteTable { shard_maps, nodes: log.get_nodes().clone() },
+            unlogged_stagings: StagingRegistry::default(),
             databases: metadata.watch_table().await?,
             branches: metadata.watch_table().await?,
             endpoints: metadata.watch_table().await?,

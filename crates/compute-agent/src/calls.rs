@@ -98,9 +98,7 @@ pub fn build_routes(agent: &Arc<Agent>) -> Router {
             };
             Ok(timeout(PROBE_TIMEOUT, primary.server.admin.probe_postmaster()).await == Ok(Ok(())))
         })
-        .add_handler(|agent, CheckLocalData { compute }| async move {
-            agent.find_compute(compute)?.get_primary()?.check_local_data().await
-        })
+        .add_handler(|agent, call| async move { agent.unlogged_stagings.stage_pages(call).await })
         .add_handler(|agent, PublishServerState { compute }| async move {
             let compute = agent.find_compute(compute)?;
             compute.get_primary()?.publish_state(&agent, compute.branch).await

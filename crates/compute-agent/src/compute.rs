@@ -323,7 +323,8 @@ impl Compute {
         status.set_state(ComputeState::Starting);
         status.set_idle_since(None);
         if is_clean_stop && let Err(error) = primary.shut_down_cleanly(agent, self.branch).await {
-            tracing::warn!(%error, "the server did not shut down cleanly");
+            tracing::error!(%error, "the shutdown failed, which empties unlogged relations like a crash");
+            agent.metrics.server_failures.inc();
         }
         primary.stop_server().await;
     }

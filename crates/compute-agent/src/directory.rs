@@ -3,6 +3,7 @@
 //! ```text
 //! SERVER/data    PostgreSQL's data directory
 //! SERVER/shim    shared memory, page cache and the shim library
+//! SERVER/unlogged  unlogged relations that a swap has copied here, until the promotion
 //! SERVER/socket  the Unix socket, which only the agent and the PostgreSQL user can reach
 //! ```
 
@@ -14,7 +15,7 @@ use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
-use branchline_compute_shared::SHARED_DIRECTORY_NAME;
+use branchline_compute_shared::{SHARED_DIRECTORY_NAME, STAGING_DIRECTORY};
 use branchline_page_protocol::ClusterState;
 use branchline_postgres_format::{CONTROL_FILE_PATH, ControlFile, RelationPath, SparseFile};
 use branchline_runtime::{get_postgres_user, run_command, transfer_to_user};
@@ -89,6 +90,7 @@ impl ServerDirectory {
         let directory = Self { handle: File::open(&path)?, path, owner: get_postgres_user() };
         create_private_directory(&directory.get_data_path())?;
         create_private_directory(&directory.get_data_path().join(SOCKET_DIRECTORY))?;
+        create_private_directory(&directory.get_data_path().join(STAGING_DIRECTORY))?;
         Ok(directory)
     }
 

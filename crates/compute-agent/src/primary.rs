@@ -5,7 +5,7 @@ use std::time::Duration;
 use branchline_compute_shared::{LOG_FREE_SPACE_SQL, WRITE_STATISTICS_SQL};
 use branchline_page_protocol::{MAX_SMALL_FILE_BYTES, encode_file_change};
 use branchline_postgres_format::{ControlFile, ResourceManager, WalEncoder, build_primary_start};
-use branchline_types::{BranchId, Error, LogPosition, Result, Timestamp};
+use branchline_types::{BranchId, Error, ErrorKind, LogPosition, Result, ResultExt, Timestamp};
 use rustix::process::Signal;
 use tokio::time::{sleep, timeout};
 
@@ -13,12 +13,12 @@ use crate::agent::Agent;
 use crate::compute::Compute;
 use crate::duties::RoutePolicy;
 use crate::endpoint_state::apply_password_rotation;
+use crate::hot_set;
 use crate::server::{PreparedServer, Server};
 use crate::stopwatch::Stopwatch;
-use crate::unlogged::{SNAPSHOT_PATH, Snapshot, list_unlogged_files};
+use crate::unlogged::{SNAPSHOT_PATH, Snapshot, UnloggedFiles};
 use crate::wal_setup::begin_branch_timeline;
 use crate::writer::WalWriter;
-use crate::{hot_set, run_blocking};
 
 const STATISTICS_PATH: &str = "pg_stat/pgstat.stat";
 const XLOG_NOOP: u8 = 0x20;
@@ -76,18 +76,6 @@ impl Primary {
         Ok(())
     }
 
-    /// Refuses a swap that would empty unlogged relations.
-    pub async fn check_local_data(&self) -> Result<()> {
-        let directory = self.server.directory.clone();
-        match run_blocking(move || list_unlogged_files(&directory)).await?.first() {
-            None => Ok(()),
-            Some(path) => Err(Error::refused(format!(
-                "a swap would empty the unlogged relations, such as the one in {path}; make them logged or drop them \
-                 (pg_class.relpersistence = 'u'), or use --force"
-            ))),
-        }
-    }
-
     /// Publishes the state that WAL normally omits, for a replacement to start from.
     pub async fn publish_state(&self, agent: &Agent, branch: BranchId) -> Result<()> {
         let statements = format!("{LOG_FREE_SPACE_SQL}; {WRITE_STATISTICS_SQL}");
@@ -132,9 +120,13 @@ impl Primary {
             position = append_file(&self.writer, &control, position, STATISTICS_PATH, &statistics)?;
         }
         // A deleted database's objects are purged at once, and an upload would outlive them.
-        if agent.databases.get_record(&branch.get_database()).is_some_and(|database| database.is_ready)
-            && let Some(snapshot) = Snapshot::upload_files(&agent.context, branch, shutdown.lsn, directory).await?
-        {
+        let is_needed = || agent.databases.get_record(&branch.get_database()).is_some_and(|database| database.is_ready);
+        let files = UnloggedFiles { shared: self.server.shared.clone(), directory: directory.clone() };
+        let snapshot = tokio::select! {
+            snapshot = Snapshot::upload_files(&agent.context.objects, &files, (&control, shutdown.lsn), is_needed) => snapshot?,
+            error = self.writer.wait_for_failure() => return Err(error),
+        };
+        if let Some(snapshot) = snapshot {
             append_file(&self.writer, &control, position, SNAPSHOT_PATH, &snapshot.encode_after(position.lsn))?;
         }
         Ok(())
@@ -183,28 +175,43 @@ async fn start_server(
     stopwatch.finish_phase("state");
     let snapshot = Snapshot::take_from(&mut state, compute.branch, position)?;
     let database = agent.databases.wait_until(|cache| cache.get_record(&compute.branch.get_database())).await;
+    let first_lsn = position.lsn;
+    let mut initial_wal = Vec::new();
     if let Some((wal, end)) =
         begin_branch_timeline(&agent.context.metadata, compute.branch, &database.settings, &mut state.cluster, position)
             .await?
     {
-        writer.append_wal(position.lsn, &wal)?;
+        initial_wal = wal;
         position = end;
     }
     let control = state.cluster.control.clone();
     let start = build_primary_start(&control, position)?;
-    writer.append_wal(position.lsn, &start.wal)?;
+    initial_wal.extend_from_slice(&start.wal);
+    // Any record voids the snapshot, so the WAL waits for the download. A start that fails before then loses nothing.
+    if snapshot.is_none() {
+        writer.append_wal(first_lsn, &initial_wal)?;
+    }
+    // Storage revalidates a database whose DROP did not commit when it ingests a shutdown checkpoint.
+    let read_lsn = if state.has_interrupted_drop && snapshot.is_none() { start.end.lsn } else { position.lsn };
+    let prepared = PreparedServer::create(agent, compute, state, start.files, read_lsn).await?;
+    if let Some(snapshot) = &snapshot {
+        match snapshot.download_files(&agent.context.objects, &prepared.get_unlogged_files()).await {
+            Err(error) if error.kind != ErrorKind::Corruption => return Err(error),
+            result => {
+                writer.append_wal(first_lsn, &initial_wal)?;
+                result.add_context(|| "the saved unlogged relations are damaged, so the next start empties them")?;
+            }
+        }
+    }
     let start_postgres = async {
-        // Storage revalidates a database whose DROP did not commit when it ingests the checkpoint.
-        let read_lsn = if state.has_interrupted_drop { start.end.lsn } else { position.lsn };
-        let prepared = PreparedServer::create(agent, compute, state, start.files, read_lsn).await?;
         stopwatch.finish_phase("files");
         route_policy.apply_to_server(&prepared.shared)?;
         writer.attach_server(&prepared.shared, start.end).await?;
-        prepared.start_postgres(agent, &[], snapshot.as_ref()).await
+        prepared.start_postgres(agent, &[]).await
     };
     let server = match (start_postgres.await, snapshot) {
         (Ok(started), Some(snapshot)) => {
-            tokio::spawn(snapshot.delete_objects(agent.context.clone()));
+            tokio::spawn(snapshot.delete_objects(agent.context.objects.clone()));
             started
         }
         (Err(error), Some(snapshot)) => {

@@ -26,7 +26,7 @@ use crate::postmaster::{DATA_DIRECTORY_ALIAS, Postmaster};
 use crate::routes::RouteTable;
 use crate::settings::Settings;
 use crate::trial_server::TrialServer;
-use crate::unlogged::Snapshot;
+use crate::unlogged::{Staging, UnloggedFiles, UnloggedSender};
 use crate::wal_service::WalService;
 use crate::wal_setup::WalSetup;
 use crate::{run_blocking, settings};
@@ -35,6 +35,7 @@ use crate::{run_blocking, settings};
 pub struct PreparedServer {
     pub shared: Arc<SharedServer>,
     pub directory: Arc<ServerDirectory>,
+    read_lsn: Lsn,
     warmer: Warmer,
     wal_setup: WalSetup,
     database: DatabaseRecord,
@@ -137,6 +138,7 @@ impl PreparedServer {
         Ok(Self {
             shared,
             directory,
+            read_lsn,
             warmer,
             wal_setup,
             database,
@@ -147,15 +149,24 @@ impl PreparedServer {
         })
     }
 
+    pub fn get_unlogged_files(&self) -> UnloggedFiles {
+        UnloggedFiles { shared: self.shared.clone(), directory: self.directory.clone() }
+    }
+
     /// Returns once PostgreSQL accepts connections. Users cannot override `extra_settings`.
-    pub async fn start_postgres(
-        self,
-        agent: &Agent,
-        extra_settings: &[(&str, &str)],
-        unlogged_snapshot: Option<&Snapshot>,
-    ) -> Result<Server> {
+    pub async fn start_postgres(self, agent: &Agent, extra_settings: &[(&str, &str)]) -> Result<Server> {
+        let unlogged_files = self.get_unlogged_files();
         let Self {
-            shared, directory, warmer, wal_setup, database, installation, ignored_settings, shared_guard, ..
+            shared,
+            directory,
+            read_lsn,
+            warmer,
+            wal_setup,
+            database,
+            installation,
+            ignored_settings,
+            shared_guard,
+            ..
         } = self;
         let port_reservation = agent.ports.reserve_port()?;
         let port = port_reservation.port;
@@ -167,9 +178,6 @@ impl PreparedServer {
         let cleared_settings = if self.is_token_branch { CLEARED_SETTINGS } else { &[] };
         let extra_settings = &[extra_settings, &wal_setup.list_settings(), tls_settings, cleared_settings].concat();
         settings::add_managed_settings(&mut command, agent.listen_address, port, shared_buffer_bytes, extra_settings);
-        if let Some(snapshot) = unlogged_snapshot {
-            snapshot.download_files(&agent.context, &directory).await?;
-        }
         let wal_service = wal_setup.start_service(&agent.log, &agent.context.metadata, &shared, &directory).await?;
         let (server_directory, shared_server) = (directory.clone(), shared.clone());
         let command = run_blocking(move || {
@@ -197,6 +205,8 @@ impl PreparedServer {
         wal_service.write_timeline_history()?;
         Ok(Server {
             address: format!("{}:{port}", agent.context.get_host()),
+            unlogged: UnloggedSender::new(unlogged_files.clone(), admin.clone(), read_lsn),
+            _staging: agent.unlogged_stagings.register_server(postmaster.get_pid(), unlogged_files)?,
             admin,
             wal_service,
             huge_pages: HugePages::new(shared_buffer_bytes),
@@ -223,6 +233,8 @@ pub struct Server {
     /// Held while a token's login is created or revoked.
     pub owner_login_lock: tokio::sync::Mutex<()>,
     pub warmer: Warmer,
+    pub unlogged: UnloggedSender,
+    _staging: Arc<Staging>,
     pub postmaster: Postmaster,
     pub shared: Arc<SharedServer>,
     pub directory: Arc<ServerDirectory>,

@@ -7,6 +7,7 @@
 //! - A page read returns what PostgreSQL last wrote, apart from hints, whether or not the page was evicted.
 //! - The page cache holds nothing that exists nowhere else, so any process can evict any page, and a failing cache
 //!   file costs only time.
+//! - Every page that is read back from the local disk is verified against a checksum.
 //! - No wait outlasts [`SharedServer::close`], even if a process died while it held a lock.
 //!
 //! ```no_run
@@ -27,6 +28,7 @@
 mod duties;
 mod huge_pages;
 mod lease;
+mod local_files;
 mod memory;
 mod pages;
 mod placeholder;
@@ -36,6 +38,7 @@ mod settings;
 mod slot_log;
 mod socket_permits;
 mod sync;
+mod unlogged;
 mod virtual_files;
 mod wal;
 mod wal_service;
@@ -45,6 +48,7 @@ mod testing;
 
 pub use duties::Duty;
 pub use huge_pages::{HUGE_PAGE_BYTES, collapse_huge_page, map_aligned};
+pub use local_files::{FileError, LocalFile, compute_page_checksum};
 pub use pages::{Access, Backend, BufferedPage, PageLoader, PageReader, ReadClass, Readahead, Statistics};
 pub use placeholder::{
     FileClass, classify_new_file, list_logged_forks, load_slru_file, mark_relation_logged, resolve_file_class,
@@ -53,6 +57,7 @@ pub use routing::{Routing, WriteFence};
 pub use server::{ServerConfig, SharedServer};
 pub use settings::{ENFORCED_SETTINGS, PIPELINED_COMMIT_SETTING};
 pub use slot_log::{SLOT_LOG_PREFIX, SlotChange, SlotLog};
+pub use unlogged::{FLUSH_UNLOGGED_SQL, STAGING_DIRECTORY, UnloggedState, format_staged_name};
 pub use wal_service::{ARCHIVE_REQUEST, WAL_SERVICE_PORT, call_wal_service, encode_wal_service_reply};
 
 /// The name of a server's shared directory, which is a sibling of its data directory.

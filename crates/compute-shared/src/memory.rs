@@ -33,6 +33,8 @@ impl SharedMemory {
     pub fn map_descriptor(descriptor: OwnedFd) -> io::Result<Self> {
         let byte_count = fs::fstat(&descriptor)?.st_size as usize;
         let address = map_aligned(byte_count, Some(descriptor.as_fd()))?;
+        // SAFETY: the advice changes no contents. A core dump would allocate every page of the mapping.
+        unsafe { mm::madvise(ptr::with_exposed_provenance_mut(address), byte_count, mm::Advice::LinuxDontDump).ok() };
         Ok(Self { descriptor, address, byte_count })
     }
 

@@ -5,7 +5,8 @@
 //! of files. Paths are relative to the working directory of a PostgreSQL process, which is the data directory.
 
 use std::fs::{self, File, Permissions};
-use std::io::{self, Write};
+use std::io::{self, IoSlice};
+use std::os::fd::AsFd;
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
@@ -15,7 +16,7 @@ use branchline_types::{Fork, Key, PAGE_SIZE, RelationFork, RelationId, Result, R
 use rustix::fs::{FlockOperation, Mode, OFlags};
 use rustix::io::Errno;
 
-use crate::{Backend, PageReader, SharedServer};
+use crate::{Backend, LocalFile, PageReader, SharedServer};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum FileClass {
@@ -108,6 +109,7 @@ pub fn classify_new_file(
 
 /// Replaces the placeholder of a status file, if there is one, with its contents.
 pub fn load_slru_file(
+    server: &SharedServer,
     slru: Slru,
     number: u32,
     read_segment: impl FnOnce(SlruSegment) -> Result<Vec<u8>>,
@@ -118,12 +120,14 @@ pub fn load_slru_file(
         return Ok(());
     }
     let load_contents = || -> Result<()> {
-        let mut file = open_directly(path.as_ref(), OFlags::empty(), FileClass::Remote)?;
+        let file = open_directly(path.as_ref(), OFlags::empty(), FileClass::Remote)?;
         lock_file(&file)?;
         let metadata = file.metadata()?;
         if FileClass::from_mode(metadata.permissions().mode()) == FileClass::Remote {
             let page_count = (metadata.len() / PAGE_SIZE as u64) as u32;
-            file.write_all(&read_segment(SlruSegment { page_count, ..segment })?)?;
+            let contents = read_segment(SlruSegment { page_count, ..segment })?;
+            let local_file = LocalFile::parse(&path).expect("an SLRU segment is a local file");
+            server.write_local_pages(local_file, file.as_fd(), &[IoSlice::new(&contents)], 0)?;
             file.set_permissions(Permissions::from_mode(FileClass::Local.get_mode()))?;
         }
         Ok(())
@@ -185,7 +189,7 @@ impl SharedServer {
         let mut reader = PageReader::new(self);
         for (relation, forks) in iterate_relations(state) {
             if let Some(init_fork) = find_init_fork(forks) {
-                reset_unlogged_relation(data_directory, relation, init_fork.block_count, &mut reader)?;
+                reset_unlogged_relation(self, data_directory, relation, init_fork.block_count, &mut reader)?;
             }
         }
         Slru::ALL.into_iter().try_for_each(|slru| create_directory(slru.get_directory()))?;
@@ -195,6 +199,7 @@ impl SharedServer {
 }
 
 fn reset_unlogged_relation(
+    server: &SharedServer,
     data_directory: &Path,
     relation: RelationId,
     init_block_count: u32,
@@ -203,7 +208,10 @@ fn reset_unlogged_relation(
     let file = RelationFork { relation, fork: Fork::Init };
     let keys: Vec<_> = (0..init_block_count).map(|block| Key::for_page(file, block)).collect();
     let contents = reader.read_uncached_pages(&keys, || false)?;
-    let path = data_directory.join(format_first_path(relation, Fork::Main));
-    create_file(&path, FileClass::Local)?.write_all(&contents).add_context(|| path.display())?;
+    let path = RelationPath { file: RelationFork { relation, fork: Fork::Main }, segment: 0 };
+    let main_file = create_file(&data_directory.join(path.to_string()), FileClass::Local)?;
+    let local_file = LocalFile::for_unlogged_relation(path);
+    server.write_local_pages(local_file, main_file.as_fd(), &[IoSlice::new(&contents)], 0).add_context(|| path)?;
+    server.get_unlogged_state().record_new_file();
     create_placeholder(&data_directory.join(format_first_path(relation, Fork::Init)), init_block_count)
 }

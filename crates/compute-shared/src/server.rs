@@ -4,8 +4,8 @@ use std::fs::DirBuilder;
 use std::os::fd::{BorrowedFd, OwnedFd};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
-use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU32};
 use std::sync::{Arc, Mutex};
 
 use branchline_page_protocol::ShardRoutes;
@@ -16,11 +16,13 @@ use rustix::event::{EventfdFlags, eventfd};
 use zerocopy::FromBytes;
 
 use crate::lease::Lease;
+use crate::local_files::checksums::ChecksumTable;
 use crate::memory::SharedMemory;
 use crate::pages::{CacheFiles, CacheSet, LastSpillFile, PageState, SPILL_DIRECTORY_NAME, WriteRecord};
 use crate::routing::{Routing, RoutingCache, SharedRouting};
 use crate::socket_permits::SocketPermits;
 use crate::sync::ClosedFlag;
+use crate::unlogged::UnloggedState;
 use crate::virtual_files::VirtualFork;
 use crate::wal::WalRing;
 
@@ -43,7 +45,7 @@ pub struct ServerConfig {
     pub logged_forks: Vec<(RelationFork, u32)>,
 }
 
-/// The start of the shared memory. The write records, the cache sets and the virtual forks follow it.
+/// The start of the shared memory. The write records, the cache sets, the virtual forks and the checksums follow it.
 #[derive(FromBytes)]
 pub(crate) struct Header {
     cache_set_count: AtomicU32,
@@ -54,6 +56,7 @@ pub(crate) struct Header {
     pub routing: SharedRouting,
     pub socket_permits: SocketPermits,
     pub pages: PageState,
+    pub unlogged: UnloggedState,
     pub wal: WalRing,
 }
 
@@ -77,8 +80,16 @@ impl Layout {
         self.get_cache_sets_offset() + self.cache_set_count * size_of::<CacheSet>()
     }
 
-    fn get_byte_count(self) -> usize {
+    fn get_dense_byte_count(self) -> usize {
         self.get_virtual_forks_offset() + self.virtual_fork_count * size_of::<VirtualFork>()
+    }
+
+    fn get_checksums_offset(self) -> usize {
+        self.get_dense_byte_count().next_multiple_of(crate::HUGE_PAGE_BYTES)
+    }
+
+    fn get_byte_count(self) -> usize {
+        self.get_checksums_offset() + size_of::<ChecksumTable>()
     }
 }
 
@@ -93,6 +104,7 @@ pub struct SharedServer {
     pub(crate) routing_cache: RoutingCache,
     pub(crate) cache_files: CacheFiles,
     pub(crate) last_spill_file: LastSpillFile,
+    pub(crate) needs_restart: AtomicBool,
 }
 
 impl SharedServer {
@@ -169,6 +181,7 @@ impl SharedServer {
             routing_cache,
             cache_files,
             last_spill_file: LastSpillFile::default(),
+            needs_restart: AtomicBool::new(false),
             wal_event,
             memory,
         })
@@ -187,9 +200,10 @@ impl SharedServer {
         self.cache_files.iterate_descriptors().chain([self.get_wal_event(), self.memory.get_descriptor()])
     }
 
-    /// Returns where this process has mapped the shared memory.
+    /// Returns where this process has mapped the shared memory, apart from the checksum table, which stays sparse.
     pub fn get_addresses(&self) -> std::ops::Range<usize> {
-        self.memory.get_addresses()
+        let start = self.memory.get_addresses().start;
+        start..start + self.layout.get_dense_byte_count()
     }
 
     pub fn get_directory(&self) -> &Path {
@@ -210,6 +224,10 @@ impl SharedServer {
 
     pub(crate) fn get_cache_sets(&self) -> &[CacheSet] {
         self.memory.get_slice(self.layout.get_cache_sets_offset(), self.layout.cache_set_count)
+    }
+
+    pub(crate) fn get_checksum_table(&self) -> &ChecksumTable {
+        &self.memory.get_slice(self.layout.get_checksums_offset(), 1)[0]
     }
 
     pub(crate) fn get_virtual_forks(&self) -> &[VirtualFork] {

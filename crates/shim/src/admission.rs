@@ -39,6 +39,7 @@ static HAS_COMMITTED_INTERNALLY: AtomicBool = AtomicBool::new(false);
 static IS_WRITE_FENCED: AtomicBool = AtomicBool::new(false);
 /// The current transaction counts among the server's pending commits.
 static IS_COMMITTING: AtomicBool = AtomicBool::new(false);
+static IS_GATEWAY_CONNECTION: AtomicBool = AtomicBool::new(false);
 static IS_NEW_GATEWAY_CONNECTION: AtomicBool = AtomicBool::new(false);
 static HAS_UNCHECKED_INPUT: AtomicBool = AtomicBool::new(false);
 static NEXT_HOOKS: OnceLock<(sys::ExecutorStart_hook_type, sys::ProcessUtility_hook_type)> = OnceLock::new();
@@ -72,6 +73,7 @@ fn parse_switch(text: &str) -> Result<bool, String> {
 
 pub fn install_hooks() {
     define_route_setting!(c"branchline.branch_id", c"The branch that the gateway expects.", check_branch_id, |()| {
+        IS_GATEWAY_CONNECTION.store(true, Relaxed);
         IS_NEW_GATEWAY_CONNECTION.store(true, Relaxed)
     });
     define_route_setting!(
@@ -219,6 +221,10 @@ fn get_write_fence() -> WriteFence {
     let is_writing_route = !IS_READ_ONLY.load(Relaxed) && !ENDPOINT.lock().expect("a panic aborts").is_empty();
     let route_version = is_writing_route.then(|| ROUTE_VERSION.load(Relaxed));
     get_server().get_routing().map_or(WriteFence::AllTransactions, |routing| routing.get_write_fence(route_version))
+}
+
+pub fn is_gateway_connection() -> bool {
+    IS_GATEWAY_CONNECTION.load(Relaxed)
 }
 
 pub fn is_read_only_endpoint() -> bool {

@@ -25,6 +25,9 @@ extern "C" fn handle_transaction_event(event: sys::XactEvent, _: *mut c_void) {
     if event == sys::XACT_EVENT_PRE_COMMIT && unsafe { sys::IsLogicalWorker() } {
         pipeline::suspend_for_process();
     }
+    if matches!(event, sys::XACT_EVENT_PRE_COMMIT | sys::XACT_EVENT_PRE_PREPARE) {
+        crate::unlogged::wait_for_copy();
+    }
     match event {
         sys::XACT_EVENT_PRE_COMMIT | sys::XACT_EVENT_PRE_PREPARE if has_transaction_id() => {
             admission::check_transaction_may_write();

@@ -37,3 +37,4 @@ mod slots;
 mod startup;
 mod system_v_memory;
 mod tasks;
+mod unlogged;

@@ -33,6 +33,10 @@ unsafe extern "C" fn run_task(value: *mut *mut c_char, _: *mut *mut c_void, sour
         b"list_buffers" => get_server().save_buffer_list(&list_buffers()).map_err(|error| error.message),
         b"evict_pages" => get_server().evict_all_pages().map_err(|error| error.message),
         b"use_huge_pages" => crate::huge_pages::collapse_shared_memory(),
+        b"flush_unlogged" => {
+            crate::unlogged::flush_buffers();
+            Ok(())
+        }
         b"log_free_space" => {
             log_free_space_maps();
             Ok(())
@@ -57,18 +61,21 @@ unsafe extern "C" fn run_task(value: *mut *mut c_char, _: *mut *mut c_void, sour
     })
 }
 
-struct Buffer {
-    number: c_int,
-    key: Key,
+pub struct Buffer {
+    pub number: c_int,
+    pub key: Key,
     state: u32,
 }
 
-/// Returns the buffers of logged relations. It takes no locks, so a result can be outdated or torn.
-fn iterate_buffers() -> impl Iterator<Item = Buffer> {
-    const REQUIRED_FLAGS: u32 = sys::BM_VALID | sys::BM_PERMANENT;
+/// Returns the valid buffers whose flags in `mask` equal `flags`. It takes no locks, so a result can be outdated or torn.
+pub fn iterate_buffers(mask: u32, flags: u32) -> impl Iterator<Item = Buffer> {
     // SAFETY: the array has `NBuffers` descriptors, and lives as long as the process.
-    let read_buffer = |index: c_int| unsafe {
+    let read_buffer = move |index: c_int| unsafe {
         let descriptor = read_global!(BufferDescriptors).byte_add(index as usize * sys::BUFFERDESC_PAD_TO_SIZE);
+        let state = descriptor.byte_add(sys::BUFFER_STATE_OFFSET).cast::<u32>().read_volatile();
+        if state & (mask | sys::BM_VALID) != flags | sys::BM_VALID {
+            return None;
+        }
         let tag = descriptor.byte_add(sys::BUFFER_TAG_OFFSET).cast();
         let key = Key {
             kind: KeyKind::RELATION_PAGE,
@@ -78,27 +85,25 @@ fn iterate_buffers() -> impl Iterator<Item = Buffer> {
             fork: BufferTag::forkNum.read_value(tag) as u8,
             block: BufferTag::blockNum.read_value(tag),
         };
-        Buffer {
-            number: index + 1,
-            key,
-            state: descriptor.byte_add(sys::BUFFER_STATE_OFFSET).cast::<u32>().read_volatile(),
-        }
+        Some(Buffer { number: index + 1, key, state })
     };
-    let is_valid =
-        |buffer: &Buffer| buffer.state & REQUIRED_FLAGS == REQUIRED_FLAGS && buffer.key.get_relation_fork().is_some();
-    (0..read_global!(NBuffers)).map(read_buffer).filter(is_valid)
+    (0..read_global!(NBuffers)).filter_map(read_buffer)
+}
+
+fn iterate_logged_buffers() -> impl Iterator<Item = Buffer> {
+    iterate_buffers(sys::BM_PERMANENT, sys::BM_PERMANENT).filter(|buffer| buffer.key.get_relation_fork().is_some())
 }
 
 fn list_buffers() -> Vec<BufferedPage> {
     let get_usage_count = |state| (state & sys::BUF_USAGECOUNT_MASK) >> sys::BUF_USAGECOUNT_SHIFT;
-    iterate_buffers().map(|buffer| BufferedPage::new(&buffer.key, get_usage_count(buffer.state))).collect()
+    iterate_logged_buffers().map(|buffer| BufferedPage::new(&buffer.key, get_usage_count(buffer.state))).collect()
 }
 
 /// The shim logs a page of a free-space map whenever PostgreSQL writes it.
 fn log_free_space_maps() {
     let is_selected =
         |buffer: &Buffer| buffer.key.fork == Fork::FreeSpaceMap as u8 && buffer.state & sys::BM_DIRTY != 0;
-    for buffer in iterate_buffers().filter(is_selected) {
+    for buffer in iterate_logged_buffers().filter(is_selected) {
         // SAFETY: evicting any unpinned buffer is harmless, and the statement has a resource owner.
         unsafe { sys::EvictUnpinnedBuffer(buffer.number, &mut false) };
     }

@@ -36,7 +36,7 @@ pub struct SwapArguments {
     /// Give up, with nothing changed, if long transactions block the swap for this long
     #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
     timeout: Option<Duration>,
-    /// Abort the transactions that block the swap, and discard unlogged tables' rows if they cannot move
+    /// Abort the transactions that block the swap
     #[arg(long)]
     force: bool,
     /// With --all: how many swaps run at once

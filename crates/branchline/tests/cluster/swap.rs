@@ -326,16 +326,16 @@ async fn prepared_transaction_keeps_its_rows_and_locks_across_swaps() {
 }
 
 #[tokio::test]
-async fn swap_refuses_to_empty_unlogged_tables() {
+async fn swap_moves_unlogged_rows_and_applies_a_lowered_limit() {
     let cluster = TestCluster::start().await;
     cluster.create_database("shop", &[]).await;
     cluster.run_sql("shop", "CREATE UNLOGGED TABLE items AS SELECT 1").await;
-    assert!(cluster.expect_failure(3, &["swap", "shop"]).await.contains("unlogged"));
+    cluster.run_json(&["swap", "shop"]).await;
     assert_eq!(cluster.run_sql("shop", "TABLE items; ALTER SYSTEM SET max_connections = 50").await, "1");
 
     cluster.run_json(&["swap", "shop", "--force"]).await;
     let check = "SHOW max_connections; INSERT INTO items VALUES (2); TABLE items";
-    assert_eq!(cluster.run_sql("shop", check).await, "50\n2");
+    assert_eq!(cluster.run_sql("shop", check).await, "50\n1\n2");
 }
 
 #[tokio::test]

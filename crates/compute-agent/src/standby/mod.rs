@@ -88,7 +88,7 @@ impl Standby {
         let listener = WalFeed::bind_listener(&prepared.directory)?;
         let source = format!("host={DATA_DIRECTORY_ALIAS}/{SOCKET_DIRECTORY} port={FEED_PORT} user=standby");
         let settings = [&STANDBY_SETTINGS[..], &[("primary_conninfo", &source)]].concat();
-        let server = prepared.start_postgres(agent, &settings, None).await?;
+        let server = prepared.start_postgres(agent, &settings).await?;
         // Replay would end a starting session that conflicts with it, so the feed starts last.
         let session = server.admin.open_session().await?;
         let writer = PreparedWalWriter::connect(agent, compute).await?;

@@ -22,6 +22,7 @@ use crate::agent::Agent;
 use crate::compute::{Assignment, Compute};
 use crate::primary::Primary;
 use crate::slots;
+use crate::unlogged::{CommitHold, Destination, UnloggedCopy};
 
 /// How long all connections may be held while open transactions end, in successive attempts. The last value repeats.
 /// Longer budgets suit slow networks and loaded hosts, and the longest still leaves over 90% of that second.
@@ -51,6 +52,13 @@ const MAX_NAMED_BLOCKERS: usize = 5;
 /// The inner error describes what the attempt could not wait for. The outer one ends the swap.
 type Step<T> = Result<Result<T, String>>;
 
+fn convert_to_step<T>(result: Result<T>) -> Step<T> {
+    match result {
+        Err(error) if error.is_retryable() => Ok(Err(error.message)),
+        result => result.map(Ok),
+    }
+}
+
 struct Attempt<'a> {
     agent: &'a Agent,
     compute: &'a Compute,
@@ -65,6 +73,7 @@ struct Pause {
     report: SwapReport,
     has_slots: bool,
     record_revision: Revision,
+    commit_hold: CommitHold,
 }
 
 pub async fn attempt_switch(agent: &Agent, call: AttemptSwitch) -> Result<SwitchOutcome> {
@@ -95,6 +104,9 @@ impl Attempt<'_> {
             Ok(StandbyStatus { address, pid, .. }) => ServerAddress { compute: self.call.replacement, address, pid },
             Err(description) => return Ok(SwitchOutcome::NotReady(description)),
         };
+        if let Err(description) = self.copy_unlogged_relations(&server).await? {
+            return Ok(SwitchOutcome::NotReady(description));
+        }
         let preparation = PrepareSwap { branch, replacement: server.clone(), expires_after: SPARE_BACKEND_LIFETIME };
         if let Err(error) = self.gateways.collect_reports(&preparation, PREPARATION_TIMEOUT).await {
             return Ok(SwitchOutcome::NotReady(error.message));
@@ -133,6 +145,12 @@ impl Attempt<'_> {
         }
     }
 
+    async fn copy_unlogged_relations(&self, server: &ServerAddress) -> Step<UnloggedCopy<'_>> {
+        let destination =
+            Destination { address: self.call.replacement_address.clone(), compute: server.compute, pid: server.pid };
+        convert_to_step(self.primary.server.unlogged.copy_ahead(&self.agent.context.rpc, destination).await)
+    }
+
     async fn drain_transactions(&self, server: &ServerAddress) -> Step<Pause> {
         let AttemptSwitch { is_forced, remaining_time, pause_count, .. } = *self.call;
         let long_timeout = if is_forced { Duration::ZERO } else { remaining_time };
@@ -140,11 +158,8 @@ impl Attempt<'_> {
         if let Err(description) = self.hold_connections(HoldScope::LongTransactions, long_timeout).await {
             return Ok(Err(description));
         }
-        // The transactions that have just ended may have created unlogged relations, or much WAL to replay.
-        if !is_forced {
-            self.primary.check_local_data().await?;
-        }
         let has_slots = slots::prepare_switch(&self.primary.server.directory, &self.primary.server.admin).await?;
+        // The transactions that have just ended may have left much WAL to replay.
         match self.wait_for_standby(CATCH_UP_TIMEOUT).await? {
             Ok(status) if status.pid == server.pid => {}
             Ok(_) => return Ok(Err("the replacement has restarted".into())),
@@ -156,9 +171,23 @@ impl Attempt<'_> {
         }
         let last_index = DRAIN_BUDGETS.len() - 1;
         let budget = DRAIN_BUDGETS[if is_forced { last_index } else { pause_count.min(last_index) }];
+        let unlogged_copy = match self.copy_unlogged_relations(server).await? {
+            Ok(copy) => copy,
+            Err(description) => return Ok(Err(description)),
+        };
         let start_time = Instant::now();
-        let report = self.hold_connections(HoldScope::All, budget).await;
-        Ok(report.map(|report| Pause { start_time, report, has_slots, record_revision: record.revision }))
+        let report = match self.hold_connections(HoldScope::All, budget).await {
+            Ok(report) => report,
+            Err(description) => return Ok(Err(description)),
+        };
+        let commit_hold = convert_to_step(unlogged_copy.copy_difference(is_forced).await)?;
+        Ok(commit_hold.map(|commit_hold| Pause {
+            start_time,
+            report,
+            has_slots,
+            record_revision: record.revision,
+            commit_hold,
+        }))
     }
 
     /// The error names the blockers.
@@ -177,7 +206,7 @@ impl Attempt<'_> {
 
     /// Ends the primary's writing for good. After an error, the primary that etcd names restarts.
     async fn switch_servers(&self, pause: Pause, server: ServerAddress) -> Result<SwitchOutcome> {
-        let Pause { start_time, report, has_slots, record_revision } = pause;
+        let Pause { start_time, report, has_slots, record_revision, commit_hold } = pause;
         let (branch, drain_time) = (self.compute.branch, start_time.elapsed());
         let blocker_pids: Vec<_> = report.blockers.iter().map(|blocker| blocker.backend_pid).collect();
         if !blocker_pids.is_empty() {
@@ -193,6 +222,7 @@ impl Attempt<'_> {
         }
         let release = self.compute.begin_release();
         let handover = self.primary.writer.release_log().await?;
+        commit_hold.confirm_release();
         let release_time = start_time.elapsed();
         let handover = EncodedHandover(serde_json::to_value(handover).expect("a handover serializes as JSON"));
         let promotion = PromoteStandby { compute: server.compute, handover, record_revision };

@@ -1,13 +1,15 @@
 //! Ranking of pages by use.
 //!
 //! The hottest pages stay in `shared_buffers`, are never read again, and so look cold to the page cache. A backend
-//! therefore lists the buffers in a file on request: for each, the five words of its key and its usage count.
+//! therefore lists the buffers in a file on request: for each, the five words of its key and its usage count. A CRC
+//! of the list follows.
 
 use std::cmp::Reverse;
 use std::io::Read;
 use std::path::Path;
 use std::{fs, io};
 
+use branchline_postgres_format::compute_crc32c;
 use branchline_types::{Key, Result, ResultExt};
 use rustix::fs::{CWD, Mode, OFlags, ResolveFlags, openat2};
 use zerocopy::{FromBytes, Immutable, IntoBytes};
@@ -45,7 +47,8 @@ impl BufferedPage {
 impl SharedServer {
     pub fn save_buffer_list(&self, buffers: &[BufferedPage]) -> Result<()> {
         let temporary_path = self.directory.join(format!("{BUFFER_LIST_NAME}.{}", std::process::id()));
-        fs::write(&temporary_path, buffers.as_bytes())
+        let crc = compute_crc32c(buffers.as_bytes());
+        fs::write(&temporary_path, [buffers.as_bytes(), crc.as_bytes()].concat())
             .and_then(|()| fs::rename(&temporary_path, self.directory.join(BUFFER_LIST_NAME)))
             .add_context(|| "saving the list of buffers")
     }
@@ -56,6 +59,11 @@ impl SharedServer {
         let buffer_list = match read_without_symlinks(&self.directory.join(BUFFER_LIST_NAME)) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
             result => result.add_context(|| "reading the list of buffers")?,
+        };
+        // The list only improves the ranking, so a corrupt one is ignored.
+        let buffer_list = match buffer_list.split_last_chunk() {
+            Some((list, crc)) if compute_crc32c(list) == u32::from_ne_bytes(*crc) => list,
+            _ => &[],
         };
         let mut pages: Vec<_> = (buffer_list.chunks_exact(size_of::<BufferedPage>()))
             .map(|bytes| BufferedPage::read_from_bytes(bytes).expect("the chunk has the size of the type"))

@@ -3,21 +3,22 @@
 //! A relation's segment file has at most one sparse spill file, which lives no longer than the server:
 //!
 //! ```text
-//! | one 128-byte entry per block | one page per block, for entries of kind WHOLE_PAGE |
+//! | one 132-byte entry per block | one page per block, for entries of kind WHOLE_PAGE |
 //! ```
 //!
-//! An entry is a `u32` kind and the overlay. A hole reads as kind `NONE`. The caller holds the lock of the page.
+//! An entry is a `u32` kind, the overlay and a checksum. A hole reads as kind `NONE`. A second copy of the checksum, in
+//! memory, reveals a lost write or a shortened file. The caller holds the lock of the page.
 
 use std::fs::{self, File};
 use std::io;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
-use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicU32, AtomicU64};
 use std::sync::{Arc, Mutex};
 
-use branchline_postgres_format::{BLOCKS_PER_SEGMENT_FILE, Page, RelationPath};
+use branchline_postgres_format::{BLOCKS_PER_SEGMENT_FILE, Page, RelationPath, compute_crc32c};
 use branchline_types::{Error, Key, PAGE_SIZE, Result, ResultExt};
 use rustix::fs::FallocateFlags;
 use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes};
@@ -28,6 +29,8 @@ use crate::SharedServer;
 
 pub(crate) const SPILL_DIRECTORY_NAME: &str = "spill";
 const FILE_COUNTER_COUNT: usize = 4096;
+/// Bounds the memory for the second copies at 280 MB, which covers up to 256 GB of relations.
+const MAX_CHECKSUM_CHUNK_COUNT: u32 = 1 << 19;
 
 const NONE: u32 = 0;
 const WHOLE_PAGE: u32 = 1;
@@ -39,6 +42,7 @@ const COMMAND_IDS: u32 = 3;
 struct Entry {
     kind: u32,
     payload: [u8; size_of::<CommandOverlay>()],
+    checksum: u32,
 }
 
 const ENTRY_BYTES: u64 = size_of::<Entry>() as u64;
@@ -49,6 +53,15 @@ impl Entry {
         let mut entry = Self { kind, ..Self::new_zeroed() };
         entry.payload[..payload.len()].copy_from_slice(payload);
         entry
+    }
+
+    /// It is zero only for a hole. `page` counts if the kind is `WHOLE_PAGE`.
+    fn compute_checksum(&self, key: &Key, page: &Page) -> u32 {
+        if self.kind == NONE {
+            return 0;
+        }
+        let contents_crc = compute_crc32c(if self.kind == WHOLE_PAGE { page } else { &self.payload });
+        compute_crc32c([key.relation, key.block, self.kind, contents_crc].as_bytes()).max(1)
     }
 }
 
@@ -76,8 +89,14 @@ fn get_first_key(key: &Key) -> Key {
     Key { block: key.block - key.block % BLOCKS_PER_SEGMENT_FILE, ..*key }
 }
 
+fn compute_file_id(key: &Key) -> u64 {
+    hash_words(&encode_key(&get_first_key(key)))
+}
+
 #[derive(FromBytes)]
 pub(super) struct SpillState {
+    /// Nonzero once a checksum did not fit in memory. An absent checksum then no longer proves that the entry is a hole.
+    has_omitted_checksums: AtomicU32,
     /// Increases whenever a file is removed.
     generation: AtomicU64,
     /// At least the number of files whose first key has each hash. Most reads find zero, and make no system call.
@@ -112,8 +131,7 @@ impl SpillStore<'_> {
     }
 
     fn get_file_count(&self, key: &Key) -> &AtomicU32 {
-        let hash = hash_words(&encode_key(&get_first_key(key)));
-        &self.server.get_header().pages.spill.file_counts[hash as usize % FILE_COUNTER_COUNT]
+        &self.server.get_header().pages.spill.file_counts[compute_file_id(key) as usize % FILE_COUNTER_COUNT]
     }
 
     /// Returns `None` if the file does not exist and `should_create` is false.
@@ -156,12 +174,16 @@ impl SpillStore<'_> {
 
     /// Replaces the state of `key`.
     pub fn save_state(&self, key: &Key, state: &LocalState, page: &Page) -> Result<()> {
-        let entry = match state {
+        let mut entry = match state {
             LocalState::None => Entry::new(NONE, &[]),
             LocalState::WholePage => Entry::new(WHOLE_PAGE, &[]),
             LocalState::Trailer(trailer) => Entry::new(TRAILER, trailer.as_bytes()),
             LocalState::CommandIds(overlay) => Entry::new(COMMAND_IDS, overlay.as_bytes()),
         };
+        // Another backend can set a hint bit in `page` during the write.
+        let page_copy = (entry.kind == WHOLE_PAGE).then(|| std::hint::black_box(*page));
+        let page = page_copy.as_ref().unwrap_or(page);
+        entry.checksum = entry.compute_checksum(key, page);
         let write_entry = || -> io::Result<()> {
             let Some(file) = self.open_file(key, entry.kind != NONE)? else { return Ok(()) };
             let previous_entry = read_entry(&file, key.block)?;
@@ -176,19 +198,42 @@ impl SpillStore<'_> {
             }
             Ok(())
         };
-        write_entry().add_context(|| format!("writing {}", self.get_file_path(key).display()))
+        write_entry().add_context(|| format!("writing {}", self.get_file_path(key).display()))?;
+        let block = key.block % BLOCKS_PER_SEGMENT_FILE;
+        let checksums = self.server.lock_checksums(compute_file_id(key), block)?;
+        if !checksums.set_checksums(block..block + 1, entry.checksum.into(), MAX_CHECKSUM_CHUNK_COUNT)? {
+            self.server.get_header().pages.spill.has_omitted_checksums.store(1, SeqCst);
+        }
+        Ok(())
+    }
+
+    /// Fills `page` if the entry's kind is `WHOLE_PAGE`.
+    fn read_verified_entry(&self, key: &Key, page: &mut Page) -> Result<Entry> {
+        let file = self.open_file(key, false)?;
+        let entry = file.as_ref().map_or(Ok(Entry::new_zeroed()), |file| read_entry(file, key.block))?;
+        if let Some(file) = file.filter(|_| entry.kind == WHOLE_PAGE) {
+            let byte_count = file.read_at(page, get_page_offset(key.block))?;
+            page[byte_count..].fill(0);
+        }
+        let block = key.block % BLOCKS_PER_SEGMENT_FILE;
+        let expected_checksum = match self.server.lock_checksums(compute_file_id(key), block)?.get_checksum(block) {
+            0 if self.server.get_header().pages.spill.has_omitted_checksums.load(SeqCst) != 0 => entry.checksum,
+            checksum => checksum as u32,
+        };
+        if entry.compute_checksum(key, page) != expected_checksum {
+            self.server.needs_restart.store(true, Relaxed);
+            return Err(Error::corruption(format!("block {} on the compute's disk fails its checksum", key.block)));
+        }
+        Ok(entry)
     }
 
     /// Fills `page` if the state is `WholePage`.
     pub fn load_state(&self, key: &Key, page: &mut Page) -> Result<LocalState> {
         let mut read_state = || {
-            let Some(file) = self.open_file(key, false)? else { return Ok(LocalState::None) };
-            let Entry { kind, payload } = read_entry(&file, key.block)?;
+            let Entry { kind, payload, .. } = self.read_verified_entry(key, page)?;
             match kind {
                 NONE => Ok(LocalState::None),
-                WHOLE_PAGE => {
-                    Ok(file.read_exact_at(page, get_page_offset(key.block)).map(|()| LocalState::WholePage)?)
-                }
+                WHOLE_PAGE => Ok(LocalState::WholePage),
                 TRAILER => Ok(LocalState::Trailer(u32::from_ne_bytes(std::array::from_fn(|index| payload[index])))),
                 COMMAND_IDS => Ok(LocalState::CommandIds(zerocopy::transmute!(payload))),
                 _ => Err(Error::corruption(format!("block {} has kind={kind}", key.block))),
@@ -209,6 +254,8 @@ impl SpillStore<'_> {
                 punch_hole(&file, get_page_offset(blocks.start), block_count * PAGE_SIZE as u64)
             }
         };
-        discard_entries().add_context(|| format!("truncating {}", self.get_file_path(&key).display()))
+        discard_entries().add_context(|| format!("truncating {}", self.get_file_path(&key).display()))?;
+        let first_block = blocks.start % BLOCKS_PER_SEGMENT_FILE;
+        self.server.clear_checksums(compute_file_id(&key), first_block..first_block + block_count as u32)
     }
 }

@@ -17,7 +17,7 @@ use std::time::Duration;
 
 use branchline_metadata::records::*;
 use branchline_metadata::{Transaction, Versioned};
-use branchline_rpc::calls::agent::{CheckInstallation, CheckLocalData, ProbePrimary, PublishServerState};
+use branchline_rpc::calls::agent::{CheckInstallation, ProbePrimary, PublishServerState};
 use branchline_types::{BranchId, ComputeId, Error, NodeName, Result};
 use tokio::time::Instant;
 
@@ -71,7 +71,7 @@ async fn build_assignment(
     let id = spec.id;
     let record = match &current {
         Some(current) if is_responsive(controller, &current.primary).await => {
-            prepare_primary(controller, current, options).await?;
+            prepare_primary(controller, current).await?;
             set_replacement(controller, current, spec, "the replacement is starting")
         }
         _ => ComputeRecord { branch, primary: spec, replacement: None },
@@ -130,14 +130,11 @@ async fn is_responsive(controller: &Controller, primary: &ComputeSpec) -> bool {
     retry_until_timeout(PROBE_TIMEOUT, probe_primary).await == Ok(true)
 }
 
-async fn prepare_primary(controller: &Controller, current: &ComputeRecord, options: &SwapCompute) -> Result<()> {
+async fn prepare_primary(controller: &Controller, current: &ComputeRecord) -> Result<()> {
     if current.replacement.as_ref().is_some_and(|other| other.expires_at > controller.clock.get_time()) {
         return Err(Error::refused("another swap of this branch is in progress"));
     }
     let (node, compute) = (&current.primary.node, current.primary.id);
-    if !options.force {
-        controller.call_node(node, &CheckLocalData { compute }, PROBE_TIMEOUT).await?;
-    }
     // This state only affects speed, and a server that cannot publish it is a reason to swap.
     if let Err(error) = controller.call_node(node, &PublishServerState { compute }, PROBE_TIMEOUT * 2).await {
         tracing::warn!(branch = %current.branch, %error, "the replacement starts from older statistics");

@@ -27,7 +27,7 @@ pub struct Switchover<'a> {
     pub branch: BranchId,
     /// The new server.
     pub id: ComputeId,
-    /// Open transactions and unlogged relations do not prevent the switch.
+    /// Open transactions do not prevent the switch.
     pub is_forced: bool,
     pub deadline: Instant,
 }

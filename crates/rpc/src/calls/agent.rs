@@ -99,13 +99,6 @@ pub struct ProbePrimary {
 }
 define_call!(ProbePrimary => bool);
 
-/// Returns `Refused` if the primary holds data that a replacement would not have.
-#[derive(Debug, Serialize, Deserialize)]
-pub struct CheckLocalData {
-    pub compute: ComputeId,
-}
-define_call!(CheckLocalData => ());
-
 /// Makes the primary publish what its replacement starts from: hot set, statistics and free space maps.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct PublishServerState {
@@ -123,7 +116,7 @@ pub struct AttemptSwitch {
     pub replacement_address: String,
     /// Control addresses.
     pub gateway_addresses: Vec<String>,
-    /// Open transactions and unlogged relations do not prevent the switch.
+    /// Open transactions do not prevent the switch.
     pub is_forced: bool,
     /// How many earlier attempts held connections.
     pub pause_count: usize,

@@ -4,6 +4,7 @@ use std::cell::RefCell;
 use std::mem::ManuallyDrop;
 use std::os::fd::RawFd;
 
+use branchline_compute_shared::LocalFile;
 use branchline_postgres_format::RelationPath;
 use branchline_types::Lsn;
 
@@ -11,6 +12,8 @@ use super::relation::RelationFile;
 
 #[derive(Clone, Copy)]
 pub enum Descriptor {
+    /// A file of pages on the local disk.
+    Local(LocalFile),
     /// A placeholder.
     Relation(RelationFile),
     /// A WAL segment that is open for writing, with the LSN of its first byte.

@@ -19,7 +19,7 @@ use super::{CallResult, slot_files, wal, wal_directory};
 use crate::admission::check_lease;
 use crate::pipeline;
 use crate::postgres::{borrow_text, read_global};
-use crate::startup::find_server;
+use crate::startup::{find_server, get_server};
 
 /// Exports each body under each of its names. A body evaluates to a system call's result.
 macro_rules! export_functions {
@@ -35,7 +35,7 @@ macro_rules! export_functions {
 
 fn convert_result(result: CallResult<usize>) -> c_long {
     result.map(|value| value as c_long).unwrap_or_else(|error| {
-        let errno = error.into_errno().raw_os_error();
+        let errno = super::convert_error(error).raw_os_error();
         // SAFETY: the location belongs to this thread.
         unsafe { *libc::__errno_location() = errno };
         -1
@@ -65,6 +65,26 @@ unsafe fn call_with_located_path(path: *const c_char, call: impl FnOnce(*const c
         Some(Err(error)) => convert_result(Err(error)),
         None => call(path),
     }
+}
+
+unsafe fn borrow_buffers<'a>(vectors: *const iovec, count: c_int) -> Vec<IoSliceMut<'a>> {
+    // SAFETY: the caller passes `count` vectors of writable memory.
+    unsafe {
+        let borrow_buffer =
+            |vector: &iovec| IoSliceMut::new(slice::from_raw_parts_mut(vector.iov_base.cast(), vector.iov_len));
+        slice::from_raw_parts(vectors, count as usize).iter().map(borrow_buffer).collect()
+    }
+}
+
+/// Runs `call`, which truncates `path` to `new_size` or removes it, and updates the checksums of a local file.
+unsafe fn shrink_file(path: *const c_char, new_size: u64, call: impl FnOnce() -> c_long) -> c_long {
+    // SAFETY: the caller passes null or a C string.
+    let Some((file, size)) = unsafe { parse_data_path(path) }.and_then(paths::find_local_file) else { return call() };
+    let remove_bytes = || match convert_to_errno(call()) {
+        0 => Ok(()),
+        errno => Err(Errno::from_raw_os_error(errno as c_int)),
+    };
+    convert_result(get_server().shrink_local_file(file, new_size..size, remove_bytes).map(|()| 0))
 }
 
 /// Runs a positioned transfer at the file's cursor.
@@ -121,6 +141,11 @@ export_functions! {
                 let buffers = &mut [IoSliceMut::new(slice::from_raw_parts_mut(buffer.cast(), count))];
                 convert_result(transfer_at_cursor(file, |offset| relation.read_pages(file, buffers, offset)))
             }
+            Some(Descriptor::Local(local_file)) => {
+                let file = BorrowedFd::borrow_raw(descriptor);
+                let buffers = &mut [IoSliceMut::new(slice::from_raw_parts_mut(buffer.cast(), count))];
+                convert_result(transfer_at_cursor(file, |offset| get_server().read_local_pages(local_file, file, buffers, offset)))
+            }
             _ => syscall(libc::SYS_read, descriptor, buffer, count),
         }
     }
@@ -132,7 +157,7 @@ export_functions! {
 
     fn [pread, pread64] (descriptor: c_int, buffer: *mut c_void, count: usize, offset: off_t) -> isize {
         match get_descriptor(descriptor) {
-            Some(Descriptor::Relation(_)) => preadv(descriptor, &iovec { iov_base: buffer, iov_len: count }, 1, offset) as c_long,
+            Some(Descriptor::Relation(_) | Descriptor::Local(_)) => preadv(descriptor, &iovec { iov_base: buffer, iov_len: count }, 1, offset) as c_long,
             _ => syscall(libc::SYS_pread64, descriptor, buffer, count, offset),
         }
     }
@@ -145,9 +170,12 @@ export_functions! {
     fn [preadv, preadv64] (descriptor: c_int, vectors: *const iovec, count: c_int, offset: off_t) -> isize {
         match get_descriptor(descriptor) {
             Some(Descriptor::Relation(relation)) => {
-                let borrow_buffer = |vector: &iovec| IoSliceMut::new(slice::from_raw_parts_mut(vector.iov_base.cast(), vector.iov_len));
-                let mut buffers: Vec<_> = slice::from_raw_parts(vectors, count as usize).iter().map(borrow_buffer).collect();
+                let mut buffers = borrow_buffers(vectors, count);
                 convert_result(relation.read_pages(BorrowedFd::borrow_raw(descriptor), &mut buffers, offset as u64))
+            }
+            Some(Descriptor::Local(local_file)) => {
+                let mut buffers = borrow_buffers(vectors, count);
+                convert_result(get_server().read_local_pages(local_file, BorrowedFd::borrow_raw(descriptor), &mut buffers, offset as u64))
             }
             _ => syscall(libc::SYS_preadv, descriptor, vectors, count, offset, 0),
         }
@@ -160,6 +188,11 @@ export_functions! {
                 let buffers = &[IoSlice::new(slice::from_raw_parts(buffer.cast(), count))];
                 convert_result(transfer_at_cursor(file, |offset| relation.write_pages(file, buffers, offset, true)))
             }
+            Some(Descriptor::Local(local_file)) => {
+                let file = BorrowedFd::borrow_raw(descriptor);
+                let buffers = &[IoSlice::new(slice::from_raw_parts(buffer.cast(), count))];
+                convert_result(transfer_at_cursor(file, |offset| get_server().write_local_pages(local_file, file, buffers, offset)))
+            }
             Some(Descriptor::Wal(_)) => refuse_wal_write(),
             _ => syscall(libc::SYS_write, descriptor, buffer, count),
         }
@@ -167,7 +200,7 @@ export_functions! {
 
     fn [pwrite, pwrite64] (descriptor: c_int, buffer: *const c_void, count: usize, offset: off_t) -> isize {
         match get_descriptor(descriptor) {
-            Some(Descriptor::Relation(_)) => {
+            Some(Descriptor::Relation(_) | Descriptor::Local(_)) => {
                 pwritev(descriptor, &iovec { iov_base: buffer.cast_mut(), iov_len: count }, 1, offset) as c_long
             }
             Some(Descriptor::Wal(segment_lsn)) => {
@@ -183,6 +216,10 @@ export_functions! {
                 // `IoSlice` has the layout of `iovec`.
                 let buffers = slice::from_raw_parts(vectors.cast::<IoSlice>(), count as usize);
                 convert_result(relation.write_pages(BorrowedFd::borrow_raw(descriptor), buffers, offset as u64, false))
+            }
+            Some(Descriptor::Local(local_file)) => {
+                let buffers = slice::from_raw_parts(vectors.cast::<IoSlice>(), count as usize);
+                convert_result(get_server().write_local_pages(local_file, BorrowedFd::borrow_raw(descriptor), buffers, offset as u64))
             }
             Some(Descriptor::Wal(_)) => refuse_wal_write(),
             _ => syscall(libc::SYS_pwritev, descriptor, vectors, count, offset, 0),
@@ -217,18 +254,21 @@ export_functions! {
                 Ok(file) => syscall(libc::SYS_dup3, file.as_raw_fd(), descriptor, libc::O_CLOEXEC).min(0),
                 Err(error) => convert_result(Err(error)),
             },
+            Some(Descriptor::Local(local_file)) => {
+                convert_result(super::truncate_local_file(local_file, BorrowedFd::borrow_raw(descriptor), length as u64).map(|()| 0))
+            }
             _ => syscall(libc::SYS_ftruncate, descriptor, length),
         }
     }
 
     fn [truncate, truncate64] (path: *const c_char, length: off_t) -> c_int {
         let preparation = parse_data_path(path).map_or(Ok(()), |path| paths::discard_contents(path, length as u64));
-        continue_call(preparation, || syscall(libc::SYS_truncate, path, length))
+        continue_call(preparation, || shrink_file(path, length as u64, || syscall(libc::SYS_truncate, path, length)))
     }
 
     fn [unlink] (path: *const c_char) -> c_int {
         let preparation = parse_data_path(path).map_or(Ok(()), paths::prepare_removal);
-        continue_call(preparation, || syscall(libc::SYS_unlinkat, AT_FDCWD, path, 0))
+        continue_call(preparation, || shrink_file(path, 0, || syscall(libc::SYS_unlinkat, AT_FDCWD, path, 0)))
     }
 
     fn [rename] (source: *const c_char, target: *const c_char) -> c_int {

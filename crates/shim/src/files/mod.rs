@@ -8,49 +8,43 @@ mod exports;
 mod paths;
 mod relation;
 mod slot_files;
+mod staging;
 mod wal;
 mod wal_directory;
 
 use std::cell::Cell;
 use std::mem::ManuallyDrop;
+use std::os::fd::BorrowedFd;
 
-use branchline_compute_shared::PageReader;
-use branchline_types::Error;
+use branchline_compute_shared::{FileError, LocalFile, PageReader};
 use rustix::io::Errno;
+use rustix::process::{Pid, Signal, kill_process};
 
 use crate::errors::record_io_error;
+use crate::postgres::read_global;
 use crate::startup::get_server;
 
-enum CallError {
-    /// The kernel's answer, which PostgreSQL may expect.
-    System(Errno),
-    Storage(Error),
-}
+type CallResult<T> = Result<T, FileError>;
 
-type CallResult<T> = Result<T, CallError>;
-
-impl From<Errno> for CallError {
-    fn from(errno: Errno) -> Self {
-        Self::System(errno)
-    }
-}
-
-impl From<Error> for CallError {
-    fn from(error: Error) -> Self {
-        Self::Storage(error)
-    }
-}
-
-impl CallError {
-    fn into_errno(self) -> Errno {
-        match self {
-            Self::System(errno) => errno,
-            Self::Storage(error) => {
-                record_io_error(&error);
-                Errno::IO
+fn convert_error(error: FileError) -> Errno {
+    match error {
+        FileError::System(errno) => errno,
+        FileError::Storage(error) => {
+            record_io_error(&error);
+            // The error would recur until the next start, which rebuilds the corrupt file from storage.
+            if let Some(postmaster) =
+                Pid::from_raw(read_global!(PostmasterPid)).filter(|_| get_server().needs_restart())
+            {
+                kill_process(postmaster, Signal::QUIT).ok();
             }
+            Errno::IO
         }
     }
+}
+
+fn truncate_local_file(local_file: LocalFile, file: BorrowedFd, new_size: u64) -> CallResult<()> {
+    let size = rustix::fs::fstat(file)?.st_size as u64;
+    get_server().shrink_local_file(local_file, new_size..size, || rustix::fs::ftruncate(file, new_size))
 }
 
 /// The postmaster reads no pages, so no process inherits another's connections.

@@ -6,10 +6,10 @@ use std::os::fd::{AsRawFd, OwnedFd};
 use std::os::unix::ffi::OsStringExt;
 use std::sync::OnceLock;
 
-use branchline_compute_shared::{Backend, FileClass, classify_new_file, load_slru_file};
+use branchline_compute_shared::{Backend, FileClass, LocalFile, classify_new_file, load_slru_file};
 use branchline_page_protocol::{encode_file_change, parse_slru_path};
 use branchline_postgres_format::{DatabaseDirectory, RelationPath};
-use branchline_types::{Error, ResultExt};
+use branchline_types::{Error, Fork, ResultExt};
 use rustix::fs::{self, Mode, OFlags};
 use rustix::io::Errno;
 
@@ -73,6 +73,10 @@ fn materialize_directory(path: DataPath) -> CallResult<()> {
 
 pub fn open_file(path: DataPath, flags: OFlags, mode: Mode) -> CallResult<OwnedFd> {
     if let Some(relation_path) = path.parse_relation() {
+        if let Some(substitute) = super::staging::intercept_reset(relation_path, flags)? {
+            set_descriptor(substitute.as_raw_fd(), Descriptor::Disposable);
+            return Ok(substitute);
+        }
         return match locate_file(path)? {
             Cow::Owned(placeholder_path) if flags.difference(OFlags::CLOEXEC) == OFlags::RDWR => {
                 open_virtual_segment(&placeholder_path, relation_path)
@@ -83,7 +87,7 @@ pub fn open_file(path: DataPath, flags: OFlags, mode: Mode) -> CallResult<OwnedF
     if let Some((slru, number)) = parse_slru_path(path.relative) {
         // An error in a critical section, such as a commit's status update, would stop the server.
         let is_cancelled = || read_global!(CritSectionCount) == 0 && CurrentProcess.is_cancelled();
-        load_slru_file(slru, number, |segment| {
+        load_slru_file(get_server(), slru, number, |segment| {
             use_page_reader(|reader| reader.read_slru_segment(segment, is_cancelled))
         })?;
     }
@@ -100,7 +104,7 @@ pub fn open_file(path: DataPath, flags: OFlags, mode: Mode) -> CallResult<OwnedF
             Descriptor::Wal(lsn)
         }
         _ if slot_files::is_new_mapping(path.relative) => Descriptor::RewriteMapping,
-        _ => Descriptor::Disposable,
+        _ => LocalFile::parse(path.relative).map_or(Descriptor::Disposable, Descriptor::Local),
     };
     set_descriptor(file.as_raw_fd(), descriptor);
     Ok(file)
@@ -138,14 +142,19 @@ fn open_relation_file(original_path: &CStr, path: RelationPath, flags: OFlags) -
     };
     let mode = Mode::from_raw_mode(class.get_mode());
     let (file, descriptor) = match class {
-        FileClass::Local => (fs::open(original_path, flags, mode)?, Descriptor::Disposable),
         _ if flags.contains(OFlags::TRUNC) => return Err(Errno::OPNOTSUPP.into()),
+        FileClass::Local => {
+            (fs::open(original_path, flags, mode)?, Descriptor::Local(LocalFile::for_unlogged_relation(path)))
+        }
         _ => {
             let file = fs::open(original_path, flags.difference(OFlags::RWMODE) | OFlags::WRONLY, mode)?;
             (file, Descriptor::Relation(RelationFile::new(path)))
         }
     };
     set_descriptor(file.as_raw_fd(), descriptor);
+    if flags.contains(OFlags::CREATE) && (class == FileClass::Local || path.file.fork == Fork::Init) {
+        get_server().get_unlogged_state().record_new_file();
+    }
     if is_read_only(flags) {
         set_copy_source(file.as_raw_fd(), path);
     }
@@ -183,6 +192,14 @@ pub fn log_replacement(source: DataPath, target: DataPath) -> CallResult<()> {
     let contents = std::fs::read(source.relative).add_context(|| source.relative)?;
     log_noop_record(&encode_file_change(target.relative, Some(&contents))?);
     Ok(())
+}
+
+/// Returns the file at `path` with its size, if it exists and has checksums.
+pub fn find_local_file(path: DataPath) -> Option<(LocalFile, u64)> {
+    let file =
+        path.parse_relation().map(LocalFile::for_unlogged_relation).or_else(|| LocalFile::parse(path.relative))?;
+    let status = fs::stat(path.original).ok()?;
+    (FileClass::from_mode(status.st_mode) == FileClass::Local).then_some((file, status.st_size as u64))
 }
 
 /// Returns the mode that a base backup should give its copy of a file.

@@ -2,9 +2,9 @@
 
 use std::io::{IoSlice, IoSliceMut};
 use std::ops::Range;
-use std::os::fd::{AsRawFd, BorrowedFd, OwnedFd};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
 
-use branchline_compute_shared::{FileClass, Readahead, resolve_file_class};
+use branchline_compute_shared::{FileClass, LocalFile, Readahead, resolve_file_class};
 use branchline_postgres_format::{BLOCKS_PER_SEGMENT_FILE, Page, PageHeader, RelationPath};
 use branchline_types::{Error, Fork, Key, PAGE_SIZE};
 use rustix::fs::{self, FallocateFlags, Mode, OFlags, Stat};
@@ -53,6 +53,10 @@ impl RelationFile {
         Self { path, readahead: Readahead::default() }
     }
 
+    fn get_local_file(&self) -> LocalFile {
+        LocalFile::for_unlogged_relation(self.path)
+    }
+
     fn get_key(&self, block: u32) -> Key {
         Key::for_page(self.path.file, self.path.segment * BLOCKS_PER_SEGMENT_FILE + block)
     }
@@ -74,7 +78,7 @@ impl RelationFile {
         let Some(block_count) = self.inspect_file(file, |block_count| block_count > 0)? else {
             // PostgreSQL's descriptor is write-only, as the file was a placeholder when it was opened.
             let readable_file = fs::open(self.path.to_string(), OFlags::RDONLY | OFlags::CLOEXEC, Mode::empty())?;
-            return Ok(rustix::io::preadv(readable_file, buffers, offset)?);
+            return get_server().read_local_pages(self.get_local_file(), readable_file.as_fd(), buffers, offset);
         };
         let mut pages: Vec<&mut Page> = Vec::new();
         for buffer in buffers {
@@ -111,7 +115,7 @@ impl RelationFile {
         buffers.iter().try_for_each(|buffer| convert_to_blocks(0, buffer.len() as u64).map(drop))?;
         let pages: Vec<&Page> = buffers.iter().flat_map(|buffer| buffer.as_chunks().0).collect();
         let Some(block_count) = self.inspect_file(file, |_| pages.iter().any(|page| !page.is_new()))? else {
-            return Ok(rustix::io::pwritev(file, buffers, offset)?);
+            return get_server().write_local_pages(self.get_local_file(), file, buffers, offset);
         };
         let blocks = convert_to_blocks(offset, pages.len() as u64 * PAGE_BYTES)?;
         for (key, page) in blocks.clone().map(|block| self.get_key(block)).zip(&pages) {
@@ -144,8 +148,12 @@ impl RelationFile {
         // The descriptor may be of a virtual segment. Other backends reopen the relation after a truncation.
         get_server().materialize_fork(self.path.file)?;
         let own_file = fs::open(self.path.to_string(), OFlags::WRONLY | OFlags::CLOEXEC, Mode::empty())?;
-        discard_tail(self.path, &fs::fstat(&own_file)?, new_size)?;
-        fs::ftruncate(&own_file, new_size)?;
+        let status = fs::fstat(&own_file)?;
+        discard_tail(self.path, &status, new_size)?;
+        match FileClass::from_mode(status.st_mode) {
+            FileClass::Local => super::truncate_local_file(self.get_local_file(), own_file.as_fd(), new_size)?,
+            _ => fs::ftruncate(&own_file, new_size)?,
+        }
         Ok(own_file)
     }
 }

@@ -28,6 +28,7 @@ declare_postgres_interface! {
         B_CHECKPOINTER: BackendType = 11;
         B_STARTUP: BackendType = 13;
         B_WAL_RECEIVER: BackendType = 14;
+        BUFFER_LOCK_SHARE: c_int = 1;
         BM_DIRTY: u32 = 1 << 23;
         BM_VALID: u32 = 1 << 24;
         BM_PERMANENT: u32 = 1 << 31;
@@ -190,6 +191,7 @@ declare_postgres_interface! {
         MyProcPort: *mut Port;
         MyReplicationSlot: *mut ReplicationSlot;
         NBuffers: c_int;
+        PostmasterPid: c_int;
         ProcDiePending: c_int;
         ProcessUtility_hook: ProcessUtility_hook_type;
         QueryCancelPending: c_int;
@@ -222,6 +224,7 @@ declare_postgres_interface! {
             assign_hook: GucStringAssignHook, show_hook: GucShowHook
         );
         fn EvictUnpinnedBuffer(buffer: c_int, was_flushed: *mut bool) -> bool;
+        fn FlushOneBuffer(buffer: c_int);
         fn ForceSyncCommit();
         fn GetAttributeByNum(row: *mut HeapTupleHeaderData, column: AttrNumber, is_null: *mut bool) -> Datum;
         fn GetCommandLogLevel(statement: *mut Node) -> LogStmtLevel;
@@ -231,6 +234,7 @@ declare_postgres_interface! {
         fn GetCurrentStatementStartTimestamp() -> i64;
         fn GetCurrentSubTransactionId() -> SubTransactionId;
         fn GetCurrentTransactionStartTimestamp() -> TimestampTz;
+        fn GetFakeLSNForUnloggedRel() -> XLogRecPtr;
         fn GetFlushRecPtr(timeline: *mut TimeLineID) -> XLogRecPtr;
         fn GetRedoRecPtr() -> XLogRecPtr;
         fn GetRunningTransactionData() -> *mut RunningTransactionsData;
@@ -239,6 +243,7 @@ declare_postgres_interface! {
         fn IsAbortedTransactionBlockState() -> bool;
         fn IsLogicalWorker() -> bool;
         fn LWLockRelease(lock: *mut LWLock);
+        fn LockBuffer(buffer: c_int, mode: c_int);
         fn RecoveryInProgress() -> bool;
         fn RegisterSubXactCallback(callback: SubXactCallback, argument: *mut c_void);
         fn RegisterXactCallback(callback: XactCallback, argument: *mut c_void);
@@ -254,12 +259,15 @@ declare_postgres_interface! {
         fn ReplicationSlotsComputeRequiredLSN();
         fn ReplicationSlotsComputeRequiredXmin(is_locked: bool);
         fn SetConfigOption(name: *const c_char, value: *const c_char, context: GucContext, source: GucSource);
+        fn ShmemInitStruct(name: *const c_char, size: usize, exists: *mut bool) -> *mut c_void;
         fn SyncRepCleanupAtProcExit();
         fn ReleaseSysCache(row: *mut HeapTupleData);
         fn SearchSysCache1(cache: c_int, key: Datum) -> *mut HeapTupleData;
         fn SysCacheGetAttr(cache: c_int, row: *mut HeapTupleData, column: AttrNumber, is_null: *mut bool) -> Datum;
         fn TransactionIdIsInProgress(xid: TransactionId) -> bool;
+        fn UnlockReleaseBuffer(buffer: c_int);
         fn XactLockTableWait(xid: TransactionId, relation: *mut RelationData, row: *mut ItemPointerData, operation: XLTW_Oper);
+        fn XLOGShmemSize() -> usize;
         fn XLogBeginInsert();
         fn XLogFlush(lsn: XLogRecPtr);
         fn XLogInsert(resource_manager: RmgrId, info: u8) -> XLogRecPtr;

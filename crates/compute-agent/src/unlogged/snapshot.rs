@@ -1,0 +1,230 @@
+//! Unlogged relations across a clean stop.
+//!
+//! Their files are uploaded to `unlogged/` under the branch's prefix, and a JSON [`Snapshot`] that lists them becomes
+//! the log's last record. It applies only to a start of the same branch right after that record. Every other start
+//! corresponds to a crash or a point-in-time recovery, after which stock PostgreSQL also empties unlogged relations.
+
+use std::io::IoSlice;
+use std::os::fd::AsFd;
+use std::sync::Arc;
+use std::time::Duration;
+
+use branchline_compute_shared::{LocalFile, compute_page_checksum};
+use branchline_page_protocol::StartState;
+use branchline_postgres_format::{ControlFile, Page, RelationPath, compute_crc32c};
+use branchline_types::{BranchId, Error, ErrorKind, LogPosition, Lsn, PAGE_SIZE, Result};
+use futures::{StreamExt, TryStreamExt};
+use object_store::buffered::BufWriter;
+use object_store::path::Path;
+use object_store::{ObjectStore, ObjectStoreExt};
+use serde::{Deserialize, Serialize};
+use tokio::io::AsyncWriteExt;
+
+use super::UnloggedFiles;
+use crate::run_blocking;
+
+/// The versioned small file that holds the snapshot. It is never written to a data directory.
+pub const SNAPSHOT_PATH: &str = "branchline/unlogged-v1.json";
+const TRANSFER_CONCURRENCY: usize = 8;
+const CHUNK_PAGE_COUNT: usize = 128;
+const RETRY_DELAY: Duration = Duration::from_secs(1);
+/// A snapshot counts as damaged after this many downloads in a row have shown it.
+const MAX_DOWNLOAD_COUNT: usize = 3;
+
+type Objects = Arc<dyn ObjectStore>;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+struct FileDigest {
+    block_count: u32,
+    /// Chains the checksums of the pages.
+    crc: u32,
+}
+
+impl FileDigest {
+    fn add_pages(mut self, pages: &[Page]) -> Self {
+        for page in pages {
+            self.block_count += 1;
+            self.crc =
+                compute_crc32c([self.crc.into(), compute_page_checksum(page)].map(u64::to_le_bytes).as_flattened());
+        }
+        self
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Snapshot {
+    branch: BranchId,
+    /// The end of the shutdown checkpoint. It makes the objects' names unique.
+    shutdown_lsn: Lsn,
+    /// The end of the record before the one that holds this snapshot.
+    preceding_lsn: Lsn,
+    files: Vec<String>,
+    /// One for each of `files`. Release 0.1.0 stored none.
+    #[serde(default)]
+    digests: Vec<FileDigest>,
+    /// See [`ControlFile::unlogged_lsn`]. Release 0.1.0 did not store it.
+    #[serde(default = "get_unlogged_lsn_bound")]
+    unlogged_lsn: Lsn,
+}
+
+/// A counter needs 22 years to get here, at 100,000 index changes per second.
+fn get_unlogged_lsn_bound() -> Lsn {
+    Lsn(1 << 46)
+}
+
+fn get_prefix(branch: BranchId) -> String {
+    format!("{}/unlogged", branch.get_object_prefix())
+}
+
+impl Snapshot {
+    fn get_object_path(&self, file: &str) -> Path {
+        Path::from(format!("{}/{:016x}/{file}", get_prefix(self.branch), self.shutdown_lsn.0))
+    }
+
+    /// Uploads the unlogged relations of a cleanly stopped server. Returns `None` if it has none.
+    ///
+    /// `files` are the only copy, so a failed upload is repeated for as long as `is_needed` returns true.
+    pub async fn upload_files(
+        objects: &Objects,
+        files: &UnloggedFiles,
+        (control, shutdown_lsn): (&ControlFile, Lsn),
+        is_needed: impl Fn() -> bool,
+    ) -> Result<Option<Self>> {
+        let listed_files = files.clone();
+        let paths = run_blocking(move || listed_files.list_paths()).await?;
+        let mut snapshot = Self {
+            branch: files.shared.get_routing()?.branch,
+            shutdown_lsn,
+            preceding_lsn: shutdown_lsn,
+            files: paths.iter().map(ToString::to_string).collect(),
+            digests: Vec::new(),
+            unlogged_lsn: control.unlogged_lsn,
+        };
+        let mut digests = Vec::new();
+        while digests.len() < paths.len() {
+            if !is_needed() {
+                return Ok(None);
+            }
+            let remaining_paths = futures::stream::iter(paths[digests.len()..].to_vec());
+            let mut uploads =
+                remaining_paths.map(|path| snapshot.upload_file(objects, files, path)).buffered(TRANSFER_CONCURRENCY);
+            while let Some(result) = uploads.next().await {
+                match result {
+                    Ok(digest) => digests.push(digest),
+                    Err(error) if error.is_retryable() => {
+                        tracing::warn!(%error, "the stop waits until the unlogged relations can be uploaded");
+                        tokio::time::sleep(RETRY_DELAY).await;
+                        break;
+                    }
+                    Err(error) => return Err(error),
+                }
+            }
+        }
+        snapshot.digests = digests;
+        Ok(Some(snapshot).filter(|snapshot| !snapshot.files.is_empty()))
+    }
+
+    /// Only a failure of the object store is `Unavailable`.
+    async fn upload_file(&self, objects: &Objects, files: &UnloggedFiles, path: RelationPath) -> Result<FileDigest> {
+        let mut object = BufWriter::new(objects.clone(), self.get_object_path(&path.to_string()));
+        let blocks: Vec<_> = (0..files.count_blocks(path).map_err(Error::internal)?.unwrap_or(0)).collect();
+        let mut digest = FileDigest::default();
+        for blocks in blocks.chunks(CHUNK_PAGE_COUNT) {
+            let (files, blocks) = (files.clone(), blocks.to_vec());
+            let pages = run_blocking(move || files.read_pages(path, &blocks)).await.map_err(Error::internal)?;
+            digest = digest.add_pages(&pages);
+            object.write_all(pages.as_flattened()).await.map_err(Error::unavailable)?;
+        }
+        object.shutdown().await.map_err(Error::unavailable)?;
+        Ok(digest)
+    }
+
+    /// Encodes the snapshot for a record that directly follows `preceding_lsn`.
+    pub fn encode_after(&self, preceding_lsn: Lsn) -> Vec<u8> {
+        serde_json::to_vec(&Self { preceding_lsn, ..self.clone() }).expect("a snapshot serializes as JSON")
+    }
+
+    /// Removes the snapshot from `state`. If it applies to a start of `branch` at `position`, restores its part of the
+    /// control file and returns it.
+    pub fn take_from(state: &mut StartState, branch: BranchId, position: LogPosition) -> Result<Option<Self>> {
+        let files = &mut state.cluster.files;
+        let Some(index) = files.iter().position(|file| file.path == SNAPSHOT_PATH) else { return Ok(None) };
+        let snapshot: Self = serde_json::from_slice(&files.remove(index).contents).map_err(Error::corruption)?;
+        let record_lsn = state.cluster.control.segment_size.skip_page_header(snapshot.preceding_lsn);
+        if snapshot.branch != branch || record_lsn != position.last_record_lsn {
+            return Ok(None);
+        }
+        state.cluster.control.unlogged_lsn = snapshot.unlogged_lsn;
+        Ok(Some(snapshot))
+    }
+
+    /// Returns `Corruption` only if the snapshot is damaged for good. After any error, `files` are unusable.
+    pub async fn download_files(&self, objects: &Objects, files: &UnloggedFiles) -> Result<()> {
+        let mut download_count = 0;
+        loop {
+            download_count += 1;
+            let indexes = futures::stream::iter(0..self.files.len()).map(Ok);
+            let download_file = |index| self.download_file(objects, files, index);
+            match indexes.try_for_each_concurrent(TRANSFER_CONCURRENCY, download_file).await {
+                Err(error) if error.kind == ErrorKind::Corruption && download_count < MAX_DOWNLOAD_COUNT => {
+                    tokio::time::sleep(RETRY_DELAY).await
+                }
+                result => return result,
+            }
+        }
+    }
+
+    async fn download_file(&self, objects: &Objects, files: &UnloggedFiles, index: usize) -> Result<()> {
+        let name = &self.files[index];
+        let object_path = self.get_object_path(name);
+        let path = RelationPath::parse(name.as_bytes());
+        let path = path.ok_or_else(|| Error::corruption(format!("{name:?} is not a relation file")))?;
+        let mut chunks = match objects.get(&object_path).await {
+            Err(object_store::Error::NotFound { .. }) => {
+                self.probe_object_store(objects).await?;
+                return Err(Error::corruption(format!("{object_path} is missing")));
+            }
+            object => object.map_err(Error::unavailable)?.into_stream(),
+        };
+        let output = Arc::new(files.directory.create_file(name)?);
+        let mut digest = FileDigest::default();
+        let mut buffer = Vec::new();
+        while let Some(chunk) = chunks.try_next().await.map_err(Error::unavailable)? {
+            buffer.extend_from_slice(&chunk);
+            let partial_page = buffer.split_off(buffer.len() - buffer.len() % PAGE_SIZE);
+            let pages = std::mem::replace(&mut buffer, partial_page);
+            let (shared, output) = (files.shared.clone(), output.clone());
+            digest = run_blocking(move || {
+                let offset = u64::from(digest.block_count) * PAGE_SIZE as u64;
+                let local_file = LocalFile::for_unlogged_relation(path);
+                shared.write_local_pages(local_file, output.as_fd(), &[IoSlice::new(&pages)], offset)?;
+                Ok(digest.add_pages(pages.as_chunks().0))
+            })
+            .await?;
+        }
+        let expected_digest = self.digests.get(index).unwrap_or(&digest);
+        if !buffer.is_empty() || digest != *expected_digest {
+            let extra_count = buffer.len();
+            return Err(Error::corruption(format!(
+                "{object_path} has {digest:?} and {extra_count} further bytes, expected {expected_digest:?}"
+            )));
+        }
+        Ok(())
+    }
+
+    /// Fails unless the store finds an object that exists beside the snapshot's. Otherwise "not found" proves nothing.
+    async fn probe_object_store(&self, objects: &Objects) -> Result<()> {
+        let path = self.get_object_path("probe");
+        objects.put(&path, "probe".into()).await.map_err(Error::unavailable)?;
+        objects.get(&path).await.map(drop).map_err(Error::unavailable)
+    }
+
+    /// Deletes this snapshot's objects, and those of any earlier one that a crash left behind.
+    pub async fn delete_objects(self, objects: Objects) -> Result<()> {
+        let prefix = get_prefix(self.branch);
+        let limit = Path::from(format!("{prefix}/{:016x}", self.shutdown_lsn.0 + 1));
+        let paths = objects.list(Some(&Path::from(prefix))).map_ok(|object| object.location);
+        let paths = paths.try_filter(move |path| std::future::ready(*path < limit)).boxed();
+        objects.delete_stream(paths).try_collect::<Vec<_>>().await.map(drop).map_err(Error::unavailable)
+    }
+}

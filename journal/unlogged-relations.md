@@ -1,0 +1,49 @@
+# Moving unlogged relations in a swap
+
+## Problem
+
+A swap refused a server with any unlogged relation, and emptied one that was created between that check and the pause.
+A clean stop saved them without checksums, lost them if one upload failed, and did not save the counter from which
+unlogged GiST pages get their LSNs: after a stop, an index scan of 10,001 points returned 208,630 rows.
+
+## Finding the changed pages
+
+|Option|Verdict|
+|---|---|
+|Log their pages during the swap|It would push scratch data through the log servers and into the retained history.|
+|A ring or a bitmap of written blocks|It needs its own handling of overflow, truncation and reused file names.|
+|Compare each page's checksum with the one last sent|Built. The checksums exist anyway (local-checksums.md), and a counter for each file skips the unchanged ones.|
+
+## A consistent last copy
+
+Gateways do not hold direct connections, background workers or autovacuum. Blocking their reads or writes in the shim
+would deadlock with the flush, because they hold buffer locks then. So the last round is optimistic. It holds commits,
+flushes until a pass finds no dirty buffer, sends the difference, and succeeds if no file changed meanwhile.
+
+It runs before the log is released. Sending the pages with the promotion would save a round trip, but a failure would
+then lose them.
+
+A transaction that writes only unlogged pages and does not commit leaves no trace in the WAL. The replacement would
+reuse its XID, and its rows would appear. So the last round also logs an abort record with a new XID.
+
+## Installing the files
+
+Moving the files into place after the promotion would race with the first sessions. PostgreSQL resets unlogged relations
+at the end of recovery, so the shim turns that copy into a rename. The promotion needs no further call.
+
+## The LSN counter
+
+The first attempt marked the standby's control file as shut down, the only state in which PostgreSQL loads the counter.
+That failed: recovery changes the state before the check, and the test found 810,462 rows for 20,002. The shim now sets
+the counter in shared memory. A range of values for each timeline would need nothing from the primary, but archiving
+takes a timeline for every branch, and the ranges would run out in under two years. So each batch carries a bound.
+
+The control file's other fields come from checkpoint and parameter records, describe a recovery in progress, or never
+change.
+
+## Clean stops
+
+The upload is repeated until it succeeds, and the next start waits for it. A start now downloads the snapshot before it
+writes its checkpoint, which voids the snapshot, so an interrupted download loses nothing. A snapshot counts as damaged
+only after three downloads in a row, and a missing object only if a probe object beside it can be read. The branch then
+starts with empty unlogged relations: refusing to start would take its logged data offline too.
