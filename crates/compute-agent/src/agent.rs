@@ -27,6 +27,7 @@ use crate::isolation::{PortAllocator, UserAllocator};
 use crate::metrics::Metrics;
 use crate::primary::Primary;
 use crate::routes::RouteTable;
+use crate::start_queue::StartQueue;
 use crate::storage_probes::StorageProbes;
 use crate::unlogged::StagingRegistry;
 use crate::{Config, run_blocking};
@@ -39,6 +40,7 @@ pub struct Agent {
     pub log: LogClient,
     pub metrics: Metrics,
     pub cache_memory: CacheMemory,
+    pub start_queue: StartQueue,
     pub routes: RouteTable,
     pub storage_probes: StorageProbes,
     pub unlogged_stagings: StagingRegistry,
@@ -81,6 +83,7 @@ impl Agent {
             metrics,
             storage_probes: StorageProbes::new(log.clone(), context.rpc.clone(), shard_maps.clone()),
             cache_memory: CacheMemory::new(config.cache_memory_megabytes),
+            start_queue: StartQueue::new(std::thread::available_parallelism()?.get()),
             routes: RouteTable { shard_maps, nodes: log.get_nodes().clone() },
             unlogged_stagings: StagingRegistry::default(),
             databases: metadata.watch_table().await?,

@@ -1,11 +1,13 @@
 //! Supervision of one assignment: a sequence of PostgreSQL servers, until the assignment ends.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use branchline_metadata::records::{ComputeRecord, ComputeSpec, ComputeState, ComputeStatusRecord};
 use branchline_rpc::calls::agent::{PromoteStandby, StandbyStatus, StopCompute};
 use branchline_types::{BranchId, ComputeId, Error, Lsn, Result};
+use futures::FutureExt;
 use tokio::sync::{Mutex, mpsc, oneshot, watch};
 use tokio::time::{sleep, timeout};
 
@@ -190,6 +192,14 @@ impl Compute {
                     sleep(retry_delay).await;
                 }
                 self.wait_for_assignment(|assignment| assignment != Assignment::Standby).await;
+                let mut permit = pin!(agent.start_queue.acquire_permit(self.spec.is_test_branch));
+                let _permit = match (&mut permit).now_or_never() {
+                    Some(permit) => permit,
+                    None => {
+                        status.set_state(ComputeState::Queued);
+                        permit.inspect(|_| status.set_state(ComputeState::Starting)).await
+                    }
+                };
                 self.stop_predecessors(agent).await?;
                 self.ignored_settings.retry_start(|| Primary::start(agent, self)).await
             };

@@ -47,6 +47,7 @@ mod settings;
 mod slots;
 mod socket_filter;
 mod standby;
+mod start_queue;
 mod status;
 mod stopwatch;
 mod storage_probes;

@@ -16,7 +16,7 @@ use crate::databases::{self, PendingDatabase};
 use crate::placement::{self, Priority};
 use crate::records::CreationRecord;
 use crate::request::RequestId;
-use crate::targets::{self, SilentWriter};
+use crate::time_barrier::close_and_resolve_time;
 use crate::{computes, names};
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(60);
@@ -158,8 +158,7 @@ pub async fn cut_over(controller: &Controller, request: &RequestId, name: &Strin
 
         let head = controller.log.get_head(branch).await?;
         let history_start = head.commit_time;
-        let first_position =
-            targets::close_and_resolve_time(controller, branch, history_start, SilentWriter::Keep).await?;
+        let first_position = close_and_resolve_time(controller, branch, history_start).await?;
         let horizon = HorizonRecord { branch, lsn: first_position.lsn, time: history_start };
         let pending = PendingDatabase { database: DatabaseRecord { history_start, ..database }, root: branch };
         let publication = pending.build_publication(controller, head).await?;

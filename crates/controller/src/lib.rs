@@ -37,6 +37,7 @@ mod storage_size;
 mod subscriptions;
 mod swap;
 mod targets;
+mod time_barrier;
 mod tokens;
 mod views;
 

@@ -7,16 +7,13 @@ use std::time::{Duration, Instant};
 
 use branchline_log::{CommitLocation, MAX_CLOCK_SKEW};
 use branchline_metadata::records::{BranchRecord, DatabaseRecord};
-use branchline_rpc::calls::agent::WriteTimeBarrier;
 use branchline_rpc::calls::history::LoggedXid;
 use branchline_types::{BranchId, Error, ErrorKind, ForkPoint, LogPosition, Lsn, Result, Timestamp};
 
 use crate::api::Target;
-use crate::computes;
 use crate::controller::{Controller, retry_until_timeout};
+use crate::time_barrier::close_and_resolve_time;
 
-/// A writer that appends no barrier within this time is fenced, because a restore must not depend on it.
-const BARRIER_TIMEOUT: Duration = Duration::from_secs(5);
 const LOG_TIMEOUT: Duration = Duration::from_secs(30);
 /// A target this little ahead of the controller's clock was read from another node's clock, and is awaited.
 const MAX_FUTURE_WAIT: Duration = MAX_CLOCK_SKEW.checked_div(4).unwrap();
@@ -61,35 +58,6 @@ pub async fn find_commit(
     Ok(history.find_commit(xid).await?.map(|(_, commit)| commit))
 }
 
-/// What to do about a writer that does not append a barrier.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum SilentWriter {
-    Fence,
-    /// Return an error instead.
-    Keep,
-}
-
-/// Resolves `time` in one branch's own log, after making sure that no commit at or before it can still arrive.
-pub async fn close_and_resolve_time(
-    controller: &Controller,
-    branch: BranchId,
-    time: Timestamp,
-    silent_writer: SilentWriter,
-) -> Result<LogPosition> {
-    if let Some(position) = controller.log.resolve_time(branch, time).await? {
-        return Ok(position);
-    }
-    let barrier = WriteTimeBarrier { branch, time };
-    let write_barrier = || computes::call_agent(controller, branch, &barrier, BARRIER_TIMEOUT);
-    match retry_until_timeout(BARRIER_TIMEOUT, write_barrier).await {
-        Ok(Some(())) => {}
-        Err(error) if silent_writer == SilentWriter::Keep => return Err(error),
-        Ok(None) | Err(_) => controller.log.close_time(branch, time).await?,
-    }
-    let position = controller.log.resolve_time(branch, time).await?;
-    position.ok_or_else(|| Error::unavailable(format!("the log can still receive commits at or before {time}")))
-}
-
 /// Depth 0 is the source's own log, and depth `n` is the log of `source.ancestry[n - 1]`.
 struct History<'a> {
     controller: &'a Controller,
@@ -122,10 +90,7 @@ impl History<'_> {
 
     async fn resolve_time(&self, time: Timestamp) -> Result<Vec<ForkPoint>> {
         let depth = self.find_depth(|start| start.commit_time > time);
-        Ok(self.build_ancestry(
-            depth,
-            close_and_resolve_time(self.controller, self.get_branch(depth), time, SilentWriter::Fence).await?,
-        ))
+        Ok(self.build_ancestry(depth, close_and_resolve_time(self.controller, self.get_branch(depth), time).await?))
     }
 
     async fn resolve_retained_time(&self, time: Timestamp) -> Result<Vec<ForkPoint>> {

@@ -54,17 +54,32 @@ impl Attempts<'_> {
 
     /// Returns the target to try next. If the branch has no server, it starts one.
     pub async fn wait_for_target(&mut self) -> SqlResult<Target> {
-        timeout_at(self.deadline, self.find_next_target()).await.unwrap_or_else(|_| {
-            let cause = self.last_error.as_ref().map_or("no controller answered".to_owned(), SqlError::to_string);
-            let message = format!("no server was available within {:?}: {cause}", self.gateway.get_server_timeout());
-            Err(SqlError::create_fatal(sqlstate::CANNOT_CONNECT_NOW, message))
-        })
+        loop {
+            match timeout_at(self.deadline, self.find_next_target()).await {
+                Ok(result) => return result,
+                Err(_) => self.extend_deadline_if_queued(),
+            }
+            if self.deadline <= Instant::now() {
+                break;
+            }
+        }
+        let cause = self.last_error.as_ref().map_or("no controller answered".to_owned(), SqlError::to_string);
+        let message = format!("no server was available within {:?}: {cause}", self.gateway.get_server_timeout());
+        Err(SqlError::create_fatal(sqlstate::CANNOT_CONNECT_NOW, message))
+    }
+
+    /// The time in an agent's start queue does not count, because that queue always advances.
+    fn extend_deadline_if_queued(&mut self) {
+        if self.gateway.directory.is_start_queued(self.route) {
+            self.deadline = Instant::now() + self.gateway.get_server_timeout();
+        }
     }
 
     async fn find_next_target(&mut self) -> SqlResult<Target> {
         let directory = &self.gateway.directory;
         let mut target = directory.find_target(self.route)?;
         loop {
+            self.extend_deadline_if_queued();
             if self.last_error.is_some() {
                 let delay = sleep(self.retry_delay);
                 self.retry_delay = MAX_RETRY_DELAY.min(self.retry_delay * 2);

@@ -176,6 +176,11 @@ impl Directory {
         self.statuses.get_record(&(branch, self.get_primary(branch)?)).map(|status| (status.id, status.state.clone()))
     }
 
+    pub fn is_start_queued(&self, route: &Route) -> bool {
+        let state = self.resolve_route(route).ok().flatten().and_then(|(branch, _)| self.get_state(branch));
+        matches!(state, Some((_, ComputeState::Queued)))
+    }
+
     fn find_cached_server(&self, branch: BranchId) -> Option<ServerAddress> {
         match self.get_state(branch)? {
             (compute, ComputeState::Running { address, pid, .. }) => Some(ServerAddress { compute, address, pid }),

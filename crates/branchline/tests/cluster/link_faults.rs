@@ -55,11 +55,11 @@ async fn wait_for_faults(cluster: &TestCluster, name: &str, expected_faults: &[&
     wait_until(&format!("{name} has the faults {expected_faults:?}"), has_faults).await;
 }
 
-/// Cuts the link, and then restores a dropped table and kills the server of `main`.
+/// Cuts the link and kills a page server. Then it restores a dropped table and kills the server of `main`.
 async fn check_link_fault(node: &str, config_section: &str, expected_faults: &[&str]) {
     let cluster = TestCluster::start_with_arguments(&["--compute-agents", "1"]).await;
     let is_blocked = insert_proxy(&cluster, node, config_section).await;
-    cluster.create_database("shop", &[]).await;
+    cluster.create_database("shop", &["--shards", "6"]).await;
     cluster
         .run_sql("shop", "CREATE TABLE items AS SELECT id, repeat('x', 500) FROM generate_series(1, 40000) id")
         .await;
@@ -70,6 +70,8 @@ async fn check_link_fault(node: &str, config_section: &str, expected_faults: &[&
 
     is_blocked.send_replace(true);
     let start_time = Instant::now();
+    // Each other page server gets one of its shards, with empty caches.
+    cluster.kill_nodes(&["page-server-2"]).await;
     cluster.run_json(&["restore", "shop", "--at", &target, "--route", "reads"]).await;
     let row_count: i64 = reader.query_one("SELECT count(*) FROM items", &[]).await.unwrap().get(0);
     assert_eq!(row_count, 40000);

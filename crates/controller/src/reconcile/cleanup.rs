@@ -15,7 +15,7 @@ use futures::{FutureExt, StreamExt, TryStreamExt};
 use super::StepRunner;
 use crate::controller::Controller;
 use crate::records::HorizonAdvanceRecord;
-use crate::targets::{self, SilentWriter};
+use crate::time_barrier::close_and_resolve_time;
 
 /// Background cleanup leaves a branch alone until this much WAL is above its horizon.
 const MIN_ADVANCE_BYTES: u64 = 1 << 20;
@@ -83,7 +83,7 @@ pub(super) async fn advance_horizons(
             if head.lsn < current_lsn + min_bytes {
                 return Ok(());
             }
-            let lsn = targets::close_and_resolve_time(controller, log.branch, time, SilentWriter::Keep).await?.lsn;
+            let lsn = close_and_resolve_time(controller, log.branch, time).await?.lsn;
             let horizon = HorizonRecord { branch: log.branch, lsn, time };
             if let Some(transaction) = pins::build_horizon_advance(&controller.metadata, &horizon).await? {
                 // The retention may have been lengthened since `time` was computed.

@@ -20,14 +20,16 @@ use crate::{computes, endpoints, swap};
 const ROUTE_CHANGE_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_CONCURRENT_ASSIGNMENTS: usize = 32;
 /// All servers of one agent.
-const MAX_CONCURRENT_COMPARISONS: usize = 256;
+const MAX_CONCURRENT_MOVES: usize = 256;
 const MAX_CONCURRENT_SWAPS: usize = 4;
 
 pub struct ComputeReconciler {
     controller: Arc<Controller>,
     assignments: StepRunner<BranchId>,
-    /// Separate from `assignments`, so that a storage outage delays no failover.
+    failovers: StepRunner<BranchId>,
+    /// These two are separate from `failovers`, so that neither a storage outage nor test branches delay one.
     comparisons: StepRunner<BranchId>,
+    test_branch_moves: StepRunner<BranchId>,
     swaps: StepRunner<BranchId>,
     route_changes: StepRunner<(DatabaseId, String)>,
     server_failures: ServerFailures,
@@ -37,7 +39,9 @@ impl ComputeReconciler {
     pub fn new(controller: Arc<Controller>) -> Self {
         Self {
             assignments: StepRunner::new(&controller, "assigning a server", MAX_CONCURRENT_ASSIGNMENTS),
-            comparisons: StepRunner::new(&controller, "moving a faulty server", MAX_CONCURRENT_COMPARISONS),
+            comparisons: StepRunner::new(&controller, "moving a faulty server", MAX_CONCURRENT_MOVES),
+            failovers: StepRunner::new(&controller, "moving a server off a lost host", MAX_CONCURRENT_MOVES),
+            test_branch_moves: StepRunner::new(&controller, "moving a test branch's server", MAX_CONCURRENT_MOVES),
             swaps: StepRunner::new(&controller, "moving a server off a draining node", MAX_CONCURRENT_SWAPS),
             route_changes: StepRunner::new(&controller, "completing a route change", MAX_CONCURRENT_ASSIGNMENTS),
             server_failures: ServerFailures::default(),
@@ -102,7 +106,11 @@ impl ComputeReconciler {
                 controller.metadata.commit_transaction(stop).await.map(drop)
             });
         } else if let Some(fault) = fault.filter(|_| has_other_agent) {
-            let runner = if fault == Fault::LostHost { &self.assignments } else { &self.comparisons };
+            let runner = match fault {
+                _ if spec.is_test_branch => &self.test_branch_moves,
+                Fault::LostHost => &self.failovers,
+                _ => &self.comparisons,
+            };
             runner.start_step(branch, |controller| async move { replace_compute(&controller, &compute, fault).await });
         } else if node.is_some_and(|node| node.is_draining) && has_other_agent {
             self.swaps.start_step(branch, |controller| async move { move_compute(&controller, &compute).await });

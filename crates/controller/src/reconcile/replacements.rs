@@ -3,11 +3,12 @@
 use std::collections::HashMap;
 use std::time::{Duration, Instant};
 
-use branchline_metadata::records::{ComputeRecord, ComputeSpec, ComputeState, ComputeStatusRecord};
+use branchline_metadata::records::{ComputeRecord, ComputeSpec, ComputeState, ComputeStatusRecord, LogRecord};
 use branchline_metadata::{Transaction, Versioned};
 use branchline_rpc::calls::agent::FindStorageFault;
 use branchline_types::{BranchId, ComputeId, Error, NodeName, Result};
 use futures::future::join_all;
+use tokio::time::{sleep, timeout};
 
 use crate::controller::Controller;
 use crate::placement::{self, Priority};
@@ -18,6 +19,12 @@ const START_FAILURE_TIMEOUT: Duration = Duration::from_secs(1);
 const LEASE_LOSS_TIMEOUT: Duration = Duration::from_secs(10);
 /// Both timeouts double with each move that does not help.
 const MAX_TIMEOUT_DOUBLINGS: u32 = 8;
+const PRODUCTION_GRACE_PERIOD: Duration = Duration::from_secs(1);
+/// It is longer, because hundreds of moves would overload the next host too.
+const TEST_BRANCH_GRACE_PERIOD: Duration = Duration::from_secs(10);
+/// A live writer renews its lease of 2 s long before only this much is left.
+const MIN_RENEWED_LEASE: Duration = Duration::from_secs(1);
+const LEASE_POLL_INTERVAL: Duration = Duration::from_millis(200);
 const STORAGE_CHECK_TIMEOUT: Duration = Duration::from_secs(2);
 /// The least loaded host can share the fault, all the more once its own servers have left.
 const MAX_COMPARED_HOSTS: usize = 4;
@@ -103,10 +110,27 @@ async fn list_better_hosts(controller: &Controller, current: &ComputeRecord, fau
     }
 }
 
+/// A host that misses probes while its writer renews its lease is busy, or cut off from the controllers. Returns false
+/// if it answers again within the grace period. A successor must wait for the lease anyway, so a dead host loses no time.
+async fn confirm_lost_host(controller: &Controller, current: &ComputeRecord) -> bool {
+    let grace_period = if current.primary.is_test_branch { TEST_BRANCH_GRACE_PERIOD } else { PRODUCTION_GRACE_PERIOD };
+    let is_lost = || !controller.is_reachable(&current.primary.node);
+    let wait_for_last_renewal = async {
+        let log = controller.metadata.get_required::<LogRecord>(&current.branch).await?;
+        while is_lost() && controller.log.get_remaining_lease(&log).await? > MIN_RENEWED_LEASE {
+            sleep(LEASE_POLL_INTERVAL).await;
+        }
+        Ok::<(), Error>(())
+    };
+    timeout(grace_period, wait_for_last_renewal).await.ok();
+    is_lost()
+}
+
 /// The new server fences the old one when it starts.
 pub async fn replace_compute(controller: &Controller, current: &Versioned<ComputeRecord>, fault: Fault) -> Result<()> {
     let (branch, old_node) = (current.branch, &current.primary.node);
     let hosts = match fault {
+        Fault::LostHost if !confirm_lost_host(controller, current).await => return Ok(()),
         Fault::LostHost => None,
         _ => Some(list_better_hosts(controller, current, fault).await?),
     };

@@ -41,6 +41,8 @@ define_record!(ComputeRecord, "computes", BranchId, |compute| compute.branch);
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum ComputeState {
+    /// The server of a test branch waits for other starts on its host.
+    Queued,
     /// The server is starting, restarting or stopping, or is still a standby.
     Starting,
     /// The postmaster with process ID `pid` accepts connections at `address` (`HOST:PORT`).
@@ -56,7 +58,7 @@ impl ComputeState {
         match self {
             Self::WithoutLease => Some("the server cannot reach a quorum of log servers"),
             Self::Failed { message } => Some(message),
-            Self::Starting | Self::Running { .. } => None,
+            Self::Queued | Self::Starting | Self::Running { .. } => None,
         }
     }
 }
