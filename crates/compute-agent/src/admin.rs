@@ -105,10 +105,6 @@ impl AdminSessions {
         }
     }
 
-    pub async fn open_database_session(&self, database: &str) -> Result<Option<Client>> {
-        self.connect_to_database(database, SESSION_OPTIONS).await
-    }
-
     pub async fn open_session(&self) -> Result<Client> {
         self.open_session_with_options(SESSION_OPTIONS).await
     }

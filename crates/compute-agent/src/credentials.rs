@@ -32,10 +32,9 @@ const CLEAR_DATABASE_SQL: &str = "
     DELETE FROM pg_statistic WHERE starelid = ANY ('{pg_authid, pg_subscription, pg_user_mapping,
         pg_foreign_data_wrapper, pg_foreign_server, pg_foreign_table}'::regclass[])";
 
-/// The bootstrap superuser (OID 10) keeps its random password under a new salt, so its verifier matches no other server.
-const CLEAR_ROLES_SQL: &str = "
-    UPDATE pg_authid SET rolpassword = CASE WHEN oid = 10 THEN $1 END, rolreplication = rolsuper
-    WHERE rolpassword IS NOT NULL OR rolreplication";
+/// The bootstrap superuser, whose OID is 10, already has a password for this branch alone.
+const CLEAR_ROLES_SQL: &str = "UPDATE pg_authid SET rolpassword = NULL, rolreplication = false
+    WHERE oid <> 10 AND (rolpassword IS NOT NULL OR rolreplication)";
 const CLEAR_SUBSCRIPTIONS_SQL: &str =
     "UPDATE pg_subscription SET subconninfo = '', subenabled = false, subslotname = NULL";
 /// A connection limit of -2 marks an interrupted `DROP DATABASE`.
@@ -44,9 +43,9 @@ const LIST_DATABASES_SQL: &str =
 const ALLOW_CONNECTIONS_SQL: &str =
     "UPDATE pg_database SET datallowconn = $2 WHERE datname = $1 AND datallowconn <> $2";
 
-pub async fn remove_credentials(admin: &AdminSessions, superuser_verifier: &str) -> Result<()> {
+pub async fn remove_credentials(admin: &AdminSessions) -> Result<()> {
     let session = admin.open_session().await?;
-    session.query_typed(CLEAR_ROLES_SQL, &[(&superuser_verifier, Type::TEXT)]).await.map_err(convert_sql_error)?;
+    session.batch_execute(CLEAR_ROLES_SQL).await.map_err(convert_sql_error)?;
     session.batch_execute(CLEAR_SUBSCRIPTIONS_SQL).await.map_err(convert_sql_error)?;
     for row in session.query_typed(LIST_DATABASES_SQL, &[]).await.map_err(convert_sql_error)? {
         let name: &str = row.get(0);
@@ -57,7 +56,7 @@ pub async fn remove_credentials(admin: &AdminSessions, superuser_verifier: &str)
         };
         // The login could open such a database as its owner, or copy it as a template.
         allow_connections(true).await?;
-        if let Some(database_session) = admin.open_database_session(name).await? {
+        if let Some(database_session) = admin.open_unfenced_session_in(name).await? {
             database_session.batch_execute(CLEAR_DATABASE_SQL).await.map_err(convert_sql_error)?;
         }
         allow_connections(row.get(1)).await?;

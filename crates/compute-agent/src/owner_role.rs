@@ -8,12 +8,13 @@ use std::time::Duration;
 
 use branchline_metadata::records::TokenGrantRecord;
 use branchline_rpc::calls::agent::{BRANCH_OWNER_ROLE, CreateOwnerRole};
-use branchline_types::{BranchId, Error, Result, ResultExt, Secret, Timestamp};
+use branchline_types::{BranchId, Error, Result, ResultExt, Timestamp};
 use tokio::time::{sleep, timeout};
 
 use crate::admin::{AdminSessions, convert_sql_error};
 use crate::agent::Agent;
 use crate::credentials::remove_credentials;
+use crate::endpoint_state::apply_password_rotation;
 use crate::server::Server;
 
 const COMMENT_PREFIX: &str = "Branchline login ";
@@ -54,8 +55,6 @@ fn format_comment_prefix(branch: BranchId) -> String {
 
 pub async fn create_owner_role(agent: &Agent, call: CreateOwnerRole) -> Result<()> {
     let CreateOwnerRole { branch, grant_id, password } = call;
-    let build_verifier =
-        |password: &Secret| postgres_protocol::password::scram_sha_256(password.expose_value().as_bytes());
     let server = &agent.get_primary(branch).await?.server;
     let _lock = server.owner_login_lock.lock().await;
     let comment = format!("{}{grant_id}", format_comment_prefix(branch));
@@ -66,11 +65,11 @@ pub async fn create_owner_role(agent: &Agent, call: CreateOwnerRole) -> Result<(
     if has_stale_login(agent, branch, &server.admin).await? {
         revoke_login(&server.admin).await?;
     }
-    let database = agent.databases.get_record(&branch.get_database());
-    let database = database.ok_or_else(|| Error::not_found(format!("the database of branch {branch} was deleted")))?;
-    remove_credentials(&server.admin, &build_verifier(&database.superuser_password)).await?;
+    apply_password_rotation(agent, branch, &server.admin).await?;
+    remove_credentials(&server.admin).await?;
+    let verifier = postgres_protocol::password::scram_sha_256(password.expose_value().as_bytes());
     let statement = CREATE_ROLE_SQL.replace("{role}", BRANCH_OWNER_ROLE).replace("{comment}", &comment);
-    server.admin.execute_statements(&statement.replace("{verifier}", &build_verifier(&password))).await
+    server.admin.execute_statements(&statement.replace("{verifier}", &verifier)).await
 }
 
 /// Tells whether the role's password was set for another branch, or for a token that is deleted or has expired.
@@ -93,10 +92,10 @@ async fn end_sessions(session: &tokio_postgres::Client) -> Result<()> {
 /// because they could reconnect.
 async fn revoke_login(admin: &AdminSessions) -> Result<()> {
     let revocation = async {
-        let session = admin.open_session().await?;
+        let session = admin.open_unfenced_session().await?;
         session.batch_execute(END_SESSIONS_SQL).await.map_err(convert_sql_error)?;
         for row in session.query_typed(LIST_BLOCKING_TRANSACTIONS_SQL, &[]).await.map_err(convert_sql_error)? {
-            if let Some(database_session) = admin.open_database_session(row.get(0)).await? {
+            if let Some(database_session) = admin.open_unfenced_session_in(row.get(0)).await? {
                 database_session.batch_execute(row.get(1)).await.map_err(convert_sql_error)?;
             }
         }
@@ -123,16 +122,17 @@ pub async fn revoke_stale_login(agent: &Agent, branch: BranchId, server: &Server
     Ok(())
 }
 
-/// A server that can have a stale login does not start unless the check succeeds. Other servers do not depend on it.
-pub async fn check_login_at_start(agent: &Agent, branch: BranchId, server: &Server) -> Result<()> {
+/// Tells whether a token may own the branch or one of its ancestors.
+pub fn may_have_token_login(agent: &Agent, branch: BranchId) -> bool {
     let may_have_owner = |id: &BranchId| agent.branches.get_record(id).is_none_or(|record| record.owner.is_some());
     let record = agent.branches.get_record(&branch);
-    if may_have_owner(&branch)
+    may_have_owner(&branch)
         || record.is_some_and(|record| record.ancestry.iter().any(|fork| may_have_owner(&fork.branch)))
-    {
-        revoke_stale_login(agent, branch, server).await?;
-    }
-    Ok(())
+}
+
+/// A server that can have a stale login does not start unless the check succeeds. Other servers do not depend on it.
+pub async fn check_login_at_start(agent: &Agent, branch: BranchId, server: &Server) -> Result<()> {
+    if may_have_token_login(agent, branch) { revoke_stale_login(agent, branch, server).await } else { Ok(()) }
 }
 
 /// Revokes the login of a token's branch once the token expires, or if the call of its deletion was lost.

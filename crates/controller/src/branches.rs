@@ -73,6 +73,7 @@ pub async fn build_creation(
         expires_at: options.ttl_seconds.map(|ttl| now + Duration::from_secs(ttl)),
         is_protected: false,
         allows_outbound: options.allow_outbound,
+        password_suffix: owner.is_some().then(crate::passwords::generate_password),
         owner,
         postgres_directory: source.postgres_directory.clone(),
         deleted_at: None,

@@ -109,6 +109,7 @@ impl PendingDatabase {
             is_protected: false,
             allows_outbound: false,
             owner: None,
+            password_suffix: None,
             postgres_directory: None,
             deleted_at: None,
         };

@@ -155,7 +155,11 @@ pub async fn list_branches(
             compute: running_computes.get(&branch.id).map(|(compute, backpressure)| api::Compute {
                 node: compute.node.to_string(),
                 pid: compute.pid,
-                direct_uri: format_uri(get_superuser_login(database), &compute.address, &Default::default()),
+                direct_uri: format_uri(
+                    (&database.superuser, branch.get_superuser_password(database)),
+                    &compute.address,
+                    &Default::default(),
+                ),
                 started_at: compute.started_at,
                 postgres_version: compute.postgres_version.clone(),
                 backpressure: backpressure.clone(),

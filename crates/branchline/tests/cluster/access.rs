@@ -314,3 +314,22 @@ async fn token_has_a_branch_quota_a_maximum_ttl_and_an_expiry() {
     assert!(bot.expect_failure(1, "branch list shop").await.contains("token bot expired"));
     assert!(connect_to_uri(&uri).await.is_err());
 }
+
+#[tokio::test]
+async fn superuser_has_another_password_on_a_tokens_branch_but_not_on_its_copies() {
+    const VERIFIER_QUERY: &str = "SELECT rolpassword FROM pg_authid WHERE rolsuper";
+    let cluster = TestCluster::start().await;
+    cluster.create_database("shop", &[]).await;
+    let bot = TokenUser::create(&cluster, "bot", &["--scope", "branches"]).await;
+    bot.run_json("branch create shop/mine").await;
+    bot.run_json("uri shop/mine").await;
+    for copy_name in ["before-rotation", "after-rotation"] {
+        assert_ne!(cluster.run_sql("shop/mine", VERIFIER_QUERY).await, cluster.run_sql("shop", VERIFIER_QUERY).await);
+        let main_uri = cluster.get_uri("shop/main").await;
+        let error = connect_to_uri(&main_uri.replace("main", "mine")).await.unwrap_err();
+        assert_eq!(error.code(), Some(&SqlState::INVALID_PASSWORD));
+        cluster.run_json(&["branch", "create", &format!("shop/{copy_name}"), "--from=mine"]).await;
+        connect_to_uri(&main_uri.replace("main", copy_name)).await.unwrap();
+        cluster.run_json(&["database", "rotate-password", "shop"]).await;
+    }
+}

@@ -101,6 +101,10 @@ async fn subscription_runs_only_on_the_writes_branch_and_never_skips_changes() {
     assert_eq!(move_writes("current").await, json!(null));
     publish_events("shop/current").await;
 
+    // The progress of a previous target is in storage, so it survives the loss of that server.
+    let node = cluster.get_compute("shop/current").await.unwrap().node;
+    cluster.erase_node(&node).await;
+    cluster.start_node(&node).await;
     let output = cluster.run_command(&["endpoint", "set", "shop", "writes", "--branch=restored"]).await;
     assert!(output.stdout.contains("Subscription postgres.feed is disabled"), "{output:?}");
     // This branch has applied as much as `restored`, but less than the target before it.

@@ -172,7 +172,7 @@ async fn get_branch_uri(
     caller.check_owner(&branch_record)?;
     let login = match caller.get_limited_token() {
         Some(token) => tokens::issue_owner_login(&controller, token, &branch_record).await?,
-        None => views::get_superuser_login(&record),
+        None => (record.superuser.as_str(), branch_record.get_superuser_password(&record)),
     };
     let route = RouteName::Branch { database, branch: branch_record.value.name };
     Ok(Json(views::build_gateway_uri(&controller, login, &route, &options)?))

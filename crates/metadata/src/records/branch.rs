@@ -2,9 +2,10 @@
 
 use std::path::PathBuf;
 
-use branchline_types::{BranchId, ComputeId, DatabaseId, ForkPoint, Lsn, Timestamp};
+use branchline_types::{BranchId, ComputeId, DatabaseId, ForkPoint, Lsn, Secret, Timestamp};
 use serde::{Deserialize, Serialize};
 
+use super::DatabaseRecord;
 use crate::define_record;
 
 /// Written by controllers. It outlives the branch's deletion for as long as a descendant exists. Once it is absent,
@@ -28,11 +29,21 @@ pub struct BranchRecord {
     pub allows_outbound: bool,
     /// Name of the API token that created the branch, unless that token may do everything.
     pub owner: Option<String>,
+    /// Random text that extends the superuser's password on a branch with an `owner`, who can read its verifier.
+    #[serde(default)]
+    pub password_suffix: Option<Secret>,
     /// The PostgreSQL installation that a swap chose for this branch or its source, or `None` for each agent's default.
     pub postgres_directory: Option<PathBuf>,
     pub deleted_at: Option<Timestamp>,
 }
 define_record!(BranchRecord, "branches", BranchId, |branch| branch.id);
+
+impl BranchRecord {
+    pub fn get_superuser_password(&self, database: &DatabaseRecord) -> Secret {
+        let suffix = self.password_suffix.as_ref().map_or("", |suffix| suffix.expose_value());
+        Secret::new(format!("{}{suffix}", database.superuser_password.expose_value()))
+    }
+}
 
 /// Reserves the name of a branch that is not deleted.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -187,6 +187,7 @@ impl Storage {
             is_protected: false,
             allows_outbound: false,
             owner: None,
+            password_suffix: None,
             deleted_at: None,
         });
     }

@@ -75,6 +75,7 @@ fn build_branch_record(id: BranchId, ancestry: Vec<ForkPoint>) -> BranchRecord {
         expires_at: None,
         is_protected: false,
         allows_outbound: false,
+        password_suffix: None,
         postgres_directory: None,
         deleted_at: None,
     }
