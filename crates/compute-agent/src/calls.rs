@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use axum::Router;
 use branchline_compute_shared::WriteFence;
+use branchline_log::GetWriterCommit;
 use branchline_rpc::RpcRouter;
 use branchline_rpc::calls::access::ListRoleMemberships;
 use branchline_rpc::calls::agent::*;
@@ -42,6 +43,7 @@ async fn fence_writes(server: &Server, route_version: u64, open_transaction_time
 
 pub fn build_routes(agent: &Arc<Agent>) -> Router {
     RpcRouter::new(agent.clone())
+        .add_handler(|agent, request: GetWriterCommit| async move { Ok(agent.log.get_writer_commit(&request)) })
         .add_handler(
             |agent, InitializeBranch { branch }| async move { initialize::initialize_branch(&agent, branch).await },
         )

@@ -40,9 +40,10 @@ mod server;
 mod tests;
 mod writer;
 
+pub use archive::verify_archive;
 pub use batch::{RecordBatch, ShardRecord, WalBatch};
 use branchline_types::{Error, Result};
-pub use client::{FetchPace, LogClient, Subscription};
+pub use client::{FetchPace, GetWriterCommit, LogClient, Subscription};
 pub use protocol::{LEASE_DURATION, MAX_CLOCK_SKEW};
 pub use scan::CommitLocation;
 pub use server::{Config, run_service};

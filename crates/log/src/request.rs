@@ -7,7 +7,7 @@ use std::ops::Range;
 
 use branchline_metadata::records::LogCursor;
 use branchline_postgres_format::{SegmentSize, Xid};
-use branchline_types::{Lsn, ShardFilter};
+use branchline_types::{BranchId, Lsn, ShardFilter};
 use serde::{Deserialize, Serialize};
 
 use crate::batch::RecordBatch;
@@ -22,6 +22,10 @@ pub enum Request {
     /// Returns `Timestamp`.
     GetTime,
     Replica(ReplicaAddress, ReplicaRequest),
+    /// Returns `Inventory`.
+    ListEpochs(BranchId),
+    /// Asks the server to archive the branch up to this LSN without the usual delay. Returns `()` at once.
+    ArchiveWal(BranchId, Lsn),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -74,3 +74,10 @@ pub async fn list_backups(objects: &dyn ObjectStore) -> Result<Vec<ObjectMeta>> 
     backups.sort_by(|left, right| left.location.cmp(&right.location));
     Ok(backups)
 }
+
+/// True if the two backups hold the same state of etcd.
+pub fn have_equal_sequences(left: &ObjectMeta, right: &ObjectMeta) -> bool {
+    let [left, right] =
+        [left, right].map(|backup| backup.location.as_ref().rsplit_once('-').map(|(sequence, _)| sequence));
+    left == right
+}

@@ -11,5 +11,5 @@ mod restore;
 mod tests;
 mod upload;
 
-pub use restore::{RestoredMetadata, claim_metadata, restore_metadata};
+pub use restore::{MetadataSnapshot, RestoredMetadata, claim_metadata, require_empty_metadata, restore_metadata};
 pub use upload::{UploadTrigger, back_up_metadata};

@@ -2,18 +2,20 @@
 
 use std::time::Duration;
 
-use branchline_metadata::records::ClusterRecord;
+use branchline_metadata::records::{ClusterRecord, LogRecord};
 use branchline_metadata::store::{Condition, Operation};
 use branchline_metadata::{KEY_ROOT, Metadata, Transaction, format_key};
 use branchline_types::{Error, Result, Timestamp};
 use object_store::ObjectStore;
+use object_store::path::Path;
 use serde::Serialize;
 
-use crate::format::{Backup, list_backups};
+use crate::format::{Backup, have_equal_sequences, list_backups};
 
 /// etcd allows 128 operations and 1.5 MB in a transaction.
 const KEYS_PER_TRANSACTION: usize = 64;
 const RETRY_DELAY: Duration = Duration::from_millis(250);
+const NOT_EMPTY_MESSAGE: &str = "etcd already holds a cluster's metadata; restore only into an empty etcd";
 
 async fn try_claim_metadata(metadata: &Metadata, objects: &dyn ObjectStore) -> Result<()> {
     if metadata.get_record::<ClusterRecord>(&()).await?.is_none() && list_backups(objects).await?.is_empty() {
@@ -46,33 +48,71 @@ pub struct RestoredMetadata {
     pub backup_time: Timestamp,
 }
 
-/// Copies the latest backup into an etcd that has lost the cluster's metadata. An interrupted restore can be repeated.
-///
-/// It never falls back to an older backup, which would silently drop commits.
-pub async fn restore_metadata(metadata: &Metadata, objects: &dyn ObjectStore) -> Result<RestoredMetadata> {
-    let latest =
-        list_backups(objects).await?.pop().ok_or_else(|| Error::refused("the object store has no metadata backup"))?;
-    let Backup { restore_count, created_at, base, mut entries, .. } =
-        Backup::read_object(objects, &latest.location).await?;
-    if let Some(base) = base {
-        for (key, value) in Backup::read_object(objects, &base.into()).await?.entries {
-            entries.entry(key).or_insert(value);
-        }
-    }
-    let cluster_key = format_key::<ClusterRecord>(&());
-    entries.remove(&cluster_key);
-    let build_put = |(key, value): (String, Option<String>)| Some(Operation::Put { key, value: value?.into_bytes() });
-    let puts: Vec<_> = entries.into_iter().filter_map(build_put).collect();
+/// The state of etcd that the latest backup holds.
+pub struct MetadataSnapshot(Backup);
 
-    // Nodes may have registered in the empty etcd. The cluster's record comes last, and marks the restore as complete.
-    let deletion = [Operation::DeletePrefix { prefix: KEY_ROOT.into() }];
-    let value = serde_json::to_vec(&ClusterRecord { restore_count: restore_count + 1 }).map_err(Error::internal)?;
-    let completion = [Operation::Put { key: cluster_key.clone(), value }];
-    for operations in [&deletion[..]].into_iter().chain(puts.chunks(KEYS_PER_TRANSACTION)).chain([&completion[..]]) {
-        let is_empty = vec![Condition::HasRevision { key: cluster_key.clone(), revision: 0 }];
-        if metadata.get_store().commit_transaction(is_empty, operations.to_vec()).await?.is_none() {
-            return Err(Error::refused("etcd already holds a cluster's metadata; restore only into an empty etcd"));
+impl MetadataSnapshot {
+    /// It never falls back to an older state, which can refer to deleted data.
+    pub async fn load_latest(objects: &dyn ObjectStore) -> Result<Self> {
+        let backups = list_backups(objects).await?;
+        let mut result = Err(Error::refused("the object store has no metadata backup"));
+        // Several nodes, or several attempts of one, can have uploaded the latest state.
+        for copy in backups.chunk_by(have_equal_sequences).next_back().unwrap_or_default() {
+            result = Self::load_with_base(objects, &copy.location).await;
+            if result.is_ok() {
+                break;
+            }
         }
+        result
     }
-    Ok(RestoredMetadata { record_count: puts.len() + 1, backup_time: created_at })
+
+    async fn load_with_base(objects: &dyn ObjectStore, path: &Path) -> Result<Self> {
+        let mut backup = Backup::read_object(objects, path).await?;
+        if let Some(base) = backup.base.take() {
+            for (key, value) in Backup::read_object(objects, &base.into()).await?.entries {
+                backup.entries.entry(key).or_insert(value);
+            }
+        }
+        backup.entries.remove(&format_key::<ClusterRecord>(&()));
+        let log_prefix = format_key::<LogRecord>(&());
+        for (key, value) in &mut backup.entries {
+            if let Some(json) = value.as_mut().filter(|_| key.starts_with(&log_prefix)) {
+                let log: LogRecord = serde_json::from_str(json).map_err(Error::corruption)?;
+                *json = serde_json::to_string(&LogRecord { may_lack_epochs: true, ..log }).map_err(Error::internal)?;
+            }
+        }
+        Ok(Self(backup))
+    }
+
+    /// Fills an etcd that has lost the cluster's metadata. An interrupted restore can be repeated.
+    pub async fn restore_into(&self, metadata: &Metadata) -> Result<RestoredMetadata> {
+        let Backup { restore_count, created_at, ref entries, .. } = self.0;
+        let build_put = |(key, value): (&String, &Option<String>)| {
+            Some(Operation::Put { key: key.clone(), value: value.clone()?.into_bytes() })
+        };
+        let puts: Vec<_> = entries.iter().filter_map(build_put).collect();
+
+        // Nodes may have registered in the empty etcd. The cluster's record comes last, and marks the restore as complete.
+        let cluster_key = format_key::<ClusterRecord>(&());
+        let deletion = [Operation::DeletePrefix { prefix: KEY_ROOT.into() }];
+        let value = serde_json::to_vec(&ClusterRecord { restore_count: restore_count + 1 }).map_err(Error::internal)?;
+        let completion = [Operation::Put { key: cluster_key.clone(), value }];
+        for operations in [&deletion[..]].into_iter().chain(puts.chunks(KEYS_PER_TRANSACTION)).chain([&completion[..]])
+        {
+            let is_empty = vec![Condition::HasRevision { key: cluster_key.clone(), revision: 0 }];
+            if metadata.get_store().commit_transaction(is_empty, operations.to_vec()).await?.is_none() {
+                return Err(Error::refused(NOT_EMPTY_MESSAGE));
+            }
+        }
+        Ok(RestoredMetadata { record_count: puts.len() + 1, backup_time: created_at })
+    }
+}
+
+pub async fn require_empty_metadata(metadata: &Metadata) -> Result<()> {
+    metadata.get_record::<ClusterRecord>(&()).await?.map_or(Ok(()), |_| Err(Error::refused(NOT_EMPTY_MESSAGE)))
+}
+
+/// Restores the latest backup, without checking the objects that it refers to.
+pub async fn restore_metadata(metadata: &Metadata, objects: &dyn ObjectStore) -> Result<RestoredMetadata> {
+    MetadataSnapshot::load_latest(objects).await?.restore_into(metadata).await
 }

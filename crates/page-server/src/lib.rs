@@ -23,6 +23,7 @@ mod repair;
 mod serve;
 mod shard;
 mod state;
+mod verification;
 
 use std::sync::Arc;
 
@@ -37,6 +38,7 @@ use tokio::sync::Semaphore;
 
 use crate::attachment::Attachments;
 use crate::metrics::Metrics;
+pub use crate::verification::find_damaged_branches;
 
 /// What all shards of a node share.
 struct Node {

@@ -46,7 +46,7 @@ pub async fn preload_shard(node: &Node, database: DatabaseId, shard: Shard) {
     let maps = node.shard_maps.list_records(&());
     let shard_count = maps.iter().flat_map(|map| &map.shards).filter(|shard| shard.node == node.context.name).count();
     let mut remaining_bytes = node.store.get_disk_cache_bytes() / (shard_count as u64 + 1);
-    let registry = EtcdRegistry::new(node.context.metadata.clone(), database, shard);
+    let registry = EtcdRegistry::new(node, database, shard);
     for branch in ids {
         let preload_branch = async {
             match registry.load_manifest(branch).await? {

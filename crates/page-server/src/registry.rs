@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use async_trait::async_trait;
+use branchline_log::LogClient;
 use branchline_metadata::records::{BranchRecord, ManifestRecord, Shard, ShardMapRecord};
 use branchline_metadata::{Metadata, Transaction, Versioned, pins};
 use branchline_page_store::{ManifestPointer, ManifestRegistry};
@@ -10,22 +11,31 @@ use branchline_types::{BranchId, DatabaseId, Error, ErrorKind, Result, ShardId};
 use futures::future::try_join_all;
 use parking_lot::Mutex;
 
+use crate::Node;
+
 /// Loading and publishing a manifest transfer the same bytes at any number of shards.
 pub struct EtcdRegistry {
     metadata: Metadata,
+    log: LogClient,
     pub database: DatabaseId,
     pub shard: Shard,
     /// A shard map that names this generation. Publication requires that it is still the current one.
     confirmed_map: Mutex<Option<Arc<Versioned<ShardMapRecord>>>>,
 }
 
-fn build_pointer(record: &ManifestRecord) -> ManifestPointer {
+pub fn build_pointer(record: &ManifestRecord) -> ManifestPointer {
     ManifestPointer { object: record.object.clone(), durable_lsn: record.durable_lsn }
 }
 
 impl EtcdRegistry {
-    pub fn new(metadata: Metadata, database: DatabaseId, shard: Shard) -> Self {
-        Self { metadata, database, shard, confirmed_map: Mutex::default() }
+    pub fn new(node: &Node, database: DatabaseId, shard: Shard) -> Self {
+        Self {
+            metadata: node.context.metadata.clone(),
+            log: node.log.clone(),
+            database,
+            shard,
+            confirmed_map: Mutex::default(),
+        }
     }
 
     /// Returns the record that this shard continues from: its own, or else that of a retired shard, which no longer
@@ -67,6 +77,8 @@ impl ManifestRegistry for EtcdRegistry {
         previous: Option<&ManifestPointer>,
         next: &ManifestPointer,
     ) -> Result<()> {
+        // If the log servers' disks are lost, the log ends with the archive, and no manifest may hold later changes.
+        self.log.archive_wal_up_to(branch, next.durable_lsn).await?;
         let shard = self.shard.id;
         loop {
             let load_map = async {

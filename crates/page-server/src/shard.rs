@@ -55,7 +55,7 @@ impl AttachedShard {
     pub fn attach_shard(node: Arc<Node>, map: &ShardMapRecord, shard: &Shard) -> Arc<Self> {
         tracing::info!(database = %map.database, shard = %shard.id, generation = %shard.generation, "attaching a shard");
         let (database, filter) = (map.database, map.get_filter(shard));
-        let registry = Arc::new(EtcdRegistry::new(node.context.metadata.clone(), database, shard.clone()));
+        let registry = Arc::new(EtcdRegistry::new(&node, database, shard.clone()));
         let store =
             node.store.open_shard(shard.id, shard.generation, registry.clone(), Arc::new(ShardMaterializer(filter)));
         node.metrics.attached_shards.inc();

@@ -70,6 +70,7 @@ mod state;
 mod storage;
 mod store;
 mod value;
+mod verification;
 mod view;
 
 pub use batch::WriteBatch;
@@ -84,3 +85,4 @@ pub use registry::{ManifestPointer, ManifestRegistry};
 pub use shard::Shard;
 pub use store::PageStore;
 pub use value::{CachedRead, Materializer, Value, ValueKind, Version};
+pub use verification::verify_manifests;

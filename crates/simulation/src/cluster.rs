@@ -75,7 +75,7 @@ pub struct Cluster {
     pub objects: Arc<dyn ObjectStore>,
     pub oracle: Arc<Mutex<Oracle>>,
     store: Arc<dyn Store>,
-    defect: Option<Defect>,
+    pub defect: Option<Defect>,
     machines: Mutex<BTreeMap<Host, Machine>>,
     exits: mpsc::UnboundedSender<(Host, ProcessId)>,
 }

@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use async_trait::async_trait;
-use branchline_metadata::records::{BranchRecord, HorizonRecord, ManifestRecord, ReaderPinRecord, ShardMapRecord};
+use branchline_metadata::records::{
+    BackupConfirmationRecord, BranchRecord, HorizonRecord, ManifestRecord, ReaderPinRecord, ShardMapRecord,
+};
 use branchline_metadata::store::{Condition, Entry, EventStream, Operation, Store};
 use branchline_metadata::{Record, Revision, format_key};
 use branchline_types::{Error, Lsn, Result};
@@ -27,6 +29,10 @@ pub enum Defect {
     DeleteUnflushedWal,
     /// The controller purges a deleted branch that has descendants.
     PurgeAncestors,
+    /// Nodes delete data without waiting for the metadata backup.
+    DeleteBeforeBackup,
+    /// A restored log counts as complete.
+    IgnoreMissedEpochs,
 }
 
 pub struct EtcdConnection {
@@ -92,6 +98,11 @@ fn list_keys(operations: &[Operation]) -> Vec<&str> {
 #[async_trait]
 impl Store for EtcdConnection {
     async fn get_entry(&self, key: &str) -> Result<Option<Entry>> {
+        if self.defect == Some(Defect::DeleteBeforeBackup) && is_in_table::<BackupConfirmationRecord>(key) {
+            let confirmation = BackupConfirmationRecord { included_revision: Revision::MAX };
+            let value = serde_json::to_vec(&confirmation).expect("records serialize as JSON");
+            return Ok(Some(Entry { key: key.into(), value, revision: 1 }));
+        }
         self.network.send_read(self.host, ETCD_HOST, self.store.get_entry(key)).await?
     }
 

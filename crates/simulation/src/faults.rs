@@ -44,6 +44,13 @@ pub struct Schedule {
 }
 
 impl Schedule {
+    /// Replaces writers, log servers and shard owners often.
+    pub fn generate_node_faults() -> Self {
+        let faults =
+            vec![Fault::PowerLoss, Fault::PowerLoss, choose_value(&[Fault::Pause, Fault::LinkCut, Fault::ShardMove])];
+        Self { faults, link_faults: LinkFaults::default(), has_clock_steps: false, max_cleanup_pause_millis: 1000 }
+    }
+
     /// Under many faults, cleanup rarely completes within one delayed request, so half of the seeds aim at one race.
     pub fn generate(seed: u64) -> Self {
         let select_faults = |probability| {

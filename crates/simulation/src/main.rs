@@ -37,7 +37,7 @@ use futures::StreamExt;
 use rustix::process::{Resource, Rlimit};
 use tokio::time::Instant;
 
-use crate::clients::Clients;
+use crate::clients::{Clients, StorageFault};
 use crate::cluster::Cluster;
 use crate::etcd::Defect;
 use crate::partitions::{Partition, check_partition};
@@ -65,6 +65,9 @@ struct Arguments {
     /// Crash at each step of a branch's deletion, instead of random faults
     #[arg(long, conflicts_with = "partition")]
     interrupt_deletions: bool,
+    /// Apply faults of etcd or the object store that cause repairs or restores
+    #[arg(long, conflicts_with_all = ["partition", "interrupt_deletions"])]
+    storage_fault: Option<StorageFault>,
     /// Print every event to standard error
     #[arg(long)]
     print_trace: bool,
@@ -88,6 +91,7 @@ async fn simulate_cluster(seed: u64, arguments: &Arguments) -> Result<String> {
     let summary = match arguments.partition {
         Some(partition) => check_partition(&cluster, database, partition).await?,
         None if arguments.interrupt_deletions => format!("crashes={}", clients.interrupt_deletions().await?),
+        None if let Some(fault) = arguments.storage_fault => clients.run_storage_fault(fault, database).await?,
         None => {
             let schedule = faults::Schedule::generate(seed);
             let workload = clients.run_workload(schedule.max_cleanup_pause_millis, deadline);

@@ -19,6 +19,7 @@ use tokio::sync::{broadcast, watch};
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
+use crate::objects::ObjectFault;
 use crate::system::{self, OutgoingConnection, ProcessId};
 
 /// A node's name, or one of the constants below.
@@ -52,6 +53,7 @@ struct Endpoint {
 
 pub struct Network {
     pub faults: watch::Sender<LinkFaults>,
+    pub object_fault: Mutex<Option<ObjectFault>>,
     /// Announces the sender, and the keys or the path, of each write to etcd and the object store, as it takes effect.
     pub writes: broadcast::Sender<(Host, String)>,
     /// The runtime of process 0, on which a request outlives its sender.
@@ -74,6 +76,7 @@ impl Network {
         let (faults, processes, listeners) = Default::default();
         let network = Arc::new(Self {
             faults,
+            object_fault: Mutex::default(),
             writes: broadcast::Sender::new(1024),
             runtime: Handle::current(),
             processes,

@@ -16,6 +16,25 @@ use crate::network::{Host, Network, OBJECTS_HOST};
 
 const MAX_CONCURRENT_DELETIONS: usize = 16;
 
+#[derive(Clone, Debug)]
+pub enum ObjectFault {
+    /// Every request is answered with 404.
+    MissingBucket,
+    /// Every read is answered with 404, while uploads, listings and deletions work.
+    FailingReads,
+    /// Reads and listings both lack these objects, so until they return, they cannot be told from lost ones.
+    HiddenObjects(Vec<Path>),
+    /// Uploads of the metadata backup fail.
+    FailingBackups,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Access {
+    Read,
+    List,
+    Write,
+}
+
 #[derive(Clone)]
 pub struct ObjectsConnection {
     pub host: Host,
@@ -40,11 +59,26 @@ fn convert_error(error: branchline_types::Error) -> object_store::Error {
 }
 
 impl ObjectsConnection {
+    fn apply_fault(&self, access: Access, path: &Path) -> Result<()> {
+        let is_affected = match &*self.network.object_fault.lock() {
+            None => false,
+            Some(ObjectFault::MissingBucket) => true,
+            Some(ObjectFault::FailingReads) => access == Access::Read,
+            Some(ObjectFault::HiddenObjects(paths)) => access != Access::Write && paths.contains(path),
+            Some(ObjectFault::FailingBackups) => access == Access::Write && path.prefix_matches(&"metadata".into()),
+        };
+        match is_affected {
+            true => Err(object_store::Error::NotFound { path: path.to_string(), source: "injected".into() }),
+            false => Ok(()),
+        }
+    }
+
     async fn send_read<T>(&self, read: impl Future<Output = Result<T>>) -> Result<T> {
         self.network.send_read(self.host, OBJECTS_HOST, read).await.map_err(convert_error)?
     }
 
     async fn delete_object(self, path: Path) -> Result<Path> {
+        self.apply_fault(Access::Write, &path)?;
         let Self { host, network, objects } = self;
         let target = path.to_string();
         let delete = async move {
@@ -58,6 +92,7 @@ impl ObjectsConnection {
 #[async_trait]
 impl ObjectStore for ObjectsConnection {
     async fn put_opts(&self, path: &Path, payload: PutPayload, options: PutOptions) -> Result<PutResult> {
+        self.apply_fault(Access::Write, path)?;
         let (Self { host, network, objects }, path) = (self.clone(), path.clone());
         let target = path.to_string();
         let put = async move {
@@ -68,7 +103,8 @@ impl ObjectStore for ObjectsConnection {
     }
 
     async fn get_opts(&self, path: &Path, options: GetOptions) -> Result<GetResult> {
-        self.send_read(self.objects.get_opts(path, options)).await
+        self.send_read(async { self.apply_fault(Access::Read, path).and(self.objects.get_opts(path, options).await) })
+            .await
     }
 
     fn delete_stream(&self, paths: BoxStream<'static, Result<Path>>) -> BoxStream<'static, Result<Path>> {
@@ -78,7 +114,12 @@ impl ObjectStore for ObjectsConnection {
 
     fn list(&self, prefix: Option<&Path>) -> BoxStream<'static, Result<ObjectMeta>> {
         let (connection, prefix) = (self.clone(), prefix.cloned());
-        let list = async move { connection.send_read(async { Ok(connection.objects.list(prefix.as_ref())) }).await };
+        let list = async move {
+            let listing = connection.send_read(async { Ok(connection.objects.list(prefix.as_ref())) }).await?;
+            connection.apply_fault(Access::List, &prefix.unwrap_or_default())?;
+            let is_visible = move |object: &ObjectMeta| connection.apply_fault(Access::List, &object.location).is_ok();
+            Ok::<_, object_store::Error>(listing.try_filter(move |object| std::future::ready(is_visible(object))))
+        };
         list.try_flatten_stream().boxed()
     }
 

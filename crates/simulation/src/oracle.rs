@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use branchline_log::MAX_CLOCK_SKEW;
-use branchline_metadata::records::{BranchRecord, DatabaseRecord, Epoch, LogRecord};
+use branchline_metadata::records::{BranchRecord, DatabaseRecord, Epoch, LogRecord, WriterTag};
 use branchline_metadata::{Change, Metadata, Record};
 use branchline_postgres_format::Page;
 use branchline_types::{BranchId, ComputeId, EpochNumber, LogPosition, Lsn, PAGE_SIZE, Result, Timestamp};
@@ -41,6 +41,8 @@ pub struct Oracle {
     branches: BTreeMap<BranchId, BranchRecord>,
     live_branches: BTreeMap<BranchId, BranchRecord>,
     epochs: BTreeMap<BranchId, BTreeMap<EpochNumber, Epoch>>,
+    /// By `WriterTag`. An epoch that is rebuilt after a restore has only the tag.
+    writers: BTreeMap<u32, ComputeId>,
     appends: BTreeMap<ComputeId, Vec<WalRecord>>,
     acknowledgements: BTreeMap<BranchId, Vec<LogPosition>>,
     /// By branch name: before this time, neither a request nor a TTL permits the branch's deletion.
@@ -105,12 +107,16 @@ impl Oracle {
     fn apply_log(&mut self, change: Change<LogRecord>) {
         if let Change::Put(log) = change {
             let epochs = self.epochs.entry(log.branch).or_default();
+            if log.may_lack_epochs {
+                epochs.retain(|&number, _| number < log.get_next_number());
+            }
             for epoch in &log.epochs {
                 // The transaction that closes an archived epoch also removes it.
                 if let Some((_, previous)) = epochs.range_mut(..epoch.number).next_back() {
                     previous.end.get_or_insert(epoch.start);
                 }
-                epochs.insert(epoch.number, epoch.clone());
+                let writer = *self.writers.entry(WriterTag::from_nonce(epoch.nonce).0).or_insert(epoch.writer);
+                epochs.insert(epoch.number, Epoch { writer, ..epoch.clone() });
             }
         }
     }

@@ -46,6 +46,26 @@ fn a_deletion_completes_after_a_crash_at_each_of_its_steps() {
     assert!(has_passed && crash_count > 3, "{output}");
 }
 
+#[test]
+fn no_repair_or_restore_loses_data() {
+    for fault in ["not-found", "hidden-layers", "metadata-loss"] {
+        let (has_passed, output) = run_simulation(&["--storage-fault", fault, "--seeds", "0..4", "--jobs", "2"]);
+        assert!(has_passed, "{fault}: {output}");
+    }
+}
+
+#[test]
+fn defects_of_backup_and_restore_are_caught() {
+    for (defect, symptoms) in [
+        ("delete-before-backup", &["the backup refers to deleted objects"][..]),
+        ("ignore-missed-epochs", &["is wrong", "is unreadable", "lost the acknowledged commit", "is within retention"]),
+    ] {
+        let arguments = ["--storage-fault", "metadata-loss", "--defect", defect, "--seeds", DEFECT_SEEDS];
+        let (has_passed, output) = run_simulation(&arguments);
+        assert!(!has_passed && symptoms.iter().any(|symptom| output.contains(symptom)), "{defect}: {output}");
+    }
+}
+
 /// `symptoms` are parts of the violations that the defect can cause.
 fn expect_violation(defect: &str, symptoms: &[&str]) {
     let (has_passed, output) = run_simulation(&["--defect", defect, "--seeds", DEFECT_SEEDS, "--jobs", "2"]);

@@ -1,10 +1,14 @@
 //! Recovery after the loss of etcd. It needs no running controller.
 
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 
 use branchline_metadata::Metadata;
-use branchline_metadata_backup::restore_metadata;
-use branchline_types::Result;
+use branchline_metadata::records::{BranchRecord, DatabaseRecord};
+use branchline_metadata_backup::{MetadataSnapshot, RestoredMetadata, require_empty_metadata};
+use branchline_page_server::find_damaged_branches;
+use branchline_types::{Error, Result};
+use serde::Serialize;
 
 use super::Session;
 use crate::serve::{ConfigFile, DEFAULT_CONFIG_PATH};
@@ -16,18 +20,50 @@ pub enum MetadataCommand {
         /// The nodes' configuration file, which names etcd and the object store
         #[arg(long, value_name = "FILE", default_value = DEFAULT_CONFIG_PATH)]
         config: PathBuf,
+        /// Restore even if some branches refer to missing or damaged objects
+        #[arg(long)]
+        accept_data_loss: bool,
     },
+}
+
+#[derive(Serialize)]
+struct RestoreReport {
+    #[serde(flatten)]
+    restored: RestoredMetadata,
+    /// The first fault of each damaged branch, by `DATABASE/BRANCH`.
+    damaged_branches: BTreeMap<String, String>,
 }
 
 impl MetadataCommand {
     pub async fn run_command(self, session: &Session) -> Result<()> {
-        let Self::Restore { config } = self;
+        let Self::Restore { config, accept_data_loss } = self;
         let ConfigFile { etcd, object_store, tls, .. } = ConfigFile::read_file(&config)?;
         let objects = branchline_objects::open_object_store(&object_store, &mut Default::default())?;
-        let restored = restore_metadata(&Metadata::connect_to_etcd(etcd, tls.as_ref())?, &objects).await?;
-        session.output.print_result(&restored, |restored| {
-            let (count, time) = (restored.record_count, restored.backup_time);
-            format!("Restored {count} records from the backup of {time}. Start all nodes now.")
+        let metadata = Metadata::connect_to_etcd(etcd, tls.as_ref())?;
+        require_empty_metadata(&metadata).await?;
+        let snapshot = MetadataSnapshot::load_latest(&objects).await?;
+
+        let copy = Metadata::create_in_memory();
+        snapshot.restore_into(&copy).await?;
+        let mut damaged_branches = BTreeMap::new();
+        for (id, error) in find_damaged_branches(&copy, &objects).await? {
+            let database = copy.get_required::<DatabaseRecord>(&id.get_database()).await?;
+            let branch = copy.get_required::<BranchRecord>(&id).await?;
+            damaged_branches.insert(format!("{}/{}", database.name, branch.name), error.message);
+        }
+        let damage: String =
+            damaged_branches.iter().map(|(name, fault)| format!("\n{name} is damaged: {fault}")).collect();
+        if !damaged_branches.is_empty() && !accept_data_loss {
+            return Err(Error::corruption(format!(
+                "the backup refers to missing or damaged objects, so nothing was restored; bring them back, or pass \
+                 --accept-data-loss to restore without them{damage}"
+            )));
+        }
+
+        let report = RestoreReport { restored: snapshot.restore_into(&metadata).await?, damaged_branches };
+        session.output.print_result(&report, |report| {
+            let RestoredMetadata { record_count, backup_time } = report.restored;
+            format!("Restored {record_count} records from the backup of {backup_time}. Start all nodes now.{damage}")
         })
     }
 }

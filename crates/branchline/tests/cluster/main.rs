@@ -62,6 +62,7 @@ mod server_library;
 mod shards;
 mod storage_outages;
 mod storage_size;
+mod storage_recovery;
 mod stored_formats;
 mod subtransactions;
 mod swap;

@@ -8,6 +8,7 @@ mod leader;
 mod metrics;
 mod probes;
 mod replacements;
+mod restored_logs;
 mod shards;
 mod splits;
 
@@ -40,6 +41,7 @@ pub async fn run_reconcilers(controller: Arc<Controller>) -> Infallible {
     let mut expiry_reconciler = expiry::ExpiryReconciler::new(controller.clone());
     let mut cleanup_reconciler = cleanup::CleanupReconciler::new(controller.clone());
     let mut split_reconciler = splits::SplitReconciler::new(controller.clone());
+    let restored_log_reconciler = restored_logs::RestoredLogReconciler::new(&controller);
     let pass_seconds = metrics::register_pass_histogram(&controller);
     let mut schedule = PassSchedule::new();
     let heal_cluster = || {
@@ -66,6 +68,7 @@ pub async fn run_reconcilers(controller: Arc<Controller>) -> Infallible {
     tokio::select! {
         never = update_gauges => never,
         never = refresh_storage_sizes(&controller, || leadership.is_leader()) => never,
+        never = repeat_as_leader(&leadership, SLOW_INTERVAL, || restored_log_reconciler.start_steps()) => never,
         never = leadership.run_election(&controller) => never,
         never = probes::run_probes(&controller, &leadership) => never,
         never = repeat_as_leader(&leadership, FAST_INTERVAL, heal_cluster) => never,

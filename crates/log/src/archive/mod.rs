@@ -20,7 +20,7 @@ use branchline_metadata::records::{ArchiveExtent, LogCursor};
 use branchline_postgres_format::Xid;
 use branchline_types::LogPosition;
 pub use builder::{ArchiveObject, Block, ObjectBuilder};
-pub use reader::{Archive, FrameCache};
+pub use reader::{Archive, FrameCache, verify_archive};
 use serde::{Deserialize, Serialize};
 
 pub const BLOCK_BYTES: u64 = 512 << 10;

@@ -69,6 +69,23 @@ fn check_retained(record: &ArchiveRecord, extent: &ArchiveExtent) -> Result<()> 
     Ok(())
 }
 
+/// Reads the root of the branch's archive, and all of its WAL after the record boundary `from`.
+pub async fn verify_archive(
+    metadata: &Metadata,
+    objects: &Arc<dyn ObjectStore>,
+    branch: BranchId,
+    from: Lsn,
+) -> Result<()> {
+    let Some(record) = metadata.get_record::<ArchiveRecord>(&branch).await? else { return Ok(()) };
+    let archive = Archive { branch, metadata: metadata.clone(), objects: objects.clone(), cache: Arc::default() };
+    archive.load_root(&record).await?;
+    let mut lsn = from;
+    while lsn < record.end.get_lsn() {
+        lsn = archive.read_wal(&record, lsn).await?.last().expect("a read returns a batch").get_end_lsn();
+    }
+    Ok(())
+}
+
 impl Archive {
     fn get_prefix(&self) -> Path {
         Path::from(format!("{}/wal", self.branch.get_object_prefix()))

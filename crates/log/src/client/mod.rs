@@ -1,6 +1,8 @@
 //! Access to any branch's log, across its epochs, replicas and archive.
 
+mod evidence;
 mod fetch_pace;
+mod missed_epochs;
 mod pool;
 mod resolution;
 mod subscription;
@@ -14,6 +16,7 @@ use branchline_metadata::records::{ArchiveRecord, LogCursor, LogRecord, NodeReco
 use branchline_metadata::{Metadata, TableCache, Versioned, pins};
 use branchline_node::NodeContext;
 use branchline_types::{BranchId, Error, Lsn, NodeName, Result, Timestamp};
+pub use evidence::GetWriterCommit;
 pub use fetch_pace::FetchPace;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
@@ -30,6 +33,7 @@ const MIN_RETRY_DELAY: Duration = Duration::from_millis(1);
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(200);
 /// Once a quorum of clocks has answered, further ones are awaited for this long.
 const CLOCK_GRACE_PERIOD: Duration = Duration::from_millis(20);
+const ARCHIVE_REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Exponential delays between the attempts of one operation.
 pub(crate) struct Backoff {
@@ -67,6 +71,7 @@ struct Shared {
     archives: TableCache<ArchiveRecord>,
     pool: pool::ServerPool,
     frame_cache: Arc<FrameCache>,
+    local_writers: evidence::LocalWriters,
 }
 
 /// Create one for each process. Clones share caches and connections.
@@ -79,7 +84,14 @@ impl LogClient {
         let (logs, archives, nodes) =
             tokio::try_join!(metadata.watch_table(), metadata.watch_table(), metadata.watch_table())?;
         let pool = pool::ServerPool::new(nodes, context.issue_node_credential());
-        Ok(Self(Arc::new(Shared { context: context.clone(), logs, archives, pool, frame_cache: Arc::default() })))
+        Ok(Self(Arc::new(Shared {
+            context: context.clone(),
+            logs,
+            archives,
+            pool,
+            frame_cache: Arc::default(),
+            local_writers: Default::default(),
+        })))
     }
 
     pub fn get_logs(&self) -> &TableCache<LogRecord> {
@@ -169,6 +181,24 @@ impl LogClient {
             Lsn::ZERO => Ok(()),
             deleted_below => self.open_archive(branch).delete_objects_below(deleted_below).await,
         }
+    }
+
+    /// Has the log servers archive the branch's own WAL up to the committed `lsn` now, and waits for that.
+    pub async fn archive_wal_up_to(&self, branch: BranchId, lsn: Lsn) -> Result<()> {
+        let is_archived = || self.get_archived_cursor(branch).get_lsn() >= lsn;
+        let Some(log) = self.0.logs.get_record(&branch).filter(|log| lsn > log.start.lsn && !is_archived()) else {
+            return Ok(());
+        };
+        // A closed epoch is archived without a request.
+        for replica in log.get_open_epoch().iter().flat_map(|epoch| &epoch.replicas) {
+            drop(self.0.pool.start_call::<()>(&replica.node, Request::ArchiveWal(branch, lsn)));
+        }
+        let archival = self.0.archives.wait_until(|_| is_archived().then_some(()));
+        tokio::time::timeout(ARCHIVE_REQUEST_TIMEOUT, archival).await.map_err(|_| {
+            Error::unavailable(format!(
+                "the WAL of branch {branch} up to {lsn} did not reach the object store within {ARCHIVE_REQUEST_TIMEOUT:?}"
+            ))
+        })
     }
 
     /// Returns once even a recovery from the object store alone ends the log after `lsn`.

@@ -33,7 +33,7 @@ fn list_unarchived_epochs(log: &LogRecord, archived: LogCursor) -> Vec<(&Epoch, 
 
 impl LogClient {
     /// Returns the first successful reply from the replicas of `epoch`.
-    async fn ask_replicas<T>(&self, branch: BranchId, epoch: &Epoch, request: ReplicaRequest) -> Result<T>
+    pub(super) async fn ask_replicas<T>(&self, branch: BranchId, epoch: &Epoch, request: ReplicaRequest) -> Result<T>
     where
         T: DeserializeOwned + Send + 'static,
     {
@@ -57,6 +57,7 @@ impl LogClient {
         if let Some(archive) = archive.as_ref().filter(|archive| target.is_before(&archive.end.position)) {
             return self.open_archive(branch).find_cursor(archive, segment_size, target).await.map(SearchResult::Found);
         }
+        self.require_all_epochs(&log).await?;
         let archived = archive.map(|archive| archive.end).unwrap_or_default();
         let mut head = log.get_closed_cursor().select_later(archived);
         for (epoch, start) in list_unarchived_epochs(&log, archived) {
@@ -123,6 +124,7 @@ impl LogClient {
 
     async fn find_commits_once(&self, branch: BranchId, xid: Xid) -> Result<Vec<CommitLocation>> {
         let (log, archive) = self.load_records(branch).await?;
+        self.require_all_epochs(&log).await?;
         let segment_size = SegmentSize::new(log.wal_segment_bytes)?;
         let search_archive = async {
             match &archive {

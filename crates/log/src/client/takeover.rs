@@ -2,31 +2,87 @@
 
 use std::time::Duration;
 
-use branchline_metadata::records::{Epoch, LogCursor, LogRecord, ManifestRecord};
+use branchline_metadata::records::{CommitEvidence, Epoch, LogCursor, LogRecord, ShardMapRecord};
 use branchline_metadata::{Transaction, Versioned};
-use branchline_types::{BranchId, Error, LogPosition, Result, ResultExt, Timestamp};
+use branchline_types::{BranchId, Error, LogPosition, Lsn, Result, ResultExt, Timestamp};
 
+use super::evidence::find_later_commit;
 use super::pool::ServerPool;
 use super::{Backoff, LogClient};
 use crate::clock::BootTime;
 use crate::protocol::recoverer::Recoverer;
 use crate::protocol::{GRANTED_LEASE_DURATION, MAX_CLOCK_SKEW};
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum RecoveryMode {
+    Safe,
+    /// An operator has chosen to continue from whatever the log servers that answer hold.
+    AcceptDataLoss,
+}
+
 impl LogClient {
     pub(crate) fn create_recoverer<'a>(&'a self, branch: BranchId, epoch: &'a Epoch) -> Recoverer<'a, ServerPool> {
         Recoverer { network: &self.0.pool, branch, epoch, archived: self.get_archived_cursor(branch) }
     }
 
-    /// Returns `log` with its open epoch, if any, recovered and closed. The caller records it by compare-and-swap.
-    pub(crate) async fn recover_log(&self, log: &LogRecord) -> Result<LogRecord> {
-        let mut recovered = log.clone();
+    /// Returns `log` with every epoch recovered and closed. The caller records it by compare-and-swap.
+    pub(crate) async fn recover_log(&self, log: &Versioned<LogRecord>) -> Result<LogRecord> {
+        let mut recovered = log.value.clone();
+        // Set if the replicas that answered may have old disks.
+        let mut announced_commit = None;
         if let Some(epoch) = log.get_open_epoch() {
-            let end = self.create_recoverer(log.branch, epoch).recover_epoch().await;
-            recovered.close_epoch(
-                end.add_context(|| format!("recovering epoch {} of branch {}", epoch.number, log.branch))?,
-            );
+            let describe_epoch = || format!("recovering epoch {} of branch {}", epoch.number, log.branch);
+            let recoverer = self.create_recoverer(log.branch, epoch);
+            let survey = recoverer.survey_replicas(true).await;
+            survey.check_quorum().add_context(describe_epoch)?;
+            if !survey.has_intact_quorum() || log.missing_commit.is_some() {
+                announced_commit = Some(CommitEvidence { lsn: survey.get_commit_lsn(), source: "a log server".into() });
+            }
+            recovered.close_epoch(recoverer.finish_recovery(survey).await.add_context(describe_epoch)?);
+        }
+        if log.may_lack_epochs {
+            self.append_missed_epochs(log, &mut recovered, RecoveryMode::Safe).await?;
+        }
+        if let Some((epoch, announced_commit)) = log.get_open_epoch().zip(announced_commit) {
+            let mut evidence = self.collect_evidence(log.branch, epoch).await?;
+            evidence.push(announced_commit);
+            evidence.extend(log.missing_commit.clone());
+            self.check_recovered_end(log, recovered.get_closed_end().lsn, evidence).await?;
         }
         Ok(recovered)
+    }
+
+    /// Fails, and records why in `log`, if `evidence` has a commit after `end_lsn`.
+    async fn check_recovered_end(
+        &self,
+        log: &Versioned<LogRecord>,
+        end_lsn: Lsn,
+        evidence: Vec<CommitEvidence>,
+    ) -> Result<()> {
+        let Some(commit) = find_later_commit(evidence, end_lsn) else { return Ok(()) };
+        // This fails if the commit belongs to an epoch that began after `log` was read.
+        self.replace_log(log, &LogRecord { missing_commit: Some(commit.clone()), ..log.value.clone() }).await?;
+        Err(Error::unavailable(format!(
+            "branch {} is stopped because its log servers have lost commits: their WAL ends at {end_lsn}, but {} has \
+             seen commits up to {}; start the log servers with their current disks or, if those are gone, run \
+             `branchline branch recover BRANCH --accept-data-loss`",
+            log.branch, commit.source, commit.lsn
+        )))
+    }
+
+    /// Recovers and records `log`, and returns its end.
+    async fn take_over_log(&self, log: &Versioned<LogRecord>) -> Result<LogCursor> {
+        let closed = self.recover_log(log).await?;
+        self.replace_log(log, &closed).await.map(|()| closed.get_closed_cursor())
+    }
+
+    /// Returns `Unavailable` if `log` may lack epochs, after adding them for the caller's next attempt.
+    pub(super) async fn require_all_epochs(&self, log: &Versioned<LogRecord>) -> Result<()> {
+        if !log.may_lack_epochs {
+            return Ok(());
+        }
+        self.take_over_log(log).await?;
+        Err(Error::unavailable(format!("the log of branch {} was being recovered after a restore", log.branch)))
     }
 
     /// Returns `Unavailable` if the record has changed since `current` was read.
@@ -100,21 +156,49 @@ impl LogClient {
             let survey = recoverer.survey_replicas(true).await;
             // The replicas that did not answer may have granted a lease until now.
             tokio::time::sleep(GRANTED_LEASE_DURATION).await;
-            let end = recoverer.finish_recovery(survey).await?;
-            let manifests = self.get_metadata().list_records::<ManifestRecord>(&branch).await?;
-            if let Some(manifest) = manifests.iter().find(|manifest| manifest.durable_lsn > end.get_lsn()) {
+            closed.close_epoch(recoverer.finish_recovery(survey).await?);
+        }
+        if log.may_lack_epochs {
+            self.append_missed_epochs(&log, &mut closed, RecoveryMode::AcceptDataLoss).await?;
+        }
+        let end = closed.get_closed_end();
+        if log.get_open_epoch().is_some() {
+            if let Some(CommitEvidence { lsn, source }) =
+                find_later_commit(self.load_dependent_records(branch).await?, end.lsn)
+            {
                 return Err(Error::refused(format!(
-                    "the log would end at {}, but shard {} holds changes up to {}: bring back a log server that \
-                     has them, or create a branch at an earlier time",
-                    end.get_lsn(),
-                    manifest.shard,
-                    manifest.durable_lsn
+                    "the log would end at {}, but {source} needs it up to {lsn}: bring back a log server that has that \
+                     WAL, delete a branch that needs it, or create a branch at an earlier time",
+                    end.lsn
                 )));
             }
-            closed.close_epoch(end);
-            tracing::warn!(%branch, end = %end.get_lsn(), "an operator forced the recovery of an epoch");
+            self.discard_ingested_wal(branch, end.lsn).await?;
+            tracing::warn!(%branch, end = %end.lsn, "an operator forced the recovery of an epoch");
         }
-        self.replace_log(&log, &closed).await.map(|()| closed.get_closed_end())
+        self.replace_log(&log, &closed).await.map(|()| end)
+    }
+
+    /// Makes the page servers forget the lost WAL after `end_lsn`, whose LSNs the next writer uses again. A new
+    /// generation of a shard starts from its manifest, which is never ahead of the archive.
+    async fn discard_ingested_wal(&self, branch: BranchId, end_lsn: Lsn) -> Result<()> {
+        let check_page_servers = || async {
+            find_later_commit(self.ask_page_servers(branch).await?, end_lsn).map_or(Ok(()), |commit| {
+                Err(Error::unavailable(format!("{} still holds WAL after {end_lsn}", commit.source)))
+            })
+        };
+        if check_page_servers().await.is_ok() {
+            return Ok(());
+        }
+        let advance_generations = |map: &mut ShardMapRecord| {
+            map.shards.iter_mut().for_each(|shard| shard.assign_to(shard.node.clone()));
+            Ok(())
+        };
+        self.get_metadata().update_record(&branch.get_database(), advance_generations).await?;
+        let mut backoff = Backoff::new();
+        while let Err(error) = check_page_servers().await {
+            backoff.absorb_error(error).await?;
+        }
+        Ok(())
     }
 
     /// Closes the open epoch of `log` if a safe quorum confirms that its lease has expired.
@@ -122,7 +206,7 @@ impl LogClient {
         if !self.get_remaining_lease(log).await?.is_zero() {
             return Ok(());
         }
-        self.replace_log(log, &self.recover_log(log).await?).await
+        self.take_over_log(log).await.map(drop)
     }
 
     /// Returns a committed position that covers every commit that was acknowledged before the call.
@@ -141,6 +225,9 @@ impl LogClient {
 
     /// `log` must have been read linearizably, after the commits that the head must cover.
     pub(crate) async fn find_head(&self, log: &Versioned<LogRecord>) -> Result<LogCursor> {
+        if log.may_lack_epochs {
+            return self.take_over_log(log).await;
+        }
         let Some(epoch) = log.get_open_epoch() else { return Ok(log.get_closed_cursor()) };
         // It keeps its view of the archive, because a later view can cover bytes that replaced this epoch's tail.
         let recoverer = self.create_recoverer(log.branch, epoch);
@@ -148,6 +235,10 @@ impl LogClient {
         loop {
             let survey = recoverer.survey_replicas(false).await;
             survey.check_quorum()?;
+            // Such an epoch can commit nothing more, and only a takeover detects old disks.
+            if !survey.has_intact_quorum() && survey.get_lease_expiry() <= BootTime::now() {
+                return self.take_over_log(log).await;
+            }
             // The longest replica covers every acknowledged commit, but its tail counts only once it is committed.
             let is_first_survey = head.is_none();
             let head = *head.get_or_insert(survey.get_longest_cursor());
@@ -160,12 +251,11 @@ impl LogClient {
                     epoch.number
                 )));
             }
-            if survey.get_commit_lsn() >= head.get_lsn() {
+            if survey.has_intact_quorum() && survey.get_commit_lsn() >= head.get_lsn() {
                 return Ok(head);
             }
             if survey.get_lease_expiry() <= BootTime::now() {
-                let closed = self.recover_log(log).await?;
-                return self.replace_log(log, &closed).await.map(|()| closed.get_closed_cursor());
+                return self.take_over_log(log).await;
             }
             let has_changed = self.0.logs.get_record(&log.branch).is_some_and(|cached| cached.revision > log.revision);
             if has_changed || backoff.has_timed_out() {

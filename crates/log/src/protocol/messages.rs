@@ -1,5 +1,6 @@
 //! What writers, recoverers and replicas exchange.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use branchline_metadata::records::{Epoch, LogCursor, LogServerIdentity};
@@ -103,4 +104,12 @@ pub struct ReplicaStatus {
     pub commit_lsn: Lsn,
     /// An upper bound of the time that is left of any lease that the server granted.
     pub remaining_lease: Duration,
+}
+
+/// The epochs and proposals of one branch of which a server holds chunks.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Inventory {
+    pub identity: LogServerIdentity,
+    /// Each with the range from the start of its first chunk to the end of its last.
+    pub epochs: Vec<(EpochKey, Range<Lsn>)>,
 }

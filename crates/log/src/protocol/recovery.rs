@@ -50,19 +50,24 @@ impl Survey {
         self.statuses.iter().enumerate().filter_map(|(index, status)| Some((index, status.as_ref()?)))
     }
 
+    /// True if a quorum has neither restarted nor found corruption, so that none of it can have an old disk.
+    pub fn has_intact_quorum(&self) -> bool {
+        let is_intact = |&(index, status): &(usize, &ReplicaStatus)| {
+            status.identity == self.replicas[index].identity && !status.has_lost_chunks
+        };
+        self.iterate_statuses().filter(is_intact).count() >= QUORUM_SIZE
+    }
+
     /// Succeeds if the replicas that answered hold every acknowledged commit, given that at most one disk is faulty.
     ///
     /// A commit is on two replicas. Any two include one of them, which suffices if neither can have lost anything. A
     /// restarted server may have an old disk, so then both holders must be among the answers.
     pub fn check_quorum(&self) -> Result<()> {
-        let (mut answer_count, mut intact_count, mut faulty_count) = (0, 0, 0);
-        for (index, status) in self.iterate_statuses() {
-            let expected = self.replicas[index].identity;
-            answer_count += 1;
-            intact_count += usize::from(status.identity == expected && !status.has_lost_chunks);
-            faulty_count += usize::from(status.identity.disk != expected.disk || status.has_lost_chunks);
-        }
-        if intact_count >= QUORUM_SIZE || (answer_count == self.replicas.len() && faulty_count < QUORUM_SIZE) {
+        let is_faulty = |&(index, status): &(usize, &ReplicaStatus)| {
+            status.identity.disk != self.replicas[index].identity.disk || status.has_lost_chunks
+        };
+        let faulty_count = self.iterate_statuses().filter(is_faulty).count();
+        if self.has_intact_quorum() || (self.statuses.iter().all(Option::is_some) && faulty_count < QUORUM_SIZE) {
             return Ok(());
         }
         let states: Vec<_> = (0..self.replicas.len()).map(|index| self.describe_replica(index)).collect();

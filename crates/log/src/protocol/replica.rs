@@ -10,7 +10,9 @@ use branchline_metadata::records::{LogCursor, LogRecord, LogServerIdentity};
 use branchline_types::{EpochNumber, Error, Lsn, Result, Timestamp};
 
 use super::GRANTED_LEASE_DURATION;
-use super::messages::{Acknowledgement, Append, AppendReply, EpochKey, LeaseRequest, ReplicaAddress, ReplicaStatus};
+use super::messages::{
+    Acknowledgement, Append, AppendReply, EpochKey, Inventory, LeaseRequest, ReplicaAddress, ReplicaStatus,
+};
 use crate::clock::BootTime;
 
 /// A chunk that is durable at `location`.
@@ -149,6 +151,13 @@ impl<L> BranchReplicas<L> {
 
     pub fn has_replicas(&self) -> bool {
         !self.replicas.is_empty()
+    }
+
+    pub fn build_inventory(&self) -> Inventory {
+        let get_range =
+            |replica: &Replica<L>| Some(replica.chunks.front()?.range.start..replica.chunks.back()?.range.end);
+        let epochs = self.replicas.iter().filter_map(|(key, replica)| Some((*key, get_range(replica)?)));
+        Inventory { identity: self.process.identity, epochs: epochs.collect() }
     }
 
     /// Seals the epochs that `log` shows as closed, and drops those that nobody can need. `log` may be stale.

@@ -1,6 +1,7 @@
 //! One thread for each connection. A commit's only hand-off on a log server is the wake-up of this thread.
 
 use std::net::{Shutdown, TcpListener, TcpStream};
+use std::sync::atomic::Ordering;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -91,6 +92,14 @@ fn serve_connection(socket: TcpStream, store: &Store, context: &NodeContext) -> 
                 return serve_appends(connection, store);
             }
             Request::GetTime => connection.writer.queue_message(&Ok::<_, Error>(Timestamp::now())),
+            Request::ListEpochs(branch) => {
+                let inventory = store.open_branch(branch).replicas.lock().build_inventory();
+                connection.writer.queue_message(&Ok::<_, Error>(inventory))
+            }
+            Request::ArchiveWal(branch, lsn) => {
+                store.open_branch(branch).requested_archive_lsn.fetch_max(lsn.0, Ordering::Relaxed);
+                connection.writer.queue_message(&Ok::<_, Error>(()))
+            }
             Request::Replica(address, request) => {
                 serve_replica_request(store, &address, request, encoding, &mut connection.writer)
             }

@@ -3,6 +3,7 @@
 use std::collections::{HashMap, VecDeque};
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use branchline_metadata::records::{ClusterRecord, Epoch, LogCursor, LogRecord};
@@ -189,6 +190,7 @@ impl Maintainer {
         self.unarchived_bytes = readable_lsn - archived_lsn;
         // A closed epoch may have lost a replica, and archiving restores its redundancy.
         let is_due = epoch.end.is_some()
+            || archived_lsn.0 < self.branch.requested_archive_lsn.load(Ordering::Relaxed)
             || now >= *self.waiting_since.get_or_insert(now) + interval
             || self.unarchived_bytes >= self.config.archive_object_bytes;
         if is_due && now >= *self.due_since.get_or_insert(now) + BACKUP_ARCHIVER_DELAY * rank {

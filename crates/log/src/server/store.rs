@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 
 use branchline_metadata::TableCache;
 use branchline_metadata::records::{ArchiveRecord, LogServerIdentity};
@@ -25,6 +26,8 @@ pub struct Branch {
     /// Signalled when more WAL may be readable.
     pub changed: Condvar,
     pub decoded: Mutex<DecodedWal>,
+    /// WAL below this LSN is archived as soon as it is readable.
+    pub requested_archive_lsn: AtomicU64,
 }
 
 impl Branch {
@@ -103,7 +106,12 @@ impl Store {
         }
         let archived = self.archives.get_record(&id).map(|archive| archive.end).unwrap_or_default();
         let replicas = Mutex::new(BranchReplicas::new(self.process, archived));
-        let branch = Arc::new(Branch { replicas, changed: Condvar::new(), decoded: Mutex::default() });
+        let branch = Arc::new(Branch {
+            replicas,
+            changed: Condvar::new(),
+            decoded: Mutex::default(),
+            requested_archive_lsn: AtomicU64::new(0),
+        });
         self.branches.write().entry(id).or_insert(branch).clone()
     }
 

@@ -116,8 +116,9 @@ impl PreparedWriter {
         }
 
         let protocol = WriterState::new(branch, start, SegmentSize::new(log.wal_segment_bytes)?);
+        let (tag, observer) = client.register_writer(branch, observer);
         let transport = StopOnDrop(Transport::start(protocol, observer)?);
-        let mut recorder = Recorder { client: client.clone(), compute, log };
+        let mut recorder = Recorder { client: client.clone(), compute, tag, log };
         // The request for the first lease travels while etcd records the epoch.
         let proposal = transport.0.update_state(|state| {
             links.into_iter().for_each(|(node, link)| state.insert_link(node, link));

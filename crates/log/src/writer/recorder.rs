@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use branchline_metadata::records::{Epoch, EpochReplica, LogRecord};
+use branchline_metadata::records::{Epoch, EpochReplica, LogRecord, WriterTag};
 use branchline_metadata::{Revision, Transaction, Versioned};
 use branchline_types::{ComputeId, Error, Result};
 use tokio::time::timeout;
@@ -18,6 +18,7 @@ const PROPOSAL_TIMEOUT: Duration = Duration::from_secs(1);
 pub struct Recorder {
     pub client: LogClient,
     pub compute: ComputeId,
+    pub tag: WriterTag,
     /// The record as this writer last wrote it. While its epoch is open, only a recoverer changes it.
     pub log: Versioned<LogRecord>,
 }
@@ -26,7 +27,8 @@ impl Recorder {
     /// Adds an epoch to `closed`, which is `self.log` with no epoch open, and starts to replicate to it.
     pub fn propose_epoch(&self, state: &mut State, mut closed: LogRecord, replicas: Vec<EpochReplica>) -> LogRecord {
         let (number, start) = (closed.get_next_number(), closed.get_next_start());
-        let epoch = Epoch { number, nonce: rand::random(), writer: self.compute, replicas, start, end: None };
+        let nonce = self.tag.build_nonce(rand::random());
+        let epoch = Epoch { number, nonce, writer: self.compute, replicas, start, end: None };
         state.protocol.propose_epoch(&epoch, BootTime::now());
         closed.open_epoch(epoch, self.client.get_archived_cursor(closed.branch).get_lsn());
         closed

@@ -43,7 +43,8 @@ pub struct EpochReplica {
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Epoch {
     pub number: EpochNumber,
-    /// Distinguishes this epoch from proposals with the same number that were never recorded.
+    /// Distinguishes this epoch from proposals with the same number that were never recorded. Its upper half is the
+    /// [`WriterTag`].
     pub nonce: u64,
     pub writer: ComputeId,
     /// Three, or two if no third log server was reachable. A commit needs two.
@@ -54,7 +55,29 @@ pub struct Epoch {
     pub end: Option<LogCursor>,
 }
 
-/// Created by a controller together with the branch, and afterwards written only by the log crate.
+/// A random number that all epochs and proposals of one writer share. They hold parts of one byte string.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WriterTag(pub u32);
+
+impl WriterTag {
+    pub fn from_nonce(nonce: u64) -> Self {
+        Self((nonce >> 32) as u32)
+    }
+
+    pub fn build_nonce(self, random_number: u32) -> u64 {
+        u64::from(self.0) << 32 | u64::from(random_number)
+    }
+}
+
+/// Proof that the log was committed up to `lsn`.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct CommitEvidence {
+    pub lsn: Lsn,
+    /// The node or record that proves it, as text for users.
+    pub source: String,
+}
+
+/// Created by a controller together with the branch, and afterwards written only by the log crate and by a restore.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct LogRecord {
     pub branch: BranchId,
@@ -65,12 +88,26 @@ pub struct LogRecord {
     pub epochs: Vec<Epoch>,
     /// Every commit of a future epoch has a later commit time. It changes only while no epoch is open.
     pub time_floor: Timestamp,
+    /// The record comes from a metadata backup, and the log servers have not yet been searched for later epochs.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub may_lack_epochs: bool,
+    /// A commit of the open epoch that a takeover did not find on the log servers. It outlives the node that knew it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub missing_commit: Option<CommitEvidence>,
 }
 define_record!(LogRecord, "logs", BranchId, |log| log.branch);
 
 impl LogRecord {
     pub fn new(branch: BranchId, start: LogPosition, wal_segment_bytes: u32, time_floor: Timestamp) -> Self {
-        Self { branch, start, wal_segment_bytes, epochs: Vec::new(), time_floor }
+        Self {
+            branch,
+            start,
+            wal_segment_bytes,
+            epochs: Vec::new(),
+            time_floor,
+            may_lack_epochs: false,
+            missing_commit: None,
+        }
     }
 
     pub fn get_open_epoch(&self) -> Option<&Epoch> {
@@ -108,6 +145,7 @@ impl LogRecord {
         let epoch = self.epochs.last_mut().filter(|epoch| epoch.end.is_none()).expect("an epoch is open");
         assert!(end.get_lsn() >= epoch.start.get_lsn(), "end={end:?} is before start={:?}", epoch.start);
         epoch.end = Some(end);
+        self.missing_commit = None;
     }
 
     /// Appends `epoch`, and removes the epochs that end at or before `archived_lsn`.

@@ -153,11 +153,13 @@ impl Storage {
 
     /// Reads a manifest or a run directory.
     pub async fn read_record<T: DeserializeOwned>(&self, branch: BranchId, name: ObjectName) -> Result<T> {
-        let path = name.get_path(branch);
-        let bytes = self.read_object(&path, None).await?;
-        decode_section(SectionAddress { object_id: name.id, offset: 0 }, &bytes)
+        Self::decode_record_object(branch, name, &self.read_object(&name.get_path(branch), None).await?)
+    }
+
+    pub fn decode_record_object<T: DeserializeOwned>(branch: BranchId, name: ObjectName, bytes: &[u8]) -> Result<T> {
+        decode_section(SectionAddress { object_id: name.id, offset: 0 }, bytes)
             .and_then(|contents| decode_record(&contents))
-            .map_err(|error| error.add_context(path))
+            .map_err(|error| error.add_context(name.get_path(branch)))
     }
 
     pub fn encode_record(name: ObjectName, record: &impl Serialize) -> Result<Bytes> {

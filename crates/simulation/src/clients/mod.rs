@@ -4,6 +4,7 @@ mod branches;
 mod final_checks;
 mod interrupted_deletions;
 pub mod pages;
+mod storage_faults;
 
 use std::cell::{Cell, RefCell};
 use std::sync::Arc;
@@ -19,6 +20,7 @@ use serde::Serialize;
 use tokio::time::{Instant, sleep};
 
 use self::branches::Creation;
+pub use self::storage_faults::StorageFault;
 use crate::cluster::{Cluster, NODES, SECRET, choose_value, get_control_address, list_hosts};
 use crate::oracle::RETENTION_SECONDS;
 
@@ -41,6 +43,8 @@ pub struct Clients {
     /// The branches whose deletion was acknowledged, and that no one has tried to undelete since.
     deleted_names: RefCell<Vec<String>>,
     counts: Counts,
+    /// Set while a fault makes objects look lost, so that a read may report corruption.
+    are_objects_hidden: Cell<bool>,
 }
 
 /// Repeats `operation` until `deadline`, after pauses of up to `max_pause_millis`.
@@ -58,7 +62,7 @@ impl Clients {
     pub fn new(cluster: Arc<Cluster>) -> Self {
         let http = reqwest::Client::builder().no_proxy().tls_certs_only([]).build().expect("static client settings");
         let (creations, deleted_names, counts) = Default::default();
-        Self { cluster, http, creations, deleted_names, counts }
+        Self { cluster, http, creations, deleted_names, counts, are_objects_hidden: Cell::new(false) }
     }
 
     /// Like the command line, it repeats a request whose outcome is unknown, on any controller.

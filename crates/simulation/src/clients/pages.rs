@@ -88,7 +88,9 @@ impl Clients {
     pub(super) async fn check_retained_page(&self, branch: BranchId, lsn: Lsn, block: u32) -> bool {
         let Err(error) = self.check_page(branch, lsn, block).await else { return true };
         let is_retained = self.cluster.oracle.lock().is_live(branch) && self.list_retained_lsns(branch).contains(&lsn);
-        require!(is_transient(&error) || !is_retained, "branch {branch} is unreadable at the retained {lsn}: {error}");
+        let is_expected =
+            is_transient(&error) || (self.are_objects_hidden.get() && error.kind == ErrorKind::Corruption);
+        require!(is_expected || !is_retained, "branch {branch} is unreadable at the retained {lsn}: {error}");
         !is_retained
     }
 

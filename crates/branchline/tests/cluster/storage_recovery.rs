@@ -1,0 +1,181 @@
+//! Recovery from an old backup of etcd, from old log disks, and from the bucket alone.
+
+use std::fs;
+use std::process::Command;
+
+use branchline_local_cluster::Role;
+use branchline_metadata::records::LogRecord;
+use branchline_runtime::run_command;
+use branchline_types::Timestamp;
+use object_store::ObjectStoreExt;
+
+use crate::harness::{Signal, TestCluster, wait_until};
+use crate::metadata_backup::restore_and_start;
+
+const INSERT: &str = "INSERT INTO items SELECT generate_series(1, 1000)";
+const COUNT: &str = "SELECT count(*) FROM items";
+
+async fn start_with_items(arguments: &[&str]) -> TestCluster {
+    let cluster = TestCluster::start_with_arguments(arguments).await;
+    cluster.create_database("shop", &[]).await;
+    cluster.run_sql("shop", &format!("CREATE TABLE items (id int); {INSERT}")).await;
+    cluster
+}
+
+/// Ends every node but the object store at one instant, so that none uploads a last backup, and erases `erased_roles`.
+async fn lose_nodes(cluster: &TestCluster, erased_roles: &[Role]) {
+    let mut nodes = cluster.list_nodes();
+    nodes.retain(|node| node.role != Role::ObjectStore);
+    nodes.sort_by_key(|node| node.role == Role::Etcd);
+    nodes.iter().for_each(|node| drop(cluster.signal_node(&node.name, Signal::STOP)));
+    cluster.kill_nodes(&nodes.iter().map(|node| &node.name).collect::<Vec<_>>()).await;
+    for node in nodes.iter().filter(|node| erased_roles.contains(&node.role)) {
+        cluster.erase_node(&node.name).await;
+    }
+}
+
+#[tokio::test]
+async fn backup_is_restorable_right_after_each_deletion_by_gc() {
+    let cluster = start_with_items(&[]).await;
+    for row_count in ["2000", "3000", "4000"] {
+        cluster.run_sql("shop", INSERT).await;
+        let mut manifests = cluster.list_objects().await;
+        manifests.retain(|object| object.location.extension() == Some("manifest"));
+        let mut cleanup = cluster.build_command(&["--json", "gc", "shop"]).kill_on_drop(true).spawn().unwrap();
+        wait_until("a manifest is deleted", async || {
+            let objects = cluster.list_objects().await;
+            manifests.iter().any(|manifest| !objects.contains(manifest))
+        })
+        .await;
+        lose_nodes(&cluster, &[Role::Etcd, Role::PageServer]).await;
+        cleanup.kill().await.unwrap();
+        restore_and_start(&cluster).await;
+        assert_eq!(cluster.run_sql("shop", COUNT).await, row_count);
+    }
+}
+
+#[tokio::test]
+async fn commits_of_epochs_that_the_backup_missed_are_recovered() {
+    let cluster = start_with_items(&[]).await;
+    cluster.run_json(&["branch", "create", "shop/child"]).await;
+    cluster.open_metadata().wait_for_backup().await.unwrap();
+    // Every later upload of the backup fails, because a file has the name of its directory.
+    let bucket = cluster.read_config_section::<branchline_objects::ObjectStoreConfig>("object_store").bucket;
+    let entries = walkdir::WalkDir::new(cluster.get_node("object-store-1").data_directory).into_iter().flatten();
+    let backup_directory =
+        entries.map(|entry| entry.into_path()).find(|path| path.ends_with(format!("{bucket}/metadata"))).unwrap();
+    let saved_directory = cluster.get_directory().join("saved-backup");
+    cluster.signal_node("object-store-1", Signal::STOP);
+    fs::rename(&backup_directory, &saved_directory).unwrap();
+    fs::write(&backup_directory, "").unwrap();
+    cluster.signal_node("object-store-1", Signal::CONT);
+
+    cluster.run_json(&["swap", "shop"]).await;
+    for branch in ["shop/main", "shop/child"] {
+        cluster.run_sql(branch, INSERT).await;
+    }
+    // No log server keeps its process, so the last commits are only in epochs that replace these.
+    for node in cluster.list_node_names(Role::LogServer) {
+        cluster.kill_nodes(&[&node]).await;
+        cluster.start_node(&node).await;
+    }
+    for branch in ["shop/main", "shop/child"] {
+        cluster.run_sql(branch, INSERT).await;
+    }
+    lose_nodes(&cluster, &[Role::Etcd, Role::PageServer]).await;
+    fs::remove_file(&backup_directory).unwrap();
+    fs::rename(&saved_directory, &backup_directory).unwrap();
+
+    restore_and_start(&cluster).await;
+    for branch in ["shop/main", "shop/child"] {
+        assert_eq!(cluster.run_sql(branch, COUNT).await, "3000", "{branch}");
+    }
+    let mut logs = cluster.list_nodes().into_iter().map(|node| fs::read_to_string(node.log_file).unwrap());
+    assert!(logs.any(|log| log.contains("recovered an epoch that the metadata backup missed")));
+}
+
+#[tokio::test]
+async fn restore_names_damaged_branches_and_changes_nothing() {
+    let cluster = start_with_items(&[]).await;
+    let intact_objects = cluster.list_stored_branches().await;
+    cluster.create_database("damaged", &[]).await;
+    cluster.open_metadata().wait_for_backup().await.unwrap();
+    lose_nodes(&cluster, &[Role::Etcd]).await;
+    cluster.start_node("etcd-1").await;
+    let config = cluster.get_directory().join("branchline.toml");
+    let restore = ["metadata", "restore", "--config", config.to_str().unwrap()];
+    for extension in ["layer", "run", "manifest"] {
+        for object in cluster.list_objects().await {
+            let is_intact = intact_objects.iter().any(|prefix| object.location.as_ref().starts_with(prefix));
+            if !is_intact && object.location.extension().is_some_and(|actual| actual.starts_with(extension)) {
+                cluster.open_object_store().delete(&object.location).await.unwrap();
+            }
+        }
+        let message = cluster.expect_failure(1, &restore).await;
+        assert!(message.contains("damaged/main is damaged") && !message.contains("shop/main"), "{message}");
+        assert!(message.contains(&format!(".{extension}")), "{message}");
+    }
+    let report = cluster.run_json(&[&restore[..], &["--accept-data-loss"]].concat()).await;
+    assert!(report["damaged_branches"]["damaged/main"].is_string(), "{report}");
+    for node in cluster.list_nodes().iter().filter(|node| node.pid.is_none()) {
+        cluster.start_node(&node.name).await;
+    }
+    assert_eq!(cluster.run_sql("shop", COUNT).await, "1000");
+}
+
+#[tokio::test]
+async fn bucket_alone_restores_branches_and_history_up_to_the_archive() {
+    let cluster = start_with_items(&["--set=log_server.archive_interval_millis=3600000"]).await;
+    let past_time = Timestamp::now().to_string();
+    cluster.run_json(&["branch", "create", "shop/child"]).await;
+    cluster.run_sql("shop/child", "DELETE FROM items WHERE id > 10").await;
+    cluster.run_sql("shop", INSERT).await;
+    cluster.run_json(&["gc", "shop"]).await;
+    cluster.run_sql("shop", INSERT).await;
+    let roles = [Role::Etcd, Role::Controller, Role::LogServer, Role::PageServer, Role::ComputeAgent, Role::Gateway];
+    lose_nodes(&cluster, &roles).await;
+
+    restore_and_start(&cluster).await;
+    let output = cluster.run_command(&["psql", "shop", "--", "-c", COUNT]).await;
+    assert!(output.stderr.contains("--accept-data-loss"), "{output:?}");
+    for (branch, row_count) in [("shop/main", "2000"), ("shop/child", "10")] {
+        cluster.run_json(&["branch", "recover", branch, "--accept-data-loss"]).await;
+        assert_eq!(cluster.run_sql(branch, &format!("{COUNT}; {INSERT}")).await, row_count, "{branch}");
+    }
+    cluster.run_json(&["branch", "create", "shop/past", "--at", &past_time]).await;
+    assert_eq!(cluster.run_sql("shop/past", COUNT).await, "1000");
+}
+
+#[tokio::test]
+async fn old_log_disks_stop_the_branch_if_a_page_server_has_later_commits() {
+    let cluster = start_with_items(&["--set=log_server.archive_interval_millis=3600000"]).await;
+    let log_servers = cluster.list_node_names(Role::LogServer);
+    let get_snapshot_directory = |node: &String| cluster.get_directory().join(format!("snapshot-{node}"));
+    for node in &log_servers {
+        let directories = [cluster.get_node(node).data_directory, get_snapshot_directory(node)];
+        run_command(Command::new("cp").arg("-a").args(directories)).unwrap();
+    }
+    cluster.run_sql("shop", INSERT).await;
+    // It needs every shard to have ingested the log's head.
+    cluster.run_json(&["database", "show", "shop"]).await;
+    cluster.kill_nodes(&[log_servers.clone(), cluster.list_node_names(Role::ComputeAgent)].concat()).await;
+    for node in &log_servers {
+        cluster.erase_node(node).await;
+        fs::rename(get_snapshot_directory(node), cluster.get_node(node).data_directory).unwrap();
+    }
+    cluster.start_all_nodes().await;
+
+    let metadata = cluster.open_metadata();
+    let is_loss_recorded = async || metadata.list_records::<LogRecord>(&()).await.unwrap()[0].missing_commit.is_some();
+    wait_until("a takeover has found the loss", is_loss_recorded).await;
+    wait_until("connections name the loss", async || {
+        let output = cluster.run_command(&["psql", "shop", "--", "-c", COUNT]).await;
+        assert_ne!(output.exit_code, Some(0), "the branch started without its last commit");
+        output.stderr.contains("have lost commits") && output.stderr.contains("page-server-")
+    })
+    .await;
+    cluster.run_json(&["branch", "recover", "shop", "--accept-data-loss"]).await;
+    cluster.run_sql("shop", "INSERT INTO items SELECT generate_series(1, 3000)").await;
+    cluster.run_json(&["branch", "create", "shop/copy"]).await;
+    assert_eq!(cluster.run_sql("shop/copy", COUNT).await, "4000");
+}

@@ -1,0 +1,164 @@
+//! Rebuilds, from the log servers' chunks, the epochs that etcd recorded after its last backup.
+//!
+//! A journal does not show whether an epoch was recorded, but its [`WriterTag`] makes that irrelevant:
+//!
+//! - A writer sends chunks only once its first epoch is recorded. So chunks with a new tag prove a takeover or a
+//!   handover, and the first of them starts where the previous writer's WAL ends. Any later WAL of that writer is void.
+//! - A writer's further epochs, recorded or not, continue one byte string. So the longest holds all of its commits.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use branchline_metadata::records::*;
+use branchline_postgres_format::SegmentSize;
+use branchline_types::{BranchId, ComputeId, Error, Lsn, Result};
+use futures::future::join_all;
+
+use super::LogClient;
+use super::takeover::RecoveryMode;
+use crate::protocol::QUORUM_SIZE;
+use crate::protocol::messages::{EpochKey, Inventory};
+use crate::request::{ReplicaRequest, Request, Scan};
+use crate::scan::Target;
+
+/// No writer or server process has this identity. A takeover of a rebuilt epoch therefore waits for all its replicas.
+const UNKNOWN_IDENTITY: u64 = 0;
+
+struct StoredEpoch {
+    key: EpochKey,
+    range: Range<Lsn>,
+    holders: Vec<EpochReplica>,
+}
+
+/// What all log servers hold of one branch.
+#[derive(Default)]
+struct ClusterInventory {
+    servers: Vec<EpochReplica>,
+    epochs: BTreeMap<EpochKey, StoredEpoch>,
+}
+
+impl ClusterInventory {
+    /// Returns `stored` as the next epoch of `log`, on at least a quorum of servers.
+    fn build_epoch(&self, stored: &StoredEpoch, log: &LogRecord) -> Epoch {
+        let other_servers = self.servers.iter().filter(|server| !stored.holders.contains(server));
+        let replicas = stored.holders.iter().chain(other_servers).take(stored.holders.len().max(QUORUM_SIZE));
+        Epoch {
+            number: stored.key.number,
+            nonce: stored.key.nonce,
+            writer: ComputeId(UNKNOWN_IDENTITY),
+            replicas: replicas.cloned().collect(),
+            start: log.get_next_start(),
+            end: None,
+        }
+    }
+}
+
+impl StoredEpoch {
+    fn get_tag(&self) -> WriterTag {
+        WriterTag::from_nonce(self.key.nonce)
+    }
+}
+
+fn build_recovery_error(branch: BranchId, cause: String) -> Error {
+    Error::unavailable(format!(
+        "the restored metadata may lack commits of branch {branch}, and {cause}; start all log servers with their disks \
+         or, if those are gone, run `branchline branch recover BRANCH --accept-data-loss`"
+    ))
+}
+
+impl LogClient {
+    /// An epoch that the backup lacks can be on any log server.
+    async fn load_inventory(&self, branch: BranchId, mode: RecoveryMode) -> Result<ClusterInventory> {
+        let mut nodes = self.get_nodes().list_records(&());
+        nodes.retain(|node| node.role == NodeRole::LogServer);
+        let mut calls = Vec::new();
+        for node in &nodes {
+            calls.push(self.0.pool.start_call::<Inventory>(&node.name, Request::ListEpochs(branch)));
+        }
+        let mut inventory = ClusterInventory::default();
+        for (reply, node) in join_all(calls).await.into_iter().zip(nodes) {
+            let Inventory { identity, epochs } = match reply {
+                Ok(reply) => reply,
+                Err(_) if mode == RecoveryMode::AcceptDataLoss => continue,
+                Err(error) => return Err(build_recovery_error(branch, format!("a search for them failed ({error})"))),
+            };
+            let identity = LogServerIdentity { process: UNKNOWN_IDENTITY, ..identity };
+            let server = EpochReplica { node: node.name.clone(), identity };
+            for (key, range) in epochs {
+                let new_epoch = StoredEpoch { key, range: range.clone(), holders: Vec::new() };
+                let stored = inventory.epochs.entry(key).or_insert(new_epoch);
+                stored.range = stored.range.start.min(range.start)..stored.range.end.max(range.end);
+                stored.holders.push(server.clone());
+            }
+            inventory.servers.push(server);
+        }
+        Ok(inventory)
+    }
+
+    /// Removes the WAL after the record boundary `end_lsn` from `log`, whose epochs are closed.
+    async fn truncate_log(&self, log: &mut LogRecord, end_lsn: Lsn) -> Result<()> {
+        log.epochs.retain(|epoch| epoch.start.get_lsn() <= end_lsn);
+        let old_end_lsn = log.get_closed_end().lsn;
+        let Some(epoch) = log.epochs.last_mut().filter(|_| old_end_lsn > end_lsn) else { return Ok(()) };
+        let start = epoch.start.select_later(self.get_archived_cursor(log.branch));
+        let scan = Scan { start, end: Some(old_end_lsn), segment_size: SegmentSize::new(log.wal_segment_bytes)? };
+        let request = ReplicaRequest::FindCursor(scan, Target::Lsn(end_lsn));
+        let end = self.ask_replicas::<Option<LogCursor>>(log.branch, epoch, request).await?;
+        let build_error = || Error::corruption(format!("epoch {} has no record boundary at {end_lsn}", epoch.number));
+        epoch.end = Some(end.filter(|end| end.get_lsn() == end_lsn).ok_or_else(build_error)?);
+        Ok(())
+    }
+
+    /// Appends the missed epochs to `log`, which is the backup's record `restored` with its open epoch closed.
+    pub(super) async fn append_missed_epochs(
+        &self,
+        restored: &LogRecord,
+        log: &mut LogRecord,
+        mode: RecoveryMode,
+    ) -> Result<()> {
+        let branch = log.branch;
+        let inventory = self.load_inventory(branch, mode).await?;
+        let later_epochs: Vec<_> =
+            inventory.epochs.values().filter(|stored| stored.key.number >= restored.get_next_number()).collect();
+        let final_lsn = restored.get_closed_end().lsn.max(self.get_archived_cursor(branch).get_lsn());
+        let mut known_tags: Vec<_> = log.epochs.iter().map(|epoch| WriterTag::from_nonce(epoch.nonce)).collect();
+        let mut current_tag = restored.get_open_epoch().map(|epoch| WriterTag::from_nonce(epoch.nonce));
+        let groups: Vec<_> = later_epochs.chunk_by(|left, right| left.key.number == right.key.number).collect();
+        for proposals in groups {
+            let is_new_writer =
+                |stored: &StoredEpoch| !known_tags.contains(&stored.get_tag()) && stored.range.start >= final_lsn;
+            let candidates =
+                proposals.iter().filter(|stored| is_new_writer(stored) || Some(stored.get_tag()) == current_tag);
+            let Some(stored) = candidates.max_by_key(|stored| (is_new_writer(stored), stored.range.end)) else {
+                continue;
+            };
+            let has_rival = proposals.iter().any(|other| is_new_writer(other) && other.get_tag() != stored.get_tag());
+            let (number, start_lsn, end_lsn) = (stored.key.number, stored.range.start, log.get_closed_end().lsn);
+            match mode {
+                RecoveryMode::Safe if has_rival => {
+                    return Err(build_recovery_error(branch, format!("two writers have an epoch {number}")));
+                }
+                RecoveryMode::Safe if start_lsn > end_lsn => {
+                    return Err(build_recovery_error(branch, format!("no server has the WAL {end_lsn}..{start_lsn}")));
+                }
+                RecoveryMode::AcceptDataLoss if start_lsn > end_lsn => break,
+                _ => {}
+            }
+            if is_new_writer(stored) {
+                self.truncate_log(log, start_lsn).await?;
+                known_tags.push(*current_tag.insert(stored.get_tag()));
+            }
+            let epoch = inventory.build_epoch(stored, log);
+            let end = self.create_recoverer(branch, &epoch).recover_epoch().await?;
+            tracing::info!(%branch, %number, end = %end.get_lsn(), "recovered an epoch that the metadata backup missed");
+            log.epochs.push(Epoch { end: Some(end), ..epoch });
+        }
+        // An empty epoch uses up the remaining numbers, so that a second restore does not consider their chunks again.
+        if let Some(stored) = later_epochs.last().filter(|stored| stored.key.number >= log.get_next_number()) {
+            let epoch = inventory.build_epoch(stored, log);
+            log.epochs.push(Epoch { nonce: rand::random(), end: Some(epoch.start), ..epoch });
+        }
+        log.may_lack_epochs = false;
+        Ok(())
+    }
+}

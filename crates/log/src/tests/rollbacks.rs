@@ -1,0 +1,99 @@
+//! Recovery after etcd, or the disks of two log servers, went back in time.
+
+use branchline_metadata::Transaction;
+use branchline_metadata::records::{ArchiveRecord, Epoch, LogCursor, LogRecord, WriterTag};
+use branchline_types::BranchId;
+
+use super::cluster::Cluster;
+use super::workload::TestWriter;
+use crate::LogClient;
+use crate::protocol::messages::{Chunk, ReplicaAddress};
+use crate::protocol::recoverer::Network;
+
+/// Stops all servers, and replaces the branch's records as a restore of a backup with `log` does.
+async fn restore_log(cluster: &mut Cluster, log: &LogRecord) {
+    for index in 0..3 {
+        cluster.stop_server(index).await;
+    }
+    let restored = LogRecord { may_lack_epochs: true, ..log.clone() };
+    let transaction = Transaction::new().put_record(&restored).delete_record::<ArchiveRecord>(&log.branch);
+    cluster.context.metadata.commit_transaction(transaction).await.unwrap();
+}
+
+/// Stores the writer's next transaction on the first replica of `epoch` alone, so that it is not committed.
+async fn store_uncommitted_tail(cluster: &Cluster, branch: BranchId, epoch: &Epoch, mut writer: TestWriter) {
+    let start_lsn = writer.encoder.get_position().lsn;
+    writer.encode_transaction(5000);
+    let position = writer.encoder.get_position();
+    let bytes = bytes::Bytes::from(writer.encoder.take_bytes()).into();
+    let chunk = Chunk { start_lsn, cursor: LogCursor { position, last_completion: position }, bytes };
+    let network = cluster.client.create_recoverer(branch, epoch).network;
+    network.write_chunks(&epoch.replicas[0].node, ReplicaAddress::new(branch, epoch, 0), vec![chunk]).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn missed_epochs_are_recovered_without_the_tails_and_proposals_of_replaced_writers() {
+    for (is_tail_in_proposal, is_backup_closed) in [(false, false), (true, false), (true, true)] {
+        let mut cluster = Cluster::start(3).await;
+        let branch = cluster.create_branch().await;
+        let mut first_writer = cluster.open_writer(branch).await;
+        first_writer.commit_transactions(3, 100).await;
+        let mut backup = cluster.get_log(branch).await;
+        let mut epoch = cluster.get_open_epoch(branch).await;
+        let mut end = first_writer.writer.close().await.unwrap();
+        if is_backup_closed {
+            backup = cluster.get_log(branch).await;
+        }
+        let mut wal = first_writer.wal.clone();
+        if is_tail_in_proposal {
+            (epoch.number, epoch.nonce) = (epoch.number.get_next(), WriterTag::from_nonce(epoch.nonce).build_nonce(1));
+        }
+        store_uncommitted_tail(&cluster, branch, &epoch, first_writer).await;
+        for _ in 0..2 {
+            let mut writer = cluster.open_writer(branch).await;
+            end = writer.commit_transactions(2, 200).await;
+            writer.writer.close().await.unwrap();
+            wal.extend(writer.wal);
+        }
+
+        restore_log(&mut cluster, &backup).await;
+        cluster.start_server(0).await;
+        cluster.start_server(1).await;
+        if is_backup_closed {
+            let error = cluster.client.get_head(branch).await.unwrap_err();
+            assert!(error.message.contains("log server log-2"), "{error}");
+        }
+        cluster.start_server(2).await;
+        assert_eq!(cluster.open_writer(branch).await.writer.get_start(), end);
+        cluster.verify_wal(branch, &wal).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn two_old_disks_stop_the_branch_if_its_writer_knew_a_later_commit() {
+    let mut cluster = Cluster::start(3).await;
+    let branch = cluster.create_branch().await;
+    cluster.stop_server(2).await;
+    let mut writer = cluster.try_open_writer(branch).await.unwrap();
+    let old_end = writer.commit_transactions(3, 100).await;
+    let paths = [0, 1].into_iter().flat_map(|index| cluster.list_segments(index));
+    let snapshot: Vec<_> = paths.map(|path| (std::fs::read(&path).unwrap(), path)).collect();
+    let end = writer.commit_transactions(3, 100).await;
+    drop(writer);
+    for index in 0..2 {
+        cluster.stop_server(index).await;
+        cluster.list_segments(index).iter().try_for_each(std::fs::remove_file).unwrap();
+    }
+    snapshot.iter().try_for_each(|(contents, path)| std::fs::write(path, contents)).unwrap();
+    for index in 0..3 {
+        cluster.start_server(index).await;
+    }
+
+    // The second client never saw the writer, and relies on what the first one recorded.
+    for client in [cluster.client.clone(), LogClient::start(&cluster.context).await.unwrap()] {
+        let error = client.get_head(branch).await.unwrap_err();
+        assert!(error.message.contains(&format!("has seen commits up to {}", end.lsn)), "{error}");
+    }
+    assert_eq!(cluster.client.force_recovery(branch).await.unwrap(), old_end);
+    assert_eq!(cluster.open_writer(branch).await.writer.get_start(), old_end);
+}
