@@ -88,10 +88,19 @@ async fn churn_branches(cluster: &TestCluster, branch_count: usize, duration: Du
     survivors.into_iter().chain(live).collect()
 }
 
-/// The long form runs with `BRANCHLINE_LONG_CHURN=1`. It never calls `gc` under load, and also requires a plateau.
 #[tokio::test]
 async fn branches_keep_their_checksums_through_churn_and_cleanup() {
-    let is_long = std::env::var_os("BRANCHLINE_LONG_CHURN").is_some();
+    check_churn(false).await;
+}
+
+#[tokio::test]
+#[ignore = "takes 15 minutes; run it with --ignored"]
+async fn storage_reaches_a_plateau_under_churn() {
+    check_churn(true).await;
+}
+
+/// The long form never calls `gc` under load, and also requires a plateau.
+async fn check_churn(is_long: bool) {
     let (branch_count, retention, duration) = if is_long { (400, "60s", 900) } else { (32, "2s", 10) };
     let cluster = TestCluster::start_with_arguments(&["--set", "controller.idle_timeout_seconds=2"]).await;
     create_items(&cluster, retention).await;
