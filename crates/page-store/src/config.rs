@@ -24,7 +24,8 @@ pub struct Config {
     #[arg(long, default_value_t = Self::default().upload_mb_per_second)]
     pub upload_mb_per_second: u32,
     /// Compress compacted layers with zstd instead of LZ4.
-    // It stores about 14% fewer bytes. It is off because reads of history then took about 1.4 times as long.
+    // It stores about 14% fewer bytes. It is off because zstd costs more CPU for each read: with all layers in zstd and
+    // 16 kB blocks, a read took 38.4 µs instead of 26.6 µs. This option alone has no comparable measurement.
     // Turn it on where storage costs more than page-server CPU. See journal/layer-format.md.
     #[arg(long)]
     pub compact_with_zstd: bool,
