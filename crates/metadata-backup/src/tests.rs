@@ -79,3 +79,20 @@ async fn only_a_restore_fills_an_etcd_that_lost_its_contents() {
     objects.put(&latest.location, "damaged".into()).await.unwrap();
     assert_eq!(restore_metadata(&empty, &objects).await.unwrap_err().kind, ErrorKind::Corruption);
 }
+
+#[tokio::test]
+async fn a_wait_for_the_backup_ends_only_after_an_upload_also_without_a_controller() {
+    let (metadata, objects) = (Metadata::create_in_memory(), InMemory::new());
+    assert!(metadata.wait_for_backup().await.unwrap_err().is_retryable(), "an erased etcd permits no deletion");
+    claim_metadata(&metadata, &objects).await.unwrap();
+    for (id, trigger) in [(DatabaseId(1), UploadTrigger::EachChange), (DatabaseId(2), UploadTrigger::Fallback)] {
+        metadata.put_record(&DatabaseNameRecord { name: "shop".into(), id }).await.unwrap();
+        tokio::select! {
+            result = metadata.wait_for_backup() => result.unwrap(),
+            never = back_up_metadata(&metadata, &objects, trigger) => match never {},
+        }
+        let restored = Metadata::create_in_memory();
+        restore_metadata(&restored, &objects).await.unwrap();
+        assert_eq!(list_names(&restored).await, [("shop".into(), id)]);
+    }
+}

@@ -1,13 +1,18 @@
 //! Recovery from an old backup of etcd, from old log disks, and from the bucket alone.
 
 use std::fs;
+use std::path::PathBuf;
 use std::process::Command;
+use std::time::Duration;
 
 use branchline_local_cluster::Role;
-use branchline_metadata::records::LogRecord;
+use branchline_metadata::records::ComputeStatusRecord;
+use branchline_objects::ObjectStoreConfig;
 use branchline_runtime::run_command;
 use branchline_types::Timestamp;
 use object_store::ObjectStoreExt;
+use tokio::time::sleep;
+use walkdir::WalkDir;
 
 use crate::harness::{Signal, TestCluster, wait_until};
 use crate::metadata_backup::restore_and_start;
@@ -32,6 +37,60 @@ async fn lose_nodes(cluster: &TestCluster, erased_roles: &[Role]) {
     for node in nodes.iter().filter(|node| erased_roles.contains(&node.role)) {
         cluster.erase_node(&node.name).await;
     }
+}
+
+async fn wait_for_failed_start(cluster: &TestCluster, expected_text: &str) {
+    let metadata = cluster.open_metadata();
+    wait_until(&format!("a server fails with {expected_text:?}"), async || {
+        let statuses = metadata.list_records::<ComputeStatusRecord>(&()).await.unwrap();
+        statuses.iter().filter_map(|status| status.state.get_failure()).any(|message| message.contains(expected_text))
+    })
+    .await;
+}
+
+fn find_bucket_directory(cluster: &TestCluster) -> PathBuf {
+    let bucket = cluster.read_config_section::<ObjectStoreConfig>("object_store").bucket;
+    let entries = WalkDir::new(cluster.get_node("object-store-1").data_directory).into_iter().flatten();
+    entries
+        .map(|entry| entry.into_path())
+        .find(|path| path.ends_with(&bucket) && path.join("databases").exists())
+        .unwrap()
+}
+
+#[tokio::test]
+async fn not_found_answers_for_longer_than_the_retention_lose_nothing() {
+    let cluster = TestCluster::start_with_arguments(&[
+        "--set=page_server.disk_cache_mb=0",
+        "--set=page_server.memory_cache_mb=0",
+    ])
+    .await;
+    cluster.create_database("shop", &["--retention", "2s", "--cache-size", "16MB"]).await;
+    let cold_table = "CREATE TABLE cold AS SELECT id, repeat('x', 500) FROM generate_series(1, 60000) AS id";
+    cluster.run_sql("shop", &format!("CREATE TABLE items (id int); {cold_table}")).await;
+    cluster.run_json(&["gc", "shop"]).await;
+    let (writer, reader) = (cluster.connect_to_branch("shop").await, cluster.connect_to_branch("shop").await);
+    writer.batch_execute(INSERT).await.unwrap();
+
+    let (bucket_directory, saved_directory) = (find_bucket_directory(&cluster), cluster.get_directory().join("bucket"));
+    fs::rename(&bucket_directory, &saved_directory).unwrap();
+    let insert_rows = async {
+        for _ in 1..100 {
+            writer.batch_execute(INSERT).await.unwrap();
+            sleep(Duration::from_millis(100)).await;
+        }
+    };
+    let end_outage = async {
+        sleep(Duration::from_secs(8)).await;
+        fs::rename(&saved_directory, &bucket_directory).unwrap();
+    };
+    let (cold_count, (), ()) =
+        tokio::join!(reader.query_one("SELECT count(*) FROM cold", &[]), insert_rows, end_outage);
+    assert_eq!(cold_count.unwrap().get::<_, i64>(0), 60000);
+    assert_eq!(cluster.read_samples(Role::PageServer, "branchline_page_server_rewound_branches_total").await, [0.0; 3]);
+    cluster.run_json(&["gc", "shop"]).await;
+    lose_nodes(&cluster, &[Role::PageServer, Role::ComputeAgent]).await;
+    cluster.start_all_nodes().await;
+    assert_eq!(cluster.run_sql("shop", &format!("{COUNT}; SELECT count(*) FROM cold")).await, "100000\n60000");
 }
 
 #[tokio::test]
@@ -60,10 +119,7 @@ async fn commits_of_epochs_that_the_backup_missed_are_recovered() {
     cluster.run_json(&["branch", "create", "shop/child"]).await;
     cluster.open_metadata().wait_for_backup().await.unwrap();
     // Every later upload of the backup fails, because a file has the name of its directory.
-    let bucket = cluster.read_config_section::<branchline_objects::ObjectStoreConfig>("object_store").bucket;
-    let entries = walkdir::WalkDir::new(cluster.get_node("object-store-1").data_directory).into_iter().flatten();
-    let backup_directory =
-        entries.map(|entry| entry.into_path()).find(|path| path.ends_with(format!("{bucket}/metadata"))).unwrap();
+    let backup_directory = find_bucket_directory(&cluster).join("metadata");
     let saved_directory = cluster.get_directory().join("saved-backup");
     cluster.signal_node("object-store-1", Signal::STOP);
     fs::rename(&backup_directory, &saved_directory).unwrap();
@@ -136,8 +192,7 @@ async fn bucket_alone_restores_branches_and_history_up_to_the_archive() {
     lose_nodes(&cluster, &roles).await;
 
     restore_and_start(&cluster).await;
-    let output = cluster.run_command(&["psql", "shop", "--", "-c", COUNT]).await;
-    assert!(output.stderr.contains("--accept-data-loss"), "{output:?}");
+    wait_for_failed_start(&cluster, "--accept-data-loss").await;
     for (branch, row_count) in [("shop/main", "2000"), ("shop/child", "10")] {
         cluster.run_json(&["branch", "recover", branch, "--accept-data-loss"]).await;
         assert_eq!(cluster.run_sql(branch, &format!("{COUNT}; {INSERT}")).await, row_count, "{branch}");
@@ -165,15 +220,7 @@ async fn old_log_disks_stop_the_branch_if_a_page_server_has_later_commits() {
     }
     cluster.start_all_nodes().await;
 
-    let metadata = cluster.open_metadata();
-    let is_loss_recorded = async || metadata.list_records::<LogRecord>(&()).await.unwrap()[0].missing_commit.is_some();
-    wait_until("a takeover has found the loss", is_loss_recorded).await;
-    wait_until("connections name the loss", async || {
-        let output = cluster.run_command(&["psql", "shop", "--", "-c", COUNT]).await;
-        assert_ne!(output.exit_code, Some(0), "the branch started without its last commit");
-        output.stderr.contains("have lost commits") && output.stderr.contains("page-server-")
-    })
-    .await;
+    wait_for_failed_start(&cluster, "but page-server-").await;
     cluster.run_json(&["branch", "recover", "shop", "--accept-data-loss"]).await;
     cluster.run_sql("shop", "INSERT INTO items SELECT generate_series(1, 3000)").await;
     cluster.run_json(&["branch", "create", "shop/copy"]).await;

@@ -50,12 +50,13 @@ fn read_page(routes: &ShardRoutes, branch: BranchId, lsn: Lsn, block: u32) -> Re
     Ok(contents)
 }
 
-/// A compute retries after these errors, and fails its query after any other.
-fn is_transient(error: &Error) -> bool {
-    matches!(error.kind, ErrorKind::Unavailable | ErrorKind::Fenced)
-}
-
 impl Clients {
+    /// A compute retries after `Unavailable` and `Fenced`, and fails its query after any other error.
+    fn is_transient(&self, error: &Error) -> bool {
+        matches!(error.kind, ErrorKind::Unavailable | ErrorKind::Fenced)
+            || (error.kind == ErrorKind::Corruption && self.are_objects_hidden.get())
+    }
+
     /// A wrong page is a violation, whether `lsn` is retained or not.
     pub(super) async fn check_page(&self, branch: BranchId, lsn: Lsn, block: u32) -> Result<()> {
         let routes = load_routes(&self.cluster.metadata, branch.get_database()).await?;
@@ -88,9 +89,10 @@ impl Clients {
     pub(super) async fn check_retained_page(&self, branch: BranchId, lsn: Lsn, block: u32) -> bool {
         let Err(error) = self.check_page(branch, lsn, block).await else { return true };
         let is_retained = self.cluster.oracle.lock().is_live(branch) && self.list_retained_lsns(branch).contains(&lsn);
-        let is_expected =
-            is_transient(&error) || (self.are_objects_hidden.get() && error.kind == ErrorKind::Corruption);
-        require!(is_expected || !is_retained, "branch {branch} is unreadable at the retained {lsn}: {error}");
+        require!(
+            self.is_transient(&error) || !is_retained,
+            "branch {branch} is unreadable at the retained {lsn}: {error}"
+        );
         !is_retained
     }
 
@@ -128,7 +130,10 @@ impl Clients {
             if self.cluster.metadata.get_required::<ReaderPinRecord>(&pin.get_key()).await.is_err() {
                 return;
             }
-            require!(result.as_ref().err().is_none_or(is_transient), "{pin:?} is unreadable: {result:?}");
+            require!(
+                result.as_ref().err().is_none_or(|error| self.is_transient(error)),
+                "{pin:?} is unreadable: {result:?}"
+            );
             sleep(PINNED_READ_INTERVAL).await;
         }
     }

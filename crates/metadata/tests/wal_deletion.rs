@@ -1,0 +1,45 @@
+//! The production transactions of a repair and of WAL deletion, in both orders.
+
+use std::num::NonZeroU32;
+
+use branchline_metadata::pins::{advance_wal_deletion_limit, require_wal_from};
+use branchline_metadata::records::*;
+use branchline_metadata::{Metadata, Transaction};
+use branchline_types::*;
+
+const BRANCH: BranchId = BranchId::new(DatabaseId(1), 1);
+
+fn build_manifest(durable_lsn: Lsn) -> ManifestRecord {
+    ManifestRecord { branch: BRANCH, shard: ShardId(0), object: String::new(), durable_lsn }
+}
+
+#[tokio::test]
+async fn a_rewind_and_the_deletion_of_its_wal_never_both_succeed() -> Result<()> {
+    let metadata = Metadata::create_in_memory();
+    let shard = Shard {
+        id: ShardId(0),
+        range: HashRange::FULL,
+        node: "pages".into(),
+        generation: Generation(1),
+        split_from: Vec::new(),
+    };
+    let map = ShardMapRecord { database: DatabaseId(1), stripe_size: StripeSize(NonZeroU32::MIN), shards: vec![shard] };
+    let end = LogCursor { position: LogPosition { lsn: Lsn(100), ..Default::default() }, ..Default::default() };
+    let root = ArchiveExtent { object_end: Lsn(100), object_nonce: 0, byte_range: 0..1 };
+    metadata.put_record(&map).await?;
+    metadata.put_record(&ArchiveRecord { branch: BRANCH, end, root, deleted_below: Lsn::ZERO }).await?;
+    metadata.put_record(&build_manifest(Lsn(100))).await?;
+    let build_rewind =
+        |lsn| require_wal_from(&metadata, Transaction::new().put_record(&build_manifest(lsn)), BRANCH, lsn);
+
+    let delayed_rewind = build_rewind(Lsn(10)).await?;
+    assert_eq!(advance_wal_deletion_limit(&metadata, BRANCH, Lsn(20)).await?, Lsn(20));
+    assert_eq!(metadata.commit_transaction(delayed_rewind).await?, None);
+    assert_eq!(build_rewind(Lsn(10)).await.unwrap_err().kind, ErrorKind::Refused);
+
+    let archive = metadata.get_required::<ArchiveRecord>(&BRANCH).await?;
+    assert!(metadata.commit_transaction(build_rewind(Lsn(30)).await?).await?.is_some());
+    assert_eq!(metadata.commit_transaction(Transaction::new().require_unchanged(&archive)).await?, None);
+    assert_eq!(advance_wal_deletion_limit(&metadata, BRANCH, Lsn(90)).await?, Lsn(30));
+    Ok(())
+}
