@@ -47,3 +47,5 @@ reply to a transaction and its delivery to any watcher.
 
 Reading the uploader again showed a second fault. A process that was cut off for an hour, and then uploaded its old state,
 deleted every older backup, which can include the base of the latest one. Now only the writer of the latest state deletes.
+
+The remaining instant turned out to lose whole databases; see [deletion-barrier.md](deletion-barrier.md).

@@ -58,7 +58,10 @@ fn no_repair_or_restore_loses_data() {
 fn defects_of_backup_and_restore_are_caught() {
     for (defect, symptoms) in [
         ("delete-before-backup", &["the backup refers to deleted objects"][..]),
-        ("ignore-missed-epochs", &["is wrong", "is unreadable", "lost the acknowledged commit", "is within retention"]),
+        (
+            "ignore-missed-epochs",
+            &["is wrong", "is unreadable", "did not succeed", "lost the acknowledged commit", "is within retention"],
+        ),
     ] {
         let arguments = ["--storage-fault", "metadata-loss", "--defect", defect, "--seeds", DEFECT_SEEDS];
         let (has_passed, output) = run_simulation(&arguments);
