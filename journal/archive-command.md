@@ -29,6 +29,9 @@ progress, and two branches must agree on who has archived their common past.
 |A range of timelines for each branch|`recovery_target_timeline = latest` probes consecutive numbers, and would silently follow the abandoned branch|
 |One counter for each database, drawn at a branch's first start and at each swap|Chosen. Numbers of other branches become small history files: 400 a day, beside over a million segments at peak rates|
 
+The first version wrote a primary's history file just after its start. An archiver that asked sooner archived an old
+segment under the current timeline's name, and the recovery test failed on its second run.
+
 ## Aliases
 
 A history file whose last timeline ends at `FFFFFFFF/FFFFFFFF` makes recovery stay on that timeline. It solves two problems:

@@ -40,6 +40,9 @@ change in the pause was not measured.
 - **Timeline history was fabricated** as "no earlier timeline". A replica that missed a swap needs the real switch
   points, so page servers now derive them from end-of-recovery records. A standby still starts with the empty history,
   because its fabricated checkpoint can precede its timeline.
+- **The flush position can lie inside a record.** `pg_receivewal` stored the first megabytes of a long record, a crash
+  discarded them, and the consumer's copy diverged from the log. A WAL sender now has the rest of that record committed
+  before it sends anything.
 - **A record during the shutdown checkpoint is a PANIC.** The agent logs that version of the slots after the exit.
 - **Slot records must be marked unimportant.** Otherwise an idle server logs a snapshot, which advances the slot, which
   is logged, without end.

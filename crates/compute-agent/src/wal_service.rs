@@ -85,8 +85,8 @@ impl WalService {
         Ok(Self { handler, _task: AbortOnDropHandle::new(tokio::spawn(run_tasks.in_current_span())) })
     }
 
-    /// Call it once PostgreSQL has started. A standby's fabricated checkpoint can lie before the start of its timeline,
-    /// so it starts with a history that names no earlier one.
+    /// For a standby, call it only after PostgreSQL has started. Its fabricated checkpoint can lie before the start of its
+    /// timeline, so it starts with a history that names no earlier one.
     pub fn write_timeline_history(&self) -> Result<()> {
         let WalOrigin { identity, history, .. } = &self.handler.origin;
         let path = format!("pg_wal/{}", TimelineHistory::format_file_name(identity.timeline));
@@ -120,8 +120,8 @@ impl Handler {
         let WalOrigin { identity, history, .. } = &self.origin;
         let reply = if !self.server.is_primary() {
             Ok(None)
-        } else if request == ARCHIVE_REQUEST {
-            Ok(self.archive_queue.prepare_next_file().await.map(String::into_bytes))
+        } else if let Some(archived_name) = request.strip_prefix(ARCHIVE_REQUEST) {
+            Ok(self.archive_queue.prepare_next_file(archived_name).await.map(String::into_bytes))
         } else if let Some((_, lsn)) = identity.segment_size.parse_file_name(&request) {
             self.restore_segment(request, lsn).await
         } else {

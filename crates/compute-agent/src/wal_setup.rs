@@ -105,6 +105,11 @@ impl WalSetup {
     ) -> Result<WalService> {
         let slot_directory = directory.clone();
         run_blocking(move || self.slots.write_files(&slot_directory, self.is_standby)).await?;
-        WalService::start(log, metadata, server, directory, self.origin, self.archive_timeline)
+        let service = WalService::start(log, metadata, server, directory, self.origin, self.archive_timeline)?;
+        if !self.is_standby {
+            // The archiver's first request can precede the end of the start, and segment names follow from this file.
+            service.write_timeline_history()?;
+        }
+        Ok(service)
     }
 }

@@ -104,3 +104,60 @@ impl SlotLog {
         })
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use branchline_page_protocol::decode_file_change;
+    use branchline_types::DatabaseId;
+
+    use super::*;
+
+    fn build_logical_state_file(restart_lsn: u8) -> Vec<u8> {
+        const DATABASE_INDEX: usize = 80;
+        const RESTART_LSN_INDEX: usize = 96;
+        let mut file = vec![0; 200];
+        file[DATABASE_INDEX] = 5;
+        file[RESTART_LSN_INDEX] = restart_lsn;
+        file
+    }
+
+    #[test]
+    fn slot_has_its_whole_snapshot_after_every_record() {
+        let slot_log = SlotLog(BranchId::new(DatabaseId(1), 1));
+        let snapshot: Vec<u8> = (0..12 * CHUNK_BYTES + 1).map(|index| (index % 251) as u8).collect();
+        let versions = [None, Some(build_logical_state_file(8)), Some(build_logical_state_file(16)), None];
+        let mut files = BTreeMap::<String, Vec<u8>>::new();
+        let mut restart_lsns = Vec::new();
+        for pair in versions.windows(2) {
+            let read_file = |_: &str| Ok(Some(snapshot.clone()));
+            for record in slot_log.encode_slot_change("a", pair[0].as_deref(), pair[1].as_deref(), read_file).unwrap() {
+                let change = decode_file_change(&record).unwrap().unwrap();
+                match change.contents {
+                    Some(contents) => _ = files.insert(change.path.to_owned(), contents.0.to_vec()),
+                    None => files.retain(|path, _| !path.starts_with(&format!("{}/", change.path))),
+                }
+                let changes =
+                    files.iter().map(|(path, contents)| slot_log.decode_change(path, Some(contents)).unwrap());
+                for change in changes.clone() {
+                    let SlotChange::SaveSlot { contents, .. } = change else { continue };
+                    let state = SlotState::parse_file(contents).unwrap().unwrap();
+                    restart_lsns.push(state.get_restart_lsn().unwrap().0);
+                    let mut restored = vec![0; snapshot.len()];
+                    for change in changes.clone() {
+                        if let SlotChange::WriteChunk { path, offset, contents } = change
+                            && state.format_snapshot_path().unwrap() == path
+                        {
+                            restored[offset as usize..][..contents.len()].copy_from_slice(contents);
+                        }
+                    }
+                    assert!(restored == snapshot, "the snapshot is incomplete after {restart_lsns:?}");
+                }
+            }
+        }
+        restart_lsns.dedup();
+        assert_eq!(restart_lsns, [8, 16]);
+        assert!(files.is_empty());
+    }
+}

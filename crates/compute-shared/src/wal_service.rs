@@ -1,6 +1,6 @@
 //! The protocol in which a PostgreSQL process asks its agent for a file of `pg_wal`.
 //!
-//! Each request has its own connection. It is a file's name or [`ARCHIVE_REQUEST`], and ends with the stream. The reply
+//! Each request has its own connection. It is a file's name or begins with [`ARCHIVE_REQUEST`], and ends with the stream. The reply
 //! is a body and then one byte that tells its kind.
 
 use std::io::{ErrorKind, Read, Write};
@@ -14,8 +14,8 @@ use crate::SharedServer;
 
 /// Names the agent's socket, beside the server's own.
 pub const WAL_SERVICE_PORT: u16 = 2;
-/// Asks for the name of the next file to archive.
-pub const ARCHIVE_REQUEST: &str = "archive";
+/// Asks for the name of the next file to archive. The name of the last file that was archived follows it, if any.
+pub const ARCHIVE_REQUEST: &str = "archive after ";
 
 const CANCEL_POLL_INTERVAL: Duration = Duration::from_millis(100);
 const EMPTY_REPLY: u8 = 1;

@@ -38,3 +38,4 @@ mod startup;
 mod system_v_memory;
 mod tasks;
 mod unlogged;
+mod wal_sender;

@@ -5,9 +5,10 @@ use std::time::Duration;
 use branchline_metadata::records::{ArchiveRecord, HorizonRecord};
 use branchline_runtime::{StockServer, StopMode, install_postgres};
 use branchline_types::Lsn;
+use tokio::process::Command;
 
 use crate::cold_branch::run_client_program;
-use crate::harness::{TestCluster, wait_until};
+use crate::harness::{TestCluster, connect_to_uri, wait_until};
 use crate::server_events::ServerEvent;
 use crate::swap_slots::consume_inserts;
 
@@ -136,4 +137,82 @@ async fn slot_keeps_its_wal_beyond_retention_until_it_is_dropped() {
     cluster.run_sql("shop", &[CREATE_SLOT, "INSERT INTO items VALUES (2);", FILL_SEGMENTS].concat()).await;
     ServerEvent::BackendCrash.replace_server(&cluster, "shop").await;
     assert_eq!(consume_inserts(&cluster.connect_to_branch("shop").await).await, ["id[integer]:2"]);
+}
+
+#[tokio::test]
+async fn physical_consumer_receives_no_part_of_a_record_that_a_crash_discards() {
+    let cluster = TestCluster::start().await;
+    cluster.create_database("shop", &[]).await;
+    let setup =
+        "SELECT FROM pg_switch_wal(); CHECKPOINT; SELECT lsn FROM pg_create_physical_replication_slot('copy', true)";
+    let start_lsn = cluster.run_sql("shop", setup).await;
+    let output_directory = tempfile::tempdir().unwrap();
+    let output_path = output_directory.path().to_str().unwrap();
+    let mut command = Command::new(install_postgres().unwrap().get_program_path("pg_receivewal"));
+    command.args(["--slot=copy", "--synchronous", "-D", output_path, "-d", &cluster.get_uri("shop").await]);
+    let _receiver = command.stderr(std::process::Stdio::null()).kill_on_drop(true).spawn().unwrap();
+    let wait_for_receiver = async |lsn: &str| {
+        let query = format!("SELECT bool_or(flush_lsn >= {lsn}) FROM pg_stat_replication");
+        wait_until("the receiver has the WAL", async || cluster.run_sql("shop", &query).await == "t").await;
+    };
+
+    // PostgreSQL flushes the record's full segments, and leaves its last page in the WAL buffers.
+    let client = cluster.connect_to_branch("shop").await;
+    client.batch_execute("BEGIN; SELECT pg_logical_emit_message(false, 'test', repeat('x', 8000000))").await.unwrap();
+    wait_for_receiver(&format!("'{start_lsn}'::pg_lsn + 2000000")).await;
+    ServerEvent::BackendCrash.replace_server(&cluster, "shop").await;
+
+    let end_lsn = cluster.run_sql("shop", "SELECT pg_logical_emit_message(false, 'test', repeat('y', 9000000))").await;
+    let switch_lsn = cluster.run_sql("shop", "SELECT FROM pg_switch_wal(); SELECT pg_current_wal_lsn()").await;
+    wait_for_receiver(&format!("'{switch_lsn}'")).await;
+    run_client_program("pg_waldump", &["--quiet", "--path", output_path, "--start", &start_lsn, "--end", &end_lsn])
+        .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn subscriber_gets_each_row_once_across_every_kind_of_restart_under_load() {
+    let cluster = TestCluster::start().await;
+    cluster.create_database("shop", &["--set=wal_level=logical"]).await;
+    cluster.run_sql("shop", &format!("{CREATE_TABLES} CREATE PUBLICATION changes FOR TABLE items")).await;
+    let uri = cluster.get_uri("shop").await;
+    let stock =
+        StockServer::start_new(&[("wal_retrieve_retry_interval", "100ms"), ("wal_receiver_status_interval", "1")])
+            .unwrap();
+    stock
+        .run_sql(&format!("{CREATE_TABLES} CREATE SUBSCRIPTION changes CONNECTION '{uri}' PUBLICATION changes"))
+        .unwrap();
+
+    // Checkpoints let the slot advance, and the overlapping transactions make it depend on its snapshots.
+    let insert_row = "INSERT INTO items VALUES (random(0, 1000000)); SELECT pg_sleep(random() / 50)";
+    let clients = [insert_row, insert_row, insert_row, "CHECKPOINT; SELECT pg_sleep(0.1)"].map(async |statements| {
+        loop {
+            let Ok(client) = connect_to_uri(&uri).await else { continue };
+            while client.batch_execute(statements).await.is_ok() {}
+        }
+    });
+    let replace_servers = async {
+        for event in ServerEvent::ALL {
+            let query = "SELECT restart_lsn FROM pg_replication_slots WHERE slot_name = 'changes'";
+            let restart_lsn = cluster.run_sql("shop", query).await;
+            wait_until("the slot has advanced", async || cluster.run_sql("shop", query).await != restart_lsn).await;
+            event.replace_server(&cluster, "shop").await;
+        }
+    };
+    tokio::select! {
+        _ = futures::future::join_all(clients) => {}
+        () = replace_servers => {}
+    }
+    let summary = "SELECT count(*), sum(id) FROM items";
+    let has_converged = async || stock.run_sql(summary).unwrap() == cluster.run_sql("shop", summary).await;
+    wait_until("the subscriber has every row once", has_converged).await;
+}
+
+#[tokio::test]
+async fn branch_with_a_slot_stops_when_idle_and_keeps_it() {
+    let cluster = TestCluster::start_with_arguments(&["--set=controller.idle_timeout_seconds=1"]).await;
+    cluster.create_database("shop", &["--set=wal_level=logical"]).await;
+    cluster.run_json(&["branch", "create", "shop/test"]).await;
+    cluster.run_sql("shop/test", &[CREATE_TABLES, CREATE_SLOT, "INSERT INTO items VALUES (1)"].concat()).await;
+    wait_until("the branch has stopped", async || cluster.get_compute("shop/test").await.is_none()).await;
+    assert_eq!(consume_inserts(&cluster.connect_to_branch("shop/test").await).await, ["id[integer]:1"]);
 }

@@ -109,17 +109,18 @@ impl ArchiveQueue {
     }
 
     /// Ends the previous attempt, and returns the name of the file in `pg_wal` that the archiver must archive next.
-    pub async fn prepare_next_file(&self) -> Option<String> {
+    /// `archived_name` is the file that it has archived since its last call, or empty.
+    pub async fn prepare_next_file(&self, archived_name: &str) -> Option<String> {
         let mut state = self.state.lock().await;
-        self.advance_queue(&mut state).await.unwrap_or_else(|error| {
+        self.advance_queue(&mut state, archived_name).await.unwrap_or_else(|error| {
             tracing::warn!(%error, "no file was passed to the archiver");
             state.retry_time = Some(Instant::now() + RETRY_DELAY);
             None
         })
     }
 
-    async fn advance_queue(&self, state: &mut QueueState) -> Result<Option<String>> {
-        self.collect_outcome(state)?;
+    async fn advance_queue(&self, state: &mut QueueState, archived_name: &str) -> Result<Option<String>> {
+        self.collect_outcome(state, archived_name)?;
         let has_duty = self.server.get_routing()?.has_duty(Duty::ReplicateExternally);
         if !has_duty {
             // Another branch can archive a history file meanwhile.
@@ -140,9 +141,9 @@ impl ArchiveQueue {
         Ok(state.attempt.as_ref().map(|attempt| attempt.name.clone()).or(backup_name))
     }
 
-    fn collect_outcome(&self, state: &mut QueueState) -> Result<()> {
+    fn collect_outcome(&self, state: &mut QueueState, archived_name: &str) -> Result<()> {
         let Some(Attempt { file, name, is_temporary }) = state.attempt.take() else { return Ok(()) };
-        let is_archived = status_files::is_done(&self.directory, &name)?;
+        let is_archived = name == archived_name;
         state.outcome = Some((file, is_archived));
         state.retry_time = (!is_archived).then(|| Instant::now() + RETRY_DELAY);
         if is_temporary { status_files::remove_wal_file(&self.directory, &name) } else { Ok(()) }

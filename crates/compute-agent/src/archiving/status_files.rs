@@ -1,5 +1,5 @@
-//! The files in `pg_wal/archive_status`. The archiver reports through them, `pg_backup_stop` waits for them, and
-//! checkpoints keep a segment until its file says that it is done.
+//! The files in `pg_wal/archive_status`. `pg_backup_stop` waits for them, and checkpoints keep a segment until its
+//! file says that it is done.
 
 use branchline_types::Result;
 
@@ -14,11 +14,6 @@ fn format_status_path(name: &str, status: &str) -> String {
 pub fn list_ready_names(directory: &ServerDirectory) -> Result<Vec<String>> {
     let names = directory.list_file_names(STATUS_DIRECTORY)?;
     Ok(names.iter().filter_map(|name| Some(name.strip_suffix(".ready")?.to_owned())).collect())
-}
-
-pub fn is_done(directory: &ServerDirectory, name: &str) -> Result<bool> {
-    // A checkpoint can remove the `.done` file at any time.
-    Ok(!directory.has_file(&format_status_path(name, "ready"))?)
 }
 
 pub fn mark_ready(directory: &ServerDirectory, name: &str) -> Result<()> {

@@ -180,7 +180,7 @@ pub fn prepare_removal(path: DataPath) -> CallResult<()> {
 /// Prepares for the replacement of `target`, by versioning the new contents in the WAL if later servers need them.
 pub fn log_replacement(source: DataPath, target: DataPath) -> CallResult<()> {
     slot_files::log_rename(source.relative, target.relative)?;
-    wal_directory::normalize_history(source.relative, target.relative)?;
+    wal_directory::prepare_rename(source.relative, target.relative)?;
     // The checkpointer writes the statistics after the shutdown checkpoint, so the agent logs that version.
     let is_statistics = target.relative == STATISTICS_PATH && read_global!(MyBackendType) == sys::B_BACKEND;
     if !is_statistics && target.relative != AUTO_CONFIGURATION_PATH {

@@ -1,5 +1,6 @@
 //! The contents of `pg_wal` that come from the agent: WAL from before the server's start, and the archiver's queue.
 
+use std::cell::Cell;
 use std::ffi::{CStr, c_int};
 use std::fs::File;
 use std::os::fd::OwnedFd;
@@ -20,6 +21,8 @@ const ARCHIVE_QUEUE_DIRECTORY: &CStr = c"../shim/archive-queue";
 /// PostgreSQL wakes the archiver only for its own new files, not when the agent has one.
 const ARCHIVER_POLL_MILLIS: c_int = 500;
 
+thread_local!(static ARCHIVED_NAME: Cell<String> = const { Cell::new(String::new()) });
+
 /// Returns the file that replaces `path` for reading, or `None` if `path` itself is correct.
 pub fn open_substitute(path: &str) -> CallResult<Option<OwnedFd>> {
     // Other readers, such as COMMIT PREPARED, read only this server's records, and must not wait for the log's archive.
@@ -33,11 +36,19 @@ pub fn open_substitute(path: &str) -> CallResult<Option<OwnedFd>> {
     Ok(Some(file.into()))
 }
 
-/// Prepares for a `rename`. If it installs a promotion's history file, the alias that was the recovery target is removed.
-pub fn normalize_history(source: &str, target: &str) -> Result<()> {
-    let is_history = target.strip_prefix("pg_wal/").and_then(TimelineHistory::parse_file_name).is_some();
-    if is_history && read_global!(MyBackendType) == sys::B_STARTUP {
-        std::fs::write(source, TimelineHistory::parse_file(&std::fs::read(source)?)?.encode_file())?;
+pub fn prepare_rename(source: &str, target: &str) -> Result<()> {
+    let Some(path) = target.strip_prefix("pg_wal/") else { return Ok(()) };
+    match (
+        read_global!(MyBackendType),
+        path.strip_prefix("archive_status/").and_then(|name| name.strip_suffix(".done")),
+    ) {
+        // Status files are no proof of success, because a checkpoint can remove them at any time.
+        (sys::B_ARCHIVER, Some(name)) => ARCHIVED_NAME.set(name.to_owned()),
+        // A promotion's history file must not name the alias that was the recovery target.
+        (sys::B_STARTUP, _) if TimelineHistory::parse_file_name(path).is_some() => {
+            std::fs::write(source, TimelineHistory::parse_file(&std::fs::read(source)?)?.encode_file())?;
+        }
+        _ => {}
     }
     Ok(())
 }
@@ -46,7 +57,7 @@ pub fn normalize_history(source: &str, target: &str) -> Result<()> {
 pub fn redirect_listing(path: &str) -> Result<Option<&'static CStr>> {
     match (read_global!(MyBackendType), path) {
         (sys::B_ARCHIVER, "pg_wal/archive_status") => {
-            let name = call_wal_service(get_server(), ARCHIVE_REQUEST, || false)?;
+            let name = call_wal_service(get_server(), &format!("{ARCHIVE_REQUEST}{}", ARCHIVED_NAME.take()), || false)?;
             let directory = reset_directory(ARCHIVE_QUEUE_DIRECTORY)?;
             if let Some(name) = name {
                 File::create(directory.join(format!("{}.ready", name.escape_ascii())))?;
