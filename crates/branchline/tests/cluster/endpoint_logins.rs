@@ -133,3 +133,18 @@ async fn rotation_repairs_the_superuser_login_and_reaches_every_branch() {
     cluster.start_all_nodes().await;
     assert!(log_in(&cluster, "writes", "postgres", "manual").await.is_some(), "a restart undid a commit");
 }
+
+#[tokio::test]
+async fn mistake_that_locks_out_the_superuser_is_undone_by_restoring_the_logins() {
+    let cluster = TestCluster::start().await;
+    let target = change_roles(&cluster).await;
+    cluster.run_sql("shop", "ALTER ROLE postgres NOLOGIN").await;
+    let message = cluster.expect_failure(1, &["restore", "shop", &target, "--name=past", "--route=reads"]).await;
+    assert!(message.contains("--restore-logins"), "{message}");
+    cluster.run_json(&["endpoint", "set", "shop", "reads", "--branch=past", "--restore-logins"]).await;
+    check_historical_logins(&cluster, "reads").await;
+    let move_writes = ["endpoint", "set", "shop", "writes", "--branch=past", "--restore-logins", "--force"];
+    assert!(cluster.expect_failure(1, &move_writes[..6]).await.contains("--force"));
+    assert!(get_text(&cluster.run_json(&move_writes).await["left_behind"]["warning"]).contains("not carried over"));
+    cluster.run_sql("shop", "INSERT INTO orders VALUES (2)").await;
+}

@@ -16,6 +16,7 @@ use crate::{branches, computes, names, restore};
 /// Bounds the start of a server together with one call.
 const SERVER_TIMEOUT: Duration = Duration::from_secs(60);
 const RETRY_TIMEOUT: Duration = Duration::from_secs(10);
+const FAILED_START_TIMEOUT: Duration = Duration::from_secs(3);
 /// Deletes the temporary branch of a request that was interrupted.
 const COPY_TTL: Duration = SERVER_TIMEOUT.saturating_mul(2);
 
@@ -33,6 +34,27 @@ pub async fn call_server<C: Call>(controller: &Controller, branch: BranchId, cal
     };
     let build_error = |_| Error::unavailable(format!("the server did not answer within {SERVER_TIMEOUT:?}"));
     timeout(SERVER_TIMEOUT, retry_until_timeout(RETRY_TIMEOUT, send_call)).await.map_err(build_error)?
+}
+
+/// Ends early if the server cannot start, as when the mistake has locked out the superuser.
+async fn call_copy<C: Call>(controller: &Controller, copy: BranchId, call: &C) -> Result<C::Response> {
+    let find_failure = || {
+        let statuses = controller.compute_statuses.list_records(&copy);
+        statuses.iter().find_map(|status| status.state.get_failure().map(str::to_owned))
+    };
+    let wait_for_lasting_failure = async {
+        loop {
+            controller.compute_statuses.wait_until(|_| find_failure()).await;
+            tokio::time::sleep(FAILED_START_TIMEOUT).await;
+            if let Some(message) = find_failure() {
+                return Error::internal(format!("a server at the source's state cannot start: {message}"));
+            }
+        }
+    };
+    tokio::select! {
+        result = call_server(controller, copy, call) => result,
+        error = wait_for_lasting_failure => Err(error),
+    }
 }
 
 pub struct BranchReader<'a> {
@@ -59,7 +81,7 @@ impl BranchReader<'_> {
         let copy_call = build_call(copy);
         let result = tokio::select! {
             Ok(Some(response)) = own_answer, if is_pending => Ok(response),
-            result = call_server(self.controller, copy, &copy_call) => result,
+            result = call_copy(self.controller, copy, &copy_call) => result,
         };
         self.delete_copy(copy).await;
         result
@@ -67,7 +89,7 @@ impl BranchReader<'_> {
 
     pub async fn read_target<C: Call>(&self, target: Target, build_call: fn(BranchId) -> C) -> Result<C::Response> {
         let copy = self.create_copy(target).await?;
-        let result = call_server(self.controller, copy, &build_call(copy)).await;
+        let result = call_copy(self.controller, copy, &build_call(copy)).await;
         self.delete_copy(copy).await;
         result
     }
