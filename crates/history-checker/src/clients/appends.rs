@@ -79,7 +79,7 @@ impl Clients {
         let create_branch = || async {
             let name = self.generate_branch_name();
             let qualified_name = format!("{}/{name}", self.move_database);
-            self.command_line.run_json(&["branch", "create", &qualified_name]).await.map(|_| name)
+            self.command_line.run_json(&["branch", "create", &qualified_name, "--from=main"]).await.map(|_| name)
         };
         let name = self.retry_until_success("branch request", create_branch).await?;
         let timeout_flag = format!("--timeout={MOVE_TIMEOUT_MILLIS}ms");
