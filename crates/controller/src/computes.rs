@@ -8,7 +8,7 @@ use branchline_metadata::{RecordKey, Transaction};
 use branchline_rpc::Call;
 use branchline_types::{BranchId, ComputeId, Error, NodeName, Result, Timestamp};
 
-use crate::controller::Controller;
+use crate::controller::{Controller, retry_until_timeout};
 use crate::names;
 use crate::placement::{self, Priority};
 
@@ -126,4 +126,27 @@ pub async fn call_agent<C: Call>(
         Some(compute) => controller.call_node(&compute.primary.node, request, timeout).await.map(Some),
         None => Ok(None),
     }
+}
+
+/// Like `call_agent`, but it starts a server if the branch has none, and retries. `timeout` includes the start.
+pub async fn call_started_server<C: Call>(
+    controller: &Controller,
+    branch: BranchId,
+    request: &C,
+    timeout: Duration,
+) -> Result<C::Response> {
+    /// Long enough for a failover.
+    const RETRY_TIMEOUT: Duration = Duration::from_secs(15);
+    let send_request = || async {
+        assign_compute(controller, branch, Priority::Production).await?;
+        let node = wait_for_compute(controller, branch).await?.node;
+        tokio::select! {
+            result = controller.call_node(&node, request, timeout) => result,
+            () = controller.nodes.wait_until(|_| (!controller.is_reachable(&node)).then_some(())) => {
+                Err(Error::unavailable(format!("{node} is unreachable")))
+            }
+        }
+    };
+    let result = tokio::time::timeout(timeout, retry_until_timeout(RETRY_TIMEOUT, send_request)).await;
+    result.map_err(|_| Error::unavailable(format!("the server did not answer within {timeout:?}")))?
 }

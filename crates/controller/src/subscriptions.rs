@@ -7,16 +7,14 @@
 use std::time::Duration;
 
 use branchline_metadata::records::EndpointRecord;
-use branchline_rpc::Call;
 use branchline_rpc::calls::subscriptions::{DisableSubscriptions, ListSubscriptions, Subscription};
 use branchline_types::{BranchId, Result};
 
-use crate::computes;
-use crate::controller::{Controller, retry_until_timeout};
-use crate::placement::Priority;
+use crate::computes::call_started_server;
+use crate::controller::Controller;
 
 /// Includes the start of a stopped or failed server.
-const CALL_TIMEOUT: Duration = Duration::from_secs(15);
+const CALL_TIMEOUT: Duration = Duration::from_secs(30);
 
 #[derive(Debug, PartialEq)]
 enum Decision {
@@ -38,18 +36,8 @@ fn compare_progress(subscription: &Subscription, previous_subscriptions: &[Subsc
     }
 }
 
-/// Starts the branch's server if it has none.
-async fn call_server<C: Call>(controller: &Controller, branch: BranchId, call: &C) -> Result<C::Response> {
-    let send_call = || async {
-        computes::assign_compute(controller, branch, Priority::Production).await?;
-        let node = computes::wait_for_state(controller, branch, CALL_TIMEOUT, |_| true).await?.node;
-        controller.call_node(&node, call, CALL_TIMEOUT).await
-    };
-    retry_until_timeout(CALL_TIMEOUT, send_call).await
-}
-
 async fn list_subscriptions(controller: &Controller, branch: BranchId) -> Result<Vec<Subscription>> {
-    call_server(controller, branch, &ListSubscriptions { branch }).await
+    call_started_server(controller, branch, &ListSubscriptions { branch }, CALL_TIMEOUT).await
 }
 
 /// Call it after the previous targets of the read-write `endpoint` are fenced, and before the record says so.
@@ -79,7 +67,8 @@ pub async fn disable_outdated_subscriptions(controller: &Controller, endpoint: &
     if oids.is_empty() {
         return Ok(());
     }
-    call_server(controller, endpoint.branch, &DisableSubscriptions { branch: endpoint.branch, oids }).await
+    let call = DisableSubscriptions { branch: endpoint.branch, oids };
+    call_started_server(controller, endpoint.branch, &call, CALL_TIMEOUT).await
 }
 
 pub async fn list_disabled_names(controller: &Controller, branch: BranchId) -> Result<Vec<String>> {

@@ -110,7 +110,10 @@ async fn logins_and_sequences_are_carried_over_from_a_hung_host() {
 async fn rotation_repairs_the_superuser_login_and_reaches_every_branch() {
     let cluster = TestCluster::start().await;
     let target = change_roles(&cluster).await;
-    cluster.run_json(&["branch", "create", "shop/stopped"]).await;
+    let token = get_text(&cluster.run_json(&["token", "create", "bot", "--scope=branches"]).await["token"]);
+    let token_path = cluster.get_directory().join("bot.token");
+    std::fs::write(&token_path, token).unwrap();
+    cluster.run_json(&["branch", "create", "shop/stopped", "--token-file", token_path.to_str().unwrap()]).await;
     cluster.run_json(&["restore", "shop", "--at=now", "--name=current", "--route=writes"]).await;
     cluster.run_sql("shop", "ALTER ROLE postgres PASSWORD 'manual'").await;
     let output = cluster.run_command(&["psql", "shop", "--", "-c", "SELECT 1"]).await;
@@ -124,6 +127,12 @@ async fn rotation_repairs_the_superuser_login_and_reaches_every_branch() {
         assert!(connect_to_uri(&previous_uri.replace("main", branch)).await.is_err(), "{branch}");
     }
     assert!(log_in(&cluster, "writes", "postgres", "manual").await.is_none());
+    let get_verifier = async |branch| cluster.run_sql(branch, "SELECT rolpassword FROM pg_authid WHERE oid = 10").await;
+    assert_ne!(
+        get_verifier("shop/stopped").await,
+        get_verifier("shop").await,
+        "a token can read production's verifier"
+    );
     let reader = connect_to_uri(&cluster.get_endpoint_uri("shop", "reads").await).await.unwrap();
     cluster.run_json(&["restore", "shop", &target, "--route=reads", "--restore-logins"]).await;
     assert_eq!(query_text(&reader, "SELECT count(*) FROM orders").await, "1");

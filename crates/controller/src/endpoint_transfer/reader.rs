@@ -9,31 +9,17 @@ use branchline_types::{BranchId, Error, Result};
 use tokio::time::timeout;
 
 use crate::api::{CreateBranch, Target};
-use crate::controller::{Controller, retry_until_timeout};
-use crate::placement::Priority;
+use crate::controller::Controller;
 use crate::{branches, computes, names, restore};
 
 /// Bounds the start of a server together with one call.
 const SERVER_TIMEOUT: Duration = Duration::from_secs(60);
-const RETRY_TIMEOUT: Duration = Duration::from_secs(10);
 const FAILED_START_TIMEOUT: Duration = Duration::from_secs(3);
 /// Deletes the temporary branch of a request that was interrupted.
 const COPY_TTL: Duration = SERVER_TIMEOUT.saturating_mul(2);
 
-/// Sends `call` to the branch's server, which it starts if necessary.
 pub async fn call_server<C: Call>(controller: &Controller, branch: BranchId, call: &C) -> Result<C::Response> {
-    let send_call = || async {
-        computes::assign_compute(controller, branch, Priority::Production).await?;
-        let node = computes::wait_for_compute(controller, branch).await?.node;
-        tokio::select! {
-            result = controller.call_node(&node, call, SERVER_TIMEOUT) => result,
-            () = controller.nodes.wait_until(|_| (!controller.is_reachable(&node)).then_some(())) => {
-                Err(Error::unavailable(format!("{node} is unreachable")))
-            }
-        }
-    };
-    let build_error = |_| Error::unavailable(format!("the server did not answer within {SERVER_TIMEOUT:?}"));
-    timeout(SERVER_TIMEOUT, retry_until_timeout(RETRY_TIMEOUT, send_call)).await.map_err(build_error)?
+    computes::call_started_server(controller, branch, call, SERVER_TIMEOUT).await
 }
 
 /// Ends early if the server cannot start, as when the mistake has locked out the superuser.

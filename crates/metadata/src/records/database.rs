@@ -69,7 +69,7 @@ impl DatabaseRecord {
     }
 }
 
-/// The latest rotation of `superuser_password`. Every branch gets the same verifier, because a gateway can move a
+/// The latest rotation of `superuser_password`. Branches share one verifier, because a gateway can move a
 /// connection only between servers that have the same salt.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PasswordRotation {
