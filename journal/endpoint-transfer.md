@@ -1,0 +1,60 @@
+# What follows an endpoint
+
+## Problem
+
+A branch takes everything back in time, and three things must not go back. After a password rotation, `restore --route
+reads` refused the current password and accepted the old one. After `writes` moved, sequences reissued IDs. A transaction
+that was prepared on the old branch could finish on neither. All three commands exited with 0.
+
+Only the chosen options below were built. The others were rejected by argument, and have no figures.
+
+## Reading the source
+
+A restore must work while the source's server is hung.
+
+|Option|Verdict|
+|---|---|
+|Ask the source's server only|Fails exactly during an incident|
+|Publish the roles periodically|Stale after a crash, and useless for sequences|
+|Parse `pg_authid` pages from the page servers|Needs visibility rules and catalog layouts outside PostgreSQL, and `pg_class` of every database for sequences|
+|Ask the server, and after a delay also a temporary branch of its head|Chosen. It is exact, and runs the same SQL|
+
+The gateway cannot simply authenticate against the source: it logs in to the new server with the client's SCRAM key, which
+is valid only for the same salt. So the verifier must be in the new branch. For the same reason, `rotate-password` stores
+one verifier for all branches that an endpoint can point to.
+
+## Sequences
+
+Open transactions keep issuing IDs on the old branch for up to 5 s, and the new branch used to serve during that time.
+
+|Option|Verdict|
+|---|---|
+|Advance with a margin|One `INSERT ... SELECT` in an open transaction exceeds any margin that a `smallserial` can afford|
+|Lock the new branch's sequences until the old one is fenced|A crash drops the locks, and a prepared transaction at the restore's target can already hold them|
+|Gateways hold the endpoint until the old branch is fenced and read|Chosen. The state is one field in etcd, so any controller finishes it|
+
+The cost is that new writes wait for the slowest open transaction. The hold also closes the race with `PREPARE
+TRANSACTION`: nothing has run on the new branch yet, so the endpoint can return.
+
+Reading the head is not enough, because the usual mistake is a `DROP TABLE`, which takes the sequence with it. For each
+sequence file that the head lacks, a binary search over the destructive commits in `history` reads the last state that
+has it. The first version advanced all sequences from each state that it read. The WAL is up to 32 values ahead, so
+untouched sequences continued at 232 instead of 201. It now advances only the missing files.
+
+A `setval` to a lower value keeps the file and is not in `history`, so the IDs issued between the target and that mistake
+are not found.
+
+## Measurements
+
+`benchmarks/endpoint-move.sh` with a debug build, 200 roles and 201 sequences, on 32 cores with a load average of 80. The
+database has no hot set, so no warming hides the copy. The first three cases alternate.
+
+|Case|Runs|Median|Range|
+|---|---|---|---|
+|Restore with `--restore-logins`, which copies nothing|7|0.26 s|0.21 to 0.38 s|
+|Restore, logins unchanged|7|0.34 s|0.23 to 0.41 s|
+|Restore, one password changed|7|0.35 s|0.26 to 0.39 s|
+|Restore, the source's agent stopped by a signal|3|0.89 s|0.85 to 0.93 s|
+|Longest gap between one client's inserts while `writes` moves|5|0.13 s|0.11 to 0.21 s|
+
+The hung case includes the 0.5 s before the temporary branch starts.
