@@ -29,6 +29,7 @@ fi
 # shellcheck source=benchmarks/common.sh
 source "$(dirname "$0")/common.sh"
 export BRANCH_COUNT=${BRANCH_COUNT:-200}
+trap '"$BRANCHLINE" cluster down --destroy &>/dev/null; rm -rf "$BRANCHLINE_CLUSTER_DIR"' EXIT
 start_cluster --object-latency s3
 load_database shop "${SIZE:-100MB}" --cache-size 1GB
 time_restore "without load"

@@ -80,3 +80,34 @@ It could wait in two places: for a majority of clocks, with an error that client
 page server whose host had vanished. Cleanup takes the slowest clock, so it is wrong only if every clock that answers is
 ahead; three failure domains now suffice. `gc` ends its call once the page server is unreachable, and probes the object
 store while it waits.
+
+## One node loses one link
+
+A node that answered probes counted as healthy. Without etcd, a gateway kept its old routes, an agent started nothing and a
+page server knew no new branch, for as long as the fault lasted.
+
+|Option|Verdict|
+|---|---|
+|Mark the node as faulty, and move its work|Not built for etcd. A gateway's connections cannot move, and moving a healthy writer ends its transactions|
+|Controllers push routes and assignments|Not built. It is a second protocol for each role, and epochs and manifests need transactions|
+|**Send the node's requests through a controller**|Chosen. It is one implementation of `Store`, so no role changes and nothing moves|
+
+Object data is too large for that, so a page server's shards move. A shard that moves during an outage of the store cannot
+open, so another page server must reach the store before and after the suspect fails to.
+
+|Lost link, while another page server is killed|Until a restore has returned and its table is read|
+|---|---|
+|Gateway to etcd|1.8 s|
+|The only agent to etcd|2.1 s|
+|Page server to etcd|2.3 s|
+|Page server to the object store|3.1 s|
+
+These are from one run of the `link_faults` tests on a loaded machine. The last test first passed in 0.5 s without needing
+the fix, because the page server had every layer in its cache; hence the killed page server.
+
+## Hung backends
+
+A test query with a timeout was rejected: it also times out behind a catalog lock, on a cold cache and on a loaded host, and
+it succeeds while only commits hang. The agent reads each process's `wchan` and count of time slices instead, and only while
+nothing commits. With all children stopped, or one backend that held a lock, the server answered again after 3.5 and 3.1 s in
+one run. A process that spins, or that waits for a disk, is not detected.

@@ -3,11 +3,11 @@
 use std::sync::Arc;
 
 use branchline_compute_shared::{ServerConfig, SharedServer, list_logged_forks};
-use branchline_metadata::records::DatabaseRecord;
+use branchline_metadata::records::{DatabaseRecord, get_default_cache_bytes};
 use branchline_page_protocol::{ShardRoutes, StartState};
 use branchline_postgres_format::SparseFile;
 use branchline_runtime::PostgresInstallation;
-use branchline_shim_launcher::{configure_command, split_cache_bytes};
+use branchline_shim_launcher::{CacheSizes, configure_command, split_cache_bytes};
 use branchline_types::{Error, Lsn, Result};
 use branchline_wire::Scope;
 use tokio_util::task::AbortOnDropHandle;
@@ -41,6 +41,7 @@ pub struct PreparedServer {
     database: DatabaseRecord,
     installation: PostgresInstallation,
     ignored_settings: IgnoredSettings,
+    shared_buffer_bytes: u64,
     is_token_branch: bool,
     shared_guard: SharedServerGuard,
 }
@@ -100,7 +101,9 @@ impl PreparedServer {
         let wal_setup =
             WalSetup::prepare(metadata, branch, &database.settings, &mut state.cluster, read_lsn, is_standby).await?;
         let routes = agent.routes.wait_for_routes(database.id, None).await;
-        let page_cache_bytes = split_cache_bytes(database.cache_bytes).page_cache_bytes;
+        let default_cache_bytes = get_default_cache_bytes(&database, compute.spec.is_test_branch);
+        let CacheSizes { shared_buffer_bytes, page_cache_bytes } =
+            split_cache_bytes(branch_record.cache_bytes.unwrap_or(default_cache_bytes));
         let reservation =
             if compute.spec.is_test_branch { None } else { agent.cache_memory.reserve_bytes(branch, page_cache_bytes) };
         let config = ServerConfig {
@@ -120,7 +123,7 @@ impl PreparedServer {
         if branch_record.allows_outbound {
             shared.allow_outbound()?;
         }
-        let limits = WarmingLimits::choose(&compute.spec, compute.is_standby());
+        let limits = WarmingLimits::choose(&compute.spec, compute.is_standby(), agent.start_queue.is_burst());
         let warmer = Warmer::start(agent, branch, read_lsn, &state, shared.clone(), limits);
         let shared_guard =
             SharedServerGuard::start(agent.routes.clone(), &database, routes, shared.clone(), reservation);
@@ -144,6 +147,7 @@ impl PreparedServer {
             database,
             installation,
             ignored_settings,
+            shared_buffer_bytes,
             is_token_branch,
             shared_guard,
         })
@@ -170,7 +174,7 @@ impl PreparedServer {
         } = self;
         let port_reservation = agent.ports.reserve_port()?;
         let port = port_reservation.port;
-        let shared_buffer_bytes = split_cache_bytes(database.cache_bytes).shared_buffer_bytes;
+        let shared_buffer_bytes = self.shared_buffer_bytes;
         let mut command = installation.build_command("postgres");
         directory.set_command_user(&mut command);
         command.args(["-D", DATA_DIRECTORY_ALIAS]);

@@ -63,6 +63,10 @@ impl StartQueue {
         Self { test_permits, production_starts, state: Arc::default() }
     }
 
+    pub fn is_burst(&self) -> bool {
+        self.state.lock().is_burst
+    }
+
     pub async fn acquire_permit(&self, is_test_branch: bool) -> StartPermit {
         let (end_sender, end_receiver) = oneshot::channel();
         if !is_test_branch {

@@ -48,6 +48,7 @@ pub async fn build_creation(
     if owner.is_some() && options.allow_outbound {
         return Err(Error::refused("only an admin token can create a branch with --allow-outbound"));
     }
+    options.cache_bytes.map(crate::databases::validate_cache_bytes).transpose()?;
     let id = BranchId::new(database.id, rand::random());
     let mut transaction = reserve_name(controller, database, &options.name, id).await?;
     let source = names::find_branch(controller, database, options.parent.as_deref().unwrap_or(WRITES_BRANCH)).await?;
@@ -72,6 +73,7 @@ pub async fn build_creation(
         created_at: now,
         expires_at: options.ttl_seconds.map(|ttl| now + Duration::from_secs(ttl)),
         is_protected: false,
+        cache_bytes: options.cache_bytes,
         allows_outbound: options.allow_outbound,
         password_suffix: owner.is_some().then(crate::passwords::generate_password),
         owner,

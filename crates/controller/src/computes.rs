@@ -50,17 +50,25 @@ pub fn build_assignment(
     })
 }
 
-/// Does nothing if the branch has a server.
+/// Does nothing if the branch has a server, unless `priority` lets a new one bypass the start queue.
 pub async fn assign_compute(controller: &Controller, branch: BranchId, priority: Priority) -> Result<()> {
-    while controller.metadata.get_record::<ComputeRecord>(&branch).await?.is_none() {
+    let priority = if controller.has_endpoint(branch) { Priority::Production } else { priority };
+    let is_superseded = |spec: &ComputeSpec| {
+        let status = controller.compute_statuses.get_record(&(branch, spec.id));
+        priority == Priority::Production && status.is_some_and(|status| status.state == ComputeState::Queued)
+    };
+    loop {
+        let current = controller.metadata.get_record::<ComputeRecord>(&branch).await?;
+        if current.as_ref().is_some_and(|current| !is_superseded(&current.primary)) {
+            return Ok(());
+        }
         let record = names::get_live_branch(controller, branch).await?;
         let transaction = Transaction::new()
             .require_unchanged(&record)
-            .require_absent::<ComputeRecord>(&branch)
+            .require_current(&branch, current.as_ref())
             .put_record(&build_assignment(controller, branch, record.postgres_directory.clone(), priority, None)?);
         controller.metadata.commit_transaction(transaction).await?;
     }
-    Ok(())
 }
 
 /// Waits until the branch's current server, or one that replaces it, is running and satisfies `is_ready`.

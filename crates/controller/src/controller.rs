@@ -10,7 +10,7 @@ use branchline_metadata::records::{
 use branchline_metadata::{Metadata, TableCache};
 use branchline_node::NodeContext;
 use branchline_rpc::Call;
-use branchline_types::{Error, NodeName, Result, ResultExt, Timestamp};
+use branchline_types::{BranchId, Error, NodeName, Result, ResultExt, Timestamp};
 
 use crate::Config;
 use crate::clock::ClusterClock;
@@ -70,6 +70,10 @@ impl Controller {
     /// Waits briefly for the first probes, before which only the local clock is known.
     pub async fn wait_for_clocks(&self) -> Result<Timestamp> {
         retry_until_timeout(CLOCK_TIMEOUT, || async { self.get_cleanup_time() }).await
+    }
+
+    pub fn has_endpoint(&self, branch: BranchId) -> bool {
+        self.endpoints.list_records(&branch.get_database()).iter().any(|endpoint| endpoint.branch == branch)
     }
 
     pub fn is_reachable(&self, name: &NodeName) -> bool {

@@ -42,7 +42,11 @@ fn check_range(parameter: &str, value: u64, range: std::ops::RangeInclusive<u64>
 fn validate_database(database: &DatabaseRecord) -> Result<()> {
     names::validate_name("database", &database.name)?;
     check_range("retention_seconds", database.retention_seconds, 1..=MAX_RETENTION_SECONDS)?;
-    check_range("cache_bytes", database.cache_bytes, MIN_CACHE_BYTES..=MAX_CACHE_BYTES)
+    validate_cache_bytes(database.cache_bytes)
+}
+
+pub fn validate_cache_bytes(cache_bytes: u64) -> Result<()> {
+    check_range("cache_bytes", cache_bytes, MIN_CACHE_BYTES..=MAX_CACHE_BYTES)
 }
 
 pub async fn check_name_is_free(controller: &Controller, name: &String) -> Result<()> {
@@ -107,6 +111,7 @@ impl PendingDatabase {
             created_at: database.created_at,
             expires_at: None,
             is_protected: false,
+            cache_bytes: None,
             allows_outbound: false,
             owner: None,
             password_suffix: None,

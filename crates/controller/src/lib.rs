@@ -30,6 +30,7 @@ mod placement;
 mod reconcile;
 mod records;
 mod request;
+mod resources;
 mod restore;
 mod shard_handover;
 mod splits;

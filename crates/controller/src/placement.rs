@@ -11,6 +11,7 @@ use parking_lot::Mutex;
 use rand::seq::SliceRandom;
 
 use crate::controller::Controller;
+use crate::resources::{CacheDemand, HostDemands};
 
 /// Percentage of each agent's capacity that test branches may use. The rest is reserved for restores and failovers.
 const TEST_BRANCH_CAPACITY_PERCENT: usize = 90;
@@ -77,14 +78,14 @@ impl Candidates {
 ///
 /// Without them, concurrent requests would all choose one agent, and while etcd is slow would use up its reserve.
 #[derive(Default)]
-pub struct Reservations(Mutex<BTreeMap<BranchId, (NodeName, Instant)>>);
+pub struct Reservations(Mutex<BTreeMap<BranchId, (NodeName, CacheDemand, Instant)>>);
 
 impl Reservations {
     pub async fn follow_computes(&self, computes: &TableCache<ComputeRecord>) -> Infallible {
         let mut changes = computes.subscribe_changes();
         loop {
             if let Change::Put(compute) = changes.recv().await.expect("the cache outlives this call") {
-                self.0.lock().retain(|branch, (node, _)| (*branch, &*node) != (compute.branch, &compute.primary.node));
+                self.0.lock().retain(|branch, (node, ..)| (*branch, &*node) != (compute.branch, &compute.primary.node));
             }
         }
     }
@@ -121,11 +122,16 @@ pub fn reserve_compute_agent(
     permitted_nodes: Option<&[NodeName]>,
 ) -> Result<NodeName> {
     let mut reservations = controller.reservations.0.lock();
-    reservations.retain(|other, (_, reserved_at)| *other != branch && reserved_at.elapsed() < RESERVATION_LIFETIME);
-    let agents = rank_agents(controller, priority, avoided_node, reservations.values().map(|(node, _)| node))?;
+    reservations.retain(|other, (.., reserved_at)| *other != branch && reserved_at.elapsed() < RESERVATION_LIFETIME);
+    // A test branch's server that moves has production's priority.
+    let is_test_branch = priority == Priority::TestBranch
+        || controller.computes.get_record(&branch).is_some_and(|compute| compute.primary.is_test_branch);
+    let demand = CacheDemand::from_branch(controller, branch, is_test_branch);
+    let reserved: Vec<_> = reservations.values().map(|(node, demand, _)| (node.clone(), *demand)).collect();
+    let agents = rank_agents(controller, priority, demand, avoided_node, &reserved)?;
     let node = agents.into_iter().find(|node| permitted_nodes.is_none_or(|permitted| permitted.contains(node)));
     let node = node.ok_or_else(|| Error::unavailable(format!("none of {permitted_nodes:?} accepts a server")))?;
-    reservations.insert(branch, (node.clone(), Instant::now()));
+    reservations.insert(branch, (node.clone(), demand, Instant::now()));
     Ok(node)
 }
 
@@ -135,15 +141,17 @@ pub fn choose_compute_agent(
     priority: Priority,
     avoided_node: Option<&NodeName>,
 ) -> Result<NodeName> {
-    Ok(rank_agents(controller, priority, avoided_node, std::iter::empty())?.swap_remove(0))
+    Ok(rank_agents(controller, priority, CacheDemand::default(), avoided_node, &[])?.swap_remove(0))
 }
 
-/// Returns the agents that have capacity, in the order of `choose_compute_agent`. There is at least one.
-pub fn rank_agents<'a>(
+/// Returns the agents that have capacity, in the order of `choose_compute_agent`. There is at least one. Those that
+/// lack the memory for `demand` follow the others, and those that lack the disk space are left out.
+pub fn rank_agents(
     controller: &Controller,
     priority: Priority,
+    demand: CacheDemand,
     avoided_node: Option<&NodeName>,
-    reserved_nodes: impl Iterator<Item = &'a NodeName>,
+    reservations: &[(NodeName, CacheDemand)],
 ) -> Result<Vec<NodeName>> {
     let capacity = match priority {
         Priority::Production => controller.config.max_computes_per_agent,
@@ -153,7 +161,7 @@ pub fn rank_agents<'a>(
     if agents.is_empty() {
         return Err(Error::unavailable("no compute agent is reachable; see `branchline node list`"));
     }
-    let reserved_counts = count_occurrences(reserved_nodes);
+    let reserved_counts = count_occurrences(reservations.iter().map(|(node, _)| node));
     agents.iter_mut().for_each(|(node, compute_count)| *compute_count += reserved_counts.get(node).unwrap_or(&0));
     agents.retain(|(_, compute_count)| *compute_count < capacity);
     if agents.is_empty() {
@@ -161,10 +169,20 @@ pub fn rank_agents<'a>(
             "every compute agent runs its limit of {capacity} servers; delete branches or add an agent"
         )));
     }
+    let demands = HostDemands::load(controller, reservations);
+    agents.retain(|(node, _)| demand.fits_disk(demands.get_free_resources(controller, node)));
+    if agents.is_empty() {
+        return Err(Error::refused(
+            "no compute agent has disk space for the branch's cache; lower --cache-size, delete branches or add an agent",
+        ));
+    }
+    let lacks_memory = |node: &NodeName| !demand.fits_memory(demands.get_free_resources(controller, node));
     let statuses = controller.compute_statuses.list_records(&());
     let failed_statuses = statuses.iter().filter(|status| status.is_faulty());
     let failing_nodes: HashSet<_> = failed_statuses.map(|status| &status.node).collect();
     let is_faulty = |node: &NodeName| failing_nodes.contains(node) || controller.recent_faults.has_recent_fault(node);
-    agents.sort_by_cached_key(|(node, compute_count)| (avoided_node == Some(node), is_faulty(node), *compute_count));
+    agents.sort_by_cached_key(|(node, compute_count)| {
+        (avoided_node == Some(node), is_faulty(node), lacks_memory(node), *compute_count)
+    });
     Ok(agents.into_iter().map(|(node, _)| node).collect())
 }

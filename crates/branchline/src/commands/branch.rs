@@ -3,7 +3,7 @@
 use std::collections::{HashMap, HashSet};
 
 use branchline_controller::api::{Branch, CreateBranch, Deleted, RecoverBranch, Target};
-use branchline_types::{Error, Lsn, Result, Timestamp};
+use branchline_types::{Error, Lsn, Result, Timestamp, parse_size};
 use reqwest::Method;
 
 use super::Session;
@@ -24,6 +24,9 @@ pub enum BranchCommand {
         /// Delete the branch after this time
         #[arg(long, value_name = "DURATION", value_parser = parse_seconds)]
         ttl: Option<u64>,
+        /// Bound on its server's shared buffers and page cache [default: the database's, at most 256MB without an endpoint]
+        #[arg(long, value_name = "SIZE", value_parser = parse_size)]
+        cache_size: Option<u64>,
         /// Let it connect to other servers, such as those of its parent's foreign tables
         #[arg(long)]
         allow_outbound: bool,
@@ -100,7 +103,7 @@ impl BranchCommand {
             output.print_result(&client.run_action(&branch.build_path(&[action])).await?, format_branch)
         };
         match self {
-            Self::Create { name, from, target, ttl, allow_outbound } => {
+            Self::Create { name, from, target, ttl, cache_size, allow_outbound } => {
                 let parent = parse_branch_of(&name.database, from.as_ref().unwrap_or(&name.database))?;
                 let parent = BranchName { database: name.database.clone(), branch: parent };
                 let target = target.get_target();
@@ -110,6 +113,7 @@ impl BranchCommand {
                     parent: Some(parent.branch),
                     target,
                     ttl_seconds: ttl,
+                    cache_bytes: cache_size,
                     allow_outbound,
                 };
                 let path = ["databases", &name.database, "branches"];

@@ -68,6 +68,7 @@ mod subtransactions;
 mod swap;
 mod swap_slots;
 mod swap_steps;
+mod test_branches;
 mod tls;
 mod unlogged;
 mod visibility_map;

@@ -42,9 +42,11 @@ pub struct WarmingLimits {
 }
 
 impl WarmingLimits {
-    pub fn choose(spec: &ComputeSpec, is_standby: bool) -> Self {
+    /// If `is_start_burst`, a test branch loads no hot set, which would cost more than its start.
+    pub fn choose(spec: &ComputeSpec, is_standby: bool, is_start_burst: bool) -> Self {
         let core_count = std::thread::available_parallelism().map_or(1, usize::from);
         let (min_stream_count, max_pages_per_second, max_page_count) = match (spec.is_test_branch, is_standby) {
+            (true, false) if is_start_burst => (1, None, 0),
             (true, _) => (1, Some(TEST_BRANCH_PAGES_PER_SECOND), MAX_TEST_BRANCH_PAGE_COUNT),
             (false, true) => (MIN_STREAM_COUNT, Some(STANDBY_PAGES_PER_SECOND), usize::MAX),
             (false, false) => {

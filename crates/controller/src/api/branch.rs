@@ -33,6 +33,8 @@ pub struct CreateBranch {
     #[serde(default)]
     pub target: Target,
     pub ttl_seconds: Option<u64>,
+    /// Defaults to the database's, and to at most 256 MB for a server that a connection starts.
+    pub cache_bytes: Option<u64>,
     /// Lets its server open outbound connections while no endpoint points to it. It requires an admin token.
     #[serde(default)]
     pub allow_outbound: bool,

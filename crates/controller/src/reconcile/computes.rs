@@ -14,6 +14,7 @@ use crate::api::SwapCompute;
 use crate::controller::Controller;
 use crate::placement::Priority;
 use crate::request::RequestId;
+use crate::resources::CacheDemand;
 use crate::{computes, endpoints, swap};
 
 /// The request that changed a route has this long to complete the change itself.
@@ -42,7 +43,7 @@ impl ComputeReconciler {
             comparisons: StepRunner::new(&controller, "moving a faulty server", MAX_CONCURRENT_MOVES),
             failovers: StepRunner::new(&controller, "moving a server off a lost host", MAX_CONCURRENT_MOVES),
             test_branch_moves: StepRunner::new(&controller, "moving a test branch's server", MAX_CONCURRENT_MOVES),
-            swaps: StepRunner::new(&controller, "moving a server off a draining node", MAX_CONCURRENT_SWAPS),
+            swaps: StepRunner::new(&controller, "swapping a server", MAX_CONCURRENT_SWAPS),
             route_changes: StepRunner::new(&controller, "completing a route change", MAX_CONCURRENT_ASSIGNMENTS),
             server_failures: ServerFailures::default(),
             controller,
@@ -99,6 +100,11 @@ impl ComputeReconciler {
         let is_idle =
             status.and_then(|status| status.idle_since).zip(idle_limit).is_some_and(|(since, limit)| since < limit);
 
+        // An endpoint has moved to a branch whose server a connection had started.
+        let needs_larger_cache = idle_limit.is_none()
+            && spec.is_test_branch
+            && CacheDemand::is_larger_for_production(&self.controller, branch);
+
         if is_idle && compute.replacement.is_none() {
             self.assignments.start_step(branch, |controller| async move {
                 tracing::info!(%branch, "stopping an idle server");
@@ -112,7 +118,7 @@ impl ComputeReconciler {
                 _ => &self.comparisons,
             };
             runner.start_step(branch, |controller| async move { replace_compute(&controller, &compute, fault).await });
-        } else if node.is_some_and(|node| node.is_draining) && has_other_agent {
+        } else if needs_larger_cache || (node.is_some_and(|node| node.is_draining) && has_other_agent) {
             self.swaps.start_step(branch, |controller| async move { move_compute(&controller, &compute).await });
         }
     }

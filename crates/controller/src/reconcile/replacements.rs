@@ -12,6 +12,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::controller::Controller;
 use crate::placement::{self, Priority};
+use crate::resources::CacheDemand;
 
 /// A server that cannot start for this long moves, because its host's disk may be full or faulty.
 const START_FAILURE_TIMEOUT: Duration = Duration::from_secs(1);
@@ -95,7 +96,8 @@ async fn list_better_hosts(controller: &Controller, current: &ComputeRecord, fau
         results.into_iter().filter(|result| result.is_ok() == has_healthy_host).collect::<Result<Vec<_>>>()
     };
     // Most comparisons move nothing, so they reserve no capacity.
-    let mut hosts = placement::rank_agents(controller, Priority::Production, Some(old_node), std::iter::empty())?;
+    let demand = CacheDemand::from_branch(controller, current.branch, current.primary.is_test_branch);
+    let mut hosts = placement::rank_agents(controller, Priority::Production, demand, Some(old_node), &[])?;
     if hosts.len() > 1 {
         hosts.retain(|node| node != old_node);
     }

@@ -26,6 +26,7 @@ use crate::api::{SwapCompute, SwapSummary};
 use crate::controller::{Controller, retry_until_timeout};
 use crate::placement::{self, Priority};
 use crate::request::RequestId;
+use crate::resources::CacheDemand;
 use crate::{computes, names, nodes};
 
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(300);
@@ -96,9 +97,12 @@ async fn choose_spec(
     old: Option<&ComputeSpec>,
     options: &SwapCompute,
 ) -> Result<ComputeSpec> {
+    let is_test_branch = old.is_some_and(|old| old.is_test_branch) && !controller.has_endpoint(branch.id);
+    let demand = CacheDemand::from_branch(controller, branch.id, is_test_branch);
     let node = match &options.node {
         Some(name) => check_agent(controller, name).await?,
-        None => placement::choose_compute_agent(controller, Priority::Production, old.map(|spec| &spec.node))?,
+        None => placement::rank_agents(controller, Priority::Production, demand, old.map(|spec| &spec.node), &[])?
+            .swap_remove(0),
     };
     let postgres_directory = options
         .postgres_directory
@@ -107,7 +111,7 @@ async fn choose_spec(
     if let Some(directory) = postgres_directory.clone() {
         controller.call_node(&node, &CheckInstallation { directory }, PREPARATION_TIMEOUT).await?;
     }
-    Ok(ComputeSpec { id: ComputeId(rand::random()), node, postgres_directory, is_test_branch: false })
+    Ok(ComputeSpec { id: ComputeId(rand::random()), node, postgres_directory, is_test_branch })
 }
 
 async fn check_agent(controller: &Controller, name: &str) -> Result<NodeName> {

@@ -8,6 +8,8 @@ use serde::{Deserialize, Serialize};
 use super::DatabaseRecord;
 use crate::define_record;
 
+const TEST_BRANCH_CACHE_BYTES: u64 = 256 << 20;
+
 /// Written by controllers. It outlives the branch's deletion for as long as a descendant exists. Once it is absent,
 /// nodes discard their local state of the branch, and controllers delete its objects.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -34,9 +36,16 @@ pub struct BranchRecord {
     pub password_suffix: Option<Secret>,
     /// The PostgreSQL installation that a swap chose for this branch or its source, or `None` for each agent's default.
     pub postgres_directory: Option<PathBuf>,
+    /// The cache size of this branch's servers, if the user chose one.
+    pub cache_bytes: Option<u64>,
     pub deleted_at: Option<Timestamp>,
 }
 define_record!(BranchRecord, "branches", BranchId, |branch| branch.id);
+
+/// Returns the cache size of a branch without `cache_bytes`.
+pub fn get_default_cache_bytes(database: &DatabaseRecord, is_test_branch: bool) -> u64 {
+    if is_test_branch { database.cache_bytes.min(TEST_BRANCH_CACHE_BYTES) } else { database.cache_bytes }
+}
 
 impl BranchRecord {
     pub fn get_superuser_password(&self, database: &DatabaseRecord) -> Secret {

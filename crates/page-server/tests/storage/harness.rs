@@ -185,6 +185,7 @@ impl Storage {
             created_at: Timestamp::now(),
             expires_at: None,
             is_protected: false,
+            cache_bytes: None,
             allows_outbound: false,
             owner: None,
             password_suffix: None,

@@ -74,6 +74,7 @@ fn build_branch_record(id: BranchId, ancestry: Vec<ForkPoint>) -> BranchRecord {
         created_at: Timestamp(0),
         expires_at: None,
         is_protected: false,
+        cache_bytes: None,
         allows_outbound: false,
         password_suffix: None,
         postgres_directory: None,
