@@ -176,6 +176,7 @@ impl Compute {
             id,
             node,
             state: ComputeState::Starting,
+            is_queued: false,
             idle_since: None,
             backpressure: None,
             storage_fault: None,
@@ -196,8 +197,8 @@ impl Compute {
                 let _permit = match (&mut permit).now_or_never() {
                     Some(permit) => permit,
                     None => {
-                        status.set_state(ComputeState::Queued);
-                        permit.inspect(|_| status.set_state(ComputeState::Starting)).await
+                        status.set_queued(true);
+                        permit.inspect(|_| status.set_queued(false)).await
                     }
                 };
                 self.stop_predecessors(agent).await?;

@@ -37,6 +37,10 @@ impl StatusPublisher {
         self.status.send_if_modified(|status| std::mem::replace(&mut status.state, state) != status.state);
     }
 
+    pub fn set_queued(&self, is_queued: bool) {
+        self.status.send_if_modified(|status| std::mem::replace(&mut status.is_queued, is_queued) != is_queued);
+    }
+
     pub fn set_idle_since(&self, idle_since: Option<Timestamp>) {
         self.status.send_if_modified(|status| std::mem::replace(&mut status.idle_since, idle_since) != idle_since);
     }

@@ -55,7 +55,7 @@ pub async fn assign_compute(controller: &Controller, branch: BranchId, priority:
     let priority = if controller.has_endpoint(branch) { Priority::Production } else { priority };
     let is_superseded = |spec: &ComputeSpec| {
         let status = controller.compute_statuses.get_record(&(branch, spec.id));
-        priority == Priority::Production && status.is_some_and(|status| status.state == ComputeState::Queued)
+        priority == Priority::Production && status.is_some_and(|status| status.is_queued)
     };
     loop {
         let current = controller.metadata.get_record::<ComputeRecord>(&branch).await?;

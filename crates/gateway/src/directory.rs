@@ -177,8 +177,9 @@ impl Directory {
     }
 
     pub fn is_start_queued(&self, route: &Route) -> bool {
-        let state = self.resolve_route(route).ok().flatten().and_then(|(branch, _)| self.get_state(branch));
-        matches!(state, Some((_, ComputeState::Queued)))
+        let Ok(Some((branch, _))) = self.resolve_route(route) else { return false };
+        let status = self.get_primary(branch).and_then(|compute| self.statuses.get_record(&(branch, compute)));
+        status.is_some_and(|status| status.is_queued)
     }
 
     fn find_cached_server(&self, branch: BranchId) -> Option<ServerAddress> {

@@ -105,6 +105,7 @@ pub async fn report_statuses(metadata: Metadata) -> Result<()> {
             id: compute.primary.id,
             node: compute.primary.node.clone(),
             state: ComputeState::Running { address, pid: 0, is_warm: true, started_at, postgres_version },
+            is_queued: false,
             idle_since: None,
             backpressure: None,
             storage_fault: None,

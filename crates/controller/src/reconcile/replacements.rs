@@ -162,6 +162,7 @@ mod tests {
             id: ComputeId(0),
             node: "agent".into(),
             state: ComputeState::Failed { message: String::new() },
+            is_queued: false,
             idle_since: None,
             backpressure: None,
             storage_fault: None,

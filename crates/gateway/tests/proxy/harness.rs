@@ -76,6 +76,7 @@ async fn assign_server(metadata: &Metadata, branch: BranchId, server: ServerAddr
         id,
         node: primary.node.clone(),
         state,
+        is_queued: false,
         idle_since: None,
         backpressure: None,
         storage_fault: None,

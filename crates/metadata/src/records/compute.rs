@@ -41,8 +41,6 @@ define_record!(ComputeRecord, "computes", BranchId, |compute| compute.branch);
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum ComputeState {
-    /// The server of a test branch waits for other starts on its host.
-    Queued,
     /// The server is starting, restarting or stopping, or is still a standby.
     Starting,
     /// The postmaster with process ID `pid` accepts connections at `address` (`HOST:PORT`).
@@ -58,7 +56,7 @@ impl ComputeState {
         match self {
             Self::WithoutLease => Some("the server cannot reach a quorum of log servers"),
             Self::Failed { message } => Some(message),
-            Self::Queued | Self::Starting | Self::Running { .. } => None,
+            Self::Starting | Self::Running { .. } => None,
         }
     }
 }
@@ -70,6 +68,9 @@ pub struct ComputeStatusRecord {
     pub id: ComputeId,
     pub node: NodeName,
     pub state: ComputeState,
+    /// The server of a test branch waits for other starts on its host.
+    #[serde(default)]
+    pub is_queued: bool,
     /// The time since which a running server has had no client connection. It is updated every few seconds.
     pub idle_since: Option<Timestamp>,
     /// Why the agent limits the WAL rate of a running server, while it does.
