@@ -53,5 +53,8 @@ after four refusals with a success between each two.
 
 ## Limits
 
-Files are archived one at a time, as on a stock server, and each adds two sequential etcd round trips. The rate was not
-measured. `metadata restore` also restores older progress, so the command then receives files again that it must accept.
+Files are archived one at a time, as on a stock server, and each adds two sequential etcd round trips. With `cp`, a
+backlog of 1,000 segments from before a crash drained at 63 a second, in one run of a test build on an overloaded machine
+with no network delay. 12,000 TPS produce about 16.
+
+`metadata restore` also restores older progress, so the command then receives files again that it must accept.

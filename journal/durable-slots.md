@@ -28,6 +28,10 @@ state grow with a consumer's lag. Decoding needs only the one at `restart_lsn`, 
 A swap's pause now holds one WAL flush for the latest positions and one local statement, both only if slots exist. The
 change in the pause was not measured.
 
+With a test build on an overloaded machine (32 cores, load average 77), three starts after a crash took 171, 230 and
+129 ms with a current slot, and then 173, 452 and 132 ms with 1 GB of retained and unarchived WAL. Advancing the slot over
+that WAL, all of it read from the log, took 4.9 s.
+
 ## Traps
 
 - **WAL senders read from the WAL buffers,** and a starting server loads its last, partly fabricated page into them. A

@@ -18,6 +18,35 @@ const FILL_SEGMENTS: &str = "INSERT INTO filler SELECT repeat('x', 1000) FROM ge
 const LIST_SLOTS: &str = "SELECT slot_name, plugin, catalog_xmin, restart_lsn, confirmed_flush_lsn, wal_status
     FROM pg_replication_slots ORDER BY 1";
 
+/// Log servers then keep no WAL that cleanup has deleted from the object store.
+pub const PROMPT_TRIM_ARGUMENTS: [&str; 2] =
+    ["--set=log_server.archive_interval_millis=100", "--set=log_server.trim_delay_millis=100"];
+
+async fn run_cleanup(cluster: &TestCluster) -> Option<ArchiveRecord> {
+    cluster.run_sql("shop", "SELECT pg_current_xact_id()").await;
+    tokio::time::sleep(Duration::from_millis(500)).await;
+    cluster.run_json(&["gc", "shop"]).await;
+    cluster.open_metadata().list_records(&()).await.unwrap().pop().map(|archive| archive.value)
+}
+
+/// Runs cleanup on `shop` until the objects with all of its present WAL are outside retention. Returns their end.
+pub async fn expire_current_wal(cluster: &TestCluster) -> Lsn {
+    let lsn: Lsn = cluster.run_sql("shop", "SELECT pg_current_wal_lsn()").await.parse().unwrap();
+    let mut archived_lsn = Lsn::ZERO;
+    wait_until("the object store has the WAL", async || {
+        archived_lsn = run_cleanup(cluster).await.map_or(Lsn::ZERO, |archive| archive.end.get_lsn());
+        archived_lsn >= lsn
+    })
+    .await;
+    wait_until("the horizon has passed the WAL's objects", async || {
+        run_cleanup(cluster).await;
+        let horizons = cluster.open_metadata().list_records::<HorizonRecord>(&()).await.unwrap();
+        horizons.iter().any(|horizon| horizon.lsn > archived_lsn)
+    })
+    .await;
+    archived_lsn
+}
+
 #[tokio::test]
 async fn lagging_slot_returns_each_change_once_after_every_kind_of_restart() {
     let cluster = TestCluster::start().await;
@@ -102,36 +131,16 @@ async fn stock_replica_follows_every_kind_of_restart() {
 
 #[tokio::test]
 async fn slot_keeps_its_wal_beyond_retention_until_it_is_dropped() {
-    let cluster = TestCluster::start_with_arguments(&[
-        "--set=log_server.archive_interval_millis=100",
-        "--set=log_server.trim_delay_millis=100",
-    ])
-    .await;
+    let cluster = TestCluster::start_with_arguments(&PROMPT_TRIM_ARGUMENTS).await;
     cluster.create_database("shop", &["--set=wal_level=logical", "--retention=1s"]).await;
     let setup = [CREATE_TABLES, FILL_SEGMENTS, CREATE_SLOT, "INSERT INTO items VALUES (1);", FILL_SEGMENTS];
     cluster.run_sql("shop", &setup.concat()).await;
-    let lsn: Lsn = cluster.run_sql("shop", "SELECT pg_current_wal_lsn()").await.parse().unwrap();
-    let metadata = cluster.open_metadata();
-    let run_cleanup = async || {
-        cluster.run_sql("shop", "INSERT INTO filler VALUES ('')").await;
-        tokio::time::sleep(Duration::from_millis(500)).await;
-        cluster.run_json(&["gc", "shop"]).await;
-        metadata.list_records::<ArchiveRecord>(&()).await.unwrap().pop()
-    };
-    let mut archived_lsn = Lsn::ZERO;
-    while archived_lsn < lsn {
-        archived_lsn = run_cleanup().await.map_or(Lsn::ZERO, |archive| archive.end.get_lsn());
-    }
-    wait_until("the horizon has passed the objects with the slot's WAL", async || {
-        run_cleanup().await;
-        metadata.list_records::<HorizonRecord>(&()).await.unwrap().iter().any(|horizon| horizon.lsn > archived_lsn)
-    })
-    .await;
+    let archived_lsn = expire_current_wal(&cluster).await;
     ServerEvent::LostHost.replace_server(&cluster, "shop").await;
     assert_eq!(consume_inserts(&cluster.connect_to_branch("shop").await).await, ["id[integer]:1"]);
 
     cluster.run_sql("shop", "SELECT pg_drop_replication_slot('changes')").await;
-    let is_deleted = async || run_cleanup().await.unwrap().deleted_below > archived_lsn;
+    let is_deleted = async || run_cleanup(&cluster).await.unwrap().deleted_below > archived_lsn;
     wait_until("the WAL is deleted", is_deleted).await;
     // This slot begins in a segment whose start no log holds.
     cluster.run_sql("shop", &[CREATE_SLOT, "INSERT INTO items VALUES (2);", FILL_SEGMENTS].concat()).await;

@@ -8,6 +8,7 @@ use branchline_runtime::{StockServer, install_postgres, run_command};
 use tempfile::TempDir;
 
 use crate::cold_branch::run_client_program;
+use crate::durable_slots::{PROMPT_TRIM_ARGUMENTS, expire_current_wal};
 use crate::harness::{TestCluster, wait_until};
 use crate::server_events::ServerEvent;
 
@@ -35,6 +36,10 @@ impl Archive {
 
     async fn create_database(&self, cluster: &TestCluster, settings: &[&str]) {
         cluster.create_database("shop", &[&["--set=archive_mode=on"], settings].concat()).await;
+        self.take_base_backup(cluster).await;
+    }
+
+    async fn take_base_backup(&self, cluster: &TestCluster) {
         cluster.run_sql("shop", "CREATE TABLE items (label text, padding text)").await;
         let uri = cluster.get_uri("shop").await;
         let target = self.base_backup.path().to_str().unwrap();
@@ -130,4 +135,22 @@ async fn archive_follows_the_writes_endpoint() {
     }
     ServerEvent::Swap.replace_server(&cluster, "shop/nested").await;
     archive.check_recovery(&cluster, "shop/nested").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn unarchived_wal_outlives_retention_after_a_swap_enabled_archiving() {
+    let cluster = TestCluster::start_with_arguments(&PROMPT_TRIM_ARGUMENTS).await;
+    let archive = Archive::create();
+    let command = format!("--set=archive_command=test ! -f {0}/fail && cp %p {0}/%f", archive.get_path());
+    cluster.create_database("shop", &["--retention=1s", &command]).await;
+    cluster.run_sql("shop", "ALTER SYSTEM SET archive_mode = always").await;
+    ServerEvent::Swap.replace_server(&cluster, "shop").await;
+    archive.take_base_backup(&cluster).await;
+    let fail_path = archive.directory.path().join("fail");
+    fs::write(&fail_path, "").unwrap();
+    insert_rows(&cluster, "shop", "expired").await;
+    expire_current_wal(&cluster).await;
+    ServerEvent::LostHost.replace_server(&cluster, "shop").await;
+    fs::remove_file(fail_path).unwrap();
+    archive.check_recovery(&cluster, "shop").await;
 }
