@@ -201,9 +201,14 @@ impl FrameWriter {
     /// Writes what the socket takes. Returns false, and loses no data, if a non-blocking socket is full or the write
     /// timeout expires. After an error, the connection is unusable.
     pub fn try_flush_frames(&mut self) -> Result<bool> {
+        self.try_flush_with(|mut socket, bytes| socket.write(bytes))
+    }
+
+    /// Like `try_flush_frames`, with `write` as the system call.
+    pub fn try_flush_with(&mut self, write: impl Fn(&TcpStream, &[u8]) -> io::Result<usize>) -> Result<bool> {
         let preparation = self.buffer.prepare_output();
         while let Some(bytes) = self.buffer.get_unsent_bytes() {
-            match (&*self.socket).write(bytes) {
+            match write(&self.socket, bytes) {
                 Ok(byte_count) => self.buffer.record_write(byte_count),
                 Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock => return preparation.map(|()| false),

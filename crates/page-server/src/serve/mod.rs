@@ -7,6 +7,7 @@
 mod page_read;
 mod reply_queue;
 mod start_state;
+mod thread_pool;
 mod threads;
 
 use std::net::TcpStream;

@@ -9,6 +9,7 @@ use branchline_types::{Error, Result};
 use branchline_wire::MAX_FRAME_BYTES;
 use branchline_wire::blocking::FrameWriter;
 use parking_lot::{Condvar, Mutex};
+use socket2::SockRef;
 
 use super::encode_message;
 use crate::Node;
@@ -19,17 +20,30 @@ struct Output {
     slots: VecDeque<Option<Vec<u8>>>,
     /// Sequence number of the first slot.
     first_sequence: usize,
-    /// Whether the writer keeps its memory between replies.
-    reuses_buffers: bool,
+    /// Without one, the writer frees its memory after each reply, and `send_frame` does not wait for the client.
+    has_dedicated_thread: bool,
 }
 
 impl Output {
+    /// Returns false if the socket is full.
+    fn try_flush_frames(&mut self) -> Result<bool> {
+        let flags = libc::MSG_DONTWAIT | libc::MSG_NOSIGNAL;
+        let is_flushed =
+            self.writer.try_flush_with(|socket, bytes| SockRef::from(socket).send_with_flags(bytes, flags))?;
+        if is_flushed {
+            self.release_buffers();
+        }
+        Ok(is_flushed)
+    }
+
     fn flush_frames(&mut self) -> Result<()> {
-        self.writer.flush_frames()?;
-        if !self.reuses_buffers {
+        self.writer.flush_frames().map(|()| self.release_buffers())
+    }
+
+    fn release_buffers(&mut self) {
+        if !self.has_dedicated_thread {
             self.writer.shrink_buffers();
         }
-        Ok(())
     }
 }
 
@@ -41,19 +55,42 @@ struct Shared {
 }
 
 impl Shared {
-    /// Fills a slot, and sends every reply that no longer has a predecessor.
-    fn complete_reply(&self, sequence: usize, frame: Vec<u8>) {
-        let output = &mut *self.output.lock();
+    /// Fills a slot, and queues every reply that no longer has a predecessor.
+    fn queue_reply(&self, output: &mut Output, sequence: usize, frame: Vec<u8>) {
         output.slots[sequence - output.first_sequence] = Some(frame);
         while let Some(Some(frame)) = output.slots.pop_front_if(|slot| slot.is_some()) {
             output.first_sequence += 1;
             output.writer.queue_frame(|buffer| buffer.extend_from_slice(&frame));
         }
-        if output.flush_frames().is_err() {
-            // The connection's thread sees the shutdown at its next read.
-            let _ = self.socket.shutdown(Shutdown::Both);
-        }
         self.has_free_slot.notify_one();
+    }
+
+    /// Sends the reply in its turn. Any wait for the client happens on another thread.
+    fn complete_reply(self: Arc<Self>, sequence: usize, frame: Vec<u8>) {
+        let unqueued_frame = match self.output.try_lock() {
+            Some(mut output) => {
+                self.queue_reply(&mut output, sequence, frame);
+                if output.try_flush_frames() == Ok(true) {
+                    return;
+                }
+                None
+            }
+            None => Some(frame),
+        };
+        tokio::task::spawn_blocking(move || {
+            let mut output = self.output.lock();
+            if let Some(frame) = unqueued_frame {
+                self.queue_reply(&mut output, sequence, frame);
+            }
+            if output.flush_frames().is_err() {
+                self.close_connection();
+            }
+        });
+    }
+
+    /// The connection's reader sees the shutdown.
+    fn close_connection(&self) {
+        let _ = self.socket.shutdown(Shutdown::Both);
     }
 
     fn encode_result<T>(&self, result: Result<T>, encode_value: impl FnOnce(&T, &mut Vec<u8>)) -> Vec<u8> {
@@ -76,23 +113,31 @@ impl Shared {
     }
 }
 
-pub struct ReplyQueue(Arc<Shared>);
+pub struct ReplyQueue {
+    shared: Arc<Shared>,
+    /// The owner must call `send_remainder` when the socket is writable, and serve no request until this is false.
+    pub has_unsent_remainder: bool,
+}
 
 impl ReplyQueue {
     pub fn new(writer: FrameWriter, socket: Arc<TcpStream>, node: Arc<Node>) -> Self {
-        let output = Mutex::new(Output { writer, slots: VecDeque::new(), first_sequence: 0, reuses_buffers: false });
-        Self(Arc::new(Shared { output, has_free_slot: Condvar::new(), socket, node }))
+        let output =
+            Mutex::new(Output { writer, slots: VecDeque::new(), first_sequence: 0, has_dedicated_thread: false });
+        Self {
+            shared: Arc::new(Shared { output, has_free_slot: Condvar::new(), socket, node }),
+            has_unsent_remainder: false,
+        }
     }
 
-    pub fn set_buffer_reuse(&mut self, reuses_buffers: bool) {
-        let mut output = self.0.output.lock();
-        output.reuses_buffers = reuses_buffers;
+    pub fn set_dedicated_thread(&mut self, has_dedicated_thread: bool) {
+        let mut output = self.shared.output.lock();
+        output.has_dedicated_thread = has_dedicated_thread;
         output.writer.shrink_buffers();
     }
 
     fn lock_with_free_slot(&self) -> parking_lot::MutexGuard<'_, Output> {
-        let mut output = self.0.output.lock();
-        self.0.has_free_slot.wait_while(&mut output, |output| output.slots.len() >= MAX_PENDING_REQUESTS);
+        let mut output = self.shared.output.lock();
+        self.shared.has_free_slot.wait_while(&mut output, |output| output.slots.len() >= MAX_PENDING_REQUESTS);
         output
     }
 
@@ -100,11 +145,22 @@ impl ReplyQueue {
         let mut output = self.lock_with_free_slot();
         if output.slots.is_empty() {
             output.writer.queue_frame(write_payload);
-            return output.flush_frames();
+            if output.has_dedicated_thread {
+                return output.flush_frames();
+            }
+            let is_flushed = output.try_flush_frames()?;
+            drop(output);
+            self.has_unsent_remainder = !is_flushed;
+            return Ok(());
         }
         let mut frame = Vec::new();
         write_payload(&mut frame);
         output.slots.push_back(Some(frame));
+        Ok(())
+    }
+
+    pub fn send_remainder(&mut self) -> Result<()> {
+        self.has_unsent_remainder = !self.shared.output.lock().try_flush_frames()?;
         Ok(())
     }
 
@@ -119,18 +175,19 @@ impl ReplyQueue {
             output.slots.push_back(None);
             output.first_sequence + output.slots.len() - 1
         };
-        let shared = self.0.clone();
+        let shared = self.shared.clone();
         tokio::spawn(async move {
             let result = operation.await;
-            // Compression and a slow client must not occupy a runtime thread.
-            let node = shared.node.clone();
-            let send_reply = move |slot| {
-                let frame = shared.encode_result(result, encode_value);
-                // All of a connection's replies can wait for a client that has stopped reading.
-                drop(slot);
-                shared.complete_reply(sequence, frame);
+            // Compression must not occupy a runtime thread.
+            let job_shared = shared.clone();
+            let send_reply = move || {
+                let frame = job_shared.encode_result(result, encode_value);
+                job_shared.complete_reply(sequence, frame);
+                Ok(())
             };
-            node.threads.run_in_pool(send_reply).await
+            if shared.node.threads.pool.run_job(send_reply).await.is_err() {
+                shared.close_connection();
+            }
         });
     }
 }

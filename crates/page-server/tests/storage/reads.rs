@@ -188,3 +188,22 @@ fn connections_beyond_the_thread_limit_are_served_without_a_thread_each() {
         wait_until("most connections have no thread", || (count_threads() < CONNECTION_COUNT / 2).then_some(()));
     }
 }
+
+#[test]
+fn pooled_connection_delivers_more_than_its_socket_holds() {
+    const REQUEST_COUNT: usize = 32;
+    let storage = Storage::start(1);
+    let lsn = ImageWriter::start_root(&storage).commit_images(0..256, 7).lsn;
+    // The first connections take the dedicated threads.
+    let mut connections: Vec<_> = (0..40).map(|_| connect_to_first_shard(&storage)).collect();
+    assert_eq!(read_markers(&storage, ROOT, lsn, 1), Ok(vec![7]));
+    let keys: Vec<_> = (0..256).map(|block| Key::for_page(TABLE, block)).collect();
+    for connection in &mut connections {
+        for _ in 0..REQUEST_COUNT {
+            connection.send_read(ReadRequest { keys: keys.clone(), ..build_request(ROOT, lsn, lsn, 0) }).unwrap();
+        }
+    }
+    for connection in connections.iter_mut().rev() {
+        (0..REQUEST_COUNT).for_each(|_| assert_eq!(receive_marker(connection), Ok(Some(7))));
+    }
+}
