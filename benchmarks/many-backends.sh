@@ -18,7 +18,9 @@ start_cluster --page-servers 1 "$@"
 add_clients_to_path shop
 uri=$(get_compute shop direct_uri)
 pgbench -i -q -s 30 "$uri" &>/dev/null
-echo "one backend: $(pgbench -n -S -M prepared -T 3 "$uri" | grep 'latency average')"
+pgbench -n -S -M prepared -T 3 --log --log-prefix "$BRANCHLINE_CLUSTER_DIR/latency" "$uri" >/dev/null
+cut -d ' ' -f 3 "$BRANCHLINE_CLUSTER_DIR"/latency.* | sort -n |
+  awk '{ us[NR] = $1 } END { printf "one backend: p50 %d us\n", us[int(NR / 2)] }'
 print_page_server_status before
 # Each transaction scans 100 pages.
 printf '%s\n' '\set block random(0, 49000)' \
