@@ -10,6 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use branchline_compute_shared::{LocalFile, compute_page_checksum};
+use branchline_objects::classify_not_found;
 use branchline_page_protocol::StartState;
 use branchline_postgres_format::{ControlFile, Page, RelationPath, compute_crc32c};
 use branchline_types::{BranchId, Error, ErrorKind, LogPosition, Lsn, PAGE_SIZE, Result};
@@ -180,10 +181,7 @@ impl Snapshot {
         let path = RelationPath::parse(name.as_bytes());
         let path = path.ok_or_else(|| Error::corruption(format!("{name:?} is not a relation file")))?;
         let mut chunks = match objects.get(&object_path).await {
-            Err(object_store::Error::NotFound { .. }) => {
-                self.probe_object_store(objects).await?;
-                return Err(Error::corruption(format!("{object_path} is missing")));
-            }
+            Err(object_store::Error::NotFound { .. }) => return Err(classify_not_found(&**objects, &object_path).await),
             object => object.map_err(Error::unavailable)?.into_stream(),
         };
         let output = Arc::new(files.directory.create_file(name)?);
@@ -210,13 +208,6 @@ impl Snapshot {
             )));
         }
         Ok(())
-    }
-
-    /// Fails unless the store finds an object that exists beside the snapshot's. Otherwise "not found" proves nothing.
-    async fn probe_object_store(&self, objects: &Objects) -> Result<()> {
-        let path = self.get_object_path("probe");
-        objects.put(&path, "probe".into()).await.map_err(Error::unavailable)?;
-        objects.get(&path).await.map(drop).map_err(Error::unavailable)
     }
 
     /// Deletes this snapshot's objects, and those of any earlier one that a crash left behind.

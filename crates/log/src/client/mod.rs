@@ -203,11 +203,7 @@ impl LogClient {
 
     /// Returns once even a recovery from the object store alone ends the log after `lsn`.
     pub async fn wait_for_archive_backup(&self, branch: BranchId, lsn: Lsn) -> Result<()> {
-        let archival = self.0.archives.wait_until(|_| (self.get_archived_cursor(branch).get_lsn() > lsn).then_some(()));
-        let purge = self.0.logs.wait_until(|logs| logs.get_record(&branch).is_none().then_some(()));
-        tokio::select! {
-            () = archival => self.get_metadata().wait_for_backup().await,
-            () = purge => Err(Error::not_found(format!("branch {branch} has no log"))),
-        }
+        self.archive_wal_up_to(branch, lsn + 1).await?;
+        self.get_metadata().wait_for_backup().await
     }
 }
