@@ -117,7 +117,7 @@ impl Storage {
         self.start_node(name, NodeRole::PageServer, self.context.objects.clone());
     }
 
-    pub fn start_node(&self, name: &str, role: NodeRole, objects: Arc<dyn ObjectStore>) {
+    pub fn start_node(&self, name: &str, role: NodeRole, objects: Arc<dyn ObjectStore>) -> NodeContext {
         self.stop_node(name);
         let [control, data] = [(); 2].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
         let context = NodeContext {
@@ -136,6 +136,7 @@ impl Storage {
         let (address, listeners, runtime) =
             (context.data_address.clone(), Listeners { control, data }, create_runtime(name));
         let config = self.config.clone();
+        let returned_context = context.clone();
         runtime.spawn(async move {
             match role {
                 NodeRole::LogServer => {
@@ -148,6 +149,7 @@ impl Storage {
         wait_until("the node is registered", || {
             self.log.get_nodes().get_record(&name.into()).filter(|node| node.data_address == address)
         });
+        returned_context
     }
 
     pub fn stop_node(&self, name: &str) {

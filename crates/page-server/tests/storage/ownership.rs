@@ -1,7 +1,7 @@
 //! Restarts, moves, splits and cleanup keep every retained version.
 
 use branchline_metadata::Transaction;
-use branchline_metadata::records::{BranchRecord, HorizonRecord, LogRecord};
+use branchline_metadata::records::{BranchRecord, HorizonRecord, LogRecord, NodeRole};
 use branchline_rpc::calls::page_server::{CleanUpDatabase, FlushDatabase, GetIngestStatus, PreloadShard};
 use branchline_types::*;
 use futures::TryStreamExt;
@@ -205,4 +205,43 @@ fn damaged_layers_are_never_served_and_are_rebuilt_from_the_log() {
         storage.start_page_server("pages-0");
         history.check_versions(&storage);
     }
+}
+
+#[test]
+fn repair_discards_nothing_while_the_wal_that_it_needs_is_missing() {
+    let (storage, mut history) = (Storage::start(1), History::default());
+    let mut writer = ImageWriter::start_root(&storage);
+    let imported_objects = list_layer_objects(&storage);
+    let position = history.write_version(&mut writer, ROOT);
+    writer.writer.close_log();
+    storage.broadcast_call(&FlushDatabase { database: DATABASE });
+
+    let (runtime, store) = (&storage.runtime, &storage.context.objects);
+    // A restarted log server serves no WAL that is archived.
+    for index in 0..3 {
+        storage.start_node(&format!("log-{index}"), NodeRole::LogServer, store.clone());
+    }
+    let mut objects: Vec<_> = runtime.block_on(store.list(None).try_collect()).unwrap();
+    objects.retain(|object| {
+        let is_new_layer = object.location.extension() == Some("layer") && !imported_objects.contains(object);
+        is_new_layer || object.location.as_ref().contains("/wal/")
+    });
+    let get_hidden_path = |object: &ObjectMeta| format!("hidden/{}", object.location).into();
+    for object in &objects {
+        runtime.block_on(store.rename(&object.location, &get_hidden_path(object))).unwrap();
+    }
+    let metrics = storage.start_node("pages-0", NodeRole::PageServer, store.clone()).metrics;
+    assert_eq!(read_markers(&storage, ROOT, position.lsn, BLOCK_COUNT).unwrap_err().kind, ErrorKind::Corruption);
+    wait_until("the repair has failed", || {
+        let mut text = String::new();
+        prometheus_client::encoding::text::encode(&mut text, &metrics.lock()).unwrap();
+        assert!(text.contains("rewound_branches_total 0"));
+        text.contains("failed_repairs_total 1").then_some(())
+    });
+
+    for object in &objects {
+        runtime.block_on(store.rename(&get_hidden_path(object), &object.location)).unwrap();
+    }
+    storage.broadcast_call(&CleanUpDatabase { database: DATABASE });
+    history.check_versions(&storage);
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use branchline_metadata::records::{BranchRecord, LogRecord};
+use branchline_metadata::records::{BranchRecord, LogRecord, NodeRole};
 use branchline_metadata::store::Operation;
 use branchline_metadata::{KEY_ROOT, Metadata};
 use branchline_metadata_backup::restore_metadata;
@@ -13,7 +13,7 @@ use tokio::time::{Instant, sleep};
 
 use super::final_checks::wait_until;
 use super::{Clients, repeat_until};
-use crate::cluster::{NODES, choose_value};
+use crate::cluster::{NODES, choose_value, list_hosts};
 use crate::etcd::Defect;
 use crate::faults::{Schedule, inject_faults};
 use crate::objects::ObjectFault;
@@ -36,8 +36,11 @@ pub enum StorageFault {
 }
 
 impl Clients {
-    async fn run_workload_phase(&self) {
-        self.run_workload(choose_value(&[500, 3000, 10_000]), Instant::now() + PHASE_DURATION).await
+    async fn run_workload_phase(&self, fault: StorageFault) {
+        // `gc` folds the newest layers into the oldest run, which no repair can rebuild.
+        let max_cleanup_pauses =
+            if matches!(fault, StorageFault::HiddenLayers) { [10_000, 30_000, 30_000] } else { [500, 3000, 10_000] };
+        self.run_workload(choose_value(&max_cleanup_pauses), Instant::now() + PHASE_DURATION).await
     }
 
     fn set_object_fault(&self, fault: Option<ObjectFault>) {
@@ -51,6 +54,10 @@ impl Clients {
         layers.sort_by_key(|object| object.last_modified);
         let newest_layers = layers.into_iter().rev().take(rand::random_range(1..=6));
         self.set_object_fault(Some(ObjectFault::HiddenObjects(newest_layers.map(|object| object.location).collect())));
+        // Its caches would hide the fault.
+        let host = choose_value(&list_hosts(NodeRole::PageServer));
+        self.cluster.kill_node(host);
+        self.cluster.start_node(host);
         Ok(())
     }
 
@@ -105,7 +112,7 @@ impl Clients {
     /// Returns a summary.
     pub async fn run_storage_fault(&self, fault: StorageFault, database: DatabaseId) -> Result<String> {
         for _ in 0..ROUND_COUNT {
-            self.run_workload_phase().await;
+            self.run_workload_phase(fault).await;
             match fault {
                 StorageFault::NotFound => {
                     let is_total = rand::random_bool(0.5);
@@ -114,14 +121,14 @@ impl Clients {
                     } else {
                         ObjectFault::FailingReads
                     }));
-                    self.run_workload_phase().await;
+                    self.run_workload_phase(fault).await;
                 }
                 StorageFault::HiddenLayers => {
                     self.are_objects_hidden.set(true);
                     let hide_layers = async || self.hide_newest_layers().await.expect("the listing has no faults");
                     tokio::join!(
                         repeat_until(Instant::now() + PHASE_DURATION, 8000, hide_layers),
-                        self.run_workload_phase()
+                        self.run_workload_phase(fault)
                     );
                 }
                 StorageFault::MetadataLoss => self.lose_metadata(database).await?,
