@@ -69,3 +69,13 @@ server now asks the log servers to archive, and waits for that, before it publis
 
 The `recovery` model has 50,089 states and no violation, and catches six seeded defects with traces of 1 to 10 steps.
 The added time of `gc` and of a publication was not measured.
+
+|Simulation|Seeds, all passed|
+|---|---|
+|`metadata-loss`, with two restores each|50|
+|`not-found`|16|
+|`hidden-layers`|20|
+
+The first `hidden-layers` schedule passed but proved little: four seeds had one rewind. Caches hid the fault, and `gc`
+folded the layers into a run that cannot be rebuilt. With page-server restarts and rare `gc`, 20 seeds have 65 rewinds.
+They also reach the original race, in which cleanup deletes the WAL first; the rewind's publication is then refused.
