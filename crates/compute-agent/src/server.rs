@@ -7,6 +7,7 @@ use branchline_metadata::records::{DatabaseRecord, get_default_cache_bytes};
 use branchline_page_protocol::{ShardRoutes, StartState};
 use branchline_postgres_format::SparseFile;
 use branchline_runtime::PostgresInstallation;
+use branchline_session_protocol::{SESSION_KEY_VARIABLE, SessionKey};
 use branchline_shim_launcher::{CacheSizes, configure_command, split_cache_bytes};
 use branchline_types::{Error, Lsn, Result};
 use branchline_wire::Scope;
@@ -178,6 +179,8 @@ impl PreparedServer {
         let mut command = installation.build_command("postgres");
         directory.set_command_user(&mut command);
         command.args(["-D", DATA_DIRECTORY_ALIAS]);
+        let session_key = SessionKey::derive_for_branch(&agent.context.cluster_secret, shared.get_routing()?.branch);
+        command.env(SESSION_KEY_VARIABLE, session_key.format_hex());
         let tls_settings = if agent.context.tls.is_some() { crate::tls::create_certificate(&directory)? } else { &[] };
         let cleared_settings = if self.is_token_branch { CLEARED_SETTINGS } else { &[] };
         let extra_settings = &[extra_settings, &wal_setup.list_settings(), tls_settings, cleared_settings].concat();

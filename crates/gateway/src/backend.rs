@@ -3,6 +3,10 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use branchline_session_protocol::{
+    BlockingReason, REPORT_TAG, REPORT_TOKEN_SETTING, SessionKey, SessionState, StateChange, decode_message,
+};
+use branchline_types::Secret;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
@@ -15,23 +19,25 @@ use crate::protocol::{
 };
 use crate::route::{ENDPOINT_SETTING, StartupParameters};
 use crate::scram::{ClientExchange, RoleKeys};
-use crate::state::SessionState;
 use crate::tls::BackendTls;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
-/// Bounds the rows of one internal exchange, and therefore a connection's state.
-const MAX_RESULT_BYTES: usize = 64 << 20;
-const INTERNAL_STATEMENT: &[u8] = b"branchline.internal";
-/// The shim runs a statement with this prefix even for a superseded route version, as a read-only transaction.
-const INTERNAL_PREFIX: &[u8] = b"/* branchline session state */ ";
-/// The shim changes this reported parameter whenever a transaction may have changed the session state.
-pub const SESSION_VERSION_PARAMETER: &[u8] = b"branchline.session_version";
+/// Bounds the responses of one internal exchange, which can repeat a connection's whole state.
+const MAX_RESULT_BYTES: usize = 256 << 20;
+pub const INTERNAL_STATEMENT: &[u8] = b"branchline.internal";
+
+/// What the gateway needs to connect to any server.
+#[derive(Clone)]
+pub struct BackendConnector {
+    pub tls: BackendTls,
+    pub cluster_secret: Secret,
+}
 
 /// What opens a backend for one client.
 pub struct Login {
     pub parameters: StartupParameters,
     pub keys: RoleKeys,
-    pub tls: BackendTls,
+    pub connector: BackendConnector,
 }
 
 #[derive(Clone, Default)]
@@ -67,6 +73,7 @@ async fn connect_socket(address: &str) -> SqlResult<TcpStream> {
 pub struct InternalRequests {
     pub messages: Messages,
     pub batch_count: usize,
+    pub may_open_transaction: bool,
 }
 
 impl InternalRequests {
@@ -75,35 +82,25 @@ impl InternalRequests {
         self.batch_count += 1;
     }
 
-    /// Runs one statement for each parameter list. It uses a named statement, so the client's unnamed one survives.
-    pub fn put_statement(&mut self, text: &[u8], parameter_lists: &[&[&[u8]]]) {
-        self.messages.put_parse(INTERNAL_STATEMENT, &[INTERNAL_PREFIX, text].concat(), &[]);
-        for parameters in parameter_lists {
-            self.messages.put_execution(INTERNAL_STATEMENT, parameters);
-        }
-        self.end_batch();
-        self.messages.put_close(INTERNAL_STATEMENT);
-        self.end_batch();
-    }
-
-    pub fn put_command(&mut self, text: &[u8]) {
-        self.put_statement(text, &[&[]]);
+    /// It removes the backend's unnamed statement.
+    pub fn put_query(&mut self, text: &[u8]) {
+        self.messages.put_message(request::QUERY, &[text, b"\0"]);
+        self.batch_count += 1;
     }
 }
 
 #[derive(Default)]
 pub struct InternalResult {
-    /// Bodies of `DataRow` messages.
-    pub rows: Vec<Vec<u8>>,
     /// Bodies of `ParameterDescription` and `RowDescription` messages, one after the other.
     pub descriptions: Vec<u8>,
     pub errors: Vec<SqlError>,
     pub has_executed: bool,
+    pub is_in_failed_transaction: bool,
 }
 
 impl InternalResult {
-    pub fn into_rows(self) -> SqlResult<Vec<Vec<u8>>> {
-        self.errors.into_iter().next().map_or(Ok(self.rows), Err)
+    pub fn check_success(self) -> SqlResult<()> {
+        self.errors.into_iter().next().map_or(Ok(()), Err)
     }
 }
 
@@ -115,8 +112,11 @@ pub struct Backend {
     pub parameters: BTreeMap<Vec<u8>, Vec<u8>>,
     /// Messages, such as notifications, that arrived while the gateway was reading, and that the client must get.
     pub undelivered: Messages,
-    /// What the gateway has restored on this backend before the client first uses it.
-    pub restored_state: SessionState,
+    pub session_key: SessionKey,
+    /// The backend's state at its last `ReadyForQuery`.
+    pub state: SessionState,
+    /// The bodies of the report messages since then.
+    pub partial_report: Vec<u8>,
 }
 
 /// A backend that waits for the SCRAM proof. Opening it needs no secret.
@@ -127,16 +127,20 @@ pub struct ChallengedBackend {
 }
 
 impl ChallengedBackend {
-    pub async fn open(target: Target, parameters: &StartupParameters, tls: &BackendTls) -> SqlResult<Self> {
-        let (address, startup_packet) = (target.server.address.clone(), encode_startup_packet(&target, parameters));
-        let (stream, channel_binding) = tls.negotiate_stream(connect_socket(&address).await?).await?;
+    pub async fn open(target: Target, parameters: &StartupParameters, connector: &BackendConnector) -> SqlResult<Self> {
+        let address = target.server.address.clone();
+        let session_key = SessionKey::derive_for_branch(&connector.cluster_secret, target.branch);
+        let startup_packet = encode_startup_packet(&target, parameters, session_key);
+        let (stream, channel_binding) = connector.tls.negotiate_stream(connect_socket(&address).await?).await?;
         let mut backend = Backend {
             peer: Peer::new(stream),
             target,
             cancel_target: CancelTarget { address, key: Vec::new() },
             parameters: BTreeMap::new(),
             undelivered: Messages::default(),
-            restored_state: SessionState::default(),
+            session_key,
+            state: SessionState { blocking_reason: Some(BlockingReason::UnreportedState), ..Default::default() },
+            partial_report: Vec::new(),
         };
         backend.peer.send_messages(&startup_packet).await?;
         backend.receive_authentication(authentication::SASL).await?;
@@ -164,7 +168,7 @@ impl ChallengedBackend {
         backend.receive_authentication(authentication::OK).await?;
         loop {
             match backend.receive_login_message().await? {
-                (response::READY_FOR_QUERY, _) => return Ok(backend),
+                (response::READY_FOR_QUERY, _) => return backend.apply_report().map(|_| backend),
                 (response::BACKEND_KEY_DATA, key) => backend.cancel_target.key = key,
                 (response::NOTICE, body) => drop(backend.undelivered.put_message(response::NOTICE, &[&body])),
                 (tag, body) => backend.record_asynchronous_message(tag, &body)?,
@@ -175,7 +179,7 @@ impl ChallengedBackend {
 
 impl Backend {
     pub async fn open(target: Target, login: &Login) -> SqlResult<Self> {
-        ChallengedBackend::open(target, &login.parameters, &login.tls).await?.complete_login(&login.keys).await
+        ChallengedBackend::open(target, &login.parameters, &login.connector).await?.complete_login(&login.keys).await
     }
 
     async fn receive_login_message(&mut self) -> SqlResult<(u8, Vec<u8>)> {
@@ -192,16 +196,32 @@ impl Backend {
         data.map(<[u8]>::to_vec).ok_or_else(build_error)
     }
 
-    fn record_asynchronous_message(&mut self, tag: u8, body: &[u8]) -> SqlResult<()> {
+    pub fn record_asynchronous_message(&mut self, tag: u8, body: &[u8]) -> SqlResult<()> {
         match tag {
             response::PARAMETER_STATUS => {
                 let mut fields = Fields(body);
                 self.parameters.insert(fields.take_string()?.to_vec(), fields.take_string()?.to_vec());
             }
             response::NOTIFICATION => drop(self.undelivered.put_message(tag, &[body])),
+            REPORT_TAG => self.partial_report.extend(body),
             _ => {}
         }
         Ok(())
+    }
+
+    /// Must run at each `ReadyForQuery`. Returns whether the `LISTEN` registrations or the blocking reason have changed.
+    #[inline]
+    pub fn apply_report(&mut self) -> SqlResult<bool> {
+        let mut affects_swaps = false;
+        if !self.partial_report.is_empty() {
+            let changes: Vec<StateChange> = decode_message(&std::mem::take(&mut self.partial_report))
+                .map_err(SqlError::create_protocol_violation)?;
+            for change in changes {
+                affects_swaps |= matches!(change, StateChange::Channels(_) | StateChange::BlockingReason(_));
+                self.state.apply_change(change);
+            }
+        }
+        Ok(affects_swaps)
     }
 
     /// Sends `requests`, and reads the responses to `requests.batch_count` batches. An `Err` leaves the backend unusable.
@@ -209,21 +229,30 @@ impl Backend {
         let mut result = InternalResult::default();
         let (mut remaining_batches, mut remaining_bytes, mut sent_bytes) = (requests.batch_count, MAX_RESULT_BYTES, 0);
         let mut is_unanswered = !requests.messages.0.is_empty();
+        let mut last_error = None;
         while remaining_batches > 0 {
-            let (tag, body) = self.peer.exchange_message(&requests.messages, &mut sent_bytes, remaining_bytes).await?;
+            let message = self.peer.exchange_message(&requests.messages, &mut sent_bytes, remaining_bytes).await;
+            // A backend exits after the error of a restoration.
+            let (tag, body) = message.map_err(|error| last_error.take().unwrap_or(error))?;
+            if matches!(tag, response::ERROR | response::READY_FOR_QUERY) {
+                last_error = (tag == response::ERROR).then(|| SqlError(body.clone()));
+            }
+            if tag == response::READY_FOR_QUERY {
+                self.apply_report()?;
+                result.is_in_failed_transaction = body == b"E";
+            }
             remaining_bytes -= body.len();
-            is_unanswered &= matches!(tag, response::READY_FOR_QUERY | response::NOTIFICATION);
+            is_unanswered &= matches!(tag, response::READY_FOR_QUERY | response::NOTIFICATION | REPORT_TAG);
             match tag {
                 // This is for the client's `Sync` in a failed copy, because each internal batch has another response first.
                 response::READY_FOR_QUERY if is_unanswered => drop(self.undelivered.put_message(tag, &[&body])),
-                response::READY_FOR_QUERY if body == b"I" => remaining_batches -= 1,
+                response::READY_FOR_QUERY if body == b"I" || requests.may_open_transaction => remaining_batches -= 1,
                 response::READY_FOR_QUERY => return Err(SqlError::create_protocol_violation("a transaction is open")),
                 response::ERROR if is_fatal_error(&body) => return Err(SqlError(body)),
                 response::ERROR => result.errors.push(SqlError(body)),
-                response::DATA_ROW => result.rows.push(body),
                 response::PARAMETER_DESCRIPTION | response::ROW_DESCRIPTION => result.descriptions.extend(body),
                 _ => {
-                    result.has_executed |= !response::precedes_execution(tag);
+                    result.has_executed |= tag != REPORT_TAG && !response::precedes_execution(tag);
                     self.record_asynchronous_message(tag, &body)?;
                 }
             }
@@ -243,8 +272,12 @@ impl Backend {
 }
 
 /// PostgreSQL applies `options` first and then the parameters in order, so the route's settings come last.
-fn encode_startup_packet(target: &Target, parameters: &StartupParameters) -> Messages {
+fn encode_startup_packet(target: &Target, parameters: &StartupParameters, session_key: SessionKey) -> Messages {
     let mut settings = vec![("branchline.branch_id", target.branch.to_string())];
+    settings.push((
+        REPORT_TOKEN_SETTING.to_str().expect("the name is ASCII"),
+        session_key.derive_report_token().format_hex(),
+    ));
     if let Some(endpoint) = &target.endpoint {
         settings.push((ENDPOINT_SETTING, endpoint.name.clone()));
         settings.push(("branchline.route_version", endpoint.version.to_string()));

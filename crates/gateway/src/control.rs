@@ -8,47 +8,39 @@ use std::time::Duration;
 
 use branchline_rpc::RpcRouter;
 use branchline_rpc::calls::gateway::{
-    AttachListeners, CancelQuery, CancelSwap, HoldConnections, HoldScope, PrepareSwap, ResumeConnections,
-    ServerAddress, SwapReport, SyncRoute,
+    AttachListeners, CancelQuery, CancelSwap, PREPARE_TIMEOUT, PrepareSwap, ResumeConnections, ServerAddress,
+    SwapReport, SyncRoute,
 };
 use branchline_types::{BranchId, Error, Result};
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep_until};
 
 use crate::Gateway;
 use crate::directory::Route;
+use crate::hold::Hold;
 use crate::registry::{Progress, SessionHandle};
 
 /// How long a route change waits for open transactions. Requests behind a longer one are sent again if refused.
 const ROUTE_DRAIN_TIMEOUT: Duration = Duration::from_millis(250);
-const PREPARE_TIMEOUT: Duration = Duration::from_secs(10);
 const ATTACH_TIMEOUT: Duration = Duration::from_secs(2);
-const LONG_TRANSACTION_POLL_INTERVAL: Duration = Duration::from_millis(2);
-/// A connection is held only for transactions at most this many times as long as its own usual ones.
-const MAX_HOLD_RATIO: u32 = 8;
+
+/// A branch's hot standby.
+#[derive(Clone)]
+pub struct Replacement {
+    pub server: ServerAddress,
+    /// The spare backends must have the state that their sessions had at this time, or a later one.
+    pub preparation_time: Instant,
+    /// When the spare backends close.
+    pub expiry: Instant,
+}
 
 #[derive(Clone, Default)]
 pub struct SwapState {
     /// Positive, and unique in the process.
     pub generation: u64,
-    /// The hot standby, and the expiry of the backends on it.
-    replacement: Option<(ServerAddress, Instant)>,
-    /// The shortest usual transaction duration that is held, and the hold's expiry.
-    hold: Option<(Duration, Instant)>,
-}
-
-impl SwapState {
-    pub fn get_replacement(&self) -> Option<&ServerAddress> {
-        self.replacement.as_ref().map(|(server, _)| server)
-    }
-
-    pub fn is_holding(&self, usual_duration: Duration) -> bool {
-        self.hold.is_some_and(|(min_duration, _)| usual_duration >= min_duration)
-    }
-
-    pub fn is_holding_all(&self) -> bool {
-        self.is_holding(Duration::ZERO)
-    }
+    pub replacement: Option<Replacement>,
+    /// With its expiry.
+    pub hold: Option<(Arc<Hold>, Instant)>,
 }
 
 #[derive(Default)]
@@ -61,10 +53,6 @@ impl SwapTable {
     pub fn get_state(&self, branch: BranchId) -> SwapState {
         self.states.lock().1.get(&branch).cloned().unwrap_or_default()
     }
-}
-
-fn is_on_branch(progress: &Progress, branch: BranchId) -> bool {
-    progress.target.as_ref().is_some_and(|target| target.branch == branch)
 }
 
 pub fn build_router(gateway: Arc<Gateway>) -> RpcRouter<Arc<Gateway>> {
@@ -94,7 +82,7 @@ impl Gateway {
     }
 
     /// Applies `update`, and returns the generation. It is a new one if `update` returns true.
-    fn update_swap(&self, branch: BranchId, update: impl FnOnce(&mut SwapState) -> bool) -> u64 {
+    pub(crate) fn update_swap(&self, branch: BranchId, update: impl FnOnce(&mut SwapState) -> bool) -> u64 {
         let (last_generation, states) = &mut *self.swaps.states.lock();
         let mut state = states.remove(&branch).unwrap_or_default();
         if update(&mut state) {
@@ -110,7 +98,7 @@ impl Gateway {
     }
 
     /// Returns the time after `duration`, at which a task removes whatever has expired in the branch's swap state.
-    fn schedule_expiry(self: &Arc<Self>, branch: BranchId, duration: Duration) -> Instant {
+    pub(crate) fn schedule_expiry(self: &Arc<Self>, branch: BranchId, duration: Duration) -> Instant {
         let (gateway, expiry) = (self.clone(), Instant::now() + duration);
         tokio::spawn(async move {
             sleep_until(expiry).await;
@@ -120,107 +108,34 @@ impl Gateway {
                     tracing::warn!(%branch, "a hold of connections expired before its swap ended it");
                     gateway.metrics.expired_holds.inc();
                 }
-                state.replacement.take_if(|(_, end)| *end <= expiry).is_some() || is_hold_expired
+                state.replacement.take_if(|replacement| replacement.expiry <= expiry).is_some() || is_hold_expired
             });
         });
         expiry
     }
 
-    fn list_branch_sessions(&self, branch: BranchId) -> Vec<Arc<SessionHandle>> {
+    pub(crate) fn list_branch_sessions(&self, branch: BranchId) -> Vec<Arc<SessionHandle>> {
         let mut sessions = self.registry.list_sessions(branch.get_database());
-        sessions.retain(|handle| is_on_branch(&handle.progress.lock(), branch));
+        sessions.retain(|handle| handle.progress.lock().is_on_branch(branch));
         sessions
-    }
-
-    fn build_report(&self, branch: BranchId, blockers: &[Arc<SessionHandle>]) -> SwapReport {
-        let describe_blocker = |handle: &Arc<SessionHandle>| {
-            handle.build_report(match handle.times.get_open_duration() {
-                Some(duration) => format!("its transaction has been open for {duration:.1?}"),
-                None => "its state is being read or restored".to_owned(),
-            })
-        };
-        let mut report = SwapReport { blockers: blockers.iter().map(describe_blocker).collect(), ..Default::default() };
-        for handle in self.list_branch_sessions(branch) {
-            let Progress { is_listening, obstacle, login_refusal, .. } = handle.progress.lock().clone();
-            report.connection_count += 1;
-            report.listener_count += usize::from(is_listening);
-            report.unmovable.extend(obstacle.or(login_refusal).map(|reason| handle.build_report(reason)));
-        }
-        report
     }
 
     async fn prepare_swap(self: Arc<Self>, call: PrepareSwap) -> Result<SwapReport> {
         let PrepareSwap { branch, replacement, expires_after } = call;
         let expiry = self.schedule_expiry(branch, expires_after);
         let generation = self.update_swap(branch, |state| {
-            state.replacement = Some((replacement, expiry));
+            state.replacement = Some(Replacement { server: replacement, preparation_time: Instant::now(), expiry });
             true
         });
         let is_pending = |_: &SessionHandle, progress: &Progress| {
-            is_on_branch(progress, branch)
+            progress.is_on_branch(branch)
                 && (progress.completed_generation < generation || progress.preparation_count > 0)
         };
         let deadline = Instant::now() + PREPARE_TIMEOUT;
-        let blockers = self.registry.wait_for_sessions(branch.get_database(), deadline, is_pending).await;
-        Ok(self.build_report(branch, &blockers))
-    }
-
-    fn start_hold(&self, branch: BranchId, min_duration: Duration, expiry: Instant) -> u64 {
-        self.update_swap(branch, |state| {
-            state.hold = Some((min_duration, expiry));
-            true
-        })
-    }
-
-    async fn hold_connections(self: Arc<Self>, call: HoldConnections) -> Result<SwapReport> {
-        let (branch, deadline) = (call.branch, Instant::now() + call.timeout.min(call.expires_after));
-        let expiry = self.schedule_expiry(branch, call.expires_after);
-        let blockers = match call.scope {
-            HoldScope::LongTransactions => {
-                self.start_hold(branch, Duration::MAX, expiry);
-                self.drain_long_transactions(&call, deadline, expiry).await
-            }
-            HoldScope::All => {
-                let generation = self.start_hold(branch, Duration::ZERO, expiry);
-                let is_pending = |_: &SessionHandle, progress: &Progress| {
-                    is_on_branch(progress, branch) && progress.completed_generation < generation
-                };
-                self.registry.wait_for_sessions(branch.get_database(), deadline, is_pending).await
-            }
-        };
-        Ok(self.build_report(branch, &blockers))
-    }
-
-    /// Holds the slowest connections first, and lowers the threshold as their transactions end. Under overload every
-    /// transaction can exceed the budget, and holding all of them behind the longest would stall the branch.
-    async fn drain_long_transactions(
-        &self,
-        call: &HoldConnections,
-        deadline: Instant,
-        expiry: Instant,
-    ) -> Vec<Arc<SessionHandle>> {
-        loop {
-            let (mut blockers, mut longest) = (self.list_branch_sessions(call.branch), Duration::ZERO);
-            blockers.retain(|handle| {
-                let open_duration = handle.times.get_open_duration().filter(|_| !handle.is_replication);
-                let expected = open_duration.map_or(Duration::ZERO, |open| open.max(handle.times.get_usual_duration()));
-                longest = longest.max(expected);
-                expected > call.pause_budget
-            });
-            let threshold = call.pause_budget.max(longest / MAX_HOLD_RATIO);
-            self.update_swap(call.branch, |state| match &mut state.hold {
-                // Changes within a factor of two are not worth waking every session.
-                Some((current, end)) if *end == expiry && (threshold < *current / 2 || threshold / 2 > *current) => {
-                    *current = threshold;
-                    true
-                }
-                _ => false,
-            });
-            if blockers.is_empty() || Instant::now() >= deadline {
-                return blockers;
-            }
-            sleep(LONG_TRANSACTION_POLL_INTERVAL).await;
-        }
+        self.registry.wait_for_sessions(branch.get_database(), deadline, is_pending).await;
+        let mut report = SwapReport::default();
+        self.list_branch_sessions(branch).iter().for_each(|handle| handle.add_to_report(&mut report));
+        Ok(report)
     }
 
     async fn attach_listeners(self: Arc<Self>, AttachListeners { branch, server }: AttachListeners) -> Result<()> {

@@ -37,13 +37,13 @@ impl Gateway {
     pub(crate) fn start_early_backend(&self, route: &Route, parameters: &StartupParameters) -> Option<EarlyBackend> {
         let target = self.directory.find_target(route).ok()??;
         let permit = self.early_backend_permits.0.clone().try_acquire_owned().ok()?;
-        let (parameters, tls) = (parameters.clone(), self.backend_tls.clone());
+        let (parameters, connector) = (parameters.clone(), self.backend_connector.clone());
         let ((claim_sender, claim_receiver), (backend_sender, backend_receiver)) =
             (oneshot::channel(), oneshot::channel());
         tokio::spawn(async move {
             let deadline = Instant::now() + CLAIM_TIMEOUT;
             let handover = async {
-                let backend = ChallengedBackend::open(target, &parameters, &tls).await.ok()?;
+                let backend = ChallengedBackend::open(target, &parameters, &connector).await.ok()?;
                 claim_receiver.await.ok()?;
                 backend_sender.send(backend).ok()
             };

@@ -5,11 +5,11 @@
 //!
 //! - a transaction runs on one backend;
 //! - a request is sent again only after a server has refused it without executing it;
-//! - settings, the role, prepared statements and `LISTEN` registrations move with the connection, and state that cannot
-//!   move ends the connection with SQLSTATE 57P01.
+//! - settings, the role, prepared statements, sequence values and `LISTEN` registrations move with the connection, and
+//!   state that cannot move ends the connection with SQLSTATE 57P01.
 //!
 //! A connection passes through `listener`, `startup`, `login` and `session`, which alternates between `relay` and
-//! moving. `directory` finds servers, `state` captures and restores, and `control` serves the calls of a swap.
+//! moving. `directory` finds servers, `state` restores a session's state, and `control` and `hold` serve a swap's calls.
 //!
 //! ```
 //! use branchline_gateway::RouteName;
@@ -21,6 +21,7 @@
 
 mod access;
 mod access_rules;
+mod activity;
 mod attempts;
 mod backend;
 mod config;
@@ -28,9 +29,11 @@ mod control;
 mod directory;
 mod drain;
 mod early_backend;
+mod hold;
 mod listener;
 mod login;
 mod metrics;
+mod pacing;
 mod peer;
 mod protocol;
 mod registry;
@@ -38,7 +41,6 @@ mod relay;
 mod route;
 mod scram;
 mod session;
-mod sql_text;
 mod startup;
 mod state;
 mod threads;
@@ -64,7 +66,7 @@ const MAX_CONCURRENT_PREPARATIONS: usize = 4;
 struct Gateway {
     config: Config,
     client_certificate: Option<Arc<tls::ClientCertificate>>,
-    backend_tls: tls::BackendTls,
+    backend_connector: backend::BackendConnector,
     /// Derives the SCRAM salts of absent roles, which are then the same on every gateway.
     salt_key: [u8; 32],
     directory: directory::Directory,
@@ -94,7 +96,10 @@ pub async fn run_service(context: NodeContext, listeners: Listeners, config: Con
     let directory = directory::Directory::load(&context).await?;
     let gateway = Arc::new(Gateway {
         client_certificate,
-        backend_tls: tls::BackendTls::new(config.allow_plaintext),
+        backend_connector: backend::BackendConnector {
+            tls: tls::BackendTls::new(config.allow_plaintext),
+            cluster_secret: context.cluster_secret.clone(),
+        },
         salt_key: blake3::derive_key(
             "branchline absent role salt v1",
             context.cluster_secret.expose_value().as_bytes(),

@@ -14,7 +14,7 @@ use crate::backend::{Backend, Login};
 use crate::directory::{Route, Target};
 use crate::peer::{Peer, configure_socket};
 use crate::protocol::{Fields, Messages, SqlError, SqlResult, authentication, request, response, sqlstate};
-use crate::registry::{SessionHandle, TransactionTimes};
+use crate::registry::SessionHandle;
 use crate::relay::Relay;
 use crate::route::{RouteName, StartupParameters};
 use crate::scram::{self, RoleKeys, ServerExchange, Verifier};
@@ -144,21 +144,23 @@ impl Gateway {
         messages.put_authentication(authentication::SASL_FINAL, server_final.as_bytes());
         relay.client.send_messages(messages.put_authentication(authentication::OK, &[])).await?;
 
-        let login = Login { parameters, keys, tls: self.backend_tls.clone() };
+        let login = Login { parameters, keys, connector: self.backend_connector.clone() };
         let mut backend = match self.claim_early_backend(early_backend, &route, &login).await {
             Some(result) => result?,
             None => self.run_with_retries(&route, |target| Backend::open(target, &login)).await?,
         };
+        let application_name = get_parameter(&login.parameters, "application_name").unwrap_or_default();
         let handle = Arc::new(SessionHandle {
+            activity: self.registry.create_activity((route.get_database(), &role, &application_name)),
             route,
             client_address,
             role,
-            application_name: get_parameter(&login.parameters, "application_name").unwrap_or_default(),
+            application_name,
             is_replication: is_replication(&login.parameters),
             is_evicted: Default::default(),
             signal: Default::default(),
-            times: TransactionTimes::new(),
             progress: Default::default(),
+            progress_changed: self.registry.progress_changed.clone(),
         });
         // The process ID is the first backend's, so tools can look it up in `pg_stat_activity`.
         let secret = &rand::random::<[u8; 32]>()[..if has_long_cancel_key { 32 } else { 4 }];

@@ -14,6 +14,7 @@ pub struct Metrics {
     pub move_seconds: Histogram,
     pub failed_moves: Counter,
     pub resent_batches: Counter,
+    pub forced_rollbacks: Counter,
     pub expired_holds: Counter,
     pub thread_migrations: Counter,
 }
@@ -36,6 +37,7 @@ impl Metrics {
             ),
             failed_moves: register_counter("failed_moves", "Connections ended because they could not move"),
             resent_batches: register_counter("resent_batches", "Requests sent again after a stale route was refused"),
+            forced_rollbacks: register_counter("forced_rollbacks", "Transactions that a forced swap rolled back"),
             expired_holds: register_counter("expired_holds", "Holds that ended without a call from their swap"),
             thread_migrations: register_counter("thread_migrations", "Changes of a connection's forwarding thread"),
             open_connections: register_metric(registry, "open_connections", "Client connections", Gauge::default()),

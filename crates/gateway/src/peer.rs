@@ -124,6 +124,13 @@ impl Peer {
         self.accepted += size as u64;
     }
 
+    /// Deletes the first message that is not accepted from the stream. All `size` bytes of it must have arrived.
+    pub fn remove_message(&mut self, size: usize) {
+        let start = (self.accepted - self.base) as usize;
+        self.buffer.copy_within(start + size..(self.received - self.base) as usize, start);
+        self.received -= size as u64;
+    }
+
     /// Frees the end of the buffer. Bytes from `retained_position` on stay for as long as they fit.
     fn reclaim_space(&mut self, retained_position: u64) {
         let is_full = |peer: &Self| (peer.received - peer.base) as usize == peer.buffer.len();

@@ -81,12 +81,12 @@ pub mod sqlstate {
     pub const PROTOCOL_VIOLATION: &str = "08P01";
     pub const PROGRAM_LIMIT_EXCEEDED: &str = "54000";
     pub const QUERY_CANCELED: &str = "57014";
+    pub const SERIALIZATION_FAILURE: &str = "40001";
     /// The shim refused to start a transaction, because the backend's route version is superseded.
     pub const STALE_ROUTE: &str = "BL001";
     pub const TOO_MANY_CONNECTIONS: &str = "53300";
     pub const TRANSACTION_RESOLUTION_UNKNOWN: &str = "08007";
     pub const UNDEFINED_PREPARED_STATEMENT: &str = "26000";
-    pub const WARNING: &str = "01000";
 }
 
 pub type SqlResult<T> = Result<T, SqlError>;
@@ -172,10 +172,6 @@ impl<'a> Fields<'a> {
         self.0.split_off(..count).ok_or_else(|| SqlError::create_protocol_violation("a message is truncated"))
     }
 
-    pub fn take_u16(&mut self) -> SqlResult<u16> {
-        Ok(u16::from_be_bytes(self.take_bytes(2)?.try_into().expect("the length is 2")))
-    }
-
     pub fn take_u32(&mut self) -> SqlResult<u32> {
         Ok(u32::from_be_bytes(self.take_bytes(4)?.try_into().expect("the length is 4")))
     }
@@ -185,17 +181,6 @@ impl<'a> Fields<'a> {
         let length = self.0.iter().position(|&byte| byte == 0).unwrap_or(self.0.len());
         Ok(&self.take_bytes(length + 1)?[..length])
     }
-}
-
-/// Returns the columns of a `DataRow`. A null is empty.
-pub fn decode_row(body: &[u8]) -> SqlResult<Vec<&[u8]>> {
-    let mut fields = Fields(body);
-    let column_count = fields.take_u16()?;
-    let decode_column = |_| match fields.take_u32()? {
-        u32::MAX => Ok(&[][..]),
-        length => fields.take_bytes(length as usize),
-    };
-    (0..column_count).map(decode_column).collect()
 }
 
 /// Encoded messages, ready to send.
@@ -222,23 +207,6 @@ impl Messages {
 
     pub fn put_parameter_status(&mut self, name: &[u8], value: &[u8]) -> &mut Self {
         self.put_message(response::PARAMETER_STATUS, &[name, b"\0", value, b"\0"])
-    }
-
-    pub fn put_parse(&mut self, name: &[u8], text: &[u8], parameter_types: &[u32]) -> &mut Self {
-        let count = (parameter_types.len() as u16).to_be_bytes();
-        let types: Vec<u8> = parameter_types.iter().flat_map(|oid| oid.to_be_bytes()).collect();
-        self.put_message(request::PARSE, &[name, b"\0", text, b"\0", &count, &types])
-    }
-
-    /// Binds text `parameters` to a statement in the unnamed portal, and executes it.
-    pub fn put_execution(&mut self, statement: &[u8], parameters: &[&[u8]]) -> &mut Self {
-        let mut values = (parameters.len() as u16).to_be_bytes().to_vec();
-        for parameter in parameters {
-            values.extend((parameter.len() as u32).to_be_bytes());
-            values.extend(*parameter);
-        }
-        self.put_message(request::BIND, &[b"\0", statement, b"\0", &[0; 2], &values, &[0; 2]]);
-        self.put_message(request::EXECUTE, &[b"\0", &[0; 4]])
     }
 
     pub fn put_describe(&mut self, statement: &[u8]) -> &mut Self {

@@ -2,20 +2,22 @@
 
 use std::collections::HashMap;
 use std::future::poll_fn;
+use std::hash::Hash;
 use std::net::SocketAddr;
 use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::{Context, Poll};
-use std::time::Duration;
 
-use branchline_rpc::calls::gateway::ConnectionReport;
-use branchline_types::DatabaseId;
+use branchline_rpc::calls::gateway::{ConnectionReport, SwapReport};
+use branchline_session_protocol::{BlockingReason, SessionState};
+use branchline_types::{BranchId, DatabaseId};
 use futures::task::AtomicWaker;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{Instant, timeout_at};
 
+use crate::activity::{Activity, SharedDurations};
 use crate::backend::CancelTarget;
 use crate::directory::{Route, Target};
 
@@ -45,54 +47,6 @@ impl Signal {
     }
 }
 
-/// The durations of a session's transactions, in microseconds. Only the session writes them.
-pub struct TransactionTimes {
-    origin: Instant,
-    /// The open transaction's start since `origin`, or zero.
-    started_at: AtomicU64,
-    /// Newest first.
-    recent_durations: [AtomicU64; 4],
-}
-
-impl TransactionTimes {
-    pub fn new() -> Self {
-        Self { origin: Instant::now(), started_at: AtomicU64::new(0), recent_durations: Default::default() }
-    }
-
-    fn read_clock(&self) -> u64 {
-        self.origin.elapsed().as_micros() as u64 + 1
-    }
-
-    pub fn record_activity(&self) {
-        if self.started_at.load(Ordering::Relaxed) == 0 {
-            self.started_at.store(self.read_clock(), Ordering::Relaxed);
-        }
-    }
-
-    pub fn record_end(&self) {
-        if let Some(duration) = self.get_open_duration() {
-            self.started_at.store(0, Ordering::Relaxed);
-            let mut newer = duration.as_micros() as u64;
-            for slot in &self.recent_durations {
-                let older = slot.load(Ordering::Relaxed);
-                slot.store(std::mem::replace(&mut newer, older), Ordering::Relaxed);
-            }
-        }
-    }
-
-    pub fn get_open_duration(&self) -> Option<Duration> {
-        let started_at = Some(self.started_at.load(Ordering::Relaxed)).filter(|&time| time != 0)?;
-        Some(Duration::from_micros(self.read_clock().saturating_sub(started_at)))
-    }
-
-    /// Returns the second longest recent duration. One stall of the server must not mark every connection as slow.
-    pub fn get_usual_duration(&self) -> Duration {
-        let mut durations = self.recent_durations.each_ref().map(|slot| slot.load(Ordering::Relaxed));
-        durations.sort_unstable();
-        Duration::from_micros(durations[durations.len() - 2])
-    }
-}
-
 #[derive(Clone, Default)]
 pub struct Progress {
     /// `None` while the session is between servers. It reads the swap state again after it sets a target.
@@ -103,9 +57,15 @@ pub struct Progress {
     /// The number of running tasks that prepare the session's next backend.
     pub preparation_count: usize,
     pub is_listening: bool,
-    pub obstacle: Option<String>,
-    /// Why the last replacement server refused the session's login.
+    pub blocking_reason: Option<BlockingReason>,
+    /// Why the last replacement server refused the session's login or state.
     pub login_refusal: Option<String>,
+}
+
+impl Progress {
+    pub fn is_on_branch(&self, branch: BranchId) -> bool {
+        self.target.as_ref().is_some_and(|target| target.branch == branch)
+    }
 }
 
 pub struct SessionHandle {
@@ -118,8 +78,10 @@ pub struct SessionHandle {
     /// A drain has reached this session.
     pub is_evicted: AtomicBool,
     pub signal: Signal,
-    pub times: TransactionTimes,
+    pub activity: Mutex<Activity>,
     pub progress: Mutex<Progress>,
+    /// That of the registry.
+    pub progress_changed: Arc<Notify>,
 }
 
 impl SessionHandle {
@@ -130,6 +92,21 @@ impl SessionHandle {
     pub fn set_evicted(&self, is_evicted: bool) {
         self.is_evicted.store(is_evicted, Ordering::SeqCst);
         self.signal.raise_signal();
+    }
+
+    pub fn publish_state(&self, state: &SessionState) {
+        let mut progress = self.progress.lock();
+        progress.is_listening = state.is_listening();
+        progress.blocking_reason = state.blocking_reason.clone();
+    }
+
+    pub fn add_to_report(&self, report: &mut SwapReport) {
+        let progress = self.progress.lock();
+        report.connection_count += 1;
+        report.listener_count += usize::from(progress.is_listening);
+        let reason = progress.blocking_reason.as_ref().map(ToString::to_string).or(progress.login_refusal.clone());
+        drop(progress);
+        report.unmovable.extend(reason.map(|reason| self.build_report(reason)));
     }
 
     pub fn build_report(&self, reason: String) -> ConnectionReport {
@@ -148,10 +125,15 @@ impl SessionHandle {
 pub struct Registry {
     /// By the client's cancel key.
     sessions: Mutex<HashMap<Vec<u8>, Arc<SessionHandle>>>,
-    progress_changed: Notify,
+    pub progress_changed: Arc<Notify>,
+    shared_durations: Arc<SharedDurations>,
 }
 
 impl Registry {
+    pub fn create_activity(&self, client_class: impl Hash) -> Mutex<Activity> {
+        Mutex::new(Activity::new(self.shared_durations.clone(), client_class, Instant::now()))
+    }
+
     /// The session is listed until the result is dropped.
     pub fn register_session(&self, cancel_key: Vec<u8>, handle: Arc<SessionHandle>) -> Registration<'_> {
         self.sessions.lock().insert(cancel_key.clone(), handle.clone());

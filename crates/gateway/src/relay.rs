@@ -5,23 +5,28 @@
 use std::future::poll_fn;
 use std::pin::Pin;
 use std::task::{Context, Poll};
-use std::time::Duration;
 
-use tokio::time::{Instant, Sleep, sleep};
+use branchline_session_protocol::{BlockingReason, REPORT_TAG, encode_forced_rollback_error};
+use tokio::time::{Instant, Sleep, sleep_until};
 
-use crate::backend::{Backend, SESSION_VERSION_PARAMETER};
-use crate::peer::Peer;
+use crate::activity::compute_signature;
+use crate::backend::Backend;
+use crate::hold::Hold;
+use crate::peer::{MessageView, Peer, split_message};
 use crate::protocol::{Fields, SqlError, SqlResult, has_error_code, is_fatal_error, request, response, sqlstate};
 use crate::registry::SessionHandle;
-use crate::tracker::{RequestTracker, StateChange};
-
-/// State is captured once it has been unchanged for this long, so that the connection survives its server's crash.
-const CAPTURE_DELAY: Duration = Duration::from_millis(200);
+use crate::tracker::RequestTracker;
 
 pub enum RelayExit {
     Signalled,
-    /// The connection is between transactions, and the caller asked to stop there or its state is due for capture.
-    Idle,
+    /// No request is pending, and the mode asks for the session's next step.
+    Stopped,
+    /// The backend has answered the pipelined restoration.
+    Restored,
+    /// The client's next request continues the transaction that was rolled back.
+    RolledBackTransaction,
+    /// The client must get this error in place of the backend's.
+    ReplacedError(SqlError),
     ClientClosed,
     /// It carries the backend's last error, which the client has not received.
     BackendClosed(Option<SqlError>),
@@ -29,29 +34,36 @@ pub enum RelayExit {
     StaleRoute,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum RelayMode {
+#[derive(Clone, Copy)]
+pub enum RelayMode<'a> {
     Open,
-    /// Forwards only the requests that continue the open transaction.
-    Hold,
-    /// Holds, and exits between transactions.
+    /// A transaction starts only if the hold admits it.
+    Hold(&'a Hold),
+    /// Forwards only the requests that continue the open transaction, and stops after it.
     Drain,
+    /// Forwards no further batch, and stops if a transaction stays open.
+    RollBack,
 }
 
 /// The client's side of a connection. It outlives the backends.
 pub struct Relay {
     pub client: Peer,
     pub tracker: RequestTracker,
-    /// A move lost prepared statements, so the error for a missing one ends the connection.
-    pub has_lost_statements: bool,
+    /// The batches of a restoration that precede the client's requests, and whose responses the client must not get.
+    pub restoration_batch_count: usize,
+    /// The error in the current one of those batches.
+    pub restoration_error: Option<SqlError>,
+    /// The gateway has sent a cancel request for the pending requests.
+    pub is_cancelling: bool,
+    /// The gateway has rolled back the transaction that the client takes to be open.
+    pub is_rolled_back: bool,
     /// The client has received part of a message, so no error can be appended to its stream.
     pub is_mid_response: bool,
     /// The client has sent `Terminate`, and still gets the responses to its earlier requests.
     pub is_terminated: bool,
     max_message_bytes: usize,
-    capture_timer: Pin<Box<Sleep>>,
-    /// The tracker's state change count when `capture_timer` was started.
-    timed_change_count: u64,
+    /// Expires at the next transaction's reserved start time.
+    pacing_timer: Option<Pin<Box<Sleep>>>,
     /// Where the responses to the oldest pending batch start in the backend's stream.
     ready_position: u64,
     /// Takes effect once the client has received the responses that precede it.
@@ -63,12 +75,14 @@ impl Relay {
         Self {
             tracker: RequestTracker::default(),
             client,
-            has_lost_statements: false,
+            restoration_batch_count: 0,
+            restoration_error: None,
+            is_cancelling: false,
+            is_rolled_back: false,
             is_mid_response: false,
             is_terminated: false,
             max_message_bytes,
-            capture_timer: Box::pin(sleep(Duration::ZERO)),
-            timed_change_count: 0,
+            pacing_timer: None,
             ready_position: 0,
             exit: None,
         }
@@ -79,9 +93,51 @@ impl Relay {
         self.tracker = RequestTracker::new(self.client.get_accepted_position());
     }
 
-    /// Tells whether the gateway can send its own requests to `backend`.
+    /// Tells whether both peers have received every message that the tracker has seen.
+    pub fn is_flushed(&self, backend: &Backend) -> bool {
+        self.exit.is_none() && self.client.is_forwarded() && backend.peer.is_forwarded()
+    }
+
+    /// Tells whether the gateway can send its own requests to `backend`, if the client has none pending.
+    pub fn can_interrupt(&self, backend: &Backend) -> bool {
+        self.restoration_batch_count == 0 && self.is_flushed(backend)
+    }
+
     pub fn is_idle(&self, backend: &Backend) -> bool {
-        self.tracker.is_idle() && self.exit.is_none() && self.client.is_forwarded() && backend.peer.is_forwarded()
+        self.tracker.is_idle() && self.can_interrupt(backend)
+    }
+
+    /// Tells whether the open transaction stays correct if `backend`'s server stops receiving commits. Otherwise it can
+    /// write, or can take a snapshot for a request that the client sends later.
+    fn is_reader(&self, backend: &Backend) -> bool {
+        if !backend.target.endpoint.as_ref().is_some_and(|endpoint| endpoint.is_read_only) {
+            return false;
+        }
+        if self.tracker.is_in_transaction() {
+            return backend.state.has_fixed_snapshot;
+        }
+        let mut requests = self.client.get_retained_bytes(self.tracker.get_answered_position()).unwrap_or_default();
+        let mut statement_count = 0;
+        while let Ok(Some(message)) = split_message(requests) {
+            let is_begin = |word: &[u8]| word.eq_ignore_ascii_case(b"begin") || word.eq_ignore_ascii_case(b"start");
+            let mut words = message.body.split(|&byte| !byte.is_ascii_alphanumeric() && byte != b'_');
+            if !message.is_whole() || (message.tag == request::QUERY && words.any(is_begin)) {
+                return false;
+            }
+            statement_count += usize::from(matches!(message.tag, request::QUERY | request::EXECUTE));
+            requests = &requests[message.size..];
+        }
+        statement_count == 1 && self.tracker.is_between_batches()
+    }
+
+    fn must_stop(&self, backend: &Backend, mode: RelayMode<'_>) -> bool {
+        let is_at_stop = match mode {
+            RelayMode::Open => return false,
+            RelayMode::Hold(_) => false,
+            RelayMode::Drain => self.tracker.is_idle(),
+            RelayMode::RollBack => self.tracker.is_in_transaction() && !self.tracker.has_pending_requests(),
+        };
+        (is_at_stop || self.tracker.needs_sync()) && self.can_interrupt(backend)
     }
 
     /// It can be cancelled and called again without losing a byte.
@@ -89,12 +145,11 @@ impl Relay {
         &mut self,
         backend: &mut Backend,
         handle: &SessionHandle,
-        mode: RelayMode,
+        mode: RelayMode<'_>,
     ) -> SqlResult<RelayExit> {
-        if self.is_idle(backend) {
+        if self.tracker.is_idle() && self.is_flushed(backend) {
             self.ready_position = backend.peer.get_accepted_position();
         }
-        let reports_changes = backend.parameters.contains_key(SESSION_VERSION_PARAMETER);
         poll_fn(|context| {
             if handle.signal.poll_signal(context).is_ready() {
                 return Poll::Ready(Ok(RelayExit::Signalled));
@@ -107,7 +162,11 @@ impl Relay {
                         Poll::Ready(Err(_)) => self.exit = Some(RelayExit::BackendClosed(None)),
                         Poll::Pending => {}
                     }
-                    self.accept_responses(backend, handle, reports_changes)?;
+                    if self.restoration_batch_count > 0 {
+                        self.skip_restoration_responses(backend)?;
+                    } else {
+                        self.accept_responses(backend, handle, mode)?;
+                    }
                 }
                 let forwarded_position = backend.peer.get_forwarded_position() + self.client.get_forwarded_position();
                 match backend.peer.poll_forward(context, &mut self.client) {
@@ -124,7 +183,7 @@ impl Relay {
                     Poll::Pending => {}
                 }
                 if self.exit.is_none() {
-                    self.accept_requests(handle, mode)?;
+                    self.accept_requests(handle, mode, context)?;
                     // After a write error the read side reports the closure, with the backend's last responses.
                     drop(self.client.poll_forward(context, &mut backend.peer));
                 }
@@ -132,11 +191,17 @@ impl Relay {
                     return Poll::Ready(Ok(RelayExit::ClientClosed));
                 }
 
-                if self.is_idle(backend) && (mode == RelayMode::Drain || self.poll_capture_timer(context).is_ready()) {
-                    return Poll::Ready(Ok(RelayExit::Idle));
+                if self.must_stop(backend, mode) {
+                    return Poll::Ready(Ok(RelayExit::Stopped));
+                }
+                if self.exit.is_some() && backend.peer.is_forwarded() {
+                    return Poll::Ready(Ok(self.exit.take().expect("checked")));
                 }
                 let new_position = backend.peer.get_forwarded_position() + self.client.get_forwarded_position();
                 if !has_received && new_position == forwarded_position {
+                    if matches!(mode, RelayMode::Hold(hold) if hold.may_leave_readers) {
+                        handle.activity.lock().is_reader = self.is_reader(backend);
+                    }
                     return Poll::Pending;
                 }
             }
@@ -144,34 +209,64 @@ impl Relay {
         .await
     }
 
-    fn poll_capture_timer(&mut self, context: &mut Context<'_>) -> Poll<()> {
-        while self.tracker.get_state_change() != StateChange::None {
-            std::task::ready!(self.capture_timer.as_mut().poll(context));
-            if self.timed_change_count == self.tracker.get_state_change_count() {
-                return Poll::Ready(());
-            }
-            self.timed_change_count = self.tracker.get_state_change_count();
-            self.capture_timer.as_mut().reset(Instant::now() + CAPTURE_DELAY);
-        }
-        Poll::Pending
-    }
-
-    fn accept_requests(&mut self, handle: &SessionHandle, mode: RelayMode) -> SqlResult<()> {
+    fn accept_requests(
+        &mut self,
+        handle: &SessionHandle,
+        mode: RelayMode<'_>,
+        context: &mut Context<'_>,
+    ) -> SqlResult<()> {
         while let Some(message) = self.client.peek_message()? {
             let (tag, size) = (message.tag, message.size);
             if size > self.max_message_bytes {
                 let message = format!("a message of {size} bytes exceeds max_message_bytes={}", self.max_message_bytes);
                 return Err(SqlError::create_fatal(sqlstate::PROGRAM_LIMIT_EXCEEDED, message));
             }
-            if mode != RelayMode::Open && self.tracker.may_start_transaction(tag) {
+            if matches!(mode, RelayMode::RollBack) && self.tracker.is_between_batches() {
                 break;
+            }
+            if self.tracker.may_start_transaction(tag) {
+                let must_wait_for_restoration = self.is_rolled_back && self.restoration_batch_count > 0;
+                if must_wait_for_restoration
+                    || !begin_transaction(handle, mode, message, &mut self.pacing_timer, context)
+                {
+                    break;
+                }
+                if self.is_rolled_back {
+                    self.exit = Some(RelayExit::RolledBackTransaction);
+                    break;
+                }
             }
             self.tracker.record_request(message, self.client.get_accepted_position() + size as u64);
             self.client.accept_message(size);
             self.is_terminated |= tag == request::TERMINATE;
         }
-        if !self.tracker.is_idle() {
-            handle.times.record_activity();
+        Ok(())
+    }
+
+    fn skip_restoration_responses(&mut self, backend: &mut Backend) -> SqlResult<()> {
+        while self.restoration_batch_count > 0
+            && let Some(message) = backend.peer.peek_message()?
+        {
+            if !message.is_whole() {
+                return Err(SqlError::create_protocol_violation("a response to a restoration is too long"));
+            }
+            let tag = message.tag;
+            let body = message.body.to_vec();
+            backend.peer.remove_message(message.size);
+            match tag {
+                response::ERROR => self.restoration_error = Some(SqlError(body)),
+                response::READY_FOR_QUERY => {
+                    backend.apply_report()?;
+                    // After an error in any other part of the state, the backend exits without this message.
+                    self.tracker.unnamed_statement.is_lost |= self.restoration_error.take().is_some();
+                    self.restoration_batch_count -= 1;
+                }
+                _ => backend.record_asynchronous_message(tag, &body)?,
+            }
+        }
+        if self.restoration_batch_count == 0 {
+            // The next read finds a closure again.
+            self.exit = Some(RelayExit::Restored);
         }
         Ok(())
     }
@@ -180,28 +275,23 @@ impl Relay {
         &mut self,
         backend: &mut Backend,
         handle: &SessionHandle,
-        reports_changes: bool,
+        mode: RelayMode<'_>,
     ) -> SqlResult<()> {
         while let Some(message) = backend.peer.peek_message()? {
             let size = message.size;
-            if message.tag == response::READY_FOR_QUERY || self.tracker.is_idle() {
+            if message.tag == REPORT_TAG && message.is_whole() {
+                backend.partial_report.extend(message.body);
+                backend.peer.remove_message(size);
+                continue;
+            }
+            let is_batch_end = message.tag == response::READY_FOR_QUERY;
+            if is_batch_end || self.tracker.is_idle() {
                 self.ready_position = backend.peer.get_accepted_position() + size as u64;
             }
             match message.tag {
-                response::READY_FOR_QUERY => {
-                    if message.body == b"I" {
-                        handle.times.record_end();
-                    }
-                    if !reports_changes {
-                        self.tracker.record_state_change(StateChange::Any);
-                    }
-                }
                 response::PARAMETER_STATUS if message.is_whole() => {
                     let mut fields = Fields(message.body);
                     let (name, value) = (fields.take_string()?, fields.take_string()?);
-                    if name == SESSION_VERSION_PARAMETER {
-                        self.tracker.record_state_change(StateChange::Any);
-                    }
                     backend.parameters.insert(name.to_vec(), value.to_vec());
                 }
                 response::ERROR | response::NOTICE if message.is_whole() => {
@@ -215,6 +305,9 @@ impl Relay {
                                 break;
                             }
                             backend.peer.rewind_to(self.ready_position);
+                        } else if matches!(exit, RelayExit::ReplacedError(_)) {
+                            self.tracker.record_response(message);
+                            backend.peer.remove_message(size);
                         }
                         self.exit = Some(exit);
                         break;
@@ -224,6 +317,31 @@ impl Relay {
             }
             self.tracker.record_response(message);
             backend.peer.accept_message(size);
+            if is_batch_end {
+                self.complete_batch(backend, handle, mode)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// The state is published before the transaction's end, so a swap that sees the end reports the final state.
+    fn complete_batch(&mut self, backend: &mut Backend, handle: &SessionHandle, mode: RelayMode<'_>) -> SqlResult<()> {
+        if backend.apply_report()? {
+            handle.publish_state(&backend.state);
+        }
+        let has_pending_requests = self.tracker.has_pending_requests();
+        self.is_cancelling &= has_pending_requests;
+        if !self.tracker.is_in_transaction() {
+            let has_transient_state = backend.state.blocking_reason.as_ref().is_some_and(BlockingReason::is_transient);
+            let is_watched = !matches!(mode, RelayMode::Open);
+            let is_busy = has_pending_requests || (is_watched && self.tracker.needs_sync());
+            handle.activity.lock().end_transaction(has_transient_state, is_busy, Instant::now());
+            if let RelayMode::Hold(hold) = mode {
+                hold.pacer.lock().record_completion();
+            }
+            if is_watched {
+                handle.progress_changed.notify_waiters();
+            }
         }
         Ok(())
     }
@@ -237,15 +355,57 @@ impl Relay {
             (is_shutdown && self.tracker.is_idle()).then_some(RelayExit::BackendClosed(None))
         } else if is_fatal_error(body) {
             Some(RelayExit::BackendClosed(Some(SqlError(body.to_vec()))))
+        } else if self.is_cancelling && has_code(sqlstate::QUERY_CANCELED) {
+            Some(RelayExit::ReplacedError(SqlError(encode_forced_rollback_error())))
+        } else if has_code(sqlstate::STALE_ROUTE) && self.tracker.is_continuing_transaction() {
+            // `COMMIT AND CHAIN` has opened the transaction that the server refuses.
+            let error = SqlError::new("ERROR", sqlstate::SERIALIZATION_FAILURE, SqlError(body.to_vec()));
+            Some(RelayExit::ReplacedError(error))
         } else if has_code(sqlstate::STALE_ROUTE) {
             Some(RelayExit::StaleRoute)
-        } else if self.has_lost_statements && has_code(sqlstate::UNDEFINED_PREPARED_STATEMENT) {
+        } else if self.tracker.unnamed_statement.is_lost
+            && has_code(sqlstate::UNDEFINED_PREPARED_STATEMENT)
+            && !body.contains(&b'"')
+        {
+            // The message for any other statement quotes its name.
             let message = format!("terminating connection: {} on the server that it moved to", SqlError(body.to_vec()));
             Some(RelayExit::BackendClosed(Some(SqlError::create_fatal(sqlstate::ADMIN_SHUTDOWN, message))))
         } else {
             None
         }
     }
+}
+
+/// Returns false if the transaction that `message` may start must wait. The activity stays locked from the decision to the
+/// start, so a swap that reads it after the switch time cannot miss an admitted transaction.
+#[inline]
+fn begin_transaction(
+    handle: &SessionHandle,
+    mode: RelayMode<'_>,
+    message: MessageView<'_>,
+    pacing_timer: &mut Option<Pin<Box<Sleep>>>,
+    context: &mut Context<'_>,
+) -> bool {
+    let signature = compute_signature(message);
+    let mut activity = handle.activity.lock();
+    let now = Instant::now();
+    let is_admitted = match mode {
+        RelayMode::Open => true,
+        RelayMode::Hold(_) if activity.has_transient_state(now) => true,
+        RelayMode::Hold(hold) => {
+            if pacing_timer.is_none() {
+                *pacing_timer = hold.pacer.lock().reserve_start_time(now).map(|time| Box::pin(sleep_until(time)));
+            }
+            pacing_timer.as_mut().is_none_or(|timer| timer.as_mut().poll(context).is_ready())
+                && hold.admit_transaction(activity.predict_duration(signature), now, context.waker())
+        }
+        RelayMode::Drain | RelayMode::RollBack => false,
+    };
+    if is_admitted {
+        *pacing_timer = None;
+        activity.begin_transaction(signature, now);
+    }
+    is_admitted
 }
 
 pub fn build_stale_route_error() -> SqlError {

@@ -24,26 +24,20 @@ enum PendingRequest {
     FunctionCall(u64),
 }
 
-/// The part of the session state that may differ from its last capture.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub enum StateChange {
-    #[default]
-    None,
-    PreparedStatements,
-    Any,
-}
-
-/// PostgreSQL shows the unnamed statement in no view, so it is taken from the messages. The buffers are reused.
+/// PostgreSQL keeps the unnamed statement in a private variable, so it is taken from the messages. The buffers are reused.
 #[derive(Default)]
 pub struct UnnamedStatement {
     /// The body of its `Parse`, or empty if there is no statement.
     pub definition: Vec<u8>,
     /// The bodies of its `ParameterDescription` and `RowDescription`, or empty if the client did not ask for them.
     pub description: Vec<u8>,
+    /// The connection has moved to a server that cannot reproduce it.
+    pub is_lost: bool,
 }
 
 impl UnnamedStatement {
-    fn clear(&mut self) {
+    pub fn clear(&mut self) {
+        self.is_lost = false;
         self.definition.clear();
         self.description.clear();
     }
@@ -64,13 +58,15 @@ pub struct RequestTracker {
     has_executed: bool,
     /// The end of the last answered batch in the client's stream.
     answered_position: u64,
-    unnamed_statement: UnnamedStatement,
+    pub unnamed_statement: UnnamedStatement,
     /// The oldest pending batch has replaced `unnamed_statement`.
     has_replaced_unnamed: bool,
     /// The bodies of the pending `Parse` messages of the unnamed statement.
     pending_definitions: VecDeque<u8>,
-    state_change: StateChange,
-    state_change_count: u64,
+    /// The open batch has a `Bind` or an `Execute`.
+    has_open_portal: bool,
+    /// The backend may still answer a `Sync` that was removed from `pending`.
+    may_answer_dropped_sync: bool,
 }
 
 impl RequestTracker {
@@ -104,25 +100,32 @@ impl RequestTracker {
         self.answered_position
     }
 
-    pub fn get_unnamed_statement(&self) -> &UnnamedStatement {
-        &self.unnamed_statement
+    pub fn is_in_transaction(&self) -> bool {
+        self.is_in_transaction
     }
 
-    pub fn get_state_change(&self) -> StateChange {
-        self.state_change
+    /// Tells whether the next response is for the first statement of a batch that began inside a transaction.
+    pub fn is_continuing_transaction(&self) -> bool {
+        self.is_in_transaction && !self.has_executed
     }
 
-    pub fn get_state_change_count(&self) -> u64 {
-        self.state_change_count
+    /// Tells whether the connection can move only after a `Sync` of the gateway's own. That ends a batch that has only
+    /// prepared and described statements, and whose client may never send another request. It also waits for the answer
+    /// to a dropped `Sync`.
+    pub fn needs_sync(&self) -> bool {
+        let is_waiting_for_client =
+            self.pending.is_empty() && !(self.is_in_transaction || self.is_skipping_to_sync || self.is_copying_in);
+        is_waiting_for_client && if self.is_batch_open { !self.has_open_portal } else { self.may_answer_dropped_sync }
     }
 
-    pub fn record_state_change(&mut self, change: StateChange) {
-        self.state_change = self.state_change.max(change);
-        self.state_change_count += 1;
-    }
-
-    pub fn record_state_capture(&mut self) {
-        self.state_change = StateChange::None;
+    /// Records that a batch of the gateway's own has followed the client's requests up to `position`.
+    pub fn record_internal_batch(&mut self, position: u64, is_in_transaction: bool) {
+        assert!(self.pending.is_empty(), "requests {:?} are pending", self.pending);
+        self.answered_position = position;
+        self.is_in_transaction = is_in_transaction;
+        self.is_batch_open = false;
+        self.has_replaced_unnamed = false;
+        self.may_answer_dropped_sync = false;
     }
 
     /// Tells whether the pending requests are whole batches that began between transactions and have had no effect.
@@ -158,11 +161,7 @@ impl RequestTracker {
                 PendingRequest::UnnamedReplacement(message.body.len())
             }
             (request::PARSE, [0, ..]) | (request::CLOSE, b"S\0") => PendingRequest::UnnamedReplacement(0),
-            (request::CLOSE, [b'P', ..]) => PendingRequest::Extended,
-            (request::PARSE | request::CLOSE, _) => {
-                self.record_state_change(StateChange::PreparedStatements);
-                PendingRequest::Extended
-            }
+            (request::PARSE | request::CLOSE, _) => PendingRequest::Extended,
             (request::COPY_DONE | request::COPY_FAIL, _) => {
                 if !std::mem::take(&mut self.is_copying_in) && !self.pending.is_empty() {
                     self.pending.push_back(PendingRequest::CopyEnd);
@@ -171,6 +170,8 @@ impl RequestTracker {
             }
             _ => return,
         };
+        self.has_open_portal =
+            (self.has_open_portal && self.is_batch_open) || matches!(message.tag, request::BIND | request::EXECUTE);
         self.is_batch_open = pending.get_batch_end().is_none();
         self.pending.push_back(pending);
     }
@@ -248,10 +249,8 @@ impl RequestTracker {
 
     fn record_error(&mut self) {
         (self.is_copying_in, self.has_executed) = (false, true);
-        // A copy that fails before its first read does answer that `Sync`. A capture waits for any such answer.
-        if std::mem::take(&mut self.has_dropped_sync) {
-            self.record_state_change(StateChange::PreparedStatements);
-        }
+        // A copy that fails before its first read does answer that `Sync`.
+        self.may_answer_dropped_sync |= std::mem::take(&mut self.has_dropped_sync);
         if matches!(self.pending.front(), Some(PendingRequest::UnnamedReplacement(_))) {
             self.unnamed_statement.clear();
         }
@@ -346,6 +345,22 @@ mod tests {
     }
 
     #[test]
+    fn only_a_batch_without_effects_can_be_ended_by_the_gateway() {
+        for (script, needs_sync) in [
+            (">PDH <1tT", true),
+            (">BESPH <2CZ1", true),
+            (">PDH <1", false),
+            (">PH <E", false),
+            (">BEPH <2C1", false),
+            (">Q <Cz >PH <1", false),
+            (">PS <1Z", false),
+            (">BES <2GE <Z", true),
+        ] {
+            assert_eq!(run_script(script).needs_sync(), needs_sync, "{script}");
+        }
+    }
+
+    #[test]
     fn executed_requests_cannot_be_resent() {
         for (script, can_resend) in
             [(">PBES <12", true), (">QQ <CZ", true), (">Q <C", false), (">Q <Cz >Q", false), (">PBE", false)]
@@ -357,7 +372,7 @@ mod tests {
     #[test]
     fn unnamed_statement_follows_the_backend() {
         for (script, exists) in [(">PS <1Z", true), (">PS <EZ", false), (">PSQ <1ZCZ", false), (">PBES <12EZ", true)] {
-            assert_eq!(!run_script(script).get_unnamed_statement().definition.is_empty(), exists, "{script}");
+            assert_eq!(!run_script(script).unnamed_statement.definition.is_empty(), exists, "{script}");
         }
     }
 }

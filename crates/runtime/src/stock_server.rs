@@ -81,6 +81,10 @@ impl StockServer {
 
     /// Returns when the server accepts connections, also as a hot standby. `settings` last until it stops.
     pub fn start_server(&self, settings: &[(&str, &str)]) -> Result<()> {
+        self.start_with_environment(settings, Vec::new())
+    }
+
+    pub fn start_with_environment(&self, settings: &[(&str, &str)], environment: Vec<(&str, String)>) -> Result<()> {
         let mut postmaster = self.postmaster.lock();
         if postmaster.is_some() {
             return Err(Error::refused(format!("the server on port {} is already started", self.port)));
@@ -89,7 +93,7 @@ impl StockServer {
         let log = File::options().create(true).append(true).open(self.directory.join("server.log"))?;
         let mut command = self.installation.build_command("postgres");
         command.arg("-D").arg(self.get_data_directory()).arg("-k").arg(&self.directory);
-        command.args(["-h", "127.0.0.1", "-p", &self.port.to_string()]);
+        command.args(["-h", "127.0.0.1", "-p", &self.port.to_string()]).envs(environment);
         for (name, value) in settings {
             command.arg("-c").arg(format!("{name}={value}"));
         }

@@ -19,6 +19,7 @@ mod imports;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::PermissionsExt;
 use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::{fs, io};
 
@@ -31,18 +32,23 @@ use rustix::io::{FdFlags, fcntl_setfd};
 static LIBRARY: &[u8] = include_bytes!(env!("SHIM_LIBRARY_PATH"));
 const LIBRARY_NAME: &str = "libbranchline_shim.so";
 
-/// Makes `command` load the shim, and appends the enforced settings to its arguments.
-///
-/// `command` must execute `postgres` itself, because no other program can load the shim. Its working directory must be
-/// the data directory, whose sibling is the server's shared directory.
-pub fn configure_command(command: &mut Command, server: &SharedServer) -> Result<()> {
-    let library_path = server.get_directory().join(LIBRARY_NAME);
+fn write_library(directory: &Path) -> Result<PathBuf> {
+    let library_path = directory.join(LIBRARY_NAME);
     // A server that ran in this directory before may still have the old file mapped.
     if !library_path.exists() {
         fs::write(&library_path, LIBRARY)
             .and_then(|()| fs::set_permissions(&library_path, fs::Permissions::from_mode(0o555)))
             .add_context(|| format!("writing {}", library_path.display()))?;
     }
+    Ok(library_path)
+}
+
+/// Makes `command` load the shim, and appends the enforced settings to its arguments.
+///
+/// `command` must execute `postgres` itself, because no other program can load the shim. Its working directory must be
+/// the data directory, whose sibling is the server's shared directory.
+pub fn configure_command(command: &mut Command, server: &SharedServer) -> Result<()> {
+    write_library(server.get_directory())?;
     // A relative path needs no access to the ancestors, and has none of the spaces and colons that split `LD_PRELOAD`.
     command.env("LD_PRELOAD", format!("../{SHARED_DIRECTORY_NAME}/{LIBRARY_NAME}"));
     for (name, value) in ENFORCED_SETTINGS {
@@ -60,6 +66,14 @@ pub fn configure_command(command: &mut Command, server: &SharedServer) -> Result
             .pre_exec(move || Ok(descriptors.iter().try_for_each(|shared| fcntl_setfd(shared, FdFlags::empty()))?));
     }
     Ok(())
+}
+
+/// Writes the shim to `directory`. Returns the environment in which `postgres` keeps its ordinary local files, and uses
+/// the shim only to report and restore session state. That tests a gateway without a cluster.
+pub fn prepare_standalone_environment(directory: &Path) -> Result<Vec<(&'static str, String)>> {
+    let library_path = write_library(directory)?;
+    // The C library comes first, so the shim replaces none of its functions.
+    Ok(vec![("LD_PRELOAD", format!("libc.so.6 {}", library_path.display())), (DESCRIPTORS_VARIABLE, "none".to_owned())])
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

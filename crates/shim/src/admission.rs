@@ -187,8 +187,9 @@ fn admit_statement() {
         HAS_COMMITTED_INTERNALLY.store(false, Relaxed);
     }
     match describe_stale_route() {
-        // SAFETY: it only reads a variable.
-        None => IS_ADMITTED.store(!unsafe { sys::IsAbortedTransactionBlockState() }, Relaxed),
+        // SAFETY: it only reads a variable. A transaction with a failed subtransaction stays admitted.
+        None if unsafe { sys::IsAbortedTransactionBlockState() } => {}
+        None => IS_ADMITTED.store(true, Relaxed),
         Some(_) if is_reading_session_state() => force_read_only(),
         Some(message) => raise_error(sys::ERROR, STALE_ROUTE, message),
     }

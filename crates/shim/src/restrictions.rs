@@ -31,7 +31,6 @@ pub unsafe fn check_utility_statement(statement: *mut sys::Node) {
     unsafe {
         let command =
             str::from_utf8(borrow_text(sys::GetCommandTagName(sys::CreateCommandTag(statement)))).unwrap_or("");
-        crate::session_state::record_command(command);
         // A hot standby refuses LISTEN too. A session that listened before its branch became read-only must still move.
         let is_refused = WRITING_COMMANDS.contains(&command) || command == "LISTEN" && is_read_only_endpoint();
         if let Some(reason) = explain_read_only().filter(|_| is_refused) {

@@ -42,6 +42,10 @@ extern "C" fn initialize_library() {
 
 /// Runs after `shared_preload_libraries` are loaded, so the shim's hooks come before theirs.
 extern "C" fn attach_postmaster() {
+    // The gateway's tests use servers with ordinary local files. An agent always passes descriptors.
+    if env::var(DESCRIPTORS_VARIABLE).is_ok_and(|numbers| numbers == "none") {
+        return session_state::install_hooks();
+    }
     let attachment = (check_configuration().and_then(|()| open_server()))
         .and_then(|()| crate::read_only::install_hooks())
         .and_then(|()| crate::commit_exposure::install_hooks());

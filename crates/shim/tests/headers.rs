@@ -6,7 +6,10 @@ use std::process::Command;
 
 use branchline_runtime::{install_postgres, run_command};
 
-const HEADERS: &str = "postgres.h postmaster/postmaster.h replication/logicalworker.h \
+const HEADERS: &str = "postgres.h access/genam.h access/relscan.h access/table.h catalog/namespace.h catalog/pg_depend.h \
+    catalog/pg_language.h catalog/pg_namespace.h catalog/pg_proc.h commands/async.h commands/prepare.h commands/sequence.h \
+    libpq/libpq.h parser/analyze.h parser/parser.h replication/origin.h utils/builtins.h utils/snapmgr.h \
+    utils/syscache.h utils/timeout.h postmaster/postmaster.h replication/logicalworker.h \
     replication/slot.h replication/syncrep.h storage/proc.h utils/guc_hooks.h \
     catalog/pg_proc.h jit/jit.h storage/lmgr.h utils/builtins.h utils/fmgrtab.h utils/syscache.h \
     access/xact.h access/xlog.h access/xlog_internal.h access/xloginsert.h \
@@ -33,6 +36,8 @@ fn translate_type(rust_type: &str) -> String {
         "i64" => "int64",
         "usize" => "size_t",
         "config_generic" => "struct config_generic",
+        "config_real" => "struct config_real",
+        "PutMessageMethod" => "__typeof__(PqCommMethods->putmessage)",
         name => name,
     };
     c_type.to_owned()
@@ -60,9 +65,9 @@ macro_rules! declare_postgres_interface {
         variadic_functions { $(fn $variadic:ident($format:ident: $format_type:ty) -> $variadic_type:ty;)* }
     ) => {
         /// Returns C expressions that are true if the declarations are right.
-        fn list_conditions() -> Vec<String> {
+        pub fn list_conditions() -> Vec<String> {
             let locate_field = |structure, field| format!("(({} *) 0)->{field}", translate_type(structure));
-            let compare_function = |name, output, inputs| compare_types(name, &translate_signature(output, inputs));
+            let compare_function = |name, output, inputs| compare_types(&translate_type(name), &translate_signature(output, inputs));
             vec![
                 $(format!("sizeof({}) == {}", stringify!($integer), size_of::<$representation>()),)*
                 $(format!("{} == {}", stringify!($constant), { let value: u64 = $value; value }),)*
@@ -87,6 +92,12 @@ macro_rules! declare_postgres_interface {
 
 include!("../src/postgres/declarations.rs");
 
+mod session_state {
+    use super::*;
+
+    include!("../src/session_state/declarations.rs");
+}
+
 #[test]
 fn declarations_match_the_server_headers() {
     let include_directory = install_postgres().unwrap().get_prefix().join("include");
@@ -100,7 +111,8 @@ fn declarations_match_the_server_headers() {
             "extern void fail_{index}(void) __attribute__((error({condition:?})));\nif (!({condition})) fail_{index}();\n"
         )
     };
-    let checks: Vec<_> = list_conditions().iter().enumerate().map(format_check).collect();
+    let conditions = [list_conditions(), session_state::list_conditions()].concat();
+    let checks: Vec<_> = conditions.iter().enumerate().map(format_check).collect();
     let functions = checks.iter().enumerate().map(|(index, check)| format!("void check_{index}(void) {{\n{check}}}\n"));
     fs::write(directory.path().join("check.c"), includes + &functions.collect::<String>()).unwrap();
     let mut compiler = Command::new("cc");

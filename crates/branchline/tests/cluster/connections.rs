@@ -71,14 +71,10 @@ async fn state_that_functions_set_moves_or_ends_the_connection() {
 }
 
 #[tokio::test]
-async fn connection_survives_a_crash_with_the_state_from_before_its_last_query() {
+async fn connection_survives_a_crash_with_the_state_of_its_last_query() {
     let (cluster, uri) = start_with_copy("SELECT").await;
     let client = connect_to_uri(&uri).await.unwrap();
     client.batch_execute("SET app.tenant = 'a'; PREPARE answer AS SELECT '42'").await.unwrap();
-    let is_captured = "SELECT count(*) FROM pg_stat_activity
-                       WHERE state = 'idle' AND query LIKE '/* branchline session state */%'";
-    wait_until("the state is captured", async || cluster.run_sql("shop", is_captured).await == "1").await;
-    client.batch_execute("SELECT 1").await.unwrap();
 
     let pid = cluster.get_compute("shop").await.unwrap().pid;
     signal_process_tree(pid as i32, Signal::KILL);
@@ -101,7 +97,7 @@ async fn requests_pipelined_behind_a_long_transaction_run_once_on_the_new_branch
         wait_until("the insert waits", async || cluster.run_sql("shop", is_waiting).await == "1").await;
         let release_lock = async {
             // The write fence follows the route's.
-            let has_moved = async || cluster.run_sql("shop", "SHOW transaction_read_only").await == "on";
+            let has_moved = async || cluster.run_sql("shop/main", "SHOW transaction_read_only").await == "on";
             wait_until("the route has changed", has_moved).await;
             locker.batch_execute("COMMIT").await.unwrap();
         };
@@ -117,8 +113,24 @@ async fn requests_pipelined_behind_a_long_transaction_run_once_on_the_new_branch
     first.and(second).unwrap();
     assert_eq!(name, "founda");
     assert_eq!(cluster.read_metric(Role::Gateway, "branchline_gateway_resent_batches_total").await, 2.0);
-    assert_eq!(cluster.run_sql("shop", "TABLE items").await, "1");
+    assert_eq!(cluster.run_sql("shop/main", "TABLE items").await, "1");
     assert_eq!(cluster.run_sql("shop/copy", "TABLE items").await, "2");
+}
+
+#[tokio::test]
+async fn open_transaction_survives_a_route_change_with_its_savepoints() {
+    let (cluster, _) = start_with_copy("SELECT").await;
+    let client = connect_to_uri(&cluster.get_endpoint_uri("shop", "reads").await).await.unwrap();
+    client.batch_execute("BEGIN; SAVEPOINT step").await.unwrap();
+    route_endpoint(&cluster, "reads", "copy").await;
+    let get_error_code = async |sql| client.batch_execute(sql).await.unwrap_err().code().unwrap().code().to_owned();
+    assert_eq!(get_error_code("SELECT 1 / 0").await, "22012");
+    for sql in ["ROLLBACK TO step", "SELECT 1", "COMMIT AND CHAIN"] {
+        client.batch_execute(sql).await.unwrap();
+    }
+    assert_eq!(get_error_code("SELECT 1").await, "40001");
+    client.batch_execute("ROLLBACK").await.unwrap();
+    assert_eq!(query_text(&client, "SELECT 'moved'").await, "moved");
 }
 
 #[tokio::test]

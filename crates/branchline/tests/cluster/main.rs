@@ -66,6 +66,7 @@ mod storage_size;
 mod stored_formats;
 mod subtransactions;
 mod swap;
+mod swap_draining;
 mod swap_slots;
 mod swap_steps;
 mod test_branches;

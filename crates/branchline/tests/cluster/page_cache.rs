@@ -119,8 +119,7 @@ async fn evicted_page_is_read_no_older_than_its_last_write() {
     let setup = "CREATE EXTENSION pg_buffercache; CREATE TABLE backlog (id int);
         CREATE TABLE counter AS SELECT 0 AS version";
     cluster.run_sql("shop", setup).await;
-    // A gateway would read the session's state after a `SET`, from catalogs that the stopped page server holds.
-    let client = connect_to_uri(&cluster.get_compute("shop").await.unwrap().direct_uri).await.unwrap();
+    let client = cluster.connect_to_branch("shop").await;
     let read_version = client.prepare("SELECT version FROM counter").await.unwrap();
     // The first round caches the catalogs, so that the writes of the others need no page server.
     for version in 1..=3 {

@@ -293,7 +293,8 @@ async fn open_transaction_blocks_a_swap_unless_forced() {
 
     cluster.run_json(&["swap", "shop", "--force"]).await;
     let error = blocker.batch_execute("COMMIT").await.unwrap_err();
-    assert!(error.is_closed() || error.code() == Some(&SqlState::ADMIN_SHUTDOWN), "{error:?}");
+    assert_eq!(error.code(), Some(&SqlState::T_R_SERIALIZATION_FAILURE), "{error:?}");
+    assert_eq!(count_items(&blocker).await, 0);
     assert_eq!(count_items(&other).await, 0);
 }
 

@@ -25,11 +25,7 @@ impl Gateways<'_> {
     ) -> Result<SwapReport> {
         let mut total = SwapReport::default();
         for report in self.send_calls(request, timeout).await {
-            let report = report?;
-            total.connection_count += report.connection_count;
-            total.listener_count += report.listener_count;
-            total.blockers.extend(report.blockers);
-            total.unmovable.extend(report.unmovable);
+            total.add_report(report?);
         }
         Ok(total)
     }

@@ -3,6 +3,7 @@
 //! The primary's agent leads it. A controller would add a round trip to the pause, and its failure there would leave the
 //! branch without a writer. The steps before the pause also open every connection that the pause uses.
 
+mod drain;
 mod gateways;
 
 use std::sync::Arc;
@@ -17,6 +18,7 @@ use branchline_rpc::calls::gateway::*;
 use branchline_types::{Error, Result};
 use tokio::time::{Instant, sleep, timeout};
 
+use self::drain::{DrainOptions, DrainOutcome, drain_transactions};
 use self::gateways::Gateways;
 use crate::agent::Agent;
 use crate::compute::{Assignment, Compute};
@@ -24,14 +26,8 @@ use crate::primary::Primary;
 use crate::slots;
 use crate::unlogged::{CommitHold, Destination, UnloggedCopy};
 
-/// How long all connections may be held while open transactions end, in successive attempts. The last value repeats.
-/// Longer budgets suit slow networks and loaded hosts, and the longest still leaves over 90% of that second.
-const DRAIN_BUDGETS: [Duration; 4] =
-    [Duration::from_millis(20), Duration::from_millis(20), Duration::from_millis(40), Duration::from_millis(70)];
-/// Connections whose transactions usually take this long are held first, while the others continue.
-const LONG_TRANSACTION_THRESHOLD: Duration = Duration::from_millis(100);
-const LONG_DRAIN_TIMEOUT: Duration = Duration::from_secs(4);
-const FORCED_LONG_DRAIN_TIMEOUT: Duration = Duration::from_millis(500);
+/// Less than the controller's timeout for an attempt.
+const MAX_DRAIN_TIME: Duration = Duration::from_secs(20);
 /// The pause includes the rest of replay, so the replacement must reach the log's head this quickly.
 const MAX_CATCH_UP_TIME: Duration = Duration::from_millis(15);
 const POLL_INTERVAL: Duration = Duration::from_millis(25);
@@ -40,14 +36,11 @@ const READINESS_TIMEOUT: Duration = Duration::from_millis(500);
 /// For the WAL of the long transactions that have just ended.
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(2);
 const CALL_TIMEOUT: Duration = Duration::from_secs(3);
-const PREPARATION_TIMEOUT: Duration = Duration::from_secs(7);
+const PREPARATION_TIMEOUT: Duration = PREPARE_TIMEOUT.saturating_add(CALL_TIMEOUT);
 /// Gateways close their backends on the replacement if no attempt follows within this time.
 const SPARE_BACKEND_LIFETIME: Duration = Duration::from_secs(30);
-/// A gateway's reply may follow the end of its drain by this much, before the attempt is given up.
-const HOLD_REPLY_MARGIN: Duration = Duration::from_millis(250);
 const TERMINATION_TIMEOUT: Duration = Duration::from_millis(100);
 const SAVE_TIMEOUT: Duration = Duration::from_secs(1);
-const MAX_NAMED_BLOCKERS: usize = 5;
 
 /// The inner error describes what the attempt could not wait for. The outer one ends the swap.
 type Step<T> = Result<Result<T, String>>;
@@ -152,56 +145,48 @@ impl Attempt<'_> {
     }
 
     async fn drain_transactions(&self, server: &ServerAddress) -> Step<Pause> {
-        let AttemptSwitch { is_forced, remaining_time, pause_count, .. } = *self.call;
-        let long_timeout = if is_forced { Duration::ZERO } else { remaining_time };
-        let long_timeout = long_timeout.clamp(FORCED_LONG_DRAIN_TIMEOUT, LONG_DRAIN_TIMEOUT);
-        if let Err(description) = self.hold_connections(HoldScope::LongTransactions, long_timeout).await {
-            return Ok(Err(description));
+        let options = DrainOptions {
+            branch: self.compute.branch,
+            timeout: self.call.remaining_time.min(MAX_DRAIN_TIME),
+            is_forced: self.call.is_forced,
+            may_leave_readers: false,
+            hold_lifetime: CALL_TIMEOUT,
+        };
+        match drain_transactions(&self.gateways, options, || self.check_readiness(server)).await {
+            Ok(DrainOutcome::Drained {
+                report,
+                readiness: (has_slots, record_revision, unlogged_copy),
+                pause_start_time,
+            }) => {
+                let commit_hold = convert_to_step(unlogged_copy.copy_difference(self.call.is_forced).await)?;
+                Ok(commit_hold.map(|commit_hold| Pause {
+                    start_time: pause_start_time,
+                    report,
+                    has_slots,
+                    record_revision,
+                    commit_hold,
+                }))
+            }
+            Ok(DrainOutcome::TimedOut(description)) => Ok(Err(description)),
+            Err(error) if error.is_retryable() => Ok(Err(error.message)),
+            Err(error) => Err(error),
         }
+    }
+
+    /// Returns whether the primary has slots, the revision of its record, and the copy of its unlogged relations.
+    async fn check_readiness(&self, server: &ServerAddress) -> Result<(bool, Revision, UnloggedCopy<'_>)> {
         let has_slots = slots::prepare_switch(&self.primary.server.directory, &self.primary.server.admin).await?;
         // The transactions that have just ended may have left much WAL to replay.
         match self.wait_for_standby(CATCH_UP_TIMEOUT).await? {
             Ok(status) if status.pid == server.pid => {}
-            Ok(_) => return Ok(Err("the replacement has restarted".into())),
-            Err(description) => return Ok(Err(description)),
+            Ok(_) => return Err(Error::unavailable("the replacement has restarted")),
+            Err(description) => return Err(Error::unavailable(description)),
         }
         let record = self.agent.context.metadata.get_required::<ComputeRecord>(&self.compute.branch).await?;
         if Assignment::from_record(Some(&record), server.compute) != Assignment::Standby {
             return Err(Error::refused("the swap was abandoned"));
         }
-        let last_index = DRAIN_BUDGETS.len() - 1;
-        let budget = DRAIN_BUDGETS[if is_forced { last_index } else { pause_count.min(last_index) }];
-        let unlogged_copy = match self.copy_unlogged_relations(server).await? {
-            Ok(copy) => copy,
-            Err(description) => return Ok(Err(description)),
-        };
-        let start_time = Instant::now();
-        let report = match self.hold_connections(HoldScope::All, budget).await {
-            Ok(report) => report,
-            Err(description) => return Ok(Err(description)),
-        };
-        let commit_hold = convert_to_step(unlogged_copy.copy_difference(is_forced).await)?;
-        Ok(commit_hold.map(|commit_hold| Pause {
-            start_time,
-            report,
-            has_slots,
-            record_revision: record.revision,
-            commit_hold,
-        }))
-    }
-
-    /// The error names the blockers.
-    async fn hold_connections(&self, scope: HoldScope, timeout: Duration) -> Result<SwapReport, String> {
-        let (pause_budget, expires_after) = (LONG_TRANSACTION_THRESHOLD, timeout + CALL_TIMEOUT);
-        let request = HoldConnections { branch: self.compute.branch, scope, pause_budget, timeout, expires_after };
-        let report = self.gateways.collect_reports(&request, timeout + HOLD_REPLY_MARGIN).await;
-        let report = report.map_err(|error| error.message)?;
-        if report.blockers.is_empty() || self.call.is_forced {
-            return Ok(report);
-        }
-        let names: Vec<_> = report.blockers.iter().take(MAX_NAMED_BLOCKERS).map(ToString::to_string).collect();
-        let blocker_count = report.blockers.len();
-        Err(format!("{blocker_count} connections stayed busy, which --force would end: {}", names.join("; ")))
+        Ok((has_slots, record.revision, self.copy_unlogged_relations(server).await?.map_err(Error::unavailable)?))
     }
 
     /// Ends the primary's writing for good. After an error, the primary that etcd names restarts.

@@ -1,6 +1,7 @@
 //! The life of an authenticated connection: it forwards, and between transactions it follows its route and its
 //! branch's swap.
 
+mod interrupting;
 mod moving;
 mod spare;
 
@@ -8,8 +9,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use branchline_session_protocol::{BlockingReason, SessionState};
 use tokio::time::{Instant, sleep, timeout_at};
 
+use self::interrupting::CANCEL_INTERVAL;
 use self::spare::SpareBackend;
 use crate::Gateway;
 use crate::backend::{Backend, InternalRequests, Login};
@@ -17,27 +20,21 @@ use crate::control::SwapState;
 use crate::directory::{Route, Target};
 use crate::drain::build_eviction_error;
 use crate::peer::split_message;
-use crate::protocol::{Fields, SqlError, SqlResult, request, sqlstate};
+use crate::protocol::{Fields, Messages, SqlError, SqlResult, request, response, sqlstate};
 use crate::registry::SessionHandle;
 use crate::relay::{Relay, RelayExit, RelayMode, build_stale_route_error};
-use crate::state::SessionState;
-use crate::tracker::StateChange;
 
 /// How long a server that another has replaced can still deliver responses. It may be hung.
 const REPLACED_SERVER_TIMEOUT: Duration = Duration::from_secs(1);
-const REPLICATION_OBSTACLE: &str = "it is a replication connection";
 
 pub struct Session<'a> {
     gateway: &'a Arc<Gateway>,
     handle: &'a Arc<SessionHandle>,
     login: Arc<Login>,
     relay: &'a mut Relay,
-    /// The last capture. The relay's tracker knows whether it is current.
-    state: Arc<SessionState>,
     spare: Option<SpareBackend>,
-    /// The state is captured at the next transaction boundary, if it has changed.
-    is_capture_due: bool,
-    seen_generation: u64,
+    /// The last departure, until the new backend has answered its pipelined restoration.
+    unconfirmed_departure: Option<Departure>,
     /// Statements that refused requests will prepare again, so they must not move.
     resent_statement_names: Vec<Vec<u8>>,
     /// Set once another server has replaced the backend's.
@@ -49,6 +46,7 @@ struct Departure {
     /// `None` if the backend is gone.
     backend: Option<Backend>,
     target: Target,
+    state: SessionState,
     /// The reported parameters as the client knows them.
     parameters: BTreeMap<Vec<u8>, Vec<u8>>,
     /// The error with which the server ended the backend.
@@ -57,28 +55,35 @@ struct Departure {
 
 impl Departure {
     fn from_live_backend(backend: Backend) -> Self {
-        let (target, parameters) = (backend.target.clone(), backend.parameters.clone());
-        Self { backend: Some(backend), target, parameters, termination: None }
+        Self {
+            target: backend.target.clone(),
+            state: backend.state.clone(),
+            parameters: backend.parameters.clone(),
+            backend: Some(backend),
+            termination: None,
+        }
     }
 
     fn from_lost_backend(backend: Backend, termination: Option<SqlError>) -> Self {
-        Self { backend: None, target: backend.target, parameters: backend.parameters, termination }
+        Self {
+            backend: None,
+            target: backend.target,
+            state: backend.state,
+            parameters: backend.parameters,
+            termination,
+        }
     }
 }
 
 impl<'a> Session<'a> {
     pub fn new(gateway: &'a Arc<Gateway>, handle: &'a Arc<SessionHandle>, login: Login, relay: &'a mut Relay) -> Self {
-        let replication_state =
-            handle.is_replication.then(|| SessionState::create_unmovable(REPLICATION_OBSTACLE.into()));
         Self {
             gateway,
             handle,
             login: Arc::new(login),
             relay,
-            state: Arc::new(replication_state.unwrap_or_default()),
             spare: None,
-            is_capture_due: false,
-            seen_generation: 0,
+            unconfirmed_departure: None,
             resent_statement_names: Vec::new(),
             replaced_deadline: None,
         }
@@ -86,21 +91,23 @@ impl<'a> Session<'a> {
 
     /// Returns when the client leaves, or with the error that the client must get.
     pub async fn serve_client(mut self, mut backend: Backend) -> SqlResult<()> {
+        if self.handle.is_replication {
+            backend.state.blocking_reason = Some(BlockingReason::ReplicationConnection);
+        }
         loop {
-            self.publish_state(Some(&backend));
+            self.handle.publish_state(&backend.state);
+            self.publish_backend(Some(&backend));
             let Some(departure) = self.use_backend(backend).await? else { return Ok(()) };
-            self.publish_state(None);
+            self.publish_backend(None);
             let Some(next_backend) = self.move_connection(departure).await? else { return Ok(()) };
             backend = next_backend;
         }
     }
 
-    fn publish_state(&self, backend: Option<&Backend>) {
+    fn publish_backend(&self, backend: Option<&Backend>) {
         self.gateway.registry.update_progress(self.handle, |progress| {
             progress.target = backend.map(|backend| backend.target.clone());
             progress.cancel_target = backend.map(|backend| backend.cancel_target.clone()).unwrap_or_default();
-            progress.is_listening = self.state.is_listening();
-            progress.obstacle = self.state.obstacle.clone();
         });
     }
 
@@ -119,44 +126,81 @@ impl<'a> Session<'a> {
             let target = self.gateway.directory.find_target(&self.handle.route)?;
             let is_on_target = target.as_ref() == Some(&backend.target);
             if self.handle.is_replication && target.is_some() && !is_on_target {
-                return Err(self.build_move_error(REPLICATION_OBSTACLE));
+                return Err(self.build_move_error(BlockingReason::ReplicationConnection));
             }
             let must_move = !is_on_target && !self.handle.is_replication;
-            if self.gateway.is_replaced(&backend.target) {
-                if !self.relay.tracker.is_idle() && !self.relay.tracker.has_pending_requests() {
+            let must_end = self.gateway.must_evict(self.handle);
+            let hold = swap.hold.as_ref().map(|(hold, _)| &**hold).filter(|_| !self.handle.is_replication);
+            let is_reader = {
+                let mut activity = self.handle.activity.lock();
+                activity.is_reader &= must_move || hold.is_some();
+                activity.is_reader
+            };
+            let mode = match hold {
+                _ if must_move || must_end => RelayMode::Drain,
+                Some(hold) if hold.must_roll_back && !is_reader => RelayMode::RollBack,
+                Some(hold) => RelayMode::Hold(hold),
+                None => RelayMode::Open,
+            };
+
+            let tracker = &self.relay.tracker;
+            let is_idle_in_transaction = tracker.is_in_transaction() && !tracker.has_pending_requests();
+            let can_interrupt = self.relay.can_interrupt(&backend);
+            if self.gateway.is_replaced(&backend.target) && !is_reader {
+                if is_idle_in_transaction || (tracker.needs_sync() && can_interrupt) {
                     return self.leave_closed_backend(backend, None).map(Some);
                 }
                 self.replaced_deadline.get_or_insert_with(|| Instant::now() + REPLACED_SERVER_TIMEOUT);
             }
-            if std::mem::replace(&mut self.seen_generation, swap.generation) != swap.generation {
-                self.is_capture_due = swap.generation != 0 && self.has_uncaptured_state();
+            if tracker.needs_sync() && can_interrupt && !matches!(mode, RelayMode::Open) {
+                self.synchronize_backend(&mut backend).await?;
+                continue;
             }
-
             let is_idle = self.relay.is_idle(&backend);
-            let must_end = self.gateway.must_evict(self.handle);
             if must_end && (is_idle || self.handle.is_replication) {
                 return Err(build_eviction_error());
             }
-            if is_idle && (must_move || self.is_capture_due || swap.is_holding_all()) {
-                match self.capture_state(&mut backend).await {
-                    Err(error) => return Ok(Some(Departure::from_lost_backend(backend, Some(error)))),
-                    Ok(true) => continue,
-                    Ok(false) if must_move => return Ok(Some(Departure::from_live_backend(backend))),
-                    Ok(false) => {}
+            if must_move && is_idle {
+                return Ok(Some(Departure::from_live_backend(backend)));
+            }
+            if !must_move {
+                self.follow_swap(&swap, &backend);
+            }
+
+            // An idle connection waits only for its client to read responses that have all arrived.
+            let is_waiting_for_server = !self.relay.tracker.is_idle() || self.unconfirmed_departure.is_some();
+            let deadline = self.replaced_deadline.filter(|_| is_waiting_for_server);
+            let mut timeout_exit = deadline.map(|deadline| (deadline, RelayExit::BackendClosed(None)));
+            if matches!(mode, RelayMode::RollBack) {
+                if is_idle_in_transaction && can_interrupt {
+                    self.roll_back_transaction(&mut backend).await?;
+                    continue;
+                }
+                if self.relay.tracker.has_pending_requests() {
+                    self.cancel_requests(&backend).await;
+                    timeout_exit = Some((Instant::now() + CANCEL_INTERVAL, RelayExit::Signalled));
                 }
             }
-            let mode = if must_move { RelayMode::Drain } else { self.follow_swap(&swap, &backend.target, is_idle) };
-            let mode = if must_end { RelayMode::Drain } else { mode };
 
             let forwarding = self.relay.forward_messages(&mut backend, self.handle, mode);
-            let exit = match self.replaced_deadline {
-                Some(deadline) => timeout_at(deadline, forwarding).await.unwrap_or(Ok(RelayExit::BackendClosed(None))),
+            let exit = match timeout_exit {
+                Some((deadline, exit)) => timeout_at(deadline, forwarding).await.unwrap_or(Ok(exit)),
                 None => forwarding.await,
             };
             self.relay.is_mid_response = !backend.peer.is_forwarded();
             match exit? {
-                RelayExit::Signalled => {}
-                RelayExit::Idle => self.is_capture_due = true,
+                RelayExit::Signalled | RelayExit::Stopped => {}
+                RelayExit::Restored => {
+                    let departure = self.unconfirmed_departure.take().expect("a restoration follows a departure");
+                    self.report_parameters(&departure, &mut backend).await?;
+                }
+                RelayExit::RolledBackTransaction => self.open_failed_transaction(&mut backend).await?,
+                RelayExit::ReplacedError(error) => {
+                    self.relay
+                        .client
+                        .send_messages(Messages::default().put_message(response::ERROR, &[&error.0]))
+                        .await?
+                }
                 RelayExit::ClientClosed => return Ok(None),
                 RelayExit::BackendClosed(None) if self.relay.is_terminated => return Ok(None),
                 RelayExit::StaleRoute => self.take_back_requests(&mut backend).await?,
@@ -165,54 +209,32 @@ impl<'a> Session<'a> {
         }
     }
 
-    /// Does what the swap state asks of a session that is on its target, and returns how to forward.
-    fn follow_swap(&mut self, swap: &SwapState, target: &Target, is_idle: bool) -> RelayMode {
-        let is_movable = !self.handle.is_replication;
-        let replacement = swap.get_replacement().filter(|server| is_movable && **server != target.server);
-        self.update_spare(replacement.map(|server| Target { server: server.clone(), ..target.clone() }));
-        let must_drain = is_movable && swap.is_holding_all() && !is_idle;
-        if !must_drain && swap.generation != 0 {
+    /// Updates the spare backend, and confirms that the session acts on `swap`.
+    fn follow_swap(&mut self, swap: &SwapState, backend: &Backend) {
+        self.update_spare(swap.replacement.as_ref(), backend);
+        if swap.generation != 0 {
             self.gateway.registry.update_progress(self.handle, |state| state.completed_generation = swap.generation);
         }
-        let is_held = is_movable && swap.is_holding(self.handle.times.get_usual_duration());
-        match (must_drain || self.is_capture_due, is_held) {
-            (true, _) => RelayMode::Drain,
-            (false, true) => RelayMode::Hold,
-            (false, false) => RelayMode::Open,
+    }
+
+    fn leave_closed_backend(&mut self, backend: Backend, error: Option<SqlError>) -> SqlResult<Departure> {
+        if self.relay.tracker.needs_sync() {
+            self.record_boundary();
         }
-    }
-
-    fn has_uncaptured_state(&self) -> bool {
-        !self.handle.is_replication && self.relay.tracker.get_state_change() != StateChange::None
-    }
-
-    /// Returns whether it sent a query. An `Err` means that the backend is lost.
-    async fn capture_state(&mut self, backend: &mut Backend) -> SqlResult<bool> {
-        self.is_capture_due = false;
-        if !self.has_uncaptured_state() {
-            self.relay.tracker.record_state_capture();
-            return Ok(false);
+        self.relay.restoration_batch_count = 0;
+        if let Some(error) = self.relay.restoration_error.take() {
+            if !error.is_transient() {
+                return Err(self.build_move_error(format!("the new server answered: {error}")));
+            }
+            // The backend has exited before it read the requests behind the restoration.
+            self.rewind_requests().ok_or(error)?;
         }
-        // The obstacle may be a capture that failed, in which case no part of the state is current.
-        let change =
-            if self.state.obstacle.is_some() { StateChange::Any } else { self.relay.tracker.get_state_change() };
-        let (target, state) = (backend.target.clone(), self.state.clone());
-        let captured = tokio::select! {
-            captured = state.capture_from(backend, change) => captured,
-            error = self.gateway.wait_for_replacement(self.handle, &target) => Err(error),
-        };
-        let describe_failure = |error| SessionState::create_unmovable(format!("its state could not be read: {error}"));
-        self.state = Arc::new(captured?.unwrap_or_else(describe_failure));
-        self.relay.tracker.record_state_capture();
-        self.publish_state(Some(backend));
-        self.relay.client.send_messages(&std::mem::take(&mut backend.undelivered)).await?;
-        Ok(true)
-    }
-
-    fn leave_closed_backend(&self, backend: Backend, error: Option<SqlError>) -> SqlResult<Departure> {
         let is_server_ending = error.as_ref().is_none_or(|error| error.has_code(sqlstate::ADMIN_SHUTDOWN));
-        if self.relay.is_idle(&backend) && is_server_ending {
-            return Ok(Departure::from_lost_backend(backend, error));
+        if self.relay.tracker.is_idle() && self.relay.is_flushed(&backend) && is_server_ending {
+            return Ok(self
+                .unconfirmed_departure
+                .take()
+                .unwrap_or_else(|| Departure::from_lost_backend(backend, error)));
         }
         Err(error.unwrap_or_else(|| {
             if !self.relay.tracker.has_pending_requests() {
@@ -223,15 +245,26 @@ impl<'a> Session<'a> {
         }))
     }
 
+    /// Makes the pending requests unsent again, if the buffer still has them. Returns the number of their batches.
+    fn rewind_requests(&mut self) -> Option<usize> {
+        let Relay { client, tracker, .. } = &mut *self.relay;
+        let position = tracker.get_answered_position();
+        client.get_retained_bytes(position).filter(|_| client.is_forwarded() && tracker.can_resend_pending())?;
+        client.rewind_to(position);
+        self.handle.activity.lock().discard_transaction();
+        Some(tracker.discard_pending())
+    }
+
     /// Makes the pending requests unsent again, after the server has refused the first for its route version.
     async fn take_back_requests(&mut self, backend: &mut Backend) -> SqlResult<()> {
         let (Route::Endpoint(key), Some(endpoint)) = (&self.handle.route, backend.target.endpoint.clone()) else {
             return Err(build_stale_route_error());
         };
         let Relay { client, tracker, .. } = &mut *self.relay;
-        let position = tracker.get_answered_position();
-        let retained = client.get_retained_bytes(position).filter(|_| client.is_forwarded());
-        let mut requests = retained.ok_or_else(build_stale_route_error)?;
+        let mut requests = client
+            .get_retained_bytes(tracker.get_answered_position())
+            .filter(|_| client.is_forwarded())
+            .unwrap_or_default();
         while let Some(message) = split_message(requests)? {
             if message.tag == request::PARSE {
                 self.resent_statement_names.push(Fields(message.body).take_string()?.to_vec());
@@ -239,11 +272,11 @@ impl<'a> Session<'a> {
             requests = &requests[message.size..];
         }
         // The later batches were sent too. They may be sent again only if the server refused all of them.
-        let sent = InternalRequests { batch_count: tracker.discard_pending(), ..Default::default() };
+        let batch_count = self.rewind_requests().ok_or_else(build_stale_route_error)?;
+        let sent = InternalRequests { batch_count, ..Default::default() };
         if !backend.run_requests(&sent).await.is_ok_and(|result| !result.has_executed) {
             return Err(build_stale_route_error());
         }
-        client.rewind_to(position);
         self.gateway.metrics.resent_batches.inc_by(sent.batch_count as u64);
         let waited = self.gateway.directory.wait_for_route_version(key, endpoint.version + 1).await;
         waited.map_err(|error| self.build_move_error(error))

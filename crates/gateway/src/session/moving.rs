@@ -1,6 +1,5 @@
 //! Moves a connection that is between transactions to its route's current server.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep, timeout};
@@ -9,15 +8,12 @@ use super::{Departure, Session};
 use crate::backend::Backend;
 use crate::directory::Target;
 use crate::drain::build_eviction_error;
-use crate::protocol::{Messages, SqlError, SqlResult, request, response, sqlstate};
+use crate::protocol::{Messages, SqlResult, request, sqlstate};
 
 const NOTIFICATION_DRAIN_TIMEOUT: Duration = Duration::from_secs(1);
 /// A backend's exit unmaps the shared buffers, which can take over 10 ms of CPU. After a swap the old backends
 /// close at random times within this delay, so that they do not compete with the new server's first second.
 const MAX_CLOSE_DELAY: Duration = Duration::from_secs(3);
-
-/// A backend with the session's state, and the names of the prepared statements that it lacks.
-type Arrival = (Backend, Vec<String>);
 
 impl Session<'_> {
     /// Returns the backend to use next, or `None` if the client has left.
@@ -33,7 +29,7 @@ impl Session<'_> {
             if must_end() {
                 return Err(build_eviction_error());
             }
-            let is_needed = self.relay.client.has_unaccepted_bytes() || self.state.is_listening();
+            let is_needed = self.relay.client.has_unaccepted_bytes() || departure.state.is_listening();
             let find_target =
                 || directory.find_target(route).map(|target| target.filter(|t| Some(t) != unreachable_target.as_ref()));
             if is_needed {
@@ -66,12 +62,15 @@ impl Session<'_> {
     fn check_movable(&self, departure: &Departure, target: Option<&Target>) -> SqlResult<()> {
         // Only a hold of every connection keeps others from notifying before the registrations are restored.
         let stays_on_branch = target.is_none_or(|target| target.branch == departure.target.branch);
-        let is_held =
-            departure.backend.is_some() && self.gateway.swaps.get_state(departure.target.branch).is_holding_all();
-        let reason = match &self.state.obstacle {
-            Some(obstacle) => obstacle,
-            None if self.has_uncaptured_state() => "its server was lost before its latest state was read",
-            None if self.state.is_listening() && stays_on_branch && !is_held => "it could miss notifications",
+        let is_held = || {
+            let hold = self.gateway.swaps.get_state(departure.target.branch).hold;
+            departure.backend.is_some() && hold.is_some_and(|(hold, _)| hold.is_holding_all())
+        };
+        let reason = match &departure.state.blocking_reason {
+            Some(reason) => reason.to_string(),
+            None if departure.state.is_listening() && stays_on_branch && !is_held() => {
+                "it could miss notifications".into()
+            }
             None => return Ok(()),
         };
         let move_error = self.build_move_error(reason);
@@ -90,7 +89,7 @@ impl Session<'_> {
         self.check_movable(departure, Some(target))?;
         let started_at = Instant::now();
         let (gateway, handle) = (self.gateway, self.handle);
-        let arrival = gateway.run_attempt(&handle.route, target, self.open_restored_backend(target)).await;
+        let arrival = gateway.run_attempt(&handle.route, target, self.open_restored_backend(departure, target)).await;
         let arrival = match arrival {
             Ok(arrival) => arrival,
             Err(error) if error.is_transient() || error.has_code(sqlstate::TOO_MANY_CONNECTIONS) => {
@@ -108,37 +107,51 @@ impl Session<'_> {
         Ok(Ok(backend))
     }
 
-    async fn open_restored_backend(&mut self, target: &Target) -> SqlResult<Arrival> {
-        for name in self.resent_statement_names.drain(..) {
-            Arc::make_mut(&mut self.state).remove_statement(&name);
+    async fn open_restored_backend(&mut self, departure: &mut Departure, target: &Target) -> SqlResult<Backend> {
+        let state = &mut departure.state;
+        let resent_names = std::mem::take(&mut self.resent_statement_names);
+        state.statements.retain(|name, _| !resent_names.iter().any(|resent| resent == name.as_bytes()));
+        if target.branch != departure.target.branch {
+            // On another branch the same value can identify another row, so `currval` must fail.
+            state.sequences = Default::default();
+        }
+        let unnamed = &mut self.relay.tracker.unnamed_statement;
+        let next_request = self.relay.client.peek_message()?.map(|message| (message.tag, message.body));
+        if matches!(next_request, Some((request::QUERY, _) | (request::PARSE, [0, ..]))) {
+            unnamed.clear();
         }
         let spare = match self.spare.take() {
             Some(spare) => spare.into_backend(target).await,
             None => None,
         };
+        let can_pipeline = spare.is_some() && !state.is_listening() && unnamed.description.is_empty();
         let mut backend = match spare {
             Some(backend) => backend,
             None => Backend::open(target.clone(), &self.login).await?,
         };
-        let lost_names = self.state.restore_on(&mut backend).await?;
-        // Most clients never use it again, so its loss gets no warning.
-        self.relay.has_lost_statements |= !self.relay.tracker.get_unnamed_statement().restore_on(&mut backend).await?;
-        Ok((backend, lost_names))
+        if can_pipeline {
+            // The client's requests follow at once, so the move adds no round trip to a swap's pause.
+            let mut requests = backend.build_restoration(state);
+            if !unnamed.definition.is_empty() {
+                requests.messages.put_message(request::PARSE, &[&unnamed.definition]);
+                requests.end_batch();
+            }
+            backend.peer.send_messages(&requests.messages).await?;
+            self.relay.restoration_batch_count = requests.batch_count;
+        } else {
+            backend.restore_state(state).await?;
+            unnamed.is_lost = !unnamed.definition.is_empty() && !backend.restore_unnamed_statement(unnamed).await?;
+        }
+        Ok(backend)
     }
 
-    /// Tells the client what differs on the new backend.
-    async fn complete_move(
-        &mut self,
-        departure: &mut Departure,
-        (mut backend, lost_names): Arrival,
-    ) -> SqlResult<Backend> {
-        let mut messages = Messages::default();
-        if let Some(previous) = departure.backend.as_mut().filter(|_| self.state.is_listening()) {
+    async fn complete_move(&mut self, departure: &mut Departure, mut backend: Backend) -> SqlResult<Backend> {
+        if let Some(previous) = departure.backend.as_mut().filter(|_| departure.state.is_listening()) {
             let drained = timeout(NOTIFICATION_DRAIN_TIMEOUT, previous.drain_notifications()).await;
             if previous.target.branch == backend.target.branch && !matches!(drained, Ok(Ok(()))) {
                 return Err(self.build_move_error("it could miss notifications"));
             }
-            messages = std::mem::take(&mut previous.undelivered);
+            self.relay.client.send_messages(&previous.undelivered).await?;
         }
         if let Some(previous) =
             departure.backend.take().filter(|previous| previous.target.branch == backend.target.branch)
@@ -148,20 +161,29 @@ impl Session<'_> {
                 drop(previous);
             });
         }
-        messages.0.append(&mut backend.undelivered.0);
+        if self.relay.restoration_batch_count == 0 {
+            self.report_parameters(departure, &mut backend).await?;
+        } else {
+            self.unconfirmed_departure = Some(Departure {
+                backend: None,
+                target: departure.target.clone(),
+                state: std::mem::take(&mut departure.state),
+                parameters: std::mem::take(&mut departure.parameters),
+                termination: None,
+            });
+        }
+        Ok(backend)
+    }
+
+    /// Tells the client what differs on the restored `backend`.
+    pub(super) async fn report_parameters(&mut self, departure: &Departure, backend: &mut Backend) -> SqlResult<()> {
+        let mut messages: Messages = std::mem::take(&mut backend.undelivered);
         // A backend that was opened before the promotion reports its end with the next response.
         for (name, value) in backend.parameters.iter().filter(|(name, _)| *name != b"in_hot_standby") {
             if departure.parameters.get(name) != Some(value) {
                 messages.put_parameter_status(name, value);
             }
         }
-        if !lost_names.is_empty() {
-            let text =
-                format!("the connection moved to a server that cannot reproduce prepared statements {lost_names:?}");
-            messages.put_message(response::NOTICE, &[&SqlError::new("WARNING", sqlstate::WARNING, text).0]);
-            self.relay.has_lost_statements = true;
-        }
-        self.relay.client.send_messages(&messages).await?;
-        Ok(backend)
+        Ok(self.relay.client.send_messages(&messages).await?)
     }
 }

@@ -2,21 +2,24 @@
 
 use std::sync::Arc;
 
+use branchline_session_protocol::{BlockingReason, SessionState};
 use futures::FutureExt;
+use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::Session;
 use crate::Gateway;
 use crate::backend::{Backend, Login};
+use crate::control::Replacement;
 use crate::directory::Target;
-use crate::protocol::SqlResult;
+use crate::protocol::{SqlResult, sqlstate};
 use crate::registry::SessionHandle;
-use crate::state::SessionState;
 
 /// It is prepared by its own task, so the client's requests do not wait for it.
 pub struct SpareBackend {
     target: Target,
-    state: Arc<SessionState>,
+    /// That of the `Replacement` for which it was last updated.
+    preparation_time: Instant,
     task: AbortOnDropHandle<SqlResult<Backend>>,
 }
 
@@ -42,24 +45,28 @@ impl Preparation {
         self,
         previous: Option<SpareBackend>,
         target: Target,
-        state: Arc<SessionState>,
+        state: SessionState,
     ) -> SqlResult<Backend> {
         if let Some(previous) = previous
             && let Some(mut backend) = previous.into_backend(&target).await
-            && state.prepare_backend(&mut backend).await.is_ok()
+            && backend.restore_state(&state).await.is_ok()
         {
             return Ok(backend);
         }
         let _permit = self.gateway.preparation_permits.acquire().await;
-        let opened = Backend::open(target.clone(), &self.login).await;
-        let refusal = opened.as_ref().err().filter(|error| !error.is_transient());
+        let open_backend = async {
+            let mut backend = Backend::open(target, &self.login).await?;
+            backend.restore_state(&state).await.map(|()| backend)
+        };
+        let opened = open_backend.await;
+        // A conflict with recovery cannot recur after the promotion.
+        let refusal = opened
+            .as_ref()
+            .err()
+            .filter(|error| !error.is_transient() && !error.has_code(sqlstate::SERIALIZATION_FAILURE));
         self.handle.progress.lock().login_refusal = refusal.map(|error| format!("the new server answered: {error}"));
         let mut backend = opened?;
-        match state.prepare_backend(&mut backend).await {
-            Ok(()) => state.warm_backend(&mut backend).await.map(|()| backend),
-            // A standby refuses some states, such as serializable isolation. They are restored after the promotion.
-            Err(_) => Backend::open(target, &self.login).await,
-        }
+        backend.warm_statements().await.map(|()| backend)
     }
 }
 
@@ -70,18 +77,23 @@ impl Drop for Preparation {
 }
 
 impl Session<'_> {
-    /// Starts bringing the spare backend to `target` and the captured state, or closes it.
-    pub(super) fn update_spare(&mut self, target: Option<Target>) {
+    /// Starts giving the spare backend on `replacement` the state of `backend`, or closes it.
+    pub(super) fn update_spare(&mut self, replacement: Option<&Replacement>, backend: &Backend) {
         let previous = self.spare.take();
-        let Some(target) = target.filter(|_| self.state.obstacle.is_none()) else { return };
-        if previous.as_ref().is_some_and(|spare| spare.target == target && Arc::ptr_eq(&spare.state, &self.state)) {
+        let may_move = backend.state.blocking_reason.as_ref().is_none_or(BlockingReason::is_transient);
+        let replacement = replacement.filter(|replacement| may_move && replacement.server != backend.target.server);
+        let Some(&Replacement { ref server, preparation_time, .. }) = replacement else { return };
+        let target = Target { server: server.clone(), ..backend.target.clone() };
+        if previous.as_ref().is_some_and(|spare| spare.target == target && spare.preparation_time == preparation_time) {
             self.spare = previous;
             return;
         }
         self.gateway.registry.update_progress(self.handle, |progress| progress.preparation_count += 1);
         let preparation =
             Preparation { gateway: self.gateway.clone(), handle: self.handle.clone(), login: self.login.clone() };
-        let task = tokio::spawn(preparation.prepare_backend(previous, target.clone(), self.state.clone()));
-        self.spare = Some(SpareBackend { target, state: self.state.clone(), task: AbortOnDropHandle::new(task) });
+        // A standby refuses `LISTEN`.
+        let state = SessionState { channels: Vec::new(), ..backend.state.clone() };
+        let task = tokio::spawn(preparation.prepare_backend(previous, target.clone(), state));
+        self.spare = Some(SpareBackend { target, preparation_time, task: AbortOnDropHandle::new(task) });
     }
 }

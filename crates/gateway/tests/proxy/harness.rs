@@ -1,6 +1,7 @@
-//! A database `shop` whose branch `main` and endpoint `writes` start on the first of two stock servers.
+//! A database `shop` whose branch `main` and endpoint `writes` start on the first of two servers.
 
 use std::net::TcpListener;
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,9 +14,10 @@ use branchline_metadata::{Metadata, Transaction};
 use branchline_node::{Listeners, NodeContext};
 use branchline_rpc::calls::agent::GetRoleVerifier;
 use branchline_rpc::calls::controller::EnsureCompute;
-use branchline_rpc::calls::gateway::{ServerAddress, SyncRoute};
+use branchline_rpc::calls::gateway::{HoldConnections, HoldLimits, ServerAddress, SyncRoute};
 use branchline_rpc::{Call, RpcClient, RpcRouter};
 use branchline_runtime::StockServer;
+use branchline_session_protocol::{SESSION_KEY_VARIABLE, SessionKey};
 use branchline_types::{BranchId, ComputeId, DatabaseId, Secret, Timestamp};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
@@ -30,10 +32,31 @@ pub const WRITES_OPTION: &str = "-c branchline.endpoint=shop/writes";
 pub const SETTINGS: &[(&str, &str)] = &[("fsync", "off")];
 
 /// Both servers have the same roles and verifiers, as a branch and its parent do.
-const SETUP_SQL: &str = "create role reader; create table items (id int primary key); grant all on items to reader;";
+pub const SETUP_SQL: &str = "create role reader; create table items (id int primary key); grant all on items to reader;
+    create role app login in role reader;
+    update pg_authid set rolpassword = (select rolpassword from pg_authid where oid = 10) where rolname = 'app'";
+pub const IS_SLEEPING: &str = "exists (select from pg_stat_activity where wait_event = 'PgSleep')";
+const CLUSTER_SECRET: &str = "test secret";
+const DEFAULT_SEED_COUNT: u64 = 12;
+
+pub fn get_seed_count() -> u64 {
+    std::env::var("BRANCHLINE_GATEWAY_SEEDS").map_or(DEFAULT_SEED_COUNT, |text| text.parse().unwrap())
+}
+
+pub fn build_hold(limits: HoldLimits, timeout: Duration) -> HoldConnections {
+    HoldConnections { branch: MAIN, limits, may_leave_readers: true, timeout, expires_after: TIMEOUT }
+}
+
+fn start_with_shim(server: &StockServer, library_directory: &Path) {
+    let mut environment = branchline_shim_launcher::prepare_standalone_environment(library_directory).unwrap();
+    let format_key = |branch| SessionKey::derive_for_branch(&Secret::new(CLUSTER_SECRET), branch).format_hex();
+    environment.push((SESSION_KEY_VARIABLE, [MAIN, COPY].map(format_key).join(",")));
+    server.start_with_environment(SETTINGS, environment).unwrap();
+}
 
 pub struct Setup {
     pub servers: [StockServer; 2],
+    pub library_directory: tempfile::TempDir,
     pub metadata: Metadata,
     pub gateway: NodeContext,
     services: JoinSet<branchline_types::Result<()>>,
@@ -47,7 +70,7 @@ pub struct Connection {
 
 fn create_node(name: &str, role: NodeRole, metadata: &Metadata) -> (NodeContext, Listeners) {
     let [control, data] = [(); 2].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
-    let cluster_secret = Secret::new("test secret");
+    let cluster_secret = Secret::new(CLUSTER_SECRET);
     let context = NodeContext {
         name: name.into(),
         role,
@@ -92,22 +115,26 @@ impl Setup {
 
     /// The second server is a base backup of the first, taken with `backup_arguments`.
     pub async fn start_with(config: Config, backup_arguments: &[&str]) -> Self {
-        let first = StockServer::start_new(SETTINGS).unwrap();
+        let library_directory = branchline_runtime::create_postgres_temp_directory().unwrap();
+        let first = StockServer::create(branchline_runtime::install_postgres().unwrap()).unwrap();
+        first.run_initdb(&[]).unwrap();
+        start_with_shim(&first, library_directory.path());
         first.run_sql(SETUP_SQL).unwrap();
         let verifier = Secret::new(first.run_sql("select rolpassword from pg_authid where oid = 10").unwrap());
         let second = StockServer::create(first.get_installation().clone()).unwrap();
         let mut backup = first.build_client_command("pg_basebackup");
         backup.args(["--checkpoint=fast", "--no-sync", "-D"]).arg(second.get_data_directory()).args(backup_arguments);
         branchline_runtime::run_command(&mut backup).unwrap();
-        second.start_server(SETTINGS).unwrap();
+        start_with_shim(&second, library_directory.path());
 
         let metadata = Metadata::create_in_memory();
         let (gateway, listeners) = create_node("gateway", NodeRole::Gateway, &metadata);
-        let mut setup = Self { servers: [first, second], metadata, gateway, services: JoinSet::new() };
+        let mut setup =
+            Self { servers: [first, second], library_directory, metadata, gateway, services: JoinSet::new() };
         setup.create_records().await;
         let copy_server = (setup.metadata.clone(), setup.get_address(1));
         let agent = RpcRouter::new(verifier).add_handler(|verifier, call: GetRoleVerifier| async move {
-            Ok((call.role == "postgres").then_some(verifier))
+            Ok(["postgres", "app"].contains(&call.role.as_str()).then_some(verifier))
         });
         let controller =
             RpcRouter::new(copy_server).add_handler(|(metadata, server), call: EnsureCompute| async move {
@@ -157,7 +184,8 @@ impl Setup {
             .put_record(&DatabaseNameRecord { name: "shop".into(), id: DATABASE })
             .put_record(&BranchNameRecord { name: "main".into(), id: MAIN })
             .put_record(&BranchNameRecord { name: "copy".into(), id: COPY })
-            .put_record(&endpoint);
+            .put_record(&endpoint)
+            .put_record(&EndpointRecord { name: "reads".into(), is_read_only: true, ..endpoint });
         self.metadata.commit_transaction(transaction).await.unwrap();
         self.assign_main(0).await;
     }

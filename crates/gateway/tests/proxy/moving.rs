@@ -4,15 +4,10 @@ use std::cell::Cell;
 
 use branchline_runtime::StopMode;
 use futures::{StreamExt, stream};
-use tokio_postgres::AsyncMessage;
 use tokio_postgres::error::SqlState;
 
 use crate::harness::*;
 use crate::raw_client::RawClient;
-
-const IS_CAPTURED: &str = "bool_and(state = 'idle' and query like '/* branchline session state */%') \
-                           from pg_stat_activity where client_addr is not null";
-const IS_SLEEPING: &str = "exists (select from pg_stat_activity where wait_event = 'PgSleep')";
 
 #[tokio::test(flavor = "multi_thread")]
 async fn settings_role_and_prepared_statements_move() {
@@ -108,14 +103,12 @@ async fn state_that_cannot_move_ends_the_connection() {
 async fn statement_with_other_result_types_fails_when_it_is_used() {
     let setup = Setup::start().await;
     setup.servers[1].run_sql("alter table items alter id type real; insert into items values (1)").unwrap();
-    let mut connection = setup.connect().await;
+    let connection = setup.connect().await;
     let statement = connection.client.prepare("select id from items").await.unwrap();
     setup.route_writes(COPY).await;
-    let Ok(AsyncMessage::Notice(warning)) = connection.receive_event().await else { panic!("expected a warning") };
-    assert!(warning.message().contains("cannot reproduce prepared statements"), "{warning}");
     assert_eq!(setup.find_server(&connection).await, 1);
     let error = connection.client.query(&statement, &[]).await.unwrap_err();
-    assert_error(&error, &SqlState::ADMIN_SHUTDOWN, "does not exist on the server that it moved to");
+    assert_error(&error, &SqlState::FEATURE_NOT_SUPPORTED, "must not change result type");
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -125,7 +118,6 @@ async fn only_idle_connections_with_known_state_survive_their_server() {
         let (idle, mut listener) = (setup.connect().await, setup.connect().await);
         idle.run_sql("set work_mem = '7MB'").await;
         listener.run_sql("listen events").await;
-        setup.wait_for_sql(0, IS_CAPTURED).await;
         let (mut in_transaction, busy) = (setup.connect().await, setup.connect().await);
         in_transaction.run_sql("begin").await;
         let stop = async {
@@ -149,7 +141,6 @@ async fn terminated_backend_ends_its_connection() {
     let setup = Setup::start().await;
     let mut connection = setup.connect().await;
     let pid = connection.query_text("select pg_backend_pid()").await;
-    setup.wait_for_sql(0, IS_CAPTURED).await;
     setup.servers[0].run_sql(&format!("select pg_terminate_backend({pid})")).unwrap();
     connection.assert_ended("administrator command").await;
 }

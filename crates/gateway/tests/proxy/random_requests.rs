@@ -9,7 +9,6 @@ use tokio::io::{AsyncWriteExt, BufReader};
 use crate::harness::*;
 use crate::raw_client::{RawClient, encode_message, receive_message};
 
-const DEFAULT_SEED_COUNT: u64 = 12;
 const STEP_COUNT: usize = 400;
 const SCHEMA: &str = "create table sink (id int); create view unwritable as select 1 as id";
 const STATEMENTS: &[&str] = &[
@@ -104,7 +103,7 @@ async fn run_requests(mut client: RawClient, mut requests: &[u8], random: &mut S
 async fn responses_equal_those_of_a_direct_connection() {
     let setup = Setup::start().await;
     setup.servers.iter().for_each(|server| drop(server.run_sql(SCHEMA).unwrap()));
-    let seed_count = std::env::var("BRANCHLINE_GATEWAY_SEEDS").map_or(DEFAULT_SEED_COUNT, |text| text.parse().unwrap());
+    let seed_count = get_seed_count();
     let compare_responses = async |seed| {
         let mut random = StdRng::seed_from_u64(seed);
         let requests = generate_requests(&mut random);

@@ -4,18 +4,23 @@ use std::time::Duration;
 
 use branchline_gateway::Config;
 use branchline_rpc::calls::gateway::*;
+use tokio::io::AsyncWriteExt;
 use tokio_postgres::AsyncMessage;
+use tokio_postgres::error::SqlState;
 
 use crate::harness::*;
+use crate::raw_client::{RawClient, encode_message, receive_message};
 
+const LONG_TRANSACTION_LIMITS: HoldLimits = HoldLimits {
+    switch_delay: Duration::ZERO,
+    min_held_duration: Duration::from_millis(20),
+    is_paced: false,
+    must_roll_back: false,
+};
 const GATEWAY_BACKENDS: &str = "pg_stat_activity where client_addr is not null";
 
 async fn start_with_standby() -> Setup {
     Setup::start_with(Config::default(), &["--write-recovery-conf"]).await
-}
-
-fn build_hold(scope: HoldScope, timeout: Duration) -> HoldConnections {
-    HoldConnections { branch: MAIN, scope, pause_budget: Duration::from_millis(20), timeout, expires_after: TIMEOUT }
 }
 
 fn build_preparation(setup: &Setup) -> PrepareSwap {
@@ -36,7 +41,7 @@ async fn connections_switch_to_their_prepared_backends_and_miss_no_notification(
     assert_eq!((report.connection_count, report.listener_count, report.unmovable.len()), (3, 1, 1), "{report:?}");
     let prepared_pids = setup.servers[1].run_sql(&format!("select pid from {GATEWAY_BACKENDS}")).unwrap();
     writer.run_sql("set work_mem = '7MB'; reset jit; deallocate gone; notify \"A b\", 'before'").await;
-    assert!(setup.send_call(build_hold(HoldScope::All, TIMEOUT)).await.blockers.is_empty());
+    assert!(setup.send_call(build_hold(HoldLimits::default(), TIMEOUT)).await.blockers.is_empty());
 
     let switch = async {
         setup.servers[1].run_sql("select pg_promote()").unwrap();
@@ -63,11 +68,11 @@ async fn long_transaction_is_named_and_does_not_stall_the_others() {
     let setup = start_with_standby().await;
     let (mut long, short) = (setup.connect().await, setup.connect().await);
     let pid = long.query_text("begin; select pg_backend_pid() from pg_sleep(0.05)").await;
-    let report = setup.send_call(build_hold(HoldScope::LongTransactions, Duration::from_millis(10))).await;
+    let report = setup.send_call(build_hold(LONG_TRANSACTION_LIMITS, Duration::from_millis(10))).await;
     assert_eq!(report.blockers.iter().map(|blocker| blocker.backend_pid.to_string()).collect::<Vec<_>>(), [pid]);
     assert_eq!(setup.find_server(&short).await, 0);
 
-    let report = setup.send_call(build_hold(HoldScope::All, Duration::from_millis(10))).await;
+    let report = setup.send_call(build_hold(HoldLimits::default(), Duration::from_millis(10))).await;
     assert!(report.blockers.iter().any(|blocker| blocker.reason.contains("has been open")), "{report:?}");
     assert_eq!(setup.find_server(&long).await, 0);
     setup.send_call(ResumeConnections { branch: MAIN, server: Some(setup.get_address(1)) }).await;
@@ -79,15 +84,17 @@ async fn long_transaction_is_named_and_does_not_stall_the_others() {
 async fn connection_with_usually_long_transactions_is_held_first() {
     let setup = start_with_standby().await;
     let long = setup.connect().await;
+    let long_query = "select inet_server_port() from pg_sleep(0.1)";
     for _ in 0..2 {
-        long.run_sql("select pg_sleep(0.1)").await;
+        long.run_sql(long_query).await;
     }
-    assert!(setup.send_call(build_hold(HoldScope::LongTransactions, TIMEOUT)).await.blockers.is_empty());
+    while setup.send_call(build_hold(LONG_TRANSACTION_LIMITS, Duration::ZERO)).await.blocker_count > 0 {}
     let switch = async {
         assert_eq!(setup.find_server(&setup.connect().await).await, 0);
         setup.send_call(ResumeConnections { branch: MAIN, server: Some(setup.get_address(1)) }).await;
     };
-    assert_eq!(tokio::join!(biased; setup.find_server(&long), switch).0, 1);
+    let (port, ()) = tokio::join!(biased; long.query_text(long_query), switch);
+    assert_eq!(port, setup.servers[1].get_port().to_string());
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -98,7 +105,7 @@ async fn abandoned_swap_expires() {
     setup.wait_for_sql(1, &format!("count(*) = 1 from {GATEWAY_BACKENDS}")).await;
     let expires_after = Duration::from_millis(300);
     setup.send_call(PrepareSwap { expires_after, ..build_preparation(&setup) }).await;
-    setup.send_call(HoldConnections { expires_after, ..build_hold(HoldScope::All, TIMEOUT) }).await;
+    setup.send_call(HoldConnections { expires_after, ..build_hold(HoldLimits::default(), TIMEOUT) }).await;
     assert_eq!(setup.find_server(&connection).await, 0);
     setup.wait_for_sql(1, &format!("count(*) = 0 from {GATEWAY_BACKENDS}")).await;
 }
@@ -109,7 +116,7 @@ async fn state_that_a_standby_refuses_is_restored_after_the_promotion() {
     let connection = setup.connect().await;
     connection.run_sql("set default_transaction_isolation = serializable; prepare answer as select 42").await;
     setup.send_call(build_preparation(&setup)).await;
-    assert!(setup.send_call(build_hold(HoldScope::All, TIMEOUT)).await.unmovable.is_empty());
+    assert!(setup.send_call(build_hold(HoldLimits::default(), TIMEOUT)).await.unmovable.is_empty());
     setup.servers[1].run_sql("select pg_promote()").unwrap();
     setup.send_call(ResumeConnections { branch: MAIN, server: Some(setup.get_address(1)) }).await;
     assert_eq!(connection.query_text("show transaction_isolation").await, "serializable");
@@ -125,4 +132,113 @@ async fn connection_whose_password_has_changed_is_reported() {
     assert!(report.unmovable[0].reason.contains("password was changed"), "{report:?}");
     setup.assign_main(1).await;
     connection.assert_ended("password was changed").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn statement_that_was_prepared_without_sync_does_not_block() {
+    let setup = Setup::start().await;
+    let mut client = RawClient::connect(&setup).await;
+    let requests = [(b'P', &b"port\0show port\0\0\0"[..]), (b'D', b"Sport\0"), (b'H', b"")];
+    client.0.write_all(&requests.map(|(tag, body)| encode_message(tag, body)).concat()).await.unwrap();
+    for expected_tag in "1tT".chars() {
+        assert_eq!(receive_message(&mut client.0).await.unwrap().0, expected_tag);
+    }
+    assert!(setup.send_call(build_hold(HoldLimits::default(), TIMEOUT)).await.is_drained());
+    setup.send_call(ResumeConnections { branch: MAIN, server: Some(setup.get_address(1)) }).await;
+    assert_eq!(client.exchange_batch(&[(b'B', b"\0port\0\0\0\0\0\0\0"), (b'E', &[0; 5])]).await, "2DCZ");
+    setup.wait_for_sql(1, "count(*) = 1 from pg_stat_activity where query = 'show port'").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn drain_waits_for_short_lived_state_and_admits_its_release() {
+    for (create, release) in [
+        ("create temp table scratch ()", "drop table scratch"),
+        ("select pg_advisory_lock(1)", "select pg_advisory_unlock(1)"),
+        ("declare rows cursor with hold for select 1", "close rows"),
+    ] {
+        let setup = Setup::start().await;
+        let connection = setup.connect().await;
+        connection.run_sql(create).await;
+        let report = setup.send_call(build_hold(HoldLimits::default(), Duration::from_millis(10))).await;
+        assert_eq!(report.blocker_count, 1, "{create}");
+        connection.run_sql(release).await;
+        let report = setup.send_call(build_hold(HoldLimits::default(), TIMEOUT)).await;
+        assert!(report.is_drained() && report.unmovable.is_empty(), "{report:?}");
+        setup.send_call(ResumeConnections { branch: MAIN, server: Some(setup.get_address(1)) }).await;
+        assert_eq!(setup.find_server(&connection).await, 1);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn forced_drain_rolls_back_with_a_serialization_failure_and_keeps_the_connections() {
+    let setup = Setup::start().await;
+    let mut connections = Vec::new();
+    for (id, next_request) in
+        ["commit", "insert into items values (9)", "rollback to step", "table created"].into_iter().enumerate()
+    {
+        let connection = setup.connect().await;
+        connection.run_sql("set work_mem = '7MB'").await;
+        let transaction = format!("begin; set work_mem = '9MB'; insert into items values ({id}); savepoint step");
+        connection.run_sql(&format!("{transaction}; prepare answer as select 42")).await;
+        connections.push((connection, next_request));
+    }
+    let running = setup.connect().await;
+    running.run_sql("begin; insert into items values (8)").await;
+    let force_swap = async {
+        setup.wait_for_sql(0, IS_SLEEPING).await;
+        setup.send_call(build_preparation(&setup)).await;
+        let report =
+            setup.send_call(build_hold(HoldLimits { must_roll_back: true, ..Default::default() }, TIMEOUT)).await;
+        assert!(report.is_drained() && report.unmovable.is_empty(), "{report:?}");
+        setup.send_call(ResumeConnections { branch: MAIN, server: Some(setup.get_address(1)) }).await;
+    };
+    let (result, ()) = tokio::join!(running.client.batch_execute("select pg_sleep(600)"), force_swap);
+    assert_error(&result.unwrap_err(), &SqlState::T_R_SERIALIZATION_FAILURE, "forced swap");
+    running.run_sql("rollback").await;
+    assert_eq!(setup.find_server(&running).await, 1);
+    for (connection, next_request) in connections {
+        let error = connection.client.batch_execute(next_request).await.unwrap_err();
+        assert_error(&error, &SqlState::T_R_SERIALIZATION_FAILURE, "forced swap");
+        if next_request != "commit" {
+            let error = connection.client.batch_execute("insert into items values (9)").await.unwrap_err();
+            assert_error(&error, &SqlState::IN_FAILED_SQL_TRANSACTION, "aborted");
+            connection.run_sql("rollback").await;
+        }
+        assert_eq!(connection.query_text("show work_mem").await, "7MB");
+        assert_eq!(connection.query_text("execute answer").await, "42");
+        assert_eq!(setup.find_server(&connection).await, 1);
+    }
+    assert_eq!(setup.servers.each_ref().map(|server| server.run_sql("table items").unwrap()), ["", ""]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn long_reads_with_a_fixed_snapshot_finish_on_the_old_server() {
+    let setup = Setup::start().await;
+    let config = setup.build_config("-c branchline.endpoint=shop/reads");
+    let statement = Connection::open(&config).await.unwrap();
+    let repeatable = Connection::open(&config).await.unwrap();
+    let committed = Connection::open(&config).await.unwrap();
+    let locker = Connection::open(&setup.servers[0].get_uri().parse().unwrap()).await.unwrap();
+    locker.run_sql("begin; insert into items values (1); lock items").await;
+    repeatable.run_sql("begin isolation level repeatable read read only; select 1").await;
+    committed.run_sql("begin read only; select 1").await;
+    let swap_servers = async {
+        setup.wait_for_sql(0, "exists (select from pg_locks where not granted)").await;
+        let mut report = SwapReport::default();
+        while report.reader_count < 2 {
+            report = setup.send_call(build_hold(HoldLimits::default(), Duration::from_millis(100))).await;
+        }
+        assert_eq!((report.reader_count, report.blocker_count), (2, 1));
+        committed.run_sql("commit").await;
+        assert!(setup.send_call(build_hold(HoldLimits::default(), TIMEOUT)).await.is_drained());
+        setup.send_call(ResumeConnections { branch: MAIN, server: Some(setup.get_address(1)) }).await;
+        // This outlasts the timeout for the other requests on a replaced server.
+        locker.run_sql("select pg_sleep(1.5); commit").await;
+    };
+    assert_eq!(tokio::join!(statement.query_text("table items"), swap_servers).0, "1");
+    assert_eq!(setup.find_server(&repeatable).await, 0);
+    repeatable.run_sql("commit").await;
+    for connection in [statement, repeatable, committed] {
+        assert_eq!(setup.find_server(&connection).await, 1);
+    }
 }

@@ -3,8 +3,7 @@
 //! A swap sends each call to all gateways in parallel:
 //!
 //! 1. [`PrepareSwap`], once the replacement runs as a hot standby.
-//! 2. [`HoldConnections`] for long transactions, then for all. If blockers remain, [`ResumeConnections`] without a
-//!    server, and later this step again.
+//! 2. [`HoldConnections`], repeatedly, until every report is drained. To give up, [`ResumeConnections`] without a server.
 //! 3. After the promotion, [`AttachListeners`] if any gateway reported listeners, then [`ResumeConnections`].
 //!
 //! Safety never depends on these calls: the log admits one writer. They only spare the clients errors and waits.
@@ -58,21 +57,31 @@ pub struct PrepareSwap {
 }
 define_call!(PrepareSwap => SwapReport);
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum HoldScope {
-    /// Holds the connections whose transactions usually exceed the pause budget, until no such transaction is open.
-    LongTransactions,
-    /// Holds every connection, until no transaction is open.
-    All,
+/// [`PrepareSwap`] returns after this time, and the remaining backends open in the background.
+pub const PREPARE_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// Which transactions may start. The default admits none.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HoldLimits {
+    /// The switch time is this long after the call arrives. A transaction starts if it is predicted to end before it.
+    pub switch_delay: Duration,
+    /// A transaction that is predicted to be shorter starts in any case.
+    pub min_held_duration: Duration,
+    /// Starts transactions at slightly less than [`SwapReport::transaction_rate`], so that the queues of a saturated
+    /// server move into the gateway.
+    pub is_paced: bool,
+    /// Admits nothing, and rolls back the open transactions. Their clients get SQLSTATE 40001 and stay connected.
+    pub must_roll_back: bool,
 }
 
-/// Delays new transactions. It returns when the scope has drained, or with the blockers after `timeout`. In both cases
-/// the hold continues.
+/// Delays new transactions. It returns when [`SwapReport::is_drained`], or else after `timeout`. In both cases the hold
+/// continues.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct HoldConnections {
     pub branch: BranchId,
-    pub scope: HoldScope,
-    pub pause_budget: Duration,
+    pub limits: HoldLimits,
+    /// The old server keeps serving the transactions in [`SwapReport::reader_count`], so they are not blockers.
+    pub may_leave_readers: bool,
     pub timeout: Duration,
     /// The hold ends after this time, so a caller that dies cannot stall clients.
     pub expires_after: Duration,
@@ -108,10 +117,57 @@ pub struct SwapReport {
     pub connection_count: usize,
     /// Connections with `LISTEN` registrations.
     pub listener_count: usize,
-    /// Connections that have not completed the requested step.
+    /// Long read-only statements, and read-only transactions with a fixed snapshot, on read-only endpoints.
+    pub reader_count: usize,
+    /// Completed transactions per second, from the start of the hold until it was first paced.
+    pub transaction_rate: f64,
+    /// Transactions can still start.
+    pub is_admitting: bool,
+    /// Connections with an open transaction, or with state that cannot move and will probably be released soon.
+    pub blocker_count: usize,
+    /// The oldest of those, or all of them after `must_roll_back`.
     pub blockers: Vec<ConnectionReport>,
+    /// The age of the oldest blocker's transaction.
+    pub oldest_age: Duration,
+    /// The predicted time until the current blockers have ended.
+    pub remaining_time: Duration,
     /// Connections that the swap will end, because their state cannot move.
     pub unmovable: Vec<ConnectionReport>,
+}
+
+/// The durations of longer transactions vary by more than a swap's whole pause, so their predictions get a margin.
+pub const MAX_PREDICTABLE_DURATION: Duration = Duration::from_millis(500);
+
+impl SwapReport {
+    pub fn add_blocker(&mut self, age: Duration, predicted: Duration) {
+        // An overdue transaction is expected to stay open for a time that grows with its age. The margin for a long one
+        // lets much shorter ones run until it has really ended, so that they are held only once.
+        let remaining_time = match predicted.checked_sub(age) {
+            _ if predicted > MAX_PREDICTABLE_DURATION => predicted.saturating_sub(age).max(predicted.max(age) / 2),
+            Some(remaining_time) => remaining_time,
+            None => (age - predicted).min(age / 2),
+        };
+        self.add_report(Self { blocker_count: 1, oldest_age: age, remaining_time, ..Default::default() });
+    }
+
+    /// Tells whether no transaction that can write is open, and none can start.
+    pub fn is_drained(&self) -> bool {
+        !self.is_admitting && self.blocker_count == 0
+    }
+
+    /// Includes the report of another gateway.
+    pub fn add_report(&mut self, other: Self) {
+        self.connection_count += other.connection_count;
+        self.listener_count += other.listener_count;
+        self.reader_count += other.reader_count;
+        self.transaction_rate += other.transaction_rate;
+        self.is_admitting |= other.is_admitting;
+        self.blocker_count += other.blocker_count;
+        self.blockers.extend(other.blockers);
+        self.oldest_age = self.oldest_age.max(other.oldest_age);
+        self.remaining_time = self.remaining_time.max(other.remaining_time);
+        self.unmovable.extend(other.unmovable);
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -36,10 +36,7 @@ declare_postgres_interface! {
         BUF_USAGECOUNT_SHIFT: u32 = 18;
         BUFFERDESC_PAD_TO_SIZE: usize = 64;
         LWLOCK_PADDED_SIZE: usize = 128;
-        F_PG_ADVISORY_LOCK_INT8: Oid = 2880;
-        F_PG_ADVISORY_UNLOCK_ALL: Oid = 2892;
         F_SETSEED: Oid = 1599;
-        LOG: c_int = 15;
         LOG_SERVER_ONLY: c_int = 16;
         ERROR: c_int = 21;
         FATAL: c_int = 22;
@@ -47,8 +44,6 @@ declare_postgres_interface! {
         GUC_NO_SHOW_ALL: c_int = 4;
         GUC_DISALLOW_IN_FILE: c_int = 0x100;
         GUC_ACTION_SET: GucAction = 0;
-        GUC_REPORT: c_int = 0x40;
-        GUC_SUPERUSER_ONLY: c_int = 0x400;
         FirstNormalObjectId: Oid = 16384;
         LOGSTMT_DDL: LogStmtLevel = 1;
         PERFORM_DELETION_INTERNAL: c_int = 1;
@@ -60,12 +55,10 @@ declare_postgres_interface! {
         OAT_POST_ALTER: ObjectAccessType = 2;
         OAT_TRUNCATE: ObjectAccessType = 5;
         OAT_FUNCTION_EXECUTE: ObjectAccessType = 4;
-        PGC_INTERNAL: GucContext = 0;
         PGC_POSTMASTER: GucContext = 1;
         PGC_BACKEND: GucContext = 4;
         PGC_SUSET: GucContext = 5;
         PGC_S_ARGV: GucSource = 4;
-        PGC_S_OVERRIDE: GucSource = 10;
         PGC_S_SESSION: GucSource = 13;
         RM_XLOG_ID: RmgrId = 0;
         RM_MIN_CUSTOM_ID: usize = 128;
@@ -151,9 +144,9 @@ declare_postgres_interface! {
         GucStack {}
         config_generic {
             name: *const c_char = 0, flags: c_int = 32, source: GucSource = 44, reset_source: GucSource = 48,
-            stack: *mut GucStack = 72
+            vartype: c_uint = 36, scontext: GucContext = 52, srole: Oid = 60, stack: *mut GucStack = 72
         }
-        dlist_node { next: *mut dlist_node = 8 }
+        dlist_node { prev: *mut dlist_node = 0, next: *mut dlist_node = 8 }
     }
 
     callbacks {
@@ -282,7 +275,6 @@ declare_postgres_interface! {
         fn errstart(level: c_int, domain: *const c_char) -> bool;
         fn find_option(name: *const c_char, should_create: bool, is_missing_allowed: bool, level: c_int) -> *mut config_generic;
         fn fmgr_symbol(function: Oid, library: *mut *mut c_char, symbol: *mut *mut c_char);
-        fn get_guc_variables(count: *mut c_int) -> *mut *mut config_generic;
         fn get_database_name(database: Oid) -> *mut c_char;
         fn get_namespace_name(schema: Oid) -> *mut c_char;
         fn get_partition_parent(partition: Oid, is_detach_ignored: bool) -> Oid;

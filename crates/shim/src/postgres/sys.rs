@@ -7,8 +7,8 @@ use std::marker::PhantomData;
 
 /// A field of type `T` in the C structure `S`.
 pub struct Field<S, T> {
-    offset: usize,
-    types: PhantomData<(*mut S, T)>,
+    pub offset: usize,
+    pub types: PhantomData<(*mut S, T)>,
 }
 
 impl<S, T: Copy> Field<S, T> {
@@ -59,5 +59,6 @@ macro_rules! declare_postgres_interface {
         }
     };
 }
+pub(crate) use declare_postgres_interface;
 
 include!("declarations.rs");

@@ -1,0 +1,84 @@
+//! Brings a branch to the state in which no write transaction is open on its server, and gateways start none.
+//!
+//! `policy` decides, and this file makes its calls. journal/swap-drain.md compares the designs.
+
+mod policy;
+#[cfg(test)]
+mod tests;
+
+use std::time::Duration;
+
+use branchline_rpc::calls::gateway::{HoldConnections, SwapReport};
+use branchline_types::{BranchId, Result};
+use tokio::time::Instant;
+
+use self::policy::{Action, DrainPolicy};
+use super::gateways::Gateways;
+
+pub struct DrainOptions {
+    pub branch: BranchId,
+    pub timeout: Duration,
+    /// Transactions that do not end are rolled back.
+    pub is_forced: bool,
+    /// See [`HoldConnections::may_leave_readers`].
+    pub may_leave_readers: bool,
+    /// How long a hold continues without another call. It must cover a readiness check, and the switch.
+    pub hold_lifetime: Duration,
+}
+
+pub enum DrainOutcome<T> {
+    /// After a forced drain, `report.blockers` has the connections whose transactions could not be rolled back.
+    Drained { report: SwapReport, readiness: T, pause_start_time: Instant },
+    /// It names the blockers.
+    TimedOut(String),
+}
+
+/// The hold continues after every result. `check_readiness` runs repeatedly, and last shortly before the pause. Its
+/// error, or a gateway's, ends the drain.
+pub async fn drain_transactions<T, F: Future<Output = Result<T>>>(
+    gateways: &Gateways<'_>,
+    options: DrainOptions,
+    check_readiness: impl Fn() -> F,
+) -> Result<DrainOutcome<T>> {
+    let DrainOptions { branch, may_leave_readers, .. } = options;
+    let mut readiness = check_readiness().await?;
+    let start_time = Instant::now();
+    let mut pause_start_time = start_time;
+    let mut report = SwapReport::default();
+    let (mut policy, mut action) = DrainPolicy::start(options.timeout, options.is_forced);
+    loop {
+        action = match action {
+            Action::Hold { limits, timeout } => {
+                let now = Instant::now();
+                pause_start_time = if limits.switch_delay.is_zero() && !report.is_admitting {
+                    pause_start_time.min(now)
+                } else {
+                    now + limits.switch_delay
+                };
+                let call_timeout = timeout + policy.get_reply_margin();
+                let expires_after = call_timeout + options.hold_lifetime;
+                let request = HoldConnections { branch, limits, may_leave_readers, timeout, expires_after };
+                report = gateways.collect_reports(&request, call_timeout).await?;
+                tracing::trace!(%branch, ?limits, report.blocker_count, ?report.remaining_time, "held connections");
+                policy.handle_report(&report, start_time.elapsed())
+            }
+            Action::CheckReadiness => {
+                readiness = check_readiness().await?;
+                policy.handle_readiness(start_time.elapsed())
+            }
+            Action::Switch => {
+                let abandoned_pause_count = policy.get_abandoned_pause_count();
+                tracing::info!(%branch, duration = ?start_time.elapsed(), abandoned_pause_count, "drained a server");
+                return Ok(DrainOutcome::Drained { report, readiness, pause_start_time });
+            }
+            Action::GiveUp => {
+                let names: Vec<_> = report.blockers.iter().map(ToString::to_string).collect();
+                return Ok(DrainOutcome::TimedOut(format!(
+                    "{} transactions stayed open, which --force would roll back: {}",
+                    report.blocker_count,
+                    names.join("; ")
+                )));
+            }
+        };
+    }
+}

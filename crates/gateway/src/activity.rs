@@ -1,0 +1,198 @@
+//! What a swap must wait for on one connection, and how long that is predicted to take. It performs no I/O.
+//!
+//! A *unit of work* is a transaction. While the connection has state that cannot move but can be released, such as an
+//! advisory lock, it also includes the following transactions.
+
+use std::hash::{DefaultHasher, Hash, Hasher};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering};
+use std::time::Duration;
+
+use branchline_rpc::calls::gateway::MAX_PREDICTABLE_DURATION;
+use tokio::time::Instant;
+
+use crate::peer::MessageView;
+use crate::protocol::request;
+
+/// State that is not released within this time is taken to be permanent, like the advisory lock of a leader election.
+const MAX_TRANSIENT_STATE_AGE: Duration = Duration::from_secs(3);
+/// A younger read-only request may not have reached its server, and is cheaper to wait for than to leave behind.
+const MIN_READER_AGE: Duration = Duration::from_secs(1);
+const HISTORY_LENGTH: usize = 16;
+/// With this many samples the longest is ignored, so that one stall of the server does not mark every connection as slow.
+const MIN_RELIABLE_SAMPLE_COUNT: usize = 4;
+const SIGNATURE_BYTES: usize = 64;
+const SHARED_DURATION_COUNT: usize = 1 << 14;
+
+/// Classifies a transaction by its first request: a statement's name, or the start of its text without numbers.
+pub fn compute_signature(message: MessageView<'_>) -> u32 {
+    let field_index = usize::from(message.tag != request::QUERY);
+    let start = &message.body[..message.body.len().min(SIGNATURE_BYTES)];
+    let field = start.split(|&byte| byte == 0).nth(field_index).unwrap_or_default();
+    let bytes = field.iter().filter(|byte| message.tag == request::BIND || !byte.is_ascii_digit());
+    bytes.fold(0, |hash: u32, &byte| hash.wrapping_mul(31).wrapping_add(byte.into()))
+}
+
+/// Predicts for a connection that has no history, from the first samples of similar connections. Each slot is in
+/// microseconds, and is indexed by a hash of the client class and the signature.
+pub struct SharedDurations(Vec<AtomicU32>);
+
+impl Default for SharedDurations {
+    fn default() -> Self {
+        Self((0..SHARED_DURATION_COUNT).map(|_| AtomicU32::new(0)).collect())
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum OpenWork {
+    /// It only reads, and can finish on the old server after the switch.
+    Reader,
+    Blocker {
+        age: Duration,
+        predicted_duration: Duration,
+    },
+}
+
+pub struct Activity {
+    shared_durations: Arc<SharedDurations>,
+    client_class: u64,
+    /// The signatures and durations of the latest units, newest first.
+    history: [Option<(u32, Duration)>; HISTORY_LENGTH],
+    /// Of the open unit, or else of the last one.
+    signature: u32,
+    start_time: Instant,
+    is_in_transaction: bool,
+    /// Since when the connection has had state that cannot move but can be released.
+    transient_state_time: Option<Instant>,
+    /// The open transaction would stay correct on a server that has stopped writing.
+    pub is_reader: bool,
+}
+
+impl Activity {
+    /// Connections with the same `client_class` are expected to behave alike.
+    pub fn new(shared_durations: Arc<SharedDurations>, client_class: impl Hash, now: Instant) -> Self {
+        let mut hasher = DefaultHasher::new();
+        client_class.hash(&mut hasher);
+        Self {
+            shared_durations,
+            client_class: hasher.finish(),
+            history: [None; HISTORY_LENGTH],
+            signature: 0,
+            start_time: now,
+            is_in_transaction: false,
+            transient_state_time: None,
+            is_reader: false,
+        }
+    }
+
+    /// While this is true, the connection's transactions must not be held, because one of them releases the state.
+    pub fn has_transient_state(&self, now: Instant) -> bool {
+        self.transient_state_time.is_some_and(|time| now < time + MAX_TRANSIENT_STATE_AGE)
+    }
+
+    /// Also for a request that is pipelined behind an open transaction.
+    pub fn begin_transaction(&mut self, signature: u32, now: Instant) {
+        if !self.is_in_transaction && !self.has_transient_state(now) {
+            self.signature = signature;
+            self.start_time = now;
+        }
+        self.is_in_transaction = true;
+        self.is_reader = false;
+    }
+
+    pub fn end_transaction(&mut self, has_transient_state: bool, has_pending_requests: bool, now: Instant) {
+        self.transient_state_time = has_transient_state.then(|| self.transient_state_time.unwrap_or(now));
+        if self.is_in_transaction && !self.has_transient_state(now) {
+            self.record_duration(now - self.start_time);
+            self.start_time = now;
+        }
+        self.is_in_transaction = has_pending_requests;
+        self.is_reader = false;
+    }
+
+    /// For a transaction that the gateway has ended, whose duration says nothing about the next one.
+    pub fn discard_transaction(&mut self) {
+        self.is_in_transaction = false;
+    }
+
+    fn get_shared_slot(&self, signature: u32) -> &AtomicU32 {
+        &self.shared_durations.0[(self.client_class ^ u64::from(signature)) as usize % SHARED_DURATION_COUNT]
+    }
+
+    fn iterate_samples(&self, signature: u32) -> impl Iterator<Item = Duration> {
+        self.history.iter().flatten().filter(move |sample| sample.0 == signature).map(|sample| sample.1)
+    }
+
+    fn record_duration(&mut self, duration: Duration) {
+        if self.iterate_samples(self.signature).next().is_none() {
+            let microseconds = duration.as_micros().try_into().unwrap_or(u32::MAX);
+            self.get_shared_slot(self.signature).store(microseconds, Ordering::Relaxed);
+        }
+        self.history.rotate_right(1);
+        self.history[0] = Some((self.signature, duration));
+    }
+
+    /// Returns a duration that about nine in ten units with `signature` do not exceed.
+    pub fn predict_duration(&self, signature: u32) -> Duration {
+        let mut samples: Vec<_> = self.iterate_samples(signature).collect();
+        samples.sort_unstable();
+        if samples.len() >= MIN_RELIABLE_SAMPLE_COUNT {
+            return samples[samples.len() - 2];
+        }
+        let read_shared_slot = || Duration::from_micros(self.get_shared_slot(signature).load(Ordering::Relaxed).into());
+        let longest = samples.pop().unwrap_or_else(read_shared_slot);
+        if longest > MAX_PREDICTABLE_DURATION { longest * 2 } else { longest }
+    }
+
+    pub fn find_open_work(&self, must_wait_for_state: bool, now: Instant) -> Option<OpenWork> {
+        let has_transient_state = must_wait_for_state && self.has_transient_state(now);
+        let age = now - self.start_time;
+        if !has_transient_state && !self.is_in_transaction {
+            return None;
+        }
+        if !has_transient_state && self.is_reader && age >= MIN_READER_AGE {
+            return Some(OpenWork::Reader);
+        }
+        Some(OpenWork::Blocker { age, predicted_duration: self.predict_duration(self.signature) })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MILLISECOND: Duration = Duration::from_millis(1);
+
+    /// `samples` are signatures and durations in milliseconds.
+    fn create_activity(shared_durations: &Arc<SharedDurations>, samples: &[(u32, u32)], now: Instant) -> Activity {
+        let mut activity = Activity::new(shared_durations.clone(), "app", now);
+        for &(signature, duration) in samples {
+            activity.begin_transaction(signature, now);
+            activity.end_transaction(false, false, now + duration * MILLISECOND);
+        }
+        activity
+    }
+
+    #[test]
+    fn prediction_follows_the_signature_and_ignores_one_stall() {
+        let shared_durations = Arc::default();
+        let activity = create_activity(&shared_durations, &[(1, 4), (2, 90), (1, 300), (1, 5), (1, 3)], Instant::now());
+        assert_eq!([1, 2, 3].map(|signature| activity.predict_duration(signature).as_millis()), [5, 90, 0]);
+        assert_eq!(create_activity(&shared_durations, &[], Instant::now()).predict_duration(2), 90 * MILLISECOND);
+    }
+
+    #[test]
+    fn transient_state_blocks_until_it_is_released_or_old() {
+        let now = Instant::now();
+        let mut activity = create_activity(&Arc::default(), &[], now);
+        let mut is_blocking_after = |has_transient_state, time| {
+            activity.begin_transaction(1, time);
+            activity.end_transaction(has_transient_state, false, time);
+            activity.find_open_work(true, time).is_some()
+        };
+        assert!(is_blocking_after(true, now));
+        assert!(!is_blocking_after(false, now));
+        assert!(is_blocking_after(true, now));
+        assert!(!is_blocking_after(true, now + MAX_TRANSIENT_STATE_AGE));
+    }
+}

@@ -1,0 +1,76 @@
+//! Brings a connection to a transaction boundary that its client would not reach by itself.
+
+use std::time::Duration;
+
+use branchline_session_protocol::FAILED_TRANSACTION_QUERY;
+use tokio::time::timeout;
+
+use super::Session;
+use crate::backend::{Backend, INTERNAL_STATEMENT, InternalRequests, InternalResult};
+use crate::protocol::{SqlError, SqlResult};
+
+/// A cancel request has no effect if it arrives between two statements, so it is repeated. This is also its timeout.
+pub(super) const CANCEL_INTERVAL: Duration = Duration::from_millis(250);
+
+impl Session<'_> {
+    /// The client must have no pending request.
+    async fn run_internal_requests(
+        &mut self,
+        backend: &mut Backend,
+        requests: &InternalRequests,
+    ) -> SqlResult<InternalResult> {
+        let target = backend.target.clone();
+        let result = tokio::select! {
+            result = backend.run_requests(requests) => result?,
+            error = self.gateway.wait_for_replacement(self.handle, &target) => return Err(error),
+        };
+        self.handle.publish_state(&backend.state);
+        self.relay.client.send_messages(&std::mem::take(&mut backend.undelivered)).await?;
+        Ok(result)
+    }
+
+    /// Sends the `Sync` of [`crate::tracker::RequestTracker::needs_sync`].
+    pub(super) async fn synchronize_backend(&mut self, backend: &mut Backend) -> SqlResult<()> {
+        let mut requests = InternalRequests::default();
+        requests.messages.put_close(INTERNAL_STATEMENT);
+        requests.end_batch();
+        self.run_internal_requests(backend, &requests).await?.check_success()?;
+        self.record_boundary();
+        Ok(())
+    }
+
+    pub(super) async fn cancel_requests(&mut self, backend: &Backend) {
+        self.relay.is_cancelling = true;
+        drop(timeout(CANCEL_INTERVAL, backend.cancel_target.send_cancel()).await);
+    }
+
+    /// The client learns of the rollback from its next request.
+    pub(super) async fn roll_back_transaction(&mut self, backend: &mut Backend) -> SqlResult<()> {
+        let mut requests = InternalRequests::default();
+        requests.put_query(b"ROLLBACK");
+        self.run_internal_requests(backend, &requests).await?;
+        self.relay.tracker.unnamed_statement.clear();
+        self.relay.is_rolled_back = true;
+        self.gateway.metrics.forced_rollbacks.inc();
+        self.record_boundary();
+        Ok(())
+    }
+
+    /// The client's request is not pipelined, because it would commit by itself if the transaction failed to open.
+    pub(super) async fn open_failed_transaction(&mut self, backend: &mut Backend) -> SqlResult<()> {
+        let mut requests = InternalRequests { may_open_transaction: true, ..Default::default() };
+        requests.put_query(FAILED_TRANSACTION_QUERY);
+        if !self.run_internal_requests(backend, &requests).await?.is_in_failed_transaction {
+            return Err(SqlError::create_protocol_violation("the server did not open a failed transaction"));
+        }
+        self.relay.is_rolled_back = false;
+        self.relay.tracker.record_internal_batch(self.relay.client.get_accepted_position(), true);
+        Ok(())
+    }
+
+    pub(super) fn record_boundary(&mut self) {
+        self.relay.tracker.record_internal_batch(self.relay.client.get_accepted_position(), false);
+        self.handle.activity.lock().discard_transaction();
+        self.gateway.registry.progress_changed.notify_waiters();
+    }
+}

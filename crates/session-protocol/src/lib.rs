@@ -1,0 +1,86 @@
+//! The additions to the PostgreSQL protocol that let a gateway move a connection to another backend.
+//!
+//! A backend whose startup packet has the report token sends each change of its [`SessionState`] before the
+//! `ReadyForQuery` of the transaction that caused it. So the gateway knows the state of every idle connection without a
+//! query, also after the server has crashed. To restore a state, it sends [`RESTORE_QUERY`] and then a `CopyData`
+//! message with a [`Restoration`]. A backend whose restoration fails exits, so requests can be pipelined behind it.
+//!
+//! ```
+//! use branchline_session_protocol::{SessionState, StateChange};
+//!
+//! let mut state = SessionState::default();
+//! state.apply_change(StateChange::Channels(vec![c"events".into()]));
+//! assert_eq!(state.list_changes_since(&SessionState::default()).len(), 1);
+//! ```
+
+mod state;
+
+use branchline_types::{BranchId, Error, Result, Secret};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+pub use state::{BlockingReason, PreparedStatement, SequenceValues, SessionState, Setting, StateChange};
+
+/// The bodies of the messages with this tag that precede a `ReadyForQuery` form one encoded `Vec<StateChange>`.
+pub const REPORT_TAG: u8 = b'~';
+pub const MAX_REPORT_MESSAGE_BYTES: usize = 32 << 10;
+/// The startup parameter for [`SessionKey::derive_report_token`].
+pub const REPORT_TOKEN_SETTING: &std::ffi::CStr = c"branchline.report_token";
+/// The postmaster's environment variable for the keys that it accepts, in hexadecimal and separated by commas.
+pub const SESSION_KEY_VARIABLE: &str = "BRANCHLINE_SESSION_KEY";
+/// `UNLISTEN` needs no snapshot and no privilege, and is allowed on a standby.
+pub const RESTORE_QUERY: &[u8] = b"/* branchline session state */ UNLISTEN *";
+/// Opens a failed transaction in place of one that a forced swap has rolled back. The client's next request in it,
+/// `COMMIT` included, fails with SQLSTATE 40001, unless it is `ROLLBACK`.
+pub const FAILED_TRANSACTION_QUERY: &[u8] = b"/* branchline session state */ BEGIN; UNLISTEN *";
+pub const FORCED_ROLLBACK_MESSAGE: &str = "the transaction was rolled back by a forced swap of its server";
+
+/// Authenticates gateways to one branch's servers. A state can hold settings that its role may neither read nor set.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct SessionKey([u8; blake3::OUT_LEN]);
+
+impl SessionKey {
+    pub fn derive_for_branch(cluster_secret: &Secret, branch: BranchId) -> Self {
+        let material = format!("{branch} {}", cluster_secret.expose_value());
+        Self(blake3::derive_key("branchline session key v1", material.as_bytes()))
+    }
+
+    pub fn parse_hex(text: &str) -> Option<Self> {
+        blake3::Hash::from_hex(text).ok().map(|key| Self(key.into()))
+    }
+
+    pub fn format_hex(&self) -> String {
+        blake3::Hash::from(self.0).to_string()
+    }
+
+    /// The startup packet precedes the server's authentication, so it carries a value that cannot restore a state.
+    pub fn derive_report_token(&self) -> Self {
+        Self(blake3::derive_key("branchline report token v1", &self.0))
+    }
+}
+
+impl PartialEq for SessionKey {
+    /// `blake3::Hash` compares in constant time.
+    fn eq(&self, other: &Self) -> bool {
+        blake3::Hash::from(self.0) == other.0
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Restoration {
+    pub key: SessionKey,
+    /// From [`SessionState::list_changes_since`].
+    pub changes: Vec<StateChange>,
+}
+
+pub fn encode_message(message: &impl Serialize) -> Vec<u8> {
+    postcard::to_stdvec(message).expect("a message has only sequences of known length")
+}
+
+pub fn decode_message<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
+    postcard::from_bytes(bytes).map_err(|error| Error::invalid_input(format!("a session state is malformed: {error}")))
+}
+
+/// Returns the body of the `ErrorResponse` for a transaction that a forced swap has rolled back.
+pub fn encode_forced_rollback_error() -> Vec<u8> {
+    format!("SERROR\0VERROR\0C40001\0M{FORCED_ROLLBACK_MESSAGE}\0\0").into_bytes()
+}

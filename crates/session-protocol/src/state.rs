@@ -1,0 +1,181 @@
+//! What a backend keeps between transactions. Text is in the server encoding.
+
+use std::collections::BTreeMap;
+use std::ffi::CString;
+use std::fmt::{self, Display};
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Setting {
+    pub name: CString,
+    pub value: CString,
+    /// PostgreSQL's `GucSource`.
+    pub source: u32,
+    /// The `GucContext` and the role that set the value. For a placeholder, their privileges are checked only when its
+    /// library is loaded.
+    pub context: u32,
+    pub role: u32,
+}
+
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PreparedStatement {
+    pub text: CString,
+    /// For a statement from SQL, the offset in `text` of its `PREPARE`. `text` can have other statements too.
+    pub prepare_offset: Option<i32>,
+    /// The value of `standard_conforming_strings` with which `text` was parsed.
+    pub has_standard_strings: bool,
+    pub parameter_types: Vec<u32>,
+    /// The `FormData_pg_attribute` array of the result, or `None` if the statement returns no rows.
+    pub result_attributes: Option<Vec<u8>>,
+}
+
+#[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SequenceValues {
+    /// The result of `currval` for each sequence's OID, in ascending order of OID.
+    pub current_values: Vec<(u32, i64)>,
+    /// The sequence that `lastval` reads.
+    pub last_sequence: Option<u32>,
+}
+
+/// Why a connection cannot move.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum BlockingReason {
+    TemporaryObjects,
+    AdvisoryLocks,
+    HeldCursors,
+    ReplicationOrigin,
+    TemporarySlot,
+    RunningBackup,
+    RandomSeed,
+    LoadedLibrary,
+    /// The library's name.
+    ExtensionState(String),
+    OversizedStatements,
+    ReplicationConnection,
+    UnreportedState,
+}
+
+impl BlockingReason {
+    /// Tells whether a later request of the client can remove the reason.
+    pub fn is_transient(&self) -> bool {
+        use BlockingReason::*;
+        matches!(
+            self,
+            TemporaryObjects | AdvisoryLocks | HeldCursors | ReplicationOrigin | TemporarySlot | RunningBackup
+        )
+    }
+}
+
+impl Display for BlockingReason {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(match self {
+            Self::TemporaryObjects => "it has temporary objects",
+            Self::AdvisoryLocks => "it holds advisory locks",
+            Self::HeldCursors => "it has held cursors",
+            Self::ReplicationOrigin => "it has set up a replication origin",
+            Self::TemporarySlot => "it has a temporary replication slot",
+            Self::RunningBackup => "it has started a backup",
+            Self::RandomSeed => "it has set the random seed",
+            Self::LoadedLibrary => "it has loaded a library with LOAD",
+            Self::ExtensionState(name) => return write!(formatter, "it can have state in the library {name:?}"),
+            Self::OversizedStatements => "its prepared statements are too large",
+            Self::ReplicationConnection => "it is a replication connection",
+            Self::UnreportedState => "its server does not report session state",
+        })
+    }
+}
+
+/// Replaces the field of [`SessionState`] with the same name, or one of its statements.
+#[derive(Clone, Serialize, Deserialize)]
+pub enum StateChange {
+    Libraries(Vec<CString>),
+    Defaults(Vec<Setting>),
+    Placeholders(Vec<CString>),
+    Settings(Vec<Setting>),
+    Statement { name: CString, statement: Option<Arc<PreparedStatement>> },
+    Sequences(SequenceValues),
+    Channels(Vec<CString>),
+    BlockingReason(Option<BlockingReason>),
+    HasFixedSnapshot(bool),
+}
+
+#[derive(Clone, Default)]
+pub struct SessionState {
+    /// The paths of the stateless libraries whose functions the session has used.
+    pub libraries: Vec<CString>,
+    /// What `ALTER ROLE` and `ALTER DATABASE` had set when the client logged in.
+    pub defaults: Vec<Setting>,
+    /// The custom settings that exist. After `RESET` or `SET LOCAL` they have no value, but reading them is no error.
+    pub placeholders: Vec<CString>,
+    /// What the session has set, by any means.
+    pub settings: Vec<Setting>,
+    pub statements: BTreeMap<CString, Arc<PreparedStatement>>,
+    pub sequences: SequenceValues,
+    /// The `LISTEN` registrations.
+    pub channels: Vec<CString>,
+    pub blocking_reason: Option<BlockingReason>,
+    /// The open transaction is read-only, and all its statements use a snapshot that it has already taken. The other
+    /// fields change only between transactions.
+    pub has_fixed_snapshot: bool,
+}
+
+impl SessionState {
+    pub fn is_listening(&self) -> bool {
+        !self.channels.is_empty()
+    }
+
+    /// Tells whether applying `change` would have no effect.
+    pub fn contains_change(&self, change: &StateChange) -> bool {
+        match change {
+            StateChange::Libraries(libraries) => self.libraries == *libraries,
+            StateChange::Defaults(defaults) => self.defaults == *defaults,
+            StateChange::Placeholders(placeholders) => self.placeholders == *placeholders,
+            StateChange::Settings(settings) => self.settings == *settings,
+            StateChange::Statement { name, statement } => self.statements.get(name) == statement.as_ref(),
+            StateChange::Sequences(sequences) => self.sequences == *sequences,
+            StateChange::Channels(channels) => self.channels == *channels,
+            StateChange::BlockingReason(reason) => self.blocking_reason == *reason,
+            StateChange::HasFixedSnapshot(has_fixed_snapshot) => self.has_fixed_snapshot == *has_fixed_snapshot,
+        }
+    }
+
+    pub fn apply_change(&mut self, change: StateChange) {
+        match change {
+            StateChange::Libraries(libraries) => self.libraries = libraries,
+            StateChange::Defaults(defaults) => self.defaults = defaults,
+            StateChange::Placeholders(placeholders) => self.placeholders = placeholders,
+            StateChange::Settings(settings) => self.settings = settings,
+            StateChange::Statement { name, statement: Some(statement) } => {
+                drop(self.statements.insert(name, statement))
+            }
+            StateChange::Statement { name, statement: None } => drop(self.statements.remove(&name)),
+            StateChange::Sequences(sequences) => self.sequences = sequences,
+            StateChange::Channels(channels) => self.channels = channels,
+            StateChange::BlockingReason(reason) => self.blocking_reason = reason,
+            StateChange::HasFixedSnapshot(has_fixed_snapshot) => self.has_fixed_snapshot = has_fixed_snapshot,
+        }
+    }
+
+    /// Returns what a backend with the state `base` must restore, in order, to have this state.
+    pub fn list_changes_since(&self, base: &Self) -> Vec<StateChange> {
+        let mut changes = vec![
+            StateChange::Libraries(self.libraries.clone()),
+            StateChange::Defaults(self.defaults.clone()),
+            StateChange::Placeholders(self.placeholders.clone()),
+            StateChange::Settings(self.settings.clone()),
+            StateChange::Sequences(self.sequences.clone()),
+            StateChange::Channels(self.channels.clone()),
+        ];
+        changes.retain(|change| !base.contains_change(change));
+        let removed_names = base.statements.keys().filter(|name| !self.statements.contains_key(*name));
+        for name in removed_names.chain(self.statements.keys()) {
+            let statement = self.statements.get(name);
+            if statement != base.statements.get(name) {
+                changes.push(StateChange::Statement { name: name.clone(), statement: statement.cloned() });
+            }
+        }
+        changes
+    }
+}

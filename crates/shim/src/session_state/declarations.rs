@@ -1,0 +1,188 @@
+// What only `session_state` uses from PostgreSQL. tests/headers.rs checks it as it checks postgres/declarations.rs.
+
+declare_postgres_interface! {
+    integers {
+        AttrNumber = i16; ExprDoneCond = c_uint; FmgrHookEventType = c_uint; HASHACTION = c_uint; NodeTag = c_uint;
+        RawParseMode = c_uint; RepOriginId = u16; SessionBackupState = c_uint; StrategyNumber = u16; TimeoutId = c_uint;
+        long = i64; short = i16; double = f64;
+    }
+
+    constants {
+        AccessShareLock: c_int = 1;
+        Anum_pg_depend_refclassid: AttrNumber = 4;
+        Anum_pg_depend_refobjid: AttrNumber = 5;
+        Anum_pg_language_lanplcallfoid: AttrNumber = 6;
+        Anum_pg_proc_probin: AttrNumber = 27;
+        Anum_pg_proc_prolang: AttrNumber = 5;
+        Anum_pg_proc_prosrc: AttrNumber = 26;
+        BTEqualStrategyNumber: StrategyNumber = 3;
+        CMDTAG_UNKNOWN: CommandTag = 0;
+        CURSOR_OPT_PARALLEL_OK: c_int = 2048;
+        ClanguageId: Oid = 13;
+        DependReferenceIndexId: Oid = 2674;
+        DependRelationId: Oid = 2608;
+        ExprEndResult: ExprDoneCond = 2;
+        FHET_START: FmgrHookEventType = 0;
+        F_OIDEQ: Oid = 184;
+        F_PG_COPY_LOGICAL_REPLICATION_SLOT_NAME_NAME: Oid = 4224;
+        F_PG_COPY_PHYSICAL_REPLICATION_SLOT_NAME_NAME_BOOL: Oid = 4220;
+        F_PG_CREATE_LOGICAL_REPLICATION_SLOT: Oid = 3786;
+        F_PG_CREATE_PHYSICAL_REPLICATION_SLOT: Oid = 3779;
+        F_PG_LISTENING_CHANNELS: Oid = 3035;
+        F_PG_SEQUENCE_LAST_VALUE: Oid = 4032;
+        GUC_CUSTOM_PLACEHOLDER: c_int = 512;
+        HASH_BLOBS: c_int = 32;
+        HASH_ELEM: c_int = 8;
+        HASH_ENTER: HASHACTION = 1;
+        HASH_REMOVE: HASHACTION = 2;
+        LANGOID: c_int = 36;
+        NamespaceRelationId: Oid = 2615;
+        PGC_REAL: c_uint = 2;
+        PGC_S_DATABASE_USER: GucSource = 8;
+        PGC_S_DEFAULT: GucSource = 0;
+        PGC_S_GLOBAL: GucSource = 5;
+        PROCOID: c_int = 47;
+        RAW_PARSE_DEFAULT: RawParseMode = 0;
+        STATEMENT_TIMEOUT: TimeoutId = 3;
+        T_ReturnSetInfo: NodeTag = 383;
+        XACT_REPEATABLE_READ: c_int = 2;
+    }
+
+    expressions {
+        ATTRIBUTE_SIZE = 100 => "sizeof(FormData_pg_attribute)";
+        COMPACT_ATTRIBUTES_OFFSET = 24 => "offsetof(TupleDescData, compact_attrs)";
+        COMPACT_ATTRIBUTE_SIZE = 16 => "sizeof(CompactAttribute)";
+        FIRST_ARGUMENT_OFFSET = 32 => "offsetof(FunctionCallInfoBaseData, args[0].value)";
+        FUNCTION_CALL_SIZE = 48 => "SizeForFunctionCallInfo(1)";
+        FUNCTION_INFO_SIZE = 48 => "sizeof(FmgrInfo)";
+        HASH_CONTROL_SIZE = 96 => "sizeof(HASHCTL)";
+        HASH_SCAN_SIZE = 32 => "sizeof(HASH_SEQ_STATUS)";
+        PROTOCOL_METHODS_SIZE = 48 => "sizeof(PQcommMethods)";
+        RETURN_SET_INFO_SIZE = 56 => "sizeof(ReturnSetInfo)";
+        SCAN_KEY_SIZE = 72 => "sizeof(ScanKeyData)";
+        SLOT_ACTIVE_PID_OFFSET = 4 => "offsetof(ReplicationSlotCtlData, replication_slots[0].active_pid)";
+        SLOT_SIZE = 288 => "sizeof(ReplicationSlot)";
+    }
+
+    structures {
+        CachedPlanSource {
+            raw_parse_tree: *mut RawStmt = 8, query_string: *const c_char = 24, param_types: *mut Oid = 40,
+            num_params: c_int = 48, resultDesc: *mut TupleDescData = 96, context: *mut MemoryContextData = 104,
+            is_valid: bool = 171
+        }
+        ExprContext {}
+        FmgrInfo { fn_addr: PGFunction = 0, fn_oid: Oid = 8 }
+        FunctionCallInfoBaseData { flinfo: *mut FmgrInfo = 0, resultinfo: *mut Node = 16, nargs: short = 30 }
+        HASHCTL { keysize: usize = 32, entrysize: usize = 40 }
+        HASH_SEQ_STATUS {}
+        HTAB {}
+        HeapTupleData {}
+        List { length: c_int = 4, elements: *mut ListCell = 16 }
+        ListCell {}
+        MemoryContextData {
+            firstchild: *mut MemoryContextData = 32, nextchild: *mut MemoryContextData = 48, ident: *const c_char = 64
+        }
+        PQcommMethods { putmessage: PutMessageMethod = 32 }
+        ParseState {}
+        PrepareStmt { query: *mut Node = 24 }
+        PreparedStatement { plansource: *mut CachedPlanSource = 64, from_sql: bool = 72 }
+        RawStmt { stmt: *mut Node = 8, stmt_location: c_int = 16 }
+        ReplicationSlotCtlData {}
+        ReturnSetInfo { econtext: *mut ExprContext = 8, isDone: ExprDoneCond = 32 }
+        ScanKeyData {}
+        SnapshotData {}
+        StringInfoData { data: *mut c_char = 0, len: c_int = 8 }
+        SysScanDescData {}
+        TupleDescData { natts: c_int = 0 }
+        config_real { variable: *mut double = 144 }
+        text {}
+    }
+
+    callbacks {
+        fn PGFunction(call: *mut FunctionCallInfoBaseData) -> Datum;
+        fn ParserSetupHook(state: *mut ParseState, argument: *mut c_void);
+        fn PutMessageMethod(tag: c_char, body: *const c_char, length: usize) -> c_int;
+        fn fmgr_hook_type(event: FmgrHookEventType, function: *mut FmgrInfo, argument: *mut Datum);
+        fn needs_fmgr_hook_type(function: Oid) -> bool;
+    }
+
+    variables {
+        CurrentMemoryContext: *mut MemoryContextData;
+        FirstSnapshotSet: bool;
+        InterruptHoldoffCount: u32;
+        MyProcPid: c_int;
+        PqCommMethods: *const PQcommMethods;
+        ReplicationSlotCtl: *mut ReplicationSlotCtlData;
+        TopMemoryContext: *mut MemoryContextData;
+        XactIsoLevel: c_int;
+        fmgr_hook: fmgr_hook_type;
+        max_replication_slots: c_int;
+        needs_fmgr_hook: needs_fmgr_hook_type;
+        replorigin_session_origin: RepOriginId;
+        standard_conforming_strings: bool;
+    }
+
+    arrays {}
+
+    functions {
+        fn Async_Listen(channel: *const c_char);
+        fn CommitTransactionCommand();
+        fn CompleteCachedPlan(
+            source: *mut CachedPlanSource, queries: *mut List, context: *mut MemoryContextData, parameter_types: *mut Oid,
+            parameter_count: c_int, setup_hook: ParserSetupHook, setup_argument: *mut c_void, cursor_options: c_int,
+            has_fixed_result: bool
+        );
+        fn CreateCachedPlan(statement: *mut RawStmt, query: *const c_char, tag: CommandTag) -> *mut CachedPlanSource;
+        fn CreateStandaloneExprContext() -> *mut ExprContext;
+        fn CreateTemplateTupleDesc(column_count: c_int) -> *mut TupleDescData;
+        fn DropPreparedStatement(name: *const c_char, must_exist: bool);
+        fn FetchPreparedStatement(name: *const c_char, must_exist: bool) -> *mut PreparedStatement;
+        fn GetSysCacheOid(cache: c_int, column: AttrNumber, key1: Datum, key2: Datum, key3: Datum, key4: Datum) -> Oid;
+        fn GetTempNamespaceState(schema: *mut Oid, toast_schema: *mut Oid);
+        fn ReleaseSysCache(row: *mut HeapTupleData);
+        fn ResetSequenceCaches();
+        fn ScanKeyInit(key: *mut ScanKeyData, column: AttrNumber, strategy: StrategyNumber, function: Oid, value: Datum);
+        fn SearchSysCache1(cache: c_int, key: Datum) -> *mut HeapTupleData;
+        fn StartTransactionCommand();
+        fn StorePreparedStatement(name: *const c_char, source: *mut CachedPlanSource, is_from_sql: bool);
+        fn SysCacheGetAttrNotNull(cache: c_int, row: *mut HeapTupleData, column: AttrNumber) -> Datum;
+        fn disable_timeout(timeout: TimeoutId, must_keep_indicator: bool);
+        fn fmgr_info(function: Oid, info: *mut FmgrInfo);
+        fn get_backup_status() -> SessionBackupState;
+        fn hash_create(name: *const c_char, capacity: long, control: *const HASHCTL, flags: c_int) -> *mut HTAB;
+        fn hash_destroy(table: *mut HTAB);
+        fn hash_get_num_entries(table: *mut HTAB) -> long;
+        fn hash_search(table: *mut HTAB, key: *const c_void, action: HASHACTION, was_found: *mut bool) -> *mut c_void;
+        fn hash_seq_init(scan: *mut HASH_SEQ_STATUS, table: *mut HTAB);
+        fn hash_seq_search(scan: *mut HASH_SEQ_STATUS) -> *mut c_void;
+        fn load_file(path: *const c_char, is_restricted: bool);
+        fn makeStringInfo() -> *mut StringInfoData;
+        fn nextval_internal(sequence: Oid, must_check_permissions: bool) -> i64;
+        fn palloc0(size: usize) -> *mut c_void;
+        fn pg_analyze_and_rewrite_fixedparams(
+            statement: *mut RawStmt, query: *const c_char, parameter_types: *const Oid, parameter_count: c_int,
+            environment: *mut QueryEnvironment
+        ) -> *mut List;
+        fn populate_compact_attribute(description: *mut TupleDescData, index: c_int);
+        fn pq_getbyte() -> c_int;
+        fn pq_getmessage(buffer: *mut StringInfoData, max_length: c_int) -> c_int;
+        fn pq_startmsgread();
+        fn raw_parser(query: *const c_char, mode: RawParseMode) -> *mut List;
+        fn set_config_option_ext(
+            name: *const c_char, value: *const c_char, context: GucContext, source: GucSource, role: Oid,
+            action: GucAction, should_change: bool, level: c_int, is_reload: bool
+        ) -> c_int;
+        fn stmt_requires_parse_analysis(statement: *mut RawStmt) -> bool;
+        fn systable_beginscan(
+            table: *mut RelationData, index: Oid, may_use_index: bool, snapshot: *mut SnapshotData, key_count: c_int,
+            keys: *mut ScanKeyData
+        ) -> *mut SysScanDescData;
+        fn systable_endscan(scan: *mut SysScanDescData);
+        fn systable_getnext(scan: *mut SysScanDescData) -> *mut HeapTupleData;
+        fn table_close(table: *mut RelationData, lock_mode: c_int);
+        fn table_open(table: Oid, lock_mode: c_int) -> *mut RelationData;
+        fn text_to_cstring(value: *const text) -> *mut c_char;
+    }
+
+    variadic_functions {}
+}

@@ -1,0 +1,189 @@
+//! Reports a session's state to its gateway, and restores the state of a connection that has moved here.
+//!
+//! `branchline-session-protocol` defines the messages. A report is read from this process's memory, so it never waits
+//! for storage or a lock; `blocking` has the one exception.
+
+#![allow(unsafe_code)]
+
+mod blocking;
+mod builtin;
+mod channels;
+mod hash_table;
+mod libraries;
+mod output;
+mod sequences;
+mod settings;
+mod statements;
+mod sys;
+
+use std::ffi::{c_char, c_int, c_void};
+use std::sync::{LazyLock, Mutex, OnceLock};
+use std::{env, ptr};
+
+use branchline_session_protocol::{
+    FAILED_TRANSACTION_QUERY, REPORT_TOKEN_SETTING, RESTORE_QUERY, Restoration, SESSION_KEY_VARIABLE, SessionKey,
+    SessionState, StateChange, decode_message,
+};
+
+use crate::errors::{FEATURE_NOT_SUPPORTED, raise_error};
+use crate::postgres::{borrow_text, define_setting, read_global};
+use crate::startup::find_server;
+
+const MAX_RESTORATION_BYTES: c_int = 256 << 20;
+
+static SESSION_KEYS: OnceLock<Vec<SessionKey>> = OnceLock::new();
+static NEXT_HOOKS: OnceLock<(sys::object_access_hook_type, sys::ProcessUtility_hook_type)> = OnceLock::new();
+
+pub fn install_hooks() {
+    SESSION_KEYS.get_or_init(|| {
+        env::var(SESSION_KEY_VARIABLE).unwrap_or_default().split(',').filter_map(SessionKey::parse_hex).collect()
+    });
+    let description = c"Makes the backend report its session state to a gateway.";
+    let hooks: (_, sys::GucStringAssignHook, sys::GucShowHook) = (None, Some(start_reports), Some(hide_token));
+    define_setting(REPORT_TOKEN_SETTING, description, sys::PGC_BACKEND, sys::GUC_NO_SHOW_ALL, hooks);
+    settings::initialize_postmaster();
+    NEXT_HOOKS.get_or_init(|| (read_global!(object_access_hook), read_global!(ProcessUtility_hook)));
+    // SAFETY: the postmaster has one thread.
+    unsafe {
+        env::remove_var(SESSION_KEY_VARIABLE);
+        sys::object_access_hook = Some(observe_access);
+        sys::ProcessUtility_hook = Some(process_utility);
+    }
+}
+
+extern "C" fn hide_token() -> *const c_char {
+    c"".as_ptr()
+}
+
+/// Runs during the login, before the settings of `ALTER ROLE` and `ALTER DATABASE` are applied.
+unsafe extern "C" fn start_reports(value: *const c_char, _: *mut c_void) {
+    // SAFETY: PostgreSQL passes the new value.
+    let token = SessionKey::parse_hex(&String::from_utf8_lossy(unsafe { borrow_text(value) }));
+    let is_authentic = SESSION_KEYS.wait().iter().any(|key| token == Some(key.derive_report_token()));
+    if is_authentic && read_global!(MyBackendType) == sys::B_BACKEND && !output::is_intercepted() {
+        settings::record_server_settings();
+        libraries::install_hooks();
+        blocking::install_callback();
+        output::intercept_messages();
+    }
+}
+
+/// Returns what has changed since the last call.
+fn collect_changes(is_in_transaction: bool) -> Vec<StateChange> {
+    /// It has no statements, because `statements` tracks those.
+    static REPORTED_STATE: LazyLock<Mutex<SessionState>> = LazyLock::new(|| {
+        // The first report must not be empty, so that the gateway knows that reports arrive.
+        let blocking_reason = Some(branchline_session_protocol::BlockingReason::UnreportedState);
+        Mutex::new(SessionState { blocking_reason, ..Default::default() })
+    });
+    // SAFETY: these are plain variables of this process.
+    let has_fixed_snapshot =
+        unsafe { sys::XactReadOnly && sys::FirstSnapshotSet && sys::XactIsoLevel >= sys::XACT_REPEATABLE_READ };
+    let mut changes = vec![StateChange::HasFixedSnapshot(is_in_transaction && has_fixed_snapshot)];
+    if !is_in_transaction {
+        changes.extend(libraries::read_libraries());
+        changes.extend(settings::read_settings());
+        changes.extend([sequences::read_sequences(), StateChange::BlockingReason(blocking::find_reason())]);
+        changes.extend(channels::read_channels());
+    }
+    let mut reported_state = REPORTED_STATE.lock().expect("a panic aborts");
+    changes.retain(|change| !reported_state.contains_change(change));
+    changes.iter().for_each(|change| reported_state.apply_change(change.clone()));
+    if !is_in_transaction {
+        changes.extend(statements::take_changes());
+    }
+    changes
+}
+
+fn is_running_query(query: &[u8]) -> bool {
+    // SAFETY: the text lives as long as the statement.
+    unsafe { borrow_text(read_global!(debug_query_string)) == query }
+}
+
+/// Reads the `CopyData` message that follows `RESTORE_QUERY`. Unlike a parameter, it cannot appear in a log.
+fn receive_restoration() -> Option<Restoration> {
+    // SAFETY: the backend is between two protocol messages, and the buffer lives until the statement ends.
+    unsafe {
+        let buffer = sys::makeStringInfo();
+        sys::pq_startmsgread();
+        if sys::pq_getbyte() != c_int::from(b'd') || sys::pq_getmessage(buffer, MAX_RESTORATION_BYTES) != 0 {
+            return None;
+        }
+        let length = sys::StringInfoData::len.read_value(buffer) as usize;
+        decode_message(std::slice::from_raw_parts(sys::StringInfoData::data.read_value(buffer).cast(), length)).ok()
+    }
+}
+
+/// After an error `output` ends the process, so a skipped destructor or a partial state has no effect.
+fn restore_state() {
+    // SAFETY: the timeout is the session's own, and applies to the client's statements only.
+    unsafe { sys::disable_timeout(sys::STATEMENT_TIMEOUT, false) };
+    let Some(restoration) = receive_restoration().filter(|found| SESSION_KEYS.wait().contains(&found.key)) else {
+        raise_error(sys::FATAL, FEATURE_NOT_SUPPORTED, "only a gateway can restore a session's state".to_owned())
+    };
+    for change in &restoration.changes {
+        match change {
+            StateChange::Libraries(paths) => libraries::restore_libraries(paths),
+            StateChange::Defaults(defaults) => settings::restore_defaults(defaults),
+            StateChange::Placeholders(names) => settings::restore_placeholders(names),
+            StateChange::Settings(settings) => settings::restore_settings(settings),
+            StateChange::Statement { name, statement } => statements::restore_statement(name, statement.as_deref()),
+            StateChange::Sequences(sequences) => sequences::restore_sequences(sequences),
+            StateChange::Channels(channels) => channels::restore_channels(channels),
+            StateChange::BlockingReason(_) | StateChange::HasFixedSnapshot(_) => {}
+        }
+    }
+}
+
+unsafe extern "C" fn process_utility(
+    statement: *mut sys::PlannedStmt,
+    text: *const c_char,
+    is_tree_read_only: bool,
+    context: sys::ProcessUtilityContext,
+    parameters: *mut sys::ParamListInfoData,
+    environment: *mut sys::QueryEnvironment,
+    destination: *mut sys::DestReceiver,
+    completion: *mut sys::QueryCompletion,
+) {
+    let next_hook = NEXT_HOOKS.get().and_then(|hooks| hooks.1).unwrap_or(sys::standard_ProcessUtility);
+    // SAFETY: the statement is PostgreSQL's, and a command's name is static.
+    let command = unsafe {
+        let tag = sys::CreateCommandTag(sys::PlannedStmt::utilityStmt.read_value(statement));
+        borrow_text(if output::is_intercepted() { sys::GetCommandTagName(tag) } else { ptr::null() })
+    };
+    if matches!(command, b"LISTEN" | b"UNLISTEN" | b"DISCARD ALL") {
+        channels::record_change();
+    }
+    match command {
+        b"DISCARD ALL" | b"DISCARD SEQUENCES" => sequences::forget_table(),
+        b"LOAD" => blocking::record_permanent_reason(branchline_session_protocol::BlockingReason::LoadedLibrary),
+        b"UNLISTEN" if is_running_query(FAILED_TRANSACTION_QUERY) => output::raise_forced_rollback(),
+        _ => {}
+    }
+    // SAFETY: the arguments are PostgreSQL's.
+    unsafe { next_hook(statement, text, is_tree_read_only, context, parameters, environment, destination, completion) };
+    match command {
+        b"UNLISTEN" if is_running_query(RESTORE_QUERY) => restore_state(),
+        b"PREPARE" | b"DEALLOCATE" | b"DEALLOCATE ALL" | b"DISCARD ALL" => statements::record_changes(),
+        // PostgreSQL would end the failed transaction without an error.
+        b"COMMIT" | b"PREPARE TRANSACTION" if output::has_unreported_rollback() => output::raise_forced_rollback(),
+        _ => {}
+    }
+}
+
+unsafe extern "C" fn observe_access(
+    access: sys::ObjectAccessType,
+    class: sys::Oid,
+    object: sys::Oid,
+    column: c_int,
+    argument: *mut c_void,
+) {
+    if access == sys::OAT_FUNCTION_EXECUTE && find_server().is_some() {
+        crate::admission::admit_function_call();
+    }
+    blocking::record_access(access, object);
+    if let Some((Some(next_hook), _)) = NEXT_HOOKS.get() {
+        // SAFETY: the arguments are PostgreSQL's.
+        unsafe { next_hook(access, class, object, column, argument) }
+    }
+}

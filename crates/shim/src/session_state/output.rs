@@ -1,0 +1,109 @@
+//! Intercepts the messages that a backend sends to its gateway.
+//!
+//! No hook runs after a transaction's settings are kept or undone, or for a protocol-level `Parse` or `Close`.
+
+use std::cell::Cell;
+use std::ffi::{c_char, c_int};
+use std::sync::OnceLock;
+
+use branchline_session_protocol::{
+    FAILED_TRANSACTION_QUERY, MAX_REPORT_MESSAGE_BYTES, REPORT_TAG, RESTORE_QUERY, encode_message,
+};
+
+use super::sys::{self, PQcommMethods};
+use super::{collect_changes, is_running_query, statements};
+use crate::errors::{ADMIN_SHUTDOWN, SERIALIZATION_FAILURE, raise_error};
+
+const PARSE_COMPLETE: u8 = b'1';
+const CLOSE_COMPLETE: u8 = b'3';
+const ERROR_RESPONSE: u8 = b'E';
+const READY_FOR_QUERY: u8 = b'Z';
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum OutputState {
+    Normal,
+    /// The requests behind the restoration must not run.
+    FailedRestoration,
+    /// The transaction is that of `FAILED_TRANSACTION_QUERY`, and the client has received no error in it.
+    UnreportedRollback,
+    ReportedRollback,
+}
+
+static NEXT_METHOD: OnceLock<sys::PutMessageMethod> = OnceLock::new();
+thread_local!(static STATE: Cell<OutputState> = const { Cell::new(OutputState::Normal) });
+
+pub fn is_intercepted() -> bool {
+    NEXT_METHOD.get().is_some()
+}
+
+pub fn intercept_messages() {
+    type Methods = [usize; sys::PROTOCOL_METHODS_SIZE / size_of::<usize>()];
+    // SAFETY: the structure consists of function pointers, and its copy lives as long as the process.
+    unsafe {
+        let methods = Box::into_raw(Box::new(sys::PqCommMethods.cast::<Methods>().read())).cast();
+        NEXT_METHOD.get_or_init(|| PQcommMethods::putmessage.read_value(methods));
+        PQcommMethods::putmessage.write_value(methods, Some(put_message));
+        sys::PqCommMethods = methods;
+    }
+}
+
+pub fn has_unreported_rollback() -> bool {
+    STATE.get() == OutputState::UnreportedRollback
+}
+
+pub fn raise_forced_rollback() -> ! {
+    raise_error(sys::ERROR, SERIALIZATION_FAILURE, branchline_session_protocol::FORCED_ROLLBACK_MESSAGE.to_owned())
+}
+
+fn send_message(tag: u8, body: &[u8]) -> c_int {
+    let next_method = NEXT_METHOD.get().copied().flatten().expect("messages are intercepted");
+    // SAFETY: the length is the buffer's.
+    unsafe { next_method(tag as c_char, body.as_ptr().cast(), body.len()) }
+}
+
+unsafe extern "C" fn put_message(tag: c_char, body: *const c_char, length: usize) -> c_int {
+    // SAFETY: PostgreSQL passes a null pointer only for an empty body.
+    let body = if length == 0 { &[] } else { unsafe { std::slice::from_raw_parts(body.cast(), length) } };
+    match tag as u8 {
+        PARSE_COMPLETE | CLOSE_COMPLETE => statements::record_request_end(),
+        ERROR_RESPONSE => return send_error(body),
+        READY_FOR_QUERY => send_report(body != b"I"),
+        _ => {}
+    }
+    send_message(tag as u8, body)
+}
+
+fn send_error(body: &[u8]) -> c_int {
+    let has_field = |expected: &[u8]| body.split(|&byte| byte == 0).any(|field| field == expected);
+    // SQLSTATE 3B001 says that a savepoint does not exist, which the rollback has caused.
+    let is_caused_by_rollback =
+        has_unreported_rollback() || (STATE.get() == OutputState::ReportedRollback && has_field(b"C3B001"));
+    if STATE.get() == OutputState::FailedRestoration {
+        // The gateway reports the last error, which must be the cause.
+        return 0;
+    } else if is_running_query(RESTORE_QUERY) {
+        STATE.set(OutputState::FailedRestoration);
+    } else if is_running_query(FAILED_TRANSACTION_QUERY) {
+        STATE.set(OutputState::UnreportedRollback);
+    } else if is_caused_by_rollback && has_field(b"VERROR") {
+        STATE.set(OutputState::ReportedRollback);
+        return send_message(ERROR_RESPONSE, &branchline_session_protocol::encode_forced_rollback_error());
+    }
+    send_message(ERROR_RESPONSE, body)
+}
+
+fn send_report(is_in_transaction: bool) {
+    if STATE.get() == OutputState::FailedRestoration {
+        raise_error(sys::FATAL, ADMIN_SHUTDOWN, "the session's state could not be restored".to_owned());
+    }
+    if !is_in_transaction {
+        STATE.set(OutputState::Normal);
+    }
+    statements::record_request_end();
+    let changes = collect_changes(is_in_transaction);
+    if !changes.is_empty() {
+        for chunk in encode_message(&changes).chunks(MAX_REPORT_MESSAGE_BYTES) {
+            send_message(REPORT_TAG, chunk);
+        }
+    }
+}

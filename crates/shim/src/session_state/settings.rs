@@ -1,0 +1,212 @@
+//! A session's settings: those that it has set, its role's and database's defaults, and its placeholders.
+
+use std::ffi::{CStr, CString};
+use std::ops::RangeInclusive;
+use std::ptr;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicPtr, AtomicUsize};
+use std::sync::{Mutex, OnceLock};
+
+use branchline_session_protocol::{Setting, StateChange};
+
+use super::hash_table::HashTable;
+use super::sys::{self, GucSource, config_generic, dlist_node};
+use crate::postgres::borrow_text;
+
+/// The sources of `ALTER ROLE` and `ALTER DATABASE`.
+const DEFAULT_SOURCES: RangeInclusive<GucSource> = sys::PGC_S_GLOBAL..=sys::PGC_S_DATABASE_USER;
+const SESSION_SOURCES: RangeInclusive<GucSource> = sys::PGC_S_SESSION..=sys::PGC_S_SESSION;
+/// These last for one transaction, or are commands, whatever source they show.
+const EXCLUDED_NAMES: &[&CStr] =
+    &[c"transaction_isolation", c"transaction_read_only", c"transaction_deferrable", c"seed", c"branchline.run_task"];
+
+static SETTINGS: HashTable = HashTable::new(c"GUC hash table");
+/// The head of PostgreSQL's circular list of settings with a non-default source.
+static LIST_HEAD: AtomicPtr<dlist_node> = AtomicPtr::new(ptr::null_mut());
+/// The size of `SETTINGS` when the placeholders were last listed.
+static LISTED_SETTING_COUNT: AtomicUsize = AtomicUsize::new(0);
+/// What the configuration files and the command line had set at the login, before the defaults replaced it.
+static SERVER_SETTINGS: OnceLock<Vec<Setting>> = OnceLock::new();
+static IS_FIRST_REPORT: AtomicBool = AtomicBool::new(true);
+static RESTORED_DEFAULTS: Mutex<Option<Vec<Setting>>> = Mutex::new(None);
+
+pub fn initialize_postmaster() {
+    SETTINGS.locate_nested_table();
+    // The head is private to PostgreSQL. It is the one node of the list that is not inside a setting.
+    let settings = list_all_settings();
+    let mut node = get_node(find_setting(c"data_directory", false));
+    while settings.contains(&node.wrapping_byte_sub(sys::NONDEFAULT_LINK_OFFSET).cast()) {
+        // SAFETY: the postmaster has set `data_directory`, so its node is in the list.
+        node = unsafe { dlist_node::next.read_value(node) };
+    }
+    LIST_HEAD.store(node, Relaxed);
+}
+
+fn list_all_settings() -> Vec<*mut config_generic> {
+    // SAFETY: an entry is a pointer to the name, and then a pointer to the setting.
+    SETTINGS.list_entries::<[*mut config_generic; 2]>().into_iter().map(|entry| unsafe { (*entry)[1] }).collect()
+}
+
+/// Returns null if the setting does not exist, and cannot or must not be created as a placeholder.
+fn find_setting(name: &CStr, should_create: bool) -> *mut config_generic {
+    // SAFETY: the function copies the name.
+    unsafe { sys::find_option(name.as_ptr(), should_create, true, sys::ERROR) }
+}
+
+fn get_node(setting: *mut config_generic) -> *mut dlist_node {
+    setting.wrapping_byte_add(sys::NONDEFAULT_LINK_OFFSET).cast()
+}
+
+/// `setting` is null or live. Null counts as a placeholder, because setting its value creates one.
+fn is_placeholder(setting: *mut config_generic) -> bool {
+    // SAFETY: the setting is live.
+    setting.is_null() || unsafe { config_generic::flags.read_value(setting) } & sys::GUC_CUSTOM_PLACEHOLDER != 0
+}
+
+/// Returns the settings whose current value has one of `sources`, in the order in which they can be restored.
+///
+/// Every commit calls this with cold caches, and following the list would take one cache miss after another. Checking
+/// the links against the last walk lets the misses overlap.
+fn list_settings(sources: RangeInclusive<GucSource>) -> Vec<Setting> {
+    /// Begins and ends with the head.
+    static LAST_WALK: Mutex<Vec<usize>> = Mutex::new(Vec::new());
+    let head = LIST_HEAD.load(Relaxed);
+    let mut walk = LAST_WALK.lock().expect("a panic aborts");
+    // SAFETY: the list is circular, and each of its other nodes is inside a live setting. The check stops at the first
+    // link that differs, so it reads only nodes that are in the list.
+    let mut settings: Vec<_> = unsafe {
+        let get_next_node = |node: *mut dlist_node| dlist_node::next.read_value(node);
+        if walk.is_empty()
+            || !walk.windows(2).all(|link| get_next_node(ptr::with_exposed_provenance_mut(link[0])).addr() == link[1])
+        {
+            let nodes =
+                std::iter::successors(Some(head), |&node| Some(get_next_node(node)).filter(|&next| next != head));
+            *walk = nodes.chain([head]).map(|node| node.expose_provenance()).collect();
+        }
+        (walk[1..walk.len() - 1].iter())
+            .map(|&node| ptr::with_exposed_provenance_mut(node - sys::NONDEFAULT_LINK_OFFSET))
+            .filter(|&setting| sources.contains(&config_generic::source.read_value(setting)))
+            .filter_map(|setting| read_setting(setting))
+            .collect()
+    };
+    // `session_authorization` resets `role`, and either can remove a privilege that another value needs.
+    let get_rank =
+        |setting: &Setting| [c"session_authorization", c"role"].iter().position(|name| **name == *setting.name);
+    settings.sort_unstable_by(|first, second| (get_rank(first), &first.name).cmp(&(get_rank(second), &second.name)));
+    settings
+}
+
+/// # Safety
+/// `setting` is live.
+unsafe fn read_setting(setting: *mut config_generic) -> Option<Setting> {
+    // SAFETY: the type tells the structure, and the text is copied before the next call.
+    unsafe {
+        let name = Some(CStr::from_ptr(config_generic::name.read_value(setting)));
+        let name = name.filter(|name| !EXCLUDED_NAMES.contains(name))?;
+        let value = if config_generic::vartype.read_value(setting) == sys::PGC_REAL {
+            // `GetConfigOption` would round it to six digits.
+            format!("{:e}", *sys::config_real::variable.read_value(setting.cast())).into_bytes()
+        } else {
+            borrow_text(sys::GetConfigOption(name.as_ptr(), true, false)).to_vec()
+        };
+        Some(Setting {
+            name: name.into(),
+            value: CString::new(value).expect("a value has no NUL"),
+            source: config_generic::source.read_value(setting),
+            context: config_generic::scontext.read_value(setting),
+            role: config_generic::srole.read_value(setting),
+        })
+    }
+}
+
+pub fn record_server_settings() {
+    SERVER_SETTINGS.get_or_init(|| list_settings(sys::PGC_S_DEFAULT..=sys::PGC_S_ARGV));
+}
+
+pub fn read_settings() -> impl Iterator<Item = StateChange> {
+    // Only the first report precedes every `SET`, which would hide a default's value.
+    let defaults = IS_FIRST_REPORT.swap(false, Relaxed).then(|| list_settings(DEFAULT_SOURCES));
+    let defaults = defaults.or_else(|| RESTORED_DEFAULTS.lock().expect("a panic aborts").take());
+    let setting_count = SETTINGS.count_entries();
+    let placeholders = (LISTED_SETTING_COUNT.swap(setting_count, Relaxed) != setting_count).then(list_placeholders);
+    let settings = StateChange::Settings(list_settings(SESSION_SOURCES));
+    [defaults.map(StateChange::Defaults), placeholders.map(StateChange::Placeholders), Some(settings)]
+        .into_iter()
+        .flatten()
+}
+
+fn list_placeholders() -> Vec<CString> {
+    let placeholders = list_all_settings().into_iter().filter(|&setting| is_placeholder(setting));
+    // SAFETY: the settings are live.
+    let read_name =
+        |setting: *mut config_generic| unsafe { CStr::from_ptr(config_generic::name.read_value(setting)) }.into();
+    let mut names: Vec<CString> = placeholders.map(read_name).collect();
+    names.sort_unstable();
+    names
+}
+
+/// Sets `setting` to `value`, or resets it. The previous backend has checked the privilege, except for a placeholder.
+fn assign_value(setting: &Setting, value: Option<&CStr>, source: GucSource) {
+    let context = if is_placeholder(find_setting(&setting.name, false)) { setting.context } else { sys::PGC_SUSET };
+    let name = setting.name.as_ptr();
+    let value = value.map_or(ptr::null(), CStr::as_ptr);
+    // SAFETY: a transaction is open, and the function copies the strings.
+    unsafe {
+        sys::set_config_option_ext(
+            name,
+            value,
+            context,
+            source,
+            setting.role,
+            sys::GUC_ACTION_SET,
+            true,
+            sys::ERROR,
+            false,
+        )
+    };
+}
+
+/// Replaces the defaults that this backend's login has applied. The session has set nothing yet.
+pub fn restore_defaults(defaults: &[Setting]) {
+    list_settings(DEFAULT_SOURCES).iter().rev().for_each(remove_default);
+    defaults.iter().for_each(|default| assign_value(default, Some(&default.value), default.source));
+    *RESTORED_DEFAULTS.lock().expect("a panic aborts") = Some(defaults.to_vec());
+}
+
+fn remove_default(default: &Setting) {
+    let setting = find_setting(&default.name, false);
+    // SAFETY: the setting is in the list, which it must leave with the default source. PostgreSQL takes the same steps
+    // for a line that was removed from a configuration file.
+    unsafe {
+        let previous_node = dlist_node::prev.read_value(get_node(setting));
+        let next_node = dlist_node::next.read_value(get_node(setting));
+        dlist_node::next.write_value(previous_node, next_node);
+        dlist_node::prev.write_value(next_node, previous_node);
+        config_generic::source.write_value(setting, sys::PGC_S_DEFAULT);
+        config_generic::reset_source.write_value(setting, sys::PGC_S_DEFAULT);
+    }
+    assign_value(default, None, sys::PGC_S_DEFAULT);
+    match SERVER_SETTINGS.get().into_iter().flatten().find(|found| found.name == default.name) {
+        Some(found) => assign_value(found, Some(&found.value), found.source),
+        None if is_placeholder(setting) => {
+            let name = default.name.as_ptr();
+            // SAFETY: the key is a pointer to the name, and no list has the setting any more.
+            unsafe {
+                sys::hash_search(SETTINGS.get_table(), (&raw const name).cast(), sys::HASH_REMOVE, ptr::null_mut())
+            };
+            LISTED_SETTING_COUNT.store(0, Relaxed);
+        }
+        None => {}
+    }
+}
+
+pub fn restore_placeholders(names: &[CString]) {
+    for name in names {
+        find_setting(name, true);
+    }
+}
+
+pub fn restore_settings(settings: &[Setting]) {
+    list_settings(SESSION_SOURCES).iter().rev().for_each(|setting| assign_value(setting, None, setting.source));
+    settings.iter().for_each(|setting| assign_value(setting, Some(&setting.value), setting.source));
+}

@@ -1,0 +1,205 @@
+//! A session's named prepared statements.
+//!
+//! A statement is restored as PostgreSQL keeps one whose plan was invalidated: parsed, with its parameter and result
+//! types, and not analyzed. So its next use succeeds or fails as it would have on the previous backend.
+
+use std::collections::{BTreeMap, HashMap};
+use std::ffi::{CStr, CString, c_int};
+use std::sync::{Arc, LazyLock, Mutex, MutexGuard};
+use std::{ptr, slice};
+
+use branchline_session_protocol::{BlockingReason, PreparedStatement, StateChange};
+
+use super::blocking::record_permanent_reason;
+use super::hash_table::HashTable;
+use super::sys::{self, CachedPlanSource, RawStmt, TupleDescData};
+use crate::errors::{FEATURE_NOT_SUPPORTED, raise_error};
+
+/// Bounds the memory that one connection takes in its gateway.
+const MAX_STATEMENT_BYTES: usize = 64 << 20;
+/// About what a gateway allocates for a statement besides its contents.
+const STATEMENT_OVERHEAD_BYTES: usize = 256;
+
+static STATEMENTS: HashTable = HashTable::new(c"Prepared Queries");
+
+#[derive(Default)]
+struct KnownStatements {
+    /// The size in a gateway of each statement that existed at the last `record_changes`.
+    byte_counts: HashMap<CString, usize>,
+    total_bytes: usize,
+    unreported: BTreeMap<CString, Option<Arc<PreparedStatement>>>,
+    /// `standard_conforming_strings` at the end of the last request, and so when the current one was parsed.
+    has_standard_strings: bool,
+}
+
+fn lock_known_statements() -> MutexGuard<'static, KnownStatements> {
+    static KNOWN_STATEMENTS: LazyLock<Mutex<KnownStatements>> = LazyLock::new(Mutex::default);
+    KNOWN_STATEMENTS.lock().expect("a panic aborts")
+}
+
+impl KnownStatements {
+    fn remove_statement(&mut self, name: &CStr) {
+        self.total_bytes -= self.byte_counts.remove(name).unwrap_or_default();
+        self.unreported.insert(name.into(), None);
+    }
+
+    fn add_statement(&mut self, name: &CStr, statement: PreparedStatement) {
+        let byte_count = STATEMENT_OVERHEAD_BYTES
+            + statement.text.count_bytes()
+            + size_of_val(&statement.parameter_types[..])
+            + statement.result_attributes.as_ref().map_or(0, Vec::len);
+        self.byte_counts.insert(name.into(), byte_count);
+        self.total_bytes += byte_count;
+        if self.total_bytes <= MAX_STATEMENT_BYTES {
+            self.unreported.insert(name.into(), Some(Arc::new(statement)));
+        } else {
+            record_permanent_reason(BlockingReason::OversizedStatements);
+        }
+    }
+}
+
+pub fn record_request_end() {
+    // SAFETY: it is a plain variable of this process.
+    lock_known_statements().has_standard_strings = unsafe { sys::standard_conforming_strings };
+    record_changes();
+}
+
+/// Must follow each operation that adds or removes statements. None does both, so the count shows every change.
+pub fn record_changes() {
+    let mut known = lock_known_statements();
+    let statement_count = STATEMENTS.count_entries();
+    if statement_count < known.byte_counts.len() {
+        // SAFETY: the function only searches the table.
+        let is_removed = |name: &&CString| unsafe { sys::FetchPreparedStatement(name.as_ptr(), false) }.is_null();
+        let names: Vec<_> = known.byte_counts.keys().filter(is_removed).cloned().collect();
+        names.iter().for_each(|name| known.remove_statement(name));
+    } else if statement_count > known.byte_counts.len() {
+        for entry in STATEMENTS.list_entries::<sys::PreparedStatement>() {
+            // SAFETY: the entry is live, and starts with its name.
+            unsafe {
+                let name = CStr::from_ptr(entry.cast());
+                if !known.byte_counts.contains_key(name) {
+                    let statement = read_statement(entry, known.has_standard_strings);
+                    known.add_statement(name, statement);
+                }
+            }
+        }
+    }
+}
+
+pub fn take_changes() -> impl Iterator<Item = StateChange> {
+    let unreported = std::mem::take(&mut lock_known_statements().unreported);
+    unreported.into_iter().map(|(name, statement)| StateChange::Statement { name, statement })
+}
+
+/// # Safety
+/// `description` is live for as long as the result.
+unsafe fn borrow_attributes<'a>(description: *mut TupleDescData) -> &'a mut [u8] {
+    // SAFETY: the attributes follow their compact forms, and have no pointers.
+    unsafe {
+        let column_count = TupleDescData::natts.read_value(description) as usize;
+        let offset = sys::COMPACT_ATTRIBUTES_OFFSET + column_count * sys::COMPACT_ATTRIBUTE_SIZE;
+        slice::from_raw_parts_mut(description.byte_add(offset).cast(), column_count * sys::ATTRIBUTE_SIZE)
+    }
+}
+
+/// # Safety
+/// `entry` is live.
+unsafe fn read_statement(entry: *mut sys::PreparedStatement, has_standard_strings: bool) -> PreparedStatement {
+    // SAFETY: an entry owns its source, and a source from SQL has a parse tree.
+    unsafe {
+        let source = sys::PreparedStatement::plansource.read_value(entry);
+        let read_offset = || RawStmt::stmt_location.read_value(CachedPlanSource::raw_parse_tree.read_value(source));
+        let read_type = |index| CachedPlanSource::param_types.read_value(source).add(index as usize).read();
+        let result = CachedPlanSource::resultDesc.read_value(source);
+        PreparedStatement {
+            text: CStr::from_ptr(CachedPlanSource::query_string.read_value(source)).into(),
+            prepare_offset: sys::PreparedStatement::from_sql.read_value(entry).then(read_offset),
+            has_standard_strings,
+            parameter_types: (0..CachedPlanSource::num_params.read_value(source)).map(read_type).collect(),
+            result_attributes: (!result.is_null()).then(|| borrow_attributes(result).to_vec()),
+        }
+    }
+}
+
+/// Returns the parse tree of the statement that was prepared, or null for an empty one.
+fn parse_statement(statement: &PreparedStatement) -> *mut RawStmt {
+    // SAFETY: the parser returns a list of `RawStmt`, and the one at `prepare_offset` is a `PrepareStmt`.
+    unsafe {
+        let had_standard_strings = (&raw mut sys::standard_conforming_strings).replace(statement.has_standard_strings);
+        let list = sys::raw_parser(statement.text.as_ptr(), sys::RAW_PARSE_DEFAULT);
+        sys::standard_conforming_strings = had_standard_strings;
+        if list.is_null() {
+            return ptr::null_mut();
+        }
+        let elements = sys::List::elements.read_value(list).cast::<*mut RawStmt>();
+        let trees = slice::from_raw_parts(elements, sys::List::length.read_value(list) as usize);
+        let Some(offset) = statement.prepare_offset else { return trees[0] };
+        let is_expected = |tree: &&*mut RawStmt| {
+            let command = sys::GetCommandTagName(sys::CreateCommandTag(RawStmt::stmt.read_value(**tree)));
+            RawStmt::stmt_location.read_value(**tree) == offset && CStr::from_ptr(command) == c"PREPARE"
+        };
+        let Some(&tree) = trees.iter().find(is_expected) else {
+            let message = format!("the text of a prepared statement has no PREPARE at offset {offset}");
+            raise_error(sys::ERROR, FEATURE_NOT_SUPPORTED, message)
+        };
+        RawStmt::stmt.write_value(tree, sys::PrepareStmt::query.read_value(RawStmt::stmt.read_value(tree).cast()));
+        tree
+    }
+}
+
+pub fn restore_statement(name: &CStr, statement: Option<&PreparedStatement>) {
+    lock_known_statements().remove_statement(name);
+    // SAFETY: these are the steps of a `Parse` message, without the analysis. They copy their arguments.
+    unsafe {
+        sys::DropPreparedStatement(name.as_ptr(), false);
+        let Some(statement) = statement else { return };
+        let text = statement.text.as_ptr();
+        let types = statement.parameter_types.as_ptr().cast_mut();
+        let type_count = statement.parameter_types.len() as c_int;
+        let tree = parse_statement(statement);
+        let tag =
+            if tree.is_null() { sys::CMDTAG_UNKNOWN } else { sys::CreateCommandTag(RawStmt::stmt.read_value(tree)) };
+        let source = sys::CreateCachedPlan(tree, text, tag);
+        // PostgreSQL never analyzes the other statements again, and their analysis cannot fail.
+        let needs_analysis = !tree.is_null() && sys::stmt_requires_parse_analysis(tree);
+        let queries = if needs_analysis || tree.is_null() {
+            ptr::null_mut()
+        } else {
+            sys::pg_analyze_and_rewrite_fixedparams(tree, text, types, type_count, ptr::null_mut())
+        };
+        let options = sys::CURSOR_OPT_PARALLEL_OK;
+        sys::CompleteCachedPlan(
+            source,
+            queries,
+            ptr::null_mut(),
+            types,
+            type_count,
+            None,
+            ptr::null_mut(),
+            options,
+            true,
+        );
+        let previous_context =
+            (&raw mut sys::CurrentMemoryContext).replace(CachedPlanSource::context.read_value(source));
+        let result = statement.result_attributes.as_deref().map_or(ptr::null_mut(), build_description);
+        sys::CurrentMemoryContext = previous_context;
+        CachedPlanSource::resultDesc.write_value(source, result);
+        CachedPlanSource::is_valid.write_value(source, !needs_analysis);
+        sys::StorePreparedStatement(name.as_ptr(), source, statement.prepare_offset.is_some());
+    }
+    if let Some(statement) = statement {
+        lock_known_statements().add_statement(name, statement.clone());
+    }
+}
+
+fn build_description(attributes: &[u8]) -> *mut TupleDescData {
+    let column_count = (attributes.len() / sys::ATTRIBUTE_SIZE) as c_int;
+    // SAFETY: `attributes` are from `borrow_attributes` in a server of the same major version.
+    unsafe {
+        let description = sys::CreateTemplateTupleDesc(column_count);
+        borrow_attributes(description).copy_from_slice(attributes);
+        (0..column_count).for_each(|index| sys::populate_compact_attribute(description, index));
+        description
+    }
+}
