@@ -31,7 +31,10 @@ read the replay position.
 ## Limits
 
 An extension that begins a WAL record inside a critical section, with no earlier check, lock or XID, still writes. It
-would crash a stock standby. Replication commands, such as `DROP_REPLICATION_SLOT`, pass no hook.
+would crash a stock standby.
+
+Replication commands pass no hook. The shim refuses the `rename` that creates or drops a persistent slot, and ends a WAL
+sender that streams from one before it reads the consumer's first reply.
 
 Compiled expressions call functions by symbol, so a transaction that uses a wrapped function turns `jit` off.
 

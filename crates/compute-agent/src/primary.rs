@@ -211,7 +211,12 @@ async fn start_server(
     };
     let server = match (start_postgres.await, snapshot) {
         (Ok(started), Some(snapshot)) => {
-            tokio::spawn(snapshot.delete_objects(agent.context.objects.clone()));
+            let (log, objects, branch) = (agent.log.clone(), agent.context.objects.clone(), compute.branch);
+            tokio::spawn(async move {
+                // Until then, a recovery from the object store alone could end the log with the snapshot's record.
+                log.wait_for_archive_backup(branch, first_lsn).await?;
+                snapshot.delete_objects(objects).await
+            });
             started
         }
         (Err(error), Some(snapshot)) => {

@@ -23,6 +23,12 @@ impl SlotState {
         Ok(Some(Self(data.ok_or_else(build_error)?)).filter(|slot| slot.0[PERSISTENCY_OFFSET] == 0))
     }
 
+    /// Tells whether `contents` describe a slot that ends with its session. A slot that is being created does not.
+    pub fn is_temporary_file(contents: &[u8]) -> bool {
+        const TEMPORARY: u8 = 2;
+        contents.get(HEADER_BYTES + PERSISTENCY_OFFSET) == Some(&TEMPORARY)
+    }
+
     pub fn format_path(slot_name: &str) -> String {
         format!("{SLOT_DIRECTORY}/{slot_name}/state")
     }

@@ -116,8 +116,9 @@ pub fn check_lease(socket: c_int) {
 }
 
 fn wait_for_lease() {
-    // A WAL sender can send straight from the WAL buffers, without opening a segment.
     if read_global!(MyBackendType) == sys::B_WAL_SENDER {
+        crate::read_only::check_acquired_slot();
+        // A WAL sender can send straight from the WAL buffers, without opening a segment.
         pipeline::suspend_for_process();
     }
     if let Err(error) = get_server().wait_for_lease(LEASE_TIMEOUT, || read_global!(ProcDiePending) != 0) {

@@ -94,6 +94,9 @@ unsafe extern "C" fn amend_report(report: *mut ErrorData) {
             && let Some(cause) = take_io_error()
         {
             ErrorData::detail.write_value(report, allocate_text(&cause.message));
+            if cause.message == crate::read_only::SLOT_REFUSAL {
+                ErrorData::sqlerrcode.write_value(report, READ_ONLY_SQL_TRANSACTION.0);
+            }
             if level == sys::ERROR && cause.was_cancelled {
                 ErrorData::sqlerrcode.write_value(report, QUERY_CANCELED.0);
             }

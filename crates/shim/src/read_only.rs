@@ -73,6 +73,8 @@ static WRITING_IMPORTS: &[Interception] = define_interceptions! {
 const PAGE_WRITING_SYMBOLS: [&CStr; 3] = [c"MarkBufferDirty", c"GenericXLogFinish", c"XLogInsert"];
 static RECOVERY_IMPORTS: &[Interception] = define_interceptions!(report_recovery_to_library => [RecoveryInProgress]);
 
+pub const SLOT_REFUSAL: &str = "cannot change a replication slot: the connection's endpoint is read-only";
+
 /// A library was told during the current statement that recovery is in progress.
 static HAS_SIMULATED_RECOVERY: AtomicBool = AtomicBool::new(false);
 static NEXT_ACCESS_HOOK: OnceLock<sys::object_access_hook_type> = OnceLock::new();
@@ -109,6 +111,21 @@ fn refuse_write(call: Call) -> usize {
 /// left allows the call, so that a consumer can drain its slot.
 fn refuse_server_state_change(call: Call) -> usize {
     if is_read_only_endpoint() { refuse_write(call) } else { call.run_original() }
+}
+
+/// Runs before a WAL sender handles input, which could advance its slot. Replication commands pass no hook.
+pub fn check_acquired_slot() {
+    let slot = read_global!(MyReplicationSlot);
+    if !is_read_only_endpoint() || slot.is_null() {
+        return;
+    }
+    // SAFETY: this process owns the slot.
+    let persistency = unsafe {
+        sys::ReplicationSlotPersistentData::persistency.read_value(slot.byte_add(sys::SLOT_DATA_OFFSET).cast())
+    };
+    if persistency == sys::RS_PERSISTENT {
+        raise_error(sys::FATAL, READ_ONLY_SQL_TRANSACTION, SLOT_REFUSAL.to_owned());
+    }
 }
 
 /// Refuses a relation lock that would block writers.

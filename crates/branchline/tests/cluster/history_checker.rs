@@ -27,11 +27,21 @@ const FAULT_KINDS: &[FaultKind] = &[
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn guarantees_hold_while_nodes_fail() {
+    check_guarantees("history.jsonl", FAULT_KINDS).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn guarantees_hold_on_a_corrupt_compute_disk() {
+    check_guarantees("corrupt-disk-history.jsonl", &[CorruptHostDisk, CorruptHostDisk, SwapServer, CorruptHostDisk])
+        .await;
+}
+
+async fn check_guarantees(history_name: &str, fault_kinds: &[FaultKind]) {
     let arguments = ["--log-servers=4", "--compute-agents=3", "--gateways=2", "--controllers=2", "--etcd-nodes=3"];
     let cluster = TestCluster::start_with_arguments(&arguments).await;
     let nodes = Nodes::open_cluster(Path::new(PROGRAM), cluster.get_directory()).await.unwrap();
     // The file stays if the test fails.
-    let history_path = Path::new(env!("CARGO_TARGET_TMPDIR")).join("history.jsonl");
+    let history_path = Path::new(env!("CARGO_TARGET_TMPDIR")).join(history_name);
     let options = RunOptions {
         command_line: nodes.get_command_line(),
         history_path: history_path.clone(),
@@ -42,7 +52,7 @@ async fn guarantees_hold_while_nodes_fail() {
         duration: Duration::ZERO,
         recovery_timeout: TIMEOUT,
     };
-    record_history(options, Faults::Injected { nodes: Box::new(nodes), kinds: FAULT_KINDS.to_vec() }).await.unwrap();
+    record_history(options, Faults::Injected { nodes: Box::new(nodes), kinds: fault_kinds.to_vec() }).await.unwrap();
     let report = check_history(&read_history(&history_path).unwrap(), Duration::ZERO);
     assert!(report.violations.is_empty(), "seed {SEED}, history {}:\n{report}", history_path.display());
     std::fs::remove_file(history_path).unwrap();

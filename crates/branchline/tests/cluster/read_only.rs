@@ -4,7 +4,7 @@ use branchline_runtime::{StockServer, StopMode, install_postgres};
 use tokio::process::Command;
 use tokio_postgres::Client;
 
-use crate::harness::{TestCluster, capture_output, connect_to_uri};
+use crate::harness::{TestCluster, capture_output, connect_to_uri, wait_until};
 
 const SETTINGS: [(&str, &str); 2] = [("wal_level", "logical"), ("track_commit_timestamp", "on")];
 const SETUP: &str = "
@@ -170,4 +170,35 @@ async fn branch_that_writes_has_left_refuses_the_same_writes() {
     let time = cluster.run_sql("shop/main", "SELECT now()").await;
     cluster.run_json(&["branch", "create", "shop/copy", "--from", "main", "--at", &time]).await;
     assert_eq!(cluster.run_sql("shop/copy", "SELECT count(*) FROM orders").await, "100");
+}
+
+#[tokio::test]
+async fn replication_commands_change_no_slot_through_a_read_only_endpoint() {
+    let cluster = start_cluster().await;
+    let setup = "SELECT pg_create_logical_replication_slot('changes', 'test_decoding'); DELETE FROM orders";
+    cluster.run_sql("shop", setup).await;
+    let list_slots = "SELECT slot_name, confirmed_flush_lsn, active FROM pg_replication_slots";
+    let expected_slots = cluster.run_sql("shop", list_slots).await;
+    let uri = cluster.get_endpoint_uri("shop", "reads").await;
+    let run_program = async |program: &str, arguments: &[&str]| {
+        let mut command = Command::new(install_postgres().unwrap().get_program_path(program));
+        let separator = if uri.contains('?') { '&' } else { '?' };
+        capture_output(command.arg(format!("--dbname={uri}{separator}replication=database")).args(arguments)).await
+    };
+    let commands: [(&str, &[&str]); 4] = [
+        ("psql", &["-Xc", "DROP_REPLICATION_SLOT changes"]),
+        ("psql", &["-Xc", "CREATE_REPLICATION_SLOT other PHYSICAL"]),
+        ("psql", &["-Xc", "CREATE_REPLICATION_SLOT other LOGICAL test_decoding"]),
+        ("pg_recvlogical", &["--slot=changes", "--start", "--no-loop", "--file=-"]),
+    ];
+    for (program, arguments) in commands {
+        let output = run_program(program, arguments).await;
+        assert!(
+            output.exit_code != Some(0) && output.stderr.contains("endpoint is read-only"),
+            "{arguments:?}: {output:?}"
+        );
+    }
+    let output = run_program("psql", &["-Xc", "CREATE_REPLICATION_SLOT backup TEMPORARY PHYSICAL RESERVE_WAL"]).await;
+    assert_eq!(output.exit_code, Some(0), "{output:?}");
+    wait_until("the slots are unchanged", async || cluster.run_sql("shop", list_slots).await == expected_slots).await;
 }

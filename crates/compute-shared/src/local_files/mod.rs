@@ -4,6 +4,8 @@
 //! in [`checksums`], and every read verifies it. System calls go through `rustix`, which the shim does not intercept.
 
 pub(crate) mod checksums;
+#[cfg(test)]
+mod tests;
 
 use std::io::{IoSlice, IoSliceMut};
 use std::ops::Range;

@@ -205,6 +205,27 @@ fn truncation_removes_cached_and_spilled_pages() {
 }
 
 #[test]
+fn damaged_or_outdated_spill_file_fails_the_read() {
+    let server = TestServer::start();
+    let (mut reader, backend) = (PageReader::new(&server), MockBackend::new(&server));
+    let path = server.directory.path().join("spill/1663.5.16384.0.0");
+    server.page_server.add_version(get_key(0), START_LSN, build_heap_page([(RUNNING_XID, 0); 9]));
+    let spill_page = |command_id| {
+        server.write_page(&get_key(0), &build_heap_page([(RUNNING_XID, command_id); 9]), &backend).unwrap();
+        server.evict_all_pages().unwrap();
+        fs::read(&path).unwrap()
+    };
+    let (outdated_contents, contents) = (spill_page(1), spill_page(2));
+    let flip_bit = |index: usize| [&contents[..index], &[contents[index] ^ 1], &contents[index + 1..]].concat();
+    // The last four bytes repeat the checksum that is in memory.
+    for damaged_contents in (0..contents.len() - 4).map(flip_bit).chain([outdated_contents, Vec::new()]) {
+        fs::write(&path, damaged_contents).unwrap();
+        assert_eq!(read_page(&mut reader, 0, &backend).unwrap_err().kind, ErrorKind::Corruption);
+    }
+    assert!(server.needs_restart());
+}
+
+#[test]
 fn failed_spill_fails_the_write() {
     let server = TestServer::start();
     fs::remove_dir(server.directory.path().join("spill")).unwrap();

@@ -1,5 +1,6 @@
 //! Full, failing and corrupt disks.
 
+use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::FileExt;
@@ -27,6 +28,17 @@ pub(super) const FSYNC_DELAY: &str = "delay_enter=800ms";
 /// The capacity of a disk that is not full. A tmpfs takes memory only for its files.
 const DISK_BYTES: u64 = 16 << 30;
 const FILE_BYTES_PER_CORRUPTION: u64 = 32 << 10;
+/// The directory, relative to a PostgreSQL server's data directory, and the start of the names of the files to corrupt.
+const SERVER_FILES: [(&str, &str); 6] = [
+    ("../shim", "cache."),
+    ("../shim/spill", ""),
+    ("pg_multixact/members", ""),
+    ("pg_multixact/offsets", ""),
+    ("pg_subtrans", ""),
+    ("pg_xact", ""),
+];
+/// These files are mostly zeros.
+const ATTEMPTS_PER_SERVER_FILE: u64 = 4096;
 /// Commits count as stopped after this time without one.
 const STALL_DURATION: Duration = Duration::from_secs(1);
 /// A slow workload may never use up the journals. This is well below the recovery timeout of the other clients.
@@ -133,6 +145,21 @@ impl Injector<'_> {
         Ok(Vec::new())
     }
 
+    pub(super) async fn corrupt_host_disk(&mut self, host: &Node) -> Result<Vec<Repair>> {
+        let host_directory = host.data_directory.canonicalize()?;
+        let data_directories: BTreeSet<_> = (self.nodes.list_processes(host).await?.iter())
+            .filter_map(|process| fs::read_link(format!("/proc/{}/cwd", process.pid)).ok())
+            .filter(|directory| directory.starts_with(&host_directory) && directory.join("PG_VERSION").exists())
+            .collect();
+        let mut random = StdRng::from_rng(&mut self.random);
+        let corrupt_servers = move || {
+            data_directories.iter().map(|directory| corrupt_server_files(directory, &mut random)).sum::<Result<usize>>()
+        };
+        let byte_count = tokio::task::spawn_blocking(corrupt_servers).await??;
+        self.record_fault(format!("Corrupt {byte_count} bytes on {}", host.name));
+        Ok(Vec::new())
+    }
+
     async fn corrupt_files(&mut self, node: &Node) -> Result<()> {
         let (pid, directory) = (self.nodes.list_processes(node).await?[0].pid, node.data_directory.canonicalize()?);
         let mut random = StdRng::from_rng(&mut self.random);
@@ -184,14 +211,37 @@ fn corrupt_open_files(pid: i32, directory: &Path, random: &mut StdRng) -> Result
     let mut byte_count = 0;
     for entry in fs::read_dir(format!("/proc/{pid}/fd"))? {
         let Some(file) = reopen_data_file(&entry?.path(), directory) else { continue };
-        let length = file.metadata()?.len();
-        for _ in 0..length / FILE_BYTES_PER_CORRUPTION {
-            let (offset, mut byte) = (random.random_range(0..length), [0]);
-            // Zeros are mostly unused space, where a write would only allocate blocks.
-            if file.read_exact_at(&mut byte, offset).is_ok() && byte != [0] {
-                file.write_all_at(&[byte[0] ^ random.random_range(1..=u8::MAX)], offset)?;
-                byte_count += 1;
+        byte_count += corrupt_file(&file, file.metadata()?.len() / FILE_BYTES_PER_CORRUPTION, random)?;
+    }
+    Ok(byte_count)
+}
+
+/// Returns the number of changed bytes. The server can delete any file, or exit, meanwhile.
+fn corrupt_server_files(data_directory: &Path, random: &mut StdRng) -> Result<usize> {
+    let mut byte_count = 0;
+    for (directory, name_prefix) in SERVER_FILES {
+        for entry in fs::read_dir(data_directory.join(directory)).into_iter().flatten().flatten() {
+            if entry.file_name().to_string_lossy().starts_with(name_prefix)
+                && let Ok(file) = File::options().read(true).write(true).open(entry.path())
+            {
+                byte_count += corrupt_file(&file, ATTEMPTS_PER_SERVER_FILE, random)?;
             }
+        }
+    }
+    Ok(byte_count)
+}
+
+/// Returns the number of changed bytes.
+fn corrupt_file(file: &File, attempt_count: u64, random: &mut StdRng) -> Result<usize> {
+    let length = file.metadata()?.len();
+    let mut byte_count = 0;
+    for _ in 0..attempt_count.min(length) {
+        let offset = random.random_range(0..length);
+        let mut byte = [0];
+        // Zeros are mostly unused space, where a write would only allocate blocks.
+        if file.read_exact_at(&mut byte, offset).is_ok() && byte != [0] {
+            file.write_all_at(&[byte[0] ^ random.random_range(1..=u8::MAX)], offset)?;
+            byte_count += 1;
         }
     }
     Ok(byte_count)

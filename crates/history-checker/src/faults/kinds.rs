@@ -29,6 +29,8 @@ pub enum FaultKind {
     CorruptJournal,
     /// Changes bytes in the disk caches of all page servers
     CorruptPageCaches,
+    /// Changes bytes in the page caches, spill files and transaction status of the host's servers
+    CorruptHostDisk,
     KillPageServer,
     PausePageServer,
     RestartPageServer,

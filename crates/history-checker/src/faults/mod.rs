@@ -200,6 +200,7 @@ impl Injector<'_> {
             KillAllNodes => (Action::Kill, self.nodes.nodes.clone()),
             CorruptJournal => return self.corrupt_journal(unreliable_log_server, host).await,
             CorruptPageCaches => return self.corrupt_page_caches().await,
+            CorruptHostDisk => return self.corrupt_host_disk(&host).await,
             FillHostDisk => return self.fill_disks(vec![host]).await,
             FillLogDisk => {
                 let node = self.choose_node(Role::LogServer)?;

@@ -10,9 +10,11 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use branchline_compute_shared::SlotLog;
 use branchline_postgres_format::{SLOT_DIRECTORY, SlotState};
-use branchline_types::{Result, ResultExt};
+use branchline_types::{Error, Result, ResultExt};
 
+use crate::admission::is_read_only_endpoint;
 use crate::postgres::{is_in_recovery, read_global, sys};
+use crate::read_only::SLOT_REFUSAL;
 use crate::slots::log_slot_records;
 use crate::startup::get_server;
 
@@ -49,6 +51,10 @@ pub fn log_rename(source: &str, target: &str) -> Result<()> {
     log_change(move |slot_log| {
         let old_file = read_file_if_present(&SlotState::format_path(name))?;
         let new_file = new_state_path.map(std::fs::read).transpose()?;
+        // A base backup needs a temporary slot.
+        if is_read_only_endpoint() && !old_file.iter().chain(&new_file).all(|file| SlotState::is_temporary_file(file)) {
+            return Err(Error::refused(SLOT_REFUSAL));
+        }
         slot_log.encode_slot_change(name, old_file.as_deref(), new_file.as_deref(), read_file_if_present)
     })
 }

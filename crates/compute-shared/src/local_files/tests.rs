@@ -1,0 +1,68 @@
+use std::fs::File;
+use std::io::{IoSlice, IoSliceMut};
+use std::os::fd::AsFd;
+use std::os::unix::fs::FileExt;
+
+use branchline_types::{ErrorKind, PAGE_SIZE, Result};
+
+use super::{LocalFile, get_offset};
+use crate::testing::TestServer;
+
+fn write_page(server: &TestServer, (local_file, file): (LocalFile, &File), block: u32, marker: u8) {
+    let page = [marker; PAGE_SIZE];
+    server.write_local_pages(local_file, file.as_fd(), &[IoSlice::new(&page)], get_offset(block)).unwrap();
+}
+
+fn read_marker(server: &TestServer, (local_file, file): (LocalFile, &File), block: u32) -> Result<u8> {
+    let mut page = [0; PAGE_SIZE];
+    server.read_local_pages(local_file, file.as_fd(), &mut [IoSliceMut::new(&mut page)], get_offset(block))?;
+    Ok(page[0])
+}
+
+#[test]
+fn lost_writes_and_truncation_are_corruption() {
+    let server = TestServer::start();
+    for (path, is_rebuildable) in [("base/5/t3_16384_vm.1", false), ("pg_notify/00000000000000A", true)] {
+        let file = (LocalFile::parse(path).unwrap(), &tempfile::tempfile().unwrap());
+        (1..200).for_each(|block| write_page(&server, file, block, block as u8));
+        server
+            .shrink_local_file(file.0, get_offset(70)..get_offset(200), || {
+                rustix::fs::ftruncate(file.1, get_offset(70))
+            })
+            .unwrap();
+        file.1.set_len(get_offset(200)).unwrap();
+        for block in 0..200 {
+            assert_eq!(read_marker(&server, file, block), Ok(if block < 70 { block as u8 } else { 0 }));
+        }
+        write_page(&server, file, 1, 9);
+        file.1.write_all_at(&[1; PAGE_SIZE], get_offset(1)).unwrap();
+        file.1.set_len(get_offset(69)).unwrap();
+        for block in [1, 69] {
+            assert_eq!(read_marker(&server, file, block).unwrap_err().kind, ErrorKind::Corruption);
+        }
+        assert_eq!(server.needs_restart(), is_rebuildable);
+    }
+}
+
+#[test]
+fn read_during_a_write_is_not_corruption() {
+    let server = TestServer::start();
+    let file = (LocalFile::parse("pg_xact/0000").unwrap(), &tempfile::tempfile().unwrap());
+    std::thread::scope(|scope| {
+        let writer = scope.spawn(|| (0..20_000).for_each(|index| write_page(&server, file, 0, index as u8)));
+        while !writer.is_finished() {
+            read_marker(&server, file, 0).unwrap();
+        }
+    });
+}
+
+#[test]
+fn chunks_of_one_bucket_are_independent_and_reused() {
+    let server = TestServer::start();
+    // The low bits of a file's ID select the bucket.
+    let set_checksum = |file: u64, checksum| server.lock_checksums(file << 32, 0)?.set_checksums(0..1, checksum, 3);
+    assert_eq!([1, 2, 3, 4].map(|file| set_checksum(file, file).unwrap()), [true, true, true, false]);
+    server.clear_checksums(2 << 32, 0..1000).unwrap();
+    assert_eq!(set_checksum(4, 4), Ok(true));
+    assert_eq!([1, 2, 3, 4].map(|file| server.list_checksums(file << 32, 0..1).unwrap()[0]), [1, 0, 3, 4]);
+}
