@@ -41,6 +41,18 @@ takes a timeline for every branch, and the ranges would run out in under two yea
 The control file's other fields come from checkpoint and parameter records, describe a recovery in progress, or never
 change.
 
+## Cost
+
+`pgbench -N -c 4 -R 1000` at scale 20, with logged and unlogged tables alternately. This was a debug build on 32 cores
+at a load average of about 130, which reached only 380 to 600 TPS, so the pauses are long and noisy.
+
+|Tables|Whole swap|Pause|Last round|Its pages|
+|---|---|---|---|---|
+|Logged|2.5, 1.6, 1.8 s|19, 45, 38 ms|None|0|
+|Unlogged|1.5, 1.6, 1.9 s|55, 38, 63 ms|9.2, 5.3, 5.9 ms|41, 29, 19|
+
+The last round scans all buffer descriptors at least twice, so it grows with `shared_buffers`, which was 256 MB here.
+
 ## Clean stops
 
 The upload is repeated until it succeeds, and the next start waits for it. A start now downloads the snapshot before it
