@@ -109,7 +109,8 @@ async fn server_has_no_node_secret_and_no_access_to_other_servers() {
         // The agent is root, and must not follow a server's link to another server.
         let find_socket = |pid| {
             let paths = fs::read_dir(format!("/proc/{pid}/cwd/../socket")).unwrap().map(|entry| entry.unwrap().path());
-            paths.min().unwrap()
+            // The agent has sockets here too, but only PostgreSQL's has a lock file.
+            paths.filter(|path| path.with_added_extension("lock").exists()).min().unwrap()
         };
         let own_socket = find_socket(own_pid);
         fs::remove_file(&own_socket).unwrap();
