@@ -45,7 +45,7 @@ impl Default for SharedDurations {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum OpenWork {
-    /// It only reads, and can finish on the old server after the switch.
+    /// It only reads, and can finish after the switch.
     Reader,
     Blocker {
         age: Duration,
@@ -64,7 +64,7 @@ pub struct Activity {
     is_in_transaction: bool,
     /// Since when the connection has had state that cannot move but can be released.
     transient_state_time: Option<Instant>,
-    /// The open transaction would stay correct on a server that has stopped writing.
+    /// The open transaction can outlast a swap.
     pub is_reader: bool,
 }
 
@@ -110,6 +110,17 @@ impl Activity {
         self.is_reader = false;
     }
 
+    pub fn is_old_reader(&self, now: Instant) -> bool {
+        self.is_reader && now >= self.start_time + MIN_READER_AGE
+    }
+
+    /// Returns whether a restartable transaction may send its next request. Once a swap no longer waits for it, the request
+    /// needs admission, or it could read from the old server after the switch.
+    pub fn continue_reader(&mut self, admit_request: impl FnOnce(Instant) -> bool, now: Instant) -> bool {
+        self.is_reader = self.is_old_reader(now) && !admit_request(now);
+        !self.is_reader
+    }
+
     /// For a transaction that the gateway has ended, whose duration says nothing about the next one.
     pub fn discard_transaction(&mut self) {
         self.is_in_transaction = false;
@@ -150,7 +161,7 @@ impl Activity {
         if !has_transient_state && !self.is_in_transaction {
             return None;
         }
-        if !has_transient_state && self.is_reader && age >= MIN_READER_AGE {
+        if !has_transient_state && self.is_old_reader(now) {
             return Some(OpenWork::Reader);
         }
         Some(OpenWork::Blocker { age, predicted_duration: self.predict_duration(self.signature) })

@@ -229,6 +229,7 @@ impl Backend {
         let mut result = InternalResult::default();
         let (mut remaining_batches, mut remaining_bytes, mut sent_bytes) = (requests.batch_count, MAX_RESULT_BYTES, 0);
         let mut is_unanswered = !requests.messages.0.is_empty();
+        let may_be_in_transaction = requests.may_open_transaction || self.state.has_restartable_transaction();
         let mut last_error = None;
         while remaining_batches > 0 {
             let message = self.peer.exchange_message(&requests.messages, &mut sent_bytes, remaining_bytes).await;
@@ -246,7 +247,7 @@ impl Backend {
             match tag {
                 // This is for the client's `Sync` in a failed copy, because each internal batch has another response first.
                 response::READY_FOR_QUERY if is_unanswered => drop(self.undelivered.put_message(tag, &[&body])),
-                response::READY_FOR_QUERY if body == b"I" || requests.may_open_transaction => remaining_batches -= 1,
+                response::READY_FOR_QUERY if body == b"I" || may_be_in_transaction => remaining_batches -= 1,
                 response::READY_FOR_QUERY => return Err(SqlError::create_protocol_violation("a transaction is open")),
                 response::ERROR if is_fatal_error(&body) => return Err(SqlError(body)),
                 response::ERROR => result.errors.push(SqlError(body)),

@@ -62,6 +62,8 @@ pub struct Target {
 /// A swap's result, which applies until the caches show it.
 struct Promotion {
     previous_compute: Option<ComputeId>,
+    /// If the promotion fails, `previous_compute` restarts as another server.
+    previous_server: Option<ServerAddress>,
     server: ServerAddress,
 }
 
@@ -192,13 +194,21 @@ impl Directory {
     fn is_ahead_of_caches(&self, branch: BranchId, promotion: &Promotion) -> bool {
         match self.get_primary(branch) {
             Some(primary) if primary == promotion.server.compute => self.find_cached_server(branch).is_none(),
-            primary => primary.is_some() && primary == promotion.previous_compute,
+            primary => {
+                let has_restarted =
+                    self.find_cached_server(branch).is_some_and(|server| Some(server) != promotion.previous_server);
+                primary.is_some() && primary == promotion.previous_compute && !has_restarted
+            }
         }
     }
 
     pub fn record_promotion(&self, branch: BranchId, server: ServerAddress) {
         let mut promotions = self.promotions.lock();
-        let promotion = Promotion { previous_compute: self.get_primary(branch), server };
+        let promotion = Promotion {
+            previous_compute: self.get_primary(branch),
+            previous_server: self.find_cached_server(branch),
+            server,
+        };
         if self.is_ahead_of_caches(branch, &promotion) {
             promotions.insert(branch, promotion);
             self.changed.notify_waiters();

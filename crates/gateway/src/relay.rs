@@ -5,8 +5,9 @@
 use std::future::poll_fn;
 use std::pin::Pin;
 use std::task::{Context, Poll};
+use std::time::Duration;
 
-use branchline_session_protocol::{BlockingReason, REPORT_TAG, encode_forced_rollback_error};
+use branchline_session_protocol::{BlockingReason, OpenTransaction, REPORT_TAG, encode_forced_rollback_error};
 use tokio::time::{Instant, Sleep, sleep_until};
 
 use crate::activity::compute_signature;
@@ -43,6 +44,8 @@ pub enum RelayMode<'a> {
     Drain,
     /// Forwards no further batch, and stops if a transaction stays open.
     RollBack,
+    /// Forwards no further batch, and stops when the pending ones are answered.
+    Leave,
 }
 
 /// The client's side of a connection. It outlives the backends.
@@ -107,27 +110,42 @@ impl Relay {
         self.tracker.is_idle() && self.can_interrupt(backend)
     }
 
-    /// Tells whether the open transaction stays correct if `backend`'s server stops receiving commits. Otherwise it can
-    /// write, or can take a snapshot for a request that the client sends later.
-    fn is_reader(&self, backend: &Backend) -> bool {
+    /// Tells whether the open transaction can outlast a swap: it cannot write, and none of its statements would take a
+    /// snapshot on the old server for a request that the client sends after the switch.
+    fn is_reader(&self, backend: &Backend, hold: &Hold) -> bool {
         if !backend.target.endpoint.as_ref().is_some_and(|endpoint| endpoint.is_read_only) {
             return false;
         }
-        if self.tracker.is_in_transaction() {
-            return backend.state.has_fixed_snapshot;
+        match backend.state.open_transaction {
+            Some(OpenTransaction::Restartable { .. }) if !self.tracker.has_pending_requests() => true,
+            Some(OpenTransaction::FixedSnapshot) => hold.may_leave_readers,
+            None if self.tracker.is_in_transaction() => false,
+            _ => hold.may_leave_readers && self.tracker.is_between_batches() && !self.may_create_transaction_state(),
         }
-        let mut requests = self.client.get_retained_bytes(self.tracker.get_answered_position()).unwrap_or_default();
-        let mut statement_count = 0;
+    }
+
+    /// Predicts whether the pending requests leave a transaction that is not restartable. If the result is wrongly false,
+    /// that transaction is rolled back after the switch.
+    fn may_create_transaction_state(&self) -> bool {
+        let Some(mut requests) = self.client.get_retained_bytes(self.tracker.get_answered_position()) else {
+            return true;
+        };
+        let mut may_be_in_transaction = self.tracker.is_in_transaction();
+        let mut may_have_state = false;
+        let mut execute_count = 0;
         while let Ok(Some(message)) = split_message(requests) {
-            let is_begin = |word: &[u8]| word.eq_ignore_ascii_case(b"begin") || word.eq_ignore_ascii_case(b"start");
-            let mut words = message.body.split(|&byte| !byte.is_ascii_alphanumeric() && byte != b'_');
-            if !message.is_whole() || (message.tag == request::QUERY && words.any(is_begin)) {
-                return false;
-            }
-            statement_count += usize::from(matches!(message.tag, request::QUERY | request::EXECUTE));
-            requests = &requests[message.size..];
+            let has_keyword = |keywords: &[&[u8]]| {
+                let mut words = message.body.split(|&byte| !byte.is_ascii_alphanumeric() && byte != b'_');
+                matches!(message.tag, request::QUERY | request::PARSE)
+                    && words.any(|word| keywords.iter().any(|keyword| word.eq_ignore_ascii_case(keyword)))
+            };
+            let has_row_limit = message.tag == request::EXECUTE && !message.body.ends_with(&[0; 4]);
+            execute_count += usize::from(message.tag == request::EXECUTE);
+            may_be_in_transaction |= execute_count > 1 || has_keyword(&[b"begin", b"start"]);
+            may_have_state |= has_row_limit || has_keyword(&[b"declare", b"savepoint", b"set", b"set_config"]);
+            requests = requests.get(message.size..).unwrap_or_default();
         }
-        statement_count == 1 && self.tracker.is_between_batches()
+        may_be_in_transaction && may_have_state
     }
 
     fn must_stop(&self, backend: &Backend, mode: RelayMode<'_>) -> bool {
@@ -135,6 +153,7 @@ impl Relay {
             RelayMode::Open => return false,
             RelayMode::Hold(_) => false,
             RelayMode::Drain => self.tracker.is_idle(),
+            RelayMode::Leave => !self.tracker.has_pending_requests(),
             RelayMode::RollBack => self.tracker.is_in_transaction() && !self.tracker.has_pending_requests(),
         };
         (is_at_stop || self.tracker.needs_sync()) && self.can_interrupt(backend)
@@ -183,7 +202,7 @@ impl Relay {
                     Poll::Pending => {}
                 }
                 if self.exit.is_none() {
-                    self.accept_requests(handle, mode, context)?;
+                    self.accept_requests(handle, mode, backend.state.has_restartable_transaction(), context)?;
                     // After a write error the read side reports the closure, with the backend's last responses.
                     drop(self.client.poll_forward(context, &mut backend.peer));
                 }
@@ -199,8 +218,8 @@ impl Relay {
                 }
                 let new_position = backend.peer.get_forwarded_position() + self.client.get_forwarded_position();
                 if !has_received && new_position == forwarded_position {
-                    if matches!(mode, RelayMode::Hold(hold) if hold.may_leave_readers) {
-                        handle.activity.lock().is_reader = self.is_reader(backend);
+                    if let RelayMode::Hold(hold) = mode {
+                        handle.activity.lock().is_reader = self.is_reader(backend, hold);
                     }
                     return Poll::Pending;
                 }
@@ -213,6 +232,7 @@ impl Relay {
         &mut self,
         handle: &SessionHandle,
         mode: RelayMode<'_>,
+        is_restartable: bool,
         context: &mut Context<'_>,
     ) -> SqlResult<()> {
         while let Some(message) = self.client.peek_message()? {
@@ -221,7 +241,16 @@ impl Relay {
                 let message = format!("a message of {size} bytes exceeds max_message_bytes={}", self.max_message_bytes);
                 return Err(SqlError::create_fatal(sqlstate::PROGRAM_LIMIT_EXCEEDED, message));
             }
-            if matches!(mode, RelayMode::RollBack) && self.tracker.is_between_batches() {
+            if matches!(mode, RelayMode::RollBack | RelayMode::Leave) && self.tracker.is_between_batches() {
+                break;
+            }
+            if let RelayMode::Hold(hold) = mode
+                && is_restartable
+                && !handle
+                    .activity
+                    .lock()
+                    .continue_reader(|now| hold.admit_transaction(Duration::ZERO, now, context.waker()), Instant::now())
+            {
                 break;
             }
             if self.tracker.may_start_transaction(tag) {
@@ -399,7 +428,7 @@ fn begin_transaction(
             pacing_timer.as_mut().is_none_or(|timer| timer.as_mut().poll(context).is_ready())
                 && hold.admit_transaction(activity.predict_duration(signature), now, context.waker())
         }
-        RelayMode::Drain | RelayMode::RollBack => false,
+        RelayMode::Drain | RelayMode::RollBack | RelayMode::Leave => false,
     };
     if is_admitted {
         *pacing_timer = None;

@@ -2,7 +2,7 @@
 //!
 //! The shim reports and restores that state. Parsing the client's SQL would miss whatever functions do.
 
-use branchline_session_protocol::{RESTORE_QUERY, Restoration, SessionState, encode_message};
+use branchline_session_protocol::{RESTORE_QUERY, Restoration, SessionState, StateChange, encode_message};
 
 use crate::backend::{Backend, InternalRequests};
 use crate::protocol::{SqlResult, request};
@@ -21,8 +21,10 @@ fn is_plannable(text: &[u8]) -> bool {
 impl Backend {
     /// Returns no request if the backend has `state` already. If a request fails, the backend exits.
     pub fn build_restoration(&self, state: &SessionState) -> InternalRequests {
-        let mut requests = InternalRequests::default();
-        let changes = state.list_changes_since(&self.state);
+        self.append_changes(InternalRequests::default(), state.list_changes_since(&self.state))
+    }
+
+    fn append_changes(&self, mut requests: InternalRequests, changes: Vec<StateChange>) -> InternalRequests {
         if !changes.is_empty() {
             requests.put_query(RESTORE_QUERY);
             let restoration = encode_message(&Restoration { key: self.session_key, changes });
@@ -33,6 +35,17 @@ impl Backend {
 
     pub async fn restore_state(&mut self, state: &SessionState) -> SqlResult<()> {
         self.run_requests(&self.build_restoration(state)).await?.check_success()
+    }
+
+    /// Opens a transaction in place of the restartable one of `state`, if it has one.
+    pub async fn restore_transaction(&mut self, state: &SessionState) -> SqlResult<()> {
+        if !state.has_restartable_transaction() {
+            return Ok(());
+        }
+        let mut requests = InternalRequests { may_open_transaction: true, ..Default::default() };
+        requests.put_query(b"BEGIN ISOLATION LEVEL READ COMMITTED READ ONLY");
+        let requests = self.append_changes(requests, vec![StateChange::OpenTransaction(state.open_transaction)]);
+        self.run_requests(&requests).await?.check_success()
     }
 
     /// Analyzes and plans the prepared statements without running them, which fills the caches that their first executions

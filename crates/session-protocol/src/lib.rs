@@ -18,7 +18,9 @@ mod state;
 use branchline_types::{BranchId, Error, Result, Secret};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-pub use state::{BlockingReason, PreparedStatement, SequenceValues, SessionState, Setting, StateChange};
+pub use state::{
+    BlockingReason, OpenTransaction, PreparedStatement, SequenceValues, SessionState, Setting, StateChange,
+};
 
 /// The bodies of the messages with this tag that precede a `ReadyForQuery` form one encoded `Vec<StateChange>`.
 pub const REPORT_TAG: u8 = b'~';

@@ -39,6 +39,16 @@ pub struct SequenceValues {
     pub last_sequence: Option<u32>,
 }
 
+/// A read-only transaction.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum OpenTransaction {
+    /// All its statements use a snapshot that it has already taken, so it stays correct on a replaced server.
+    FixedSnapshot,
+    /// Each statement takes a new snapshot, and it has no cursor, savepoint, advisory lock or setting of its own. So a new
+    /// transaction can continue it. `start_time` is the value of `now()`.
+    Restartable { start_time: i64 },
+}
+
 /// Why a connection cannot move.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum BlockingReason {
@@ -98,7 +108,7 @@ pub enum StateChange {
     Sequences(SequenceValues),
     Channels(Vec<CString>),
     BlockingReason(Option<BlockingReason>),
-    HasFixedSnapshot(bool),
+    OpenTransaction(Option<OpenTransaction>),
 }
 
 #[derive(Clone, Default)]
@@ -116,14 +126,17 @@ pub struct SessionState {
     /// The `LISTEN` registrations.
     pub channels: Vec<CString>,
     pub blocking_reason: Option<BlockingReason>,
-    /// The open transaction is read-only, and all its statements use a snapshot that it has already taken. The other
-    /// fields change only between transactions.
-    pub has_fixed_snapshot: bool,
+    /// `None` also for a transaction that a swap must wait for.
+    pub open_transaction: Option<OpenTransaction>,
 }
 
 impl SessionState {
     pub fn is_listening(&self) -> bool {
         !self.channels.is_empty()
+    }
+
+    pub fn has_restartable_transaction(&self) -> bool {
+        matches!(self.open_transaction, Some(OpenTransaction::Restartable { .. }))
     }
 
     /// Tells whether applying `change` would have no effect.
@@ -137,7 +150,7 @@ impl SessionState {
             StateChange::Sequences(sequences) => self.sequences == *sequences,
             StateChange::Channels(channels) => self.channels == *channels,
             StateChange::BlockingReason(reason) => self.blocking_reason == *reason,
-            StateChange::HasFixedSnapshot(has_fixed_snapshot) => self.has_fixed_snapshot == *has_fixed_snapshot,
+            StateChange::OpenTransaction(transaction) => self.open_transaction == *transaction,
         }
     }
 
@@ -154,7 +167,7 @@ impl SessionState {
             StateChange::Sequences(sequences) => self.sequences = sequences,
             StateChange::Channels(channels) => self.channels = channels,
             StateChange::BlockingReason(reason) => self.blocking_reason = reason,
-            StateChange::HasFixedSnapshot(has_fixed_snapshot) => self.has_fixed_snapshot = has_fixed_snapshot,
+            StateChange::OpenTransaction(transaction) => self.open_transaction = transaction,
         }
     }
 

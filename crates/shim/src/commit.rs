@@ -45,6 +45,7 @@ extern "C" fn handle_transaction_event(event: sys::XactEvent, _: *mut c_void) {
                 unsafe { sys::ForceSyncCommit() };
             }
         }
+        sys::XACT_EVENT_PRE_COMMIT => crate::session_state::flush_used_sequences(),
         sys::XACT_EVENT_COMMIT | sys::XACT_EVENT_ABORT | sys::XACT_EVENT_PREPARE => {
             if event == sys::XACT_EVENT_COMMIT {
                 ensure_committed(Lsn(read_global!(XactLastCommitEnd)));

@@ -26,6 +26,13 @@ async fn route_endpoint(cluster: &TestCluster, endpoint: &str, branch: &str) {
     cluster.run_json(&["endpoint", "set", "shop", endpoint, "--branch", branch, "--timeout=5m"]).await;
 }
 
+async fn crash_server(cluster: &TestCluster) {
+    let pid = cluster.get_compute("shop").await.unwrap().pid;
+    signal_process_tree(pid as i32, Signal::KILL);
+    let has_restarted = async || cluster.get_compute("shop").await.is_some_and(|compute| compute.pid != pid);
+    wait_until("the server has restarted", has_restarted).await;
+}
+
 async fn start_with_copy(schema: &str) -> (TestCluster, String) {
     let cluster = TestCluster::start().await;
     cluster.create_database("shop", &[]).await;
@@ -75,15 +82,23 @@ async fn connection_survives_a_crash_with_the_state_of_its_last_query() {
     let (cluster, uri) = start_with_copy("SELECT").await;
     let client = connect_to_uri(&uri).await.unwrap();
     client.batch_execute("SET app.tenant = 'a'; PREPARE answer AS SELECT '42'").await.unwrap();
-
-    let pid = cluster.get_compute("shop").await.unwrap().pid;
-    signal_process_tree(pid as i32, Signal::KILL);
-    wait_until("the server has restarted", async || {
-        cluster.get_compute("shop").await.is_some_and(|now| now.pid != pid)
-    })
-    .await;
+    crash_server(&cluster).await;
     assert_eq!(query_text(&client, "EXECUTE answer").await, "42");
     assert_eq!(query_text(&client, "SHOW app.tenant").await, "a");
+}
+
+#[tokio::test]
+async fn committed_sequence_value_is_not_issued_again_after_a_crash() {
+    let cluster = TestCluster::start().await;
+    cluster.create_database("shop", &["--set", "wal_writer_delay=10s", "--set", "autovacuum=off"]).await;
+    cluster.run_sql("shop", "CREATE SEQUENCE numbers").await;
+    let client = cluster.connect_to_branch("shop").await;
+    let other = cluster.connect_to_branch("shop").await;
+    // This writes the WAL record that also covers the next value, and does not flush it.
+    other.batch_execute("BEGIN; SELECT nextval('numbers')").await.unwrap();
+    assert_eq!(query_text(&client, "SELECT nextval('numbers')::text").await, "2");
+    crash_server(&cluster).await;
+    assert_eq!(query_text(&client, "SELECT concat(lastval(), nextval('numbers') > 2)").await, "2t");
 }
 
 #[tokio::test]

@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use branchline_session_protocol::{BlockingReason, SessionState};
+use branchline_session_protocol::{BlockingReason, OpenTransaction, SessionState};
 use tokio::time::{Instant, sleep, timeout_at};
 
 use self::interrupting::CANCEL_INTERVAL;
@@ -131,14 +131,17 @@ impl<'a> Session<'a> {
             let must_move = !is_on_target && !self.handle.is_replication;
             let must_end = self.gateway.must_evict(self.handle);
             let hold = swap.hold.as_ref().map(|(hold, _)| &**hold).filter(|_| !self.handle.is_replication);
-            let is_reader = {
+            let (is_reader, is_old_reader) = {
                 let mut activity = self.handle.activity.lock();
                 activity.is_reader &= must_move || hold.is_some();
-                activity.is_reader
+                (activity.is_reader, activity.is_old_reader(Instant::now()))
             };
+            let is_replaced = self.gateway.is_replaced(&backend.target);
+            let may_stay = is_reader && backend.state.open_transaction == Some(OpenTransaction::FixedSnapshot);
             let mode = match hold {
+                _ if is_replaced && is_reader && !may_stay => RelayMode::Leave,
                 _ if must_move || must_end => RelayMode::Drain,
-                Some(hold) if hold.must_roll_back && !is_reader => RelayMode::RollBack,
+                Some(hold) if hold.must_roll_back && !is_old_reader => RelayMode::RollBack,
                 Some(hold) => RelayMode::Hold(hold),
                 None => RelayMode::Open,
             };
@@ -146,7 +149,15 @@ impl<'a> Session<'a> {
             let tracker = &self.relay.tracker;
             let is_idle_in_transaction = tracker.is_in_transaction() && !tracker.has_pending_requests();
             let can_interrupt = self.relay.can_interrupt(&backend);
-            if self.gateway.is_replaced(&backend.target) && !is_reader {
+            if matches!(mode, RelayMode::Leave) && is_idle_in_transaction && can_interrupt {
+                if backend.state.has_restartable_transaction() {
+                    self.handle.activity.lock().is_reader = false;
+                    return Ok(Some(Departure::from_live_backend(backend)));
+                }
+                self.roll_back_transaction(&mut backend).await?;
+                continue;
+            }
+            if is_replaced && !is_reader {
                 if is_idle_in_transaction || (tracker.needs_sync() && can_interrupt) {
                     return self.leave_closed_backend(backend, None).map(Some);
                 }
@@ -230,7 +241,11 @@ impl<'a> Session<'a> {
             self.rewind_requests().ok_or(error)?;
         }
         let is_server_ending = error.as_ref().is_none_or(|error| error.has_code(sqlstate::ADMIN_SHUTDOWN));
-        if self.relay.tracker.is_idle() && self.relay.is_flushed(&backend) && is_server_ending {
+        let tracker = &self.relay.tracker;
+        let can_restart = backend.state.has_restartable_transaction()
+            && !tracker.has_pending_requests()
+            && self.handle.activity.lock().is_reader;
+        if (tracker.is_idle() || can_restart) && self.relay.is_flushed(&backend) && is_server_ending {
             return Ok(self
                 .unconfirmed_departure
                 .take()

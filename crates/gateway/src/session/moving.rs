@@ -71,6 +71,9 @@ impl Session<'_> {
             None if departure.state.is_listening() && stays_on_branch && !is_held() => {
                 "it could miss notifications".into()
             }
+            None if departure.state.has_restartable_transaction() && !stays_on_branch => {
+                "its open transaction began on another branch".into()
+            }
             None => return Ok(()),
         };
         let move_error = self.build_move_error(reason);
@@ -124,7 +127,10 @@ impl Session<'_> {
             Some(spare) => spare.into_backend(target).await,
             None => None,
         };
-        let can_pipeline = spare.is_some() && !state.is_listening() && unnamed.description.is_empty();
+        let can_pipeline = spare.is_some()
+            && !state.is_listening()
+            && state.open_transaction.is_none()
+            && unnamed.description.is_empty();
         let mut backend = match spare {
             Some(backend) => backend,
             None => Backend::open(target.clone(), &self.login).await?,
@@ -140,6 +146,7 @@ impl Session<'_> {
             self.relay.restoration_batch_count = requests.batch_count;
         } else {
             backend.restore_state(state).await?;
+            backend.restore_transaction(state).await?;
             unnamed.is_lost = !unnamed.definition.is_empty() && !backend.restore_unnamed_statement(unnamed).await?;
         }
         Ok(backend)

@@ -89,7 +89,7 @@ fn create_node(name: &str, role: NodeRole, metadata: &Metadata) -> (NodeContext,
     (context, Listeners { control, data })
 }
 
-async fn assign_server(metadata: &Metadata, branch: BranchId, server: ServerAddress) {
+pub async fn assign_server(metadata: &Metadata, branch: BranchId, server: ServerAddress) {
     let ServerAddress { compute: id, address, pid } = server;
     let primary = ComputeSpec { id, node: "agent".into(), postgres_directory: None, is_test_branch: false };
     let state =

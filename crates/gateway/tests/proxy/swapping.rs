@@ -221,7 +221,7 @@ async fn long_reads_with_a_fixed_snapshot_finish_on_the_old_server() {
     let locker = Connection::open(&setup.servers[0].get_uri().parse().unwrap()).await.unwrap();
     locker.run_sql("begin; insert into items values (1); lock items").await;
     repeatable.run_sql("begin isolation level repeatable read read only; select 1").await;
-    committed.run_sql("begin read only; select 1").await;
+    committed.run_sql("begin read only; declare rows cursor for select 1").await;
     let swap_servers = async {
         setup.wait_for_sql(0, "exists (select from pg_locks where not granted)").await;
         let mut report = SwapReport::default();
@@ -241,4 +241,41 @@ async fn long_reads_with_a_fixed_snapshot_finish_on_the_old_server() {
     for connection in [statement, repeatable, committed] {
         assert_eq!(setup.find_server(&connection).await, 1);
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn read_committed_report_continues_on_the_new_server() {
+    let setup = Setup::start().await;
+    let config = setup.build_config("-c branchline.endpoint=shop/reads");
+    let idle = Connection::open(&config).await.unwrap();
+    let running = Connection::open(&config).await.unwrap();
+    let locker = Connection::open(&setup.servers[0].get_uri().parse().unwrap()).await.unwrap();
+    locker.run_sql("begin; insert into items values (1); lock items").await;
+    let begin = "begin read only; prepare start_time as select now(); execute start_time";
+    let start_times = [idle.query_text(begin).await, running.query_text(begin).await];
+    idle.client.query("select 1", &[]).await.unwrap();
+    let swap_servers = async {
+        setup.wait_for_sql(0, "exists (select from pg_locks where not granted)").await;
+        assert!(setup.send_call(build_hold(HoldLimits::default(), TIMEOUT)).await.is_drained());
+        let resume = setup.send_call(ResumeConnections { branch: MAIN, server: Some(setup.get_address(1)) });
+        assert_eq!(tokio::join!(biased; setup.find_server(&idle), resume).0, 1);
+        locker.run_sql("commit").await;
+    };
+    assert_eq!(tokio::join!(running.query_text("table items"), swap_servers).0, "1");
+    for (connection, start_time) in [idle, running].iter().zip(start_times) {
+        assert_eq!(setup.find_server(connection).await, 1);
+        assert_eq!(connection.query_text("execute start_time").await, start_time);
+        assert_ne!(connection.query_text("commit; execute start_time").await, start_time);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn connections_return_to_a_primary_that_restarts_after_a_failed_promotion() {
+    let setup = Setup::start().await;
+    let connection = setup.connect().await;
+    setup.send_call(ResumeConnections { branch: MAIN, server: Some(setup.get_address(1)) }).await;
+    assert_eq!(setup.find_server(&connection).await, 1);
+    assign_server(&setup.metadata, MAIN, ServerAddress { pid: 1, ..setup.get_address(0) }).await;
+    let wait_for_return = async { while setup.find_server(&connection).await != 0 {} };
+    tokio::time::timeout(TIMEOUT, wait_for_return).await.unwrap();
 }

@@ -80,7 +80,7 @@ pub struct HoldLimits {
 pub struct HoldConnections {
     pub branch: BranchId,
     pub limits: HoldLimits,
-    /// The old server keeps serving the transactions in [`SwapReport::reader_count`], so they are not blockers.
+    /// After the switch, the old server still answers the open transactions of read-only endpoints.
     pub may_leave_readers: bool,
     pub timeout: Duration,
     /// The hold ends after this time, so a caller that dies cannot stall clients.
@@ -117,7 +117,7 @@ pub struct SwapReport {
     pub connection_count: usize,
     /// Connections with `LISTEN` registrations.
     pub listener_count: usize,
-    /// Long read-only statements, and read-only transactions with a fixed snapshot, on read-only endpoints.
+    /// Long transactions on read-only endpoints that will outlast the switch.
     pub reader_count: usize,
     /// Completed transactions per second, from the start of the hold until it was first paced.
     pub transaction_rate: f64,

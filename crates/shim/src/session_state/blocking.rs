@@ -12,8 +12,8 @@ use super::hash_table::HashTable;
 use super::sys::{self, config_generic};
 
 /// Between transactions, these have only session-level advisory locks and held cursors.
-static LOCAL_LOCKS: HashTable = HashTable::new(c"LOCALLOCK hash");
-static PORTALS: HashTable = HashTable::new(c"Portal hash");
+pub static LOCAL_LOCKS: HashTable = HashTable::new(c"LOCALLOCK hash");
+pub static PORTALS: HashTable = HashTable::new(c"Portal hash");
 static PERMANENT_REASON: OnceLock<BlockingReason> = OnceLock::new();
 static HAS_CHANGED_OBJECTS: AtomicBool = AtomicBool::new(false);
 static HAS_TEMPORARY_OBJECTS: AtomicBool = AtomicBool::new(false);
@@ -37,6 +37,10 @@ unsafe extern "C" fn check_seed(_: sys::XactEvent, seed: *mut c_void) {
 
 pub fn record_permanent_reason(reason: BlockingReason) {
     PERMANENT_REASON.get_or_init(|| reason);
+}
+
+pub fn has_permanent_reason() -> bool {
+    PERMANENT_REASON.get().is_some()
 }
 
 pub fn record_access(access: sys::ObjectAccessType, object: sys::Oid) {

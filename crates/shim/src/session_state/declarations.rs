@@ -2,7 +2,7 @@
 
 declare_postgres_interface! {
     integers {
-        AttrNumber = i16; ExprDoneCond = c_uint; FmgrHookEventType = c_uint; HASHACTION = c_uint; NodeTag = c_uint;
+        ExprDoneCond = c_uint; FmgrHookEventType = c_uint; HASHACTION = c_uint; NodeTag = c_uint;
         RawParseMode = c_uint; RepOriginId = u16; SessionBackupState = c_uint; StrategyNumber = u16; TimeoutId = c_uint;
         long = i64; short = i16; double = f64;
     }
@@ -12,7 +12,6 @@ declare_postgres_interface! {
         Anum_pg_depend_refclassid: AttrNumber = 4;
         Anum_pg_depend_refobjid: AttrNumber = 5;
         Anum_pg_language_lanplcallfoid: AttrNumber = 6;
-        Anum_pg_proc_probin: AttrNumber = 27;
         Anum_pg_proc_prolang: AttrNumber = 5;
         Anum_pg_proc_prosrc: AttrNumber = 26;
         BTEqualStrategyNumber: StrategyNumber = 3;
@@ -36,12 +35,13 @@ declare_postgres_interface! {
         HASH_ENTER: HASHACTION = 1;
         HASH_REMOVE: HASHACTION = 2;
         LANGOID: c_int = 36;
+        LOCKTAG_RELATION: u8 = 0;
+        NAMEDATALEN: usize = 64;
         NamespaceRelationId: Oid = 2615;
         PGC_REAL: c_uint = 2;
         PGC_S_DATABASE_USER: GucSource = 8;
         PGC_S_DEFAULT: GucSource = 0;
         PGC_S_GLOBAL: GucSource = 5;
-        PROCOID: c_int = 47;
         RAW_PARSE_DEFAULT: RawParseMode = 0;
         STATEMENT_TIMEOUT: TimeoutId = 3;
         T_ReturnSetInfo: NodeTag = 383;
@@ -57,6 +57,9 @@ declare_postgres_interface! {
         FUNCTION_INFO_SIZE = 48 => "sizeof(FmgrInfo)";
         HASH_CONTROL_SIZE = 96 => "sizeof(HASHCTL)";
         HASH_SCAN_SIZE = 32 => "sizeof(HASH_SEQ_STATUS)";
+        LOCAL_TRANSACTION_OFFSET = 72 => "offsetof(PGPROC, vxid.lxid)";
+        LOCK_TYPE_OFFSET = 14 => "offsetof(LOCALLOCK, tag.lock.locktag_type)";
+        PORTAL_AT_END_OFFSET = 193 => "offsetof(PortalData, atEnd)";
         PROTOCOL_METHODS_SIZE = 48 => "sizeof(PQcommMethods)";
         RETURN_SET_INFO_SIZE = 56 => "sizeof(ReturnSetInfo)";
         SCAN_KEY_SIZE = 72 => "sizeof(ScanKeyData)";
@@ -76,7 +79,6 @@ declare_postgres_interface! {
         HASHCTL { keysize: usize = 32, entrysize: usize = 40 }
         HASH_SEQ_STATUS {}
         HTAB {}
-        HeapTupleData {}
         List { length: c_int = 4, elements: *mut ListCell = 16 }
         ListCell {}
         MemoryContextData {
@@ -95,7 +97,6 @@ declare_postgres_interface! {
         SysScanDescData {}
         TupleDescData { natts: c_int = 0 }
         config_real { variable: *mut double = 144 }
-        text {}
     }
 
     callbacks {
@@ -126,6 +127,7 @@ declare_postgres_interface! {
 
     functions {
         fn Async_Listen(channel: *const c_char);
+        fn BufferGetLSNAtomic(buffer: c_int) -> XLogRecPtr;
         fn CommitTransactionCommand();
         fn CompleteCachedPlan(
             source: *mut CachedPlanSource, queries: *mut List, context: *mut MemoryContextData, parameter_types: *mut Oid,
@@ -137,12 +139,13 @@ declare_postgres_interface! {
         fn CreateTemplateTupleDesc(column_count: c_int) -> *mut TupleDescData;
         fn DropPreparedStatement(name: *const c_char, must_exist: bool);
         fn FetchPreparedStatement(name: *const c_char, must_exist: bool) -> *mut PreparedStatement;
+        fn GetCurrentTransactionNestLevel() -> c_int;
         fn GetSysCacheOid(cache: c_int, column: AttrNumber, key1: Datum, key2: Datum, key3: Datum, key4: Datum) -> Oid;
         fn GetTempNamespaceState(schema: *mut Oid, toast_schema: *mut Oid);
-        fn ReleaseSysCache(row: *mut HeapTupleData);
+        fn ReadBuffer(relation: *mut RelationData, block: BlockNumber) -> c_int;
         fn ResetSequenceCaches();
         fn ScanKeyInit(key: *mut ScanKeyData, column: AttrNumber, strategy: StrategyNumber, function: Oid, value: Datum);
-        fn SearchSysCache1(cache: c_int, key: Datum) -> *mut HeapTupleData;
+        fn SetParallelStartTimestamps(transaction_time: TimestampTz, statement_time: TimestampTz);
         fn StartTransactionCommand();
         fn StorePreparedStatement(name: *const c_char, source: *mut CachedPlanSource, is_from_sql: bool);
         fn SysCacheGetAttrNotNull(cache: c_int, row: *mut HeapTupleData, column: AttrNumber) -> Datum;
@@ -155,7 +158,6 @@ declare_postgres_interface! {
         fn hash_search(table: *mut HTAB, key: *const c_void, action: HASHACTION, was_found: *mut bool) -> *mut c_void;
         fn hash_seq_init(scan: *mut HASH_SEQ_STATUS, table: *mut HTAB);
         fn hash_seq_search(scan: *mut HASH_SEQ_STATUS) -> *mut c_void;
-        fn load_file(path: *const c_char, is_restricted: bool);
         fn makeStringInfo() -> *mut StringInfoData;
         fn nextval_internal(sequence: Oid, must_check_permissions: bool) -> i64;
         fn palloc0(size: usize) -> *mut c_void;
@@ -181,7 +183,6 @@ declare_postgres_interface! {
         fn systable_getnext(scan: *mut SysScanDescData) -> *mut HeapTupleData;
         fn table_close(table: *mut RelationData, lock_mode: c_int);
         fn table_open(table: Oid, lock_mode: c_int) -> *mut RelationData;
-        fn text_to_cstring(value: *const text) -> *mut c_char;
     }
 
     variadic_functions {}

@@ -15,16 +15,18 @@ mod sequences;
 mod settings;
 mod statements;
 mod sys;
+mod transaction;
 
 use std::ffi::{c_char, c_int, c_void};
 use std::sync::{LazyLock, Mutex, OnceLock};
 use std::{env, ptr};
 
 use branchline_session_protocol::{
-    FAILED_TRANSACTION_QUERY, REPORT_TOKEN_SETTING, RESTORE_QUERY, Restoration, SESSION_KEY_VARIABLE, SessionKey,
-    SessionState, StateChange, decode_message,
+    BlockingReason, FAILED_TRANSACTION_QUERY, OpenTransaction, REPORT_TOKEN_SETTING, RESTORE_QUERY, Restoration,
+    SESSION_KEY_VARIABLE, SessionKey, SessionState, StateChange, decode_message,
 };
 
+pub use self::sequences::flush_used_sequences;
 use crate::errors::{FEATURE_NOT_SUPPORTED, raise_error};
 use crate::postgres::{borrow_text, define_setting, read_global};
 use crate::startup::find_server;
@@ -68,28 +70,30 @@ unsafe extern "C" fn start_reports(value: *const c_char, _: *mut c_void) {
     }
 }
 
-/// Returns what has changed since the last call.
-fn collect_changes(is_in_transaction: bool) -> Vec<StateChange> {
+/// Returns what has changed since the last call. `status` is the body of `ReadyForQuery`.
+fn collect_changes(status: &[u8]) -> Vec<StateChange> {
     /// It has no statements, because `statements` tracks those.
     static REPORTED_STATE: LazyLock<Mutex<SessionState>> = LazyLock::new(|| {
         // The first report must not be empty, so that the gateway knows that reports arrive.
-        let blocking_reason = Some(branchline_session_protocol::BlockingReason::UnreportedState);
+        let blocking_reason = Some(BlockingReason::UnreportedState);
         Mutex::new(SessionState { blocking_reason, ..Default::default() })
     });
-    // SAFETY: these are plain variables of this process.
-    let has_fixed_snapshot =
-        unsafe { sys::XactReadOnly && sys::FirstSnapshotSet && sys::XactIsoLevel >= sys::XACT_REPEATABLE_READ };
-    let mut changes = vec![StateChange::HasFixedSnapshot(is_in_transaction && has_fixed_snapshot)];
-    if !is_in_transaction {
+    let mut reported_state = REPORTED_STATE.lock().expect("a panic aborts");
+    let open_transaction = if status == b"T" { transaction::classify_transaction(&reported_state) } else { None };
+    let can_move = status == b"I" || matches!(open_transaction, Some(OpenTransaction::Restartable { .. }));
+    let mut changes = vec![StateChange::OpenTransaction(open_transaction)];
+    if can_move {
         changes.extend(libraries::read_libraries());
         changes.extend(settings::read_settings());
-        changes.extend([sequences::read_sequences(), StateChange::BlockingReason(blocking::find_reason())]);
+        changes.push(sequences::read_sequences());
+    }
+    if status == b"I" {
+        changes.push(StateChange::BlockingReason(blocking::find_reason()));
         changes.extend(channels::read_channels());
     }
-    let mut reported_state = REPORTED_STATE.lock().expect("a panic aborts");
     changes.retain(|change| !reported_state.contains_change(change));
     changes.iter().for_each(|change| reported_state.apply_change(change.clone()));
-    if !is_in_transaction {
+    if can_move {
         changes.extend(statements::take_changes());
     }
     changes
@@ -130,7 +134,10 @@ fn restore_state() {
             StateChange::Statement { name, statement } => statements::restore_statement(name, statement.as_deref()),
             StateChange::Sequences(sequences) => sequences::restore_sequences(sequences),
             StateChange::Channels(channels) => channels::restore_channels(channels),
-            StateChange::BlockingReason(_) | StateChange::HasFixedSnapshot(_) => {}
+            StateChange::OpenTransaction(Some(OpenTransaction::Restartable { start_time })) => {
+                transaction::restore_start_time(*start_time)
+            }
+            StateChange::BlockingReason(_) | StateChange::OpenTransaction(_) => {}
         }
     }
 }
@@ -156,7 +163,7 @@ unsafe extern "C" fn process_utility(
     }
     match command {
         b"DISCARD ALL" | b"DISCARD SEQUENCES" => sequences::forget_table(),
-        b"LOAD" => blocking::record_permanent_reason(branchline_session_protocol::BlockingReason::LoadedLibrary),
+        b"LOAD" => blocking::record_permanent_reason(BlockingReason::LoadedLibrary),
         b"UNLISTEN" if is_running_query(FAILED_TRANSACTION_QUERY) => output::raise_forced_rollback(),
         _ => {}
     }

@@ -7,7 +7,8 @@ use std::ffi::{c_char, c_int};
 use std::sync::OnceLock;
 
 use branchline_session_protocol::{
-    FAILED_TRANSACTION_QUERY, MAX_REPORT_MESSAGE_BYTES, REPORT_TAG, RESTORE_QUERY, encode_message,
+    FAILED_TRANSACTION_QUERY, FORCED_ROLLBACK_MESSAGE, MAX_REPORT_MESSAGE_BYTES, REPORT_TAG, RESTORE_QUERY,
+    encode_forced_rollback_error, encode_message,
 };
 
 use super::sys::{self, PQcommMethods};
@@ -52,7 +53,7 @@ pub fn has_unreported_rollback() -> bool {
 }
 
 pub fn raise_forced_rollback() -> ! {
-    raise_error(sys::ERROR, SERIALIZATION_FAILURE, branchline_session_protocol::FORCED_ROLLBACK_MESSAGE.to_owned())
+    raise_error(sys::ERROR, SERIALIZATION_FAILURE, FORCED_ROLLBACK_MESSAGE.to_owned())
 }
 
 fn send_message(tag: u8, body: &[u8]) -> c_int {
@@ -67,7 +68,7 @@ unsafe extern "C" fn put_message(tag: c_char, body: *const c_char, length: usize
     match tag as u8 {
         PARSE_COMPLETE | CLOSE_COMPLETE => statements::record_request_end(),
         ERROR_RESPONSE => return send_error(body),
-        READY_FOR_QUERY => send_report(body != b"I"),
+        READY_FOR_QUERY => send_report(body),
         _ => {}
     }
     send_message(tag as u8, body)
@@ -87,20 +88,20 @@ fn send_error(body: &[u8]) -> c_int {
         STATE.set(OutputState::UnreportedRollback);
     } else if is_caused_by_rollback && has_field(b"VERROR") {
         STATE.set(OutputState::ReportedRollback);
-        return send_message(ERROR_RESPONSE, &branchline_session_protocol::encode_forced_rollback_error());
+        return send_message(ERROR_RESPONSE, &encode_forced_rollback_error());
     }
     send_message(ERROR_RESPONSE, body)
 }
 
-fn send_report(is_in_transaction: bool) {
+fn send_report(status: &[u8]) {
     if STATE.get() == OutputState::FailedRestoration {
         raise_error(sys::FATAL, ADMIN_SHUTDOWN, "the session's state could not be restored".to_owned());
     }
-    if !is_in_transaction {
+    if status == b"I" {
         STATE.set(OutputState::Normal);
     }
     statements::record_request_end();
-    let changes = collect_changes(is_in_transaction);
+    let changes = collect_changes(status);
     if !changes.is_empty() {
         for chunk in encode_message(&changes).chunks(MAX_REPORT_MESSAGE_BYTES) {
             send_message(REPORT_TAG, chunk);

@@ -7,11 +7,14 @@ use std::ffi::{c_int, c_void};
 use std::ops::Range;
 use std::ptr;
 
-use branchline_session_protocol::{SequenceValues, StateChange};
+use branchline_compute_shared::Backend;
+use branchline_session_protocol::{RESTORE_QUERY, SequenceValues, StateChange};
+use branchline_types::Lsn;
 
 use super::builtin::BuiltinCall;
 use super::hash_table::HashTable;
 use super::sys::{self, Oid};
+use crate::postgres::{CurrentProcess, read_global};
 
 /// An entry of `SEQUENCES`. No header declares it, so the tests of moved connections are what checks this layout.
 #[repr(C)]
@@ -81,6 +84,36 @@ pub fn read_sequences() -> StateChange {
             current_values: entries.iter().map(|&entry| ((*entry).sequence, (*entry).current_value)).collect(),
             last_sequence: find_last_entry(&entries).map(|entry| (*entry).sequence),
         })
+    }
+}
+
+/// Makes the sequence values that a transaction without an XID has taken durable, before it commits. One WAL record covers
+/// 32 values, and another session's open transaction may have written it. After a crash they would be issued again.
+pub fn flush_used_sequences() {
+    if read_global!(XactReadOnly) || super::is_running_query(RESTORE_QUERY) {
+        return;
+    }
+    // SAFETY: a process in a transaction has a `PGPROC`, and the entries are live. Reading a page can raise an error, so
+    // no list of entries is kept meanwhile.
+    unsafe {
+        let transaction = read_global!(MyProc).byte_add(sys::LOCAL_TRANSACTION_OFFSET).cast::<u32>().read();
+        let find_next_sequence = |previous: Oid| {
+            let entries = SEQUENCES.list_entries::<SequenceEntry>().into_iter().map(|entry| &*entry);
+            let sequences = entries.filter(|entry| entry.local_transaction == transaction).map(|entry| entry.sequence);
+            sequences.filter(|&sequence| sequence > previous).min()
+        };
+        for sequence in std::iter::successors(find_next_sequence(0), |&sequence| find_next_sequence(sequence)) {
+            // A failed call in a subtransaction can have locked any relation.
+            if sys::get_rel_relkind(sequence) as u8 == b'S' && sys::get_rel_persistence(sequence) as u8 == b'p' {
+                let relation = sys::RelationIdGetRelation(sequence);
+                let buffer = sys::ReadBuffer(relation, 0);
+                sys::LockBuffer(buffer, sys::BUFFER_LOCK_SHARE);
+                let page_lsn = Lsn(sys::BufferGetLSNAtomic(buffer));
+                sys::UnlockReleaseBuffer(buffer);
+                sys::RelationClose(relation);
+                CurrentProcess.flush_wal(page_lsn);
+            }
+        }
     }
 }
 

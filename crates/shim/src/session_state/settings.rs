@@ -15,7 +15,6 @@ use crate::postgres::borrow_text;
 
 /// The sources of `ALTER ROLE` and `ALTER DATABASE`.
 const DEFAULT_SOURCES: RangeInclusive<GucSource> = sys::PGC_S_GLOBAL..=sys::PGC_S_DATABASE_USER;
-const SESSION_SOURCES: RangeInclusive<GucSource> = sys::PGC_S_SESSION..=sys::PGC_S_SESSION;
 /// These last for one transaction, or are commands, whatever source they show.
 const EXCLUDED_NAMES: &[&CStr] =
     &[c"transaction_isolation", c"transaction_read_only", c"transaction_deferrable", c"seed", c"branchline.run_task"];
@@ -119,6 +118,10 @@ unsafe fn read_setting(setting: *mut config_generic) -> Option<Setting> {
     }
 }
 
+pub fn list_session_settings() -> Vec<Setting> {
+    list_settings(sys::PGC_S_SESSION..=sys::PGC_S_SESSION)
+}
+
 pub fn record_server_settings() {
     SERVER_SETTINGS.get_or_init(|| list_settings(sys::PGC_S_DEFAULT..=sys::PGC_S_ARGV));
 }
@@ -129,7 +132,7 @@ pub fn read_settings() -> impl Iterator<Item = StateChange> {
     let defaults = defaults.or_else(|| RESTORED_DEFAULTS.lock().expect("a panic aborts").take());
     let setting_count = SETTINGS.count_entries();
     let placeholders = (LISTED_SETTING_COUNT.swap(setting_count, Relaxed) != setting_count).then(list_placeholders);
-    let settings = StateChange::Settings(list_settings(SESSION_SOURCES));
+    let settings = StateChange::Settings(list_session_settings());
     [defaults.map(StateChange::Defaults), placeholders.map(StateChange::Placeholders), Some(settings)]
         .into_iter()
         .flatten()
@@ -207,6 +210,6 @@ pub fn restore_placeholders(names: &[CString]) {
 }
 
 pub fn restore_settings(settings: &[Setting]) {
-    list_settings(SESSION_SOURCES).iter().rev().for_each(|setting| assign_value(setting, None, setting.source));
+    list_session_settings().iter().rev().for_each(|setting| assign_value(setting, None, setting.source));
     settings.iter().for_each(|setting| assign_value(setting, Some(&setting.value), setting.source));
 }
