@@ -32,6 +32,7 @@ mod local_files;
 mod memory;
 mod pages;
 mod placeholder;
+mod release;
 mod routing;
 mod server;
 mod settings;
@@ -66,6 +67,8 @@ pub const SHARED_DIRECTORY_NAME: &str = "shim";
 pub const AGENT_APPLICATION_NAME: &str = "branchline agent";
 /// The environment variable that tells the shim its inherited descriptors, separated by commas.
 pub const DESCRIPTORS_VARIABLE: &str = "BRANCHLINE_DESCRIPTORS";
+/// Returns once the log has committed all WAL in a primary's buffers. It requires a superuser.
+pub const FLUSH_WAL_SQL: &str = "SET branchline.run_task = flush_wal";
 /// Makes a primary log the changed pages of its free-space maps, without the cost of a checkpoint. It requires a superuser.
 pub const LOG_FREE_SPACE_SQL: &str = "SET branchline.run_task = log_free_space";
 /// Makes a primary write and log `pg_stat/pgstat.stat`. It requires a superuser.

@@ -19,6 +19,7 @@ use crate::lease::Lease;
 use crate::local_files::checksums::ChecksumTable;
 use crate::memory::SharedMemory;
 use crate::pages::{CacheFiles, CacheSet, LastSpillFile, PageState, SPILL_DIRECTORY_NAME, WriteRecord};
+use crate::release::ReleaseState;
 use crate::routing::{Routing, RoutingCache, SharedRouting};
 use crate::socket_permits::SocketPermits;
 use crate::sync::ClosedFlag;
@@ -52,6 +53,7 @@ pub(crate) struct Header {
     virtual_fork_count: AtomicU32,
     segment_bytes: AtomicU32,
     pub closed: ClosedFlag,
+    pub release: ReleaseState,
     pub lease: Lease,
     pub routing: SharedRouting,
     pub socket_permits: SocketPermits,

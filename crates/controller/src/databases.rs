@@ -115,7 +115,7 @@ impl PendingDatabase {
             allows_outbound: false,
             owner: None,
             password_suffix: None,
-            postgres_directory: None,
+            postgres_directory: crate::swap::get_default_installation(controller).await?,
             deleted_at: None,
         };
         let creation = CreationRecord { database: database.id, deadline: database.created_at + CREATION_TIMEOUT };
@@ -167,7 +167,13 @@ pub async fn create_database(controller: &Controller, request: &RequestId, optio
                 .build_publication(controller, start)
                 .await?
                 .put_record(&LogRecord::new(pending.root, start, pending.database.wal_segment_bytes, time_floor))
-                .put_record(&computes::build_assignment(controller, pending.root, None, Priority::Production, None)?);
+                .put_record(&computes::build_assignment(
+                    controller,
+                    pending.root,
+                    crate::swap::get_default_installation(controller).await?,
+                    Priority::Production,
+                    None,
+                )?);
             Ok((publication, pending.root))
         };
         let result: Result<_> = initialize.await;

@@ -31,6 +31,7 @@ mod outbound;
 mod pipeline;
 mod postgres;
 mod read_only;
+mod release;
 mod restrictions;
 mod session_state;
 mod slots;

@@ -37,6 +37,10 @@ unsafe extern "C" fn run_task(value: *mut *mut c_char, _: *mut *mut c_void, sour
             crate::unlogged::flush_buffers();
             Ok(())
         }
+        b"flush_wal" => {
+            CurrentProcess.flush_wal(CurrentProcess.get_wal_position());
+            Ok(())
+        }
         b"log_free_space" => {
             log_free_space_maps();
             Ok(())

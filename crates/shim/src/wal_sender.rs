@@ -5,20 +5,13 @@
 
 #![allow(unsafe_code)]
 
-use std::ffi::{c_int, c_void};
+use std::ffi::c_int;
 use std::ptr;
 
 use branchline_compute_shared::Backend;
 use branchline_types::PAGE_SIZE;
 
 use crate::postgres::{CurrentProcess, is_in_recovery, read_global, sys};
-
-#[unsafe(no_mangle)]
-unsafe extern "C" fn send(socket: c_int, buffer: *const c_void, count: usize, flags: c_int) -> isize {
-    commit_partial_record(socket);
-    // SAFETY: the arguments are the caller's.
-    unsafe { libc::syscall(libc::SYS_sendto, socket, buffer, count, flags, ptr::null::<c_void>(), 0) as isize }
-}
 
 /// Runs before any output to `socket`. In a WAL sender, it returns once the record at the flush position is committed.
 pub fn commit_partial_record(socket: c_int) {

@@ -6,7 +6,7 @@ use std::convert::Infallible;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
-use branchline_controller::api::{Branch, DatabaseSummary, SwapCompute, SwapSummary};
+use branchline_controller::api::{Branch, DatabaseSummary, Installation, SwapCompute, SwapSummary};
 use branchline_types::{Error, Result, Timestamp};
 use futures::{StreamExt, TryStreamExt, stream};
 use reqwest::Method;
@@ -30,7 +30,7 @@ pub struct SwapArguments {
     /// Compute agent of the new server [default: chosen by the controller]
     #[arg(long, value_name = "NODE", value_parser = parse_name)]
     to: Option<String>,
-    /// Stock PostgreSQL 18 installation for the new server, on its compute agent's machine
+    /// Stock PostgreSQL 18 installation for the new server, on its compute agent's machine; with --all, for later servers too
     #[arg(long, value_name = "DIRECTORY")]
     postgres: Option<PathBuf>,
     /// Give up, with nothing changed, if long transactions block the swap for this long
@@ -98,9 +98,14 @@ impl SwapArguments {
         };
         // The first swap runs alone, so that a bad --postgres reaches only one server.
         let (first_names, other_names) = names.split_at(names.len().min(1));
-        for group in [first_names, other_names] {
-            stream::iter(group).for_each_concurrent(usize::from(self.concurrency), &swap_unless_failed).await;
+        stream::iter(first_names).for_each(&swap_unless_failed).await;
+        let is_accepted = first_error.borrow().is_none();
+        if is_accepted && let Some(postgres_directory) = request.postgres_directory.clone() {
+            let installation = Installation { postgres_directory };
+            let result: Result<Installation> = client.send_body(Method::PUT, &["postgres"], &installation).await;
+            first_error.replace(result.err());
         }
+        stream::iter(other_names).for_each_concurrent(usize::from(self.concurrency), &swap_unless_failed).await;
         drop(progress);
         let swapped_branches = swapped_branches.into_inner();
         match first_error.into_inner() {
@@ -122,6 +127,9 @@ impl SwapArguments {
     }
 
     fn check_regression(&self, summary: &SwapSummary) -> Result<()> {
+        if let Some(reason) = &summary.restart_reason {
+            return Err(Error::internal(format!("the server restarted as after a crash: {reason}")));
+        }
         let pause = Duration::from_micros(summary.pause_micros);
         if self.max_pause.is_some_and(|max_pause| pause > max_pause) {
             return Err(Error::internal(format!(
@@ -149,6 +157,11 @@ async fn show_swap_progress(client: &ApiClient, name: &BranchName) -> Infallible
 }
 
 fn format_summary(summary: &SwapSummary) -> String {
+    if let Some(reason) = &summary.restart_reason {
+        return format!(
+            "\nIt restarted as after a crash, which ends open transactions and empties unlogged tables: {reason}"
+        );
+    }
     let (connection_count, pause_millis) = (summary.connection_count, summary.pause_micros as f64 / 1000.0);
     let ended = summary.ended_connections.iter().map(|connection| format!("\nEnded the connection of {connection}"));
     let losses: String = ended.collect();

@@ -9,6 +9,7 @@ mod gateways;
 use std::sync::Arc;
 use std::time::Duration;
 
+use branchline_compute_shared::FLUSH_WAL_SQL;
 use branchline_metadata::Revision;
 use branchline_metadata::records::ComputeRecord;
 use branchline_rpc::calls::agent::{
@@ -206,6 +207,10 @@ impl Attempt<'_> {
             return Err(Error::unavailable("the old server has restarted"));
         }
         let release = self.compute.begin_release();
+        self.primary.server.shared.begin_release();
+        timeout(CALL_TIMEOUT, self.primary.server.admin.run_task(FLUSH_WAL_SQL))
+            .await
+            .map_err(Error::unavailable)??;
         let handover = self.primary.writer.release_log().await?;
         commit_hold.confirm_release();
         let release_time = start_time.elapsed();

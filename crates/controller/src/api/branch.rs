@@ -120,8 +120,18 @@ pub struct Compute {
     pub backpressure: Option<String>,
 }
 
+/// `PUT /v1/postgres` sets the installation of every server that starts from now on. Running servers need a swap.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Installation {
+    #[schema(value_type = String)]
+    pub postgres_directory: PathBuf,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
 pub struct SwapSummary {
+    /// Why the new server started as after a crash, which ends open transactions and empties unlogged tables.
+    pub restart_reason: Option<String>,
     /// How long the gateways held new transactions for the switch.
     pub pause_micros: u64,
     /// Earlier attempts that resumed the connections without switching.

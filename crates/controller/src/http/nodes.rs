@@ -1,4 +1,4 @@
-//! Routes of nodes.
+//! Routes of nodes and of their PostgreSQL installation.
 
 use std::sync::Arc;
 
@@ -8,11 +8,11 @@ use branchline_metadata::records::NodeRecord;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
-use super::{ApiResult, Shared};
-use crate::api::{Deleted, Node};
+use super::{ApiResult, Body, Shared};
+use crate::api::{Deleted, Installation, Node};
 use crate::controller::Controller;
 use crate::request::RequestId;
-use crate::{nodes, views};
+use crate::{nodes, swap, views};
 
 pub fn build_routes() -> OpenApiRouter<Arc<Controller>> {
     OpenApiRouter::new()
@@ -20,6 +20,7 @@ pub fn build_routes() -> OpenApiRouter<Arc<Controller>> {
         .routes(routes!(drain_node))
         .routes(routes!(undrain_node))
         .routes(routes!(remove_node))
+        .routes(routes!(set_installation))
 }
 
 #[utoipa::path(get, path = "/v1/nodes", responses((status = OK, body = [Node])))]
@@ -44,4 +45,13 @@ async fn undrain_node(State(controller): Shared, request: RequestId, Path(node):
 async fn remove_node(State(controller): Shared, request: RequestId, Path(node): Path<String>) -> ApiResult<Deleted> {
     nodes::remove_node(&controller, &request, &node).await?;
     Ok(Json(Deleted { name: node }))
+}
+
+#[utoipa::path(put, path = "/v1/postgres", request_body = Installation, responses((status = OK, body = Installation)))]
+async fn set_installation(
+    State(controller): Shared,
+    Body(installation): Body<Installation>,
+) -> ApiResult<Installation> {
+    swap::set_default_installation(&controller, &installation.postgres_directory).await?;
+    Ok(Json(installation))
 }

@@ -11,6 +11,7 @@
 //! Replacements expire, so a controller can fail at any step. A server that is dead or hung is fenced
 //! and restarted instead.
 
+mod installation;
 mod switchover;
 
 use std::time::Duration;
@@ -19,8 +20,10 @@ use branchline_metadata::records::*;
 use branchline_metadata::{Transaction, Versioned};
 use branchline_rpc::calls::agent::{CheckInstallation, ProbePrimary, PublishServerState};
 use branchline_types::{BranchId, ComputeId, Error, NodeName, Result};
+use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
+pub use self::installation::{get_default_installation, set_default_installation};
 use self::switchover::Switchover;
 use crate::api::{SwapCompute, SwapSummary};
 use crate::controller::{Controller, retry_until_timeout};
@@ -46,17 +49,29 @@ pub async fn swap_compute(
     let timeout = options.timeout_millis.map_or(DEFAULT_TIMEOUT, Duration::from_millis);
     let deadline =
         Instant::now().checked_add(timeout).ok_or_else(|| Error::invalid_input("the timeout is too long"))?;
-    let id = request.commit_once(controller, "swap", || build_assignment(controller, branch, options)).await?;
-    let summary = Switchover { controller, branch, id, is_forced: options.force, deadline }.run_attempts().await?;
+    let (id, plan) = request.commit_once(controller, "swap", || build_assignment(controller, branch, options)).await?;
+    let summary = match plan {
+        SwapPlan::Start => None,
+        SwapPlan::Restart => Some(summarize_restart("the old server did not respond")),
+        SwapPlan::Switch => {
+            Some(Switchover { controller, branch, id, is_forced: options.force, deadline }.run_attempts().await?)
+        }
+    };
     computes::wait_for_compute(controller, branch).await?;
-    if options.postgres_directory.is_some() {
-        let set_directory = |record: &mut BranchRecord| {
-            record.postgres_directory.clone_from(&options.postgres_directory);
-            Ok(())
-        };
-        controller.metadata.update_record(&branch, set_directory).await?;
-    }
     Ok(summary)
+}
+
+#[derive(Serialize, Deserialize)]
+enum SwapPlan {
+    /// The branch had no server.
+    Start,
+    /// The old server is fenced, and the new one starts as after a crash.
+    Restart,
+    Switch,
+}
+
+fn summarize_restart(reason: impl ToString) -> SwapSummary {
+    SwapSummary { restart_reason: Some(reason.to_string()), ..SwapSummary::default() }
 }
 
 /// Assigns the new server: as a replacement if the current one responds, and otherwise as the primary.
@@ -64,21 +79,22 @@ async fn build_assignment(
     controller: &Controller,
     branch: BranchId,
     options: &SwapCompute,
-) -> Result<(Transaction, ComputeId)> {
+) -> Result<(Transaction, (ComputeId, SwapPlan))> {
     let branch_record = names::get_live_branch(controller, branch).await?;
     let current = controller.metadata.get_record::<ComputeRecord>(&branch).await?;
     let spec =
         choose_spec(controller, &branch_record, current.as_ref().map(|current| &current.primary), options).await?;
     let id = spec.id;
-    let record = match &current {
+    let (transaction, plan) = match &current {
         Some(current) if is_responsive(controller, &current.primary).await => {
             prepare_primary(controller, current).await?;
-            set_replacement(controller, current, spec, "the replacement is starting")
+            let record = set_replacement(controller, current, spec, "the replacement is starting");
+            (Transaction::new().put_record(&record), SwapPlan::Switch)
         }
-        _ => ComputeRecord { branch, primary: spec, replacement: None },
+        Some(_) => (spec.build_promotion(&controller.metadata, branch).await?, SwapPlan::Restart),
+        None => (spec.build_promotion(&controller.metadata, branch).await?, SwapPlan::Start),
     };
-    let transaction = Transaction::new().require_unchanged(&branch_record).require_current(&branch, current.as_ref());
-    Ok((transaction.put_record(&record), id))
+    Ok((transaction.require_unchanged(&branch_record).require_current(&branch, current.as_ref()), (id, plan)))
 }
 
 fn set_replacement(

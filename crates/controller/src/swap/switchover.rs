@@ -10,7 +10,7 @@ use branchline_types::{BranchId, ComputeId, Error, NodeName, Result};
 use futures::future::join_all;
 use tokio::time::{Instant, sleep};
 
-use super::{build_abandonment, is_responsive, set_replacement};
+use super::{build_abandonment, is_responsive, set_replacement, summarize_restart};
 use crate::api::SwapSummary;
 use crate::controller::Controller;
 
@@ -34,7 +34,7 @@ pub struct Switchover<'a> {
 
 impl Switchover<'_> {
     /// Returns once the new server is the primary. After an error, the old one is.
-    pub async fn run_attempts(&self) -> Result<Option<SwapSummary>> {
+    pub async fn run_attempts(&self) -> Result<SwapSummary> {
         let result = self.repeat_attempts().await;
         let Err(error) = result else { return result };
         let (cancellation, gateways) = (CancelSwap { branch: self.branch }, self.list_gateway_addresses());
@@ -43,15 +43,15 @@ impl Switchover<'_> {
         let cancellations = gateways.iter().map(|address| rpc.send_call(address, &cancellation, CANCELLATION_TIMEOUT));
         let (abandonment, _) = tokio::join!(self.abandon_swap(), join_all(cancellations));
         // The promotion can have committed although its reply was an error.
-        if abandonment? { Err(error) } else { Ok(None) }
+        if abandonment? { Err(error) } else { Ok(summarize_restart(error)) }
     }
 
-    async fn repeat_attempts(&self) -> Result<Option<SwapSummary>> {
+    async fn repeat_attempts(&self) -> Result<SwapSummary> {
         let (mut pause_count, mut last_renewal, mut progress) = (0, Instant::now(), String::new());
         loop {
             let record = self.controller.metadata.get_record::<ComputeRecord>(&self.branch).await?;
             if record.as_ref().is_some_and(|record| record.primary.id == self.id) {
-                return Ok(None);
+                return Ok(summarize_restart("the old server failed, or did not confirm the switch"));
             }
             let replacement = record.as_ref().and_then(|record| self.get_replacement(record));
             let (Some(record), Some(replacement)) = (&record, replacement) else {
@@ -61,8 +61,8 @@ impl Switchover<'_> {
             };
             let spec = replacement.spec.clone();
             if !is_responsive(self.controller, &record.primary).await {
-                self.replace_record(record, ComputeRecord { branch: self.branch, primary: spec, replacement: None })
-                    .await?;
+                let promotion = spec.build_promotion(&self.controller.metadata, self.branch).await?;
+                self.controller.metadata.commit_transaction(promotion.require_unchanged(record)).await?;
                 continue;
             }
             if last_renewal.elapsed() > RENEWAL_INTERVAL {
@@ -74,13 +74,14 @@ impl Switchover<'_> {
             (progress, retry_delay) = match self.attempt_switch(&record.primary, &spec, pause_count).await? {
                 SwitchOutcome::Switched { pause, report } => {
                     let ended_connections = report.blockers.iter().chain(&report.unmovable).map(ToString::to_string);
-                    return Ok(Some(SwapSummary {
+                    return Ok(SwapSummary {
+                        restart_reason: None,
                         pause_micros: pause.as_micros() as u64,
                         abandoned_pause_count: pause_count,
                         connection_count: report.connection_count,
                         ended_connections: ended_connections.collect(),
                         ended_replication_count: report.unmovable.iter().filter(|ended| ended.is_replication).count(),
-                    }));
+                    });
                 }
                 SwitchOutcome::NotReady(description) => (description, RETRY_DELAY),
                 SwitchOutcome::Blocked(description) => {

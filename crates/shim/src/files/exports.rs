@@ -334,6 +334,14 @@ export_functions! {
         if pipeline::replace_standby_wait() { 0 } else { syscall(libc::SYS_epoll_pwait, descriptor, events, max_count, timeout, no_mask, 0) }
     }
 
+    fn [send] (socket: c_int, buffer: *const c_void, count: usize, flags: c_int) -> isize {
+        let permission = if crate::release::may_send(socket) { Ok(()) } else { Err(Errno::PIPE.into()) };
+        continue_call(permission, || {
+            crate::wal_sender::commit_partial_record(socket);
+            syscall(libc::SYS_sendto, socket, buffer, count, flags, ptr::null::<c_void>(), 0)
+        })
+    }
+
     fn [recv] (socket: c_int, buffer: *mut c_void, count: usize, flags: c_int) -> isize {
         let no_address = ptr::null_mut::<c_void>();
         let result = syscall(libc::SYS_recvfrom, socket, buffer, count, flags, no_address, no_address);

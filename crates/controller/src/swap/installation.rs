@@ -1,0 +1,43 @@
+//! Changes the PostgreSQL installation of every server that starts from now on.
+
+use std::path::{Path, PathBuf};
+
+use branchline_metadata::Transaction;
+use branchline_metadata::records::{BranchRecord, InstallationRecord, NodeRole};
+use branchline_rpc::calls::agent::CheckInstallation;
+use branchline_types::{Result, ResultExt};
+use futures::future::try_join_all;
+
+use super::PREPARATION_TIMEOUT;
+use crate::controller::Controller;
+
+pub async fn get_default_installation(controller: &Controller) -> Result<Option<PathBuf>> {
+    Ok(controller.metadata.get_record::<InstallationRecord>(&()).await?.map(|record| record.value.postgres_directory))
+}
+
+/// A stopped branch can start on any compute agent, so each of them must accept `directory`.
+pub async fn set_default_installation(controller: &Controller, directory: &Path) -> Result<()> {
+    let request = CheckInstallation { directory: directory.to_owned() };
+    let nodes = controller.nodes.list_records(&());
+    let checks = nodes.iter().filter(|node| node.is_eligible_for(NodeRole::ComputeAgent)).map(|node| async {
+        controller.call_node(&node.name, &request, PREPARATION_TIMEOUT).await.add_context(|| &node.name)
+    });
+    try_join_all(checks).await?;
+    let metadata = &controller.metadata;
+    metadata.put_record(&InstallationRecord { postgres_directory: directory.to_owned() }).await?;
+    // Each round also finds the branches that inherited the old installation during the previous one.
+    loop {
+        let mut branches = metadata.list_records::<BranchRecord>(&()).await?;
+        branches.retain(|branch| branch.postgres_directory.as_deref() != Some(directory));
+        if branches.is_empty() {
+            return Ok(());
+        }
+        for batch in branches.chunks(Transaction::MAX_OPERATION_COUNT / 2) {
+            let transaction = batch.iter().fold(Transaction::new(), |transaction, branch| {
+                let record = BranchRecord { postgres_directory: Some(directory.to_owned()), ..branch.value.clone() };
+                transaction.require_unchanged(branch).put_record(&record)
+            });
+            metadata.commit_transaction(transaction).await?;
+        }
+    }
+}
