@@ -101,6 +101,10 @@ impl AdminSessions {
                 Ok(Some(client))
             }
             Err(error) if error.code().is_some_and(|code| absence_codes.contains(code)) => Ok(None),
+            // The superuser was renamed or has NOLOGIN, so the error must be of a kind that callers do not retry.
+            Err(error) if error.code() == Some(&SqlState::INVALID_AUTHORIZATION_SPECIFICATION) => {
+                Err(Error::internal(convert_sql_error(error).message))
+            }
             Err(error) => Err(convert_sql_error(error)),
         }
     }

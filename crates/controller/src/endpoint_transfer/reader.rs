@@ -22,7 +22,7 @@ pub async fn call_server<C: Call>(controller: &Controller, branch: BranchId, cal
     computes::call_started_server(controller, branch, call, SERVER_TIMEOUT).await
 }
 
-/// Ends early if the server cannot start, as when the mistake has locked out the superuser.
+/// Ends early if the server cannot start, so that the operator learns of it before `SERVER_TIMEOUT`.
 async fn call_copy<C: Call>(controller: &Controller, copy: BranchId, call: &C) -> Result<C::Response> {
     let find_failure = || {
         let statuses = controller.compute_statuses.list_records(&copy);
