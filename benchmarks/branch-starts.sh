@@ -12,6 +12,7 @@ time_restore() {
 
 # Each client is a running psql that waits on a lock file, so that only its connection attempt is measured.
 start_branches() {
+  time_restore "before the starts"
   local start_time=$SECONDS
   flock --unlock 9
   sleep 3
@@ -32,7 +33,6 @@ export BRANCH_COUNT=${BRANCH_COUNT:-200}
 trap '"$BRANCHLINE" cluster down --destroy &>/dev/null; rm -rf "$BRANCHLINE_CLUSTER_DIR"' EXIT
 start_cluster --object-latency s3
 load_database shop "${SIZE:-100MB}" --cache-size 1GB
-time_restore "without load"
 exec 9>"$BRANCHLINE_CLUSTER_DIR/start.lock"
 flock 9
 for ((index = 0; index < BRANCH_COUNT; index++)); do

@@ -123,3 +123,12 @@ The cost of many files is mostly gone, but a small database's median rose by 15 
 profiled, and the commits differ in much else. One candidate is that the first sessions now create their catalogs'
 placeholders themselves, which used to overlap with the postmaster's initialization. The agent could create just those during
 the start.
+
+## Starts that failed once in 200
+
+|Cause|Fix|
+|---|---|
+|With `RESOLVE_BENEATH`, `openat2` fails on `..` if any process renames a file meanwhile|No path contains `..`, so nothing is retried|
+|The agent closed the socket that had found a free port before PostgreSQL bound it|It keeps the socket bound, with `SO_REUSEADDR` and without listening|
+
+Afterwards `benchmarks/swap-series.sh` ran 1,000 swaps of an idle server without a failure, in one run.
