@@ -21,7 +21,8 @@ async fn compare_with_stock(scripts: &[&str]) {
             StockServer::start_new(&settings).unwrap().run_sql(&stock_script).unwrap()
         });
         let branch = format!("shop/script-{index}");
-        cluster.run_json(&["branch", "create", &branch]).await;
+        // Some scripts open a second session with dblink.
+        cluster.run_json(&["branch", "create", &branch, "--allow-outbound"]).await;
         assert_eq!(cluster.run_sql(&branch, script).await, stock_run.await.unwrap(), "{script}");
         check_cold_branch(&cluster, &branch, &format!("{branch}-cold"), "postgres").await;
     }
