@@ -48,13 +48,21 @@ timeline. It then follows only the archive until the next swap.
 
 A server can die after the command succeeded and before etcd knew. The manual's own example, `test ! -f ... && cp`,
 then refuses the file forever. Blocking would end the backup at the first crash under load, and skipping at the first
-failure would leave a gap during an outage. So only a file with an unknown outcome is set aside, and it is given up only
-after four refusals with a success between each two.
+failure would leave a gap during an outage. So only a file with an unknown outcome is set aside.
+
+The first version gave such a file up after four refusals with a success between each two. That left a silent gap if the
+command was flaky, or if the crash had truncated the copy. The file now stays pending until the command succeeds. A retry
+after every other file would cost 2 s each, so the interval grows eightfold, up to 4,096 files.
+
+## A restored etcd
+
+The backup can lack timelines that servers have written on. Their segments were then skipped as another branch's, and
+their numbers could be allocated twice. Waiting for the backup at each allocation would put object writes on a restore's
+path. Instead every 64th allocation waits, and a restore of etcd skips 128 numbers, whose segments any branch that has
+them may archive. Files from before the restore count as having an unknown outcome.
 
 ## Limits
 
 Files are archived one at a time, as on a stock server, and each adds two sequential etcd round trips. With `cp`, a
 backlog of 1,000 segments from before a crash drained at 63 a second, in one run of a test build on an overloaded machine
 with no network delay. 12,000 TPS produce about 16.
-
-`metadata restore` also restores older progress, so the command then receives files again that it must accept.

@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use branchline_metadata::records::{ClusterRecord, LogRecord};
+use branchline_metadata::records::{ArchivingCursorRecord, ArchivingRecord, ClusterRecord, LogRecord};
 use branchline_metadata::store::{Condition, Operation};
-use branchline_metadata::{KEY_ROOT, Metadata, Transaction, format_key};
-use branchline_types::{Error, Result, Timestamp};
+use branchline_metadata::{KEY_ROOT, Metadata, Record, Transaction, format_key};
+use branchline_types::{Error, Lsn, Result, Timestamp};
 use object_store::ObjectStore;
 use object_store::path::Path;
 use serde::Serialize;
@@ -74,13 +74,9 @@ impl MetadataSnapshot {
             }
         }
         backup.entries.remove(&format_key::<ClusterRecord>(&()));
-        let log_prefix = format_key::<LogRecord>(&());
-        for (key, value) in &mut backup.entries {
-            if let Some(json) = value.as_mut().filter(|_| key.starts_with(&log_prefix)) {
-                let log: LogRecord = serde_json::from_str(json).map_err(Error::corruption)?;
-                *json = serde_json::to_string(&LogRecord { may_lack_epochs: true, ..log }).map_err(Error::internal)?;
-            }
-        }
+        update_records(&mut backup, |log: &mut LogRecord| log.may_lack_epochs = true)?;
+        update_records(&mut backup, ArchivingRecord::skip_lost_timelines)?;
+        update_records(&mut backup, |cursor: &mut ArchivingCursorRecord| cursor.rewound_from_lsn = Lsn::MAX)?;
         Ok(Self(backup))
     }
 
@@ -106,6 +102,18 @@ impl MetadataSnapshot {
         }
         Ok(RestoredMetadata { record_count: puts.len() + 1, backup_time: created_at })
     }
+}
+
+fn update_records<R: Record>(backup: &mut Backup, update_record: impl Fn(&mut R)) -> Result<()> {
+    let prefix = format_key::<R>(&());
+    for (key, value) in &mut backup.entries {
+        if let Some(json) = value.as_mut().filter(|_| key.starts_with(&prefix)) {
+            let mut record = serde_json::from_str(json).map_err(Error::corruption)?;
+            update_record(&mut record);
+            *json = serde_json::to_string(&record).map_err(Error::internal)?;
+        }
+    }
+    Ok(())
 }
 
 pub async fn require_empty_metadata(metadata: &Metadata) -> Result<()> {

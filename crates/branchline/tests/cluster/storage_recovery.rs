@@ -57,6 +57,25 @@ fn find_bucket_directory(cluster: &TestCluster) -> PathBuf {
         .unwrap()
 }
 
+/// Makes every later upload of the metadata backup fail, by giving a file the name of its directory.
+pub async fn block_backups(cluster: &TestCluster) {
+    cluster.open_metadata().wait_for_backup().await.unwrap();
+    let backup_directory = find_bucket_directory(cluster).join("metadata");
+    cluster.signal_node("object-store-1", Signal::STOP);
+    fs::rename(&backup_directory, cluster.get_directory().join("saved-backup")).unwrap();
+    fs::write(&backup_directory, "").unwrap();
+    cluster.signal_node("object-store-1", Signal::CONT);
+}
+
+/// Loses etcd, and restores its state from before `block_backups`.
+pub async fn restore_blocked_backup(cluster: &TestCluster) {
+    lose_nodes(cluster, &[Role::Etcd, Role::PageServer]).await;
+    let backup_directory = find_bucket_directory(cluster).join("metadata");
+    fs::remove_file(&backup_directory).unwrap();
+    fs::rename(cluster.get_directory().join("saved-backup"), &backup_directory).unwrap();
+    restore_and_start(cluster).await;
+}
+
 #[tokio::test]
 async fn not_found_answers_for_longer_than_the_retention_lose_nothing() {
     let cluster = TestCluster::start_with_arguments(&[
@@ -117,14 +136,7 @@ async fn backup_is_restorable_right_after_each_deletion_by_gc() {
 async fn commits_of_epochs_that_the_backup_missed_are_recovered() {
     let cluster = start_with_items(&[]).await;
     cluster.run_json(&["branch", "create", "shop/child"]).await;
-    cluster.open_metadata().wait_for_backup().await.unwrap();
-    // Every later upload of the backup fails, because a file has the name of its directory.
-    let backup_directory = find_bucket_directory(&cluster).join("metadata");
-    let saved_directory = cluster.get_directory().join("saved-backup");
-    cluster.signal_node("object-store-1", Signal::STOP);
-    fs::rename(&backup_directory, &saved_directory).unwrap();
-    fs::write(&backup_directory, "").unwrap();
-    cluster.signal_node("object-store-1", Signal::CONT);
+    block_backups(&cluster).await;
 
     cluster.run_json(&["swap", "shop"]).await;
     for branch in ["shop/main", "shop/child"] {
@@ -138,11 +150,7 @@ async fn commits_of_epochs_that_the_backup_missed_are_recovered() {
     for branch in ["shop/main", "shop/child"] {
         cluster.run_sql(branch, INSERT).await;
     }
-    lose_nodes(&cluster, &[Role::Etcd, Role::PageServer]).await;
-    fs::remove_file(&backup_directory).unwrap();
-    fs::rename(&saved_directory, &backup_directory).unwrap();
-
-    restore_and_start(&cluster).await;
+    restore_blocked_backup(&cluster).await;
     for branch in ["shop/main", "shop/child"] {
         assert_eq!(cluster.run_sql(branch, COUNT).await, "3000", "{branch}");
     }

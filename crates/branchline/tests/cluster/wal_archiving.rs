@@ -11,6 +11,7 @@ use crate::cold_branch::run_client_program;
 use crate::durable_slots::{PROMPT_TRIM_ARGUMENTS, expire_current_wal};
 use crate::harness::{TestCluster, wait_until};
 use crate::server_events::ServerEvent;
+use crate::storage_recovery::{block_backups, restore_blocked_backup};
 
 const SUMMARY: &str = "SELECT label, count(*) FROM items GROUP BY 1 ORDER BY 1";
 
@@ -153,4 +154,27 @@ async fn unarchived_wal_outlives_retention_after_a_swap_enabled_archiving() {
     ServerEvent::LostHost.replace_server(&cluster, "shop").await;
     fs::remove_file(fail_path).unwrap();
     archive.check_recovery(&cluster, "shop").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn archive_is_complete_after_a_restore_of_an_old_metadata_backup() {
+    let cluster = TestCluster::start().await;
+    let archive = Archive::create();
+    // The command refuses a file that the archive has, and records a segment that would have changed.
+    let command = format!(
+        "--set=archive_command=d={}; test ! -f $d/fail || exit 1; test ! -f $d/%f && exec cp %p $d/%f; \
+         case %f in *.history) ;; *) cmp %p $d/%f || touch $d/conflict;; esac; exit 1",
+        archive.get_path()
+    );
+    archive.create_database(&cluster, &[&command]).await;
+    block_backups(&cluster).await;
+    ServerEvent::Swap.replace_server(&cluster, "shop").await;
+    archive.check_recovery(&cluster, "shop").await;
+    let fail_path = archive.directory.path().join("fail");
+    fs::write(&fail_path, "").unwrap();
+    insert_rows(&cluster, "shop", "unarchived").await;
+    restore_blocked_backup(&cluster).await;
+    fs::remove_file(fail_path).unwrap();
+    archive.check_recovery(&cluster, "shop").await;
+    assert!(!archive.has_file("conflict"));
 }

@@ -172,14 +172,8 @@ impl ArchiveQueue {
     async fn update_schedule(&self, state: &mut QueueState, should_begin: bool) -> Result<()> {
         let (mut schedule, mut transaction) = self.load_schedule().await?;
         let stored = schedule.clone();
-        if let Some((file, is_archived)) = state.outcome
-            && schedule.finish_attempt(file, is_archived)
-            && !is_archived
-        {
-            tracing::warn!(
-                name = self.format_name(file),
-                "the archiver refuses a file that an earlier server archived"
-            );
+        if let Some((file, is_archived)) = state.outcome {
+            schedule.finish_attempt(file, is_archived);
         }
         let mut attempt = None;
         if should_begin {

@@ -4,9 +4,10 @@ use branchline_metadata::records::{ArchivingCursorRecord, ArchivingRecord, Pendi
 use branchline_postgres_format::{SegmentSize, TimelineHistory};
 use branchline_types::Lsn;
 
-/// A file that may be in the archive counts as archived once the command has refused it more often than this, with a
-/// success for another file after each refusal. Commands such as `test ! -f DESTINATION && cp` refuse it forever.
-const MAX_DEFERRAL_COUNT: u32 = 3;
+/// Bounds `backoff_file_count`. PostgreSQL spends 2 s on each refusal.
+const MAX_BACKOFF_EXPONENT: u32 = 12;
+/// Bounds the size of the record in etcd.
+const MAX_PENDING_FILE_COUNT: usize = 256;
 
 /// The WAL that the branch or one of its ancestors contributes.
 #[derive(Clone)]
@@ -27,23 +28,28 @@ pub struct Schedule {
 }
 
 impl Schedule {
-    /// Records the outcome of an attempt. Returns whether `file` counts as archived.
-    pub fn finish_attempt(&mut self, file: WalFile, is_archived: bool) -> bool {
+    /// Records the outcome of an attempt. Only a success ends a file's attempts: a refusal does not tell a complete copy
+    /// from a partial or an absent one. A refused file that may be in the archive lets later files pass, because commands
+    /// such as `test ! -f DESTINATION && cp` refuse it until an operator removes the copy.
+    pub fn finish_attempt(&mut self, file: WalFile, is_archived: bool) {
         let pending_files = &mut self.archiving.pending_files;
-        let Some(index) = pending_files.iter().position(|pending| pending.file == file) else { return true };
+        let Some(index) = pending_files.iter().position(|pending| pending.file == file) else { return };
         let pending = &mut pending_files[index];
         pending.is_in_progress = false;
         if is_archived {
-            pending_files.iter_mut().for_each(|pending| pending.is_deferred = false);
-        } else if pending.may_exist && !pending.is_deferred {
-            pending.is_deferred = true;
-            pending.deferral_count += 1;
-        }
-        let is_finished = is_archived || pending_files[index].deferral_count > MAX_DEFERRAL_COUNT;
-        if is_finished {
             pending_files.remove(index);
+            for pending in pending_files {
+                pending.backoff_file_count = pending.backoff_file_count.saturating_sub(1);
+            }
+        } else if pending.may_exist {
+            // An attempt before the end of the backoff, as during an outage of the archive, does not extend it.
+            if pending.backoff_file_count == 0 {
+                pending.backoff_file_count = 1 << (3 * pending.refusal_count).min(MAX_BACKOFF_EXPONENT);
+                pending.refusal_count += 1;
+            }
+            // Refused files are retried in rotation.
+            pending_files[index..].rotate_left(1);
         }
-        is_finished
     }
 
     /// Marks the next file as in progress. The caller has no attempt in progress.
@@ -72,13 +78,24 @@ impl Schedule {
 
     fn find_pending_index(&self, is_deferred: bool) -> Option<usize> {
         let mut pending_files = self.archiving.pending_files.iter();
-        pending_files.position(|pending| pending.is_deferred == is_deferred && self.is_in_lineage(pending.file))
+        pending_files
+            .position(|pending| (pending.backoff_file_count > 0) == is_deferred && self.is_in_lineage(pending.file))
     }
 
     fn add_pending_file(&mut self) -> Option<usize> {
+        let own_files = self.archiving.pending_files.iter().filter(|pending| self.is_in_lineage(pending.file));
+        if own_files.count() >= MAX_PENDING_FILE_COUNT {
+            return None;
+        }
         let file = self.take_history_file().or_else(|| self.take_segment())?;
+        let may_exist = match file {
+            WalFile::History { timeline } => self.archiving.may_have_history_file(timeline),
+            WalFile::Segment { branch, lsn, .. } => {
+                self.parts.iter().any(|part| part.cursor.branch == branch && lsn < part.cursor.rewound_from_lsn)
+            }
+        };
         let pending =
-            PendingWalFile { file, is_in_progress: false, may_exist: false, is_deferred: false, deferral_count: 0 };
+            PendingWalFile { file, is_in_progress: false, may_exist, refusal_count: 0, backoff_file_count: 0 };
         self.archiving.pending_files.push(pending);
         Some(self.archiving.pending_files.len() - 1)
     }
@@ -93,8 +110,8 @@ impl Schedule {
         let timeline = archiving.last_history_timeline + 1;
         archiving.last_history_timeline = timeline;
         archiving.last_timeline = archiving.last_timeline.max(timeline);
-        // No branch has timeline 0.
-        archiving.recovery_timeline = if timeline >= self.timeline { self.timeline } else { 0 };
+        let is_last_file = timeline >= self.timeline && !archiving.may_have_history_file(timeline);
+        archiving.recovery_timeline = if is_last_file { self.timeline } else { 0 };
         Some(WalFile::History { timeline })
     }
 
@@ -106,7 +123,7 @@ impl Schedule {
                 let lsn = cursor.next_lsn;
                 let entry = self.history.find_entry(lsn + (byte_count - 1));
                 let (timeline, timeline_end_lsn) = entry.unwrap_or((self.timeline, Lsn::MAX));
-                if cursor.timelines.contains(&timeline) {
+                if cursor.timelines.contains(&timeline) || self.archiving.is_lost_timeline(timeline) {
                     cursor.next_lsn += byte_count;
                     return Some(WalFile::Segment { branch: cursor.branch, timeline, lsn });
                 }
@@ -135,7 +152,12 @@ mod tests {
         let fork_lsn = Lsn(2 * MEGABYTE + 80);
         let build_part = |timeline: u32, index, end_lsn| {
             let branch = BranchId::new(DatabaseId(1), timeline.into());
-            let cursor = ArchivingCursorRecord { branch, timelines: vec![timeline], next_lsn: Lsn(index * MEGABYTE) };
+            let cursor = ArchivingCursorRecord {
+                branch,
+                timelines: vec![timeline],
+                next_lsn: Lsn(index * MEGABYTE),
+                rewound_from_lsn: Lsn::ZERO,
+            };
             LogPart { cursor, end_lsn }
         };
         let mut history = TimelineHistory::default();
@@ -146,6 +168,7 @@ mod tests {
             last_history_timeline: 1,
             recovery_timeline: 1,
             pending_files: Vec::new(),
+            lost_timelines: Vec::new(),
         };
         let parts = vec![build_part(1, 1, fork_lsn), build_part(3, 2, Lsn(5 * MEGABYTE + 8))];
         Schedule { archiving, parts, segment_size: SegmentSize::DEFAULT, timeline: 3, history }
@@ -184,6 +207,25 @@ mod tests {
         assert_eq!(run_attempts(&mut schedule, |file| file != expected_files[0]), []);
         schedule.begin_attempt();
         assert_eq!(run_attempts(&mut schedule, |file| file != expected_files[0]), expected_files[1..]);
+        assert_eq!(run_attempts(&mut schedule, |_| true), expected_files[..1]);
         assert_eq!(schedule.archiving.pending_files, []);
+    }
+
+    #[test]
+    fn file_with_an_unknown_outcome_stays_pending_after_any_number_of_refusals() {
+        let mut schedule = build_schedule();
+        schedule.parts[1].end_lsn = Lsn(1000 * MEGABYTE);
+        let refused_files = [build_segment(1, 1), build_segment(3, 2)];
+        let mut interrupted_files = refused_files.to_vec();
+        for _ in 0..1100 {
+            let file = schedule.begin_attempt().unwrap();
+            if interrupted_files.extract_if(.., |other| *other == file).count() == 0 {
+                schedule.finish_attempt(file, !refused_files.contains(&file));
+            }
+        }
+        assert_eq!(schedule.parts[1].cursor.next_lsn, Lsn(1000 * MEGABYTE));
+        assert_eq!(run_attempts(&mut schedule, |file| file != refused_files[0]), refused_files[1..]);
+        assert_eq!(schedule.get_archived_lsn(), Lsn(MEGABYTE));
+        assert_eq!(run_attempts(&mut schedule, |_| true), refused_files[..1]);
     }
 }

@@ -26,9 +26,19 @@ pub async fn allocate_timeline(
             .require_current(&database, stored_archiving.as_ref())
             .require_current(&branch, stored_cursor.as_ref())
             .require_present::<BranchRecord>(&branch);
-        let next_lsn = control.segment_size.get_segment_start(lsn);
-        let new_cursor = ArchivingCursorRecord { branch, timelines: Vec::new(), next_lsn };
+        // A branch on a lost timeline may have had a cursor, which began at its fork.
+        let may_have_archived =
+            stored_archiving.as_ref().is_some_and(|record| record.is_lost_timeline(current_timeline));
+        let fork = branch_record.ancestry.first().filter(|_| may_have_archived);
+        let next_lsn = control.segment_size.get_segment_start(fork.map_or(lsn, |fork| fork.position.lsn));
+        let rewound_from_lsn = if may_have_archived { lsn } else { Lsn::ZERO };
+        let new_cursor = ArchivingCursorRecord { branch, timelines: Vec::new(), next_lsn, rewound_from_lsn };
         let mut cursor = stored_cursor.map_or(new_cursor, |cursor| cursor.value);
+        if cursor.rewound_from_lsn == Lsn::MAX {
+            cursor.rewound_from_lsn = lsn;
+            metadata.commit_transaction(transaction.put_record(&cursor)).await?;
+            continue;
+        }
         if !is_standby && cursor.timelines.contains(&current_timeline) {
             return Ok(current_timeline);
         }
@@ -40,9 +50,13 @@ pub async fn allocate_timeline(
             last_history_timeline: current_timeline,
             recovery_timeline: current_timeline,
             pending_files: Vec::new(),
+            lost_timelines: Vec::new(),
         };
         let mut archiving = stored_archiving.map_or(new_archiving, |archiving| archiving.value);
         if !keeps_timeline {
+            if archiving.last_timeline.is_multiple_of(ArchivingRecord::TIMELINES_PER_BACKUP) {
+                metadata.wait_for_backup().await?;
+            }
             archiving.last_timeline = archiving.last_timeline.max(current_timeline) + 1;
         }
         cursor.timelines.push(archiving.last_timeline);

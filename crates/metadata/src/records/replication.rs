@@ -1,5 +1,7 @@
 //! What replication slots and `archive_command` need of a branch's WAL. Compute agents write these records.
 
+use std::ops::RangeInclusive;
+
 use branchline_types::{BranchId, DatabaseId, Lsn};
 use serde::{Deserialize, Serialize};
 
@@ -21,6 +23,10 @@ pub struct ArchivingCursorRecord {
     pub timelines: Vec<u32>,
     /// The start of the first segment that has never been in `ArchivingRecord::pending_files`.
     pub next_lsn: Lsn,
+    /// A restore of etcd has rewound `next_lsn`, so the archive may hold any segment that starts below this LSN. It is
+    /// `Lsn::MAX` until the branch's next start.
+    #[serde(default)]
+    pub rewound_from_lsn: Lsn,
 }
 define_record!(ArchivingCursorRecord, "archiving-cursors", BranchId, |cursor| cursor.branch);
 
@@ -38,10 +44,10 @@ pub struct PendingWalFile {
     pub is_in_progress: bool,
     /// An attempt has an unknown outcome, so the archive may hold the file.
     pub may_exist: bool,
-    /// An attempt failed while `may_exist`, and no other file has been archived since.
-    pub is_deferred: bool,
-    /// How often `is_deferred` became true.
-    pub deferral_count: u32,
+    /// The number of backoffs, each of which began with a refusal while `may_exist`.
+    pub refusal_count: u32,
+    /// This many other files are archived before the next attempt, if there are that many.
+    pub backoff_file_count: u32,
 }
 
 /// The state of the user's archive, which all branches of a database share.
@@ -52,8 +58,33 @@ pub struct ArchivingRecord {
     pub last_timeline: u32,
     /// Every history file up to this one is archived or pending.
     pub last_history_timeline: u32,
-    /// The timeline to which the last history file leads recovery.
+    /// The timeline to which the last history file leads recovery, or 0 if it leads to none in particular.
     pub recovery_timeline: u32,
     pub pending_files: Vec<PendingWalFile>,
+    /// The timelines that may have been allocated after a backup from which etcd was restored.
+    #[serde(default)]
+    pub lost_timelines: Vec<RangeInclusive<u32>>,
 }
 define_record!(ArchivingRecord, "archiving", DatabaseId, |archiving| archiving.database);
+
+impl ArchivingRecord {
+    /// While `last_timeline` is a multiple of this, an allocation waits for the metadata backup.
+    pub const TIMELINES_PER_BACKUP: u32 = 64;
+
+    /// Call it on a record from a backup. An alias can pass one multiple without waiting, so two intervals are skipped.
+    pub fn skip_lost_timelines(&mut self) {
+        let first_timeline = self.last_timeline + 1;
+        self.last_timeline += 2 * Self::TIMELINES_PER_BACKUP;
+        self.lost_timelines.push(first_timeline..=self.last_timeline);
+        self.recovery_timeline = 0;
+    }
+
+    pub fn is_lost_timeline(&self, timeline: u32) -> bool {
+        self.lost_timelines.iter().any(|range| range.contains(&timeline))
+    }
+
+    /// Tells whether the archive may hold the history file of `timeline` from before a restore of etcd.
+    pub fn may_have_history_file(&self, timeline: u32) -> bool {
+        self.lost_timelines.last().is_some_and(|range| timeline <= *range.end())
+    }
+}
