@@ -43,9 +43,12 @@ impl SharedServer {
         }
     }
 
-    pub fn may_create_socket(&self, thread_id: u32) -> bool {
+    pub fn has_socket_permit(&self, thread_id: u32) -> bool {
         let mut slots = self.get_header().socket_permits.iterate_slots(thread_id);
-        self.get_routing().is_ok_and(|routing| routing.may_connect_outbound())
-            || (thread_id != 0 && slots.any(|slot| slot.load(SeqCst) == thread_id))
+        thread_id != 0 && slots.any(|slot| slot.load(SeqCst) == thread_id)
+    }
+
+    pub fn may_create_socket(&self, thread_id: u32) -> bool {
+        self.get_routing().is_ok_and(|routing| routing.may_connect_outbound()) || self.has_socket_permit(thread_id)
     }
 }

@@ -173,6 +173,10 @@ fn prepare_spare_backend() {
 }
 
 fn admit_statement() {
+    // A transaction that an endpoint admitted may finish with its outbound connections.
+    if !IS_ADMITTED.load(Relaxed) || ENDPOINT.lock().expect("a panic aborts").is_empty() {
+        crate::outbound::shut_down_revoked_sockets();
+    }
     take_io_error();
     crate::read_only::take_simulated_recovery();
     prepare_spare_backend();

@@ -1,11 +1,13 @@
 //! The shim's part in keeping a branch away from what production is connected to.
 //!
-//! The agent decides each `socket` call. This module marks PostgreSQL's own sockets for it, and keeps every branch but
-//! one away from publishers, also a branch that may open other connections.
+//! The agent decides each `socket` call. This module marks PostgreSQL's own sockets for it, and shuts down the others
+//! once the branch has lost its outbound access. It also keeps every branch but one away from publishers.
 
 #![allow(unsafe_code)]
 
+use std::collections::BTreeMap;
 use std::ffi::{c_char, c_int, c_void};
+use std::sync::Mutex;
 
 use branchline_compute_shared::Duty;
 
@@ -15,13 +17,48 @@ use crate::startup::{find_server, get_server};
 
 type ConnectFunction = unsafe extern "C" fn(*const *const c_char, *const *const c_char, c_int) -> *mut c_void;
 
+/// The inode of each socket that this process created without a permit, by descriptor. An entry outlives its socket, so
+/// only the inode tells whether the descriptor still refers to it.
+static OUTBOUND_SOCKETS: Mutex<BTreeMap<c_int, u64>> = Mutex::new(BTreeMap::new());
+
+fn find_socket_inode(descriptor: c_int) -> Option<u64> {
+    // SAFETY: the structure consists of integers, and outlives the call.
+    unsafe {
+        let mut status: libc::stat = std::mem::zeroed();
+        let is_open = libc::syscall(libc::SYS_fstat, descriptor, &mut status) == 0;
+        (is_open && status.st_mode & libc::S_IFMT == libc::S_IFSOCK).then_some(status.st_ino)
+    }
+}
+
+/// Runs before each statement. The descriptors stay open for their owners, which see a lost connection.
+pub fn shut_down_revoked_sockets() {
+    let mut sockets = OUTBOUND_SOCKETS.lock().expect("a panic aborts");
+    if sockets.is_empty() || get_server().get_routing().is_ok_and(|routing| routing.may_connect_outbound()) {
+        return;
+    }
+    for (descriptor, inode) in std::mem::take(&mut *sockets) {
+        if find_socket_inode(descriptor) == Some(inode) {
+            // SAFETY: the arguments are integers.
+            unsafe { libc::shutdown(descriptor, libc::SHUT_RDWR) };
+        }
+    }
+}
+
 /// The postmaster creates the listening sockets, and a standby's WAL receiver connects to the agent.
 #[unsafe(no_mangle)]
 extern "C" fn socket(family: c_int, kind: c_int, protocol: c_int) -> c_int {
     let is_internal = [sys::B_INVALID, sys::B_WAL_RECEIVER].contains(&read_global!(MyBackendType));
     let _permit = find_server().filter(|_| is_internal).map(|server| server.acquire_socket_permit());
     // SAFETY: the arguments are integers.
-    unsafe { libc::syscall(libc::SYS_socket, family, kind, protocol) as c_int }
+    let descriptor = unsafe { libc::syscall(libc::SYS_socket, family, kind, protocol) as c_int };
+    let thread_id = rustix::thread::gettid().as_raw_pid().unsigned_abs();
+    if descriptor >= 0
+        && find_server().is_some_and(|server| !server.has_socket_permit(thread_id))
+        && let Some(inode) = find_socket_inode(descriptor)
+    {
+        OUTBOUND_SOCKETS.lock().expect("a panic aborts").insert(descriptor, inode);
+    }
+    descriptor
 }
 
 /// Replaces libpq's function, through which subscriptions' workers and commands reach a publisher. A worker would

@@ -3,7 +3,7 @@
 use branchline_runtime::StockServer;
 use serde_json::json;
 
-use crate::harness::{TestCluster, wait_until};
+use crate::harness::{TestCluster, connect_to_uri, wait_until};
 
 const INSERT_EVENTS: &str = "INSERT INTO events SELECT FROM generate_series(1, 10)";
 const COUNT_EVENTS: &str = "SELECT count(*) FROM events";
@@ -115,4 +115,34 @@ async fn subscription_runs_only_on_the_writes_branch_and_never_skips_changes() {
     for (branch, expected_count) in [("shop/staging", "20"), ("shop/restored", "20"), ("shop/main", "30")] {
         assert_eq!(cluster.run_sql(branch, COUNT_EVENTS).await, expected_count, "{branch}");
     }
+}
+
+#[tokio::test]
+async fn open_outbound_connections_end_when_the_endpoint_leaves() {
+    let cluster = TestCluster::start().await;
+    let remote = start_remote_server();
+    let (uri, port) = (remote.get_uri(), remote.get_port());
+    let password = uri.split([':', '@']).nth(2).unwrap();
+    cluster.create_database("shop", &[]).await;
+    let schema = format!(
+        "CREATE EXTENSION postgres_fdw; CREATE EXTENSION dblink;
+         CREATE SERVER remote FOREIGN DATA WRAPPER postgres_fdw OPTIONS (host '127.0.0.1', port '{port}');
+         CREATE USER MAPPING FOR PUBLIC SERVER remote OPTIONS (user 'postgres', password '{password}');
+         CREATE FOREIGN TABLE events (id int) SERVER remote"
+    );
+    cluster.run_sql("shop", &schema).await;
+    cluster.run_json(&["restore", "shop", "--at=now", "--name=restored", "--route=reads"]).await;
+    let reader = connect_to_uri(&cluster.get_endpoint_uri("shop", "reads").await).await.unwrap();
+    reader.batch_execute(&format!("BEGIN; {COUNT_EVENTS}")).await.unwrap();
+    let client = cluster.connect_to_branch("shop/restored").await;
+    client.batch_execute(&format!("{COUNT_EVENTS}; SELECT dblink_connect('{uri}')")).await.unwrap();
+
+    cluster.run_json(&["endpoint", "set", "shop", "reads", "--branch=main"]).await;
+    for statement in ["DELETE FROM events", "SELECT dblink_exec('DELETE FROM events')"] {
+        assert!(client.batch_execute(statement).await.is_err(), "{statement}");
+    }
+    client.batch_execute("SELECT count(*) FROM pg_description").await.unwrap();
+    // A transaction that the endpoint admitted can finish.
+    reader.batch_execute(&format!("{COUNT_EVENTS}; COMMIT")).await.unwrap();
+    assert_eq!(remote.run_sql(COUNT_EVENTS).unwrap(), "10");
 }
