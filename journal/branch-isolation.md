@@ -38,6 +38,11 @@ Measured from Perl, alternately outside and inside a server, with a development 
 
 The effect on throughput was not measured.
 
+The filter alone left a hole: `postgres_fdw` caches its connection, so a session on a restored branch could still delete
+remote rows after `reads` had left. Ending the backend would end an innocent session, and the agent could reach another
+process's sockets only with `ptrace` rights. So the shim records the sockets that libc creates without a permit, and shuts
+them down before the next statement. A statement that is running, and a socket that bypassed libc, are not affected.
+
 ## Subscriptions
 
 `max_logical_replication_workers=0` needs a restart, and would not stop `DROP SUBSCRIPTION` from dropping production's
@@ -54,6 +59,12 @@ ran the subscription.
 Revoking catalog privileges does not work, because the login can `SET ROLE` to the owner of a user mapping. The agent
 overwrites the values once, in every database. The audit found further copies in `pg_statistic`, in databases that allow
 no connections, and in `archive_command`, and a way to old row versions through a role with `REPLICATION`.
+
+Options of foreign objects were first removed if their name suggested a secret, which missed `auth` and `headers`. Now only
+names on an allowlist stay.
+
+A starting server accepted a stale login on its own port until the agent had revoked it. A server that can have one now
+starts with a `pg_hba.conf` that admits only the agent.
 
 The first version only gave the superuser's password a new salt. That was wrong for an imported database, whose password a
 person chose and a dictionary can find. A token's branch now has a superuser password of its own.

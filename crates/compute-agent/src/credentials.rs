@@ -8,29 +8,38 @@ use tokio_postgres::types::Type;
 
 use crate::admin::{AdminSessions, convert_sql_error};
 
-/// Every role can read these settings, and a command line often holds a key.
+/// The login can read these settings, and a command line or a connection string often holds a key.
 pub const CLEARED_SETTINGS: &[(&str, &str)] = &[
     ("archive_command", ""),
     ("archive_cleanup_command", ""),
+    ("primary_conninfo", ""),
     ("recovery_end_command", ""),
+    ("restore_command", ""),
     ("ssl_passphrase_command", ""),
 ];
 
-/// Options of wrappers, servers and foreign tables have no fixed names, so those that suggest a secret are removed.
-/// `ANALYZE` copies a catalog's values into `pg_statistic`.
+/// Each wrapper names its own options, so only those that are known to hold no secret stay, and only if their value is no
+/// URL or connection string. `ANALYZE` copies a catalog's values into `pg_statistic`.
 const CLEAR_DATABASE_SQL: &str = "
     UPDATE pg_user_mapping SET umoptions = NULL WHERE umoptions IS NOT NULL;
-    DO $do$ DECLARE target text[]; BEGIN
+    DO $do$ DECLARE
+        target text[];
+        allowed_pattern text := '(?x)^(host|hostaddr|port|dbname|database|region|sslmode|application_name|connect_timeout
+            |schema|table|schema_name|table_name|column_name|use_remote_estimate|fdw_startup_cost|fdw_tuple_cost
+            |extensions|updatable|truncatable|fetch_size|batch_size|async_capable|parallel_commit|parallel_abort
+            |keep_connections|analyze_sampling|filename|format|delimiter|quote|escape|null|default|encoding|on_error
+            |reject_limit|log_verbosity|force_not_null|force_null)=(?!.*(=|@|://))|^header=(true|false|on|off|match|0|1)$';
+    BEGIN
         FOREACH target SLICE 1 IN ARRAY '{{pg_foreign_data_wrapper, fdwoptions}, {pg_foreign_server, srvoptions},
-            {pg_foreign_table, ftoptions}}'::text[]
+            {pg_foreign_table, ftoptions}, {pg_attribute, attfdwoptions}}'::text[]
         LOOP
-            EXECUTE format('UPDATE %1$I SET %2$I = (SELECT array_agg(item) FROM unnest(%2$I) AS item WHERE item !~* $1)
-                WHERE EXISTS (SELECT FROM unnest(%2$I) AS item WHERE item ~* $1)', target[1], target[2])
-            USING '^[^=]*(pass|pwd|secret|token|key|credential|conn_?str|conninfo|program)[^=]*=|://|password|pwd=';
+            EXECUTE format('UPDATE %1$I SET %2$I = (SELECT array_agg(item) FROM unnest(%2$I) AS item WHERE item ~* $1)
+                WHERE EXISTS (SELECT FROM unnest(%2$I) AS item WHERE item !~* $1)', target[1], target[2])
+            USING allowed_pattern;
         END LOOP;
     END $do$;
     DELETE FROM pg_statistic WHERE starelid = ANY ('{pg_authid, pg_subscription, pg_user_mapping,
-        pg_foreign_data_wrapper, pg_foreign_server, pg_foreign_table}'::regclass[])";
+        pg_foreign_data_wrapper, pg_foreign_server, pg_foreign_table, pg_attribute}'::regclass[])";
 
 /// The bootstrap superuser, whose OID is 10, already has a password for this branch alone.
 const CLEAR_ROLES_SQL: &str = "UPDATE pg_authid SET rolpassword = NULL, rolreplication = false

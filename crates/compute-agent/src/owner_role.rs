@@ -9,13 +9,16 @@ use std::time::Duration;
 use branchline_metadata::records::TokenGrantRecord;
 use branchline_rpc::calls::agent::{BRANCH_OWNER_ROLE, CreateOwnerRole};
 use branchline_types::{BranchId, Error, Result, ResultExt, Timestamp};
+use rustix::process::Signal;
 use tokio::time::{sleep, timeout};
 
 use crate::admin::{AdminSessions, convert_sql_error};
 use crate::agent::Agent;
 use crate::credentials::remove_credentials;
+use crate::directory::ServerDirectory;
 use crate::endpoint_state::apply_password_rotation;
 use crate::server::Server;
+use crate::settings::write_login_rules;
 
 const COMMENT_PREFIX: &str = "Branchline login ";
 const REVOCATION_TIMEOUT: Duration = Duration::from_secs(8);
@@ -130,9 +133,31 @@ pub fn may_have_token_login(agent: &Agent, branch: BranchId) -> bool {
         || record.is_some_and(|record| record.ancestry.iter().any(|fork| may_have_owner(&fork.branch)))
 }
 
-/// A server that can have a stale login does not start unless the check succeeds. Other servers do not depend on it.
-pub async fn check_login_at_start(agent: &Agent, branch: BranchId, server: &Server) -> Result<()> {
-    if may_have_token_login(agent, branch) { revoke_stale_login(agent, branch, server).await } else { Ok(()) }
+/// Keeps clients out of a starting server that can have a stale login, until that is revoked.
+pub struct StartLoginCheck {
+    branch: BranchId,
+    is_needed: bool,
+}
+
+impl StartLoginCheck {
+    /// Call it before PostgreSQL starts.
+    pub fn begin(agent: &Agent, branch: BranchId, directory: &ServerDirectory) -> Result<Self> {
+        let is_needed = may_have_token_login(agent, branch);
+        if is_needed {
+            write_login_rules(directory, false)?;
+        }
+        Ok(Self { branch, is_needed })
+    }
+
+    pub async fn admit_clients(self, agent: &Agent, server: &Server) -> Result<()> {
+        if self.is_needed {
+            revoke_stale_login(agent, self.branch, server).await?;
+            write_login_rules(&server.directory, true)?;
+            // The postmaster handles a pending reload before it accepts another connection.
+            server.postmaster.send_signal(Signal::HUP);
+        }
+        Ok(())
+    }
 }
 
 /// Revokes the login of a token's branch once the token expires, or if the call of its deletion was lost.

@@ -14,6 +14,7 @@ use crate::compute::Compute;
 use crate::duties::RoutePolicy;
 use crate::endpoint_state::apply_password_rotation;
 use crate::hot_set;
+use crate::owner_role::StartLoginCheck;
 use crate::server::{PreparedServer, Server};
 use crate::stopwatch::Stopwatch;
 use crate::unlogged::{SNAPSHOT_PATH, Snapshot, UnloggedFiles};
@@ -194,6 +195,7 @@ async fn start_server(
     // Storage revalidates a database whose DROP did not commit when it ingests a shutdown checkpoint.
     let read_lsn = if state.has_interrupted_drop && snapshot.is_none() { start.end.lsn } else { position.lsn };
     let prepared = PreparedServer::create(agent, compute, state, start.files, read_lsn).await?;
+    let login_check = StartLoginCheck::begin(agent, compute.branch, &prepared.directory)?;
     if let Some(snapshot) = &snapshot {
         match snapshot.download_files(&agent.context.objects, &prepared.get_unlogged_files()).await {
             Err(error) if error.kind != ErrorKind::Corruption => return Err(error),
@@ -231,7 +233,7 @@ async fn start_server(
     stopwatch.finish_phase("postgres");
     // Stock recovery knows nothing of the epoch's time floor, so the WAL needs a stamp after it before any commit.
     // PostgreSQL refuses the XID close to wraparound, and that server must still start in order to be vacuumed.
-    let revocation = crate::owner_role::check_login_at_start(agent, compute.branch, &server);
+    let revocation = login_check.admit_clients(agent, &server);
     let (floor_result, revocation_result) = tokio::join!(server.admin.write_abort_record(), revocation);
     if let Err(error) = floor_result {
         tracing::warn!(%error, "the time floor was not written to the WAL");

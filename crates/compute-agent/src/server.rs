@@ -183,7 +183,7 @@ impl PreparedServer {
         command.env(SESSION_KEY_VARIABLE, session_key.format_hex());
         let tls_settings = if agent.context.tls.is_some() { crate::tls::create_certificate(&directory)? } else { &[] };
         let cleared_settings = if self.is_token_branch { CLEARED_SETTINGS } else { &[] };
-        let extra_settings = &[extra_settings, &wal_setup.list_settings(), tls_settings, cleared_settings].concat();
+        let extra_settings = &[cleared_settings, extra_settings, &wal_setup.list_settings(), tls_settings].concat();
         settings::add_managed_settings(&mut command, agent.listen_address, port, shared_buffer_bytes, extra_settings);
         let wal_service = wal_setup.start_service(&agent.log, &agent.context.metadata, &shared, &directory).await?;
         let (server_directory, shared_server) = (directory.clone(), shared.clone());

@@ -65,7 +65,8 @@ const RESERVED_NAMES: [&str; 18] = [
 const RESERVED_PREFIXES: [&str; 2] = ["branchline.", "recovery_target"];
 
 /// The socket directory is private, so trusting it admits only the agent and PostgreSQL's own operating-system user.
-const HBA_RULES: &str = "local all all trust\nhost all all all scram-sha-256\nhost replication all all scram-sha-256\n";
+const LOCAL_HBA_RULES: &str = "local all all trust\n";
+const CLIENT_HBA_RULES: &str = "host all all all scram-sha-256\nhost replication all all scram-sha-256\n";
 
 fn is_managed(name: &str) -> bool {
     let key = name.to_ascii_lowercase();
@@ -116,9 +117,15 @@ pub fn write_settings(directory: &ServerDirectory, user_settings: &Settings) -> 
     directory.write_file(CONFIGURATION_PATH, format_configuration(user_settings)?.as_bytes())
 }
 
+/// Without `accepts_clients`, only the agent can log in.
+pub fn write_login_rules(directory: &ServerDirectory, accepts_clients: bool) -> Result<()> {
+    let client_rules = if accepts_clients { CLIENT_HBA_RULES } else { "" };
+    directory.write_file("pg_hba.conf", format!("{LOCAL_HBA_RULES}{client_rules}").as_bytes())
+}
+
 pub fn write_configuration(directory: &ServerDirectory, user_settings: &Settings) -> Result<()> {
     write_settings(directory, user_settings)?;
-    directory.write_file("pg_hba.conf", HBA_RULES.as_bytes())?;
+    write_login_rules(directory, true)?;
     directory.write_file("pg_ident.conf", b"")?;
     // The file must belong to the PostgreSQL user even if a standby's feed is the first to fill it.
     if !directory.get_data_path().join(AUTO_CONFIGURATION_PATH).exists() {

@@ -150,7 +150,7 @@ async fn show_swap_progress(client: &ApiClient, name: &BranchName) -> Infallible
     let spinner = start_spinner(format!("Swapping the server of {name}"));
     loop {
         tokio::time::sleep(PROGRESS_POLL_INTERVAL).await;
-        if let Ok(Branch { swap_progress: Some(progress), .. }) = client.get_resource(&name.build_path(&[])).await {
+        if let Ok(Some(progress)) = client.get_resource::<Option<String>>(&name.build_path(&["swap"])).await {
             spinner.set_message(format!("Swapping the server of {name}: {progress}"));
         }
     }

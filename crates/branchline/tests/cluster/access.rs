@@ -4,6 +4,7 @@ use serde_json::{Value, json};
 use tokio_postgres::error::SqlState;
 
 use crate::harness::{TestCluster, connect_to_uri, get_text, wait_until};
+use crate::route_fence::{delay_etcd, list_ready_ports};
 
 /// Runs commands with one token.
 struct TokenUser<'a> {
@@ -173,14 +174,16 @@ async fn audit_log_has_changes_and_refusals_without_secrets_and_outlives_its_con
 async fn token_branch_reveals_no_credential_and_its_roles_end_with_the_token() {
     let cluster = TestCluster::start().await;
     cluster.create_database("shop", &["--set=archive_command=true hunter2"]).await;
-    let foreign_objects = "CREATE FOREIGN DATA WRAPPER wrapper;
-        CREATE SERVER remote FOREIGN DATA WRAPPER wrapper OPTIONS (region 'north', api_key 'hunter2');
+    let foreign_objects = "CREATE FOREIGN DATA WRAPPER wrapper OPTIONS (license 'hunter2');
+        CREATE SERVER remote FOREIGN DATA WRAPPER wrapper OPTIONS (region 'north', api_key 'hunter2', auth 'hunter2');
+        CREATE FOREIGN TABLE events (id int OPTIONS (signature 'hunter2')) SERVER remote OPTIONS (headers 'hunter2');
         ALTER SERVER remote OWNER TO app;
         CREATE USER MAPPING FOR app SERVER remote OPTIONS (password 'hunter2');
         CREATE USER MAPPING FOR PUBLIC SERVER remote OPTIONS (password 'hunter2'); ANALYZE;";
     let schema = format!(
         "CREATE ROLE app LOGIN CREATEROLE REPLICATION PASSWORD 'hunter2'; CREATE DATABASE closed OWNER app;
          CREATE SUBSCRIPTION feed CONNECTION 'password=hunter2' PUBLICATION feed WITH (connect = false);
+         ALTER SYSTEM SET primary_conninfo = 'password=hunter2'; ALTER SYSTEM SET restore_command = 'false hunter2';
          {foreign_objects}"
     );
     cluster.run_sql("shop", &schema).await;
@@ -204,8 +207,17 @@ async fn token_branch_reveals_no_credential_and_its_roles_end_with_the_token() {
     client.batch_execute("ALTER DATABASE closed ALLOW_CONNECTIONS true").await.unwrap();
     let closed_client = connect_to_uri(&format!("{}@{address}/closed", uri.split_once('@').unwrap().0)).await.unwrap();
     for client in [&client, &closed_client] {
-        for table in ["pg_authid", "pg_subscription", "pg_user_mapping", "pg_foreign_server", "pg_stats", "pg_settings"]
-        {
+        for table in [
+            "pg_authid",
+            "pg_subscription",
+            "pg_user_mapping",
+            "pg_foreign_data_wrapper",
+            "pg_foreign_server",
+            "pg_foreign_table",
+            "pg_attribute",
+            "pg_stats",
+            "pg_settings",
+        ] {
             let query = format!("SELECT string_agg(entry::text, ' ') FROM {table} AS entry");
             let text: String = client.query_typed_one(&query, &[]).await.unwrap().get(0);
             assert!(verifiers.lines().chain(["hunter2"]).all(|secret| !text.contains(secret)), "{table}");
@@ -332,4 +344,53 @@ async fn superuser_has_another_password_on_a_tokens_branch_but_not_on_its_copies
         connect_to_uri(&main_uri.replace("main", copy_name)).await.unwrap();
         cluster.run_json(&["database", "rotate-password", "shop"]).await;
     }
+}
+
+#[tokio::test]
+async fn starting_server_refuses_a_stale_login_on_its_own_port() {
+    let cluster = TestCluster::start_with_arguments(&["--compute-agents=1"]).await;
+    cluster.create_database("shop", &[]).await;
+    let bot = TokenUser::create(&cluster, "bot", &["--scope", "branches"]).await;
+    bot.run_json("branch create shop/mine").await;
+    let uri = get_text(&bot.run_json("uri shop/mine").await["uri"]);
+    let login = uri.split_once('@').unwrap().0;
+    bot.run_json("branch delete shop/mine").await;
+    cluster.stop_node("compute-agent-1").await;
+    cluster.run_json(&["token", "delete", "bot"]).await;
+    cluster.run_json(&["branch", "undelete", "shop/mine"]).await;
+    delay_etcd(&cluster).await;
+    cluster.start_node("compute-agent-1").await;
+    let attempt_logins = async {
+        loop {
+            for port in list_ready_ports(&cluster) {
+                let result = connect_to_uri(&format!("{login}@127.0.0.1:{port}/postgres")).await;
+                assert!(result.is_err(), "port {port} accepted the login of a deleted token");
+            }
+            tokio::time::sleep(std::time::Duration::from_millis(2)).await;
+        }
+    };
+    tokio::select! {
+        () = attempt_logins => {}
+        _ = cluster.run_sql("shop/mine", "SELECT") => {}
+    }
+}
+
+#[tokio::test]
+async fn swap_has_one_audit_entry() {
+    let cluster = TestCluster::start().await;
+    cluster.create_database("shop", &[]).await;
+    let admin = TokenUser::create(&cluster, "ada", &["--scope", "admin"]).await;
+    // The open transaction makes the command poll for progress until its timeout.
+    let blocker = cluster.connect_to_branch("shop").await;
+    blocker.batch_execute("BEGIN; CREATE TABLE items ()").await.unwrap();
+    admin.expect_failure(3, "swap shop/main --timeout 3s").await;
+    admin.run_json("branch create shop/last").await;
+    let list_paths = async || {
+        let entries = cluster.run_json(&["audit"]).await;
+        let entries = entries.as_array().unwrap().iter().filter(|entry| entry["token"] == "ada");
+        entries.map(|entry| get_text(&entry["path"])).collect::<Vec<_>>()
+    };
+    let expected = ["/v1/databases/shop/branches/main/swap", "/v1/databases/shop/branches"];
+    wait_until("the last entry is stored", async || list_paths().await.iter().any(|path| path == expected[1])).await;
+    assert_eq!(list_paths().await, expected);
 }

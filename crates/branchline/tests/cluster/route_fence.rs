@@ -38,7 +38,7 @@ async fn forward_with_delay(mut client: TcpStream, server_address: String) -> st
 }
 
 /// Nodes that start after this call reach etcd through a proxy that delays its replies.
-async fn delay_etcd(cluster: &TestCluster) {
+pub async fn delay_etcd(cluster: &TestCluster) {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let etcd_address = cluster.get_node("etcd-1").url.split_once("://").unwrap().1.to_owned();
     let path = cluster.get_directory().join("branchline.toml");
@@ -53,7 +53,7 @@ async fn delay_etcd(cluster: &TestCluster) {
 }
 
 /// Returns the ports of the servers that accept connections, before their agent reports them.
-fn list_ready_ports(cluster: &TestCluster) -> Vec<String> {
+pub fn list_ready_ports(cluster: &TestCluster) -> Vec<String> {
     let agents = cluster.list_nodes().into_iter().filter(|node| node.role == Role::ComputeAgent);
     let entries = agents.flat_map(|agent| WalkDir::new(agent.data_directory).max_depth(4)).flatten();
     let pid_files = entries.filter(|entry| entry.file_name() == "postmaster.pid");

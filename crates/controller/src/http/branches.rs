@@ -25,7 +25,7 @@ pub fn build_routes() -> OpenApiRouter<Arc<Controller>> {
         .routes(routes!(protect_branch))
         .routes(routes!(unprotect_branch))
         .routes(routes!(restore_branch))
-        .routes(routes!(swap_compute))
+        .routes(routes!(swap_compute, get_swap_progress))
         .routes(routes!(recover_branch))
         .routes(routes!(get_branch_uri))
 }
@@ -158,6 +158,17 @@ async fn swap_compute(
     let branch = find_branch(&controller, &database, &branch).await?.id;
     let swap = swap::swap_compute(&controller, &request, branch, &options).await?;
     Ok(Json(Branch { swap, ..views::build_branch(&controller, &database, branch).await? }))
+}
+
+/// Returns the branch's `swap_progress` alone. It reveals no password, so polls are not audited.
+#[utoipa::path(get, path = "/v1/databases/{database}/branches/{branch}/swap", responses((status = OK, body = Option<String>)))]
+async fn get_swap_progress(
+    State(controller): Shared,
+    Path((database, branch)): Path<(String, String)>,
+) -> ApiResult<Option<String>> {
+    let database = find_database(&controller, &database).await?;
+    let compute = controller.computes.get_record(&find_branch(&controller, &database, &branch).await?.id);
+    Ok(Json(compute.and_then(|compute| Some(compute.replacement.as_ref()?.progress.clone()))))
 }
 
 #[utoipa::path(get, path = "/v1/databases/{database}/branches/{branch}/uri", params(UriQuery), responses((status = OK, body = Uri)))]
