@@ -98,7 +98,12 @@ pub async fn build_deletion(
     }
     // Routing to a branch rewrites its record, so this list cannot miss a concurrent route change.
     let endpoints = controller.metadata.list_records::<EndpointRecord>(&database.id).await?;
-    if let Some(endpoint) = endpoints.iter().find(|endpoint| endpoint.branch == branch.id) {
+    // An endpoint returns to the source of a transfer that fails.
+    let needs_branch = |endpoint: &EndpointRecord| {
+        endpoint.branch == branch.id
+            || endpoint.get_pending_transfer().is_some_and(|transfer| transfer.source == branch.id)
+    };
+    if let Some(endpoint) = endpoints.iter().find(|endpoint| needs_branch(endpoint)) {
         return Err(Error::refused(format!(
             "endpoint {1} points to branch {path}; run `branchline endpoint set {0} {1} --branch NAME` first",
             database.name, endpoint.name

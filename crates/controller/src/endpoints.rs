@@ -112,7 +112,10 @@ async fn build_route_change(
     }
     set_branch(&mut endpoint, branch.id);
     let transaction = Transaction::new().require_unchanged(&current).put_record(&endpoint);
-    Ok((transaction.require_unchanged(&branch).put_record(&branch.value), (current.branch, endpoint)))
+    // A branch with production's commits must not expire once the endpoint has left it.
+    let expires_at = branch.expires_at.filter(|_| endpoint.is_read_only);
+    let routed_branch = BranchRecord { expires_at, ..branch.value.clone() };
+    Ok((transaction.require_unchanged(&branch).put_record(&routed_branch), (current.branch, endpoint)))
 }
 
 fn set_branch(endpoint: &mut EndpointRecord, branch: BranchId) {

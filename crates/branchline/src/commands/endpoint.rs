@@ -7,6 +7,7 @@ use branchline_types::Result;
 use reqwest::Method;
 
 use super::Session;
+use crate::api_client::ApiClient;
 use crate::output::{format_table, show_spinner};
 use crate::values::{parse_branch_of, parse_duration, parse_name};
 
@@ -46,14 +47,27 @@ pub struct TransferArguments {
 }
 
 /// Returns a sentence on a new line, or nothing.
-pub fn format_left_behind(database: &str, left_behind: &Option<LeftBehind>) -> String {
+pub async fn describe_left_behind(client: &ApiClient, database: &str, left_behind: &Option<LeftBehind>) -> String {
     let Some(LeftBehind { warning, branch, commit_count, disabled_subscriptions }) = left_behind else {
         return String::new();
     };
     let count = commit_count.map_or("unknown".to_owned(), |count| count.to_string());
     let warning = warning.as_ref().map(|warning| format!("\nWarning: {warning}.")).unwrap_or_default();
     let subscriptions: String = disabled_subscriptions.iter().map(|name| format_disabled_subscription(name)).collect();
-    format!("\n{database}/{branch} is now read-only. Commits that stay behind there: {count}.{warning}{subscriptions}")
+    // The move is complete, so the command succeeds even without this list.
+    let endpoints: Vec<Endpoint> = client.get_resource(&["databases", database, "endpoints"]).await.unwrap_or_default();
+    let format_stale_endpoint = |Endpoint { name, .. }: &Endpoint| {
+        format!(
+            "\n{name} still points to {database}/{branch}, and sees no new commit. Move it with `branchline endpoint set \
+             {database} {name} --branch {database}`."
+        )
+    };
+    let stale_endpoints: String =
+        endpoints.iter().filter(|endpoint| endpoint.branch == *branch).map(format_stale_endpoint).collect();
+    format!(
+        "\n{database}/{branch} is now read-only. Commits that stay behind there: {count}.{warning}{subscriptions}\
+         {stale_endpoints}"
+    )
 }
 
 fn format_disabled_subscription(name: &str) -> String {
@@ -88,12 +102,9 @@ impl EndpointCommand {
                 let path = ["databases", &database, "endpoints", &name];
                 let endpoint: Endpoint =
                     show_spinner(format!("Moving {name}"), client.send_body(Method::PUT, &path, &request)).await?;
+                let left_behind = describe_left_behind(&client, &database, &endpoint.left_behind).await;
                 session.output.print_result(&endpoint, |endpoint| {
-                    format!(
-                        "{name} points to {database}/{}.{}",
-                        endpoint.branch,
-                        format_left_behind(&database, &endpoint.left_behind)
-                    )
+                    format!("{name} points to {database}/{}.{left_behind}", endpoint.branch)
                 })
             }
         }

@@ -117,3 +117,29 @@ async fn prepared_transactions_are_named_and_refuse_the_move_unless_it_is_forced
     assert!(get_text(&endpoint["left_behind"]["warning"]).contains("'forced'"), "{endpoint}");
     assert_eq!(cluster.run_sql("shop", "SELECT sum(id) FROM orders").await, "4");
 }
+
+#[tokio::test]
+async fn previous_production_branch_neither_expires_nor_is_deleted_during_the_move() {
+    let cluster = TestCluster::start().await;
+    cluster.create_database("shop", &[]).await;
+    for (name, endpoint) in [("reports", "reads"), ("fix", "writes")] {
+        let branch = format!("shop/{name}");
+        cluster.run_json(&["branch", "create", &branch, "--ttl=1h"]).await;
+        cluster.run_json(&["endpoint", "set", "shop", endpoint, "--branch", name]).await;
+        assert_eq!(cluster.run_json(&["branch", "show", &branch]).await["expires_at"].is_null(), endpoint == "writes");
+    }
+    let blocker = cluster.connect_to_branch("shop/fix").await;
+    blocker.batch_execute("BEGIN; CREATE TABLE items ()").await.unwrap();
+    let delete_source = async {
+        let has_left = async || cluster.run_json(&["branch", "show", "shop"]).await["name"] == "reports";
+        wait_until("the transfer is pending", has_left).await;
+        assert!(cluster.expect_failure(3, &["branch", "delete", "shop/fix"]).await.contains("endpoint writes"));
+        blocker.batch_execute("COMMIT").await.unwrap();
+    };
+    tokio::join!(
+        cluster.run_json(&["endpoint", "set", "shop", "writes", "--branch=reports", "--timeout=5m"]),
+        delete_source
+    );
+    let output = cluster.run_command(&["endpoint", "set", "shop", "writes", "--branch=main"]).await;
+    assert!(output.stdout.contains("reads still points to shop/reports"), "{output:?}");
+}
