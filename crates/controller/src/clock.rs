@@ -108,6 +108,7 @@ mod tests {
             faults: Default::default(),
             resources: None,
             version: String::new(),
+            protocol_version: 0,
         };
         (0..node_count).map(build_node).collect()
     }

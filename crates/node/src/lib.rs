@@ -7,6 +7,7 @@ mod certificate_watch;
 mod control_listener;
 mod health;
 mod metadata_relay;
+mod protocol_check;
 
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -15,7 +16,7 @@ use axum::Router;
 use axum::routing::get;
 use branchline_metadata::records::{NodeRecord, NodeRole};
 use branchline_metadata::{Metadata, Transaction};
-use branchline_rpc::calls::{ProbeNode, ProbeReply};
+use branchline_rpc::calls::{NODE_PROTOCOL_VERSION, ProbeNode, ProbeReply};
 use branchline_rpc::{RpcClient, RpcRouter};
 use branchline_types::{Error, NodeName, Result, Secret, Timestamp};
 use branchline_wire::{Credential, NodeTls, Scope};
@@ -25,6 +26,7 @@ pub use metadata_relay::add_metadata_relay;
 use object_store::ObjectStore;
 use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
+pub use protocol_check::check_protocol_versions;
 
 /// A node's identity and its clients of the rest of the cluster. Clones share the clients.
 #[derive(Clone)]
@@ -74,7 +76,12 @@ impl NodeContext {
         self.register_node().await?;
         let common_calls = RpcRouter::new(Arc::new(self.clone()))
             .add_handler(|node, ProbeNode| async move {
-                Ok(ProbeReply { name: node.name.clone(), time: Timestamp::now(), links: *node.health.links.lock() })
+                Ok(ProbeReply {
+                    name: node.name.clone(),
+                    time: Timestamp::now(),
+                    links: *node.health.links.lock(),
+                    protocol_version: NODE_PROTOCOL_VERSION,
+                })
             })
             .add_handler(|node, ProbeObjectStore { timeout }| async move {
                 Ok(health::probe_object_store(&*node.objects, timeout).await)
@@ -111,6 +118,7 @@ impl NodeContext {
                 name: self.name.clone(),
                 role: self.role,
                 version: env!("CARGO_PKG_VERSION").to_owned(),
+                protocol_version: NODE_PROTOCOL_VERSION,
                 failure_domain: self.failure_domain.clone(),
                 control_address: self.control_address.clone(),
                 data_address: self.data_address.clone(),

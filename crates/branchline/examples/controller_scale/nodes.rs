@@ -9,7 +9,7 @@ use branchline_metadata::{Change, Metadata, Record, Transaction, format_key};
 use branchline_rpc::RpcRouter;
 use branchline_rpc::calls::agent::InitializeBranch;
 use branchline_rpc::calls::page_server::{EstimateLogicalSize, GetLogicalSize};
-use branchline_rpc::calls::{ProbeNode, ProbeReply};
+use branchline_rpc::calls::{NODE_PROTOCOL_VERSION, ProbeNode, ProbeReply};
 use branchline_types::{LogPosition, Lsn, NodeName, Secret, Timestamp};
 use futures::StreamExt;
 use tokio::sync::oneshot;
@@ -57,12 +57,18 @@ async fn serve_node(name: NodeName, role: NodeRole, metadata: Metadata, secret: 
         faults: Default::default(),
         resources: None,
         version: String::new(),
+        protocol_version: NODE_PROTOCOL_VERSION,
     };
     metadata.put_record(&record).await?;
     let start = LogPosition { lsn: Lsn(0x10_0100), last_record_lsn: Lsn(0x10_0080), commit_time: Timestamp::now() };
     let routes = RpcRouter::new(name)
         .add_handler(|name, ProbeNode| async {
-            Ok(ProbeReply { name, time: Timestamp::now(), links: Default::default() })
+            Ok(ProbeReply {
+                name,
+                time: Timestamp::now(),
+                links: Default::default(),
+                protocol_version: NODE_PROTOCOL_VERSION,
+            })
         })
         .add_handler(move |_, InitializeBranch { .. }| async move { Ok(start) })
         .add_handler(|_, GetLogicalSize { .. }| async { Ok(0) })

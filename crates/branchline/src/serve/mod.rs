@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use branchline_metadata::Metadata;
 use branchline_metadata::records::{NodeRecord, NodeRole};
-use branchline_node::{Listeners, NodeContext, NodeHealth, add_metadata_relay};
+use branchline_node::{Listeners, NodeContext, NodeHealth, add_metadata_relay, check_protocol_versions};
 use branchline_rpc::RpcClient;
 use branchline_types::{Error, NodeName, Result, ResultExt};
 pub use config::{ConfigFile, OptionalSections, parse_value};
@@ -119,6 +119,8 @@ impl<C: clap::Args> ServeArguments<C> {
         let metadata = Metadata::connect_to_etcd(etcd, tls.as_ref())?;
         // Until it can serve, the node refuses connections instead of leaving them unanswered.
         wait_for_etcd(&metadata, &NodeName(name.clone())).await?;
+        let rpc = RpcClient::new(&cluster_secret, tls.as_ref());
+        check_protocol_versions(&metadata, &rpc).await?;
         let (default_control_port, default_data_port) = get_default_ports(role);
         let listeners = Listeners {
             control: bind_listener((listen_address, node.control_port.unwrap_or(default_control_port)).into())?,
@@ -131,7 +133,7 @@ impl<C: clap::Args> ServeArguments<C> {
             control_address: format!("{host}:{}", listeners.control.local_addr()?.port()),
             data_address: format!("{host}:{}", listeners.data.local_addr()?.port()),
             data_directory: data_directory.canonicalize()?,
-            rpc: RpcClient::new(&cluster_secret, tls.as_ref()),
+            rpc,
             cluster_secret,
             tls,
             metadata,

@@ -2,6 +2,10 @@
 //! otherwise this build.
 
 use branchline_local_cluster::Role;
+use branchline_metadata::records::NodeRecord;
+use branchline_rpc::RpcRouter;
+use branchline_rpc::calls::{ProbeNode, ProbeReply};
+use branchline_types::{NodeName, Timestamp};
 use branchline_workload::{Outcome, verify_orders};
 use tokio::process::Command;
 
@@ -45,4 +49,28 @@ async fn upgrade_interrupts_no_transaction() {
     assert!(history.writes.iter().all(|write| write.outcome != Outcome::Unknown));
     verify_orders(&cluster.get_uri("shop").await, &history, None).await.unwrap();
     cluster.run_json(&["restore", "shop", "--at", &past_time]).await;
+}
+
+#[tokio::test]
+async fn node_does_not_start_beside_a_node_with_another_protocol_version() {
+    let cluster = TestCluster::start_with_exact_arguments(&[]).await;
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let metadata = cluster.open_metadata();
+    let record = NodeRecord {
+        name: NodeName::from("old-gateway"),
+        control_address: listener.local_addr().unwrap().to_string(),
+        protocol_version: 0,
+        ..metadata.get_required::<NodeRecord>(&NodeName::from("gateway-1")).await.unwrap().value
+    };
+    metadata.put_record(&record).await.unwrap();
+    let router = RpcRouter::new(record.name).add_handler(|name, ProbeNode| async {
+        Ok(ProbeReply { name, time: Timestamp::now(), links: Default::default(), protocol_version: 0 })
+    });
+    let routes = router.into_routes(&cluster.read_config_section("cluster_secret"));
+    let old_node = tokio::spawn(axum::serve(listener, routes).into_future());
+    cluster.stop_node("compute-agent-1").await;
+    assert!(cluster.expect_failure(1, &["cluster", "start-node", "compute-agent-1"]).await.contains("old-gateway"));
+    old_node.abort();
+    old_node.await.unwrap_err();
+    cluster.start_node("compute-agent-1").await;
 }

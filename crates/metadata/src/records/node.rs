@@ -58,6 +58,9 @@ pub struct NodeRecord {
     pub role: NodeRole,
     /// The release that the node last started with.
     pub version: String,
+    /// That release's version of the protocols between nodes. Release 0.1.0 has version 0.
+    #[serde(default)]
+    pub protocol_version: u32,
     pub failure_domain: String,
     pub control_address: String,
     pub data_address: String,

@@ -13,6 +13,9 @@ pub mod unlogged;
 use branchline_types::{NodeName, Timestamp};
 use serde::{Deserialize, Serialize};
 
+/// Nodes with different versions never run together. Increment it if a release cannot work beside the previous one.
+pub const NODE_PROTOCOL_VERSION: u32 = 1;
+
 /// Served by every node.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct ProbeNode;
@@ -25,6 +28,8 @@ pub struct ProbeReply {
     pub time: Timestamp,
     #[serde(default)]
     pub links: LinkStatus,
+    #[serde(default)]
+    pub protocol_version: u32,
 }
 
 /// The results of a node's own probes.
