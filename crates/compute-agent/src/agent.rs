@@ -20,12 +20,13 @@ use tokio_util::task::TaskTracker;
 use tracing::Instrument;
 
 use crate::cache_memory::CacheMemory;
-use crate::compute::{Assignment, Compute};
+use crate::compute::Compute;
 use crate::directory::{ServerDirectory, reset_directory};
 use crate::installation::check_installation;
 use crate::isolation::{PortAllocator, UserAllocator};
 use crate::metrics::Metrics;
 use crate::primary::Primary;
+use crate::role::Assignment;
 use crate::routes::RouteTable;
 use crate::start_queue::StartQueue;
 use crate::storage_probes::StorageProbes;

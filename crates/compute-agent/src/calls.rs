@@ -11,10 +11,11 @@ use branchline_rpc::calls::access::ListRoleMemberships;
 use branchline_rpc::calls::agent::*;
 use branchline_rpc::calls::subscriptions::{DisableSubscriptions, ListSubscriptions};
 use branchline_types::{Error, Result};
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 
 use crate::agent::Agent;
-use crate::compute::{Assignment, STOP_POLL_INTERVAL, StandbyRequest};
+use crate::compute::{STOP_POLL_INTERVAL, StandbyRequest};
+use crate::role::Assignment;
 use crate::server::Server;
 use crate::subscriptions::{disable_subscriptions, list_subscriptions, stop_workers};
 use crate::switchover::attempt_switch;
@@ -22,7 +23,6 @@ use crate::{initialize, trial_server};
 
 const PROBE_TIMEOUT: Duration = Duration::from_secs(4);
 const PENDING_COMMIT_TIMEOUT: Duration = Duration::from_secs(2);
-const PENDING_COMMIT_POLL_INTERVAL: Duration = Duration::from_millis(1);
 
 async fn fence_writes(server: &Server, route_version: u64, open_transaction_timeout: Duration) -> Result<()> {
     server.shared.set_write_fence(route_version, WriteFence::NewTransactions)?;
@@ -32,13 +32,8 @@ async fn fence_writes(server: &Server, route_version: u64, open_transaction_time
     // The fence is what guarantees safety, so a failure to wait only makes it earlier.
     timeout(open_transaction_timeout, server.admin.wait_for_open_transactions()).await.ok();
     server.shared.set_write_fence(route_version, WriteFence::AllTransactions)?;
-    let wait_for_commits = async {
-        while server.shared.has_pending_commits() {
-            sleep(PENDING_COMMIT_POLL_INTERVAL).await;
-        }
-    };
     let build_error = |_| Error::unavailable(format!("the log did not finish a commit in {PENDING_COMMIT_TIMEOUT:?}"));
-    timeout(PENDING_COMMIT_TIMEOUT, wait_for_commits).await.map_err(build_error)
+    timeout(PENDING_COMMIT_TIMEOUT, server.wait_for_pending_commits()).await.map_err(build_error)
 }
 
 pub fn build_routes(agent: &Arc<Agent>) -> Router {
@@ -108,6 +103,9 @@ pub fn build_routes(agent: &Arc<Agent>) -> Router {
         .add_handler(|agent, call| async move { attempt_switch(&agent, call).await })
         .add_handler(|agent, GetStandbyStatus { compute, head_lsn }| async move {
             agent.find_compute(compute)?.call_standby(|reply| StandbyRequest::GetStatus(head_lsn, reply)).await
+        })
+        .add_handler(|agent, GetSwitchReport { branch }| async move {
+            Ok(agent.get_primary(branch).await?.switch_report.clone())
         })
         .add_handler(|agent, call: PromoteStandby| async move {
             agent.find_compute(call.compute)?.call_standby(|reply| StandbyRequest::Promote(call, reply)).await

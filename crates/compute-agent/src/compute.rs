@@ -4,7 +4,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use branchline_metadata::records::{ComputeRecord, ComputeSpec, ComputeState, ComputeStatusRecord};
+use branchline_metadata::records::{ComputeRecord, ComputeSpec, ComputeState, ComputeStatusRecord, ReaderPinRecord};
 use branchline_rpc::calls::agent::{PromoteStandby, StandbyStatus, StopCompute};
 use branchline_types::{BranchId, ComputeId, Error, Lsn, Result};
 use futures::FutureExt;
@@ -16,7 +16,9 @@ use crate::huge_pages::wait_for_huge_pages;
 use crate::ignored_settings::IgnoredSettings;
 use crate::monitor::monitor_primary;
 use crate::primary::Primary;
-use crate::standby::Standby;
+use crate::retirement;
+use crate::role::{Assignment, Role, RoleEvent};
+use crate::standby::{Standby, record_promotion};
 use crate::status::StatusPublisher;
 
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(50);
@@ -26,33 +28,6 @@ const MIN_STABLE_UPTIME: Duration = Duration::from_secs(5);
 const STATUS_DELETION_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long `StopCompute` waits. A predecessor's agent that takes twice as long to reply counts as failed.
 pub const STOP_POLL_INTERVAL: Duration = Duration::from_millis(150);
-/// How long a replaced server's backends stay open. Gateways move their clients, and then close them gradually.
-const REPLACED_SERVER_LIFETIME: Duration = Duration::from_millis(3500);
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Assignment {
-    Primary,
-    Standby,
-    /// Final. No successor is waiting, so the server shuts down cleanly.
-    Stopped,
-    /// Final. Another compute is the primary, so the server gives up the log at once.
-    Superseded,
-}
-
-impl Assignment {
-    pub fn from_record(record: Option<&ComputeRecord>, id: ComputeId) -> Self {
-        let Some(record) = record else { return Self::Stopped };
-        match &record.replacement {
-            _ if record.primary.id == id => Self::Primary,
-            Some(replacement) if replacement.spec.id == id => Self::Standby,
-            _ => Self::Superseded,
-        }
-    }
-
-    fn is_final(self) -> bool {
-        matches!(self, Self::Stopped | Self::Superseded)
-    }
-}
 
 /// The supervisor owns the standby, and serves these in turn.
 pub enum StandbyRequest {
@@ -60,33 +35,18 @@ pub enum StandbyRequest {
     Promote(PromoteStandby, oneshot::Sender<Result<()>>),
 }
 
-/// How far the current primary has handed over the log.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-enum ReleaseState {
-    #[default]
-    Writing,
-    Released,
-    Promoted,
-    /// The promotion can still commit. etcd decides between it and this server's restart.
-    Failed,
-}
-
 /// Dropping it without `confirm_promotion` restarts the server.
-pub struct Release<'a>(&'a watch::Sender<ReleaseState>);
+pub struct Release<'a>(&'a Compute);
 
 impl Release<'_> {
     pub fn confirm_promotion(self) {
-        self.0.send_replace(ReleaseState::Promoted);
+        self.0.apply_event(RoleEvent::PromotionConfirmed);
     }
 }
 
 impl Drop for Release<'_> {
     fn drop(&mut self) {
-        self.0.send_modify(|state| {
-            if *state == ReleaseState::Released {
-                *state = ReleaseState::Failed;
-            }
-        });
+        self.0.apply_event(RoleEvent::SwitchFailed);
     }
 }
 
@@ -94,13 +54,12 @@ pub struct Compute {
     pub branch: BranchId,
     pub spec: ComputeSpec,
     pub ignored_settings: IgnoredSettings,
-    assignment: watch::Sender<Assignment>,
+    role: watch::Sender<Role>,
     /// Set while the server accepts clients.
     primary: watch::Sender<Option<Arc<Primary>>>,
     standby_requests: mpsc::Sender<StandbyRequest>,
     /// Held during an attempt to switch to a replacement.
     pub switch_lock: Mutex<()>,
-    release_state: watch::Sender<ReleaseState>,
     has_stopped: watch::Sender<bool>,
 }
 
@@ -108,35 +67,31 @@ impl Compute {
     /// The receiver is for `supervise_servers`.
     pub fn new(branch: BranchId, spec: ComputeSpec, assignment: Assignment) -> (Self, mpsc::Receiver<StandbyRequest>) {
         let (standby_requests, receiver) = mpsc::channel(1);
-        let (ignored_settings, primary, switch_lock, release_state, has_stopped) = Default::default();
-        let assignment = watch::Sender::new(assignment);
-        (
-            Self {
-                branch,
-                spec,
-                ignored_settings,
-                assignment,
-                primary,
-                standby_requests,
-                switch_lock,
-                release_state,
-                has_stopped,
-            },
-            receiver,
-        )
+        let (ignored_settings, primary, switch_lock, has_stopped) = Default::default();
+        let role = watch::Sender::new(Role::Standby.apply_event(RoleEvent::Assigned(assignment)));
+        (Self { branch, spec, ignored_settings, role, primary, standby_requests, switch_lock, has_stopped }, receiver)
+    }
+
+    /// Returns the new role.
+    fn apply_event(&self, event: RoleEvent) -> Role {
+        let mut new_role = Role::Stopped;
+        self.role.send_if_modified(|role| {
+            new_role = role.apply_event(event);
+            std::mem::replace(role, new_role) != new_role
+        });
+        new_role
     }
 
     pub fn set_assignment(&self, assignment: Assignment) {
-        self.assignment
-            .send_if_modified(|current| !current.is_final() && std::mem::replace(current, assignment) != assignment);
+        self.apply_event(RoleEvent::Assigned(assignment));
     }
 
     pub fn is_standby(&self) -> bool {
-        *self.assignment.borrow() == Assignment::Standby
+        *self.role.borrow() == Role::Standby
     }
 
-    async fn wait_for_assignment(&self, is_expected: impl Fn(Assignment) -> bool) -> Assignment {
-        *self.assignment.subscribe().wait_for(|current| is_expected(*current)).await.expect("self is the sender")
+    async fn wait_for_role(&self, is_expected: impl Fn(Role) -> bool) -> Role {
+        *self.role.subscribe().wait_for(|role| is_expected(*role)).await.expect("self is the sender")
     }
 
     pub fn get_primary(&self) -> Result<Arc<Primary>> {
@@ -163,10 +118,13 @@ impl Compute {
         result.await.map_err(|_| Error::fenced(format!("compute {} is not a standby", self.spec.id)))?
     }
 
-    /// Stops offering the primary to calls, and keeps its backends open for the outcome of the switch.
-    pub fn begin_release(&self) -> Release<'_> {
-        self.release_state.send_replace(ReleaseState::Released);
-        Release(&self.release_state)
+    /// Stops offering the primary to calls, and keeps its backends open for the outcome of the switch. Its shared memory
+    /// must already be released.
+    pub fn begin_release(&self, successor: ComputeId) -> Result<Release<'_>> {
+        match self.apply_event(RoleEvent::ReleaseStarted { successor }) {
+            Role::Releasing { .. } => Ok(Release(self)),
+            role => Err(Error::fenced(format!("compute {} has the role {role:?}", self.spec.id))),
+        }
     }
 
     pub async fn supervise_servers(&self, agent: &Agent, standby_requests: mpsc::Receiver<StandbyRequest>) {
@@ -185,6 +143,7 @@ impl Compute {
         if let Some(primary) = self.run_standby(agent, standby_requests).await {
             self.run_primary(agent, primary, &status).await;
         }
+        self.apply_event(RoleEvent::ServerEnded);
         let mut retry_delay = Duration::ZERO;
         loop {
             let start_time = Instant::now();
@@ -192,7 +151,7 @@ impl Compute {
                 if !retry_delay.is_zero() {
                     sleep(retry_delay).await;
                 }
-                self.wait_for_assignment(|assignment| assignment != Assignment::Standby).await;
+                self.wait_for_role(|role| role == Role::Primary).await;
                 let mut permit = pin!(agent.start_queue.acquire_permit(self.spec.is_test_branch));
                 let _permit = match (&mut permit).now_or_never() {
                     Some(permit) => permit,
@@ -206,7 +165,7 @@ impl Compute {
             };
             let started = tokio::select! {
                 biased;
-                _ = self.wait_for_assignment(Assignment::is_final) => break,
+                _ = self.wait_for_role(Role::is_final) => break,
                 started = start => started,
             };
             match started {
@@ -251,7 +210,7 @@ impl Compute {
     /// Returns the promoted server, or `None` once this compute is not a standby. A failed standby is not restarted,
     /// because the cause would likely recur: its error ends the swap.
     async fn run_standby(&self, agent: &Agent, mut requests: mpsc::Receiver<StandbyRequest>) -> Option<Primary> {
-        let wait_for_end = || self.wait_for_assignment(|assignment| assignment != Assignment::Standby);
+        let wait_for_end = || self.wait_for_role(|role| role != Role::Standby);
         let start_standby = || async {
             tokio::select! {
                 biased;
@@ -288,7 +247,7 @@ impl Compute {
                 }
                 (Ok(StandbyRequest::GetStatus(_, reply)), Err(error)) => drop(reply.send(Err(convert_failure(error)))),
                 (Ok(StandbyRequest::Promote(call, reply)), _) => {
-                    let result = async { standby?.promote_server(agent, self, call).await }.await;
+                    let result = self.promote_standby(standby, call).await;
                     reply.send(result.as_ref().map(drop).map_err(convert_failure)).ok();
                     return result.ok();
                 }
@@ -296,17 +255,50 @@ impl Compute {
         }
     }
 
+    async fn promote_standby(&self, standby: Result<Standby>, call: PromoteStandby) -> Result<Primary> {
+        match self.apply_event(RoleEvent::HandoverReceived) {
+            Role::Unrecorded => standby?.promote_server(call).await,
+            role => Err(Error::fenced(format!("compute {} has the role {role:?}", self.spec.id))),
+        }
+    }
+
+    /// Returns false if the switch failed, and otherwise once the released server's connections have left.
+    async fn retire_primary(&self, agent: &Agent, primary: &Primary) -> bool {
+        let is_over = |role| matches!(role, Role::Primary | Role::Stopped);
+        if is_over(self.wait_for_role(|role| !matches!(role, Role::Releasing { .. })).await) {
+            return false;
+        }
+        let wait_for_connections = async {
+            // The attempt may still be taking the last WAL.
+            drop(self.switch_lock.lock().await);
+            let can_read = primary.server.shared.detach_from_log();
+            self.wait_for_role(Role::is_final).await;
+            self.has_stopped.send_replace(true);
+            let lsn = primary.writer.get_committed_position().lsn;
+            let pin = ReaderPinRecord { branch: self.branch, holder: self.spec.id, lsn };
+            let reader_pids = primary.reader_pids.get().filter(|_| can_read).map_or(&[][..], Vec::as_slice);
+            retirement::wait_for_connections(&agent.context.metadata, &pin, reader_pids).await;
+        };
+        tokio::select! {
+            () = wait_for_connections => {}
+            _ = self.wait_for_role(is_over) => {}
+        }
+        true
+    }
+
     /// Returns once the server has stopped, for any reason.
     async fn run_primary(&self, agent: &Agent, primary: Primary, status: &StatusPublisher) {
-        self.release_state.send_replace(ReleaseState::Writing);
-        let (primary, mut release_state) = (Arc::new(primary), self.release_state.subscribe());
+        let primary = Arc::new(primary);
         tracing::info!(
             address = primary.server.address,
             pid = primary.server.postmaster.get_pid(),
             "the server is running"
         );
         self.primary.send_replace(Some(primary.clone()));
-        let use_huge_pages = async {
+        let finish_start = async {
+            if *self.role.borrow() == Role::Unrecorded {
+                record_promotion(&agent.context.metadata, self.branch, &self.spec, &primary.writer).await;
+            }
             if !self.spec.is_test_branch {
                 wait_for_huge_pages(&primary).await;
             }
@@ -315,20 +307,17 @@ impl Compute {
         let mut is_clean_stop = false;
         tokio::select! {
             biased;
-            _ = release_state.wait_for(|state| *state != ReleaseState::Writing) => {}
-            assignment = self.wait_for_assignment(Assignment::is_final) => is_clean_stop = assignment == Assignment::Stopped,
-            () = use_huge_pages => {}
+            role = self.wait_for_role(|role| role.is_final() || primary.server.shared.is_released()) => {
+                is_clean_stop = role == Role::Stopped && !primary.server.shared.is_released();
+            }
+            () = finish_start => {}
             error = monitor_primary(agent, self.branch, &primary, status) => {
                 tracing::warn!(%error, "the server failed");
                 agent.metrics.server_failures.inc();
             }
         }
         self.primary.send_replace(None);
-        let outcome = release_state.wait_for(|state| *state != ReleaseState::Released).await.map(|state| *state);
-        if outcome.expect("self is the sender") == ReleaseState::Promoted {
-            self.set_assignment(Assignment::Superseded);
-            self.has_stopped.send_replace(true);
-            sleep(REPLACED_SERVER_LIFETIME).await;
+        if primary.server.shared.is_released() && self.retire_primary(agent, &primary).await {
             return primary.server.postmaster.terminate_processes().await;
         }
         status.set_state(ComputeState::Starting);

@@ -1,10 +1,12 @@
 //! A read-write server: PostgreSQL together with the branch's log writer.
 
+use std::sync::OnceLock;
 use std::time::Duration;
 
 use branchline_compute_shared::{LOG_FREE_SPACE_SQL, WRITE_STATISTICS_SQL};
 use branchline_page_protocol::{MAX_SMALL_FILE_BYTES, encode_file_change};
 use branchline_postgres_format::{ControlFile, ResourceManager, WalEncoder, build_primary_start};
+use branchline_rpc::calls::gateway::SwapReport;
 use branchline_types::{BranchId, Error, ErrorKind, LogPosition, Result, ResultExt, Timestamp};
 use rustix::process::Signal;
 use tokio::time::{sleep, timeout};
@@ -31,6 +33,10 @@ const MAX_BARRIER_DELAY: Duration = branchline_log::MAX_CLOCK_SKEW.saturating_mu
 pub struct Primary {
     pub server: Server,
     pub writer: WalWriter,
+    /// Present if a swap promoted this server.
+    pub switch_report: Option<SwapReport>,
+    /// The backends that finish a read-only transaction here after the handover.
+    pub reader_pids: OnceLock<Vec<i32>>,
 }
 
 impl Primary {
@@ -44,7 +50,7 @@ impl Primary {
             error = writer.wait_for_failure() => Err(error),
         };
         match started {
-            Ok(server) => Ok(Self { server, writer }),
+            Ok(server) => Ok(Self { server, writer, switch_report: None, reader_pids: OnceLock::new() }),
             Err(error) => {
                 writer.close_epoch().await;
                 Err(error)

@@ -247,3 +247,12 @@ pub struct Server {
     pub directory: Arc<ServerDirectory>,
     _shared_guard: SharedServerGuard,
 }
+
+impl Server {
+    /// Returns once each commit that passed the write fence is durable. It has no timeout.
+    pub async fn wait_for_pending_commits(&self) {
+        while self.shared.has_pending_commits() {
+            tokio::time::sleep(std::time::Duration::from_millis(1)).await;
+        }
+    }
+}

@@ -8,9 +8,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use branchline_compute_shared::SharedServer;
-use branchline_log::{Handover, LogWriter, PreparedWriter, SourceEvent, WalSource, WriterObserver};
+use branchline_log::{Handover, LogWriter, SourceEvent, Successor, WalSource, WriterObserver};
 use branchline_metadata::Transaction;
 use branchline_types::{Error, LogPosition, Lsn, Result};
+use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::timeout;
@@ -23,6 +24,8 @@ use crate::compute::Compute;
 
 /// After this, the epoch is left open for the next writer to recover.
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(5);
+/// A longer tail would need several round trips of a cold TCP connection, so it comes from the log servers.
+const MAX_TAIL_BYTES: usize = 32 << 10;
 
 #[derive(Default)]
 struct Progress {
@@ -63,9 +66,21 @@ impl WriterObserver for Observer {
     }
 }
 
+#[derive(Default)]
+struct FinalWal {
+    /// PostgreSQL has written all that the successor needs.
+    is_flushed: bool,
+    /// What the source has yielded since the server's release.
+    bytes: Vec<u8>,
+}
+
 struct RingSource {
     server: Arc<SharedServer>,
     pacer: Pacer,
+    taken_lsn: Lsn,
+    /// The record boundary at which a released server's WAL ends.
+    end_lsn: Option<Lsn>,
+    final_wal: Arc<Mutex<FinalWal>>,
     _token: TaskTrackerToken,
 }
 
@@ -76,13 +91,27 @@ impl AsFd for RingSource {
 }
 
 impl WalSource for RingSource {
-    fn poll_wal(&mut self, max_bytes: usize) -> SourceEvent {
-        if let Some(delay) = self.pacer.get_delay() {
+    fn poll_wal(&mut self, mut max_bytes: usize) -> SourceEvent {
+        let is_released = self.server.is_released();
+        if is_released {
+            // Readers and autovacuum keep writing WAL. The last batch can have ended inside a long record.
+            if self.end_lsn.is_none() && self.final_wal.lock().is_flushed {
+                self.end_lsn = Some(self.server.get_record_boundary()).filter(|lsn| *lsn >= self.taken_lsn);
+            }
+            max_bytes = self.end_lsn.map_or(max_bytes, |end| max_bytes.min((end - self.taken_lsn) as usize));
+        } else if let Some(delay) = self.pacer.get_delay() {
             return SourceEvent::Throttled(delay);
+        }
+        if max_bytes == 0 {
+            return SourceEvent::Closed;
         }
         match self.server.take_wal(max_bytes) {
             Ok(Some((lsn, bytes))) => {
                 self.pacer.record_append(bytes.len());
+                self.taken_lsn = lsn + bytes.len() as u64;
+                if is_released {
+                    self.final_wal.lock().bytes.extend_from_slice(&bytes);
+                }
                 SourceEvent::Wal(lsn, bytes)
             }
             Ok(None) => SourceEvent::Empty,
@@ -94,20 +123,23 @@ impl WalSource for RingSource {
 /// Connections to log servers, opened before a swap's pause.
 pub struct PreparedWalWriter {
     /// The mutex only makes it `Sync`.
-    log_writer: Mutex<PreparedWriter>,
+    log_writer: Mutex<Successor>,
     observer: Arc<Observer>,
 }
 
 impl PreparedWalWriter {
     pub async fn connect(agent: &Agent, compute: &Compute) -> Result<Self> {
         let observer = Arc::new(Observer::default());
-        let log_writer = LogWriter::prepare(&agent.log, compute.branch, compute.spec.id, observer.clone()).await?;
+        let log_writer = Successor::connect(&agent.log, compute.branch, observer.clone()).await?;
         Ok(Self { log_writer: Mutex::new(log_writer), observer })
     }
 
-    /// Opens the next epoch in one transaction with `authority`.
-    pub async fn accept_handover(self, handover: Handover, authority: Transaction) -> Result<WalWriter> {
-        Ok(WalWriter::new(self.log_writer.into_inner().accept_handover(handover, authority).await?, self.observer))
+    pub fn get_id(&self) -> u64 {
+        self.log_writer.lock().get_id()
+    }
+
+    pub fn accept_handover(self, handover: Handover) -> Result<WalWriter> {
+        Ok(WalWriter::new(self.log_writer.into_inner().accept_handover(handover)?, self.observer))
     }
 }
 
@@ -117,6 +149,7 @@ pub struct WalWriter {
     /// Tracks the `RingSource` until the log writer drops it.
     sources: TaskTracker,
     rate_limit: Arc<RateLimit>,
+    final_wal: Arc<Mutex<FinalWal>>,
 }
 
 impl WalWriter {
@@ -129,7 +162,13 @@ impl WalWriter {
     fn new(log_writer: LogWriter, observer: Arc<Observer>) -> Self {
         observer.progress.lock().committed_position = log_writer.get_start();
         observer.initial_commit_lsn.send_replace(log_writer.get_start().lsn);
-        Self { log_writer, observer, sources: TaskTracker::new(), rate_limit: Arc::default() }
+        Self {
+            log_writer,
+            observer,
+            sources: TaskTracker::new(),
+            rate_limit: Arc::default(),
+            final_wal: Arc::default(),
+        }
     }
 
     pub fn get_start(&self) -> LogPosition {
@@ -160,7 +199,14 @@ impl WalWriter {
             progress.server = Some(server.clone());
         }
         let pacer = Pacer::new(self.rate_limit.clone());
-        self.log_writer.attach_source(RingSource { server: server.clone(), pacer, _token: self.sources.token() });
+        self.log_writer.attach_source(RingSource {
+            server: server.clone(),
+            pacer,
+            taken_lsn: position.lsn,
+            end_lsn: None,
+            final_wal: self.final_wal.clone(),
+            _token: self.sources.token(),
+        });
         Ok(())
     }
 
@@ -183,9 +229,21 @@ impl WalWriter {
         self.sources.wait().await;
     }
 
-    /// Stops writing and revokes the lease. The server's backends stay alive, but none can commit or answer again.
-    pub async fn release_log(&self) -> Result<Handover> {
-        self.log_writer.release().await
+    /// Commits what the released server has written, and stops for good. It also returns the last bytes of the log.
+    pub async fn hand_over_log(&self, server: &SharedServer, successor_id: u64) -> Result<(Handover, Bytes)> {
+        assert!(server.is_released(), "the server could acknowledge WAL that the log omits");
+        self.final_wal.lock().is_flushed = true;
+        server.signal_wal_event();
+        self.sources.close();
+        self.sources.wait().await;
+        let handover = self.log_writer.hand_over(successor_id).await?;
+        let tail = std::mem::take(&mut self.final_wal.lock().bytes);
+        Ok((handover, if tail.len() <= MAX_TAIL_BYTES { tail.into() } else { Bytes::new() }))
+    }
+
+    /// Returns false if a condition fails, or another process has closed the epoch.
+    pub async fn commit_while_open(&self, transaction: Transaction) -> Result<bool> {
+        self.log_writer.commit_while_open(transaction).await
     }
 
     /// Records the epoch's end, so that the next writer needs no recovery and waits for no lease.

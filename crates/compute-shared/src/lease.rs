@@ -36,7 +36,7 @@ impl SharedServer {
 
     /// Tells whether the server is a primary whose lease is valid.
     pub fn has_lease(&self) -> bool {
-        self.is_primary() && self.get_header().lease.is_valid()
+        self.is_primary() && !self.is_released() && self.get_header().lease.is_valid()
     }
 
     /// Returns once the lease was valid at some instant during the call. A standby needs no lease.
@@ -44,7 +44,7 @@ impl SharedServer {
         let header = self.get_header();
         let mut deadline = None;
         header.lease.renewal.wait_for(|| {
-            if let Err(error) = header.closed.check_open() {
+            if let Err(error) = header.closed.check_open().and_then(|()| self.check_not_released()) {
                 return Some(Err(error));
             }
             if !self.is_primary() || header.lease.is_valid() {

@@ -54,6 +54,7 @@ pub use pages::{Access, Backend, BufferedPage, PageLoader, PageReader, ReadClass
 pub use placeholder::{
     FileClass, classify_new_file, list_logged_forks, load_slru_file, mark_relation_logged, resolve_file_class,
 };
+pub use release::RouteState;
 pub use routing::{Routing, WriteFence};
 pub use server::{ServerConfig, SharedServer};
 pub use settings::{ENFORCED_SETTINGS, PIPELINED_COMMIT_SETTING};

@@ -1,27 +1,101 @@
-//! The end of a primary that gives its log to a successor.
+//! The two ends of a swap: a primary that gives up its log, and a standby that leaves recovery.
+//!
+//! A released server can finish its running reads. It is then a private fork of the branch at the released LSN: it
+//! fetches no later page version, keeps the pages that it writes on local disk, and discards its WAL.
 
+use std::collections::BTreeMap;
 use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::SeqCst;
 
+use branchline_types::{Error, Result};
+use serde::{Deserialize, Serialize};
 use zerocopy::FromBytes;
 
-use crate::SharedServer;
+use crate::duties::Duties;
+use crate::sync::Notifier;
+use crate::{SharedServer, WriteFence};
+
+const RELEASED: u32 = 1;
+const DETACHED: u32 = 2;
 
 #[derive(FromBytes)]
 pub(crate) struct ReleaseState {
-    is_released: AtomicU32,
+    /// Zero, `RELEASED` or `DETACHED`. It never decreases.
+    phase: AtomicU32,
+    has_left_recovery: AtomicU32,
+    recovery_end: Notifier,
+}
+
+/// What the controllers have told a primary about its branch's endpoints.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RouteState {
+    min_versions: BTreeMap<String, u64>,
+    write_fence: (u64, WriteFence),
+    duties: Duties,
 }
 
 impl SharedServer {
-    /// Stops the output of every process that can write, for good.
+    /// Stops commits, and the output of every process that can write, for good. The result has every route change that
+    /// this server has confirmed, and later ones fail.
     ///
-    /// A result can depend on WAL that is only in PostgreSQL's buffers, such as a sequence's record. A flush that
-    /// follows this call therefore covers everything that any client has seen.
-    pub fn begin_release(&self) {
-        self.get_header().release.is_released.store(1, SeqCst);
+    /// Output can depend on WAL that is only in PostgreSQL's buffers, such as a sequence's record. A flush that follows
+    /// this call therefore covers everything that any client has seen, and every page that was evicted.
+    pub fn begin_release(&self) -> Result<RouteState> {
+        self.get_header().release.phase.fetch_max(RELEASED, SeqCst);
+        let routing = self.get_routing()?;
+        Ok(RouteState {
+            min_versions: routing.min_versions.clone(),
+            write_fence: routing.write_fence,
+            duties: routing.duties.clone(),
+        })
     }
 
     pub fn is_released(&self) -> bool {
-        self.get_header().release.is_released.load(SeqCst) != 0
+        self.get_header().release.phase.load(SeqCst) >= RELEASED
+    }
+
+    /// Call it after a change of the routing: the change then either is in `begin_release`'s result, or fails.
+    pub(crate) fn check_not_released(&self) -> Result<()> {
+        if self.is_released() { Err(Error::unavailable("the server has been replaced")) } else { Ok(()) }
+    }
+
+    /// Makes WAL flushes return without effect, so that readers can evict dirty pages. Returns false if a commit is waiting,
+    /// which would become visible.
+    pub fn detach_from_log(&self) -> bool {
+        assert!(self.is_released(), "a server that acknowledges commits needs its log");
+        if self.has_pending_commits() {
+            return false;
+        }
+        self.get_header().release.phase.store(DETACHED, SeqCst);
+        self.wake_wal_waiters();
+        true
+    }
+
+    pub(crate) fn is_detached(&self) -> bool {
+        self.get_header().release.phase.load(SeqCst) == DETACHED
+    }
+
+    /// Call it on a standby, before `begin_writing`.
+    pub fn inherit_route_state(&self, state: RouteState) -> Result<()> {
+        assert!(!self.is_primary(), "a primary's routes can be newer than its predecessor's");
+        self.update_routing(|routing| {
+            routing.min_versions = state.min_versions;
+            routing.write_fence = state.write_fence;
+            routing.duties = state.duties;
+        })
+    }
+
+    pub fn announce_end_of_recovery(&self) {
+        let state = &self.get_header().release;
+        state.has_left_recovery.store(1, SeqCst);
+        state.recovery_end.notify_all();
+    }
+
+    /// Returns once a promoted standby accepts writes.
+    pub fn wait_for_end_of_recovery(&self, is_cancelled: impl Fn() -> bool) -> Result<()> {
+        let header = self.get_header();
+        let has_left_recovery = || header.release.has_left_recovery.load(SeqCst) != 0;
+        header.release.recovery_end.wait_until(&header.closed, || has_left_recovery() || is_cancelled())?;
+        if has_left_recovery() { Ok(()) } else { Err(Error::unavailable("the server was not promoted")) }
     }
 }

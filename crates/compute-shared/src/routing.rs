@@ -145,7 +145,8 @@ impl SharedServer {
         self.update_routing(|routing| {
             let version = routing.min_versions.entry(endpoint.to_owned()).or_default();
             *version = min_version.max(*version);
-        })
+        })?;
+        self.check_not_released()
     }
 
     /// Call it before checking the write fence. Whoever sets a fence then either is seen, or sees this commit.
@@ -163,6 +164,7 @@ impl SharedServer {
 
     /// Has no effect after a call with a later `route_version`, or with the same one and a stricter `fence`.
     pub fn set_write_fence(&self, route_version: u64, fence: WriteFence) -> Result<()> {
-        self.update_routing(|routing| routing.write_fence = routing.write_fence.max((route_version, fence)))
+        self.update_routing(|routing| routing.write_fence = routing.write_fence.max((route_version, fence)))?;
+        self.check_not_released()
     }
 }

@@ -38,7 +38,6 @@ pub struct Hold {
     admission: Mutex<Admission>,
     pub pacer: Mutex<Pacer>,
     pub must_roll_back: bool,
-    pub may_leave_readers: bool,
 }
 
 impl Hold {
@@ -76,12 +75,7 @@ impl Gateway {
             let is_new = current.is_none();
             let hold = current.unwrap_or_else(|| {
                 let admission = Admission { switch_time: now, min_held_duration: Duration::ZERO, waiters: Vec::new() };
-                Arc::new(Hold {
-                    admission: Mutex::new(admission),
-                    pacer: Mutex::new(Pacer::new(now)),
-                    must_roll_back,
-                    may_leave_readers: call.may_leave_readers,
-                })
+                Arc::new(Hold { admission: Mutex::new(admission), pacer: Mutex::new(Pacer::new(now)), must_roll_back })
             });
             hold.update_limits(&call.limits, now);
             state.hold = Some((hold, expiry));
@@ -99,7 +93,9 @@ impl Gateway {
         let generation = self.update_hold(&call, start_time);
         let find_open_work = |handle: &SessionHandle| {
             let progress = handle.progress.lock();
-            if handle.is_replication || !progress.is_on_branch(call.branch) {
+            // A reader can still be on the server of an earlier swap.
+            let is_replaced = progress.target.as_ref().is_some_and(|target| self.is_replaced(target));
+            if handle.is_replication || !progress.is_on_branch(call.branch) || is_replaced {
                 return None;
             }
             // A session that has not seen the hold can still start a transaction.
@@ -133,7 +129,7 @@ impl Gateway {
         for handle in self.list_branch_sessions(call.branch) {
             match find_open_work(&handle) {
                 None => {}
-                Some(OpenWork::Reader) => report.reader_count += 1,
+                Some(OpenWork::Reader) => report.reader_pids.push(handle.progress.lock().cancel_target.get_pid()),
                 Some(OpenWork::Blocker { age, predicted_duration }) => {
                     report.add_blocker(age, predicted_duration);
                     blockers.push((age, handle.clone()));

@@ -112,15 +112,15 @@ impl Relay {
 
     /// Tells whether the open transaction can outlast a swap: it cannot write, and none of its statements would take a
     /// snapshot on the old server for a request that the client sends after the switch.
-    fn is_reader(&self, backend: &Backend, hold: &Hold) -> bool {
+    fn is_reader(&self, backend: &Backend) -> bool {
         if !backend.target.endpoint.as_ref().is_some_and(|endpoint| endpoint.is_read_only) {
             return false;
         }
         match backend.state.open_transaction {
             Some(OpenTransaction::Restartable { .. }) if !self.tracker.has_pending_requests() => true,
-            Some(OpenTransaction::FixedSnapshot) => hold.may_leave_readers,
+            Some(OpenTransaction::FixedSnapshot) => true,
             None if self.tracker.is_in_transaction() => false,
-            _ => hold.may_leave_readers && self.tracker.is_between_batches() && !self.may_create_transaction_state(),
+            _ => self.tracker.is_between_batches() && !self.may_create_transaction_state(),
         }
     }
 
@@ -218,8 +218,8 @@ impl Relay {
                 }
                 let new_position = backend.peer.get_forwarded_position() + self.client.get_forwarded_position();
                 if !has_received && new_position == forwarded_position {
-                    if let RelayMode::Hold(hold) = mode {
-                        handle.activity.lock().is_reader = self.is_reader(backend, hold);
+                    if matches!(mode, RelayMode::Hold(_)) {
+                        handle.activity.lock().is_reader = self.is_reader(backend);
                     }
                     return Poll::Pending;
                 }

@@ -47,7 +47,7 @@ pub use client::{FetchPace, GetWriterCommit, LogClient, Subscription};
 pub use protocol::{LEASE_DURATION, MAX_CLOCK_SKEW};
 pub use scan::CommitLocation;
 pub use server::{Config, run_service};
-pub use writer::{Handover, LogWriter, PreparedWriter, SourceEvent, WalSource, WriterObserver};
+pub use writer::{Handover, LogWriter, SourceEvent, Successor, WalSource, WriterObserver};
 
 /// Runs disk or CPU work outside the async workers.
 async fn run_blocking<T: Send + 'static>(work: impl FnOnce() -> Result<T> + Send + 'static) -> Result<T> {

@@ -20,6 +20,7 @@ use crate::errors::{
 use crate::files::use_page_reader;
 use crate::pipeline;
 use crate::postgres::{borrow_text, define_setting, finish_setting_check, is_in_recovery, read_global, sys};
+use crate::release;
 use crate::restrictions;
 use crate::startup::get_server;
 
@@ -27,6 +28,8 @@ use crate::startup::get_server;
 const LEASE_TIMEOUT: Duration = Duration::from_secs(10);
 /// Starts the query with which a gateway reads a session's state in order to move it away from a stale route.
 const SESSION_STATE_MARKER: &[u8] = b"/* branchline session state */";
+
+const REPLACEMENT_MESSAGE: &str = "the server has been replaced";
 
 static ENDPOINT: Mutex<String> = Mutex::new(String::new());
 static ROUTE_VERSION: AtomicU64 = AtomicU64::new(0);
@@ -116,6 +119,9 @@ pub fn check_lease(socket: c_int) {
 }
 
 fn wait_for_lease() {
+    if release::accept_input() {
+        return;
+    }
     if read_global!(MyBackendType) == sys::B_WAL_SENDER {
         crate::read_only::check_acquired_slot();
         // A WAL sender can send straight from the WAL buffers, without opening a segment.
@@ -140,6 +146,9 @@ fn describe_stale_route() -> Option<String> {
 }
 
 fn describe_route_change() -> Option<String> {
+    if release::has_stale_input() {
+        return Some(REPLACEMENT_MESSAGE.to_owned());
+    }
     let (endpoint, version) = (ENDPOINT.lock().expect("a panic aborts"), ROUTE_VERSION.load(Relaxed));
     let is_current = || get_server().get_routing().is_ok_and(|routing| routing.is_route_current(&endpoint, version));
     (!endpoint.is_empty() && !is_current())
@@ -178,10 +187,15 @@ fn admit_statement() {
         crate::outbound::shut_down_revoked_sockets();
     }
     take_io_error();
+    release::begin_statement();
     crate::read_only::take_simulated_recovery();
     prepare_spare_backend();
     if HAS_UNCHECKED_INPUT.swap(false, Relaxed) {
         wait_for_lease();
+    }
+    // SAFETY: it only reads a variable. A failed transaction must be able to roll back.
+    if release::has_stale_input() && IS_ADMITTED.load(Relaxed) && !unsafe { sys::IsAbortedTransactionBlockState() } {
+        raise_error(sys::ERROR, SERIALIZATION_FAILURE, REPLACEMENT_MESSAGE.to_owned());
     }
     enforce_read_only();
     if HAS_COMMITTED_INTERNALLY.load(Relaxed) {
@@ -262,6 +276,9 @@ pub fn check_transaction_may_write() {
     if !IS_COMMITTING.swap(true, Relaxed) {
         get_server().begin_commit();
     }
+    if get_server().is_released() {
+        raise_error(sys::ERROR, SERIALIZATION_FAILURE, REPLACEMENT_MESSAGE.to_owned());
+    }
     if get_write_fence() == WriteFence::AllTransactions {
         let message = "cannot commit: the endpoint \"writes\" has moved to another branch since the transaction began";
         raise_error(sys::ERROR, SERIALIZATION_FAILURE, message.to_owned());
@@ -270,6 +287,7 @@ pub fn check_transaction_may_write() {
 
 /// Runs once the transaction is aborted, or durable on the quorum.
 pub fn finish_transaction() {
+    release::finish_transaction();
     if IS_COMMITTING.swap(false, Relaxed) {
         get_server().finish_commit();
     }

@@ -63,6 +63,7 @@ pub fn configure_mode() {
 
 /// Implements `fdatasync` of a WAL segment.
 pub fn finish_flush() -> Result<()> {
+    crate::release::observe_flush();
     // The agent continues the log after the shutdown checkpoint, during which this variable is set.
     let is_shutting_down = read_global!(ExitOnAnyError);
     if is_enabled() && !is_shutting_down && !get_server().is_pipelining_suspended() {
@@ -78,9 +79,10 @@ pub fn suspend_for_process() {
         get_server().resume_pipelining();
     }
 
-    // The checkpointer reads only the records of prepared transactions, into local files.
+    // The checkpointer reads only the records of prepared transactions, into local files. The startup process reads
+    // only committed WAL, and a wait at each of its flushes would add round trips to a promotion.
     if is_enabled()
-        && read_global!(MyBackendType) != sys::B_CHECKPOINTER
+        && ![sys::B_CHECKPOINTER, sys::B_STARTUP].contains(&read_global!(MyBackendType))
         && !IS_SUSPENDED_FOR_PROCESS.swap(true, Relaxed)
     {
         // SAFETY: the callback ignores its arguments.

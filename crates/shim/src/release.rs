@@ -1,19 +1,63 @@
-//! What a primary may still do once it has begun to give its log to a successor.
+//! What a primary may still do once it has given its log to a successor, and how a standby reports its promotion.
+//!
+//! Only a backend of a read-only endpoint continues, and only with a snapshot that precedes the release or a request
+//! that arrived before it.
 
 #![allow(unsafe_code)]
 
+use std::cell::Cell;
 use std::ffi::c_int;
+use std::sync::Once;
 
-use crate::postgres::{read_global, sys};
-use crate::startup::find_server;
+use crate::admission::is_read_only_endpoint;
+use crate::agent_slots::is_agent_session;
+use crate::postgres::{is_in_recovery, read_global, sys};
+use crate::session_state::has_fixed_snapshot;
+use crate::startup::{find_server, get_server};
 
-/// The agent's sessions use the Unix socket.
-fn is_unix_socket(socket: c_int) -> bool {
-    let mut family: libc::sa_family_t = 0;
-    let mut length = size_of_val(&family) as libc::socklen_t;
-    // SAFETY: every address begins with its family, and the kernel truncates it to `length`.
-    unsafe { libc::getsockname(socket, (&raw mut family).cast(), &mut length) };
-    c_int::from(family) == libc::AF_UNIX
+/// When this backend's latest input arrived.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum InputState {
+    BeforeRelease,
+    /// After the release, in a transaction that already had its snapshot.
+    InOldSnapshot,
+    /// The successor may have acknowledged commits before the client sent it.
+    Stale,
+}
+
+thread_local! {
+    static INPUT_STATE: Cell<InputState> = const { Cell::new(InputState::BeforeRelease) };
+    /// Its last transaction ended before the release, so it has only earlier results and notifications to send.
+    static HAS_ONLY_OLD_OUTPUT: Cell<bool> = const { Cell::new(false) };
+}
+
+/// Runs after input has arrived. Returns true if the server is released, and the input needs no lease.
+pub fn accept_input() -> bool {
+    if !get_server().is_released() {
+        return false;
+    }
+    if is_read_only_endpoint() && INPUT_STATE.get() == InputState::BeforeRelease {
+        INPUT_STATE.set(if has_fixed_snapshot() { InputState::InOldSnapshot } else { InputState::Stale });
+    }
+    is_read_only_endpoint() || is_agent_session()
+}
+
+pub fn has_stale_input() -> bool {
+    INPUT_STATE.get() == InputState::Stale
+}
+
+pub fn begin_statement() {
+    HAS_ONLY_OLD_OUTPUT.set(false);
+}
+
+pub fn finish_transaction() {
+    // A procedure continues after its commit.
+    if read_global!(ActivePortal).is_null() && !get_server().is_released() {
+        HAS_ONLY_OLD_OUTPUT.set(true);
+    }
+    if INPUT_STATE.get() == InputState::InOldSnapshot {
+        INPUT_STATE.set(InputState::Stale);
+    }
 }
 
 /// Returns false for output that could reveal WAL which the successor does not get.
@@ -23,5 +67,26 @@ pub fn may_send(socket: c_int) -> bool {
     }
     let port = read_global!(MyProcPort);
     // SAFETY: the port lives as long as the process.
-    port.is_null() || unsafe { sys::Port::sock.read_value(port) } != socket || is_unix_socket(socket)
+    if port.is_null() || unsafe { sys::Port::sock.read_value(port) } != socket {
+        // A subscription's worker must neither confirm changes nor keep the publisher's slot.
+        // SAFETY: it only reads a variable.
+        return !unsafe { sys::IsLogicalWorker() };
+    }
+    read_global!(MyBackendType) == sys::B_BACKEND
+        && (HAS_ONLY_OLD_OUTPUT.get() || is_read_only_endpoint() || is_agent_session())
+}
+
+/// Runs at each WAL flush. The startup process flushes only during a promotion, and exits right after it.
+pub fn observe_flush() {
+    extern "C" fn announce_promotion(_: c_int, _: sys::Datum) {
+        if !is_in_recovery() {
+            get_server().announce_end_of_recovery();
+        }
+    }
+
+    static REGISTRATION: Once = Once::new();
+    if read_global!(MyBackendType) == sys::B_STARTUP {
+        // SAFETY: the callback ignores its arguments.
+        REGISTRATION.call_once(|| unsafe { sys::on_proc_exit(Some(announce_promotion), 0) });
+    }
 }

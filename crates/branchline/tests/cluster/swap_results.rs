@@ -3,7 +3,7 @@
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use branchline_metadata::Transaction;
-use branchline_metadata::records::ComputeRecord;
+use branchline_metadata::records::{ComputeRecord, ComputeStatusRecord};
 use branchline_runtime::install_previous_postgres;
 
 use crate::harness::*;
@@ -81,5 +81,35 @@ async fn fleet_swap_also_changes_the_build_of_stopped_branches_and_new_databases
     cluster.create_database("later", &[]).await;
     for branch in ["shop", "shop/stopped", "later"] {
         assert_eq!(cluster.run_sql(branch, "SHOW server_version_num").await, "180004", "{branch}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn long_report_finishes_on_the_old_server_with_its_snapshot() {
+    // Without pipelining, each eviction of a page that the report has pruned waits for a WAL flush.
+    for setting in ["branchline.pipelined_commit=on", "branchline.pipelined_commit=off"] {
+        let cluster = TestCluster::start().await;
+        cluster.create_database("shop", &["--cache-size", "16MB", "--set", setting, "--set", "autovacuum=off"]).await;
+        let setup = "CREATE TABLE items AS SELECT 0 AS amount, repeat('x', 500) FROM generate_series(1, 40000);
+            UPDATE items SET amount = 1";
+        cluster.run_sql("shop", setup).await;
+        let report = connect_to_uri(&cluster.get_endpoint_uri("shop", "reads").await).await.unwrap();
+        let read_total =
+            async || report.query_typed("SELECT sum(amount) FROM items", &[]).await.unwrap()[0].get::<_, i64>(0);
+        report.batch_execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1").await.unwrap();
+        for _ in 0..2 {
+            let summary = cluster.run_json(&["swap", "shop"]).await["swap"].clone();
+            assert_eq!(summary["ended_connections"], serde_json::json!([]));
+            cluster.run_sql("shop", "UPDATE items SET amount = amount + 1").await;
+            cluster.run_sql("shop", "VACUUM items").await;
+        }
+        // This outlasts a replaced server that has no reader.
+        report.batch_execute("SELECT pg_sleep(5)").await.unwrap();
+        assert_eq!([read_total().await, read_total().await], [40_000; 2]);
+        report.batch_execute("COMMIT").await.unwrap();
+        assert_eq!(read_total().await, 120_000);
+        let metadata = cluster.open_metadata();
+        let has_one_server = async || metadata.list_records::<ComputeStatusRecord>(&()).await.unwrap().len() == 1;
+        wait_until("the replaced servers have ended", has_one_server).await;
     }
 }

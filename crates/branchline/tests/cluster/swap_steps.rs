@@ -62,7 +62,6 @@ impl ManualSwap {
             replacement_address,
             gateway_addresses,
             is_forced: false,
-            pause_count: usize::MAX,
             remaining_time: TIMEOUT,
         };
         let has_switched = async || {

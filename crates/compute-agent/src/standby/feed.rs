@@ -13,6 +13,7 @@ use branchline_log::{Subscription, WalBatch};
 use branchline_page_protocol::decode_file_change;
 use branchline_postgres_format::{ControlFile, Record, ResourceManager, WalDecoder};
 use branchline_types::{Error, Key, LogPosition, Lsn, Result};
+use bytes::Bytes;
 use futures::FutureExt;
 use tokio::net::UnixListener;
 use tokio::runtime::Handle;
@@ -50,8 +51,24 @@ pub struct FeedSource {
     pub directory: Arc<ServerDirectory>,
 }
 
+/// The end of the predecessor's WAL.
+#[derive(Clone)]
+pub struct WalTail {
+    pub end_lsn: Lsn,
+    pub bytes: Bytes,
+}
+
+impl WalTail {
+    /// Returns `None` if the tail begins after `lsn`.
+    fn get_bytes_from(&self, lsn: Lsn) -> Option<Bytes> {
+        let offset = self.bytes.len().checked_sub(self.end_lsn.0.saturating_sub(lsn.0) as usize)?;
+        Some(self.bytes.slice(offset..))
+    }
+}
+
 /// Dropping it stops the feed.
 pub struct WalFeed {
+    tail: watch::Sender<Option<WalTail>>,
     progress: watch::Sender<FeedProgress>,
     _stop_guard: DropGuard,
 }
@@ -67,15 +84,21 @@ impl WalFeed {
         let progress = watch::Sender::new(FeedProgress { replay_lsn: source.start.lsn, ..Default::default() });
         let (stop, runtime, feed_progress) = (CancellationToken::new(), Handle::current(), progress.clone());
         let stop_guard = stop.clone().drop_guard();
+        let (tail, tail_receiver) = watch::channel(None);
         // Page loads block, so the feed has its own thread.
         std::thread::Builder::new().name("standby-feed".into()).spawn(move || {
             if let Some(Err(error)) =
-                runtime.block_on(stop.run_until_cancelled(run_feed(source, listener, &feed_progress)))
+                runtime.block_on(stop.run_until_cancelled(run_feed(source, listener, tail_receiver, &feed_progress)))
             {
                 report_failure(&feed_progress, error);
             }
         })?;
-        Ok(Self { progress, _stop_guard: stop_guard })
+        Ok(Self { tail, progress, _stop_guard: stop_guard })
+    }
+
+    /// The feed uses `tail` instead of waiting for the log servers, and sends nothing after it.
+    pub fn finish_with(&self, tail: WalTail) {
+        self.tail.send_replace(Some(tail));
     }
 
     pub fn get_progress(&self) -> FeedProgress {
@@ -104,6 +127,7 @@ async fn wait_for_replay(progress: &watch::Sender<FeedProgress>, lsn: Lsn) -> Re
 async fn run_feed(
     mut source: FeedSource,
     listener: UnixListener,
+    mut tail: watch::Receiver<Option<WalTail>>,
     progress: &watch::Sender<FeedProgress>,
 ) -> Result<()> {
     let (system_identifier, timeline) = (source.control.system_identifier, source.control.checkpoint.timeline);
@@ -125,16 +149,18 @@ async fn run_feed(
     let cache_pages = source.shared.get_statistics().capacity_pages as usize;
     let window_pages = (cache_pages / WINDOW_CACHE_DIVISOR).clamp(1, MAX_WINDOW_PAGES);
     let (mut window_keys, mut window_start) = (HashSet::new(), source.start.lsn);
-    let (mut keys, mut wal) = (Vec::new(), Vec::new());
+    let mut keys = Vec::new();
     loop {
         let start_lsn = decoder.get_input_lsn();
         wait_for_replay(progress, Lsn(start_lsn.0.saturating_sub(MAX_UNREPLAYED_BYTES))).await?;
-        wal.clear();
-        wal.extend_from_slice(&source.subscription.receive_batch().await?.bytes);
-        while wal.len() < MAX_BATCH_BYTES
-            && let Some(batch) = source.subscription.receive_batch().now_or_never()
-        {
-            wal.extend_from_slice(&batch?.bytes);
+        let get_remainder = |tail: &Option<WalTail>| tail.as_ref()?.get_bytes_from(start_lsn);
+        let wal = tokio::select! {
+            biased;
+            Ok(tail) = tail.wait_for(|tail| get_remainder(tail).is_some()) => get_remainder(&tail).unwrap_or_default(),
+            wal = receive_wal(&mut source.subscription) => wal?,
+        };
+        if tail.borrow().as_ref().is_some_and(|tail| start_lsn >= tail.end_lsn) {
+            return std::future::pending().await;
         }
         let (mut input, mut sent_length) = (&wal[..], 0);
         while sent_length < wal.len() {
@@ -162,6 +188,16 @@ async fn run_feed(
             }
         }
     }
+}
+
+async fn receive_wal(subscription: &mut Subscription<WalBatch>) -> Result<Bytes> {
+    let mut wal = subscription.receive_batch().await?.bytes.to_vec();
+    while wal.len() < MAX_BATCH_BYTES
+        && let Some(batch) = subscription.receive_batch().now_or_never()
+    {
+        wal.extend_from_slice(&batch?.bytes);
+    }
+    Ok(wal.into())
 }
 
 /// A walreceiver starts at the beginning of a segment. It gets its own bytes back, up to the standby's start.

@@ -20,8 +20,6 @@ pub struct DrainOptions {
     pub timeout: Duration,
     /// Transactions that do not end are rolled back.
     pub is_forced: bool,
-    /// See [`HoldConnections::may_leave_readers`].
-    pub may_leave_readers: bool,
     /// How long a hold continues without another call. It must cover a readiness check, and the switch.
     pub hold_lifetime: Duration,
 }
@@ -40,7 +38,7 @@ pub async fn drain_transactions<T, F: Future<Output = Result<T>>>(
     options: DrainOptions,
     check_readiness: impl Fn() -> F,
 ) -> Result<DrainOutcome<T>> {
-    let DrainOptions { branch, may_leave_readers, .. } = options;
+    let branch = options.branch;
     let mut readiness = check_readiness().await?;
     let start_time = Instant::now();
     let mut pause_start_time = start_time;
@@ -57,7 +55,7 @@ pub async fn drain_transactions<T, F: Future<Output = Result<T>>>(
                 };
                 let call_timeout = timeout + policy.get_reply_margin();
                 let expires_after = call_timeout + options.hold_lifetime;
-                let request = HoldConnections { branch, limits, may_leave_readers, timeout, expires_after };
+                let request = HoldConnections { branch, limits, timeout, expires_after };
                 report = gateways.collect_reports(&request, call_timeout).await?;
                 tracing::trace!(%branch, ?limits, report.blocker_count, ?report.remaining_time, "held connections");
                 policy.handle_report(&report, start_time.elapsed())

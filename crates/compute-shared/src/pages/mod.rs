@@ -115,9 +115,16 @@ impl SharedServer {
     pub fn write_page(&self, key: &Key, page: &Page, backend: &impl Backend) -> Result<()> {
         // PostgreSQL flushes WAL only up to the page's LSN, which setting the all-visible flag does not advance.
         let lsn = backend.get_wal_position();
-        let local_state = extract_local_state(key, page, |xid| backend.is_xid_running(xid));
+        // After a release, `lsn` may be a position of the successor's WAL.
+        let is_released = self.is_released();
+        let local_state = match is_released {
+            true => LocalState::WholePage,
+            false => extract_local_state(key, page, |xid| backend.is_xid_running(xid)),
+        };
         let mut slot = self.lock_slot(key)?;
-        self.record_write(&slot, lsn);
+        if !is_released {
+            self.record_write(&slot, lsn);
+        }
         let record = self.get_write_record(slot.get_hash());
         if local_state != LocalState::None {
             record.has_spilled.store(1, Relaxed);
@@ -186,7 +193,10 @@ impl SharedServer {
 
     /// Forgets `blocks` of a file that is being created, truncated or removed. They then read as zeros.
     pub fn discard_pages(&self, path: RelationPath, blocks: Range<u32>, backend: &impl Backend) -> Result<()> {
-        self.get_relation_lsn(path.file.relation).advance_to(backend.get_wal_position());
+        let lsn = backend.get_wal_position();
+        if !self.is_released() {
+            self.get_relation_lsn(path.file.relation).advance_to(lsn);
+        }
         if blocks.is_empty() {
             return Ok(());
         }

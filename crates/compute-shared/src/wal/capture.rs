@@ -49,6 +49,9 @@ impl SharedServer {
     ) -> Result<Range<Lsn>> {
         let header = self.get_header();
         header.wal.promotion.wait_until(&header.closed, || self.is_primary())?;
+        if self.is_detached() {
+            return Ok(range.start..range.start);
+        }
         let written_lsn = header.wal.capture.written_lsn.get_lsn();
         let is_aligned = range.start.0.is_multiple_of(PAGE_BYTES) && range.end.0.is_multiple_of(PAGE_BYTES);
         if !is_aligned || range.start > written_lsn || range.end < written_lsn {
@@ -61,6 +64,9 @@ impl SharedServer {
         for start_lsn in (range.start.0..range.end.0).step_by(MAX_PART_BYTES as usize).map(Lsn) {
             let part = start_lsn..range.end.min(start_lsn + MAX_PART_BYTES);
             self.wait_for_commit(Lsn(part.end.0.saturating_sub(RING_BYTES)))?;
+            if self.is_detached() {
+                return Ok(range.start..range.start);
+            }
             used_lsn = loop {
                 if let Some(lsn) = self.capture_part(part.clone(), &read_source, &mut mark_logged, &mut bytes)? {
                     break lsn;

@@ -7,11 +7,11 @@ use std::num::NonZeroU32;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicU32, AtomicU64};
 
-use branchline_types::{Lsn, Result};
+use branchline_types::Lsn;
 use rustix::thread::futex::{self, Flags};
 use zerocopy::FromBytes;
 
-use crate::sync::{AtomicLsn, ClosedFlag};
+use crate::sync::AtomicLsn;
 
 /// One for each bit of a futex mask.
 const GROUP_COUNT: usize = u32::BITS as usize;
@@ -47,18 +47,25 @@ impl CommitWaiters {
         }
     }
 
-    /// Sleeps without a timeout: `SharedServer::close` wakes every group.
-    pub fn wait_for_commit(&self, lsn: Lsn, get_batch_number: impl Fn() -> u32, closed: &ClosedFlag) -> Result<()> {
+    /// Returns false once `is_abandoned`. It sleeps without a timeout, so whoever causes that wakes every group.
+    pub fn wait_for_commit(
+        &self,
+        lsn: Lsn,
+        get_batch_number: impl Fn() -> u32,
+        is_abandoned: impl Fn() -> bool,
+    ) -> bool {
         while self.committed_lsn.get_lsn() < lsn {
             let (sequence, index) = (self.sequence.load(SeqCst), get_batch_number() as usize % GROUP_COUNT);
             self.min_lsns[index].fetch_min(lsn.0, SeqCst);
             if self.committed_lsn.get_lsn() < lsn {
-                closed.check_open()?;
+                if is_abandoned() {
+                    return false;
+                }
                 let mask = NonZeroU32::new(1 << index).expect("one bit is set");
                 // A changed sequence and a signal both mean that the loop checks again.
                 let _ = futex::wait_bitset(&self.sequence, Flags::empty(), sequence, None, mask);
             }
         }
-        Ok(())
+        true
     }
 }

@@ -96,7 +96,8 @@ impl SharedServer {
         self.signal_wal_event();
     }
 
-    fn signal_wal_event(&self) {
+    /// Makes the agent poll for WAL.
+    pub fn signal_wal_event(&self) {
         rustix::io::write(&self.wal_event, &1u64.to_ne_bytes()).expect("an eventfd accepts writes");
     }
 
@@ -137,6 +138,11 @@ impl SharedServer {
         Ok(Some((lsn, bytes)))
     }
 
+    /// Returns the end of the last whole record that PostgreSQL has written.
+    pub fn get_record_boundary(&self) -> Lsn {
+        self.get_header().wal.capture.boundary.get_lsn()
+    }
+
     pub fn get_wal_event(&self) -> BorrowedFd<'_> {
         self.wal_event.as_fd()
     }
@@ -165,13 +171,14 @@ impl SharedServer {
 
     /// Returns once every whole record passed to [`Self::append_wal`] is on a quorum. No signal interrupts it.
     pub fn wait_for_quorum(&self) -> Result<()> {
-        self.wait_for_commit(self.get_header().wal.capture.boundary.get_lsn())
+        self.wait_for_commit(self.get_record_boundary())
     }
 
     pub fn wait_for_commit(&self, lsn: Lsn) -> Result<()> {
         let Header { closed, wal: WalRing { consumer, waiters, .. }, .. } = self.get_header();
         let get_batch_number =
             || consumer.batch_count.load(SeqCst).wrapping_add((lsn > consumer.taken_lsn.get_lsn()).into());
-        waiters.wait_for_commit(lsn, get_batch_number, closed)
+        let is_abandoned = || self.is_detached() || closed.check_open().is_err();
+        if waiters.wait_for_commit(lsn, get_batch_number, is_abandoned) { Ok(()) } else { closed.check_open() }
     }
 }

@@ -2,14 +2,13 @@
 //!
 //! 1. The `ComputeRecord` gains a replacement, which its agent starts as a hot standby and warms.
 //! 2. Once it is warm and has caught up, gateways open a backend on it for each connection.
-//! 3. Gateways hold new transactions. If the open ones do not end within the pause budget, they resume and the swap
-//!    tries again later.
-//! 4. The old server releases the log. One etcd transaction opens the replacement's epoch and makes it the primary.
+//! 3. Gateways hold the transactions that would not end before the switch.
+//! 4. The old server hands its log to the replacement, which is promoted, and then records itself as the primary.
 //! 5. Gateways resume on the new server.
 //!
-//! The old server's agent performs steps 2 to 5. Until that transaction, removing the replacement abandons the swap.
-//! Replacements expire, so a controller can fail at any step. A server that is dead or hung is fenced
-//! and restarted instead.
+//! The old server's agent performs steps 2 to 5. Until that record, removing the replacement abandons the swap.
+//! Replacements expire, so a controller can fail at any step. A server that is dead or hung is fenced and restarted
+//! instead.
 
 mod installation;
 mod switchover;
@@ -33,7 +32,8 @@ use crate::resources::CacheDemand;
 use crate::{computes, names, nodes};
 
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(300);
-/// A swap renews its replacement between attempts, which each take less than this.
+const INITIAL_PROGRESS: &str = "the replacement is starting";
+/// A swap renews its replacement much more often.
 const REPLACEMENT_LIFETIME: Duration = Duration::from_secs(30);
 /// Longer than the agent's own probe.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -88,7 +88,7 @@ async fn build_assignment(
     let (transaction, plan) = match &current {
         Some(current) if is_responsive(controller, &current.primary).await => {
             prepare_primary(controller, current).await?;
-            let record = set_replacement(controller, current, spec, "the replacement is starting");
+            let record = set_replacement(controller, current, spec, INITIAL_PROGRESS);
             (Transaction::new().put_record(&record), SwapPlan::Switch)
         }
         Some(_) => (spec.build_promotion(&controller.metadata, branch).await?, SwapPlan::Restart),
@@ -168,7 +168,7 @@ fn build_abandonment(current: &Versioned<ComputeRecord>) -> Transaction {
     Transaction::new().require_unchanged(current).put_record(&record)
 }
 
-/// Removes the replacements of swaps whose controllers have failed, and the pins of standbys that no longer exist.
+/// Removes the replacements of swaps whose controllers have failed, and the pins of servers that no longer exist.
 pub async fn clean_up_swaps(controller: &Controller) -> Result<()> {
     let (metadata, now) = (&controller.metadata, controller.clock.get_time());
     for compute in controller.computes.list_records(&()) {
@@ -178,7 +178,14 @@ pub async fn clean_up_swaps(controller: &Controller) -> Result<()> {
     }
     for pin in metadata.list_records::<ReaderPinRecord>(&()).await? {
         let compute = metadata.get_record::<ComputeRecord>(&pin.branch).await?;
-        if compute.and_then(|compute| compute.value.replacement).is_none_or(|new| new.spec.id != pin.holder) {
+        // A replaced server has a status while it finishes its readers.
+        let status = controller.compute_statuses.get_record(&(pin.branch, pin.holder));
+        let node = status.and_then(|status| controller.nodes.get_record(&status.node));
+        let is_reading = |compute: &ComputeRecord| {
+            compute.replacement.as_ref().is_some_and(|new| new.spec.id == pin.holder)
+                || (compute.primary.id != pin.holder && node.is_some_and(|node| node.is_reachable))
+        };
+        if !compute.as_deref().is_some_and(is_reading) {
             let key = (pin.branch, pin.holder);
             metadata.commit_transaction(Transaction::new().delete_record::<ReaderPinRecord>(&key)).await?;
         }

@@ -1,26 +1,29 @@
 //! The attempts to move a branch's writes from its primary to a replacement.
 
+use std::convert::Infallible;
 use std::time::Duration;
 
 use branchline_metadata::records::{ComputeRecord, ComputeSpec, NodeRecord, NodeRole, Replacement};
-use branchline_metadata::{TableCache, Transaction, Versioned};
-use branchline_rpc::calls::agent::{AttemptSwitch, SwitchOutcome};
+use branchline_metadata::{TableCache, Transaction};
+use branchline_rpc::calls::agent::{AttemptSwitch, GetSwitchReport, SwitchOutcome};
 use branchline_rpc::calls::gateway::CancelSwap;
+use branchline_rpc::calls::swap_timeouts::{CALL_TIMEOUT, MAX_ATTEMPT_OVERHEAD, PROMOTION_CALL_TIMEOUT};
 use branchline_types::{BranchId, ComputeId, Error, NodeName, Result};
 use futures::future::join_all;
-use tokio::time::{Instant, sleep};
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep, timeout};
 
-use super::{build_abandonment, is_responsive, set_replacement, summarize_restart};
+use super::{INITIAL_PROGRESS, build_abandonment, is_responsive, set_replacement, summarize_restart};
 use crate::api::SwapSummary;
-use crate::controller::Controller;
+use crate::computes;
+use crate::controller::{Controller, retry_until_timeout};
 
 /// Separates pauses, so that no second contains two.
-const PAUSE_INTERVAL: Duration = Duration::from_secs(2);
+const PAUSE_INTERVAL: Duration = Duration::from_secs(1);
 const RETRY_DELAY: Duration = Duration::from_millis(10);
 const RENEWAL_INTERVAL: Duration = Duration::from_millis(400);
-/// Less than `REPLACEMENT_LIFETIME`.
-const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(25);
-const CANCELLATION_TIMEOUT: Duration = Duration::from_secs(3);
+/// Bounds how long gateways keep spare backends after the failure of both the controller and the old server's agent.
+const MAX_DRAIN_TIME: Duration = Duration::from_secs(300);
 
 pub struct Switchover<'a> {
     pub controller: &'a Controller,
@@ -35,76 +38,97 @@ pub struct Switchover<'a> {
 impl Switchover<'_> {
     /// Returns once the new server is the primary. After an error, the old one is.
     pub async fn run_attempts(&self) -> Result<SwapSummary> {
-        let result = self.repeat_attempts().await;
-        let Err(error) = result else { return result };
-        let (cancellation, gateways) = (CancelSwap { branch: self.branch }, self.list_gateway_addresses());
-        // A gateway that misses the call closes its spare backends when they expire.
-        let rpc = &self.controller.context.rpc;
-        let cancellations = gateways.iter().map(|address| rpc.send_call(address, &cancellation, CANCELLATION_TIMEOUT));
-        let (abandonment, _) = tokio::join!(self.abandon_swap(), join_all(cancellations));
-        // The promotion can have committed although its reply was an error.
-        if abandonment? { Err(error) } else { Ok(summarize_restart(error)) }
+        let mut summary = SwapSummary::default();
+        let progress = Mutex::new(INITIAL_PROGRESS.to_owned());
+        let result = tokio::select! {
+            result = self.repeat_attempts(&mut summary, &progress) => result,
+            never = self.renew_replacement(&progress) => match never {},
+        };
+        // The promotion can have been recorded although its reply was an error.
+        if result.is_err() && tokio::join!(self.abandon_swap(), self.cancel_at_gateways()).0? {
+            result?;
+        }
+        computes::wait_for_compute(self.controller, self.branch).await?;
+        // Only the new server knows how it began: another controller may have led the switch, or a reply may be lost.
+        let request = GetSwitchReport { branch: self.branch };
+        let get_report = || computes::call_agent(self.controller, self.branch, &request, CALL_TIMEOUT);
+        let Some(report) = retry_until_timeout(PROMOTION_CALL_TIMEOUT, get_report).await?.flatten() else {
+            return Ok(summarize_restart("a server failed during the swap"));
+        };
+        Ok(SwapSummary {
+            connection_count: report.connection_count,
+            ended_connections: report.blockers.iter().chain(&report.unmovable).map(ToString::to_string).collect(),
+            ended_replication_count: report.unmovable.iter().filter(|ended| ended.is_replication).count(),
+            ..summary
+        })
     }
 
-    async fn repeat_attempts(&self) -> Result<SwapSummary> {
-        let (mut pause_count, mut last_renewal, mut progress) = (0, Instant::now(), String::new());
+    async fn repeat_attempts(&self, summary: &mut SwapSummary, progress: &Mutex<String>) -> Result<()> {
+        let metadata = &self.controller.metadata;
         loop {
-            let record = self.controller.metadata.get_record::<ComputeRecord>(&self.branch).await?;
+            let record = metadata.get_record::<ComputeRecord>(&self.branch).await?;
             if record.as_ref().is_some_and(|record| record.primary.id == self.id) {
-                return Ok(summarize_restart("the old server failed, or did not confirm the switch"));
+                return Ok(());
             }
             let replacement = record.as_ref().and_then(|record| self.get_replacement(record));
-            let (Some(record), Some(replacement)) = (&record, replacement) else {
+            let (Some(record), Some(Replacement { spec, .. })) = (&record, replacement) else {
                 return Err(Error::refused(
                     "the swap was abandoned, because the server was stopped or replaced meanwhile",
                 ));
             };
-            let spec = replacement.spec.clone();
             if !is_responsive(self.controller, &record.primary).await {
-                let promotion = spec.build_promotion(&self.controller.metadata, self.branch).await?;
-                self.controller.metadata.commit_transaction(promotion.require_unchanged(record)).await?;
+                let promotion = spec.build_promotion(metadata, self.branch).await?;
+                metadata.commit_transaction(promotion.require_unchanged(record)).await?;
                 continue;
             }
-            if last_renewal.elapsed() > RENEWAL_INTERVAL {
-                self.replace_record(record, set_replacement(self.controller, record, spec, &progress)).await?;
-                last_renewal = Instant::now();
-                continue;
-            }
-            let retry_delay;
-            (progress, retry_delay) = match self.attempt_switch(&record.primary, &spec, pause_count).await? {
-                SwitchOutcome::Switched { pause, report } => {
-                    let ended_connections = report.blockers.iter().chain(&report.unmovable).map(ToString::to_string);
-                    return Ok(SwapSummary {
-                        restart_reason: None,
-                        pause_micros: pause.as_micros() as u64,
-                        abandoned_pause_count: pause_count,
-                        connection_count: report.connection_count,
-                        ended_connections: ended_connections.collect(),
-                        ended_replication_count: report.unmovable.iter().filter(|ended| ended.is_replication).count(),
+            let (description, retry_delay) = match self.attempt_switch(&record.primary, spec).await? {
+                SwitchOutcome::Switched { pause } => {
+                    summary.pause_micros = pause.as_micros() as u64;
+                    let recording = self.controller.computes.wait_until(|computes| {
+                        computes.get_record(&self.branch).filter(|record| record.primary.id == self.id)
                     });
+                    timeout(CALL_TIMEOUT, recording).await.ok();
+                    continue;
                 }
                 SwitchOutcome::NotReady(description) => (description, RETRY_DELAY),
                 SwitchOutcome::Blocked(description) => {
-                    tracing::info!(branch = %self.branch, obstacle = description, "a swap resumed the connections");
-                    pause_count += 1;
+                    tracing::info!(branch = %self.branch, reason = description, "a swap resumed the connections");
+                    summary.abandoned_pause_count += 1;
                     (description, PAUSE_INTERVAL)
                 }
             };
             if Instant::now() + retry_delay > self.deadline {
-                return Err(Error::refused(format!("the swap timed out with nothing changed: {progress}")));
+                return Err(Error::refused(format!("the swap timed out with nothing changed: {description}")));
             }
+            *progress.lock() = description;
             sleep(retry_delay).await;
         }
     }
 
-    fn get_replacement<'r>(&self, record: &'r ComputeRecord) -> Option<&'r Replacement> {
-        record.replacement.as_ref().filter(|replacement| replacement.spec.id == self.id)
+    /// Keeps the replacement from expiring, and publishes `progress`. A failed renewal is repeated like any other.
+    async fn renew_replacement(&self, progress: &Mutex<String>) -> Infallible {
+        loop {
+            sleep(RENEWAL_INTERVAL).await;
+            if let Some(record) = self.controller.computes.get_record(&self.branch)
+                && let Some(replacement) = self.get_replacement(&record)
+            {
+                let renewed = set_replacement(self.controller, &record, replacement.spec.clone(), &progress.lock());
+                let transaction = Transaction::new().require_unchanged(&record).put_record(&renewed);
+                self.controller.metadata.commit_transaction(transaction).await.ok();
+            }
+        }
     }
 
-    /// The caller rereads the record, so a conflict is not an error.
-    async fn replace_record(&self, current: &Versioned<ComputeRecord>, new: ComputeRecord) -> Result<()> {
-        let transaction = Transaction::new().require_unchanged(current).put_record(&new);
-        self.controller.metadata.commit_transaction(transaction).await.map(drop)
+    /// A gateway that misses the call closes its spare backends when they expire.
+    async fn cancel_at_gateways(&self) {
+        let request = CancelSwap { branch: self.branch };
+        let rpc = &self.controller.context.rpc;
+        join_all(self.list_gateway_addresses().iter().map(|address| rpc.send_call(address, &request, CALL_TIMEOUT)))
+            .await;
+    }
+
+    fn get_replacement<'r>(&self, record: &'r ComputeRecord) -> Option<&'r Replacement> {
+        record.replacement.as_ref().filter(|replacement| replacement.spec.id == self.id)
     }
 
     /// Returns false if it is too late, because the new server is the primary.
@@ -127,7 +151,7 @@ impl Switchover<'_> {
         gateways.map(|gateway| gateway.control_address.clone()).collect()
     }
 
-    async fn attempt_switch(&self, old: &ComputeSpec, new: &ComputeSpec, pause_count: usize) -> Result<SwitchOutcome> {
+    async fn attempt_switch(&self, old: &ComputeSpec, new: &ComputeSpec) -> Result<SwitchOutcome> {
         let nodes = &self.controller.nodes;
         let request = AttemptSwitch {
             compute: old.id,
@@ -135,14 +159,16 @@ impl Switchover<'_> {
             replacement_address: find_control_address(nodes, &new.node)?,
             gateway_addresses: self.list_gateway_addresses(),
             is_forced: self.is_forced,
-            pause_count,
-            remaining_time: self.deadline.saturating_duration_since(Instant::now()),
+            remaining_time: self.deadline.saturating_duration_since(Instant::now()).min(MAX_DRAIN_TIME),
         };
         let result = tokio::select! {
-            result = self.controller.call_node(&old.node, &request, ATTEMPT_TIMEOUT) => result,
+            result = self.controller.call_node(&old.node, &request, request.remaining_time + MAX_ATTEMPT_OVERHEAD) => result,
             error = nodes.wait_until(|nodes| find_control_address(nodes, &old.node).err()) => Err(error),
         };
         match result {
+            Err(error) if error.is_retryable() && Instant::now() + PAUSE_INTERVAL > self.deadline => {
+                Err(Error::internal(format!("the swap timed out, and the old server may restart: {error}")))
+            }
             Err(error) if error.is_retryable() => Ok(SwitchOutcome::NotReady(error.message)),
             result => result,
         }

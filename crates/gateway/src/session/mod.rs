@@ -300,7 +300,7 @@ impl<'a> Session<'a> {
 
 impl Gateway {
     /// Tells whether the branch runs on another server, so that the target's can no longer commit.
-    fn is_replaced(&self, target: &Target) -> bool {
+    pub(crate) fn is_replaced(&self, target: &Target) -> bool {
         self.directory.find_server(target.branch).is_some_and(|server| server != target.server)
     }
 

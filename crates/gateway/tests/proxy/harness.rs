@@ -44,7 +44,7 @@ pub fn get_seed_count() -> u64 {
 }
 
 pub fn build_hold(limits: HoldLimits, timeout: Duration) -> HoldConnections {
-    HoldConnections { branch: MAIN, limits, may_leave_readers: true, timeout, expires_after: TIMEOUT }
+    HoldConnections { branch: MAIN, limits, timeout, expires_after: TIMEOUT }
 }
 
 fn start_with_shim(server: &StockServer, library_directory: &Path) {

@@ -225,10 +225,10 @@ async fn long_reads_with_a_fixed_snapshot_finish_on_the_old_server() {
     let swap_servers = async {
         setup.wait_for_sql(0, "exists (select from pg_locks where not granted)").await;
         let mut report = SwapReport::default();
-        while report.reader_count < 2 {
+        while report.reader_pids.len() < 2 {
             report = setup.send_call(build_hold(HoldLimits::default(), Duration::from_millis(100))).await;
         }
-        assert_eq!((report.reader_count, report.blocker_count), (2, 1));
+        assert_eq!((report.reader_pids.len(), report.blocker_count), (2, 1));
         committed.run_sql("commit").await;
         assert!(setup.send_call(build_hold(HoldLimits::default(), TIMEOUT)).await.is_drained());
         setup.send_call(ResumeConnections { branch: MAIN, server: Some(setup.get_address(1)) }).await;

@@ -53,13 +53,13 @@ impl WriterObserver for CommitTracker {
 }
 
 impl LogClient {
-    /// Returns a new writer's tag, and the observer that it must report to.
+    /// Returns the observer that the writer must report to.
     pub(crate) fn register_writer(
         &self,
         branch: BranchId,
+        tag: WriterTag,
         observer: Arc<dyn WriterObserver>,
-    ) -> (WriterTag, Arc<dyn WriterObserver>) {
-        let tag = WriterTag(rand::random());
+    ) -> Arc<dyn WriterObserver> {
         let commit_lsn = Arc::<AtomicU64>::default();
         let mut writers = self.0.local_writers.lock();
         // Purged branches are removed only before the table grows, which costs constant time on average.
@@ -69,7 +69,7 @@ impl LogClient {
             writers.reserve(writer_count);
         }
         writers.insert(branch, (tag, commit_lsn.clone()));
-        (tag, Arc::new(CommitTracker { observer, commit_lsn }))
+        Arc::new(CommitTracker { observer, commit_lsn })
     }
 
     pub fn get_writer_commit(&self, request: &GetWriterCommit) -> Lsn {

@@ -2,8 +2,8 @@
 //!
 //! A journal does not show whether an epoch was recorded, but its [`WriterTag`] makes that irrelevant:
 //!
-//! - A writer sends chunks only once its first epoch is recorded. So chunks with a new tag prove a takeover or a
-//!   handover, and the first of them starts where the previous writer's WAL ends. Any later WAL of that writer is void.
+//! - A writer sends chunks only once its first epoch is recorded. So chunks with a new tag prove a takeover,
+//!   and the first of them starts where the previous writer's WAL ends. Any later WAL of that writer is void.
 //! - A writer's further epochs, recorded or not, continue one byte string. So the longest holds all of its commits.
 
 use std::collections::BTreeMap;

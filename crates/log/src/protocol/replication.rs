@@ -103,12 +103,13 @@ impl Progress {
         &mut self,
         chunks: &VecDeque<Chunk>,
         commit_lsn: Lsn,
+        last_request: LeaseRequest,
         send: &mut impl FnMut(&NodeName, Append),
     ) {
         let unsent = self.sent_lsn..commit_lsn.min(self.acknowledged_lsn + MAX_IN_FLIGHT_BYTES);
         let chunks = chunks.iter().filter(|chunk| chunk.get_end_lsn() > unsent.start && chunk.start_lsn < unsent.end);
         for (chunk, lease) in
-            chunks.map(|chunk| (Some(chunk.clone()), LeaseRequest::Keep)).chain([(None, LeaseRequest::Release)])
+            chunks.map(|chunk| (Some(chunk.clone()), LeaseRequest::Keep)).chain([(None, last_request)])
         {
             let message = self.build_message(chunk, commit_lsn, lease);
             send(&self.node, message);

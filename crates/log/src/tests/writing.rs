@@ -7,8 +7,8 @@ use branchline_types::{ComputeId, ErrorKind};
 
 use super::cluster::{Cluster, wait_until};
 use super::workload::{Observer, START, TestWriter, append_filler};
-use crate::LogWriter;
 use crate::clock::BootTime;
+use crate::{LogWriter, Successor};
 
 #[tokio::test(flavor = "multi_thread")]
 async fn successive_writers_continue_one_log() {
@@ -131,18 +131,21 @@ async fn a_handover_moves_the_log_at_its_last_commit() {
     let branch = cluster.create_branch().await;
     let mut old = cluster.open_writer(branch).await;
     let observer = Arc::new(Observer::default());
-    let prepared = LogWriter::prepare(&cluster.client, branch, ComputeId(2), observer.clone()).await.unwrap();
+    let successor = Successor::connect(&cluster.client, branch, observer.clone()).await.unwrap();
     old.encode_transaction(500_000);
     let end = old.append_encoded();
-    let handover = old.writer.release().await.unwrap();
+    let handover = old.writer.hand_over(successor.get_id()).await.unwrap();
     assert_eq!((handover.get_end(), old.get_observed().lease_expiry), (end, BootTime::ZERO));
 
-    let mut new =
-        TestWriter::new(prepared.accept_handover(handover.clone(), Transaction::new()).await.unwrap(), observer);
+    let mut new = TestWriter::new(successor.accept_handover(handover.clone()).unwrap(), observer);
     assert_eq!(new.writer.get_start(), end);
-    let rival = LogWriter::prepare(&cluster.client, branch, ComputeId(3), Arc::new(Observer::default())).await.unwrap();
-    assert_eq!(rival.accept_handover(handover, Transaction::new()).await.err().unwrap().kind, ErrorKind::Fenced);
-    new.commit_transactions(3, 100).await;
+    let rival = Successor::connect(&cluster.client, branch, Arc::new(Observer::default())).await.unwrap();
+    assert_eq!(rival.accept_handover(handover).err().unwrap().kind, ErrorKind::Fenced);
+    let new_end = new.commit_transactions(3, 100).await;
+    assert_eq!(old.writer.close().await.unwrap_err().kind, ErrorKind::Fenced);
+    assert!(new.writer.commit_while_open(Transaction::new()).await.unwrap());
+    assert_eq!(cluster.client.fence_branch(branch).await.unwrap(), new_end);
+    assert!(!new.writer.commit_while_open(Transaction::new()).await.unwrap());
     cluster.verify_wal(branch, &[old.wal, new.wal].concat()).await;
 }
 

@@ -1,6 +1,7 @@
 //! The writer of a branch's log, which runs in the compute agent.
 
 mod connector;
+mod handover;
 mod io_thread;
 mod link;
 mod placement;
@@ -13,17 +14,17 @@ use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 use std::time::Duration;
 
-use branchline_metadata::records::{ComputeRecord, LogCursor, LogRecord};
-use branchline_metadata::{Revision, Transaction, Versioned};
+use branchline_metadata::records::{ComputeRecord, LogRecord, WriterTag};
+use branchline_metadata::{Transaction, Versioned};
 use branchline_postgres_format::SegmentSize;
 use branchline_types::{BranchId, ComputeId, Error, ErrorKind, LogPosition, Lsn, NodeName, Result, Timestamp};
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
-use tokio::sync::Mutex;
+use tokio::sync::{Mutex, MutexGuard};
 use tokio::time::timeout;
 use tokio_util::task::AbortOnDropHandle;
 
 use self::connector::{Connector, select_replicas};
+pub use self::handover::{Handover, Successor};
 use self::link::Link;
 use self::placement::rank_servers;
 use self::recorder::Recorder;
@@ -54,30 +55,8 @@ pub trait WriterObserver: Send + Sync + 'static {
     fn report_failure(&self, error: Error);
 }
 
-/// A writer's proof that it has stopped, with which a successor closes its epoch without a seal or a lease wait.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Handover {
-    log: LogRecord,
-    revision: Revision,
-    end: LogCursor,
-}
-
-impl Handover {
-    pub fn get_end(&self) -> LogPosition {
-        self.end.position
-    }
-
-    fn build_closed_log(&self) -> LogRecord {
-        let mut log = self.log.clone();
-        if log.get_open_epoch().is_some() {
-            log.close_epoch(self.end);
-        }
-        log
-    }
-}
-
-/// A future writer that is connected to its log servers. Servers close connections that stay idle for a minute.
-pub struct PreparedWriter {
+/// A future writer that is connected to log servers.
+struct PreparedWriter {
     client: LogClient,
     branch: BranchId,
     compute: ComputeId,
@@ -87,12 +66,20 @@ pub struct PreparedWriter {
 }
 
 impl PreparedWriter {
-    /// Closes the predecessor's epoch and opens the next one, in one etcd transaction with `authority`.
-    ///
-    /// Returns `Fenced` if the conditions of `authority` fail, or if a recoverer closed the epoch first.
-    pub async fn accept_handover(self, handover: Handover, authority: Transaction) -> Result<LogWriter> {
-        let closed = handover.build_closed_log();
-        self.open_epoch(Versioned { value: handover.log, revision: handover.revision }, closed, authority).await
+    /// Prefers `members` to other servers.
+    async fn connect(
+        client: &LogClient,
+        branch: BranchId,
+        compute: ComputeId,
+        members: &[NodeName],
+        observer: Arc<dyn WriterObserver>,
+    ) -> Result<Self> {
+        let records = client.get_nodes().list_records(&());
+        let ranked = rank_servers(branch, records.iter().map(|record| &record.value), members);
+        let mut connector = Connector::new(client, branch);
+        let mut links = BTreeMap::new();
+        connector.connect_servers(&ranked, Vec::new(), |node, link| drop(links.insert(node, link))).await?;
+        Ok(Self { client: client.clone(), branch, compute, observer, connector, links })
     }
 
     /// `closed` is `log` with its open epoch, if any, closed.
@@ -116,7 +103,8 @@ impl PreparedWriter {
         }
 
         let protocol = WriterState::new(branch, start, SegmentSize::new(log.wal_segment_bytes)?);
-        let (tag, observer) = client.register_writer(branch, observer);
+        let tag = WriterTag(rand::random());
+        let observer = client.register_writer(branch, tag, observer);
         let transport = StopOnDrop(Transport::start(protocol, observer)?);
         let mut recorder = Recorder { client: client.clone(), compute, tag, log };
         // The request for the first lease travels while etcd records the epoch.
@@ -129,18 +117,8 @@ impl PreparedWriter {
         recorder.record_log(&proposal, authority).await?;
         transport.0.update_state(|state| state.protocol.decide_proposal(true, BootTime::now()));
 
-        let recorder = Arc::new(Mutex::new(recorder));
-        let supervisor = Supervisor {
-            client,
-            branch,
-            transport: transport.0.clone(),
-            connector,
-            recorder: recorder.clone(),
-            failed_servers: HashMap::new(),
-        };
-        let supervisor = AbortOnDropHandle::new(tokio::spawn(supervisor.supervise_epochs()));
-        let writer = LogWriter { start: start.position, transport, recorder, _supervisor: supervisor };
-        writer.wait_for_quorum("a lease", |state| state.reported.lease_expiry > BootTime::ZERO).await?;
+        let writer = LogWriter::start_supervisor(start.position, transport, recorder, connector);
+        writer.wait_for_quorum("a lease", |state| (state.reported.lease_expiry > BootTime::ZERO).then_some(())).await?;
         Ok(writer)
     }
 }
@@ -184,6 +162,22 @@ pub struct LogWriter {
 }
 
 impl LogWriter {
+    fn start_supervisor(start: LogPosition, transport: StopOnDrop, recorder: Recorder, connector: Connector) -> Self {
+        let client = recorder.client.clone();
+        let branch = recorder.log.branch;
+        let recorder = Arc::new(Mutex::new(recorder));
+        let supervisor = Supervisor {
+            client,
+            branch,
+            transport: transport.0.clone(),
+            connector,
+            recorder: recorder.clone(),
+            failed_servers: HashMap::new(),
+        };
+        let supervisor = AbortOnDropHandle::new(tokio::spawn(supervisor.supervise_epochs()));
+        Self { start, transport, recorder, _supervisor: supervisor }
+    }
+
     /// Takes over the branch's log. It returns once the lease is reported and the clock has passed the time floor.
     ///
     /// Returns `Fenced` unless the branch's `ComputeRecord` names `compute` as its primary.
@@ -217,7 +211,7 @@ impl LogWriter {
             let log = client.get_metadata().get_required::<LogRecord>(&branch).await?;
             let authority = load_authority().await?;
             let attempt = async {
-                let preparation = Self::prepare(client, branch, compute, observer.clone());
+                let preparation = PreparedWriter::connect(client, branch, compute, &[], observer.clone());
                 let (closed, prepared) = tokio::try_join!(client.recover_log(&log), preparation)?;
                 prepared.open_epoch(log, closed, authority).await
             };
@@ -229,20 +223,6 @@ impl LogWriter {
                 Err(error) => backoff.absorb_error(error).await?,
             }
         }
-    }
-
-    /// Connects to log servers, so that a later handover needs only its etcd transaction.
-    pub async fn prepare(
-        client: &LogClient,
-        branch: BranchId,
-        compute: ComputeId,
-        observer: Arc<dyn WriterObserver>,
-    ) -> Result<PreparedWriter> {
-        let records = client.get_nodes().list_records(&());
-        let ranked = rank_servers(branch, records.iter().map(|record| &record.value), &[]);
-        let (mut connector, mut links) = (Connector::new(client, branch), BTreeMap::new());
-        connector.connect_servers(&ranked, Vec::new(), |node, link| drop(links.insert(node, link))).await?;
-        Ok(PreparedWriter { client: client.clone(), branch, compute, observer, connector, links })
     }
 
     /// Returns where the first append begins. Its commit time includes the time floor.
@@ -272,38 +252,47 @@ impl LogWriter {
         });
     }
 
-    async fn wait_for_quorum(&self, description: &str, is_done: impl Fn(&State) -> bool) -> Result<()> {
+    async fn wait_for_quorum<T>(&self, description: &str, poll: impl Fn(&mut State) -> Option<T>) -> Result<T> {
         let check_state = |state: &mut State| match state.protocol.get_failure() {
             Some(error) if !state.is_stopped => Some(Err(error.clone())),
-            _ => is_done(state).then_some(Ok(())),
+            _ => poll(state).map(Ok),
         };
         timeout(QUORUM_TIMEOUT, self.transport.0.wait_until(check_state)).await.unwrap_or_else(|_| {
             Err(Error::unavailable(format!("no quorum of log servers gave {description} within {QUORUM_TIMEOUT:?}")))
         })
     }
 
-    /// Waits until the whole records that were appended are committed, then revokes the lease and stops. The epoch
-    /// stays open until a successor accepts the handover, or a recoverer closes it.
-    pub async fn release(&self) -> Result<Handover> {
-        let transport = &self.transport.0;
-        let end_lsn = transport.state.lock().protocol.get_appended_cursor().get_lsn();
-        self.wait_for_quorum("the last commits", |state| state.protocol.get_promises().commit.get_lsn() >= end_lsn)
-            .await?;
+    /// Returns once no replacement of log servers is undecided.
+    async fn lock_recorder(&self) -> Result<MutexGuard<'_, Recorder>> {
         let recorder = timeout(QUORUM_TIMEOUT, self.recorder.lock()).await;
-        let recorder = recorder.map_err(|_| Error::unavailable("a change of log servers is undecided"))?;
-        transport.update_state(stop_writer);
-        self.wait_for_quorum("a release", |state| {
-            state.links.is_empty() && state.reported.lease_expiry == BootTime::ZERO
-        })
-        .await?;
-        let end = transport.state.lock().protocol.get_promises().commit;
-        Ok(Handover { log: recorder.log.value.clone(), revision: recorder.log.revision, end })
+        recorder.map_err(|_| Error::unavailable("a change of log servers is undecided"))
     }
 
-    /// Releases the log and records its end, so that the next writer needs no recovery.
+    /// Returns once the observer knows that the lease is revoked.
+    async fn stop_io_thread(&self) -> Result<()> {
+        self.transport.0.update_state(stop_writer);
+        let is_stopped = |state: &State| state.links.is_empty() && state.reported.lease_expiry == BootTime::ZERO;
+        self.wait_for_quorum("a release", |state| is_stopped(state).then_some(())).await
+    }
+
+    /// Waits until the whole records that were appended are committed, revokes the lease, and records the epoch's end,
+    /// so that the next writer needs no recovery. Returns `Fenced` after a handover.
     pub async fn close(&self) -> Result<LogPosition> {
-        let handover = self.release().await?;
-        self.recorder.lock().await.record_log(&handover.build_closed_log(), Transaction::new()).await?;
-        Ok(handover.get_end())
+        let transport = &self.transport.0;
+        let end_lsn = transport.state.lock().protocol.get_appended_cursor().get_lsn();
+        let is_committed = |state: &State| state.protocol.get_promises().commit.get_lsn() >= end_lsn;
+        self.wait_for_quorum("the last commits", |state| is_committed(state).then_some(())).await?;
+        let mut recorder = self.lock_recorder().await?;
+        if transport.state.lock().protocol.has_handed_over() {
+            return Err(Error::fenced("the epoch belongs to a successor"));
+        }
+        self.stop_io_thread().await?;
+        let end = transport.state.lock().protocol.get_promises().commit;
+        let mut closed = recorder.log.value.clone();
+        if closed.get_open_epoch().is_some() {
+            closed.close_epoch(end);
+        }
+        recorder.record_log(&closed, Transaction::new()).await?;
+        Ok(end.position)
     }
 }

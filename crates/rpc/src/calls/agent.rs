@@ -118,8 +118,6 @@ pub struct AttemptSwitch {
     pub gateway_addresses: Vec<String>,
     /// Open transactions do not prevent the switch.
     pub is_forced: bool,
-    /// How many earlier attempts held connections.
-    pub pause_count: usize,
     /// The time until the swap's timeout.
     pub remaining_time: Duration,
 }
@@ -127,8 +125,8 @@ define_call!(AttemptSwitch => SwitchOutcome);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum SwitchOutcome {
-    /// The replacement is the primary. Gateways held all connections for `pause`.
-    Switched { pause: Duration, report: SwapReport },
+    /// The replacement accepts writes. Gateways held all connections for `pause`.
+    Switched { pause: Duration },
     /// No connection was held. The text describes the replacement's progress.
     NotReady(String),
     /// Connections were held and have resumed. The text names the cause.
@@ -148,6 +146,8 @@ define_call!(GetStandbyStatus => StandbyStatus);
 pub struct StandbyStatus {
     pub address: String,
     pub pid: u32,
+    /// Only the log writer with this ID can use a handover that names it.
+    pub writer_id: u64,
     pub warming: WarmingProgress,
     pub is_allocating_memory: bool,
     pub lag_bytes: u64,
@@ -162,19 +162,25 @@ pub struct WarmingProgress {
     pub is_complete: bool,
 }
 
-/// The log crate's proof that a writer has stopped at a position.
+/// A primary's proof that it has stopped, with what its successor needs to continue.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct EncodedHandover(pub serde_json::Value);
+pub struct EncodedHandover(pub String);
 
-/// Makes a replacement the primary, in the transaction that opens its epoch. Returns once it accepts writes.
+/// Makes a replacement the writer. Returns once it accepts writes, which is before etcd names it as the primary.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct PromoteStandby {
     pub compute: ComputeId,
     pub handover: EncodedHandover,
-    /// Revision of the `ComputeRecord` that names `compute` as the replacement. Any later change prevents the promotion.
-    pub record_revision: i64,
+    pub report: SwapReport,
 }
 define_call!(PromoteStandby => ());
+
+/// Returns the report of the switch that began the branch's running server, or `None` if it started from the log.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct GetSwitchReport {
+    pub branch: BranchId,
+}
+define_call!(GetSwitchReport => Option<SwapReport>);
 
 pub const BRANCH_OWNER_ROLE: &str = "branch_owner";
 

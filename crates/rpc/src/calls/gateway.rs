@@ -80,8 +80,6 @@ pub struct HoldLimits {
 pub struct HoldConnections {
     pub branch: BranchId,
     pub limits: HoldLimits,
-    /// After the switch, the old server still answers the open transactions of read-only endpoints.
-    pub may_leave_readers: bool,
     pub timeout: Duration,
     /// The hold ends after this time, so a caller that dies cannot stall clients.
     pub expires_after: Duration,
@@ -118,7 +116,8 @@ pub struct SwapReport {
     /// Connections with `LISTEN` registrations.
     pub listener_count: usize,
     /// Long transactions on read-only endpoints that will outlast the switch.
-    pub reader_count: usize,
+    /// The old server keeps these backends until they close.
+    pub reader_pids: Vec<i32>,
     /// Completed transactions per second, from the start of the hold until it was first paced.
     pub transaction_rate: f64,
     /// Transactions can still start.
@@ -159,7 +158,7 @@ impl SwapReport {
     pub fn add_report(&mut self, other: Self) {
         self.connection_count += other.connection_count;
         self.listener_count += other.listener_count;
-        self.reader_count += other.reader_count;
+        self.reader_pids.extend(other.reader_pids);
         self.transaction_rate += other.transaction_rate;
         self.is_admitting |= other.is_admitting;
         self.blocker_count += other.blocker_count;

@@ -8,6 +8,7 @@ pub mod gateway;
 pub mod history;
 pub mod import;
 pub mod page_server;
+pub mod swap_timeouts;
 pub mod unlogged;
 
 use branchline_types::{NodeName, Timestamp};

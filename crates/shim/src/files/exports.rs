@@ -108,6 +108,8 @@ unsafe fn sync_file(descriptor: c_int, call_number: c_long) -> c_long {
         Some(_) => 0,
         // The postmaster's lock file is the only one that it syncs before it attaches.
         None if find_server().is_none() => 0,
+        // A promotion syncs several files of the disposable data directory, inside the pause of a swap.
+        None if read_global!(MyBackendType) == crate::postgres::sys::B_STARTUP => 0,
         // SAFETY: the call takes no pointer.
         None => unsafe { syscall(call_number, descriptor) },
     }

@@ -70,6 +70,12 @@ unsafe extern "C" fn start_reports(value: *const c_char, _: *mut c_void) {
     }
 }
 
+/// Tells whether the transaction already has the snapshot of all its statements.
+pub fn has_fixed_snapshot() -> bool {
+    // SAFETY: these are plain variables of this process.
+    unsafe { sys::FirstSnapshotSet && sys::XactIsoLevel >= sys::XACT_REPEATABLE_READ }
+}
+
 /// Returns what has changed since the last call. `status` is the body of `ReadyForQuery`.
 fn collect_changes(status: &[u8]) -> Vec<StateChange> {
     /// It has no statements, because `statements` tracks those.

@@ -25,7 +25,8 @@ pub struct Checker {
     commits: Vec<LogPosition>,
     /// Each time that was resolved, with the head at that moment.
     resolved_times: Vec<(Timestamp, Lsn)>,
-    leases: BTreeMap<ComputeId, BootTime>,
+    /// By writer, and by the number of handovers that preceded its process.
+    leases: BTreeMap<(ComputeId, u32), BootTime>,
     /// The writer of the epoch that is open in etcd.
     owner: Option<ComputeId>,
     epoch_count: usize,
@@ -63,8 +64,8 @@ impl Checker {
         self.resolved_times.push((time, head_lsn));
     }
 
-    pub fn observe_lease(&mut self, writer: ComputeId, expiry: BootTime, now: BootTime) {
-        self.leases.insert(writer, expiry);
+    pub fn observe_lease(&mut self, process: (ComputeId, u32), expiry: BootTime, now: BootTime) {
+        self.leases.insert(process, expiry);
         self.check_leases(now);
     }
 
@@ -76,7 +77,8 @@ impl Checker {
 
     fn check_leases(&mut self, now: BootTime) {
         self.leases.retain(|_, expiry| *expiry > now);
-        let has_stale_holder = self.leases.keys().any(|writer| Some(*writer) != self.owner);
+        let has_stale_holder =
+            self.leases.len() > 1 || self.leases.keys().any(|(writer, _)| Some(*writer) != self.owner);
         self.require(!has_stale_holder, || "a deposed writer holds a lease".into());
     }
 

@@ -34,17 +34,24 @@ pub enum Defect {
     ReadUncommittedWal,
     ResolveOpenTime,
     IgnoreQuorumClocks,
+    CloseAfterHandover,
+    ReuseHandover,
 }
 
 /// Returns a summary of the run, or its first violation.
 fn run_simulation(seed: u64, defect: Option<Defect>) -> Result<checker::Summary, String> {
+    run_variant(seed, defect, false)
+}
+
+/// With `has_handovers`, writers often pass their open epoch to another process.
+fn run_variant(seed: u64, defect: Option<Defect>, has_handovers: bool) -> Result<checker::Summary, String> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_time().start_paused(true).build().unwrap();
     runtime.block_on(async {
         let simulation = Simulation::new(seed, defect);
         tokio::spawn(readers::run_archiver(simulation.clone()));
         tokio::spawn(readers::run_reader(simulation.clone()));
         tokio::spawn(readers::run_resolver(simulation.clone()));
-        tokio::spawn(writer::supervise_writers(simulation.clone()));
+        tokio::spawn(writer::supervise_writers(simulation.clone(), has_handovers));
         tokio::time::timeout(FAULT_DURATION, faults::inject_faults(&simulation)).await.ok();
 
         // Once the faults stop, the log must accept commits again, and every commit must reach the archive.
@@ -101,5 +108,16 @@ fn the_simulation_catches_each_seeded_defect() {
         let caught = (0..MAX_SEEDS_PER_DEFECT).find_map(|seed| Some((seed, run_simulation(seed, Some(defect)).err()?)));
         let (seed, violation) = caught.unwrap_or_else(|| panic!("no seed catches {defect:?}"));
         println!("{defect:?}: seed={seed}: {violation}");
+    }
+}
+
+#[test]
+fn handovers_keep_the_guarantees_and_their_seeded_defects_are_caught() {
+    for seed in std::env::var("BRANCHLINE_SIMULATION_SEEDS").map_or(DEFAULT_SEEDS, parse_seeds) {
+        run_variant(seed, None, true).unwrap_or_else(|violation| panic!("seed={seed}: {violation}"));
+    }
+    for defect in [Defect::CloseAfterHandover, Defect::ReuseHandover] {
+        let is_caught = (0..MAX_SEEDS_PER_DEFECT).any(|seed| run_variant(seed, Some(defect), true).is_err());
+        assert!(is_caught, "no seed catches {defect:?}");
     }
 }

@@ -33,10 +33,26 @@ struct Process {
     paused_until: BootTime,
 }
 
+impl Process {
+    fn create(protocol: WriterState) -> Arc<Mutex<Self>> {
+        let start = protocol.get_promises().commit;
+        Arc::new(Mutex::new(Self {
+            protocol,
+            encoder: create_encoder(start.position),
+            wal: Vec::new(),
+            committed_lsn: start.get_lsn(),
+            appended_lsn: start.get_lsn(),
+            pending_commits: VecDeque::new(),
+            paused_until: BootTime::ZERO,
+        }))
+    }
+}
+
 #[derive(Clone)]
 struct Writer {
     simulation: Simulation,
     id: ComputeId,
+    handover_count: u32,
     process: Arc<Mutex<Process>>,
 }
 
@@ -50,7 +66,7 @@ impl Writer {
         let result = apply(process, now);
         process.protocol.emit_messages(now, |node, append| self.send_append(node, append));
         let (promises, world) = (process.protocol.get_promises(), &mut *self.simulation.lock_world());
-        world.checker.observe_lease(self.id, promises.lease_expiry, now);
+        world.checker.observe_lease((self.id, self.handover_count), promises.lease_expiry, now);
         if promises.commit.get_lsn() > process.committed_lsn {
             let committed: Vec<_> =
                 process.wal.drain(..(promises.commit.get_lsn() - process.committed_lsn) as usize).collect();
@@ -229,26 +245,55 @@ impl Writer {
         }
         Ok(())
     }
+
+    /// Returns the successor, which gets the handover after a delay that can exceed a lease.
+    async fn hand_over_epoch(&self, log: &Versioned<LogRecord>) -> Option<Self> {
+        let simulation = &self.simulation;
+        let handover = self.step_protocol(|process, _| process.protocol.hand_over_epoch()).await?;
+        self.process.lock().protocol.emit_release(|node, append| self.send_append(node, append));
+        simulation.delay_message().await;
+        let start_successor = async || {
+            let epoch = log.get_open_epoch().expect("the writer has an epoch");
+            let protocol =
+                WriterState::resume_epoch(BRANCH, epoch, handover.clone(), SEGMENT_SIZE, simulation.get_time());
+            let successor =
+                Self { process: Process::create(protocol), handover_count: self.handover_count + 1, ..self.clone() };
+            successor.connect_servers().await;
+            tokio::spawn(successor.clone().run_workload());
+            successor
+        };
+        let successor = start_successor().await;
+        if simulation.has_defect(Defect::ReuseHandover) {
+            start_successor().await;
+        }
+        if simulation.has_defect(Defect::CloseAfterHandover) {
+            simulation.sleep_up_to(400).await;
+            let mut closed = log.value.clone();
+            closed.close_epoch(handover.end);
+            simulation.record_log(log, closed).await.ok();
+        }
+        Some(successor)
+    }
 }
 
-async fn run_writer(simulation: Simulation) -> Result<()> {
+async fn run_writer(simulation: Simulation, has_handovers: bool) -> Result<()> {
     let (mut log, archived) = simulation.load_log().await;
     let closed = simulation.recover_log(&log, archived).await?;
     let start = closed.get_next_start();
-    let process = Process {
-        protocol: WriterState::new(BRANCH, start, SEGMENT_SIZE),
-        encoder: create_encoder(start.position),
-        wal: Vec::new(),
-        committed_lsn: start.get_lsn(),
-        appended_lsn: start.get_lsn(),
-        pending_commits: VecDeque::new(),
-        paused_until: BootTime::ZERO,
-    };
+    let process = Process::create(WriterState::new(BRANCH, start, SEGMENT_SIZE));
     let id = ComputeId(simulation.lock_world().random.random());
-    let writer = Writer { simulation: simulation.clone(), id, process: Arc::new(Mutex::new(process)) };
+    let mut writer = Writer { simulation: simulation.clone(), id, handover_count: 0, process };
     let mut result = writer.change_epoch(&mut log, |_| closed).await;
     if result.is_ok() {
         tokio::spawn(writer.clone().run_workload());
+        result = writer.supervise_epochs(&mut log).await;
+    }
+    while has_handovers
+        && result.is_ok()
+        && simulation.lock_world().draw_fault(0.8)
+        && let Some(successor) = writer.hand_over_epoch(&log).await
+    {
+        writer = successor;
         result = writer.supervise_epochs(&mut log).await;
     }
     writer.step_protocol(|process, _| process.protocol.record_failure(Error::fenced("the writer has stopped"))).await;
@@ -263,9 +308,9 @@ async fn run_writer(simulation: Simulation) -> Result<()> {
 }
 
 /// Starts a writer when the last one has ended, and sometimes while it still runs.
-pub async fn supervise_writers(simulation: Simulation) {
+pub async fn supervise_writers(simulation: Simulation, has_handovers: bool) {
     loop {
-        let writer = tokio::spawn(run_writer(simulation.clone()));
+        let writer = tokio::spawn(run_writer(simulation.clone(), has_handovers));
         while !writer.is_finished() && !simulation.lock_world().draw_fault(0.03) {
             simulation.sleep_up_to(400).await;
         }

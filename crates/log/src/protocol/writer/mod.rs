@@ -4,6 +4,8 @@
 //! sends every chunk to both epochs. While the proposal is undecided, a commit or a lease needs a quorum of each, so
 //! it survives whichever epoch a recoverer finds open in etcd.
 
+mod handover;
+
 use std::collections::VecDeque;
 use std::time::Duration;
 
@@ -11,8 +13,9 @@ use branchline_metadata::records::{Epoch, LogCursor, LogServerIdentity};
 use branchline_postgres_format::SegmentSize;
 use branchline_types::{BranchId, Error, ErrorKind, Lsn, NodeName, Result};
 
+pub use self::handover::EpochHandover;
 use super::clock_guard::ClockGuard;
-use super::messages::{Append, AppendReply, Chunk};
+use super::messages::{Append, AppendReply, Chunk, LeaseRequest};
 use super::replication::{Outbox, Replication};
 pub use super::replication::{Progress, ReplicaState};
 use crate::clock::{BootTime, WallClock};
@@ -52,6 +55,8 @@ pub struct WriterState {
     send_times: VecDeque<(Lsn, BootTime)>,
     announcement_deadline: Option<BootTime>,
     failure: Option<Error>,
+    /// Implies `failure`.
+    has_handed_over: bool,
 }
 
 impl WriterState {
@@ -70,6 +75,7 @@ impl WriterState {
             send_times: VecDeque::new(),
             announcement_deadline: None,
             failure: None,
+            has_handed_over: false,
         }
     }
 
@@ -268,8 +274,10 @@ impl WriterState {
     pub fn emit_release(&mut self, mut send: impl FnMut(&NodeName, Append)) {
         assert!(self.failure.is_some(), "branch {} released its lease before stopping", self.branch);
         let commit_lsn = self.promises.commit.get_lsn();
+        // A release would seal the epoch under the successor.
+        let lease = if self.has_handed_over { LeaseRequest::Keep } else { LeaseRequest::Release };
         for replica in self.current.iter_mut().flat_map(|current| &mut current.replicas) {
-            replica.emit_release(&self.chunks, commit_lsn, &mut send);
+            replica.emit_release(&self.chunks, commit_lsn, lease, &mut send);
         }
     }
 }

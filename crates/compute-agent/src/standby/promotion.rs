@@ -1,0 +1,89 @@
+//! The successor's side of a switch.
+
+use std::sync::OnceLock;
+use std::time::Duration;
+
+use branchline_metadata::Metadata;
+use branchline_metadata::records::{ComputeRecord, ComputeSpec, ReaderPinRecord};
+use branchline_rpc::calls::agent::PromoteStandby;
+use branchline_rpc::calls::swap_timeouts::PROMOTION_TIMEOUT;
+use branchline_types::{BranchId, Error, Result};
+use rustix::process::Signal;
+use tokio::time::{sleep, timeout};
+
+use super::Standby;
+use super::feed::WalTail;
+use crate::handover::ServerHandover;
+use crate::primary::Primary;
+use crate::role::Assignment;
+use crate::run_blocking;
+use crate::slots::install_slots;
+use crate::stopwatch::Stopwatch;
+use crate::writer::WalWriter;
+
+const RECORDING_RETRY_DELAY: Duration = Duration::from_millis(20);
+
+impl Standby {
+    /// Continues the log at the handover's end, and makes PostgreSQL a primary there.
+    pub async fn promote_server(self, call: PromoteStandby) -> Result<Primary> {
+        let handover = ServerHandover::decode_message(&call.handover)?;
+        let Self { server, feed, writer, session, .. } = self;
+        let mut stopwatch = Stopwatch::start();
+        let end = handover.log.get_end();
+        feed.finish_with(WalTail { end_lsn: end.lsn, bytes: handover.wal_tail });
+        // The request for the first lease travels during the promotion.
+        let writer = writer.accept_handover(handover.log)?;
+        let promote_postgres = async {
+            server.shared.inherit_route_state(handover.routes)?;
+            feed.wait_for_replay(end.lsn).await?;
+            stopwatch.finish_phase("replay");
+            let progress = feed.get_progress();
+            if progress.replay_lsn != end.lsn {
+                return Err(Error::fenced(format!("replay is at {}, past the end {}", progress.replay_lsn, end.lsn)));
+            }
+            install_slots(&server.directory, &session).await?;
+            if progress.has_new_configuration {
+                server.postmaster.send_signal(Signal::HUP);
+            }
+            server.directory.write_file("promote", b"")?;
+            server.postmaster.send_signal(Signal::USR1);
+            writer.attach_server(&server.shared, end).await?;
+            let shared = server.shared.clone();
+            run_blocking(move || shared.wait_for_end_of_recovery(|| false)).await?;
+            stopwatch.finish_phase("recovery_end");
+            let shared = server.shared.clone();
+            run_blocking(move || shared.wait_for_lease(PROMOTION_TIMEOUT, || false)).await?;
+            stopwatch.finish_phase("lease");
+            Ok(())
+        };
+        let build_error = |_| Error::unavailable(format!("the promotion took over {PROMOTION_TIMEOUT:?}"));
+        let result = tokio::select! {
+            result = timeout(PROMOTION_TIMEOUT, promote_postgres) => result.map_err(build_error).flatten(),
+            error = server.postmaster.wait_for_failure() => Err(error),
+            error = writer.wait_for_failure() => Err(error),
+        };
+        if let Err(error) = result {
+            writer.close_epoch().await;
+            return Err(error);
+        }
+        tracing::info!("promoted the standby:{stopwatch}");
+        Ok(Primary { server, writer, switch_report: Some(call.report), reader_pids: OnceLock::new() })
+    }
+}
+
+/// Returns once etcd names `spec` as the primary, or no longer as the replacement. The server keeps serving meanwhile,
+/// also through an outage of etcd.
+pub async fn record_promotion(metadata: &Metadata, branch: BranchId, spec: &ComputeSpec, writer: &WalWriter) {
+    let commit_record = || async {
+        let record = metadata.get_record::<ComputeRecord>(&branch).await?;
+        if Assignment::from_record(record.as_deref(), spec.id) != Assignment::Standby {
+            return Ok(true);
+        }
+        let transaction = spec.build_promotion(metadata, branch).await?.require_current(&branch, record.as_ref());
+        // A handover can arrive after the predecessor has restarted, and must not displace it then.
+        writer.commit_while_open(transaction.delete_record::<ReaderPinRecord>(&(branch, spec.id))).await
+    };
+    while commit_record().await != Ok(true) {
+        sleep(RECORDING_RETRY_DELAY).await;
+    }
+}

@@ -1,0 +1,93 @@
+//! Checks that a replacement can take over at once. `Unavailable` describes what it still lacks.
+
+use std::time::Duration;
+
+use branchline_rpc::RpcClient;
+use branchline_rpc::calls::agent::{AttemptSwitch, GetStandbyStatus, StandbyStatus};
+use branchline_rpc::calls::gateway::ServerAddress;
+use branchline_rpc::calls::swap_timeouts::{CALL_TIMEOUT, HOLD_LIFETIME};
+use branchline_types::{Error, Result};
+use tokio::time::{Instant, sleep};
+
+use crate::primary::Primary;
+use crate::slots;
+use crate::unlogged::{Destination, UnloggedCopy};
+
+/// The pause includes the rest of replay, so the replacement must reach the log's head this quickly, apart from the
+/// round trips in which the WAL reaches it and its pages load.
+const MAX_REPLAY_TIME: Duration = Duration::from_millis(15);
+const MAX_CATCH_UP_ROUND_TRIPS: u32 = 4;
+const POLL_INTERVAL: Duration = Duration::from_millis(25);
+/// An attempt reports the replacement's progress after this time.
+const PROGRESS_INTERVAL: Duration = Duration::from_millis(500);
+
+pub struct Replacement<'a> {
+    pub rpc: &'a RpcClient,
+    pub primary: &'a Primary,
+    pub call: &'a AttemptSwitch,
+}
+
+pub struct Readiness<'a> {
+    pub has_slots: bool,
+    pub writer_id: u64,
+    /// On the primary, for its last flush.
+    pub session: tokio_postgres::Client,
+    pub unlogged_copy: UnloggedCopy<'a>,
+}
+
+/// `call_time` includes the status's `catch_up_time`.
+fn check_status(status: StandbyStatus, call_time: Duration) -> Result<StandbyStatus> {
+    let lag = format!("replay is {} kB behind", status.lag_bytes >> 10);
+    let is_current = |time| time <= MAX_REPLAY_TIME + call_time.saturating_sub(time) * MAX_CATCH_UP_ROUND_TRIPS;
+    Err(Error::unavailable(if !status.warming.is_complete {
+        let (loaded, total) = (status.warming.loaded_page_count, status.warming.total_page_count);
+        format!("the replacement has loaded {loaded} of {total} hot pages, and its {lag}")
+    } else if status.is_allocating_memory {
+        format!("the replacement is allocating its shared buffers, and its {lag}")
+    } else if !status.catch_up_time.is_some_and(is_current) {
+        format!("the replacement's {lag}")
+    } else {
+        return Ok(status);
+    }))
+}
+
+impl<'a> Replacement<'a> {
+    pub async fn find_ready_server(&self) -> Result<ServerAddress> {
+        let StandbyStatus { address, pid, .. } = self.wait_for_standby(PROGRESS_INTERVAL).await?;
+        let server = ServerAddress { compute: self.call.replacement, address, pid };
+        self.copy_unlogged_relations(&server).await?;
+        Ok(server)
+    }
+
+    pub async fn check_readiness(&self, server: &ServerAddress) -> Result<Readiness<'a>> {
+        let admin = &self.primary.server.admin;
+        let has_slots = slots::prepare_switch(&self.primary.server.directory, admin).await?;
+        let (status, session) = tokio::try_join!(self.wait_for_standby(HOLD_LIFETIME / 2), admin.open_session())?;
+        if status.pid != server.pid {
+            return Err(Error::unavailable("the replacement has restarted"));
+        }
+        let unlogged_copy = self.copy_unlogged_relations(server).await?;
+        Ok(Readiness { has_slots, writer_id: status.writer_id, session, unlogged_copy })
+    }
+
+    /// Returns once the replacement is warm and current.
+    async fn wait_for_standby(&self, timeout: Duration) -> Result<StandbyStatus> {
+        let deadline = Instant::now() + timeout;
+        loop {
+            let head_lsn = self.primary.writer.get_committed_position().lsn;
+            let request = GetStandbyStatus { compute: self.call.replacement, head_lsn };
+            let start_time = Instant::now();
+            let status = self.rpc.send_call(&self.call.replacement_address, &request, CALL_TIMEOUT).await;
+            match status.and_then(|status| check_status(status, start_time.elapsed())) {
+                Err(error) if error.is_retryable() && Instant::now() < deadline => sleep(POLL_INTERVAL).await,
+                result => return result,
+            }
+        }
+    }
+
+    async fn copy_unlogged_relations(&self, server: &ServerAddress) -> Result<UnloggedCopy<'a>> {
+        let destination =
+            Destination { address: self.call.replacement_address.clone(), compute: server.compute, pid: server.pid };
+        self.primary.server.unlogged.copy_ahead(self.rpc, destination).await
+    }
+}
