@@ -13,9 +13,12 @@ use serde::{Deserialize, Serialize};
 pub type Micros = i64;
 /// Chosen by the client, and unique in a history. Zero means none.
 pub type TransactionId = i64;
+/// A row of `entries`: the counter's index, its new value, and the transaction.
+pub type DecodedEntry = (usize, usize, TransactionId);
 
 /// The two counters of a transaction belong to one group of this many consecutive counters.
 pub const COUNTERS_PER_GROUP: usize = 16;
+pub const SLOT_OPERATION_PREFIX: &str = "consumer of slot ";
 pub const MAIN_BRANCH: &str = "main";
 
 /// From just before a request was sent until just after its response arrived or the client gave up.
@@ -38,6 +41,22 @@ pub enum Event {
         time: Micros,
     },
     Read(Read),
+    /// Two statements of one REPEATABLE READ transaction. `first_read` is also an event of its own.
+    RepeatableRead {
+        first_read: Read,
+        snapshot: Snapshot,
+    },
+    SequenceValue(SequenceValue),
+    /// What the consumer of a replication slot received, in order.
+    DecodedEntries {
+        slot: String,
+        entries: Vec<DecodedEntry>,
+        time: Micros,
+    },
+    /// The consumer has received a message that was committed after the final read.
+    SlotDrained {
+        slot: String,
+    },
     Append(Append),
     AppendedRows(AppendedRows),
     SessionCheck(SessionCheck),
@@ -54,6 +73,8 @@ pub enum Event {
     WriterMove(RouteChange),
     /// Throughout the interval, every fsync failed on all log servers but one.
     QuorumOutage(Interval),
+    /// From the corruption of the server's local WAL or slot files until a commit of its successor.
+    CorruptWal(Interval),
     Swap {
         interval: Interval,
     },
@@ -129,6 +150,31 @@ pub enum AppendPath {
     ReadsEndpoint,
     /// The endpoint `writes` of the second database.
     MovingEndpoint,
+    /// The URI of a branch that `writes` has left.
+    PreviousBranch,
+}
+
+impl AppendPath {
+    pub fn is_read_only(self) -> bool {
+        matches!(self, Self::ReadsEndpoint | Self::PreviousBranch)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Database {
+    Main,
+    /// The second database, whose endpoint `writes` moves.
+    Moving,
+}
+
+/// A result of `nextval`, in a transaction whose end was acknowledged.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct SequenceValue {
+    pub database: Database,
+    pub value: i64,
+    pub interval: Interval,
+    pub is_committed: bool,
 }
 
 /// The appends on `main` of the first database, or on another branch of the second, in ascending order.
@@ -168,6 +214,8 @@ pub enum ConnectionPath {
     Direct { node: String, pid: i32 },
     /// Through a gateway, to wherever the endpoint `reads` points.
     ReadsEndpoint,
+    /// In a READ COMMITTED transaction that began through `reads` during this interval.
+    OpenTransaction(Interval),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -36,6 +36,9 @@ enum Command {
         /// `unshare --net --mount`
         #[arg(long)]
         namespaces: bool,
+        /// Round-trip time between two namespaces. Without namespaces, use `cluster up --link-delay`
+        #[arg(long, requires = "namespaces", value_parser = parse_duration, value_name = "DURATION")]
+        link_delay: Option<Duration>,
         /// Faults to inject [default: all that are possible]
         #[arg(long, value_delimiter = ',')]
         faults: Vec<FaultKind>,
@@ -65,6 +68,9 @@ struct RunArguments {
     /// Require TLS from the gateways, and verify their certificates with this CA certificate
     #[arg(long, value_name = "FILE")]
     gateway_ca_file: Option<PathBuf>,
+    /// The pg_recvlogical executable, to consume a second slot through the replication protocol
+    #[arg(long, value_name = "FILE")]
+    pg_recvlogical: Option<PathBuf>,
     /// Writers that do not pause, in addition to the other clients' few hundred commits a second
     #[arg(long, default_value_t = 0, value_name = "COUNT")]
     writers: usize,
@@ -91,6 +97,7 @@ async fn main() -> Result<ExitCode> {
         command_line,
         history_path: history.clone(),
         gateway_ca_file: run.gateway_ca_file,
+        stream_consumer_program: run.pg_recvlogical,
         continuous_writer_count: run.writers,
         data_megabytes: run.data_mb,
         seed: run.seed,
@@ -98,10 +105,10 @@ async fn main() -> Result<ExitCode> {
         recovery_timeout: run.recovery_timeout,
     };
     match command {
-        Command::Local { run, cluster_dir, namespaces, faults: mut kinds } => {
+        Command::Local { run, cluster_dir, namespaces, link_delay, faults: mut kinds } => {
             let mut nodes = Nodes::open_cluster(&run.program, &cluster_dir).await?;
             if namespaces {
-                nodes = nodes.isolate_nodes(&cluster_dir).await?;
+                nodes = nodes.isolate_nodes(&cluster_dir, link_delay).await?;
             }
             if kinds.is_empty() {
                 kinds = FaultKind::list_all();

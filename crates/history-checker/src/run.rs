@@ -14,10 +14,13 @@ use crate::clients::Clients;
 use crate::clients::appends::AppendStyle::{Autocommit, LongTransaction, MultiStatement};
 use crate::clients::branches::BranchCommand;
 use crate::clients::command_line::CommandLine;
+use crate::clients::slots::SlotConsumer;
 use crate::clients::tls::TlsSettings;
 use crate::clients::traffic::Workload;
 use crate::faults::{FaultKind, Injector, Nodes};
-use crate::history::{AppendPath, COUNTERS_PER_GROUP, ConnectionPath, Event, MAIN_BRANCH, Micros, Recorder, Target};
+use crate::history::{
+    AppendPath, COUNTERS_PER_GROUP, ConnectionPath, Database, Event, MAIN_BRANCH, Micros, Recorder, Target,
+};
 
 /// Short, so that cleanup passes fork points and targets within a run.
 const RETENTION: Duration = Duration::from_secs(20);
@@ -28,6 +31,8 @@ pub struct RunOptions {
     pub command_line: CommandLine,
     /// Requires TLS from the gateways, and verifies their certificates with this PEM file.
     pub gateway_ca_file: Option<PathBuf>,
+    /// With this `pg_recvlogical` executable, a second slot is consumed through the replication protocol.
+    pub stream_consumer_program: Option<PathBuf>,
     pub history_path: PathBuf,
     /// Writers that do not pause, in addition to the other clients' few hundred commits a second.
     pub continuous_writer_count: usize,
@@ -54,6 +59,7 @@ pub async fn record_history(options: RunOptions, faults: Faults) -> Result<()> {
     let clients = Arc::new(Clients {
         command_line: options.command_line,
         gateway_tls: TlsSettings::build_settings(options.gateway_ca_file.as_deref())?,
+        gateway_ca_file: options.gateway_ca_file,
         direct_tls: TlsSettings::build_settings(None)?,
         move_database: format!("{database}-moves"),
         database,
@@ -65,15 +71,18 @@ pub async fn record_history(options: RunOptions, faults: Faults) -> Result<()> {
         next_id: 1.into(),
         recent_commits: Default::default(),
         target_times: Default::default(),
+        reads_route_lock: Default::default(),
         stop: Default::default(),
         has_hung: false.into(),
     });
-    create_database(&clients, &clients.move_database, 0).await?;
-    create_database(&clients, &clients.database, options.data_megabytes).await?;
+    create_database(&clients, &clients.move_database, 0, &[]).await?;
+    create_database(&clients, &clients.database, options.data_megabytes, &["--set=wal_level=logical"]).await?;
     let first_move_target = clients.move_writes_to_new_branch().await.context("moving the endpoint `writes`")?;
     record_setup(&clients).await;
     let mut random = StdRng::seed_from_u64(options.seed);
+    let consumers = spawn_slot_consumers(&clients, options.stream_consumer_program, options.seed).await?;
     let mut tasks = spawn_traffic(&clients, options.continuous_writer_count, &mut random).await?;
+    let other_tasks = spawn_sequence_clients_and_long_readers(&clients, options.seed).await?;
     let mut fork_random = || StdRng::from_rng(&mut random);
     tasks.spawn(clients.clone().run_direct_clients(fork_random()));
 
@@ -84,9 +93,15 @@ pub async fn record_history(options: RunOptions, faults: Faults) -> Result<()> {
         match faults {
             Faults::External => _ = tokio::time::timeout(options.duration, clients.run_swap_client(fault_random)).await,
             Faults::Injected { ref nodes, ref kinds } => {
-                Injector { clients: &clients, nodes, random: fault_random, awaits_healing: true }
-                    .run_schedule(kinds, options.duration)
-                    .await?
+                Injector {
+                    clients: &clients,
+                    nodes,
+                    random: fault_random,
+                    awaits_healing: true,
+                    remaining_swap_faults: Vec::new(),
+                }
+                .run_schedule(kinds, options.duration)
+                .await?
             }
         }
         clients.wait_for_new_commit("after the last fault").await;
@@ -102,22 +117,22 @@ pub async fn record_history(options: RunOptions, faults: Faults) -> Result<()> {
         clients.run_restore_client(fork_random()),
         clients.run_cleanup_client(fork_random()),
     );
-    tasks.join_all().await;
+    tokio::join!(tasks.join_all(), other_tasks.join_all());
     fault_result?;
     clients.record_appended_rows(&clients.database, MAIN_BRANCH).await;
     for branch in move_targets {
         clients.record_appended_rows(&clients.move_database, &branch).await;
     }
-    record_final_state(&clients, &kept_branches).await.ok();
+    record_final_state(&clients, &kept_branches, consumers).await.ok();
     Ok(())
 }
 
-async fn create_database(clients: &Clients, name: &str, data_megabytes: usize) -> Result<()> {
+async fn create_database(clients: &Clients, name: &str, data_megabytes: usize, flags: &[&str]) -> Result<()> {
     let retention_flag = format!("--retention={}s", RETENTION.as_secs());
     // A transaction that a paused or partitioned gateway left open would otherwise keep its row locks.
     let timeout_flag = "--set=idle_in_transaction_session_timeout=5s";
     let arguments = ["database", "create", name, &retention_flag, "--cache-size=32MB", timeout_flag];
-    let result = clients.command_line.run_json(&arguments).await;
+    let result = clients.command_line.run_json(&[&arguments, flags].concat()).await;
     result.map_err(|error| anyhow!("creating the database: {}", error.message))?;
     let counter_count = clients.group_count * COUNTERS_PER_GROUP;
     let slots_per_counter = (data_megabytes * 1000 / counter_count).max(1);
@@ -132,6 +147,20 @@ async fn record_setup(clients: &Clients) {
     tokio::time::sleep(Duration::from_secs(1)).await;
     clients.setup_time.store(clients.recorder.get_time(), Ordering::Relaxed);
     clients.recorder.record_event(Event::Setup { retention_micros: clients.retention_micros });
+}
+
+async fn spawn_slot_consumers(
+    clients: &Arc<Clients>,
+    stream_program: Option<PathBuf>,
+    seed: u64,
+) -> Result<JoinSet<()>> {
+    let mut tasks = JoinSet::new();
+    for consumer in stream_program.map(SlotConsumer::Stream).into_iter().chain([SlotConsumer::SqlFunctions]) {
+        clients.create_slot(&consumer).await.context("creating a replication slot")?;
+        let clients = clients.clone();
+        tasks.spawn(async move { clients.run_slot_consumer(consumer, StdRng::seed_from_u64(seed)).await });
+    }
+    Ok(tasks)
 }
 
 async fn spawn_traffic(
@@ -157,8 +186,27 @@ async fn spawn_traffic(
         (&[database, "--endpoint=reads"], &build_appends(AppendPath::ReadsEndpoint)),
         (&[&clients.move_database, "--endpoint=writes"], &moving_appends),
     ];
+    spawn_workloads(clients, &workloads_by_uri, random).await
+}
+
+async fn spawn_sequence_clients_and_long_readers(clients: &Arc<Clients>, seed: u64) -> Result<JoinSet<()>> {
+    use Workload::*;
+    let workloads_by_uri: [(&[&str], &[Workload]); 3] = [
+        (&[&clients.database, "--endpoint=writes"], &vec![SequenceValues(Database::Main); 2]),
+        (&[&clients.move_database, "--endpoint=writes"], &vec![SequenceValues(Database::Moving); 2]),
+        (&[&clients.database, "--endpoint=reads"], &[RepeatableReads, RepeatableReads, CommittedReads]),
+    ];
+    spawn_workloads(clients, &workloads_by_uri, &mut StdRng::seed_from_u64(seed)).await
+}
+
+/// Each element of `workloads_by_uri` has the arguments of `uri`, and the workloads that connect to its result.
+async fn spawn_workloads(
+    clients: &Arc<Clients>,
+    workloads_by_uri: &[(&[&str], &[Workload])],
+    random: &mut StdRng,
+) -> Result<JoinSet<()>> {
     let mut tasks = JoinSet::new();
-    for (arguments, workloads) in workloads_by_uri {
+    for &(arguments, workloads) in workloads_by_uri {
         let uri = clients.retry_until_success("uri", || clients.command_line.fetch_uri(arguments)).await;
         let uri = uri.context("fetching a URI")?;
         for workload in workloads.iter().cloned() {
@@ -170,12 +218,16 @@ async fn spawn_traffic(
 }
 
 /// Stops at the first hang, which the history then holds.
-async fn record_final_state(clients: &Clients, kept_branches: &[String]) -> Result<(), ()> {
+async fn record_final_state(clients: &Clients, kept_branches: &[String], consumers: JoinSet<()>) -> Result<(), ()> {
     let read_entries = || async { clients.connect_to_branch(MAIN_BRANCH).await?.read_entries().await };
     let entries = clients.retry_until_success("final read", read_entries).await.ok_or(())?;
     clients.recorder.record_event(Event::FinalEntries(entries));
     clients.record_snapshot(MAIN_BRANCH).await;
     clients.retry_until_success("final gc", || clients.run_cleanup()).await.ok_or(())?;
+    clients.emit_end_message().await.ok_or(())?;
+    if tokio::time::timeout(clients.recovery_timeout, consumers.join_all()).await.is_err() {
+        clients.record_hang("a slot's consumer did not receive the end message".to_owned());
+    }
     // New branches have new servers, which read the state from storage instead of a cache.
     for parent in kept_branches.iter().map(String::as_str).chain([MAIN_BRANCH]) {
         let target = Target::Time(clients.recorder.get_time());

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use branchline_history_checker::FaultKind::{self, *};
 use branchline_history_checker::{Faults, Nodes, RunOptions, check_history, read_history, record_history};
+use branchline_runtime::install_postgres;
 
 use crate::harness::{PROGRAM, TIMEOUT, TestCluster};
 
@@ -27,18 +28,24 @@ const FAULT_KINDS: &[FaultKind] = &[
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn guarantees_hold_while_nodes_fail() {
-    check_guarantees("history.jsonl", FAULT_KINDS).await;
+    check_guarantees("history.jsonl", &[], FAULT_KINDS).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn guarantees_hold_while_servers_change_over_delayed_links() {
+    let kinds = [SwapServer, InterruptSwap, EraseHost, CorruptHostDisk, CorruptHostWal];
+    check_guarantees("delayed-history.jsonl", &["--link-delay=4ms"], &kinds).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn guarantees_hold_on_a_corrupt_compute_disk() {
-    check_guarantees("corrupt-disk-history.jsonl", &[CorruptHostDisk, CorruptHostDisk, SwapServer, CorruptHostDisk])
-        .await;
+    let kinds = [CorruptHostDisk, CorruptHostDisk, SwapServer, CorruptHostDisk];
+    check_guarantees("corrupt-disk-history.jsonl", &[], &kinds).await;
 }
 
-async fn check_guarantees(history_name: &str, fault_kinds: &[FaultKind]) {
+async fn check_guarantees(history_name: &str, cluster_flags: &[&str], kinds: &[FaultKind]) {
     let arguments = ["--log-servers=4", "--compute-agents=3", "--gateways=2", "--controllers=2", "--etcd-nodes=3"];
-    let cluster = TestCluster::start_with_arguments(&arguments).await;
+    let cluster = TestCluster::start_with_arguments(&[&arguments, cluster_flags].concat()).await;
     let nodes = Nodes::open_cluster(Path::new(PROGRAM), cluster.get_directory()).await.unwrap();
     // The file stays if the test fails.
     let history_path = Path::new(env!("CARGO_TARGET_TMPDIR")).join(history_name);
@@ -46,13 +53,14 @@ async fn check_guarantees(history_name: &str, fault_kinds: &[FaultKind]) {
         command_line: nodes.get_command_line(),
         history_path: history_path.clone(),
         gateway_ca_file: None,
+        stream_consumer_program: Some(install_postgres().unwrap().get_program_path("pg_recvlogical")),
         continuous_writer_count: 0,
         data_megabytes: 1,
         seed: SEED,
         duration: Duration::ZERO,
         recovery_timeout: TIMEOUT,
     };
-    record_history(options, Faults::Injected { nodes: Box::new(nodes), kinds: fault_kinds.to_vec() }).await.unwrap();
+    record_history(options, Faults::Injected { nodes: Box::new(nodes), kinds: kinds.to_vec() }).await.unwrap();
     let report = check_history(&read_history(&history_path).unwrap(), Duration::ZERO);
     assert!(report.violations.is_empty(), "seed {SEED}, history {}:\n{report}", history_path.display());
     std::fs::remove_file(history_path).unwrap();

@@ -3,9 +3,7 @@
 use std::collections::{BTreeMap, HashMap};
 
 use super::{Guarantee, Report};
-use crate::history::{
-    Append, AppendPath, AppendedRows, Event, Micros, Outcome, RouteChange, TransactionId, format_time,
-};
+use crate::history::{Append, AppendedRows, Event, Micros, Outcome, RouteChange, TransactionId, format_time};
 
 pub(super) fn check_appends(events: &[Event], report: &mut Report) {
     let mut appends: HashMap<TransactionId, &Append> = HashMap::new();
@@ -37,7 +35,7 @@ pub(super) fn check_appends(events: &[Event], report: &mut Report) {
                     let message = format!("{branch} has append {id}, which was rolled back or never committed");
                     report.add_violation(Guarantee::Atomicity, message);
                 }
-                Some(append) if append.path == AppendPath::ReadsEndpoint || append.interval.start > fence_time => {
+                Some(append) if append.path.is_read_only() || append.interval.start > fence_time => {
                     report.add_violation(Guarantee::Routes, format!("{branch} has {}", describe_append(append)));
                 }
                 Some(_) => {}
@@ -45,7 +43,7 @@ pub(super) fn check_appends(events: &[Event], report: &mut Report) {
         }
     }
     for append in appends.values().filter(|append| append.outcome == Outcome::Succeeded) {
-        if append.path == AppendPath::ReadsEndpoint {
+        if append.path.is_read_only() {
             report.add_violation(Guarantee::Routes, format!("{} was acknowledged", describe_append(append)));
         } else if !saved_branches.contains_key(&append.id) {
             let message = format!("no branch has the acknowledged {}", describe_append(append));

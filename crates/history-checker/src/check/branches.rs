@@ -113,12 +113,7 @@ impl<'a> Branches<'a> {
 
     fn check_snapshot(&self, snapshot: &Snapshot) -> Result<(), (Guarantee, String)> {
         let (name, counters) = (snapshot.branch.as_str(), &snapshot.counters);
-        self.order.check_consistency(counters)?;
-        let digest_result = self.order.check_entry_digests(counters, &snapshot.entry_digests);
-        digest_result.map_err(|problem| (Guarantee::Atomicity, problem))?;
-        if snapshot.wrong_slot_count != 0 {
-            return Err((Guarantee::Atomicity, format!("{} slots contradict its counters", snapshot.wrong_slot_count)));
-        }
+        self.order.check_snapshot(snapshot)?;
         let has_marker = |marker: &str| snapshot.markers.iter().any(|other| other == marker);
         let was_written_before = |marker: &str, time| self.marker_times.get(marker).is_some_and(|&other| other < time);
         if was_written_before(name, snapshot.interval.start) && !has_marker(name) {

@@ -6,7 +6,9 @@
 use std::collections::HashMap;
 
 use super::{Guarantee, Report};
-use crate::history::{COUNTERS_PER_GROUP, Commit, Counter, Event, Interval, Micros, TransactionId, format_time};
+use crate::history::{
+    COUNTERS_PER_GROUP, Commit, Counter, Event, Interval, Micros, Snapshot, TransactionId, format_time,
+};
 
 /// Describes one value of one counter.
 #[derive(Clone, Copy)]
@@ -61,10 +63,16 @@ impl CommitOrder {
         self.versions.get(counter_index)?.get(value)
     }
 
+    pub fn get_transaction(&self, counter_index: usize, value: usize) -> Option<TransactionId> {
+        self.get_version(counter_index, value).map(|version| version.transaction)
+    }
+
+    pub fn list_final_values(&self) -> impl Iterator<Item = usize> {
+        self.versions.iter().map(|versions| versions.len() - 1)
+    }
+
     fn check_final_presence(&self, commit: &Commit, report: &mut Report) {
-        let is_present = commit.updates.map(|(index, value)| {
-            self.get_version(index, value).is_some_and(|version| version.transaction == commit.id)
-        });
+        let is_present = commit.updates.map(|(index, value)| self.get_transaction(index, value) == Some(commit.id));
         let (id, time) = (commit.id, format_time(commit.interval.end));
         if is_present[0] != is_present[1] {
             report.add_violation(Guarantee::Atomicity, format!("main has half of transaction {id}, ended at {time}"));
@@ -110,8 +118,19 @@ impl CommitOrder {
         Ok(())
     }
 
+    /// Requires that all tables of `snapshot` show the same whole transactions.
+    pub fn check_snapshot(&self, snapshot: &Snapshot) -> Result<(), (Guarantee, String)> {
+        self.check_consistency(&snapshot.counters)?;
+        let digest_result = self.check_entry_digests(&snapshot.counters, &snapshot.entry_digests);
+        digest_result.map_err(|problem| (Guarantee::Atomicity, problem))?;
+        if snapshot.wrong_slot_count != 0 {
+            return Err((Guarantee::Atomicity, format!("{} slots contradict its counters", snapshot.wrong_slot_count)));
+        }
+        Ok(())
+    }
+
     /// Requires that a snapshot's entries are those of the transactions that its counters show.
-    pub fn check_entry_digests(&self, counters: &[Counter], digests: &[(usize, i64)]) -> Result<(), String> {
+    fn check_entry_digests(&self, counters: &[Counter], digests: &[(usize, i64)]) -> Result<(), String> {
         for (index, counter) in counters.iter().enumerate() {
             let expected =
                 self.get_version(index, counter.value).map(|version| (counter.value, version.entry_checksum));

@@ -5,6 +5,8 @@ mod branches;
 mod commit_order;
 mod report;
 mod routes;
+mod sequences;
+mod slots;
 #[cfg(test)]
 mod tests;
 
@@ -13,7 +15,9 @@ use std::time::Duration;
 use self::branches::Branches;
 use self::commit_order::CommitOrder;
 pub use self::report::{Guarantee, Report, Violation};
-use crate::history::{ConnectionPath, Event, Interval, Micros, Outcome, format_time};
+use crate::history::{
+    ConnectionPath, Event, Interval, Micros, Outcome, Read, SLOT_OPERATION_PREFIX, Snapshot, format_time,
+};
 
 /// PostgreSQL's `data_corrupted`, `index_corrupted` and `unique_violation`, and the command line's code. The workload
 /// causes none of them on correct storage.
@@ -25,11 +29,17 @@ const LOST_STATEMENT_CODE: &str = "26000";
 /// time targets; all others compare times of the recorder with each other.
 pub fn check_history(events: &[Event], clock_skew: Duration) -> Report {
     let mut report = Report::summarize_history(events);
+    let wal_corruptions =
+        events.iter().filter_map(|event| if let Event::CorruptWal(interval) = event { Some(interval) } else { None });
+    let wal_corruptions: Vec<_> = wal_corruptions.map(|interval| interval.start..=interval.end).collect();
+    let is_wal_corrupt = |time| wal_corruptions.iter().any(|times| times.contains(&time));
     for event in events {
         match event {
             Event::Hang { operation, time } => {
                 report.add_violation(Guarantee::Recovery, format!("at {}: {operation}", format_time(*time)));
             }
+            Event::Failure { operation, time, .. }
+                if operation.starts_with(SLOT_OPERATION_PREFIX) && is_wal_corrupt(*time) => {}
             Event::Failure { operation, error, time } if CORRUPTION_CODES.contains(&error.code.as_str()) => {
                 let message = format!("{operation} at {}: {}", format_time(*time), error.message);
                 report.add_violation(Guarantee::Durability, message);
@@ -46,6 +56,7 @@ pub fn check_history(events: &[Event], clock_skew: Duration) -> Report {
             _ => {}
         }
     }
+    sequences::check_sequences(events, &mut report);
     let Some(order) = CommitOrder::build_from_history(events, &mut report) else {
         report.add_violation(Guarantee::Recovery, "the history has no final read of main".to_owned());
         return report;
@@ -54,19 +65,33 @@ pub fn check_history(events: &[Event], clock_skew: Duration) -> Report {
     branches.check_requests_and_snapshots(&mut report);
     appends::check_appends(events, &mut report);
     routes::check_endpoint_reads(events, &order, &branches, &mut report);
+    slots::check_slots(events, &order, &mut report);
     for event in events {
+        if let Event::RepeatableRead { first_read, snapshot } = event
+            && let Err(problem) = check_repeatable_read(&order, first_read, snapshot)
+        {
+            let time = format_time(snapshot.interval.start);
+            report.add_violation(Guarantee::RepeatableReads, format!("the second read at {time}: {problem}"));
+        }
         let Event::Read(read) = event else { continue };
         let describe_read =
             |problem| format!("{:?} read at {}: {problem}", read.path, format_time(read.interval.start));
         if let Err((guarantee, problem)) = order.check_consistency(&read.counters) {
             report.add_violation(guarantee, describe_read(problem));
-        } else if read.path != ConnectionPath::ReadsEndpoint
+        } else if matches!(read.path, ConnectionPath::Gateway | ConnectionPath::Direct { .. })
             && let Err(problem) = order.check_time_bounds(&read.counters, read.interval)
         {
             report.add_violation(Guarantee::FreshReads, describe_read(problem));
         }
     }
     report
+}
+
+fn check_repeatable_read(order: &CommitOrder, first_read: &Read, snapshot: &Snapshot) -> Result<(), String> {
+    if first_read.counters != snapshot.counters {
+        return Err("its counters differ from those of the transaction's first read".to_owned());
+    }
+    order.check_snapshot(snapshot).map_err(|(_, problem)| problem)
 }
 
 fn check_quorum_outage(events: &[Event], outage: Interval, report: &mut Report) {

@@ -14,6 +14,9 @@ pub enum Guarantee {
     ExactBranches,
     OneWriter,
     FreshReads,
+    RepeatableReads,
+    Sequences,
+    ReplicationSlots,
     Routes,
     Sessions,
     AtMostOnce,
@@ -42,6 +45,16 @@ impl Report {
                 Event::Commit(commit) if commit.is_acknowledged => "commits, acknowledged".to_owned(),
                 Event::Commit(_) => "commits, outcome unknown".to_owned(),
                 Event::Read(read) if matches!(read.path, ConnectionPath::Direct { .. }) => "reads, Direct".to_owned(),
+                Event::Read(read) if matches!(read.path, ConnectionPath::OpenTransaction(_)) => {
+                    "reads, OpenTransaction".to_owned()
+                }
+                Event::RepeatableRead { .. } => "repeatable reads".to_owned(),
+                Event::SequenceValue(value) => format!("sequence values, {:?}", value.database),
+                Event::DecodedEntries { slot, entries, .. } => {
+                    *report.event_counts.entry(format!("decoded entries, {slot}")).or_default() += entries.len();
+                    continue;
+                }
+                Event::SlotDrained { .. } => "slots drained".to_owned(),
                 Event::Read(read) => format!("reads, {:?}", read.path),
                 Event::BranchRequest(request) => format!("branch requests, {:?}", request.outcome),
                 Event::Snapshot(_) => "branch snapshots".to_owned(),
@@ -56,6 +69,7 @@ impl Report {
                 Event::Failure { error, .. } => format!("errors, {}", error.code),
                 Event::AppendedRows(_)
                 | Event::QuorumOutage(_)
+                | Event::CorruptWal(_)
                 | Event::Setup { .. }
                 | Event::Marker { .. }
                 | Event::FinalEntries(_)

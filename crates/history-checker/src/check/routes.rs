@@ -8,12 +8,15 @@ pub(super) fn check_endpoint_reads(events: &[Event], order: &CommitOrder, branch
         .iter()
         .filter_map(|event| if let Event::RouteChange(change) = event { Some(change) } else { None })
         .collect();
+    count_reads_across_swaps(events, &changes, report);
     for event in events {
         let Event::Read(read) = event else { continue };
-        if read.path != ConnectionPath::ReadsEndpoint {
-            continue;
-        }
-        let candidates = list_possible_branches(&changes, read.interval);
+        let transaction_start = match read.path {
+            ConnectionPath::ReadsEndpoint => read.interval,
+            ConnectionPath::OpenTransaction(interval) => interval,
+            ConnectionPath::Gateway | ConnectionPath::Direct { .. } => continue,
+        };
+        let candidates = list_possible_branches(&changes, transaction_start);
         let explains_read = |&branch: &&str| match branch {
             MAIN_BRANCH => order.check_time_bounds(&read.counters, read.interval).is_ok(),
             _ => branches.check_counters(branch, &read.counters).is_ok(),
@@ -23,6 +26,20 @@ pub(super) fn check_endpoint_reads(events: &[Event], order: &CommitOrder, branch
             report.add_violation(Guarantee::Routes, format!("the read at {time} matches none of {candidates:?}"));
         }
     }
+}
+
+/// Counts the REPEATABLE READ transactions on `main` whose last statement was sent after a swap had returned, and whose
+/// first one was answered before that swap began.
+fn count_reads_across_swaps(events: &[Event], changes: &[&RouteChange], report: &mut Report) {
+    let swaps =
+        events.iter().filter_map(|event| if let Event::Swap { interval } = event { Some(interval) } else { None });
+    let swaps: Vec<&Interval> = swaps.collect();
+    let spans_swap = |event: &&Event| {
+        let Event::RepeatableRead { first_read, snapshot } = event else { return false };
+        list_possible_branches(changes, first_read.interval) == [MAIN_BRANCH]
+            && swaps.iter().any(|swap| first_read.interval.end < swap.start && swap.end < snapshot.interval.start)
+    };
+    report.event_counts.insert("repeatable reads across a swap".to_owned(), events.iter().filter(spans_swap).count());
 }
 
 /// Returns the branch of the last change that completed before `read`, and those of the changes that could take effect

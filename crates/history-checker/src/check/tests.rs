@@ -352,3 +352,83 @@ fn moving_writes_fences_the_previous_branch() {
     assert_violations(build_moved(Outcome::Succeeded, 511, &[7]), &[Routes]);
     assert_violations(build_moved(Outcome::Unknown, 511, &[]), &[]);
 }
+
+#[test]
+fn branch_that_writes_has_left_refuses_appends() {
+    assert_violations(vec![build_append(AppendPath::PreviousBranch, 100, Outcome::Refused)], &[]);
+    assert_violations(vec![build_append(AppendPath::PreviousBranch, 100, Outcome::Succeeded)], &[Routes]);
+}
+
+#[test]
+fn sequence_never_returns_to_a_committed_value() {
+    let build_value = |database, (start, value, is_committed)| {
+        Event::SequenceValue(SequenceValue { database, value, interval: build_interval(start), is_committed })
+    };
+    for (first, second, expected) in [
+        ((100, 5, true), (200, 40, true), &[][..]),
+        ((100, 5, true), (200, 4, true), &[Sequences]),
+        ((100, 5, true), (200, 5, false), &[Sequences]),
+        ((100, 5, false), (200, 5, true), &[]),
+        ((100, 5, true), (105, 4, true), &[]),
+        ((100, 5, true), (105, 5, true), &[Sequences]),
+    ] {
+        for database in [Database::Main, Database::Moving] {
+            assert_violations(vec![build_value(database, first), build_value(database, second)], expected);
+        }
+        assert_violations(vec![build_value(Database::Main, first), build_value(Database::Moving, second)], &[]);
+    }
+}
+
+#[test]
+fn slot_may_repeat_changes_but_not_skip_or_invent_them() {
+    for (ids, expected) in [
+        (&[1, 2, 3][..], &[][..]),
+        (&[1, 2, 1, 2, 3], &[]),
+        (&[1, 3], &[ReplicationSlots]),
+        (&[1, 3, 2], &[ReplicationSlots]),
+        (&[1, 2], &[ReplicationSlots]),
+        (&[], &[ReplicationSlots]),
+        (&[1, 2, 3, 4], &[ReplicationSlots]),
+    ] {
+        let entries = ids.iter().flat_map(|&id| [0, 1].map(|index| (index, id as usize, id))).collect();
+        let changes = Event::DecodedEntries { slot: "polled".to_owned(), entries, time: 0 };
+        assert_violations(vec![changes, Event::SlotDrained { slot: "polled".to_owned() }], expected);
+    }
+}
+
+#[test]
+fn repeatable_read_keeps_its_snapshot_in_all_tables() {
+    let first_read =
+        Read { path: ConnectionPath::ReadsEndpoint, interval: build_interval(250), counters: build_counters(2) };
+    let later_digests = build_snapshot("", 3).entry_digests;
+    for (snapshot, expected) in [
+        (build_snapshot("", 2), &[][..]),
+        (build_snapshot("", 3), &[RepeatableReads]),
+        (Snapshot { entry_digests: later_digests, ..build_snapshot("", 2) }, &[RepeatableReads]),
+        (Snapshot { wrong_slot_count: 1, ..build_snapshot("", 2) }, &[RepeatableReads]),
+    ] {
+        assert_violations(vec![Event::RepeatableRead { first_read: first_read.clone(), snapshot }], expected);
+    }
+}
+
+#[test]
+fn open_transaction_stays_on_its_branch_and_sees_new_commits() {
+    // The transaction begins on `main` at 150, and reads at 600, after `reads` has moved.
+    for (last_id, expected) in [(3, &[][..]), (2, &[Routes]), (1, &[Routes])] {
+        let read = build_read(ConnectionPath::OpenTransaction(build_interval(150)), 600, last_id);
+        let change = build_route_change("b", 500, Outcome::Succeeded);
+        assert_violations([build_branch("b", Target::Time(150), 1), vec![change, read]].concat(), expected);
+    }
+}
+
+#[test]
+fn corrupt_local_wal_fails_only_consumers_on_its_server() {
+    for (operation, time, expected) in [
+        (SLOT_OPERATION_PREFIX, 105, &[][..]),
+        (SLOT_OPERATION_PREFIX, 111, &[Durability]),
+        ("read", 105, &[Durability]),
+    ] {
+        let failure = Event::Failure { operation: operation.to_owned(), error: ClientError::new("XX001", ""), time };
+        assert_violations(vec![failure, Event::CorruptWal(build_interval(100))], expected);
+    }
+}

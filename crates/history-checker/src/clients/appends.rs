@@ -9,8 +9,9 @@ use rand::RngExt;
 use rand::rngs::StdRng;
 
 use super::Clients;
+use super::command_line::classify_result;
 use super::connection::Connection;
-use crate::history::{Append, AppendPath, AppendedRows, ClientError, Event, Outcome};
+use crate::history::{Append, AppendPath, AppendedRows, ClientError, Event, MAIN_BRANCH, Outcome};
 
 /// How long a move waits for open transactions. Long appends end on both sides of it.
 const MOVE_TIMEOUT_MILLIS: u64 = 500;
@@ -58,7 +59,11 @@ impl Clients {
     pub async fn run_writer_move_client(&self, mut current_branch: MoveTarget, mut random: StdRng) -> Vec<String> {
         let mut open_branches = Vec::new();
         while self.sleep_randomly(&mut random, 500..2500).await {
-            let Some(next_branch) = self.move_writes_to_new_branch().await else { break };
+            let next_branch = match random.random_ratio(1, 3) {
+                true => self.restore_with_writes().await,
+                false => self.move_writes_to_new_branch().await,
+            };
+            let Some(next_branch) = next_branch else { break };
             let MoveTarget { name, has_unknown_move } = std::mem::replace(&mut current_branch, next_branch);
             if has_unknown_move {
                 open_branches.push(name);
@@ -66,6 +71,9 @@ impl Clients {
             }
             // The second read follows the end of every transaction that was open during the move.
             self.record_appended_rows(&self.move_database, &name).await;
+            if let Err(error) = self.append_to_previous_branch(&name, &mut random).await {
+                self.recorder.record_failure("append to the previous branch", error);
+            }
             tokio::time::sleep(Duration::from_millis(3 * MOVE_TIMEOUT_MILLIS)).await;
             self.record_appended_rows(&self.move_database, &name).await;
             self.delete_qualified_branch(&format!("{}/{name}", self.move_database)).await;
@@ -74,14 +82,42 @@ impl Clients {
         open_branches
     }
 
-    /// The new branch starts empty, so each of its rows was written to it.
+    async fn append_to_previous_branch(&self, name: &str, random: &mut StdRng) -> Result<(), ClientError> {
+        let connection = self.connect_to_qualified_branch(&format!("{}/{name}", self.move_database)).await?;
+        self.record_append(&connection, AppendPath::PreviousBranch, AppendStyle::MultiStatement, random).await
+    }
+
+    /// The new branch starts empty, so each of its rows was written to it, and its sequence must be advanced.
     pub async fn move_writes_to_new_branch(&self) -> Option<MoveTarget> {
         let create_branch = || async {
             let name = self.generate_branch_name();
-            let qualified_name = format!("{}/{name}", self.move_database);
-            self.command_line.run_json(&["branch", "create", &qualified_name, "--from=main"]).await.map(|_| name)
+            self.create_empty_branch(&name).await.map(|()| name)
         };
-        let name = self.retry_until_success("branch request", create_branch).await?;
+        self.move_writes(self.retry_until_success("branch request", create_branch).await?).await
+    }
+
+    async fn create_empty_branch(&self, name: &str) -> Result<(), ClientError> {
+        let qualified_name = format!("{}/{name}", self.move_database);
+        self.command_line.run_json(&["branch", "create", &qualified_name, "--from", MAIN_BRANCH]).await.map(drop)
+    }
+
+    /// If the restore fails, `endpoint set` completes the move, so that the branch can always be read afterwards.
+    async fn restore_with_writes(&self) -> Option<MoveTarget> {
+        let name = self.generate_branch_name();
+        let source = format!("{}/{MAIN_BRANCH}", self.move_database);
+        let arguments = ["restore", &source, "--at=1s ago", "--name", &name, "--route=writes"];
+        if self.change_route(&arguments, &name, Event::WriterMove).await.is_ok() {
+            return Some(MoveTarget { name, has_unknown_move: false });
+        }
+        let create_if_absent = || async {
+            let result = self.create_empty_branch(&name).await;
+            if classify_result(&result) == Outcome::Refused { Ok(()) } else { result }
+        };
+        self.retry_until_success("branch request", create_if_absent).await?;
+        Some(MoveTarget { has_unknown_move: true, ..self.move_writes(name).await? })
+    }
+
+    async fn move_writes(&self, name: String) -> Option<MoveTarget> {
         let timeout_flag = format!("--timeout={MOVE_TIMEOUT_MILLIS}ms");
         let arguments = ["endpoint", "set", &self.move_database, "writes", "--branch", &name, &timeout_flag];
         let mut attempt_count = 0;

@@ -86,6 +86,21 @@ impl Connection {
         run_with_timeout(STATEMENT_TIMEOUT, self.client.batch_execute(sql)).await
     }
 
+    /// Uses the simple protocol. NULL reads as the empty string.
+    pub async fn query_text_rows(&self, sql: &str) -> Result<Vec<Vec<String>>, ClientError> {
+        let messages = run_with_timeout(STATEMENT_TIMEOUT, self.client.simple_query(sql)).await?;
+        let rows = messages.iter().filter_map(|message| match message {
+            SimpleQueryMessage::Row(row) => Some(row),
+            _ => None,
+        });
+        Ok(rows.map(|row| (0..row.len()).map(|index| row.get(index).unwrap_or("").to_owned()).collect()).collect())
+    }
+
+    pub async fn query_integer(&self, sql: &str) -> Result<i64, ClientError> {
+        let text = self.query_text_rows(sql).await?.concat().join(",");
+        text.parse().map_err(|_| ClientError::new("output", format!("{sql} returned {text:?}")))
+    }
+
     /// A slot takes about 1 kB.
     pub async fn create_schema(&self, counter_count: usize, slots_per_counter: usize) -> Result<(), ClientError> {
         let sql = format!(
@@ -99,6 +114,7 @@ impl Connection {
              CREATE EXTENSION IF NOT EXISTS amcheck;
              CREATE TABLE IF NOT EXISTS markers (branch text);
              CREATE TABLE IF NOT EXISTS appends (id bigint);
+             CREATE TABLE IF NOT EXISTS generated_ids (id bigserial PRIMARY KEY);
              INSERT INTO counters SELECT generate_series(0, {counter_count} - 1), 0, 0, {slots_per_counter}
                  ON CONFLICT DO NOTHING;
              INSERT INTO slots SELECT id, slot_index, 0, repeat('x', 960)
@@ -116,12 +132,8 @@ impl Connection {
 
     /// Also returns the backend's process ID. A setting that is absent reads as -1.
     pub async fn read_session_state(&self) -> Result<(SessionState, i32), ClientError> {
-        let messages = run_with_timeout(STATEMENT_TIMEOUT, self.client.simple_query(READ_SESSION_STATE)).await?;
-        let rows = messages.iter().filter_map(|message| match message {
-            SimpleQueryMessage::Row(row) => Some(row),
-            _ => None,
-        });
-        let values: Vec<&str> = rows.flat_map(|row| (0..row.len()).map(|index| row.get(index).unwrap_or(""))).collect();
+        let rows = self.query_text_rows(READ_SESSION_STATE).await?;
+        let values: Vec<&str> = rows.iter().flatten().map(String::as_str).collect();
         let [custom_setting, work_mem, has_role, has_lock, pid, prepared_value] = values[..] else {
             return Err(ClientError::new("output", format!("the session state is {values:?}")));
         };

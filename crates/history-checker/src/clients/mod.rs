@@ -6,12 +6,16 @@ pub(crate) mod command_line;
 pub(crate) mod commit_times;
 pub(crate) mod connection;
 pub(crate) mod direct;
+pub(crate) mod long_reads;
 pub(crate) mod operator;
+pub(crate) mod sequences;
 pub(crate) mod session_state;
+pub(crate) mod slots;
 pub(crate) mod tls;
 pub(crate) mod traffic;
 
 use std::ops::Range;
+use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, AtomicI64, Ordering};
 use std::time::{Duration, Instant};
 
@@ -32,6 +36,7 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 pub(crate) struct Clients {
     pub command_line: CommandLine,
     pub recorder: Recorder,
+    pub gateway_ca_file: Option<PathBuf>,
     pub gateway_tls: TlsSettings,
     /// Servers have self-signed certificates.
     pub direct_tls: TlsSettings,
@@ -47,6 +52,8 @@ pub(crate) struct Clients {
     pub recent_commits: watch::Sender<RecentCommits>,
     /// The times that were used as targets.
     pub target_times: Mutex<Vec<Micros>>,
+    /// Held during each change of the endpoint `reads`, and while it must stay on `main`.
+    pub reads_route_lock: tokio::sync::Mutex<()>,
     pub stop: CancellationToken,
     /// The run has failed, so nothing is retried any more.
     pub has_hung: AtomicBool,

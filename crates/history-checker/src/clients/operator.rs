@@ -1,5 +1,7 @@
 //! Clients that run restores, route changes, swaps and cleanup.
 
+use std::time::Duration;
+
 use rand::RngExt;
 use rand::rngs::StdRng;
 
@@ -8,11 +10,15 @@ use super::branches::BranchCommand;
 use super::command_line::classify_result;
 use crate::history::{ClientError, Event, MAIN_BRANCH, RouteChange, Target};
 
+/// Most long readers begin a transaction within this time.
+const READER_MOVE_DURATION: Duration = Duration::from_millis(1500);
+
 impl Clients {
     /// Moves the endpoint `reads` between restored branches and `main`.
     pub async fn run_restore_client(&self, mut random: StdRng) {
         let mut previous_branch: Option<String> = None;
         while self.sleep_randomly(&mut random, 0..1500).await {
+            let route_guard = self.reads_route_lock.lock().await;
             let routed_branch = if previous_branch.is_some() && random.random_bool(0.5) {
                 self.retry_until_success("endpoint set", || self.route_reads_to_main()).await;
                 None
@@ -24,15 +30,25 @@ impl Clients {
                 let Some(name) = self.create_branch(BranchCommand::RestoreWithRoute, MAIN_BRANCH, &target).await else {
                     continue;
                 };
-                self.record_snapshot(&name).await;
                 Some(name)
             };
+            drop(route_guard);
+            if let Some(name) = &routed_branch {
+                self.record_snapshot(name).await;
+            }
             if let Some(branch) = std::mem::replace(&mut previous_branch, routed_branch) {
                 // The deletion stops the previous server, which would hide a connection that still uses it.
                 self.sleep_randomly(&mut random, 200..600).await;
                 self.delete_branch(&branch).await;
             }
         }
+    }
+
+    /// Points `reads` to `main` until the long readers have begun a transaction there, so that they span a swap.
+    pub async fn move_readers_to_main(&self) {
+        let _route_guard = self.reads_route_lock.lock().await;
+        self.retry_until_success("endpoint set", || self.route_reads_to_main()).await;
+        tokio::time::sleep(READER_MOVE_DURATION).await;
     }
 
     async fn route_reads_to_main(&self) -> Result<(), ClientError> {
@@ -55,6 +71,9 @@ impl Clients {
 
     pub async fn run_swap_client(&self, mut random: StdRng) {
         while self.sleep_randomly(&mut random, 0..15_000).await {
+            if random.random_bool(0.5) {
+                self.move_readers_to_main().await;
+            }
             self.attempt_swap(&[]).await;
         }
     }

@@ -9,7 +9,7 @@ use rand::rngs::StdRng;
 use super::Clients;
 use super::appends::AppendStyle;
 use super::connection::{Connection, Session};
-use crate::history::{AppendPath, COUNTERS_PER_GROUP, ClientError, Commit, ConnectionPath, Event, Read};
+use crate::history::{AppendPath, COUNTERS_PER_GROUP, ClientError, Commit, ConnectionPath, Database, Event, Read};
 
 /// A connection ends after one in this many requests, so that new connections are checked along with old ones.
 const MEAN_REQUESTS_PER_CONNECTION: u32 = 2000;
@@ -24,6 +24,10 @@ pub(crate) enum Workload {
     /// Does not pause between transactions.
     ContinuousWrites,
     Reads(ConnectionPath),
+    RepeatableReads,
+    /// Several reads in each READ COMMITTED transaction.
+    CommittedReads,
+    SequenceValues(Database),
     Appends(AppendPath, AppendStyle),
     /// Changes and reads the state of its session.
     SessionState,
@@ -67,15 +71,22 @@ impl Clients {
         random: &mut StdRng,
     ) -> Result<(), ClientError> {
         match workload {
-            Workload::Reads(path) => {
-                let (interval, counters) = self.recorder.measure_interval(session.read_counters()).await;
-                self.recorder.record_event(Event::Read(Read { path: path.clone(), interval, counters: counters? }));
-                Ok(())
+            Workload::Reads(path) => self.record_read(session, path.clone()).await,
+            Workload::RepeatableReads => self.record_repeatable_read(session, random).await,
+            Workload::CommittedReads => self.record_committed_reads(session, random).await,
+            Workload::SequenceValues(database) => {
+                self.record_sequence_value(&session.connection, *database, random).await
             }
             Workload::Appends(path, style) => self.record_append(&session.connection, *path, *style, random).await,
             Workload::SessionState => self.run_state_session(&session.connection, random).await,
             _ => self.record_commit(session, workload, random).await,
         }
+    }
+
+    pub async fn record_read(&self, session: &Session, path: ConnectionPath) -> Result<(), ClientError> {
+        let (interval, counters) = self.recorder.measure_interval(session.read_counters()).await;
+        self.recorder.record_event(Event::Read(Read { path, interval, counters: counters? }));
+        Ok(())
     }
 
     async fn record_commit(

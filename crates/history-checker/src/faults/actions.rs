@@ -1,5 +1,6 @@
 //! What a fault does to nodes, and how it is undone.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::io::ErrorKind;
 use std::net::Ipv4Addr;
@@ -13,7 +14,7 @@ use tokio::process::Child;
 
 use super::Injector;
 use super::disks::{copy_directory, enlarge_disk};
-use super::network::Network;
+use super::network::{Network, RuleEditor};
 use super::nodes::{Node, POLL_INTERVAL, signal_processes, wait_for_state};
 use super::proxy::{Proxy, ResponseFault};
 use crate::clients::direct::Server;
@@ -114,10 +115,22 @@ impl Injector<'_> {
         Ok(vec![Repair::Unblock(links)])
     }
 
+    /// Cuts `node` off from all other nodes, but not from the clients.
+    pub(super) async fn isolate_node(&self, node: &Node, rule_editor: RuleEditor) -> Result<Vec<Repair>> {
+        let network = self.nodes.get_network()?;
+        let address = network.get_address(&node.name);
+        let mut peers: BTreeSet<_> = self.nodes.nodes.iter().map(|peer| network.get_address(&peer.name)).collect();
+        peers.remove(&address);
+        let links: Vec<_> = peers.into_iter().flat_map(|peer| [(address, peer), (peer, address)]).collect();
+        rule_editor.change_rules("add", &links).await?;
+        self.record_fault(format!("Isolate {}", node.name));
+        Ok(vec![Repair::Unblock(links)])
+    }
+
     pub(super) fn disturb_responses(&self, role: Role, fault: ResponseFault) -> Result<Vec<Repair>> {
         let proxy = self.nodes.get_network()?.get_proxy(role);
         self.record_fault(format!("{fault:?} responses of {role}"));
-        proxy.set_fault(Some(fault));
+        proxy.set_fault(fault);
         Ok(vec![Repair::ResetProxy(proxy.clone())])
     }
 
@@ -134,7 +147,7 @@ impl Injector<'_> {
                 }
                 Repair::Unblock(links) => self.nodes.get_network()?.unblock_links(&links).await?,
                 Repair::EnlargeDisk(node) => enlarge_disk(&node).await?,
-                Repair::ResetProxy(proxy) => proxy.set_fault(None),
+                Repair::ResetProxy(proxy) => eprintln!("  the fault affected {} responses", proxy.clear_fault()),
                 // SIGKILL could leave a thread inside a system call that strace has replaced.
                 Repair::StopTracer(mut tracer) => {
                     let processes = tracer.id().map(|pid| list_process_tree(pid as i32));

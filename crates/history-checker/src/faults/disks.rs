@@ -1,6 +1,5 @@
 //! Full, failing and corrupt disks.
 
-use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::FileExt;
@@ -28,17 +27,6 @@ pub(super) const FSYNC_DELAY: &str = "delay_enter=800ms";
 /// The capacity of a disk that is not full. A tmpfs takes memory only for its files.
 const DISK_BYTES: u64 = 16 << 30;
 const FILE_BYTES_PER_CORRUPTION: u64 = 32 << 10;
-/// The directory, relative to a PostgreSQL server's data directory, and the start of the names of the files to corrupt.
-const SERVER_FILES: [(&str, &str); 6] = [
-    ("../shim", "cache."),
-    ("../shim/spill", ""),
-    ("pg_multixact/members", ""),
-    ("pg_multixact/offsets", ""),
-    ("pg_subtrans", ""),
-    ("pg_xact", ""),
-];
-/// These files are mostly zeros.
-const ATTEMPTS_PER_SERVER_FILE: u64 = 4096;
 /// Commits count as stopped after this time without one.
 const STALL_DURATION: Duration = Duration::from_secs(1);
 /// A slow workload may never use up the journals. This is well below the recovery timeout of the other clients.
@@ -145,26 +133,13 @@ impl Injector<'_> {
         Ok(Vec::new())
     }
 
-    pub(super) async fn corrupt_host_disk(&mut self, host: &Node) -> Result<Vec<Repair>> {
-        let host_directory = host.data_directory.canonicalize()?;
-        let data_directories: BTreeSet<_> = (self.nodes.list_processes(host).await?.iter())
-            .filter_map(|process| fs::read_link(format!("/proc/{}/cwd", process.pid)).ok())
-            .filter(|directory| directory.starts_with(&host_directory) && directory.join("PG_VERSION").exists())
-            .collect();
-        let mut random = StdRng::from_rng(&mut self.random);
-        let corrupt_servers = move || {
-            data_directories.iter().map(|directory| corrupt_server_files(directory, &mut random)).sum::<Result<usize>>()
-        };
-        let byte_count = tokio::task::spawn_blocking(corrupt_servers).await??;
-        self.record_fault(format!("Corrupt {byte_count} bytes on {}", host.name));
-        Ok(Vec::new())
-    }
-
     async fn corrupt_files(&mut self, node: &Node) -> Result<()> {
         let (pid, directory) = (self.nodes.list_processes(node).await?[0].pid, node.data_directory.canonicalize()?);
         let mut random = StdRng::from_rng(&mut self.random);
-        let byte_count =
-            tokio::task::spawn_blocking(move || corrupt_open_files(pid, &directory, &mut random)).await??;
+        let byte_count = tokio::task::spawn_blocking(move || {
+            corrupt_open_files(pid, |path| path.starts_with(&directory), &mut random)
+        })
+        .await??;
         self.record_fault(format!("Corrupt {byte_count} bytes on {}", node.name));
         Ok(())
     }
@@ -205,37 +180,22 @@ async fn attach_tracer(pid: i32, injection: &str) -> Result<Child> {
     Ok(tracer)
 }
 
-/// Changes random bytes of the files below `directory` that `pid` has open, and returns their number. A cache file has
-/// no name, so only its descriptor reaches it. The process keeps running, and can close or shrink a file meanwhile.
-fn corrupt_open_files(pid: i32, directory: &Path, random: &mut StdRng) -> Result<usize> {
+/// Changes random bytes of the selected files that `pid` has open, and returns their number. A cache file has no name,
+/// so only its descriptor reaches it. The process keeps running, and can close or shrink a file meanwhile.
+pub(super) fn corrupt_open_files(pid: i32, is_selected: impl Fn(&Path) -> bool, random: &mut StdRng) -> Result<usize> {
     let mut byte_count = 0;
     for entry in fs::read_dir(format!("/proc/{pid}/fd"))? {
-        let Some(file) = reopen_data_file(&entry?.path(), directory) else { continue };
+        let Some(file) = reopen_data_file(&entry?.path(), &is_selected) else { continue };
         byte_count += corrupt_file(&file, file.metadata()?.len() / FILE_BYTES_PER_CORRUPTION, random)?;
     }
     Ok(byte_count)
 }
 
-/// Returns the number of changed bytes. The server can delete any file, or exit, meanwhile.
-fn corrupt_server_files(data_directory: &Path, random: &mut StdRng) -> Result<usize> {
-    let mut byte_count = 0;
-    for (directory, name_prefix) in SERVER_FILES {
-        for entry in fs::read_dir(data_directory.join(directory)).into_iter().flatten().flatten() {
-            if entry.file_name().to_string_lossy().starts_with(name_prefix)
-                && let Ok(file) = File::options().read(true).write(true).open(entry.path())
-            {
-                byte_count += corrupt_file(&file, ATTEMPTS_PER_SERVER_FILE, random)?;
-            }
-        }
-    }
-    Ok(byte_count)
-}
-
-/// Returns the number of changed bytes.
-fn corrupt_file(file: &File, attempt_count: u64, random: &mut StdRng) -> Result<usize> {
+/// Changes the nonzero bytes among `sample_count` random ones, and returns their number.
+pub(super) fn corrupt_file(file: &File, sample_count: u64, random: &mut StdRng) -> Result<usize> {
     let length = file.metadata()?.len();
     let mut byte_count = 0;
-    for _ in 0..attempt_count.min(length) {
+    for _ in 0..sample_count.min(length) {
         let offset = random.random_range(0..length);
         let mut byte = [0];
         // Zeros are mostly unused space, where a write would only allocate blocks.
@@ -247,8 +207,8 @@ fn corrupt_file(file: &File, attempt_count: u64, random: &mut StdRng) -> Result<
     Ok(byte_count)
 }
 
-fn reopen_data_file(descriptor_path: &Path, directory: &Path) -> Option<File> {
-    let is_data_file = |path: &Path| fs::read_link(path).is_ok_and(|target| target.starts_with(directory));
+fn reopen_data_file(descriptor_path: &Path, is_selected: impl Fn(&Path) -> bool) -> Option<File> {
+    let is_data_file = |path: &Path| fs::read_link(path).is_ok_and(|target| is_selected(&target));
     if !is_data_file(descriptor_path) {
         return None;
     }

@@ -88,10 +88,20 @@ pub enum FaultKind {
     DropObjectStoreResponses,
     /// Closes connections after etcd has received a request, before or during its response
     DropEtcdResponses,
-    /// Cuts the host, a gateway or a page server off from etcd only
-    CutEtcdLink,
+    /// Cuts the host off from etcd only
+    CutHostEtcdLink,
+    CutGatewayEtcdLink,
+    CutPageServerEtcdLink,
     /// Cuts a page server off from the object store only
     CutObjectStoreLink,
+    /// Answers all or some requests to the object store with 403, 429, 500 or 503
+    FailObjectStoreRequests,
+    /// Answers all or some requests to the object store with 404, for longer than the retention
+    HideObjects,
+    /// Never answers some requests that the object store has received
+    WithholdObjectStoreResponses,
+    /// Changes bytes in the running server's WAL or replication slots, then swaps or kills it
+    CorruptHostWal,
 }
 
 impl FaultKind {
@@ -115,6 +125,9 @@ impl FaultKind {
                 | DelayAllFsyncs
                 | DelayObjectStore
                 | DropObjectStoreResponses
+                | FailObjectStoreRequests
+                | HideObjects
+                | WithholdObjectStoreResponses
                 | DropEtcdResponses
         )
     }
@@ -128,7 +141,9 @@ impl FaultKind {
                 | PartitionHostFromLog
                 | PartitionHostFromPageServers
                 | PartitionGateway
-                | CutEtcdLink
+                | CutHostEtcdLink
+                | CutGatewayEtcdLink
+                | CutPageServerEtcdLink
                 | CutObjectStoreLink
                 | PartitionNode
                 | PartitionRandomLinks
@@ -154,6 +169,9 @@ impl FaultKind {
                 | DelayAllFsyncs
                 | DelayObjectStore
                 | DropObjectStoreResponses
+                | FailObjectStoreRequests
+                | HideObjects
+                | WithholdObjectStoreResponses
                 | DropEtcdResponses
                 | PartitionRandomLinks
         )

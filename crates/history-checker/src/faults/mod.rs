@@ -5,7 +5,9 @@
 
 mod actions;
 mod disks;
+mod host_disk;
 mod kinds;
+mod link_delay;
 mod maintenance;
 mod network;
 mod nodes;
@@ -13,6 +15,7 @@ mod proxy;
 mod swap;
 
 use std::net::Ipv4Addr;
+use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
@@ -38,6 +41,7 @@ pub(crate) struct Injector<'a> {
     pub random: StdRng,
     /// Otherwise a fault can end at any stage of its healing.
     pub awaits_healing: bool,
+    pub remaining_swap_faults: Vec<swap::SwapFault>,
 }
 
 impl Injector<'_> {
@@ -67,7 +71,17 @@ impl Injector<'_> {
         };
         match kind {
             FaultKind::InterruptSwap => self.interrupt_swap(&server).await?,
-            FaultKind::SwapServer => clients.attempt_swap(&[]).await,
+            FaultKind::SwapServer => {
+                clients.move_readers_to_main().await;
+                clients.attempt_swap(&[]).await
+            }
+            FaultKind::CorruptHostWal => self.corrupt_host_wal(&server).await?,
+            FaultKind::FailObjectStoreRequests => self.fail_object_requests().await?,
+            FaultKind::HideObjects => self.hide_objects().await?,
+            FaultKind::CutHostEtcdLink
+            | FaultKind::CutGatewayEtcdLink
+            | FaultKind::CutPageServerEtcdLink
+            | FaultKind::CutObjectStoreLink => self.cut_single_link(kind, &server).await?,
             FaultKind::FailQuorumFsyncs => self.fail_quorum_fsyncs().await?,
             FaultKind::StallCommits => self.stall_commits(&server).await?,
             FaultKind::InterruptSplit => self.interrupt_split().await?,
@@ -95,6 +109,39 @@ impl Injector<'_> {
             self.apply_repairs(repairs).await
         };
         tokio::join!(end_stall, clients.record_target_twice(&target)).0
+    }
+
+    /// A running server hardly uses these links, so a failover and a new branch must succeed while the link is cut.
+    async fn cut_single_link(&mut self, kind: FaultKind, server: &Server) -> Result<()> {
+        let clients = self.clients;
+        let repairs = self.inject_partition(kind, self.find_node(&server.node)?).await?;
+        if self.awaits_healing {
+            self.kill_postmaster(server);
+            clients.wait_for_new_commit(&format!("after a crash during {kind:?}")).await;
+            clients.record_target_twice(&Target::Time(clients.recorder.get_time())).await;
+        }
+        self.hold_fault(kind, repairs).await
+    }
+
+    async fn fail_object_requests(&mut self) -> Result<()> {
+        for (status, code) in
+            [(403, "AccessDenied"), (429, "TooManyRequests"), (500, "InternalError"), (503, "SlowDown")]
+        {
+            self.inject_status(status, code, 1000..6000).await?;
+        }
+        Ok(())
+    }
+
+    async fn hide_objects(&mut self) -> Result<()> {
+        let retention_millis = self.clients.retention_micros as u64 / 1000;
+        self.inject_status(404, "NoSuchKey", retention_millis..retention_millis * 3 / 2).await
+    }
+
+    async fn inject_status(&mut self, status: u16, code: &'static str, duration_millis: Range<u64>) -> Result<()> {
+        let percent = *[30, 100].choose(&mut self.random).expect("not empty");
+        let repairs = self.disturb_responses(Role::ObjectStore, ResponseFault::Status { status, code, percent })?;
+        self.clients.sleep_randomly(&mut self.random, duration_millis).await;
+        self.apply_repairs(repairs).await
     }
 
     async fn combine_faults(&mut self, server: &Server, unreliable_log_server: &Node) -> Result<()> {
@@ -200,7 +247,7 @@ impl Injector<'_> {
             KillAllNodes => (Action::Kill, self.nodes.nodes.clone()),
             CorruptJournal => return self.corrupt_journal(unreliable_log_server, host).await,
             CorruptPageCaches => return self.corrupt_page_caches().await,
-            CorruptHostDisk => return self.corrupt_host_disk(&host).await,
+            CorruptHostDisk => return self.corrupt_host_disk(&host, server).await,
             FillHostDisk => return self.fill_disks(vec![host]).await,
             FillLogDisk => {
                 let node = self.choose_node(Role::LogServer)?;
@@ -215,9 +262,22 @@ impl Injector<'_> {
             FillAllPageServerDisks => return self.fill_disks(list_nodes(&[Role::PageServer])).await,
             DelayObjectStore => return self.disturb_responses(Role::ObjectStore, ResponseFault::Delay),
             DropObjectStoreResponses => return self.disturb_responses(Role::ObjectStore, ResponseFault::Drop),
+            WithholdObjectStoreResponses => return self.disturb_responses(Role::ObjectStore, ResponseFault::Withhold),
             DropEtcdResponses => return self.disturb_responses(Role::Etcd, ResponseFault::Drop),
-            SwapServer | FailQuorumFsyncs | InterruptSwap | InterruptSplit | DrainNode | CombineFaults
-            | StallCommits => {
+            SwapServer
+            | FailQuorumFsyncs
+            | InterruptSwap
+            | InterruptSplit
+            | DrainNode
+            | CombineFaults
+            | StallCommits
+            | CorruptHostWal
+            | FailObjectStoreRequests
+            | HideObjects
+            | CutHostEtcdLink
+            | CutGatewayEtcdLink
+            | CutPageServerEtcdLink
+            | CutObjectStoreLink => {
                 unreachable!("{kind:?} has several steps")
             }
             PartitionHost
@@ -225,8 +285,6 @@ impl Injector<'_> {
             | PartitionHostFromLog
             | PartitionHostFromPageServers
             | PartitionGateway
-            | CutEtcdLink
-            | CutObjectStoreLink
             | PartitionNode
             | PartitionRandomLinks => return self.inject_partition(kind, host).await,
         };
@@ -265,10 +323,9 @@ impl Injector<'_> {
             FaultKind::PartitionHostFromLog => (host, list_addresses(&|role| role == Role::LogServer)),
             FaultKind::PartitionHostFromPageServers => (host, list_addresses(&|role| role == Role::PageServer)),
             FaultKind::PartitionGateway => (self.choose_node(Role::Gateway)?, control_plane),
-            FaultKind::CutEtcdLink => {
-                let nodes = [host, self.choose_node(Role::Gateway)?, self.choose_node(Role::PageServer)?];
-                (nodes.choose(&mut self.random).expect("not empty").clone(), vec![ETCD_ADDRESS])
-            }
+            FaultKind::CutHostEtcdLink => (host, vec![ETCD_ADDRESS]),
+            FaultKind::CutGatewayEtcdLink => (self.choose_node(Role::Gateway)?, vec![ETCD_ADDRESS]),
+            FaultKind::CutPageServerEtcdLink => (self.choose_node(Role::PageServer)?, vec![ETCD_ADDRESS]),
             FaultKind::CutObjectStoreLink => (self.choose_node(Role::PageServer)?, vec![OBJECT_STORE_ADDRESS]),
             FaultKind::PartitionNode => {
                 let role =

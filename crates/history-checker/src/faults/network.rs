@@ -16,10 +16,11 @@ use anyhow::{Context, Result, ensure};
 use branchline_local_cluster::{Role, list_process_tree};
 use parking_lot::Mutex;
 use rustix::process::Signal;
-use tokio::io::AsyncReadExt;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::process::{Child, Command};
 
+use super::link_delay::delay_packets;
 use super::nodes::{Node, POLL_INTERVAL, run_program, signal_processes};
 use super::proxy::Proxy;
 use crate::clients::command_line::CommandLine;
@@ -29,6 +30,8 @@ use crate::clients::command_line::CommandLine;
 pub(super) const ETCD_ADDRESS: Ipv4Addr = Ipv4Addr::new(192, 0, 2, 1);
 const CLIENT_ADDRESS: Ipv4Addr = Ipv4Addr::new(192, 0, 2, 2);
 pub(super) const OBJECT_STORE_ADDRESS: Ipv4Addr = Ipv4Addr::new(192, 0, 2, 3);
+/// Large packets reduce the cost of delaying each one.
+pub(super) const MTU: usize = 65_000;
 const CONTROL_PORT: u16 = 7400;
 const START_TIMEOUT: Duration = Duration::from_secs(120);
 
@@ -67,13 +70,14 @@ impl Network {
         for (index, node) in (10..).zip(services) {
             namespaces.insert(node.name.clone(), Namespace::create_linked(index, node.role).await?);
         }
-        let (etcd_proxy, object_store_proxy) = Default::default();
+        let certificate_directory = cluster_directory.join("tls/hosts/127.0.0.1");
+        extend_certificate(program, cluster_directory, &namespaces).await?;
         let network = Self {
             program: program.to_owned(),
             cluster_directory: cluster_directory.to_owned(),
             namespaces,
-            etcd_proxy,
-            object_store_proxy,
+            etcd_proxy: Proxy::load_certificate(&certificate_directory)?,
+            object_store_proxy: Proxy::load_certificate(&certificate_directory)?,
         };
         network.forward_storage_ports()?;
         Ok(network)
@@ -104,18 +108,10 @@ impl Network {
         if role == Role::Etcd { &self.etcd_proxy } else { &self.object_store_proxy }
     }
 
-    /// Makes the certificate that all nodes share valid for the new addresses too.
-    pub async fn extend_certificate(&self) -> Result<()> {
-        let directory = self.cluster_directory.join("tls");
-        ensure!(directory.join("ca.crt").exists(), "nodes off loopback need TLS: start the cluster with --tls");
-        let addresses = self.namespaces.values().map(|namespace| namespace.address);
-        let addresses: Vec<String> = [Ipv4Addr::LOCALHOST, ETCD_ADDRESS, OBJECT_STORE_ADDRESS]
-            .into_iter()
-            .chain(addresses)
-            .map(|address| address.to_string())
-            .collect();
-        let arguments = ["certificates", "create", &directory.to_string_lossy(), "--host", &addresses.join(",")];
-        run_program(&self.program.to_string_lossy(), &arguments).await
+    /// Clients, etcd and the object store send without a delay, so their round trips take half of `round_trip_time`.
+    pub async fn delay_links(&self, round_trip_time: Duration) -> Result<()> {
+        let interfaces = self.namespaces.values().map(|namespace| format!("node-{}", namespace.address.octets()[3]));
+        delay_packets(&interfaces.collect::<Vec<_>>(), round_trip_time / 2).await
     }
 
     fn get_config_path(&self) -> PathBuf {
@@ -180,11 +176,11 @@ impl Network {
 
     /// Drops all packets from the first address of each pair to its second.
     pub async fn block_links(&self, links: &[(Ipv4Addr, Ipv4Addr)]) -> Result<()> {
-        change_rules("add", links).await
+        RuleEditor::spawn_process()?.change_rules("add", links).await
     }
 
     pub async fn unblock_links(&self, links: &[(Ipv4Addr, Ipv4Addr)]) -> Result<()> {
-        change_rules("delete", links).await
+        RuleEditor::spawn_process()?.change_rules("delete", links).await
     }
 }
 
@@ -205,7 +201,11 @@ impl Namespace {
         let address = Ipv4Addr::new(192, 0, 2, index);
         let namespace = Self { address, role, holder, node_process: Mutex::new(None) };
         let pid = namespace.get_holder_pid();
-        run_ip(None, &format!("link add name node-{index} up type veth peer name uplink netns {pid}")).await?;
+        run_ip(
+            None,
+            &format!("link add name node-{index} up mtu {MTU} type veth peer name uplink mtu {MTU} netns {pid}"),
+        )
+        .await?;
         run_ip(Some(&pid), "link set lo up").await?;
         run_ip(Some(&pid), "link set uplink up").await?;
         run_ip(Some(&pid), &format!("address add {address}/32 dev uplink")).await?;
@@ -219,14 +219,45 @@ impl Namespace {
     }
 }
 
-async fn change_rules(action: &str, links: &[(Ipv4Addr, Ipv4Addr)]) -> Result<()> {
-    let commands: Vec<String> =
-        links.iter().map(|(from, to)| format!("rule {action} priority 10 from {from} to {to} blackhole")).collect();
-    futures::future::try_join_all(commands.iter().map(|command| run_ip(None, command))).await.map(drop)
+/// Makes the certificate that all nodes share valid for the new addresses too.
+async fn extend_certificate(
+    program: &Path,
+    cluster_directory: &Path,
+    namespaces: &BTreeMap<String, Namespace>,
+) -> Result<()> {
+    let directory = cluster_directory.join("tls");
+    ensure!(directory.join("ca.crt").exists(), "nodes off loopback need TLS: start the cluster with --tls");
+    let addresses = namespaces.values().map(|namespace| namespace.address);
+    let addresses: Vec<String> = [Ipv4Addr::LOCALHOST, ETCD_ADDRESS, OBJECT_STORE_ADDRESS]
+        .into_iter()
+        .chain(addresses)
+        .map(|address| address.to_string())
+        .collect();
+    let arguments = ["certificates", "create", &directory.to_string_lossy(), "--host", &addresses.join(",")];
+    run_program(&program.to_string_lossy(), &arguments).await
+}
+
+/// An `ip` process that waits for its commands.
+pub(super) struct RuleEditor(Child);
+
+impl RuleEditor {
+    pub fn spawn_process() -> Result<Self> {
+        Ok(Self(Command::new("ip").args(["-batch", "-"]).stdin(Stdio::piped()).spawn().context("running ip")?))
+    }
+
+    pub async fn change_rules(mut self, action: &str, links: &[(Ipv4Addr, Ipv4Addr)]) -> Result<()> {
+        let commands: Vec<String> = links
+            .iter()
+            .map(|(from, to)| format!("rule {action} priority 10 from {from} to {to} blackhole\n"))
+            .collect();
+        self.0.stdin.take().expect("piped above").write_all(commands.concat().as_bytes()).await?;
+        ensure!(self.0.wait().await?.success(), "`ip rule {action}` failed for {links:?}");
+        Ok(())
+    }
 }
 
 /// Runs `ip` in the namespace of the process `target_pid`, or else in the checker's.
-async fn run_ip(target_pid: Option<&str>, command: &str) -> Result<()> {
+pub(super) async fn run_ip(target_pid: Option<&str>, command: &str) -> Result<()> {
     let arguments: Vec<&str> = command.split(' ').collect();
     match target_pid {
         Some(pid) => run_program("nsenter", &[&["--net", "--target", pid, "ip"], &arguments[..]].concat()).await,

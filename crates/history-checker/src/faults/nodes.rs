@@ -49,11 +49,13 @@ impl Nodes {
 
     /// Restarts each Branchline node in its own network namespace, and those with data on a tmpfs. The nodes stop and
     /// lose their disks when the result is dropped.
-    pub async fn isolate_nodes(mut self, cluster_directory: &Path) -> Result<Self> {
+    pub async fn isolate_nodes(mut self, cluster_directory: &Path, link_delay: Option<Duration>) -> Result<Self> {
         let network =
             Network::create_namespaces(&self.local_command_line.program, cluster_directory, &self.nodes).await?;
         let services: Vec<Node> = self.nodes.iter().filter(|node| network.has_node(&node.name)).cloned().collect();
-        network.extend_certificate().await?;
+        if let Some(round_trip_time) = link_delay {
+            network.delay_links(round_trip_time).await?;
+        }
         for node in services.iter().rev() {
             self.run_cluster_command("stop-node", node).await?;
             if matches!(node.role, Role::LogServer | Role::PageServer | Role::ComputeAgent) {

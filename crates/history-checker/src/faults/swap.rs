@@ -7,10 +7,11 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use branchline_local_cluster::Role;
 use rand::RngExt;
-use rand::seq::IndexedRandom;
+use rand::seq::{IndexedRandom, SliceRandom};
 use tokio_util::sync::CancellationToken;
 
 use super::actions::Action;
+use super::network::RuleEditor;
 use super::{FaultKind, Injector};
 use crate::clients::direct::Server;
 
@@ -25,37 +26,85 @@ const STEPS: [(&str, &str, u64); 6] = [
 ];
 const LOG_POLL_INTERVAL: Duration = Duration::from_micros(100);
 
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Participant {
+    OldHost,
+    NewHost,
+    Controllers,
+    Gateway,
+    LogServer,
+    /// All members.
+    Etcd,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct SwapFault {
+    step_index: usize,
+    victim: Participant,
+    /// `None` cuts the victim off from all other nodes.
+    action: Option<Action>,
+}
+
+fn list_swap_faults(has_namespaces: bool) -> Vec<SwapFault> {
+    use Participant::*;
+    let mut faults = Vec::new();
+    for step_index in 0..STEPS.len() {
+        for victim in [OldHost, NewHost, Controllers, Gateway, LogServer, Etcd] {
+            faults.extend([Some(Action::Kill), Some(Action::Pause), None].map(|action| SwapFault {
+                step_index,
+                victim,
+                action,
+            }));
+        }
+    }
+    faults.retain(|fault| has_namespaces || fault.action.is_some());
+    faults
+}
+
 impl Injector<'_> {
+    /// Successive calls inject every combination of a step, a participant and an action once, in random order.
     pub(super) async fn interrupt_swap(&mut self, server: &Server) -> Result<()> {
+        if self.remaining_swap_faults.is_empty() {
+            self.remaining_swap_faults = list_swap_faults(self.nodes.network.is_some());
+            self.remaining_swap_faults.shuffle(&mut self.random);
+        }
+        let SwapFault { step_index, victim, action } = self.remaining_swap_faults.pop().expect("filled above");
+        let (step, message, max_delay_millis) = STEPS[step_index];
+        let delay = Duration::from_micros(self.random.random_range(0..max_delay_millis * 1000));
         let old_host = self.find_node(&server.node)?;
         let mut agents = self.nodes.list_nodes(Role::ComputeAgent);
         agents.retain(|node| node.name != old_host.name);
         let new_host = agents.choose(&mut self.random).context("a swap fault needs two compute agents")?.clone();
-        let &(step, message, max_delay_millis) = STEPS.choose(&mut self.random).expect("not empty");
-        let delay = Duration::from_micros(self.random.random_range(0..max_delay_millis * 1000));
-        let action = if self.random.random_bool(0.5) { Action::Kill } else { Action::Pause };
-        let victims = match self.random.random_range(0..8) {
-            0 | 1 => vec![old_host],
-            2 | 3 => vec![new_host.clone()],
-            4 | 5 => self.nodes.list_nodes(Role::Controller),
-            6 => vec![self.choose_node(Role::Gateway)?],
-            _ => vec![self.choose_node(Role::LogServer)?],
+        let victims = match victim {
+            Participant::OldHost => vec![old_host],
+            Participant::NewHost => vec![new_host.clone()],
+            Participant::Controllers => self.nodes.list_nodes(Role::Controller),
+            Participant::Gateway => vec![self.choose_node(Role::Gateway)?],
+            Participant::LogServer => vec![self.choose_node(Role::LogServer)?],
+            Participant::Etcd => self.nodes.list_nodes(Role::Etcd),
         };
-        // Listing processes takes longer than the shortest steps. An agent's servers exit with it.
+        let clients = self.clients;
+        clients.move_readers_to_main().await;
+        // Listing processes, or starting `ip`, takes longer than the shortest steps. An agent's servers exit with it.
         let trees = futures::future::try_join_all(victims.iter().map(|node| self.nodes.list_processes(node))).await?;
+        let rule_editor = action.is_none().then(RuleEditor::spawn_process).transpose()?;
         let mut log = File::open(&new_host.log_file)?;
         log.seek(SeekFrom::End(0))?;
 
-        let (clients, swap_end) = (self.clients, CancellationToken::new());
+        let swap_end = CancellationToken::new();
         let swap = async {
             let _end_guard = swap_end.drop_guard_ref();
             clients.attempt_swap(&["--to", &new_host.name]).await;
         };
         let fault = async {
-            let swap_end = swap_end.clone();
-            tokio::task::spawn_blocking(move || wait_for_message(log, message, delay, &swap_end)).await??;
-            let repairs = self.apply_action_to_processes(action, &victims, trees).await?;
-            eprintln!("  during the {step} of a swap from {} to {}", server.node, new_host.name);
+            let end_token = swap_end.clone();
+            tokio::task::spawn_blocking(move || wait_for_message(log, message, delay, &end_token)).await??;
+            let step = if swap_end.is_cancelled() { "end" } else { step };
+            let repairs = match action {
+                Some(action) => self.apply_action_to_processes(action, &victims, trees).await?,
+                None => self.isolate_node(&victims[0], rule_editor.expect("spawned above")).await?,
+            };
+            eprintln!("  {victim:?} at step {step} of a swap from {} to {}", server.node, new_host.name);
             self.hold_fault(FaultKind::InterruptSwap, repairs).await
         };
         tokio::join!(swap, fault).1
