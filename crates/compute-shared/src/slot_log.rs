@@ -61,7 +61,8 @@ impl SlotLog {
     }
 
     /// Encodes a change of the state file of the slot `name`. `None` stands for an absent file, also in the result of
-    /// `read_file`. A slot that ends with its session counts as absent.
+    /// `read_file`. A slot that ends with its session counts as absent. It fails if `new_file` or its snapshot is
+    /// corrupt, so the log keeps the previous version of the slot, from which the next server can decode.
     pub fn encode_slot_change(
         self,
         name: &str,
@@ -69,17 +70,19 @@ impl SlotLog {
         new_file: Option<&[u8]>,
         read_file: impl Fn(&str) -> Result<Option<Vec<u8>>>,
     ) -> Result<Records> {
-        let old_state = old_file.map_or(Ok(None), SlotState::parse_file)?;
+        // A corrupt `old_file` must not prevent the save or the drop that replaces it.
+        let old_state = old_file.and_then(|file| SlotState::parse_file(file).transpose());
         let Some(new_state) = new_file.map_or(Ok(None), SlotState::parse_file)? else {
             return old_state.iter().map(|_| encode_file_change(&self.format_group_path(name), None)).collect();
         };
         let mut records = Records::new();
-        let old_snapshot_path = old_state.and_then(|state| state.format_snapshot_path());
+        let old_snapshot_path = old_state.and_then(|state| state.ok()?.format_snapshot_path());
         let new_snapshot_path = new_state.format_snapshot_path();
         let has_new_snapshot = old_snapshot_path != new_snapshot_path;
         if let Some(path) = new_snapshot_path.filter(|_| has_new_snapshot)
             && let Some(contents) = read_file(&path)?
         {
+            SlotState::verify_snapshot_file(&contents)?;
             records.extend(self.encode_file(name, &path, Some(&contents))?);
         }
         if old_file != new_file {
@@ -117,16 +120,21 @@ mod tests {
     fn build_logical_state_file(restart_lsn: u8) -> Vec<u8> {
         const DATABASE_INDEX: usize = 80;
         const RESTART_LSN_INDEX: usize = 96;
-        let mut file = vec![0; 200];
+        let mut file = [0; 200];
         file[DATABASE_INDEX] = 5;
         file[RESTART_LSN_INDEX] = restart_lsn;
-        file
+        add_checksum(0x0105_1CA1, &file[8..])
+    }
+
+    fn add_checksum(magic: u32, data: &[u8]) -> Vec<u8> {
+        [&magic.to_le_bytes(), &branchline_postgres_format::compute_crc32c(data).to_le_bytes(), data].concat()
     }
 
     #[test]
     fn slot_has_its_whole_snapshot_after_every_record() {
         let slot_log = SlotLog(BranchId::new(DatabaseId(1), 1));
         let snapshot: Vec<u8> = (0..12 * CHUNK_BYTES + 1).map(|index| (index % 251) as u8).collect();
+        let snapshot = add_checksum(0x51A1_E001, &snapshot);
         let versions = [None, Some(build_logical_state_file(8)), Some(build_logical_state_file(16)), None];
         let mut files = BTreeMap::<String, Vec<u8>>::new();
         let mut restart_lsns = Vec::new();

@@ -2,8 +2,12 @@
 
 use branchline_types::{Error, Lsn, Result};
 
+use crate::bytes::compute_crc32c;
+
 pub const SLOT_DIRECTORY: &str = "pg_replslot";
 
+const STATE_MAGIC: u32 = 0x0105_1CA1;
+const SNAPSHOT_MAGIC: u32 = 0x51A1_E001;
 /// A state file has this header, and then a `ReplicationSlotPersistentData`, to which the offsets below refer.
 const HEADER_BYTES: usize = 16;
 const DATA_BYTES: usize = 184;
@@ -18,9 +22,15 @@ pub struct SlotState([u8; DATA_BYTES]);
 impl SlotState {
     /// Returns `None` for a slot that ends with its session.
     pub fn parse_file(contents: &[u8]) -> Result<Option<Self>> {
+        verify_checksum(contents, STATE_MAGIC, "state")?;
         let data = contents.get(HEADER_BYTES..).and_then(|data| data.try_into().ok());
         let build_error = || Error::corruption(format!("a replication slot's file has {} bytes", contents.len()));
         Ok(Some(Self(data.ok_or_else(build_error)?)).filter(|slot| slot.0[PERSISTENCY_OFFSET] == 0))
+    }
+
+    /// `contents` are those of the file at [`Self::format_snapshot_path`].
+    pub fn verify_snapshot_file(contents: &[u8]) -> Result<()> {
+        verify_checksum(contents, SNAPSHOT_MAGIC, "snapshot")
     }
 
     /// Tells whether `contents` describe a slot that ends with its session. A slot that is being created does not.
@@ -53,5 +63,13 @@ impl SlotState {
     pub fn format_snapshot_path(&self) -> Option<String> {
         let Lsn(lsn) = self.get_restart_lsn().filter(|_| self.is_logical())?;
         Some(format!("pg_logical/snapshots/{:X}-{:X}.snap", lsn >> 32, lsn as u32))
+    }
+}
+
+/// State files and snapshots both start with a magic number, and the CRC of all bytes after that CRC.
+fn verify_checksum(contents: &[u8], magic: u32, file_kind: &str) -> Result<()> {
+    match contents.split_first_chunk::<8>() {
+        Some((header, data)) if header == [magic, compute_crc32c(data)].map(u32::to_le_bytes).as_flattened() => Ok(()),
+        _ => Err(Error::corruption(format!("a replication slot's {file_kind} file has a wrong magic number or CRC"))),
     }
 }

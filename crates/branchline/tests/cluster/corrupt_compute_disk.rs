@@ -3,7 +3,10 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
+use crate::durable_slots::{PROMPT_TRIM_ARGUMENTS, expire_current_wal};
 use crate::harness::{TestCluster, wait_until};
+use crate::server_events::ServerEvent;
+use crate::swap_slots::consume_inserts;
 
 const EVICT_PAGES: &str = "SELECT FROM pg_buffercache_evict_all(); SET branchline.run_task = evict_pages";
 
@@ -83,4 +86,40 @@ async fn corrupt_unlogged_or_temporary_page_stays_an_error() {
     let error = cluster.connect_to_branch("shop").await.batch_execute("TABLE items").await.unwrap_err();
     assert!(error.as_db_error().unwrap().message().contains("invalid page"), "{error:?}");
     assert_eq!(cluster.run_sql("shop", "TRUNCATE items; TABLE items; TABLE intact_rows").await, "1");
+}
+
+async fn start_with_slot() -> TestCluster {
+    let cluster = TestCluster::start_with_arguments(&PROMPT_TRIM_ARGUMENTS).await;
+    cluster.create_database("shop", &["--set=wal_level=logical", "--retention=1s"]).await;
+    let setup = "CREATE TABLE items (id int); SELECT pg_create_logical_replication_slot('changes', 'test_decoding')";
+    cluster.run_sql("shop", setup).await;
+    cluster
+}
+
+#[tokio::test]
+async fn corrupt_slot_state_does_not_release_its_wal() {
+    const RESTART_LSN_HIGH_BYTE_INDEX: usize = 100;
+    let cluster = start_with_slot().await;
+    cluster.run_sql("shop", "INSERT INTO items VALUES (1); SELECT pg_switch_wal()").await;
+    expire_current_wal(&cluster).await;
+    let path = get_data_directory(&cluster).await.join("pg_replslot/changes/state");
+    change_file(&path, |contents| contents[RESTART_LSN_HIGH_BYTE_INDEX] ^= 1);
+    expire_current_wal(&cluster).await;
+    ServerEvent::CleanStop.replace_server(&cluster, "shop").await;
+    assert_eq!(consume_inserts(&cluster.connect_to_branch("shop").await).await, ["id[integer]:1"]);
+}
+
+#[tokio::test]
+async fn corrupt_decoding_snapshot_does_not_reach_the_next_server() {
+    let cluster = start_with_slot().await;
+    let client = cluster.connect_to_branch("shop").await;
+    let save_snapshot = "CHECKPOINT; SELECT FROM pg_logical_slot_peek_changes('changes', NULL, NULL)";
+    cluster.run_sql("shop", save_snapshot).await;
+    let entries = fs::read_dir(get_data_directory(&cluster).await.join("pg_logical/snapshots")).unwrap();
+    entries.for_each(|entry| change_file(&entry.unwrap().path(), |contents| contents[20] ^= 1));
+    // It would move the slot's `restart_lsn` to a corrupt snapshot.
+    client.batch_execute("SELECT FROM pg_logical_slot_get_changes('changes', NULL, NULL)").await.unwrap_err();
+    cluster.run_sql("shop", "INSERT INTO items VALUES (1)").await;
+    ServerEvent::Swap.replace_server(&cluster, "shop").await;
+    assert_eq!(consume_inserts(&cluster.connect_to_branch("shop").await).await, ["id[integer]:1"]);
 }

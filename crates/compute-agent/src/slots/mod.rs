@@ -10,7 +10,7 @@ use std::os::unix::fs::FileExt;
 use branchline_compute_shared::{FILL_WAL_PAGE_SQL, SLOT_LOG_PREFIX, SlotChange, SlotLog, format_restore_slot_sql};
 use branchline_page_protocol::SmallFile;
 use branchline_postgres_format::{SLOT_DIRECTORY, SlotState};
-use branchline_types::{BranchId, Result};
+use branchline_types::{BranchId, ErrorKind, Result};
 use tokio_postgres::Client;
 
 pub use self::pin::publish_pins;
@@ -116,10 +116,14 @@ fn read_state_files(directory: &ServerDirectory) -> Result<Vec<(String, Vec<u8>)
 pub fn encode_final_states(directory: &ServerDirectory, branch: BranchId) -> Result<Vec<Vec<u8>>> {
     let mut records = Vec::new();
     for (name, contents) in read_state_files(directory)? {
-        records.extend(
-            SlotLog(branch)
-                .encode_slot_change(&name, None, Some(&contents), |path| directory.read_file_if_present(path))?,
-        );
+        match SlotLog(branch)
+            .encode_slot_change(&name, None, Some(&contents), |path| directory.read_file_if_present(path))
+        {
+            Err(error) if error.kind == ErrorKind::Corruption => {
+                tracing::warn!(slot = name, %error, "the slot keeps its previously logged position");
+            }
+            result => records.extend(result?),
+        }
     }
     Ok(records)
 }
