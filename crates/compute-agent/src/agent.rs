@@ -22,6 +22,7 @@ use tracing::Instrument;
 use crate::cache_memory::CacheMemory;
 use crate::compute::Compute;
 use crate::directory::{ServerDirectory, reset_directory};
+use crate::hot_set::WarmingWindows;
 use crate::installation::check_installation;
 use crate::isolation::{PortAllocator, UserAllocator};
 use crate::metrics::Metrics;
@@ -42,6 +43,7 @@ pub struct Agent {
     pub metrics: Metrics,
     pub cache_memory: CacheMemory,
     pub start_queue: StartQueue,
+    pub warming_windows: Arc<WarmingWindows>,
     pub routes: RouteTable,
     pub storage_probes: StorageProbes,
     pub unlogged_stagings: StagingRegistry,
@@ -85,6 +87,7 @@ impl Agent {
             storage_probes: StorageProbes::new(log.clone(), context.rpc.clone(), shard_maps.clone()),
             cache_memory: CacheMemory::new(config.cache_memory_megabytes),
             start_queue: StartQueue::new(std::thread::available_parallelism()?.get()),
+            warming_windows: Arc::new(WarmingWindows::new(context.issue_node_credential())),
             routes: RouteTable { shard_maps, nodes: log.get_nodes().clone() },
             unlogged_stagings: StagingRegistry::default(),
             databases: metadata.watch_table().await?,

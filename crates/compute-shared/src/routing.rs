@@ -22,7 +22,7 @@ const MAX_ROUTING_BYTES: usize = 1 << 20;
 pub struct Routing {
     pub branch: BranchId,
     pub(crate) credential: Credential,
-    pub(crate) routes: ShardRoutes,
+    pub routes: ShardRoutes,
     /// The lowest route version that may start a transaction, by endpoint name.
     pub(crate) min_versions: BTreeMap<String, u64>,
     /// The latest decision of the read-write endpoint about this branch, with its route version.

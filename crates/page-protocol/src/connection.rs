@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::net::TcpStream;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use branchline_types::{Error, Key, Lsn, Result};
 use branchline_wire::Credential;
@@ -88,6 +88,16 @@ impl PageConnection {
         self.use_connection(|this| this.connection.writer.send_message(&Request::ReadPages(request)))?;
         self.pending_keys.push_back(keys);
         Ok(())
+    }
+
+    pub fn measure_round_trip(&mut self) -> Result<Duration> {
+        assert!(self.pending_keys.is_empty(), "a ping would wait for {} replies", self.pending_keys.len());
+        let start_time = Instant::now();
+        self.use_connection(|this| {
+            this.connection.writer.send_message(&Request::Ping)?;
+            this.connection.reader.receive_message::<Result<()>>()?
+        })?;
+        Ok(start_time.elapsed())
     }
 
     /// Returns false, and loses no data, if the socket's read timeout expires or a signal arrives.

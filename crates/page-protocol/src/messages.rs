@@ -65,4 +65,6 @@ pub enum Request<'a> {
     #[serde(borrow)]
     AddImportItem(ImportItem<'a>),
     FinishImport,
+    /// The reply is a `Result<()>`. It needs no work, so its latency is that of the network.
+    Ping,
 }

@@ -4,6 +4,7 @@ mod catalog;
 mod encoding;
 mod streams;
 mod warmer;
+mod window;
 
 use std::collections::HashSet;
 use std::time::Duration;
@@ -12,6 +13,7 @@ use branchline_compute_shared::LIST_BUFFERS_SQL;
 use branchline_types::{BranchId, ErrorKind, Key, Result};
 use tokio::time::sleep;
 pub use warmer::{Warmer, WarmingLimits};
+pub use window::WarmingWindows;
 
 use crate::agent::Agent;
 use crate::primary::Primary;

@@ -79,10 +79,11 @@ impl Warmer {
         let capacity_pages = server.get_statistics().capacity_pages as usize;
         let (catalog_server, catalog_keys) = (server.clone(), list_catalog_pages(state, capacity_pages / 4));
         let options = StreamOptions { class: ReadClass::Demand, min_stream_count: 1, max_pages_per_second: None };
-        tokio::task::spawn_blocking(move || load_pages(&catalog_server, &catalog_keys, options, drop));
+        tokio::task::spawn_blocking(move || load_pages(&catalog_server, &catalog_keys, options, None, drop));
 
         let progress = watch::Sender::new(WarmingProgress::default());
         let (task_progress, context) = (progress.clone(), agent.context.clone());
+        let windows = agent.warming_windows.clone();
         let (warmed_pages, warmed_bytes) = (agent.metrics.warmed_pages.clone(), agent.metrics.warmed_bytes.clone());
         let has_loaded_all_pages = Arc::new(AtomicBool::new(false));
         let task_has_loaded_all_pages = has_loaded_all_pages.clone();
@@ -98,7 +99,8 @@ impl Warmer {
                 progress.send_modify(|progress| progress.total_page_count = page_count);
                 let report_batch = move |count| progress.send_modify(|progress| progress.loaded_page_count += count);
                 let received_bytes =
-                    run_blocking(move || load_pages(&server, &keys, limits.streams, report_batch)).await?;
+                    run_blocking(move || load_pages(&server, &keys, limits.streams, Some(&windows), report_batch))
+                        .await?;
                 stopwatch.finish_phase("load");
                 task_has_loaded_all_pages.store(is_within_limit, Ordering::Release);
                 tracing::info!(page_count, received_bytes, "warmed the page cache:{stopwatch}");

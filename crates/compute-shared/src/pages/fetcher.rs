@@ -158,7 +158,12 @@ impl<'a> Fetcher<'a> {
 
     /// Requests pages that are not pending, each with its last-written LSN, which is committed. Pages for a connection
     /// that has `MAX_PENDING_REQUESTS` are left out. `check_wait` is as in `receive_reply`.
-    pub fn request_pages(&mut self, pages: &[(Key, Lsn)], check_wait: impl Fn() -> Result<()>) -> Result<()> {
+    pub fn request_pages(
+        &mut self,
+        pages: &[(Key, Lsn)],
+        max_request_pages: usize,
+        check_wait: impl Fn() -> Result<()>,
+    ) -> Result<()> {
         if pages.is_empty() {
             return Ok(());
         }
@@ -169,7 +174,7 @@ impl<'a> Fetcher<'a> {
         routed_pages.dedup_by_key(|(_, key, _)| *key);
         let links = routed_pages.chunk_by(|left, right| left.0 == right.0);
         let max_page_count = if self.class == ReadClass::Bulk { MAX_BATCH_PAGES } else { MAX_DEMAND_REQUEST_PAGES };
-        for batch in links.flat_map(|link_pages| link_pages.chunks(max_page_count)) {
+        for batch in links.flat_map(|link_pages| link_pages.chunks(max_page_count.min(max_request_pages))) {
             let link_index = batch[0].0;
             let keys = batch.iter().map(|(_, key, _)| *key).collect();
             let not_modified_since = batch.iter().map(|(_, _, lsn)| *lsn).max().expect("a chunk is not empty");

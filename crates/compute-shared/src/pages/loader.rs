@@ -11,27 +11,32 @@ use super::fetcher::{FetchedPage, Fetcher, ReadClass};
 use super::retry::{FetchGoal, fetch_goal};
 use crate::SharedServer;
 
-/// The most pages that one loader has requested and not received. These 16 MB cover a read from the object store.
+/// The most pages that `load_pages` has requested and not received. These 16 MB cover a read from the object store.
 const MAX_PENDING_PAGES: usize = 8 * MAX_BATCH_PAGES;
 
-struct Load<'a, Batches> {
+struct Load<'a, TakeBatch> {
     server: &'a SharedServer,
     access: Access,
-    unrequested_batches: Batches,
+    take_batch: TakeBatch,
+    batch_size: usize,
     /// In request order, which is mostly the order of arrival.
     pending_pages: VecDeque<(Key, Lsn)>,
     scratch_page: Page,
     added_page_count: usize,
 }
 
-impl<'keys, Batches: Iterator<Item = &'keys [Key]>> FetchGoal for Load<'_, Batches> {
+impl<'keys, TakeBatch: FnMut(usize) -> Result<Option<&'keys [Key]>>> FetchGoal for Load<'_, TakeBatch> {
     fn list_missing_pages(&mut self) -> Result<Vec<(Key, Lsn)>> {
-        while self.pending_pages.len() + MAX_BATCH_PAGES <= MAX_PENDING_PAGES
-            && let Some(keys) = self.unrequested_batches.next()
-        {
+        let mut first_batch_size = None;
+        while let Some(keys) = (self.take_batch)(self.pending_pages.len())? {
+            self.batch_size = *first_batch_size.get_or_insert(keys.len());
             self.pending_pages.extend(self.server.select_fetchable_pages(keys.iter().copied())?);
         }
         Ok(self.pending_pages.iter().copied().collect())
+    }
+
+    fn get_max_request_pages(&self) -> usize {
+        self.batch_size
     }
 
     /// An outdated page is not requested again: PostgreSQL has written it since, and so cached it.
@@ -69,15 +74,21 @@ impl PageLoader<'_> {
     /// Caches the relation pages `keys`, from all page servers in parallel, and returns how many it added. It skips
     /// pages that PostgreSQL is writing, and waits for unavailable page servers until the server is closed.
     pub fn load_pages(&mut self, keys: &[Key]) -> Result<usize> {
-        self.load_batches(keys.chunks(MAX_BATCH_PAGES))
+        let mut batches = keys.chunks(MAX_BATCH_PAGES);
+        self.load_batches(|pending_count| Ok((pending_count < MAX_PENDING_PAGES).then(|| batches.next()).flatten()))
     }
 
-    /// Like [`Self::load_pages`]. It takes the next of `batches` whenever it can send another request.
-    pub fn load_batches<'keys>(&mut self, batches: impl Iterator<Item = &'keys [Key]>) -> Result<usize> {
+    /// Like [`Self::load_pages`]. After each reply it calls `take_batch` with the number of pending pages, until
+    /// that returns `None`. It ends when no page is pending then.
+    pub fn load_batches<'keys>(
+        &mut self,
+        take_batch: impl FnMut(usize) -> Result<Option<&'keys [Key]>>,
+    ) -> Result<usize> {
         let mut load = Load {
             server: self.fetcher.get_server(),
             access: self.access,
-            unrequested_batches: batches.fuse(),
+            take_batch,
+            batch_size: MAX_BATCH_PAGES,
             pending_pages: VecDeque::new(),
             scratch_page: [0; PAGE_SIZE],
             added_page_count: 0,

@@ -3,7 +3,7 @@
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use branchline_page_protocol::{MAX_PENDING_REQUESTS, SLRU_SEGMENT_PAGES, SlruSegment, get_slru_key};
+use branchline_page_protocol::{MAX_BATCH_PAGES, MAX_PENDING_REQUESTS, SLRU_SEGMENT_PAGES, SlruSegment, get_slru_key};
 use branchline_postgres_format::Page;
 use branchline_types::{Key, Lsn, PAGE_SIZE, Result};
 
@@ -200,7 +200,7 @@ impl<'a> PageReader<'a> {
                 }
             })?;
         }
-        self.fetcher.request_pages(&pages, &check_wait)
+        self.fetcher.request_pages(&pages, MAX_BATCH_PAGES, &check_wait)
     }
 
     /// Returns the contents of a status file that this server has not opened before, and so has not written.

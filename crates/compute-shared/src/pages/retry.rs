@@ -2,6 +2,7 @@
 
 use std::time::{Duration, Instant};
 
+use branchline_page_protocol::MAX_BATCH_PAGES;
 use branchline_types::{Error, ErrorKind, Key, KeyKind, Lsn, PAGE_SIZE, Result};
 
 use super::Access;
@@ -17,6 +18,9 @@ const CANCEL_DELAY: Duration = Duration::from_millis(500);
 pub(super) trait FetchGoal {
     /// Returns the pages that are still needed, most urgent first, each with a committed `not_modified_since`.
     fn list_missing_pages(&mut self) -> Result<Vec<(Key, Lsn)>>;
+    fn get_max_request_pages(&self) -> usize {
+        MAX_BATCH_PAGES
+    }
     /// Returns false if the page is not part of this goal.
     fn accept_page(&mut self, page: &FetchedPage<'_>) -> Result<bool>;
 }
@@ -55,7 +59,7 @@ pub(super) fn fetch_goal(
         let Some(&(awaited_key, _)) = pages.first() else { return Ok(()) };
         pages.retain(|(key, _)| !fetcher.is_pending(key));
         let mut goal_result = Ok(());
-        let fetch_result = fetcher.request_pages(&pages, &check_wait).and_then(|()| {
+        let fetch_result = fetcher.request_pages(&pages, goal.get_max_request_pages(), &check_wait).and_then(|()| {
             fetcher.receive_reply(&awaited_key, &check_wait, |page| match goal.accept_page(page) {
                 Ok(true) => {}
                 Ok(false) => cache_prefetched_page(server, page),

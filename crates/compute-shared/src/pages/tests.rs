@@ -307,7 +307,7 @@ fn read_that_connects_to_a_paused_server_follows_its_shard() {
     server.set_shard_routes(routes).unwrap();
     let mut fetcher = super::fetcher::Fetcher::new(&server, ReadClass::Demand);
     let move_shard = || server.set_shard_routes(new_owner.get_routes());
-    let error = fetcher.request_pages(&[(get_key(0), START_LSN)], move_shard).unwrap_err();
+    let error = fetcher.request_pages(&[(get_key(0), START_LSN)], 1, move_shard).unwrap_err();
     assert!(error.is_retryable() && error.message.contains("the shard has moved"), "{error}");
     let page = read_page(&mut PageReader::new(&server), 0, &MockBackend::new(&server)).unwrap();
     assert!(page == build_page(START_LSN, 7));

@@ -109,6 +109,7 @@ impl DataConnection {
                     );
                 }
             }
+            Request::Ping => replies.send_frame(|frame| encode_message(frame, &Ok::<_, Error>(())))?,
             Request::GetStartState(target) => {
                 let attachments = attachments.clone();
                 let state = async move {
