@@ -8,6 +8,7 @@ use branchline_page_store::{CachedRead, ReadClass, Value};
 use branchline_types::{Error, Key, Lsn, PAGE_SIZE, Result};
 use branchline_wire::Scope;
 use futures::future::try_join_all;
+use tokio::runtime::Handle;
 
 use crate::attachment::Attachments;
 use crate::keys::{build_length_error, is_key_in_shard, is_page_key};
@@ -120,7 +121,17 @@ async fn read_shard_pages(
     let _permit = if request.is_background { shard.node.background_read_permits.acquire().await.ok() } else { None };
     // Cleanup can have passed `not_modified_since` during the wait.
     let lsn = select_read_lsn(request, &branch);
-    let values = branch.store.read_values(keys, lsn, classify_request(request)).await;
+    let values = match classify_request(request) {
+        // Redo and reads of the disk cache do not yield. On the runtime's threads, a warming's batches would delay
+        // ingest, new connections and every demand read that waits for an LSN or the object store.
+        ReadClass::Background => {
+            let (branch, keys) = (branch.clone(), keys.to_vec());
+            let read_values =
+                move || Handle::current().block_on(branch.store.read_values(&keys, lsn, ReadClass::Background));
+            tokio::task::spawn_blocking(read_values).await.map_err(Error::unavailable)?
+        }
+        class => branch.store.read_values(keys, lsn, class).await,
+    };
     Ok((lsn, values.inspect_err(|error| shard.inspect_error(branch.id, error))?))
 }
 
