@@ -50,8 +50,12 @@ pub async fn build_creation(
     }
     options.cache_bytes.map(crate::databases::validate_cache_bytes).transpose()?;
     let id = BranchId::new(database.id, rand::random());
-    let mut transaction = reserve_name(controller, database, &options.name, id).await?;
-    let source = names::find_branch(controller, database, options.parent.as_deref().unwrap_or(WRITES_BRANCH)).await?;
+    let (reservation, source) = tokio::join!(
+        reserve_name(controller, database, &options.name, id),
+        names::find_branch(controller, database, options.parent.as_deref().unwrap_or(WRITES_BRANCH))
+    );
+    let mut transaction = reservation?;
+    let source = source?;
     let ancestry = targets::resolve_target(controller, database, &source, options.target).await?;
     if ancestry.len() > MAX_ANCESTOR_COUNT {
         return Err(Error::refused(format!("a branch can have at most {MAX_ANCESTOR_COUNT} ancestors")));

@@ -16,6 +16,7 @@ const START_TIMEOUT: Duration = Duration::from_secs(60);
 const STOP_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub struct RunningCompute {
+    pub id: ComputeId,
     pub node: NodeName,
     pub address: String,
     pub pid: u32,
@@ -29,7 +30,7 @@ impl RunningCompute {
         let ComputeState::Running { address, pid, is_warm, started_at, postgres_version } = state.clone() else {
             return None;
         };
-        Some(Self { node: spec.node.clone(), address, pid, is_warm, started_at, postgres_version })
+        Some(Self { id: spec.id, node: spec.node.clone(), address, pid, is_warm, started_at, postgres_version })
     }
 }
 
@@ -112,6 +113,19 @@ pub async fn wait_for_compute(controller: &Controller, branch: BranchId) -> Resu
     wait_for_state(controller, branch, START_TIMEOUT, |_| true).await
 }
 
+/// Returns the branch's running server, which it starts if necessary. The caches usually answer, so the server may have
+/// just stopped.
+pub async fn ensure_production_server(controller: &Controller, branch: BranchId) -> Result<RunningCompute> {
+    if let Some(compute) = controller.computes.get_record(&branch)
+        && let Some(status) = controller.compute_statuses.get_record(&(branch, compute.primary.id))
+        && let Some(running) = RunningCompute::from_state(&compute.primary, &status.state)
+    {
+        return Ok(running);
+    }
+    assign_compute(controller, branch, Priority::Production).await?;
+    wait_for_compute(controller, branch).await
+}
+
 /// Gives agents time to stop the unassigned servers under `prefix`. An unreachable agent stops its own later.
 pub async fn wait_for_stop(controller: &Controller, prefix: &impl RecordKey) {
     let is_reachable = |node: &NodeName| controller.nodes.get_record(node).is_some_and(|node| node.is_reachable);
@@ -146,8 +160,7 @@ pub async fn call_started_server<C: Call>(
     /// Long enough for a failover.
     const RETRY_TIMEOUT: Duration = Duration::from_secs(15);
     let send_request = || async {
-        assign_compute(controller, branch, Priority::Production).await?;
-        let node = wait_for_compute(controller, branch).await?.node;
+        let node = ensure_production_server(controller, branch).await?.node;
         tokio::select! {
             result = controller.call_node(&node, request, timeout) => result,
             () = controller.nodes.wait_until(|_| (!controller.is_reachable(&node)).then_some(())) => {

@@ -15,7 +15,7 @@ use branchline_metadata::records::{
 use branchline_metadata::{Record, Transaction, Versioned};
 use branchline_rpc::Call;
 use branchline_rpc::calls::agent::{AllowWrites, FenceRoute, FenceWrites};
-use branchline_rpc::calls::gateway::SyncRoute;
+use branchline_rpc::calls::gateway::{PrepareRoute, ServerAddress, SyncRoute};
 use branchline_types::{BranchId, Error, Result};
 use futures::future::{join_all, try_join_all};
 
@@ -28,6 +28,8 @@ use crate::request::RequestId;
 use crate::{computes, history, names};
 
 const GATEWAY_TIMEOUT: Duration = Duration::from_secs(1);
+/// Reads stay on the previous branch for at most this long while gateways open backends on the next one.
+const PREPARATION_TIMEOUT: Duration = Duration::from_millis(300);
 /// A server that does not confirm a route change within this time is fenced and restarted.
 const AGENT_TIMEOUT: Duration = Duration::from_secs(3);
 /// How long open transactions can commit on the branch that a read-write endpoint has left.
@@ -82,15 +84,18 @@ async fn build_route_change(
     options: &SetEndpoint,
     login_policy: LoginPolicy,
 ) -> Result<(Transaction, (BranchId, EndpointRecord))> {
-    let mut current = find_endpoint(controller, database, name).await?;
+    let (current, branch) = tokio::join!(
+        find_endpoint(controller, database, name),
+        names::find_branch(controller, database, &options.branch)
+    );
+    let mut current = current?;
     while current.get_pending_transfer().is_some() {
         complete_route_change(controller, &current).await?;
         current = find_endpoint(controller, database, name).await?;
     }
-    let branch = names::find_branch(controller, database, &options.branch).await?;
+    let branch = branch?;
     crate::tokens::check_unowned(database, &branch)?;
-    computes::assign_compute(controller, branch.id, Priority::Production).await?;
-    computes::wait_for_compute(controller, branch.id).await?;
+    let server = computes::ensure_production_server(controller, branch.id).await?;
     // A read-write endpoint's transfer copies the current logins.
     if current.is_read_only || login_policy != LoginPolicy::Current {
         endpoint_transfer::prepare_logins(controller, database, branch.id, login_policy).await?;
@@ -111,11 +116,32 @@ async fn build_route_change(
         endpoint.commit_deadline = Some(controller.clock.get_time() + timeout.min(MAX_COMMIT_TIMEOUT));
     }
     set_branch(&mut endpoint, branch.id);
+    // A read-write endpoint's backends must log in after its transfer has replaced the logins.
+    if endpoint.is_read_only && current.branch != branch.id {
+        let preparation = PrepareRoute {
+            endpoint: endpoint.name.clone(),
+            current_branch: current.branch,
+            next_branch: branch.id,
+            next_version: endpoint.version,
+            server: ServerAddress { compute: server.id, address: server.address, pid: server.pid },
+        };
+        for error in call_gateways(controller, &preparation, PREPARATION_TIMEOUT).await {
+            tracing::info!(%error, endpoint = name, "moving an endpoint before all of its backends are ready");
+        }
+    }
     let transaction = Transaction::new().require_unchanged(&current).put_record(&endpoint);
     // A branch with production's commits must not expire once the endpoint has left it.
     let expires_at = branch.expires_at.filter(|_| endpoint.is_read_only);
     let routed_branch = BranchRecord { expires_at, ..branch.value.clone() };
     Ok((transaction.require_unchanged(&branch).put_record(&routed_branch), (current.branch, endpoint)))
+}
+
+/// Returns the errors of the reachable gateways.
+async fn call_gateways(controller: &Controller, call: &impl Call<Response = ()>, timeout: Duration) -> Vec<Error> {
+    let nodes = controller.nodes.list_records(&());
+    let gateways = nodes.iter().filter(|node| node.role == NodeRole::Gateway && node.is_reachable);
+    let results = join_all(gateways.map(|gateway| controller.call_node(&gateway.name, call, timeout))).await;
+    results.into_iter().filter_map(Result::err).collect()
 }
 
 fn set_branch(endpoint: &mut EndpointRecord, branch: BranchId) {
@@ -146,12 +172,8 @@ pub async fn complete_route_change(controller: &Controller, endpoint: &EndpointR
     // Gateways go first, so that their clients move without meeting the fence.
     let database = endpoint.branch.get_database();
     let sync = SyncRoute { database, endpoint: endpoint.name.clone(), min_version: endpoint.version };
-    let nodes = controller.nodes.list_records(&());
-    let gateways = nodes.iter().filter(|node| node.role == NodeRole::Gateway && node.is_reachable);
-    for result in join_all(gateways.map(|gateway| controller.call_node(&gateway.name, &sync, GATEWAY_TIMEOUT))).await {
-        if let Err(error) = result {
-            tracing::warn!(%error, endpoint = endpoint.name, "a gateway did not confirm a route change");
-        }
+    for error in call_gateways(controller, &sync, GATEWAY_TIMEOUT).await {
+        tracing::warn!(%error, endpoint = endpoint.name, "a gateway did not confirm a route change");
     }
     let fence_result = fence_previous_branches(controller, endpoint).await;
     if let Some(transfer) = endpoint.get_pending_transfer() {

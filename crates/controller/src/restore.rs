@@ -13,8 +13,6 @@ use crate::placement::Priority;
 use crate::request::RequestId;
 use crate::{branches, computes, endpoints, names};
 
-/// After this time, correct answers from a cold server are better than wrong ones from a warm server.
-const DEFAULT_WARMING_WAIT: Duration = Duration::from_secs(3);
 const MAX_WARMING_WAIT: Duration = Duration::from_secs(60);
 
 pub async fn restore_branch(
@@ -24,7 +22,8 @@ pub async fn restore_branch(
     source_name: &str,
     options: &RestoreBranch,
 ) -> Result<(BranchId, Option<LeftBehind>)> {
-    let warming_wait = options.max_warming_wait_millis.map_or(DEFAULT_WARMING_WAIT, Duration::from_millis);
+    // By default, correct answers from a cold server are better than wrong ones from a warm server.
+    let warming_wait = Duration::from_millis(options.max_warming_wait_millis.unwrap_or(0));
     if warming_wait > MAX_WARMING_WAIT {
         return Err(Error::invalid_input(format!("the warming wait of {warming_wait:?} exceeds {MAX_WARMING_WAIT:?}")));
     }
@@ -53,10 +52,14 @@ pub async fn restore_branch(
         }
         Ok(())
     };
-    let (start_result, login_result) = tokio::join!(wait_for_warming(controller, branch, warming_wait), prepare_logins);
+    let (start_result, login_result, record) = tokio::join!(
+        wait_for_warming(controller, branch, warming_wait),
+        prepare_logins,
+        controller.metadata.get_required::<BranchRecord>(&branch)
+    );
     start_result.and(login_result)?;
     let route = SetEndpoint {
-        branch: controller.metadata.get_required::<BranchRecord>(&branch).await?.value.name,
+        branch: record?.value.name,
         timeout_millis: None,
         restore_logins: options.restore_logins,
         force: options.force,
@@ -86,9 +89,12 @@ pub async fn build_started_branch(
     database: &DatabaseRecord,
     creation: &CreateBranch,
 ) -> Result<(Transaction, BranchId)> {
-    let (transaction, branch) = branches::build_creation(controller, database, creation, None).await?;
-    let source =
-        names::find_branch(controller, database, creation.parent.as_deref().unwrap_or(WRITES_BRANCH)).await?.value;
+    let (built, source) = tokio::join!(
+        branches::build_creation(controller, database, creation, None),
+        names::find_branch(controller, database, creation.parent.as_deref().unwrap_or(WRITES_BRANCH))
+    );
+    let (transaction, branch) = built?;
+    let source = source?.value;
     // Warming would compete with the source's traffic for that host's cores and network.
     let source_node = controller.computes.get_record(&source.id).map(|compute| compute.primary.node.clone());
     let assignment = computes::build_assignment(
@@ -103,7 +109,9 @@ pub async fn build_started_branch(
 
 async fn wait_for_warming(controller: &Controller, branch: BranchId, timeout: Duration) -> Result<()> {
     computes::wait_for_compute(controller, branch).await?;
-    if computes::wait_for_state(controller, branch, timeout, |compute| compute.is_warm).await.is_err() {
+    if !timeout.is_zero()
+        && computes::wait_for_state(controller, branch, timeout, |compute| compute.is_warm).await.is_err()
+    {
         tracing::info!(%branch, "completing a restore while its server is still warming");
     }
     Ok(())

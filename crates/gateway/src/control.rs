@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use branchline_rpc::RpcRouter;
 use branchline_rpc::calls::gateway::{
-    AttachListeners, CancelQuery, CancelSwap, PREPARE_TIMEOUT, PrepareSwap, ResumeConnections, ServerAddress,
-    SwapReport, SyncRoute,
+    AttachListeners, CancelQuery, CancelSwap, PREPARE_TIMEOUT, PrepareRoute, PrepareSwap, ResumeConnections,
+    ServerAddress, SwapReport, SyncRoute,
 };
 use branchline_types::{BranchId, Error, Result};
 use parking_lot::Mutex;
@@ -40,12 +40,14 @@ pub struct SwapState {
     pub generation: u64,
     pub replacement: Option<Replacement>,
     /// With its expiry.
+    pub next_route: Option<(Arc<PrepareRoute>, Instant)>,
+    /// With its expiry.
     pub hold: Option<(Arc<Hold>, Instant)>,
 }
 
 #[derive(Default)]
 pub struct SwapTable {
-    /// The last generation, and the branches that have a replacement or a hold.
+    /// The last generation, and the branches that have a replacement, a next route or a hold.
     states: Mutex<(u64, HashMap<BranchId, SwapState>)>,
 }
 
@@ -57,6 +59,7 @@ impl SwapTable {
 
 pub fn build_router(gateway: Arc<Gateway>) -> RpcRouter<Arc<Gateway>> {
     RpcRouter::new(gateway)
+        .add_handler(Gateway::prepare_route)
         .add_handler(Gateway::sync_route)
         .add_handler(Gateway::sync_drain)
         .add_handler(Gateway::prepare_swap)
@@ -67,7 +70,26 @@ pub fn build_router(gateway: Arc<Gateway>) -> RpcRouter<Arc<Gateway>> {
         .add_handler(|gateway, CancelQuery { key }| async move { Ok(gateway.cancel_query(&key).await) })
 }
 
+fn is_preparing(progress: &Progress, branch: BranchId, generation: u64) -> bool {
+    progress.is_on_branch(branch) && (progress.completed_generation < generation || progress.preparation_count > 0)
+}
+
 impl Gateway {
+    async fn prepare_route(self: Arc<Self>, call: PrepareRoute) -> Result<()> {
+        let branch = call.current_branch;
+        let route = Route::Endpoint((branch.get_database(), call.endpoint.clone()));
+        let expiry = self.schedule_expiry(branch, PREPARE_TIMEOUT);
+        let generation = self.update_swap(branch, |state| {
+            state.next_route = Some((Arc::new(call), expiry));
+            true
+        });
+        let is_pending = |handle: &SessionHandle, progress: &Progress| {
+            handle.route == route && is_preparing(progress, branch, generation)
+        };
+        self.registry.wait_for_sessions(branch.get_database(), expiry, is_pending).await;
+        Ok(())
+    }
+
     async fn sync_route(self: Arc<Self>, call: SyncRoute) -> Result<()> {
         let key = (call.database, call.endpoint);
         self.directory.wait_for_route_version(&key, call.min_version).await?;
@@ -91,7 +113,7 @@ impl Gateway {
             self.registry.signal_sessions(branch.get_database());
         }
         let generation = state.generation;
-        if state.replacement.is_some() || state.hold.is_some() {
+        if state.replacement.is_some() || state.next_route.is_some() || state.hold.is_some() {
             states.insert(branch, state);
         }
         generation
@@ -108,7 +130,10 @@ impl Gateway {
                     tracing::warn!(%branch, "a hold of connections expired before its swap ended it");
                     gateway.metrics.expired_holds.inc();
                 }
-                state.replacement.take_if(|replacement| replacement.expiry <= expiry).is_some() || is_hold_expired
+                let is_route_expired = state.next_route.take_if(|(_, end)| *end <= expiry).is_some();
+                state.replacement.take_if(|replacement| replacement.expiry <= expiry).is_some()
+                    || is_route_expired
+                    || is_hold_expired
             });
         });
         expiry
@@ -127,10 +152,7 @@ impl Gateway {
             state.replacement = Some(Replacement { server: replacement, preparation_time: Instant::now(), expiry });
             true
         });
-        let is_pending = |_: &SessionHandle, progress: &Progress| {
-            progress.is_on_branch(branch)
-                && (progress.completed_generation < generation || progress.preparation_count > 0)
-        };
+        let is_pending = |_: &SessionHandle, progress: &Progress| is_preparing(progress, branch, generation);
         let deadline = Instant::now() + PREPARE_TIMEOUT;
         self.registry.wait_for_sessions(branch.get_database(), deadline, is_pending).await;
         let mut report = SwapReport::default();

@@ -27,9 +27,9 @@ pub struct RestoreArguments {
     route: Vec<String>,
     #[command(flatten)]
     transfer: TransferArguments,
-    /// Longest wait for the new server's cache before the endpoints move; 0s gives correct answers soonest, but slow ones [default: 3s]
-    // Zero ends wrong reads earlier by the warming's duration. It is not the default, because reads then run at a
-    // fraction of their rate for that time (journal/warming.md). Use it when a wrong read costs more than a slow one.
+    /// Longest wait for the new server's cache before the endpoints move [default: 0s]
+    // A wait spares reads the slow time while the cache loads. It is off by default, because they stay on the damaged
+    // data for as long (journal/warming-window.md). Use it when a slow read costs more than a wrong one.
     #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
     max_warming_wait: Option<Duration>,
 }

@@ -49,7 +49,7 @@ pub struct RestoreBranch {
     pub name: Option<String>,
     #[serde(default)]
     pub endpoints: Vec<String>,
-    /// How long the endpoints' move waits for the new server to load its hot set. Defaults to 3,000.
+    /// How long the endpoints' move waits for the new server to load its hot set. Defaults to 0.
     pub max_warming_wait_millis: Option<u64>,
     /// As in `SetEndpoint`.
     #[serde(default)]

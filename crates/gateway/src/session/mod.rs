@@ -222,7 +222,7 @@ impl<'a> Session<'a> {
 
     /// Updates the spare backend, and confirms that the session acts on `swap`.
     fn follow_swap(&mut self, swap: &SwapState, backend: &Backend) {
-        self.update_spare(swap.replacement.as_ref(), backend);
+        self.update_spare(swap, backend);
         if swap.generation != 0 {
             self.gateway.registry.update_progress(self.handle, |state| state.completed_generation = swap.generation);
         }

@@ -127,7 +127,9 @@ impl Session<'_> {
             Some(spare) => spare.into_backend(target).await,
             None => None,
         };
+        // On another branch the unnamed statement can be invalid, which must not end the connection.
         let can_pipeline = spare.is_some()
+            && target.branch == departure.target.branch
             && !state.is_listening()
             && state.open_transaction.is_none()
             && unnamed.description.is_empty();

@@ -1,4 +1,4 @@
-//! The backend that a session opens in advance on its branch's replacement server.
+//! The backend that a session opens in advance on its branch's replacement server, or on its endpoint's next branch.
 
 use std::sync::Arc;
 
@@ -10,15 +10,15 @@ use tokio_util::task::AbortOnDropHandle;
 use super::Session;
 use crate::Gateway;
 use crate::backend::{Backend, Login};
-use crate::control::Replacement;
-use crate::directory::Target;
+use crate::control::SwapState;
+use crate::directory::{EndpointVersion, Target};
 use crate::protocol::{SqlResult, sqlstate};
 use crate::registry::SessionHandle;
 
 /// It is prepared by its own task, so the client's requests do not wait for it.
 pub struct SpareBackend {
     target: Target,
-    /// That of the `Replacement` for which it was last updated.
+    /// From `find_next_target`, at the last update.
     preparation_time: Instant,
     task: AbortOnDropHandle<SqlResult<Backend>>,
 }
@@ -38,6 +38,8 @@ struct Preparation {
     gateway: Arc<Gateway>,
     handle: Arc<SessionHandle>,
     login: Arc<Login>,
+    /// False for a route change, which does not wait for a queue of preparations and which no refusal prevents.
+    is_swap: bool,
 }
 
 impl Preparation {
@@ -53,7 +55,7 @@ impl Preparation {
         {
             return Ok(backend);
         }
-        let _permit = self.gateway.preparation_permits.acquire().await;
+        let _permit = if self.is_swap { self.gateway.preparation_permits.acquire().await.ok() } else { None };
         let open_backend = async {
             let mut backend = Backend::open(target, &self.login).await?;
             backend.restore_state(&state).await.map(|()| backend)
@@ -63,7 +65,7 @@ impl Preparation {
         let refusal = opened
             .as_ref()
             .err()
-            .filter(|error| !error.is_transient() && !error.has_code(sqlstate::SERIALIZATION_FAILURE));
+            .filter(|error| self.is_swap && !error.is_transient() && !error.has_code(sqlstate::SERIALIZATION_FAILURE));
         self.handle.progress.lock().login_refusal = refusal.map(|error| format!("the new server answered: {error}"));
         let mut backend = opened?;
         backend.warm_statements().await.map(|()| backend)
@@ -76,23 +78,46 @@ impl Drop for Preparation {
     }
 }
 
+/// Returns the target to which a session on `current` is about to move, and a time that identifies the announcement.
+fn find_next_target(swap: &SwapState, current: &Target) -> Option<(Target, Instant)> {
+    if let Some((route, expiry)) = &swap.next_route
+        && let Some(endpoint) = &current.endpoint
+        && endpoint.name == route.endpoint
+        && endpoint.version < route.next_version
+    {
+        let endpoint = Some(EndpointVersion { version: route.next_version, ..endpoint.clone() });
+        return Some((Target { branch: route.next_branch, endpoint, server: route.server.clone() }, *expiry));
+    }
+    let replacement = swap.replacement.as_ref().filter(|replacement| replacement.server != current.server)?;
+    Some((Target { server: replacement.server.clone(), ..current.clone() }, replacement.preparation_time))
+}
+
 impl Session<'_> {
-    /// Starts giving the spare backend on `replacement` the state of `backend`, or closes it.
-    pub(super) fn update_spare(&mut self, replacement: Option<&Replacement>, backend: &Backend) {
+    /// Starts giving the spare backend on the next target the state of `backend`, or closes it.
+    pub(super) fn update_spare(&mut self, swap: &SwapState, backend: &Backend) {
         let previous = self.spare.take();
         let may_move = backend.state.blocking_reason.as_ref().is_none_or(BlockingReason::is_transient);
-        let replacement = replacement.filter(|replacement| may_move && replacement.server != backend.target.server);
-        let Some(&Replacement { ref server, preparation_time, .. }) = replacement else { return };
-        let target = Target { server: server.clone(), ..backend.target.clone() };
+        let Some((target, preparation_time)) = find_next_target(swap, &backend.target).filter(|_| may_move) else {
+            return;
+        };
+        let is_swap = target.branch == backend.target.branch;
         if previous.as_ref().is_some_and(|spare| spare.target == target && spare.preparation_time == preparation_time) {
             self.spare = previous;
             return;
         }
         self.gateway.registry.update_progress(self.handle, |progress| progress.preparation_count += 1);
-        let preparation =
-            Preparation { gateway: self.gateway.clone(), handle: self.handle.clone(), login: self.login.clone() };
+        let preparation = Preparation {
+            gateway: self.gateway.clone(),
+            handle: self.handle.clone(),
+            login: self.login.clone(),
+            is_swap,
+        };
         // A standby refuses `LISTEN`.
-        let state = SessionState { channels: Vec::new(), ..backend.state.clone() };
+        let mut state = SessionState { channels: Vec::new(), ..backend.state.clone() };
+        if !is_swap {
+            // Sequence values do not move to another branch.
+            state.sequences = Default::default();
+        }
         let task = tokio::spawn(preparation.prepare_backend(previous, target.clone(), state));
         self.spare = Some(SpareBackend { target, preparation_time, task: AbortOnDropHandle::new(task) });
     }

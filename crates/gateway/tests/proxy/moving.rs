@@ -2,6 +2,8 @@
 
 use std::cell::Cell;
 
+use branchline_metadata::records::EndpointRecord;
+use branchline_rpc::calls::gateway::PrepareRoute;
 use branchline_runtime::StopMode;
 use futures::{StreamExt, stream};
 use tokio_postgres::error::SqlState;
@@ -215,4 +217,28 @@ async fn text_in_another_client_encoding_moves_unchanged() {
     setup.route_writes(COPY).await;
     let check = b"execute \"\xe9\"; select 1 / (current_setting('search_path') = '\"\xe9\"')::int\0";
     assert_eq!(client.exchange_batch(&[(b'Q', check)]).await, "TDCTDCZZ");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn route_change_uses_the_backend_that_was_prepared_for_it() {
+    let setup = Setup::start().await;
+    let connection = setup.connect().await;
+    connection.run_sql("set work_mem = '5MB'").await;
+    let key = (DATABASE, "writes".to_owned());
+    let endpoint = setup.metadata.get_required::<EndpointRecord>(&key).await.unwrap();
+    let preparation = PrepareRoute {
+        endpoint: key.1,
+        current_branch: MAIN,
+        next_branch: COPY,
+        next_version: endpoint.version + 1,
+        server: setup.get_address(1),
+    };
+    setup.send_call(preparation).await;
+    let prepared_pid = setup.servers[1].run_sql("select pid from pg_stat_activity where client_addr is not null");
+    assert_eq!(setup.find_server(&connection).await, 0);
+    connection.run_sql("set work_mem = '7MB'").await;
+
+    setup.route_writes(COPY).await;
+    assert_eq!(connection.query_text("select pg_backend_pid()").await, prepared_pid.unwrap());
+    assert_eq!(connection.query_text("show work_mem").await, "7MB");
 }

@@ -25,6 +25,17 @@ pub struct SyncRoute {
 }
 define_call!(SyncRoute => ());
 
+/// Opens a backend on `server` for each connection of an endpoint that is about to move. Returns once they are ready.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct PrepareRoute {
+    pub endpoint: String,
+    pub current_branch: BranchId,
+    pub next_branch: BranchId,
+    pub next_version: u64,
+    pub server: ServerAddress,
+}
+define_call!(PrepareRoute => ());
+
 /// Returns the number of clients, once the gateway acts on this value of its node record's `is_draining`.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct SyncDrain {
