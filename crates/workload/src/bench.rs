@@ -13,7 +13,9 @@ use serde_json::json;
 
 use crate::orders::Dataset;
 use crate::timeline::{RepetitionReport, build_repetition_reports, format_timeline};
-use crate::{Counters, History, Summary, Traffic, TrafficConfig, connect_client, load_orders, verify_orders};
+use crate::{
+    Counters, FULL_SPEED_DURATION, History, Summary, Traffic, TrafficConfig, connect_client, load_orders, verify_orders,
+};
 
 const HISTORY_FILE_HEADER: &[u8] = b"branchline order history v1\n";
 const PROGRESS_STEPS: u64 = 100;
@@ -136,6 +138,8 @@ struct EventReport {
     started_at: Timestamp,
     duration_seconds: f64,
     time_to_full_speed_seconds: Option<f64>,
+    /// The first `FULL_SPEED_DURATION` at full speed.
+    full_speed_reads: Option<Summary>,
     /// From the event's start to the end of the run.
     #[serde(flatten)]
     window: WindowReport,
@@ -182,9 +186,13 @@ impl Display for RunReport {
             for (number, repetition) in (1..).zip(&event.repetitions) {
                 writeln!(formatter, "  event {number:2}: {repetition}")?;
             }
-            match event.time_to_full_speed_seconds {
-                Some(seconds) => writeln!(formatter, "  reads were at full speed {seconds:.2} s after its start")?,
-                None if event.window.reads.is_some() => writeln!(formatter, "  reads did not regain full speed")?,
+            match event.time_to_full_speed_seconds.zip(event.full_speed_reads) {
+                Some((seconds, reads)) => {
+                    writeln!(formatter, "  reads were at full speed {seconds:.2} s after its start: {reads}")?
+                }
+                None if event.window.reads.is_some() => {
+                    writeln!(formatter, "  reads did not hold full speed for {FULL_SPEED_DURATION:?}")?
+                }
                 None => {}
             }
         }
@@ -318,15 +326,18 @@ async fn run_once(arguments: &RunArguments, baseline_uri: Option<&str>) -> Resul
         std::fs::write(path, format_timeline(&history)).add_context(|| path.display())?;
     }
     history.check_answers()?;
-    let build_event_report = |event: Range<Timestamp>| EventReport {
-        started_at: event.start,
-        duration_seconds: event.end.get_duration_since(event.start).as_secs_f64(),
-        window: WindowReport::new(&history, event.start..history.stopped_at),
-        after: WindowReport::new(&history, event.end..history.stopped_at),
-        repetitions: build_repetition_reports(&history, &events, arguments.event_gap),
-        time_to_full_speed_seconds: history
-            .measure_time_to_full_speed(control.clone(), event)
-            .map(|time| time.as_secs_f64()),
+    let build_event_report = |event: Range<Timestamp>| {
+        let time_to_full_speed = history.measure_time_to_full_speed(control.clone(), event.clone());
+        EventReport {
+            started_at: event.start,
+            duration_seconds: event.end.get_duration_since(event.start).as_secs_f64(),
+            window: WindowReport::new(&history, event.start..history.stopped_at),
+            after: WindowReport::new(&history, event.end..history.stopped_at),
+            repetitions: build_repetition_reports(&history, &events, arguments.event_gap),
+            time_to_full_speed_seconds: time_to_full_speed.map(|time| time.as_secs_f64()),
+            full_speed_reads: time_to_full_speed
+                .map(|time| history.summarize_reads(event.start + time..event.start + time + FULL_SPEED_DURATION)),
+        }
     };
     Ok(RunReport {
         server: if baseline_uri.is_some() { "baseline" } else { "target" },

@@ -34,7 +34,7 @@ use branchline_types::{Error, Result};
 pub use history::{Counters, Failure, FailureKind, History, Outcome, ReadRecord, WriteRecord};
 pub use load::load_orders;
 pub use server_uri::ServerUri;
-pub use statistics::Summary;
+pub use statistics::{FULL_SPEED_DURATION, Summary};
 pub use traffic::{ClientMode, Traffic, TrafficConfig};
 pub use verify::{Verification, verify_orders};
 

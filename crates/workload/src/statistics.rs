@@ -10,6 +10,8 @@ use serde::Serialize;
 use crate::{History, Outcome, ReadRecord};
 
 const SECOND: Duration = Duration::from_secs(1);
+/// How long reads must stay at full speed.
+pub const FULL_SPEED_DURATION: Duration = Duration::from_secs(10);
 const FULL_SPEED_RATE_SHARE: f64 = 0.9;
 const FULL_SPEED_P99_FACTOR: f64 = 2.0;
 const FULL_SPEED_RESOLUTION: Duration = Duration::from_millis(1);
@@ -111,8 +113,9 @@ impl History {
         summarize_samples(&self.reads, window, self.config.read_rate)
     }
 
-    /// Returns the time from `event.start` to the first instant from `event.end` on that starts a second of reads with
-    /// 90% of the `baseline` window's rate and at most twice its p99, or `None` if the history has no such second.
+    /// Returns the time from `event.start` to the first instant from `event.end` on from which reads hold full speed for
+    /// `FULL_SPEED_DURATION`, or `None` if they never do. Every sliding second of that period has 90% of the `baseline`
+    /// window's rate. Both its first second and the whole period have at most twice the baseline's p99.
     pub fn measure_time_to_full_speed(&self, baseline: Range<Timestamp>, event: Range<Timestamp>) -> Option<Duration> {
         let baseline = Some(self.summarize_reads(baseline)).filter(|baseline| baseline.count > 0)?;
         let mut slow_counts = vec![0];
@@ -121,14 +124,27 @@ impl History {
                 measure_milliseconds(read.sent_at, read.finished_at) > FULL_SPEED_P99_FACTOR * baseline.p99_ms;
             slow_counts.push(slow_counts[slow_counts.len() - 1] + usize::from(is_slow));
         }
-        let is_at_full_speed = |start: &Timestamp| {
-            let indexes = find_indexes(&self.reads, &(*start..*start + SECOND));
-            let slow_count = slow_counts[indexes.end] - slow_counts[indexes.start];
-            indexes.len() as f64 >= FULL_SPEED_RATE_SHARE * baseline.rate && slow_count * 100 <= indexes.len()
+        let has_low_latency = |window: Range<Timestamp>| {
+            let indexes = find_indexes(&self.reads, &window);
+            (slow_counts[indexes.end] - slow_counts[indexes.start]) * 100 <= indexes.len()
         };
-        let starts = std::iter::successors(Some(event.end), |start| Some(*start + FULL_SPEED_RESOLUTION));
-        let start = starts.take_while(|start| *start + SECOND <= self.stopped_at).find(is_at_full_speed)?;
-        Some(start.get_duration_since(event.start))
+        let mut start = event.end;
+        // Every second that begins from `start` until before this time has the full rate.
+        let mut unchecked_time = start;
+        while start + FULL_SPEED_DURATION <= self.stopped_at {
+            if unchecked_time + SECOND <= start + FULL_SPEED_DURATION {
+                let read_count = find_indexes(&self.reads, &(unchecked_time..unchecked_time + SECOND)).len();
+                unchecked_time = unchecked_time + FULL_SPEED_RESOLUTION;
+                if (read_count as f64) < FULL_SPEED_RATE_SHARE * baseline.rate {
+                    start = unchecked_time;
+                }
+            } else if has_low_latency(start..start + SECOND) && has_low_latency(start..start + FULL_SPEED_DURATION) {
+                return Some(start.get_duration_since(event.start));
+            } else {
+                start = start + FULL_SPEED_RESOLUTION;
+            }
+        }
+        None
     }
 }
 
@@ -141,7 +157,7 @@ mod tests {
         Timestamp(milliseconds.start * 1000)..Timestamp(milliseconds.end * 1000)
     }
 
-    /// One read ends in each millisecond of 10 s for which `get_latency` returns microseconds.
+    /// One read ends in each millisecond of 20 s for which `get_latency` returns microseconds.
     fn build_history(get_latency: impl Fn(i64) -> Option<i64>) -> History {
         let build_read = |millisecond: i64| {
             let sent_at = Timestamp(millisecond * 1000 - get_latency(millisecond)?);
@@ -151,9 +167,9 @@ mod tests {
             config: TrafficConfig { read_rate: 1000, ..Default::default() },
             order_ids: 0..0,
             started_at: Timestamp(0),
-            stopped_at: Timestamp(10_000_000),
+            stopped_at: Timestamp(20_000_000),
             writes: Vec::new(),
-            reads: (0..10_000).filter_map(build_read).collect(),
+            reads: (0..20_000).filter_map(build_read).collect(),
             failures: Vec::new(),
             counters: Default::default(),
         }
@@ -165,7 +181,7 @@ mod tests {
         let [control, event] = [0..4_000, 4_000..8_000].map(|window| history.summarize_reads(build_window(window)));
         assert_eq!((control.worst_second_ratio, control.longest_pause_ms, control.p99_ms), (1.0, 1.0, 0.5));
         assert_eq!((event.worst_second_ratio, event.longest_pause_ms), (0.92, 81.0));
-        assert_eq!(history.summarize_reads(build_window(9_500..12_000)).worst_second_count, 0);
+        assert_eq!(history.summarize_reads(build_window(19_500..22_000)).worst_second_count, 0);
     }
 
     #[test]
@@ -183,5 +199,17 @@ mod tests {
             Some(2_990)
         );
         assert_eq!(measure_time(build_history(|time| (time < 3_000).then_some(500))), None);
+    }
+
+    #[test]
+    fn full_speed_must_last_ten_seconds() {
+        let measure_time = |pause: Range<i64>, slow_window: Range<i64>| {
+            build_history(|time| (!pause.contains(&time)).then_some(500 + 600 * slow_window.contains(&time) as i64))
+                .measure_time_to_full_speed(build_window(0..2_000), build_window(3_000..3_500))
+                .map(|time| time.as_millis())
+        };
+        assert_eq!(measure_time(7_000..8_000, 0..0), Some(4_900));
+        assert_eq!(measure_time(0..0, 7_000..8_000), Some(4_990));
+        assert_eq!(measure_time(11_000..12_000, 0..0), None);
     }
 }

@@ -10,7 +10,7 @@ use branchline_controller::api::{
 use branchline_local_cluster::{ClusterOptions, LocalCluster};
 use branchline_runtime::CleanupGuard;
 use branchline_types::{Error, Result, Timestamp};
-use branchline_workload::{History, Summary, Traffic, TrafficConfig, load_orders, verify_orders};
+use branchline_workload::{FULL_SPEED_DURATION, History, Summary, Traffic, TrafficConfig, load_orders, verify_orders};
 use reqwest::Method;
 use serde::Serialize;
 
@@ -180,7 +180,7 @@ impl Demo {
         let event = started_at..Timestamp::now();
         let seconds = event.end.get_duration_since(event.start).as_secs_f64();
         self.print_detail(&format!("The open connections read from the restored branch after {seconds:.2} s."));
-        let recovery = watch_traffic(&traffic, WINDOW_DURATION).await;
+        let recovery = watch_traffic(&traffic, WINDOW_DURATION + FULL_SPEED_DURATION).await;
         let history = stop_traffic(traffic).await?;
         if history.summarize_reads(recovery).count == 0 {
             return Err(Error::internal("no read succeeded after the restore"));
@@ -196,7 +196,7 @@ impl Demo {
         ));
         self.print_detail(&match seconds_to_full_speed {
             Some(seconds) => {
-                format!("Time to full speed (90% of that read rate, at most twice its p99): {seconds:.2} s.")
+                format!("Time to full speed (90% of that read rate, at most twice its p99, for 10 s): {seconds:.2} s.")
             }
             None => format!("Reads did not reach full speed within {WINDOW_DURATION:?} of the restore."),
         });
