@@ -22,7 +22,6 @@ use futures::future::{join_all, try_join_all};
 use crate::api::{LeftBehind, SetEndpoint};
 use crate::controller::{Controller, retry_until_timeout};
 use crate::endpoint_transfer::{self, LoginPolicy};
-use crate::placement::Priority;
 use crate::records::ReplacedLoginsRecord;
 use crate::request::RequestId;
 use crate::{computes, history, names};
