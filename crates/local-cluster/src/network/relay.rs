@@ -2,7 +2,7 @@
 
 use std::io;
 use std::net::{Ipv4Addr, SocketAddr, TcpStream};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -12,7 +12,7 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::net::TcpListener;
 
 use super::link::{ConnectionEnd, Direction, Interface};
-use super::owners::{PortPair, list_connection_owners};
+use super::owners::{find_socket_name, list_file_owners};
 use super::{NetworkSpec, SERVER_PORTS};
 use crate::layout::Layout;
 use crate::process::Process;
@@ -23,7 +23,7 @@ const RELOAD_INTERVAL: Duration = Duration::from_millis(50);
 
 struct Relay {
     spec: RwLock<NetworkSpec>,
-    new_connections: Mutex<Vec<(PortPair, ConnectionEnd)>>,
+    new_connections: Mutex<Vec<(PathBuf, ConnectionEnd)>>,
 }
 
 /// Returns each address that the relay serves for `node`, with its target.
@@ -63,9 +63,9 @@ pub async fn run_relay(directory: &Path) -> Result<()> {
             let get_pid = |(index, node): (usize, &NodeSpec)| {
                 Some((index, Process::load(&layout.get_process_path(&node.name))?.pid))
             };
-            let owners = list_connection_owners(spec.nodes.iter().enumerate().filter_map(get_pid));
-            for (ports, end) in connections {
-                owners.get(&ports).map(|index| end.set(interfaces[*index].clone()));
+            let owners = list_file_owners(spec.nodes.iter().enumerate().filter_map(get_pid));
+            for (socket_name, end) in connections {
+                owners.get(&socket_name).map(|index| end.set(interfaces[*index].clone()));
             }
         }
         tokio::time::sleep(RELOAD_INTERVAL).await;
@@ -86,8 +86,9 @@ impl Relay {
     fn relay_connection(&self, client: &TcpStream, target: SocketAddr, interface: Arc<Interface>) -> io::Result<()> {
         let client_end = ConnectionEnd::default();
         let server_end = Arc::new(OnceLock::from(interface));
-        let ports = (client.peer_addr()?.port(), client.local_addr()?.port());
-        self.new_connections.lock().push((ports, client_end.clone()));
+        if let Ok(socket_name) = find_socket_name(client.peer_addr()?, client.local_addr()?) {
+            self.new_connections.lock().push((socket_name, client_end.clone()));
+        }
         let handshake_time = self.spec.read().round_trip_time;
         std::thread::sleep(handshake_time);
         let server = TcpStream::connect(target)?;
