@@ -4,6 +4,7 @@
 #   hot1   pgbench at scale 1 with 64 clients
 #   hot10  pgbench at scale 10 with 200 clients
 #   mixed  single statements, beside as many clients with transactions of 10 and of 40 round trips
+#   prefix 32 clients with transactions of 14 reads and then 4 writes, like those of sysbench
 #   long   single statements, beside 10 clients with 1-10 s transactions and 100 with 1-2 s transactions
 #
 # Each swap is reported beside a control window of the same length that follows it.
@@ -25,7 +26,7 @@ start_clients() {
   client_pids+=($!)
 }
 
-for workload in ${WORKLOADS:-hot1 hot10 mixed long}; do
+for workload in ${WORKLOADS:-hot1 hot10 mixed prefix long}; do
   start_cluster ${LINK_DELAY:+--link-delay=0s} "$@"
   "$BRANCHLINE" database create "$workload" --cache-size 1GB &>/dev/null
   uri=$("$BRANCHLINE" uri "$workload" --endpoint writes)
@@ -39,6 +40,9 @@ for workload in ${WORKLOADS:-hot1 hot10 mixed long}; do
   mixed)
     start_clients 16 "$insert"
     for count in 8 38; do start_clients 16 'BEGIN;' "$(printf "$insert\n%.0s" $(seq $count))" 'COMMIT;'; done
+    ;;
+  prefix)
+    start_clients 32 'BEGIN;' "$(printf 'TABLE pgbench_branches;\n%.0s' {1..14})" "$(printf "$insert\n%.0s" {1..4})" 'COMMIT;'
     ;;
   long)
     start_clients 16 "$insert"

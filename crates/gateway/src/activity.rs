@@ -1,8 +1,10 @@
 //! What a swap must wait for on one connection, and how long that is predicted to take. It performs no I/O.
 //!
-//! A *unit of work* is a transaction. While the connection has state that cannot move but can be released, such as an
-//! advisory lock, it also includes the following transactions.
+//! A *unit of work* runs from one point at which the connection can move to the next. That is one request while a
+//! transaction is restartable, and then the rest of the transaction. While the connection has state that cannot move but
+//! can be released, such as an advisory lock, the unit also includes the following transactions.
 
+use std::collections::VecDeque;
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
@@ -18,13 +20,14 @@ use crate::protocol::request;
 const MAX_TRANSIENT_STATE_AGE: Duration = Duration::from_secs(3);
 /// A younger read-only request may not have reached its server, and is cheaper to wait for than to leave behind.
 const MIN_READER_AGE: Duration = Duration::from_secs(1);
-const HISTORY_LENGTH: usize = 16;
+const HISTORY_LENGTH: usize = 128;
+const MAX_SAMPLE_COUNT: usize = 16;
 /// With this many samples the longest is ignored, so that one stall of the server does not mark every connection as slow.
 const MIN_RELIABLE_SAMPLE_COUNT: usize = 4;
 const SIGNATURE_BYTES: usize = 64;
 const SHARED_DURATION_COUNT: usize = 1 << 14;
 
-/// Classifies a transaction by its first request: a statement's name, or the start of its text without numbers.
+/// Classifies a unit by its first request: a statement's name, or the start of its text without numbers.
 pub fn compute_signature(message: MessageView<'_>) -> u32 {
     let field_index = usize::from(message.tag != request::QUERY);
     let start = &message.body[..message.body.len().min(SIGNATURE_BYTES)];
@@ -56,16 +59,19 @@ pub enum OpenWork {
 pub struct Activity {
     shared_durations: Arc<SharedDurations>,
     client_class: u64,
-    /// The signatures and durations of the latest units, newest first.
-    history: [Option<(u32, Duration)>; HISTORY_LENGTH],
+    /// The signatures and microseconds of the latest units, newest first.
+    history: VecDeque<(u32, u32)>,
     /// Of the open unit, or else of the last one.
     signature: u32,
     start_time: Instant,
     is_in_transaction: bool,
     /// Since when the connection has had state that cannot move but can be released.
     transient_state_time: Option<Instant>,
-    /// The open transaction can outlast a swap.
+    /// The open transaction is on a read-only endpoint, and can finish after the switch.
     pub is_reader: bool,
+    /// The open transaction is restartable, and its next request is held.
+    pub is_suspended: bool,
+    is_between_units: bool,
 }
 
 impl Activity {
@@ -76,12 +82,14 @@ impl Activity {
         Self {
             shared_durations,
             client_class: hasher.finish(),
-            history: [None; HISTORY_LENGTH],
+            history: VecDeque::new(),
             signature: 0,
             start_time: now,
             is_in_transaction: false,
             transient_state_time: None,
             is_reader: false,
+            is_suspended: false,
+            is_between_units: true,
         }
     }
 
@@ -91,8 +99,8 @@ impl Activity {
     }
 
     /// Also for a request that is pipelined behind an open transaction.
-    pub fn begin_transaction(&mut self, signature: u32, now: Instant) {
-        if !self.is_in_transaction && !self.has_transient_state(now) {
+    pub fn begin_unit(&mut self, signature: u32, now: Instant) {
+        if std::mem::take(&mut self.is_between_units) && !self.has_transient_state(now) {
             self.signature = signature;
             self.start_time = now;
         }
@@ -100,30 +108,30 @@ impl Activity {
         self.is_reader = false;
     }
 
-    pub fn end_transaction(&mut self, has_transient_state: bool, has_pending_requests: bool, now: Instant) {
+    pub fn end_unit(&mut self, has_transient_state: bool, is_in_transaction: bool, now: Instant) {
         self.transient_state_time = has_transient_state.then(|| self.transient_state_time.unwrap_or(now));
         if self.is_in_transaction && !self.has_transient_state(now) {
             self.record_duration(now - self.start_time);
             self.start_time = now;
         }
-        self.is_in_transaction = has_pending_requests;
+        self.is_in_transaction = is_in_transaction;
+        self.is_between_units = true;
+        self.is_reader &= is_in_transaction;
+    }
+
+    pub fn can_outlast_swap(&self, now: Instant) -> bool {
+        self.is_suspended || (self.is_reader && now >= self.start_time + MIN_READER_AGE)
+    }
+
+    pub fn record_departure(&mut self) {
         self.is_reader = false;
-    }
-
-    pub fn is_old_reader(&self, now: Instant) -> bool {
-        self.is_reader && now >= self.start_time + MIN_READER_AGE
-    }
-
-    /// Returns whether a restartable transaction may send its next request. Once a swap no longer waits for it, the request
-    /// needs admission, or it could read from the old server after the switch.
-    pub fn continue_reader(&mut self, admit_request: impl FnOnce(Instant) -> bool, now: Instant) -> bool {
-        self.is_reader = self.is_old_reader(now) && !admit_request(now);
-        !self.is_reader
+        self.is_suspended = false;
     }
 
     /// For a transaction that the gateway has ended, whose duration says nothing about the next one.
     pub fn discard_transaction(&mut self) {
         self.is_in_transaction = false;
+        self.is_between_units = true;
     }
 
     fn get_shared_slot(&self, signature: u32) -> &AtomicU32 {
@@ -131,16 +139,17 @@ impl Activity {
     }
 
     fn iterate_samples(&self, signature: u32) -> impl Iterator<Item = Duration> {
-        self.history.iter().flatten().filter(move |sample| sample.0 == signature).map(|sample| sample.1)
+        let samples = self.history.iter().filter(move |sample| sample.0 == signature).take(MAX_SAMPLE_COUNT);
+        samples.map(|sample| Duration::from_micros(sample.1.into()))
     }
 
     fn record_duration(&mut self, duration: Duration) {
+        let microseconds = duration.as_micros().try_into().unwrap_or(u32::MAX);
         if self.iterate_samples(self.signature).next().is_none() {
-            let microseconds = duration.as_micros().try_into().unwrap_or(u32::MAX);
             self.get_shared_slot(self.signature).store(microseconds, Ordering::Relaxed);
         }
-        self.history.rotate_right(1);
-        self.history[0] = Some((self.signature, duration));
+        self.history.truncate(HISTORY_LENGTH - 1);
+        self.history.push_front((self.signature, microseconds));
     }
 
     /// Returns a duration that about nine in ten units with `signature` do not exceed.
@@ -158,10 +167,10 @@ impl Activity {
     pub fn find_open_work(&self, must_wait_for_state: bool, now: Instant) -> Option<OpenWork> {
         let has_transient_state = must_wait_for_state && self.has_transient_state(now);
         let age = now - self.start_time;
-        if !has_transient_state && !self.is_in_transaction {
+        if !has_transient_state && (!self.is_in_transaction || self.is_suspended) {
             return None;
         }
-        if !has_transient_state && self.is_old_reader(now) {
+        if !has_transient_state && self.can_outlast_swap(now) {
             return Some(OpenWork::Reader);
         }
         Some(OpenWork::Blocker { age, predicted_duration: self.predict_duration(self.signature) })
@@ -178,8 +187,8 @@ mod tests {
     fn create_activity(shared_durations: &Arc<SharedDurations>, samples: &[(u32, u32)], now: Instant) -> Activity {
         let mut activity = Activity::new(shared_durations.clone(), "app", now);
         for &(signature, duration) in samples {
-            activity.begin_transaction(signature, now);
-            activity.end_transaction(false, false, now + duration * MILLISECOND);
+            activity.begin_unit(signature, now);
+            activity.end_unit(false, false, now + duration * MILLISECOND);
         }
         activity
     }
@@ -197,8 +206,8 @@ mod tests {
         let now = Instant::now();
         let mut activity = create_activity(&Arc::default(), &[], now);
         let mut is_blocking_after = |has_transient_state, time| {
-            activity.begin_transaction(1, time);
-            activity.end_transaction(has_transient_state, false, time);
+            activity.begin_unit(1, time);
+            activity.end_unit(has_transient_state, false, time);
             activity.find_open_work(true, time).is_some()
         };
         assert!(is_blocking_after(true, now));

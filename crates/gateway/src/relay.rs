@@ -2,18 +2,19 @@
 //!
 //! One task serves both directions, so a request costs one read and one write each way, and no thread hand-off.
 
+mod admission;
+
 use std::future::poll_fn;
 use std::pin::Pin;
 use std::task::{Context, Poll};
-use std::time::Duration;
 
-use branchline_session_protocol::{BlockingReason, OpenTransaction, REPORT_TAG, encode_forced_rollback_error};
-use tokio::time::{Instant, Sleep, sleep_until};
+use branchline_session_protocol::{BlockingReason, REPORT_TAG, encode_forced_rollback_error};
+use tokio::time::{Instant, Sleep};
 
 use crate::activity::compute_signature;
 use crate::backend::Backend;
 use crate::hold::Hold;
-use crate::peer::{MessageView, Peer, split_message};
+use crate::peer::Peer;
 use crate::protocol::{Fields, SqlError, SqlResult, has_error_code, is_fatal_error, request, response, sqlstate};
 use crate::registry::SessionHandle;
 use crate::tracker::RequestTracker;
@@ -108,44 +109,6 @@ impl Relay {
 
     pub fn is_idle(&self, backend: &Backend) -> bool {
         self.tracker.is_idle() && self.can_interrupt(backend)
-    }
-
-    /// Tells whether the open transaction can outlast a swap: it cannot write, and none of its statements would take a
-    /// snapshot on the old server for a request that the client sends after the switch.
-    fn is_reader(&self, backend: &Backend) -> bool {
-        if !backend.target.endpoint.as_ref().is_some_and(|endpoint| endpoint.is_read_only) {
-            return false;
-        }
-        match backend.state.open_transaction {
-            Some(OpenTransaction::Restartable { .. }) if !self.tracker.has_pending_requests() => true,
-            Some(OpenTransaction::FixedSnapshot) => true,
-            None if self.tracker.is_in_transaction() => false,
-            _ => self.tracker.is_between_batches() && !self.may_create_transaction_state(),
-        }
-    }
-
-    /// Predicts whether the pending requests leave a transaction that is not restartable. If the result is wrongly false,
-    /// that transaction is rolled back after the switch.
-    fn may_create_transaction_state(&self) -> bool {
-        let Some(mut requests) = self.client.get_retained_bytes(self.tracker.get_answered_position()) else {
-            return true;
-        };
-        let mut may_be_in_transaction = self.tracker.is_in_transaction();
-        let mut may_have_state = false;
-        let mut execute_count = 0;
-        while let Ok(Some(message)) = split_message(requests) {
-            let has_keyword = |keywords: &[&[u8]]| {
-                let mut words = message.body.split(|&byte| !byte.is_ascii_alphanumeric() && byte != b'_');
-                matches!(message.tag, request::QUERY | request::PARSE)
-                    && words.any(|word| keywords.iter().any(|keyword| word.eq_ignore_ascii_case(keyword)))
-            };
-            let has_row_limit = message.tag == request::EXECUTE && !message.body.ends_with(&[0; 4]);
-            execute_count += usize::from(message.tag == request::EXECUTE);
-            may_be_in_transaction |= execute_count > 1 || has_keyword(&[b"begin", b"start"]);
-            may_have_state |= has_row_limit || has_keyword(&[b"declare", b"savepoint", b"set", b"set_config"]);
-            requests = requests.get(message.size..).unwrap_or_default();
-        }
-        may_be_in_transaction && may_have_state
     }
 
     fn must_stop(&self, backend: &Backend, mode: RelayMode<'_>) -> bool {
@@ -244,20 +207,10 @@ impl Relay {
             if matches!(mode, RelayMode::RollBack | RelayMode::Leave) && self.tracker.is_between_batches() {
                 break;
             }
-            if let RelayMode::Hold(hold) = mode
-                && is_restartable
-                && !handle
-                    .activity
-                    .lock()
-                    .continue_reader(|now| hold.admit_transaction(Duration::ZERO, now, context.waker()), Instant::now())
-            {
-                break;
-            }
-            if self.tracker.may_start_transaction(tag) {
+            if self.tracker.may_start_unit(tag, is_restartable) {
+                let signature = compute_signature(message);
                 let must_wait_for_restoration = self.is_rolled_back && self.restoration_batch_count > 0;
-                if must_wait_for_restoration
-                    || !begin_transaction(handle, mode, message, &mut self.pacing_timer, context)
-                {
+                if must_wait_for_restoration || !self.begin_unit(handle, mode, signature, context) {
                     break;
                 }
                 if self.is_rolled_back {
@@ -265,6 +218,7 @@ impl Relay {
                     break;
                 }
             }
+            let message = self.client.peek_message()?.expect("no message was accepted meanwhile");
             self.tracker.record_request(message, self.client.get_accepted_position() + size as u64);
             self.client.accept_message(size);
             self.is_terminated |= tag == request::TERMINATE;
@@ -360,12 +314,14 @@ impl Relay {
         }
         let has_pending_requests = self.tracker.has_pending_requests();
         self.is_cancelling &= has_pending_requests;
-        if !self.tracker.is_in_transaction() {
+        if !self.tracker.is_in_transaction() || backend.state.has_restartable_transaction() {
             let has_transient_state = backend.state.blocking_reason.as_ref().is_some_and(BlockingReason::is_transient);
             let is_watched = !matches!(mode, RelayMode::Open);
-            let is_busy = has_pending_requests || (is_watched && self.tracker.needs_sync());
-            handle.activity.lock().end_transaction(has_transient_state, is_busy, Instant::now());
-            if let RelayMode::Hold(hold) = mode {
+            let is_busy = !self.tracker.is_idle() || (is_watched && self.tracker.needs_sync());
+            handle.activity.lock().end_unit(has_transient_state, is_busy, Instant::now());
+            if let RelayMode::Hold(hold) = mode
+                && !has_pending_requests
+            {
                 hold.pacer.lock().record_completion();
             }
             if is_watched {
@@ -403,38 +359,6 @@ impl Relay {
             None
         }
     }
-}
-
-/// Returns false if the transaction that `message` may start must wait. The activity stays locked from the decision to the
-/// start, so a swap that reads it after the switch time cannot miss an admitted transaction.
-#[inline]
-fn begin_transaction(
-    handle: &SessionHandle,
-    mode: RelayMode<'_>,
-    message: MessageView<'_>,
-    pacing_timer: &mut Option<Pin<Box<Sleep>>>,
-    context: &mut Context<'_>,
-) -> bool {
-    let signature = compute_signature(message);
-    let mut activity = handle.activity.lock();
-    let now = Instant::now();
-    let is_admitted = match mode {
-        RelayMode::Open => true,
-        RelayMode::Hold(_) if activity.has_transient_state(now) => true,
-        RelayMode::Hold(hold) => {
-            if pacing_timer.is_none() {
-                *pacing_timer = hold.pacer.lock().reserve_start_time(now).map(|time| Box::pin(sleep_until(time)));
-            }
-            pacing_timer.as_mut().is_none_or(|timer| timer.as_mut().poll(context).is_ready())
-                && hold.admit_transaction(activity.predict_duration(signature), now, context.waker())
-        }
-        RelayMode::Drain | RelayMode::RollBack | RelayMode::Leave => false,
-    };
-    if is_admitted {
-        *pacing_timer = None;
-        activity.begin_transaction(signature, now);
-    }
-    is_admitted
 }
 
 pub fn build_stale_route_error() -> SqlError {

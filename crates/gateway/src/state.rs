@@ -2,7 +2,9 @@
 //!
 //! The shim reports and restores that state. Parsing the client's SQL would miss whatever functions do.
 
-use branchline_session_protocol::{RESTORE_QUERY, Restoration, SessionState, StateChange, encode_message};
+use branchline_session_protocol::{
+    OpenTransaction, RESTORE_QUERY, Restoration, SessionState, StateChange, encode_message,
+};
 
 use crate::backend::{Backend, InternalRequests};
 use crate::protocol::{SqlResult, request};
@@ -21,7 +23,12 @@ fn is_plannable(text: &[u8]) -> bool {
 impl Backend {
     /// Returns no request if the backend has `state` already. If a request fails, the backend exits.
     pub fn build_restoration(&self, state: &SessionState) -> InternalRequests {
-        self.append_changes(InternalRequests::default(), state.list_changes_since(&self.state))
+        let mut requests = self.append_changes(InternalRequests::default(), state.list_changes_since(&self.state));
+        let Some(OpenTransaction::Restartable { is_read_only, .. }) = state.open_transaction else { return requests };
+        let access_mode = if is_read_only { "READ ONLY" } else { "READ WRITE" };
+        requests.put_query(format!("BEGIN ISOLATION LEVEL READ COMMITTED {access_mode}").as_bytes());
+        requests.may_open_transaction = true;
+        self.append_changes(requests, vec![StateChange::OpenTransaction(state.open_transaction)])
     }
 
     fn append_changes(&self, mut requests: InternalRequests, changes: Vec<StateChange>) -> InternalRequests {
@@ -35,17 +42,6 @@ impl Backend {
 
     pub async fn restore_state(&mut self, state: &SessionState) -> SqlResult<()> {
         self.run_requests(&self.build_restoration(state)).await?.check_success()
-    }
-
-    /// Opens a transaction in place of the restartable one of `state`, if it has one.
-    pub async fn restore_transaction(&mut self, state: &SessionState) -> SqlResult<()> {
-        if !state.has_restartable_transaction() {
-            return Ok(());
-        }
-        let mut requests = InternalRequests { may_open_transaction: true, ..Default::default() };
-        requests.put_query(b"BEGIN ISOLATION LEVEL READ COMMITTED READ ONLY");
-        let requests = self.append_changes(requests, vec![StateChange::OpenTransaction(state.open_transaction)]);
-        self.run_requests(&requests).await?.check_success()
     }
 
     /// Analyzes and plans the prepared statements without running them, which fills the caches that their first executions

@@ -87,13 +87,16 @@ impl RequestTracker {
         !self.has_pending_requests() && !self.is_in_transaction
     }
 
-    /// Tells whether a request with `tag` could start a transaction. After a pending batch that is not yet known.
-    pub fn may_start_transaction(&self, tag: u8) -> bool {
+    /// Tells whether a request with `tag` could start a transaction, or continue one that `is_restartable`. After a pending
+    /// batch that is not yet known.
+    pub fn may_start_unit(&self, tag: u8, is_restartable: bool) -> bool {
         let is_statement = !matches!(
             tag,
             request::COPY_DATA | request::COPY_DONE | request::COPY_FAIL | request::FLUSH | request::TERMINATE
         );
-        is_statement && self.is_between_batches() && !(self.is_in_transaction && self.pending.is_empty())
+        is_statement
+            && self.is_between_batches()
+            && (is_restartable || !self.is_in_transaction || !self.pending.is_empty())
     }
 
     pub fn get_answered_position(&self) -> u64 {
@@ -340,7 +343,7 @@ mod tests {
         for (script, may_start) in
             [(">Q <CZ", true), (">Q", true), (">Q <Cz", false), (">Q <Cz >Q", true), (">PB", false), (">Q <G", false)]
         {
-            assert_eq!(run_script(script).may_start_transaction(request::QUERY), may_start, "{script}");
+            assert_eq!(run_script(script).may_start_unit(request::QUERY, false), may_start, "{script}");
         }
     }
 

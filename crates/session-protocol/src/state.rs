@@ -39,14 +39,15 @@ pub struct SequenceValues {
     pub last_sequence: Option<u32>,
 }
 
-/// A read-only transaction.
+/// A transaction that has had no effect so far.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum OpenTransaction {
-    /// All its statements use a snapshot that it has already taken, so it stays correct on a replaced server.
+    /// It is read-only, and all its statements use a snapshot that it has already taken. So it stays correct on a
+    /// replaced server.
     FixedSnapshot,
     /// Each statement takes a new snapshot, and it has no cursor, savepoint, advisory lock or setting of its own. So a new
     /// transaction can continue it. `start_time` is the value of `now()`.
-    Restartable { start_time: i64 },
+    Restartable { start_time: i64, is_read_only: bool },
 }
 
 /// Why a connection cannot move.

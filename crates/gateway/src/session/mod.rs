@@ -99,6 +99,7 @@ impl<'a> Session<'a> {
             self.publish_backend(Some(&backend));
             let Some(departure) = self.use_backend(backend).await? else { return Ok(()) };
             self.publish_backend(None);
+            self.handle.activity.lock().record_departure();
             let Some(next_backend) = self.move_connection(departure).await? else { return Ok(()) };
             backend = next_backend;
         }
@@ -131,17 +132,19 @@ impl<'a> Session<'a> {
             let must_move = !is_on_target && !self.handle.is_replication;
             let must_end = self.gateway.must_evict(self.handle);
             let hold = swap.hold.as_ref().map(|(hold, _)| &**hold).filter(|_| !self.handle.is_replication);
-            let (is_reader, is_old_reader) = {
+            let (is_reader, can_outlast_swap) = {
                 let mut activity = self.handle.activity.lock();
                 activity.is_reader &= must_move || hold.is_some();
-                (activity.is_reader, activity.is_old_reader(Instant::now()))
+                (activity.is_reader || activity.is_suspended, activity.can_outlast_swap(Instant::now()))
             };
             let is_replaced = self.gateway.is_replaced(&backend.target);
             let may_stay = is_reader && backend.state.open_transaction == Some(OpenTransaction::FixedSnapshot);
             let mode = match hold {
                 _ if is_replaced && is_reader && !may_stay => RelayMode::Leave,
+                // The metadata can name the new compute before it has that server's address.
+                Some(hold) if target.is_none() && is_reader => RelayMode::Hold(hold),
                 _ if must_move || must_end => RelayMode::Drain,
-                Some(hold) if hold.must_roll_back && !is_old_reader => RelayMode::RollBack,
+                Some(hold) if hold.must_roll_back && !can_outlast_swap => RelayMode::RollBack,
                 Some(hold) => RelayMode::Hold(hold),
                 None => RelayMode::Open,
             };
@@ -151,7 +154,6 @@ impl<'a> Session<'a> {
             let can_interrupt = self.relay.can_interrupt(&backend);
             if matches!(mode, RelayMode::Leave) && is_idle_in_transaction && can_interrupt {
                 if backend.state.has_restartable_transaction() {
-                    self.handle.activity.lock().is_reader = false;
                     return Ok(Some(Departure::from_live_backend(backend)));
                 }
                 self.roll_back_transaction(&mut backend).await?;
@@ -244,7 +246,7 @@ impl<'a> Session<'a> {
         let tracker = &self.relay.tracker;
         let can_restart = backend.state.has_restartable_transaction()
             && !tracker.has_pending_requests()
-            && self.handle.activity.lock().is_reader;
+            && self.handle.activity.lock().can_outlast_swap(Instant::now());
         if (tracker.is_idle() || can_restart) && self.relay.is_flushed(&backend) && is_server_ending {
             return Ok(self
                 .unconfirmed_departure

@@ -131,7 +131,6 @@ impl Session<'_> {
         let can_pipeline = spare.is_some()
             && target.branch == departure.target.branch
             && !state.is_listening()
-            && state.open_transaction.is_none()
             && unnamed.description.is_empty();
         let mut backend = match spare {
             Some(backend) => backend,
@@ -148,7 +147,6 @@ impl Session<'_> {
             self.relay.restoration_batch_count = requests.batch_count;
         } else {
             backend.restore_state(state).await?;
-            backend.restore_transaction(state).await?;
             unnamed.is_lost = !unnamed.definition.is_empty() && !backend.restore_unnamed_statement(unnamed).await?;
         }
         Ok(backend)

@@ -113,7 +113,7 @@ impl Session<'_> {
             is_swap,
         };
         // A standby refuses `LISTEN`.
-        let mut state = SessionState { channels: Vec::new(), ..backend.state.clone() };
+        let mut state = SessionState { channels: Vec::new(), open_transaction: None, ..backend.state.clone() };
         if !is_swap {
             // Sequence values do not move to another branch.
             state.sequences = Default::default();

@@ -15,6 +15,7 @@ use tokio_postgres::{SimpleQueryMessage, Statement};
 use crate::harness::*;
 
 const STEP_COUNT: usize = 250;
+const HOLD_TIMEOUT: Duration = Duration::from_millis(2);
 const SCHEMA: &str = "
     set client_min_messages = error; drop schema if exists public, other cascade;
     alter role app reset all; alter database postgres reset all;
@@ -159,7 +160,7 @@ impl Participant<'_> {
 
 /// Returns whether the connection was movable, and has moved.
 async fn try_swap(setup: &Setup, server: ServerAddress) -> bool {
-    let report = setup.send_call(build_hold(HoldLimits::default(), Duration::from_millis(5))).await;
+    let report = setup.send_call(build_hold(HoldLimits::default(), HOLD_TIMEOUT)).await;
     let server = (report.is_drained() && report.unmovable.is_empty()).then_some(server);
     if let Some(server) = server.clone() {
         setup.send_call(AttachListeners { branch: MAIN, server }).await;
@@ -204,19 +205,33 @@ async fn moved_connection_behaves_like_one_on_a_stock_server() {
             history.push(format!("{step:?}"));
             for step in [step, Step::Query(OBSERVATION)] {
                 let replacement = ServerAddress { compute: ComputeId(2 + move_count), ..setup.get_address(0) };
-                match random.random_range(0..12) {
-                    0 => drop(setup.send_call(PrepareSwap { branch: MAIN, replacement, expires_after: TIMEOUT }).await),
-                    1 | 2 if try_swap(&setup, replacement.clone()).await => {
-                        move_count += 1;
-                        history.push("swap".to_owned());
-                    }
-                    _ => {}
+                let choice = random.random_range(0..12);
+                if choice == 0 {
+                    setup
+                        .send_call(PrepareSwap {
+                            branch: MAIN,
+                            replacement: replacement.clone(),
+                            expires_after: TIMEOUT,
+                        })
+                        .await;
                 }
+                let mut has_moved = choice == 1 && try_swap(&setup, replacement.clone()).await;
                 let expected = participants[0].run_step(step).await;
-                let actual = participants[1].run_step(step).await;
+                let actual;
+                if choice == 2 || (is_in_transaction && choice > 6) {
+                    setup.send_call(build_hold(HoldLimits::default(), HOLD_TIMEOUT)).await;
+                    (actual, has_moved) = tokio::join!(participants[1].run_step(step), try_swap(&setup, replacement));
+                } else {
+                    actual = participants[1].run_step(step).await;
+                }
+                if has_moved {
+                    move_count += 1;
+                    history.push("swap".to_owned());
+                }
                 assert_eq!(actual, expected, "seed {seed}, after {initial_commands:?} and {history:#?}");
             }
         }
     }
+    println!("{seed_count} sequences had {move_count} moves");
     assert!(move_count >= seed_count, "the connections moved only {move_count} times");
 }

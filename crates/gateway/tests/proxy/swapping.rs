@@ -279,3 +279,44 @@ async fn connections_return_to_a_primary_that_restarts_after_a_failed_promotion(
     let wait_for_return = async { while setup.find_server(&connection).await != 0 {} };
     tokio::time::timeout(TIMEOUT, wait_for_return).await.unwrap();
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn transaction_continues_on_the_new_server_only_if_it_has_had_no_effect() {
+    let setup = Setup::start().await;
+    let mut blockers = Vec::new();
+    for statement in [
+        "notify events",
+        "select pg_notify('events', '')",
+        "lock items in access share mode",
+        "update items set id = 0 where false",
+        "select pg_advisory_xact_lock(1)",
+        "select set_config('app.tenant', 'a', true)",
+        "set constraints all deferred",
+        "set transaction isolation level repeatable read",
+        "savepoint step",
+    ] {
+        let connection = setup.connect().await;
+        connection.run_sql(&format!("begin; {statement}")).await;
+        blockers.push(connection);
+    }
+    let connection = setup.connect().await;
+    let start_time = connection.query_text("begin; table items; select now()").await;
+    setup.send_call(build_preparation(&setup)).await;
+    let hold = build_hold(HoldLimits::default(), Duration::from_millis(100));
+    assert_eq!(setup.send_call(hold).await.blocker_count, blockers.len() + 1);
+    for blocker in blockers {
+        assert_eq!(setup.find_server(&blocker).await, 0);
+        blocker.run_sql("commit").await;
+    }
+    let swap_servers = async {
+        assert!(setup.send_call(build_hold(HoldLimits::default(), TIMEOUT)).await.is_drained());
+        setup.send_call(ResumeConnections { branch: MAIN, server: Some(setup.get_address(1)) }).await;
+    };
+    assert_eq!(
+        tokio::join!(connection.query_text("insert into items values (1) returning now()"), swap_servers).0,
+        start_time
+    );
+    assert_eq!(setup.servers[1].run_sql("table items").unwrap(), "");
+    connection.run_sql("commit").await;
+    assert_eq!(setup.servers.each_ref().map(|server| server.run_sql("table items").unwrap()), ["", "1"]);
+}

@@ -22,12 +22,15 @@ declare_postgres_interface! {
         DependRelationId: Oid = 2608;
         ExprEndResult: ExprDoneCond = 2;
         FHET_START: FmgrHookEventType = 0;
+        F_LO_OPEN: Oid = 952;
         F_OIDEQ: Oid = 184;
         F_PG_COPY_LOGICAL_REPLICATION_SLOT_NAME_NAME: Oid = 4224;
         F_PG_COPY_PHYSICAL_REPLICATION_SLOT_NAME_NAME_BOOL: Oid = 4220;
         F_PG_CREATE_LOGICAL_REPLICATION_SLOT: Oid = 3786;
         F_PG_CREATE_PHYSICAL_REPLICATION_SLOT: Oid = 3779;
+        F_PG_EXPORT_SNAPSHOT: Oid = 3809;
         F_PG_LISTENING_CHANNELS: Oid = 3035;
+        F_PG_NOTIFY: Oid = 3036;
         F_PG_SEQUENCE_LAST_VALUE: Oid = 4032;
         GUC_CUSTOM_PLACEHOLDER: c_int = 512;
         HASH_BLOBS: c_int = 32;
@@ -58,6 +61,7 @@ declare_postgres_interface! {
         HASH_CONTROL_SIZE = 96 => "sizeof(HASHCTL)";
         HASH_SCAN_SIZE = 32 => "sizeof(HASH_SEQ_STATUS)";
         LOCAL_TRANSACTION_OFFSET = 72 => "offsetof(PGPROC, vxid.lxid)";
+        LOCK_MODE_OFFSET = 16 => "offsetof(LOCALLOCK, tag.mode)";
         LOCK_TYPE_OFFSET = 14 => "offsetof(LOCALLOCK, tag.lock.locktag_type)";
         PORTAL_AT_END_OFFSET = 193 => "offsetof(PortalData, atEnd)";
         PROTOCOL_METHODS_SIZE = 48 => "sizeof(PQcommMethods)";
@@ -110,11 +114,13 @@ declare_postgres_interface! {
     variables {
         CurrentMemoryContext: *mut MemoryContextData;
         FirstSnapshotSet: bool;
+        IdleInTransactionSessionTimeout: c_int;
         InterruptHoldoffCount: u32;
         MyProcPid: c_int;
         PqCommMethods: *const PQcommMethods;
         ReplicationSlotCtl: *mut ReplicationSlotCtlData;
         TopMemoryContext: *mut MemoryContextData;
+        TransactionTimeout: c_int;
         XactIsoLevel: c_int;
         fmgr_hook: fmgr_hook_type;
         max_replication_slots: c_int;
@@ -139,9 +145,9 @@ declare_postgres_interface! {
         fn CreateTemplateTupleDesc(column_count: c_int) -> *mut TupleDescData;
         fn DropPreparedStatement(name: *const c_char, must_exist: bool);
         fn FetchPreparedStatement(name: *const c_char, must_exist: bool) -> *mut PreparedStatement;
-        fn GetCurrentTransactionNestLevel() -> c_int;
         fn GetSysCacheOid(cache: c_int, column: AttrNumber, key1: Datum, key2: Datum, key3: Datum, key4: Datum) -> Oid;
         fn GetTempNamespaceState(schema: *mut Oid, toast_schema: *mut Oid);
+        fn IsTransactionBlock() -> bool;
         fn ReadBuffer(relation: *mut RelationData, block: BlockNumber) -> c_int;
         fn ResetSequenceCaches();
         fn ScanKeyInit(key: *mut ScanKeyData, column: AttrNumber, strategy: StrategyNumber, function: Oid, value: Datum);
@@ -151,6 +157,7 @@ declare_postgres_interface! {
         fn SysCacheGetAttrNotNull(cache: c_int, row: *mut HeapTupleData, column: AttrNumber) -> Datum;
         fn disable_timeout(timeout: TimeoutId, must_keep_indicator: bool);
         fn fmgr_info(function: Oid, info: *mut FmgrInfo);
+        fn func_volatile(function: Oid) -> c_char;
         fn get_backup_status() -> SessionBackupState;
         fn hash_create(name: *const c_char, capacity: long, control: *const HASHCTL, flags: c_int) -> *mut HTAB;
         fn hash_destroy(table: *mut HTAB);

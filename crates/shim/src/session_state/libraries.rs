@@ -101,6 +101,10 @@ fn record_library(path: &CStr) {
     HAS_NEW_LIBRARY.fetch_or(LIBRARY_PATHS.lock().expect("a panic aborts").insert(path.into()), Relaxed);
 }
 
+pub fn may_have_remote_transaction() -> bool {
+    LIBRARY_PATHS.lock().expect("a panic aborts").contains(c"$libdir/postgres_fdw")
+}
+
 pub fn read_libraries() -> Option<StateChange> {
     let list_paths = || LIBRARY_PATHS.lock().expect("a panic aborts").iter().cloned().collect();
     HAS_NEW_LIBRARY.swap(false, Relaxed).then(|| StateChange::Libraries(list_paths()))

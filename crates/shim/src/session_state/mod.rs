@@ -66,6 +66,7 @@ unsafe extern "C" fn start_reports(value: *const c_char, _: *mut c_void) {
         settings::record_server_settings();
         libraries::install_hooks();
         blocking::install_callback();
+        transaction::install_callback();
         output::intercept_messages();
     }
 }
@@ -140,7 +141,7 @@ fn restore_state() {
             StateChange::Statement { name, statement } => statements::restore_statement(name, statement.as_deref()),
             StateChange::Sequences(sequences) => sequences::restore_sequences(sequences),
             StateChange::Channels(channels) => channels::restore_channels(channels),
-            StateChange::OpenTransaction(Some(OpenTransaction::Restartable { start_time })) => {
+            StateChange::OpenTransaction(Some(OpenTransaction::Restartable { start_time, .. })) => {
                 transaction::restore_start_time(*start_time)
             }
             StateChange::BlockingReason(_) | StateChange::OpenTransaction(_) => {}
@@ -164,6 +165,12 @@ unsafe extern "C" fn process_utility(
         let tag = sys::CreateCommandTag(sys::PlannedStmt::utilityStmt.read_value(statement));
         borrow_text(if output::is_intercepted() { sys::GetCommandTagName(tag) } else { ptr::null() })
     };
+    // SAFETY: it only reads a variable.
+    if command == b"UNLISTEN" && is_running_query(RESTORE_QUERY) && unsafe { sys::IsTransactionBlock() } {
+        // The command would remove the restored registrations when the client's transaction commits.
+        return restore_state();
+    }
+    transaction::record_command(command);
     if matches!(command, b"LISTEN" | b"UNLISTEN" | b"DISCARD ALL") {
         channels::record_change();
     }
@@ -193,6 +200,9 @@ unsafe extern "C" fn observe_access(
 ) {
     if access == sys::OAT_FUNCTION_EXECUTE && find_server().is_some() {
         crate::admission::admit_function_call();
+    }
+    if access == sys::OAT_FUNCTION_EXECUTE && output::is_intercepted() {
+        transaction::record_function_call(object);
     }
     blocking::record_access(access, object);
     if let Some((Some(next_hook), _)) = NEXT_HOOKS.get() {

@@ -162,7 +162,9 @@ impl DrainPolicy {
         match self.phase {
             Phase::RollingBack => return Action::Switch,
             Phase::Switching { deadline, fixed_switch_time } => {
-                if now >= deadline || (has_long_transaction && fixed_switch_time.is_none()) {
+                // The factor keeps a transaction whose duration is near the limit from abandoning the pause.
+                let is_far_from_end = report.remaining_time > self.get_max_short_duration() * 2;
+                if now >= deadline || (is_far_from_end && fixed_switch_time.is_none()) {
                     self.abandoned_pause_count += 1;
                     self.phase = Phase::Waiting { earliest_pause_time: now + PAUSE_INTERVAL };
                 }
