@@ -28,6 +28,7 @@ const ATTACH_TIMEOUT: Duration = Duration::from_secs(2);
 #[derive(Clone)]
 pub struct Replacement {
     pub server: ServerAddress,
+    pub previous_server: Option<ServerAddress>,
     /// The spare backends must have the state that their sessions had at this time, or a later one.
     pub preparation_time: Instant,
     /// When the spare backends close.
@@ -147,12 +148,18 @@ impl Gateway {
 
     async fn prepare_swap(self: Arc<Self>, call: PrepareSwap) -> Result<SwapReport> {
         let PrepareSwap { branch, replacement, expires_after } = call;
+        let previous_server = self.directory.find_server(branch);
         let expiry = self.schedule_expiry(branch, expires_after);
         let generation = self.update_swap(branch, |state| {
-            state.replacement = Some(Replacement { server: replacement, preparation_time: Instant::now(), expiry });
+            state.replacement =
+                Some(Replacement { server: replacement, previous_server, preparation_time: Instant::now(), expiry });
             true
         });
-        let is_pending = |_: &SessionHandle, progress: &Progress| is_preparing(progress, branch, generation);
+        let is_pending = |_: &SessionHandle, progress: &Progress| {
+            // A reader can still be on the server of an earlier swap.
+            is_preparing(progress, branch, generation)
+                && !progress.target.as_ref().is_some_and(|target| self.is_replaced(target))
+        };
         let deadline = Instant::now() + PREPARE_TIMEOUT;
         self.registry.wait_for_sessions(branch.get_database(), deadline, is_pending).await;
         let mut report = SwapReport::default();
@@ -160,8 +167,22 @@ impl Gateway {
         Ok(report)
     }
 
+    /// Ignores a call that arrives after its swap has ended, because the promotion may have failed.
+    fn follow_promotion(&self, branch: BranchId, server: &ServerAddress) {
+        let state = self.swaps.get_state(branch);
+        let is_current = match state.replacement {
+            Some(replacement) => {
+                replacement.server == *server && replacement.previous_server == self.directory.find_server(branch)
+            }
+            None => state.hold.is_some_and(|(_, expiry)| expiry > Instant::now()),
+        };
+        if is_current {
+            self.directory.record_promotion(branch, server.clone());
+        }
+    }
+
     async fn attach_listeners(self: Arc<Self>, AttachListeners { branch, server }: AttachListeners) -> Result<()> {
-        self.directory.record_promotion(branch, server.clone());
+        self.follow_promotion(branch, &server);
         self.registry.signal_sessions(branch.get_database());
         let is_pending = |_: &SessionHandle, Progress { is_listening, target, .. }: &Progress| {
             *is_listening && target.as_ref().is_none_or(|target| target.branch == branch && target.server != server)
@@ -176,7 +197,7 @@ impl Gateway {
     async fn resume_connections(self: Arc<Self>, call: ResumeConnections) -> Result<()> {
         // Sessions read the swap state before the target, so none sees the hold's end without the new server.
         if let Some(server) = &call.server {
-            self.directory.record_promotion(call.branch, server.clone());
+            self.follow_promotion(call.branch, server);
         }
         self.update_swap(call.branch, |state| {
             state.hold = None;

@@ -64,6 +64,8 @@ struct Promotion {
     previous_compute: Option<ComputeId>,
     /// If the promotion fails, `previous_compute` restarts as another server.
     previous_server: Option<ServerAddress>,
+    /// The cache has shown `server` as the replacement, so it will also show an abandonment.
+    was_replacement: bool,
     server: ServerAddress,
 }
 
@@ -197,9 +199,25 @@ impl Directory {
             primary => {
                 let has_restarted =
                     self.find_cached_server(branch).is_some_and(|server| Some(server) != promotion.previous_server);
-                primary.is_some() && primary == promotion.previous_compute && !has_restarted
+                primary.is_some()
+                    && primary == promotion.previous_compute
+                    && !has_restarted
+                    && (!promotion.was_replacement || self.is_replacement(branch, &promotion.server))
             }
         }
+    }
+
+    /// It is also true once the record names `server` as the primary, which can happen between two reads of the cache.
+    fn is_replacement(&self, branch: BranchId, server: &ServerAddress) -> bool {
+        self.computes.get_record(&branch).is_some_and(|record| {
+            record.primary.id == server.compute
+                || record.replacement.as_ref().is_some_and(|replacement| replacement.spec.id == server.compute)
+        })
+    }
+
+    /// While this is true, the branch's server can still be a standby.
+    pub fn has_unrecorded_promotion(&self, branch: BranchId) -> bool {
+        self.promotions.lock().contains_key(&branch)
     }
 
     pub fn record_promotion(&self, branch: BranchId, server: ServerAddress) {
@@ -207,6 +225,7 @@ impl Directory {
         let promotion = Promotion {
             previous_compute: self.get_primary(branch),
             previous_server: self.find_cached_server(branch),
+            was_replacement: self.is_replacement(branch, &server),
             server,
         };
         if self.is_ahead_of_caches(branch, &promotion) {

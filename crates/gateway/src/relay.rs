@@ -141,7 +141,13 @@ impl Relay {
                 if self.exit.is_none() {
                     match backend.peer.poll_receive(context, u64::MAX) {
                         Poll::Ready(Ok(())) => has_received = true,
-                        Poll::Ready(Err(_)) => self.exit = Some(RelayExit::BackendClosed(None)),
+                        Poll::Ready(Err(error)) => {
+                            // A backend answers a restoration before it runs a later request. Only a reset can lose that answer.
+                            if self.restoration_batch_count > 0 && error.kind() == std::io::ErrorKind::UnexpectedEof {
+                                self.restoration_error.get_or_insert(error.into());
+                            }
+                            self.exit = Some(RelayExit::BackendClosed(None));
+                        }
                         Poll::Pending => {}
                     }
                     if self.restoration_batch_count > 0 {

@@ -22,26 +22,39 @@ fn is_plannable(text: &[u8]) -> bool {
 
 impl Backend {
     /// Returns no request if the backend has `state` already. If a request fails, the backend exits.
-    pub fn build_restoration(&self, state: &SessionState) -> InternalRequests {
-        let mut requests = self.append_changes(InternalRequests::default(), state.list_changes_since(&self.state));
+    pub fn build_restoration(&self, state: &SessionState, must_wait_for_promotion: bool) -> InternalRequests {
+        let mut requests = self.append_changes(
+            InternalRequests::default(),
+            state.list_changes_since(&self.state),
+            must_wait_for_promotion,
+        );
         let Some(OpenTransaction::Restartable { is_read_only, .. }) = state.open_transaction else { return requests };
         let access_mode = if is_read_only { "READ ONLY" } else { "READ WRITE" };
         requests.put_query(format!("BEGIN ISOLATION LEVEL READ COMMITTED {access_mode}").as_bytes());
         requests.may_open_transaction = true;
-        self.append_changes(requests, vec![StateChange::OpenTransaction(state.open_transaction)])
+        self.append_changes(requests, vec![StateChange::OpenTransaction(state.open_transaction)], false)
     }
 
-    fn append_changes(&self, mut requests: InternalRequests, changes: Vec<StateChange>) -> InternalRequests {
-        if !changes.is_empty() {
+    fn append_changes(
+        &self,
+        mut requests: InternalRequests,
+        changes: Vec<StateChange>,
+        must_wait_for_promotion: bool,
+    ) -> InternalRequests {
+        if must_wait_for_promotion || !changes.is_empty() {
             requests.put_query(RESTORE_QUERY);
-            let restoration = encode_message(&Restoration { key: self.session_key, changes });
+            let restoration = encode_message(&Restoration { key: self.session_key, must_wait_for_promotion, changes });
             requests.messages.put_message(request::COPY_DATA, &[&restoration]);
         }
         requests
     }
 
+    pub async fn wait_for_promotion(&mut self) -> SqlResult<()> {
+        self.run_requests(&self.append_changes(InternalRequests::default(), Vec::new(), true)).await?.check_success()
+    }
+
     pub async fn restore_state(&mut self, state: &SessionState) -> SqlResult<()> {
-        self.run_requests(&self.build_restoration(state)).await?.check_success()
+        self.run_requests(&self.build_restoration(state, false)).await?.check_success()
     }
 
     /// Analyzes and plans the prepared statements without running them, which fills the caches that their first executions

@@ -70,6 +70,8 @@ impl PartialEq for SessionKey {
 #[derive(Serialize, Deserialize)]
 pub struct Restoration {
     pub key: SessionKey,
+    /// On a standby, the restoration first waits for the promotion. Then no request behind it runs in recovery.
+    pub must_wait_for_promotion: bool,
     /// From [`SessionState::list_changes_since`].
     pub changes: Vec<StateChange>,
 }

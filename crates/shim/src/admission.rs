@@ -118,7 +118,7 @@ pub fn check_lease(socket: c_int) {
     }
 }
 
-fn wait_for_lease() {
+pub fn wait_for_lease() {
     if release::accept_input() {
         return;
     }

@@ -8,12 +8,18 @@
 use std::cell::Cell;
 use std::ffi::c_int;
 use std::sync::Once;
+use std::time::{Duration, Instant};
 
-use crate::admission::is_read_only_endpoint;
+use crate::admission::{is_read_only_endpoint, wait_for_lease};
 use crate::agent_slots::is_agent_session;
+use crate::errors::{ADMIN_SHUTDOWN, raise_error};
 use crate::postgres::{is_in_recovery, read_global, sys};
 use crate::session_state::has_fixed_snapshot;
 use crate::startup::{find_server, get_server};
+
+/// After the error, the gateway knows that no request has run, and tries again. It must come before the old server can
+/// have restarted, because the gateway then stops waiting for this one.
+const PROMOTION_WAIT_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// When this backend's latest input arrived.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -74,6 +80,16 @@ pub fn may_send(socket: c_int) -> bool {
     }
     read_global!(MyBackendType) == sys::B_BACKEND
         && (HAS_ONLY_OLD_OUTPUT.get() || is_read_only_endpoint() || is_agent_session())
+}
+
+pub fn wait_for_promotion() {
+    let deadline = Instant::now() + PROMOTION_WAIT_TIMEOUT;
+    let is_cancelled = || read_global!(ProcDiePending) != 0 || Instant::now() >= deadline;
+    if is_in_recovery() && get_server().wait_for_end_of_recovery(is_cancelled).is_err() {
+        raise_error(sys::ERROR, ADMIN_SHUTDOWN, "this standby was not promoted".to_owned());
+    }
+    // The input arrived while the server was a standby, which needs no lease.
+    wait_for_lease();
 }
 
 /// Runs at each WAL flush. The startup process flushes only during a promotion, and exits right after it.

@@ -139,17 +139,34 @@ impl Attempt<'_> {
             session.batch_execute(FLUSH_WAL_SQL).await.map_err(convert_sql_error)?;
             self.primary.writer.hand_over_log(shared, writer_id).await
         };
-        let (log, wal_tail) = timeout(RELEASE_TIMEOUT, release_log).await.map_err(Error::unavailable)??;
-        let release_time = start_time.elapsed();
-        let handover = ServerHandover { log, wal_tail, routes }.encode_message();
-        let promotion = PromoteStandby { compute: server.compute, handover, report };
-        self.agent.context.rpc.send_call(&self.call.replacement_address, &promotion, PROMOTION_CALL_TIMEOUT).await?;
-        release.confirm_promotion();
-        let promotion_time = start_time.elapsed();
-        if promotion.report.listener_count > 0 {
-            self.gateways.send_notification(&AttachListeners { branch, server: server.clone() }, CALL_TIMEOUT).await;
+        let has_listeners = report.listener_count > 0;
+        let promote_replacement = async {
+            let (log, wal_tail) = timeout(RELEASE_TIMEOUT, release_log).await.map_err(Error::unavailable)??;
+            let release_time = start_time.elapsed();
+            let handover = ServerHandover { log, wal_tail, routes }.encode_message();
+            let promotion = PromoteStandby { compute: server.compute, handover, report };
+            self.agent
+                .context
+                .rpc
+                .send_call(&self.call.replacement_address, &promotion, PROMOTION_CALL_TIMEOUT)
+                .await?;
+            release.confirm_promotion();
+            Ok::<_, Error>((release_time, start_time.elapsed()))
+        };
+        let resumption = ResumeConnections { branch, server: Some(server.clone()) };
+        // The held requests travel during the handover, and wait in the new server for its promotion. Listeners must
+        // register there before any of them runs, which a standby refuses.
+        let resume_early = async {
+            if !has_listeners {
+                self.gateways.send_notification(&resumption, CALL_TIMEOUT).await;
+            }
+            Ok(())
+        };
+        let ((release_time, promotion_time), ()) = tokio::try_join!(promote_replacement, resume_early)?;
+        if has_listeners {
+            self.gateways.send_notification(&AttachListeners { branch, server }, CALL_TIMEOUT).await;
+            self.gateways.send_notification(&resumption, CALL_TIMEOUT).await;
         }
-        self.gateways.send_notification(&ResumeConnections { branch, server: Some(server) }, CALL_TIMEOUT).await;
         let pause = start_time.elapsed();
         tracing::info!(%branch, ?drain_time, ?release_time, ?promotion_time, ?pause, "swapped a server");
         Ok(SwitchOutcome::Switched { pause })

@@ -242,16 +242,18 @@ impl<'a> Session<'a> {
             // The backend has exited before it read the requests behind the restoration.
             self.rewind_requests().ok_or(error)?;
         }
+        if !self.relay.tracker.has_pending_requests()
+            && let Some(departure) = self.unconfirmed_departure.take()
+        {
+            return Ok(departure);
+        }
         let is_server_ending = error.as_ref().is_none_or(|error| error.has_code(sqlstate::ADMIN_SHUTDOWN));
         let tracker = &self.relay.tracker;
         let can_restart = backend.state.has_restartable_transaction()
             && !tracker.has_pending_requests()
             && self.handle.activity.lock().can_outlast_swap(Instant::now());
         if (tracker.is_idle() || can_restart) && self.relay.is_flushed(&backend) && is_server_ending {
-            return Ok(self
-                .unconfirmed_departure
-                .take()
-                .unwrap_or_else(|| Departure::from_lost_backend(backend, error)));
+            return Ok(Departure::from_lost_backend(backend, error));
         }
         Err(error.unwrap_or_else(|| {
             if !self.relay.tracker.has_pending_requests() {
@@ -266,9 +268,11 @@ impl<'a> Session<'a> {
     fn rewind_requests(&mut self) -> Option<usize> {
         let Relay { client, tracker, .. } = &mut *self.relay;
         let position = tracker.get_answered_position();
-        client.get_retained_bytes(position).filter(|_| client.is_forwarded() && tracker.can_resend_pending())?;
+        client.get_retained_bytes(position).filter(|_| client.is_forwarded() && tracker.is_between_batches())?;
         client.rewind_to(position);
-        self.handle.activity.lock().discard_transaction();
+        if !tracker.is_in_transaction() {
+            self.handle.activity.lock().discard_transaction();
+        }
         Some(tracker.discard_pending())
     }
 

@@ -136,9 +136,10 @@ impl Session<'_> {
             Some(backend) => backend,
             None => Backend::open(target.clone(), &self.login).await?,
         };
+        let may_be_standby = self.gateway.directory.has_unrecorded_promotion(target.branch);
         if can_pipeline {
             // The client's requests follow at once, so the move adds no round trip to a swap's pause.
-            let mut requests = backend.build_restoration(state);
+            let mut requests = backend.build_restoration(state, may_be_standby);
             if !unnamed.definition.is_empty() {
                 requests.messages.put_message(request::PARSE, &[&unnamed.definition]);
                 requests.end_batch();
@@ -146,7 +147,7 @@ impl Session<'_> {
             backend.peer.send_messages(&requests.messages).await?;
             self.relay.restoration_batch_count = requests.batch_count;
         } else {
-            backend.restore_state(state).await?;
+            backend.run_requests(&backend.build_restoration(state, may_be_standby)).await?.check_success()?;
             unnamed.is_lost = !unnamed.definition.is_empty() && !backend.restore_unnamed_statement(unnamed).await?;
         }
         Ok(backend)

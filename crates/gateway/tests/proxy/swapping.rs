@@ -273,11 +273,15 @@ async fn read_committed_report_continues_on_the_new_server() {
 async fn connections_return_to_a_primary_that_restarts_after_a_failed_promotion() {
     let setup = Setup::start().await;
     let connection = setup.connect().await;
+    setup.send_call(build_preparation(&setup)).await;
     setup.send_call(ResumeConnections { branch: MAIN, server: Some(setup.get_address(1)) }).await;
     assert_eq!(setup.find_server(&connection).await, 1);
     assign_server(&setup.metadata, MAIN, ServerAddress { pid: 1, ..setup.get_address(0) }).await;
     let wait_for_return = async { while setup.find_server(&connection).await != 0 {} };
     tokio::time::timeout(TIMEOUT, wait_for_return).await.unwrap();
+    // This call arrives late.
+    setup.send_call(ResumeConnections { branch: MAIN, server: Some(setup.get_address(1)) }).await;
+    assert_eq!(setup.find_server(&connection).await, 0);
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -4,7 +4,8 @@
 //!
 //! 1. [`PrepareSwap`], once the replacement runs as a hot standby.
 //! 2. [`HoldConnections`], repeatedly, until every report is drained. To give up, [`ResumeConnections`] without a server.
-//! 3. After the promotion, [`AttachListeners`] if any gateway reported listeners, then [`ResumeConnections`].
+//! 3. [`ResumeConnections`], before the promotion: the new server holds the requests until then. If any gateway reported
+//!    listeners, it follows the promotion and [`AttachListeners`] instead.
 //!
 //! Safety never depends on these calls: the log admits one writer. They only spare the clients errors and waits.
 

@@ -132,6 +132,9 @@ fn restore_state() {
     let Some(restoration) = receive_restoration().filter(|found| SESSION_KEYS.wait().contains(&found.key)) else {
         raise_error(sys::FATAL, FEATURE_NOT_SUPPORTED, "only a gateway can restore a session's state".to_owned())
     };
+    if restoration.must_wait_for_promotion && find_server().is_some() {
+        crate::release::wait_for_promotion();
+    }
     for change in &restoration.changes {
         match change {
             StateChange::Libraries(paths) => libraries::restore_libraries(paths),
