@@ -22,6 +22,6 @@ mod run;
 
 pub use check::{Guarantee, Report, Violation, check_history};
 pub use clients::command_line::CommandLine;
-pub use faults::{FaultKind, Nodes};
+pub use faults::{FaultKind, Nodes, SwapStep};
 pub use history::read_history;
 pub use run::{Faults, RunOptions, record_history};

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use branchline_history_checker::{
-    CommandLine, FaultKind, Faults, Nodes, RunOptions, check_history, read_history, record_history,
+    CommandLine, FaultKind, Faults, Nodes, RunOptions, SwapStep, check_history, read_history, record_history,
 };
 use clap::Parser;
 use jiff::SignedDuration;
@@ -42,6 +42,9 @@ enum Command {
         /// Faults to inject [default: all that are possible]
         #[arg(long, value_delimiter = ',')]
         faults: Vec<FaultKind>,
+        /// Steps at which interrupt-swap injects its faults
+        #[arg(long, value_delimiter = ',', value_enum, default_values_t = SwapStep::list_all())]
+        swap_steps: Vec<SwapStep>,
     },
     /// Use any cluster, while something else injects faults
     External {
@@ -71,6 +74,9 @@ struct RunArguments {
     /// The pg_recvlogical executable, to consume a second slot through the replication protocol
     #[arg(long, value_name = "FILE")]
     pg_recvlogical: Option<PathBuf>,
+    /// Give the database a standing standby
+    #[arg(long)]
+    standby: bool,
     /// Writers that do not pause, in addition to the other clients' few hundred commits a second
     #[arg(long, default_value_t = 0, value_name = "COUNT")]
     writers: usize,
@@ -100,23 +106,24 @@ async fn main() -> Result<ExitCode> {
         stream_consumer_program: run.pg_recvlogical,
         continuous_writer_count: run.writers,
         data_megabytes: run.data_mb,
+        has_standby: run.standby,
         seed: run.seed,
         duration: run.duration,
         recovery_timeout: run.recovery_timeout,
     };
     match command {
-        Command::Local { run, cluster_dir, namespaces, link_delay, faults: mut kinds } => {
+        Command::Local { run, cluster_dir, namespaces, link_delay, faults: mut kinds, swap_steps } => {
             let mut nodes = Nodes::open_cluster(&run.program, &cluster_dir).await?;
             if namespaces {
                 nodes = nodes.isolate_nodes(&cluster_dir, link_delay).await?;
             }
             if kinds.is_empty() {
                 kinds = FaultKind::list_all();
-                kinds.retain(|kind| namespaces || !kind.needs_namespaces());
+                kinds.retain(|kind| (namespaces || !kind.needs_namespaces()) && (run.standby || !kind.needs_standby()));
             }
             record_history(
                 build_options(run, nodes.get_command_line()),
-                Faults::Injected { nodes: Box::new(nodes), kinds },
+                Faults::Injected { nodes: Box::new(nodes), kinds, swap_steps },
             )
             .await?;
         }

@@ -17,7 +17,7 @@ use crate::clients::command_line::CommandLine;
 use crate::clients::slots::SlotConsumer;
 use crate::clients::tls::TlsSettings;
 use crate::clients::traffic::Workload;
-use crate::faults::{FaultKind, Injector, Nodes};
+use crate::faults::{FaultKind, Injector, Nodes, SwapFaultQueue, SwapStep};
 use crate::history::{
     AppendPath, COUNTERS_PER_GROUP, ConnectionPath, Database, Event, MAIN_BRANCH, Micros, Recorder, Target,
 };
@@ -38,6 +38,8 @@ pub struct RunOptions {
     pub continuous_writer_count: usize,
     /// The approximate size of the table that the writers update at random. The cache has 32 MB.
     pub data_megabytes: usize,
+    /// Creates the first database with `--standbys 1`.
+    pub has_standby: bool,
     /// Determines the faults and the clients' choices, but not their timing.
     pub seed: u64,
     pub duration: Duration,
@@ -49,7 +51,7 @@ pub enum Faults {
     /// Something else injects faults, and ends them before the run's duration is over.
     External,
     /// Each kind is injected at least once, even if that takes longer than the run's duration.
-    Injected { nodes: Box<Nodes>, kinds: Vec<FaultKind> },
+    Injected { nodes: Box<Nodes>, kinds: Vec<FaultKind>, swap_steps: Vec<SwapStep> },
 }
 
 /// Records a history in `options.history_path`. It leaves its database in the cluster, for inspection.
@@ -76,7 +78,8 @@ pub async fn record_history(options: RunOptions, faults: Faults) -> Result<()> {
         has_hung: false.into(),
     });
     create_database(&clients, &clients.move_database, 0, &[]).await?;
-    create_database(&clients, &clients.database, options.data_megabytes, &["--set=wal_level=logical"]).await?;
+    let flags = [&["--set=wal_level=logical"], options.has_standby.then_some("--standbys=1").as_slice()].concat();
+    create_database(&clients, &clients.database, options.data_megabytes, &flags).await?;
     let first_move_target = clients.move_writes_to_new_branch().await.context("moving the endpoint `writes`")?;
     record_setup(&clients).await;
     let mut random = StdRng::seed_from_u64(options.seed);
@@ -92,13 +95,14 @@ pub async fn record_history(options: RunOptions, faults: Faults) -> Result<()> {
         clients.wait_for_new_commit("before the first fault").await;
         match faults {
             Faults::External => _ = tokio::time::timeout(options.duration, clients.run_swap_client(fault_random)).await,
-            Faults::Injected { ref nodes, ref kinds } => {
+            Faults::Injected { ref nodes, ref kinds, ref swap_steps } => {
                 Injector {
                     clients: &clients,
                     nodes,
                     random: fault_random,
                     awaits_healing: true,
-                    remaining_swap_faults: Vec::new(),
+                    swap_faults: SwapFaultQueue::new(swap_steps.clone()),
+                    has_standby: options.has_standby,
                 }
                 .run_schedule(kinds, options.duration)
                 .await?

@@ -4,7 +4,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use branchline_history_checker::FaultKind::{self, *};
-use branchline_history_checker::{Faults, Nodes, RunOptions, check_history, read_history, record_history};
+use branchline_history_checker::{Faults, Nodes, RunOptions, SwapStep, check_history, read_history, record_history};
 use branchline_runtime::install_postgres;
 
 use crate::harness::{PROGRAM, TIMEOUT, TestCluster};
@@ -56,11 +56,17 @@ async fn check_guarantees(history_name: &str, cluster_flags: &[&str], kinds: &[F
         stream_consumer_program: Some(install_postgres().unwrap().get_program_path("pg_recvlogical")),
         continuous_writer_count: 0,
         data_megabytes: 1,
+        has_standby: false,
         seed: SEED,
         duration: Duration::ZERO,
         recovery_timeout: TIMEOUT,
     };
-    record_history(options, Faults::Injected { nodes: Box::new(nodes), kinds: kinds.to_vec() }).await.unwrap();
+    record_history(
+        options,
+        Faults::Injected { nodes: Box::new(nodes), kinds: kinds.to_vec(), swap_steps: SwapStep::list_all() },
+    )
+    .await
+    .unwrap();
     let report = check_history(&read_history(&history_path).unwrap(), Duration::ZERO);
     assert!(report.violations.is_empty(), "seed {SEED}, history {}:\n{report}", history_path.display());
     std::fs::remove_file(history_path).unwrap();

@@ -28,8 +28,7 @@ pub(super) fn check_endpoint_reads(events: &[Event], order: &CommitOrder, branch
     }
 }
 
-/// Counts the REPEATABLE READ transactions on `main` whose last statement was sent after a swap had returned, and whose
-/// first one was answered before that swap began.
+/// Counts the REPEATABLE READ transactions on `main` that had a swap return between their two statements.
 fn count_reads_across_swaps(events: &[Event], changes: &[&RouteChange], report: &mut Report) {
     let swaps =
         events.iter().filter_map(|event| if let Event::Swap { interval } = event { Some(interval) } else { None });
@@ -37,7 +36,7 @@ fn count_reads_across_swaps(events: &[Event], changes: &[&RouteChange], report: 
     let spans_swap = |event: &&Event| {
         let Event::RepeatableRead { first_read, snapshot } = event else { return false };
         list_possible_branches(changes, first_read.interval) == [MAIN_BRANCH]
-            && swaps.iter().any(|swap| first_read.interval.end < swap.start && swap.end < snapshot.interval.start)
+            && swaps.iter().any(|swap| first_read.interval.end < swap.end && swap.end < snapshot.interval.start)
     };
     report.event_counts.insert("repeatable reads across a swap".to_owned(), events.iter().filter(spans_swap).count());
 }

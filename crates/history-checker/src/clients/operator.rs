@@ -44,11 +44,12 @@ impl Clients {
         }
     }
 
-    /// Points `reads` to `main` until the long readers have begun a transaction there, so that they span a swap.
-    pub async fn move_readers_to_main(&self) {
-        let _route_guard = self.reads_route_lock.lock().await;
+    /// Points `reads` to `main` until the result is dropped, so that the long readers span a swap.
+    pub async fn move_readers_to_main(&self) -> tokio::sync::MutexGuard<'_, ()> {
+        let route_guard = self.reads_route_lock.lock().await;
         self.retry_until_success("endpoint set", || self.route_reads_to_main()).await;
         tokio::time::sleep(READER_MOVE_DURATION).await;
+        route_guard
     }
 
     async fn route_reads_to_main(&self) -> Result<(), ClientError> {
@@ -71,9 +72,7 @@ impl Clients {
 
     pub async fn run_swap_client(&self, mut random: StdRng) {
         while self.sleep_randomly(&mut random, 0..15_000).await {
-            if random.random_bool(0.5) {
-                self.move_readers_to_main().await;
-            }
+            let _route_guard = if random.random_bool(0.5) { Some(self.move_readers_to_main().await) } else { None };
             self.attempt_swap(&[]).await;
         }
     }

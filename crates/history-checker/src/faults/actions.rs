@@ -17,7 +17,6 @@ use super::disks::{copy_directory, enlarge_disk};
 use super::network::{Network, RuleEditor};
 use super::nodes::{Node, POLL_INTERVAL, signal_processes, wait_for_state};
 use super::proxy::{Proxy, ResponseFault};
-use crate::clients::direct::Server;
 use crate::history::{Event, format_time};
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -71,7 +70,8 @@ impl Injector<'_> {
         };
         signal_processes(&processes, signal);
         let names: Vec<&str> = nodes.iter().map(|node| node.name.as_str()).collect();
-        self.record_fault(format!("{action:?} {}", names.join(", ")));
+        let victims = if names.is_empty() { format!("{} processes", processes.len()) } else { names.join(", ") };
+        self.record_fault(format!("{action:?} {victims}"));
         if signal == Signal::STOP {
             return Ok(vec![Repair::Resume(processes)]);
         }
@@ -89,17 +89,17 @@ impl Injector<'_> {
         Ok(repairs)
     }
 
-    pub(super) fn kill_postmaster(&self, server: &Server) -> Vec<Repair> {
-        self.record_fault(format!("Kill postmaster {} on {}", server.pid, server.node));
-        let mut processes = list_process_tree(server.pid);
-        processes.retain(|process| process.pid == server.pid);
+    pub(super) fn kill_postmaster(&self, pid: i32) -> Vec<Repair> {
+        self.record_fault(format!("Kill postmaster {pid}"));
+        let mut processes = list_process_tree(pid);
+        processes.retain(|process| process.pid == pid);
         signal_processes(&processes, Signal::KILL);
         Vec::new()
     }
 
-    pub(super) fn pause_postmaster(&self, server: &Server) -> Vec<Repair> {
-        self.record_fault(format!("Pause postmaster {} on {}, with its backends", server.pid, server.node));
-        let processes = list_process_tree(server.pid);
+    pub(super) fn pause_postmaster(&self, pid: i32) -> Vec<Repair> {
+        self.record_fault(format!("Pause postmaster {pid}, with its backends"));
+        let processes = list_process_tree(pid);
         signal_processes(&processes, Signal::STOP);
         vec![Repair::Resume(processes)]
     }

@@ -68,7 +68,7 @@ impl Injector<'_> {
         ));
         clients.sleep_randomly(&mut self.random, 0..3000).await;
         if self.random.random_bool(0.5) || clients.swap_server(&[]).await.is_err() {
-            self.kill_postmaster(server);
+            self.kill_postmaster(server.pid);
         }
         clients.wait_for_new_commit("after the replacement of a server with corrupt WAL").await;
         clients.recorder.record_event(Event::CorruptWal(Interval { start, end: clients.recorder.get_time() }));

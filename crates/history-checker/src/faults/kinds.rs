@@ -102,6 +102,12 @@ pub enum FaultKind {
     WithholdObjectStoreResponses,
     /// Changes bytes in the running server's WAL or replication slots, then swaps or kills it
     CorruptHostWal,
+    KillStandby,
+    PauseStandby,
+    PauseStandbyHost,
+    EraseStandbyHost,
+    RollBackStandbyHost,
+    PartitionStandbyHost,
 }
 
 impl FaultKind {
@@ -111,6 +117,19 @@ impl FaultKind {
 
     pub fn needs_namespaces(self) -> bool {
         self.is_partition() || self.is_gradual() || matches!(self, Self::FailFsyncs | Self::FailQuorumFsyncs)
+    }
+
+    pub fn needs_standby(self) -> bool {
+        use FaultKind::*;
+        matches!(
+            self,
+            KillStandby
+                | PauseStandby
+                | PauseStandbyHost
+                | EraseStandbyHost
+                | RollBackStandbyHost
+                | PartitionStandbyHost
+        )
     }
 
     /// Tells whether the fault must last longer: until free space or a cache is used up, or a rare request meets it.
@@ -146,6 +165,7 @@ impl FaultKind {
                 | CutPageServerEtcdLink
                 | CutObjectStoreLink
                 | PartitionNode
+                | PartitionStandbyHost
                 | PartitionRandomLinks
         )
     }

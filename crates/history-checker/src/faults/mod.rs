@@ -12,6 +12,7 @@ mod maintenance;
 mod network;
 mod nodes;
 mod proxy;
+mod standby;
 mod swap;
 
 use std::net::Ipv4Addr;
@@ -31,6 +32,8 @@ use self::network::{ETCD_ADDRESS, OBJECT_STORE_ADDRESS};
 use self::nodes::Node;
 pub use self::nodes::Nodes;
 use self::proxy::ResponseFault;
+pub(crate) use self::swap::SwapFaultQueue;
+pub use self::swap::SwapStep;
 use crate::clients::Clients;
 use crate::clients::direct::Server;
 use crate::history::Target;
@@ -41,7 +44,8 @@ pub(crate) struct Injector<'a> {
     pub random: StdRng,
     /// Otherwise a fault can end at any stage of its healing.
     pub awaits_healing: bool,
-    pub remaining_swap_faults: Vec<swap::SwapFault>,
+    pub swap_faults: SwapFaultQueue,
+    pub has_standby: bool,
 }
 
 impl Injector<'_> {
@@ -66,13 +70,16 @@ impl Injector<'_> {
 
     async fn run_round(&mut self, kind: FaultKind, unreliable_log_server: &Node) -> Result<()> {
         let clients = self.clients;
+        if self.has_standby && self.awaits_healing {
+            self.wait_for_standby().await;
+        }
         let Some(server) = clients.retry_until_success("branch show", || clients.fetch_main_server()).await else {
             return Ok(());
         };
         match kind {
             FaultKind::InterruptSwap => self.interrupt_swap(&server).await?,
             FaultKind::SwapServer => {
-                clients.move_readers_to_main().await;
+                let _route_guard = clients.move_readers_to_main().await;
                 clients.attempt_swap(&[]).await
             }
             FaultKind::CorruptHostWal => self.corrupt_host_wal(&server).await?,
@@ -88,6 +95,7 @@ impl Injector<'_> {
             FaultKind::DrainNode => self.drain_node(&server).await?,
             FaultKind::CombineFaults => self.combine_faults(&server, unreliable_log_server).await?,
             FaultKind::KillControlPlane => self.kill_control_plane(&server, unreliable_log_server).await?,
+            _ if kind.needs_standby() => self.inject_standby_fault(kind, &server).await?,
             _ => {
                 let repairs = self.inject_fault(kind, &server, unreliable_log_server).await?;
                 self.hold_fault(kind, repairs).await?;
@@ -116,7 +124,7 @@ impl Injector<'_> {
         let clients = self.clients;
         let repairs = self.inject_partition(kind, self.find_node(&server.node)?).await?;
         if self.awaits_healing {
-            self.kill_postmaster(server);
+            self.kill_postmaster(server.pid);
             clients.wait_for_new_commit(&format!("after a crash during {kind:?}")).await;
             clients.record_target_twice(&Target::Time(clients.recorder.get_time())).await;
         }
@@ -216,8 +224,8 @@ impl Injector<'_> {
         let list_nodes =
             |roles: &[Role]| roles.iter().flat_map(|&role| self.nodes.list_nodes(role)).collect::<Vec<_>>();
         let (action, nodes) = match kind {
-            KillPostmaster => return Ok(self.kill_postmaster(server)),
-            PausePostmaster => return Ok(self.pause_postmaster(server)),
+            KillPostmaster => return Ok(self.kill_postmaster(server.pid)),
+            PausePostmaster => return Ok(self.pause_postmaster(server.pid)),
             KillHost => (Action::Kill, vec![host]),
             PauseHost => (Action::Pause, vec![host]),
             PauseAgent => (Action::PauseWithoutChildren, vec![host]),
@@ -272,6 +280,12 @@ impl Injector<'_> {
             | CombineFaults
             | StallCommits
             | CorruptHostWal
+            | KillStandby
+            | PauseStandby
+            | PauseStandbyHost
+            | EraseStandbyHost
+            | RollBackStandbyHost
+            | PartitionStandbyHost
             | FailObjectStoreRequests
             | HideObjects
             | CutHostEtcdLink
