@@ -225,3 +225,27 @@ async fn branch_with_a_slot_stops_when_idle_and_keeps_it() {
     wait_until("the branch has stopped", async || cluster.get_compute("shop/test").await.is_none()).await;
     assert_eq!(consume_inserts(&cluster.connect_to_branch("shop/test").await).await, ["id[integer]:1"]);
 }
+
+#[tokio::test]
+async fn wal_sender_fetches_the_last_segment_of_a_timeline_once() {
+    let cluster = TestCluster::start().await;
+    cluster.create_database("shop", &["--set=wal_level=logical"]).await;
+    let fill_80_pages =
+        "SELECT pg_switch_wal(); INSERT INTO filler SELECT repeat('x', 1000) FROM generate_series(1, 640)";
+    cluster.run_sql("shop", &[CREATE_TABLES, CREATE_SLOT, fill_80_pages].concat()).await;
+    ServerEvent::Swap.replace_server(&cluster, "shop").await;
+    cluster.run_sql("shop", FILL_SEGMENTS).await;
+    ServerEvent::BackendCrash.replace_server(&cluster, "shop").await;
+
+    let end_lsn = cluster.run_sql("shop", "SELECT pg_current_wal_flush_lsn()").await;
+    let mut command = Command::new(install_postgres().unwrap().get_program_path("pg_recvlogical"));
+    command.args(["--start", "--slot=changes", "--file=/dev/null", "--dbname", &cluster.get_uri("shop").await]);
+    let _consumer = command.kill_on_drop(true).spawn().unwrap();
+    let find_sender = format!("SELECT pid FROM pg_stat_replication WHERE sent_lsn >= '{end_lsn}'");
+    wait_until("the consumer has caught up", async || !cluster.run_sql("shop", &find_sender).await.is_empty()).await;
+    let statistics =
+        std::fs::read_to_string(format!("/proc/{}/io", cluster.run_sql("shop", &find_sender).await)).unwrap();
+    // Each fetch writes the segment's 1 MB to a file in memory.
+    let written_bytes: u64 = statistics.lines().find_map(|line| line.strip_prefix("wchar: ")).unwrap().parse().unwrap();
+    assert!(written_bytes < 10 << 20, "the WAL sender wrote {written_bytes} bytes");
+}

@@ -3,6 +3,7 @@
 use std::cell::Cell;
 use std::ffi::{CStr, c_int};
 use std::fs::File;
+use std::io::Seek;
 use std::os::fd::OwnedFd;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
@@ -22,18 +23,32 @@ const ARCHIVE_QUEUE_DIRECTORY: &CStr = c"../shim/archive-queue";
 const ARCHIVER_POLL_MILLIS: c_int = 500;
 
 thread_local!(static ARCHIVED_NAME: Cell<String> = const { Cell::new(String::new()) });
+// A WAL sender opens the last segment of a timeline again for each page, and each fetch would read the log's archive.
+thread_local!(static LAST_SUBSTITUTE: Cell<Option<(String, File)>> = const { Cell::new(None) });
 
 /// Returns the file that replaces `path` for reading, or `None` if `path` itself is correct.
 pub fn open_substitute(path: &str) -> CallResult<Option<OwnedFd>> {
     // Other readers, such as COMMIT PREPARED, read only this server's records, and must not wait for the log's archive.
     let is_consumer = read_global!(MyBackendType) == sys::B_WAL_SENDER || !read_global!(MyReplicationSlot).is_null();
     let Some(name) = path.strip_prefix("pg_wal/").filter(|_| is_consumer) else { return Ok(None) };
-    let Some(contents) = call_wal_service(get_server(), name, || CurrentProcess.is_cancelled())? else {
-        return Ok(None);
+    Ok(fetch_substitute(name)?.map(OwnedFd::from))
+}
+
+fn fetch_substitute(name: &str) -> Result<Option<File>> {
+    let mut file = match LAST_SUBSTITUTE.take() {
+        Some((last_name, file)) if last_name == name => file,
+        _ => {
+            let Some(contents) = call_wal_service(get_server(), name, || CurrentProcess.is_cancelled())? else {
+                return Ok(None);
+            };
+            let file = File::from(memfd_create("wal", MemfdFlags::CLOEXEC).map_err(std::io::Error::from)?);
+            file.write_all_at(&contents, 0)?;
+            file
+        }
     };
-    let file = File::from(memfd_create("wal", MemfdFlags::CLOEXEC)?);
-    file.write_all_at(&contents, 0).map_err(branchline_types::Error::from)?;
-    Ok(Some(file.into()))
+    file.rewind()?;
+    LAST_SUBSTITUTE.set(Some((name.to_owned(), file.try_clone()?)));
+    Ok(Some(file))
 }
 
 pub fn prepare_rename(source: &str, target: &str) -> Result<()> {
