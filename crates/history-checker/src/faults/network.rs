@@ -7,7 +7,6 @@ use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::net::{Ipv4Addr, TcpListener};
 use std::os::unix::fs::OpenOptionsExt;
-use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
 use std::time::Duration;
@@ -147,7 +146,8 @@ impl Network {
         let namespace = &self.namespaces[&node.name];
         let log = File::options().append(true).open(&node.log_file)?;
         let mut command = std::process::Command::new("nsenter");
-        command.args(["--net", "--target", &namespace.get_holder_pid()]).arg(&self.program);
+        // As after `cluster up`, each node has its own session, which is also the scheduler's unit of fairness.
+        command.args(["--net", "--target", &namespace.get_holder_pid(), "setsid"]).arg(&self.program);
         command.args([
             "serve",
             &node.role.to_string(),
@@ -156,7 +156,7 @@ impl Network {
             &format!("--control-port={CONTROL_PORT}"),
         ]);
         command.arg(format!("--listen-address={}", namespace.address)).arg("--config").arg(self.get_config_path());
-        command.arg("--data-directory").arg(&node.data_directory).process_group(0);
+        command.arg("--data-directory").arg(&node.data_directory);
         command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
         *namespace.node_process.lock() = Some(Command::from(command).spawn().context("running nsenter")?);
         Ok(())
