@@ -253,3 +253,32 @@ disk faults on separate machines.
 A review of the bitmap read found it weaker than the index scans that it replaced: a bitmap merges duplicate index entries,
 ignores their order, and hides missing ones once it is lossy. The final read now also runs `bt_index_check`, with enough
 `work_mem` for an exact bitmap. Only the short form has run with that addition.
+
+## Sequences, slots, long readers and the handover
+
+|Promise|Check|Alternative, not built|
+|---|---|---|
+|Sequences|With `CACHE 1`, a value must exceed all that were committed before its request|Order within each connection misses a regression that only a new connection sees. Uncommitted values may repeat after a crash, so they set no bound|
+|Slots|Each counter's decoded values may repeat, but not skip. A message that is committed after the final read ends each consumer|Comparing sets at the end misses a wrong order, and cannot tell a slow consumer from a lost change|
+|Long readers|The second statement reads all tables, so the old server fetches pages that its successor has changed|Reading the counters again would hit one cached page|
+
+The proxy cannot answer inside the object store's TLS session. To inject a status it closes the connection, and answers
+the client's retry itself. Each repair prints how many responses were affected, because earlier faults had tested nothing.
+
+`cluster up --link-delay` relays TCP, so it cannot be combined with the namespaces, and the test kernel has no netem. The
+checker routes the nodes' packets through a TUN device instead. Two attempts failed first:
+
+- Connections opened, and then carried nothing. Early demultiplexing had matched each packet to a local socket, and the
+  kernel does not forward such packets.
+- At a load average of 250, one round of a swap fault took 20 s. All nodes shared the checker's session, and so one
+  scheduler group with about one core. Each now has its own, as after `cluster up`.
+
+|Finding|Commit, seed|Cause|
+|---|---|---|
+|A slot lost changes for good: "requested WAL segment has already been removed"|6249510, 103|The agent read `restart_lsn` from a corrupt state file without checking its CRC, and moved the pin|
+|A slot failed on every later server|6249510, 103|A corrupt decoding snapshot was copied into the log|
+|`pg_recvlogical` received about 20 of the checked transactions a second, and missed the recovery timeout|39c57ef, 103 and 104|A WAL sender reopens a timeline's last segment for each page, and each open fetched 1 MB from the archive. The SQL consumer was not affected|
+
+All three are fixed, each with a cluster test. The first run also reported 11 `XX001` errors of a consumer on the very
+server whose snapshot files the checker had corrupted. Stock PostgreSQL gives those too, so they are now accepted: only
+from consumers, and only until that server's successor commits.
