@@ -41,8 +41,19 @@ sequence file that the head lacks, a binary search over the destructive commits 
 has it. The first version advanced all sequences from each state that it read. The WAL is up to 32 values ahead, so
 untouched sequences continued at 232 instead of 201. It now advances only the missing files.
 
-A `setval` to a lower value keeps the file and is not in `history`, so the IDs issued between the target and that mistake
-are not found.
+A `setval` to a lower value keeps the file, and no search over states finds the maximum of a value that is not monotonic.
+A small file for each rewind would grow the start state. So the shim puts the previous position in the transaction's
+summary, which also shows the mistake in `history`. That misses a rolled-back transaction, more than 1,000 sequences in
+one transaction, and a sequence that was renamed between the target and the mistake.
+
+## Later changes of roles
+
+Copying the logins only at the move let `reads` accept a rotated password until the incident ended. Authenticating against
+production would make `reads` depend on its server. So the leading controller reads production's roles every second while
+the endpoints differ, and copies them when their hash changes.
+
+Equal OIDs were taken for a rename, but sibling branches allocate the same OIDs, so a new role got an unrelated role's
+objects. An OID now counts only if it is below the counter at the fork, which is fetched only if a rename is suspected.
 
 ## Measurements
 

@@ -131,7 +131,10 @@ async fn call_first_shard<C: Call>(controller: &Controller, database: DatabaseId
 }
 
 fn convert_commit(NotableCommit { commit_time, lsn, summary, .. }: NotableCommit, xid: u64) -> HistoryEntry {
-    let convert_change = |TableChange { action, table, row_count }| HistoryChange { action, table, row_count };
+    let convert_change = |TableChange { action, table, row_count }| {
+        let previous_value = row_count.filter(|_| action == TableChange::SETVAL_ACTION).map(|bits| bits as i64);
+        HistoryChange { action, table, row_count: row_count.filter(|_| previous_value.is_none()), previous_value }
+    };
     HistoryEntry {
         commit_time,
         xid,

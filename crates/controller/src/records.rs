@@ -37,11 +37,14 @@ pub struct HorizonAdvanceRecord {
 }
 define_record!(HorizonAdvanceRecord, "horizon-advances", DatabaseId, |advance| advance.database);
 
-/// The branch had its own logins at `lsn`, before a read-only endpoint's move replaced them.
+/// The origin of the logins of a read-only endpoint's branch. Without a record, the branch follows production's.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReplacedLoginsRecord {
     pub branch: BranchId,
-    pub lsn: Lsn,
+    /// The branch had its own logins at this LSN. `None` if it still has them.
+    pub lsn: Option<Lsn>,
+    /// The hash of production's logins at the last copy. `None` after `--restore-logins`, which ends the copies.
+    pub source_digest: Option<String>,
 }
 define_record!(ReplacedLoginsRecord, "replaced-logins", BranchId, |record| record.branch);
 

@@ -21,6 +21,7 @@ const LARGE_ROW_COUNT: i64 = 1000;
 const MIN_ROW_COUNT: i64 = 100;
 /// Applies separately to changes that lose rows and to other DDL, so that the latter cannot displace the former.
 const MAX_CHANGES: usize = 100;
+const MAX_SEQUENCE_CHANGES: usize = 1000;
 const TABLE_KINDS: &[u8] = b"rpm";
 
 struct Change {
@@ -53,8 +54,13 @@ impl Collector {
     fn add_change(&mut self, action: &'static str, table: Option<String>, row_count: Option<u64>) {
         // SAFETY: it only reads a variable.
         let subtransaction = unsafe { sys::GetCurrentSubTransactionId() };
-        let similar_count =
-            self.changes.iter().filter(|change| is_destructive(change.action) == is_destructive(action)).count();
+        let similar_count = self
+            .changes
+            .iter()
+            .filter(|change| {
+                change.action != TableChange::SETVAL_ACTION && is_destructive(change.action) == is_destructive(action)
+            })
+            .count();
         // An existing entry is at least as old, so it is rolled back only together with this change.
         if let Some(change) = self.changes.iter_mut().find(|change| change.action == action && change.table == table) {
             if matches!(action, "UPDATE" | "DELETE") {
@@ -170,6 +176,25 @@ unsafe fn record_relation(access: sys::ObjectAccessType, relation: sys::Oid, col
             }
             collector.add_change(action, Some(format_table(schema, name)), row_count);
         }
+    }
+}
+
+/// Records that `sequence`, on which the transaction has a lock, has moved back from `previous_value`.
+pub fn record_sequence_rewind(sequence: sys::Oid, previous_value: i64, is_ascending: bool) {
+    // SAFETY: a transaction is in progress.
+    let table = Some(unsafe {
+        format_table(sys::get_namespace_name(sys::get_rel_namespace(sequence)), sys::get_rel_name(sequence))
+    });
+    let action = TableChange::SETVAL_ACTION;
+    let mut collector = lock_collector();
+    if let Some(change) = collector.changes.iter_mut().find(|change| change.action == action && change.table == table) {
+        let select_furthest = if is_ascending { i64::max } else { i64::min };
+        change.row_count = change.row_count.map(|value| select_furthest(value as i64, previous_value) as u64);
+    } else if collector.changes.len() < MAX_SEQUENCE_CHANGES {
+        // No rollback undoes `setval`, so the change belongs to no subtransaction.
+        collector.changes.push(Change { subtransaction: 0, action, table, row_count: Some(previous_value as u64) });
+    } else {
+        collector.is_incomplete = true;
     }
 }
 

@@ -34,6 +34,7 @@ mod read_only;
 mod release;
 mod restrictions;
 mod session_state;
+mod setval;
 mod slots;
 mod startup;
 mod system_v_memory;

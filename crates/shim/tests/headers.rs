@@ -11,7 +11,7 @@ const HEADERS: &str = "postgres.h access/genam.h access/relscan.h access/table.h
     libpq/libpq.h parser/analyze.h parser/parser.h replication/origin.h utils/builtins.h utils/snapmgr.h \
     utils/syscache.h utils/timeout.h postmaster/postmaster.h replication/logicalworker.h \
     replication/slot.h replication/syncrep.h storage/proc.h utils/guc_hooks.h \
-    catalog/pg_proc.h jit/jit.h storage/lmgr.h utils/builtins.h utils/fmgrtab.h utils/syscache.h \
+    catalog/pg_sequence.h jit/jit.h storage/lmgr.h utils/builtins.h utils/fmgrtab.h utils/syscache.h \
     access/xact.h access/xlog.h access/xlog_internal.h access/xloginsert.h \
     access/xlogrecovery.h catalog/pg_control.h executor/executor.h libpq/libpq-be.h miscadmin.h pgstat.h \
     storage/buf_internals.h storage/ipc.h storage/procarray.h tcop/pquery.h tcop/utility.h utils/guc_tables.h \

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-/// It holds names and counts, and never a statement's text or values.
+/// It holds names, counts and sequence positions, and never a statement's text or values.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TransactionSummary {
     /// The PostgreSQL database.
@@ -22,7 +22,13 @@ pub struct TableChange {
     /// `SCHEMA.NAME` of a relation, without quotes. `None` for DDL on another kind of object.
     pub table: Option<String>,
     /// Exact for `UPDATE` and `DELETE`. For a dropped or truncated table it is the statistics' estimate, if any.
+    /// For [`Self::SETVAL_ACTION`] it holds the bits of the sequence's previous position.
     pub row_count: Option<u64>,
+}
+
+impl TableChange {
+    /// A call of `setval` that moved a sequence backwards.
+    pub const SETVAL_ACTION: &str = "SETVAL";
 }
 
 impl TransactionSummary {

@@ -2,7 +2,7 @@
 
 use tokio_postgres::Client;
 
-use crate::harness::{Signal, TestCluster, connect_to_uri, get_text};
+use crate::harness::{Signal, TestCluster, connect_to_uri, get_text, wait_until};
 
 const HISTORICAL_ROLES: &str = r#"
     CREATE ROLE readers; CREATE ROLE auditors;
@@ -156,4 +156,45 @@ async fn mistake_that_locks_out_the_superuser_is_undone_by_restoring_the_logins(
     assert!(cluster.expect_failure(1, &move_writes[..6]).await.contains("--force"));
     assert!(get_text(&cluster.run_json(&move_writes).await["left_behind"]["warning"]).contains("not carried over"));
     cluster.run_sql("shop", "INSERT INTO orders VALUES (2)").await;
+}
+
+#[tokio::test]
+async fn reads_follows_later_changes_of_the_logins_unless_those_were_restored() {
+    let cluster = TestCluster::start().await;
+    let target = change_roles(&cluster).await;
+    let rotate_password = async |password: &str| {
+        cluster.run_sql("shop", &format!("ALTER ROLE app PASSWORD '{password}'")).await;
+        wait_until("reads has the password", async || log_in(&cluster, "reads", "app", password).await.is_some()).await;
+    };
+    cluster.run_json(&["restore", "shop", "--at=now", "--route=writes"]).await;
+    rotate_password("second").await;
+    cluster.run_json(&["restore", "shop", &target, "--name=past", "--route=reads"]).await;
+    cluster.run_sql("shop", "DROP OWNED BY renamed; DROP ROLE renamed").await;
+    rotate_password("third").await;
+    assert!(log_in(&cluster, "reads", "renamed", "old").await.is_none());
+
+    cluster.run_json(&["endpoint", "set", "shop", "reads", "--branch=past", "--restore-logins"]).await;
+    cluster.run_sql("shop", "ALTER ROLE app PASSWORD 'fourth'").await;
+    // The controller compares the logins every second.
+    tokio::time::sleep(std::time::Duration::from_secs(3)).await;
+    check_historical_logins(&cluster, "reads").await;
+}
+
+#[tokio::test]
+async fn roles_of_sibling_branches_with_one_oid_stay_distinct() {
+    let cluster = TestCluster::start().await;
+    cluster.create_database("shop", &[]).await;
+    let mut oids = Vec::new();
+    for name in ["first", "second"] {
+        let branch = format!("shop/{name}");
+        cluster.run_json(&["branch", "create", &branch]).await;
+        let statements =
+            format!("CREATE ROLE {name}; CREATE SCHEMA AUTHORIZATION {name}; SELECT '{name}'::regrole::oid");
+        oids.push(cluster.run_sql(&branch, &statements).await);
+    }
+    assert_eq!(oids[0], oids[1]);
+    for name in ["first", "second"] {
+        cluster.run_json(&["endpoint", "set", "shop", "writes", "--branch", name]).await;
+    }
+    assert_eq!(cluster.run_sql("shop", "SELECT has_schema_privilege('first', 'second', 'USAGE')").await, "f");
 }

@@ -143,3 +143,23 @@ async fn previous_production_branch_neither_expires_nor_is_deleted_during_the_mo
     let output = cluster.run_command(&["endpoint", "set", "shop", "writes", "--branch=main"]).await;
     assert!(output.stdout.contains("reads still points to shop/reports"), "{output:?}");
 }
+
+#[tokio::test]
+async fn sequence_continues_after_its_position_before_a_mistaken_setval() {
+    let cluster =
+        start_shop(r#"CREATE SEQUENCE "it's"; CREATE SEQUENCE descending INCREMENT -1; CREATE SEQUENCE other"#).await;
+    let next_values = r#"SELECT nextval('"it''s"'), nextval('descending'), nextval('other')"#;
+    let changes = format!(
+        r#"{next_values} FROM generate_series(1, 500);
+        SELECT setval('"it''s"', 100), setval('"it''s"', 1, false), setval('other', 600);
+        BEGIN; SAVEPOINT step; SELECT setval('descending', -1); ROLLBACK TO step; COMMIT;
+        {next_values}"#
+    );
+    cluster.run_sql("shop", &changes).await;
+    let history = cluster.run_json(&["history", "shop", "--table=it's", "--limit=1"]).await;
+    let expected =
+        serde_json::json!([{"action": "SETVAL", "table": "public.it's", "row_count": null, "previous_value": 500}]);
+    assert_eq!(history["transactions"][0]["changes"], expected);
+    cluster.run_json(&MOVE_WRITES).await;
+    assert_eq!(cluster.run_sql("shop", next_values).await, "501|-501|602");
+}

@@ -24,9 +24,19 @@ pub async fn read_logins(session: &Client) -> Result<Logins> {
 }
 
 /// Changes only what differs, in one transaction. Returns an LSN before it, or `None` if nothing differs.
-pub async fn replace_logins(session: &Client, expected: &Logins) -> Result<Option<Lsn>> {
+///
+/// Two branches can give an OID from `first_unshared_oid` on to unrelated roles. It is awaited only if that matters.
+pub async fn replace_logins(
+    session: &Client,
+    expected: &Logins,
+    first_unshared_oid: impl Future<Output = Result<u32>>,
+) -> Result<Option<Lsn>> {
     let (current, login_names) = read_roles(session).await?;
-    if build_role_changes(&current, &login_names, expected).is_empty()
+    let names_by_oid: HashMap<_, _> = current.roles.iter().map(|role| (role.oid, &role.name)).collect();
+    let may_have_rename =
+        expected.roles.iter().any(|role| names_by_oid.get(&role.oid).is_some_and(|name| **name != role.name));
+    let first_unshared_oid = if may_have_rename { first_unshared_oid.await? } else { 0 };
+    if build_role_changes(&current, &login_names, expected, first_unshared_oid).is_empty()
         && list_revoked_memberships(&current, expected).is_empty()
         && expected.memberships.is_subset(&current.memberships)
     {
@@ -35,7 +45,7 @@ pub async fn replace_logins(session: &Client, expected: &Logins) -> Result<Optio
     execute_statements(session, vec![BEGIN_REPLACEMENT.to_owned()]).await?;
     let start_lsn = Lsn(query_json(session, INSERT_LSN_QUERY).await?);
     let (current, login_names) = read_roles(session).await?;
-    execute_statements(session, build_role_changes(&current, &login_names, expected)).await?;
+    execute_statements(session, build_role_changes(&current, &login_names, expected, first_unshared_oid)).await?;
     revoke_memberships(session, expected).await?;
     // A revocation cascades to the grants that its member made, so the missing ones are listed afterwards.
     let current = read_logins(session).await?;
@@ -57,7 +67,12 @@ async fn execute_statements(session: &Client, statements: Vec<String>) -> Result
     session.batch_execute(&statements.join(";")).await.map_err(convert_sql_error)
 }
 
-fn build_role_changes(current: &Logins, login_names: &HashSet<String>, expected: &Logins) -> Vec<String> {
+fn build_role_changes(
+    current: &Logins,
+    login_names: &HashSet<String>,
+    expected: &Logins,
+    first_unshared_oid: u32,
+) -> Vec<String> {
     let expected_names: HashSet<_> = expected.roles.iter().map(|role| &role.name).collect();
     let roles_by_name: HashMap<_, _> = current.roles.iter().map(|role| (&role.name, role)).collect();
     let surplus_roles = current.roles.iter().filter(|role| !expected_names.contains(&role.name));
@@ -68,7 +83,9 @@ fn build_role_changes(current: &Logins, login_names: &HashSet<String>, expected:
         let alteration = format!("ALTER ROLE {name} {}", role.options.expose_value());
         if let Some(existing) = roles_by_name.get(&role.name) {
             statements.extend((existing.options != role.options).then_some(alteration));
-        } else if let Some(renamed) = surplus_roles.remove(&role.oid) {
+        } else if role.oid < first_unshared_oid
+            && let Some(renamed) = surplus_roles.remove(&role.oid)
+        {
             statements
                 .extend([format!("ALTER ROLE {} RENAME TO {name}", escape_identifier(&renamed.name)), alteration]);
         } else {

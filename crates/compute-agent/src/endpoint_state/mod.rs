@@ -28,8 +28,16 @@ pub fn build_routes(agent: &Arc<Agent>) -> Router {
         .add_handler(|agent, ReadLogins { branch }| async move {
             logins::read_logins(&get_admin(&agent, branch).await?.open_unfenced_session().await?).await
         })
-        .add_handler(|agent, ReplaceLogins { branch, logins }| async move {
-            logins::replace_logins(&get_admin(&agent, branch).await?.open_unfenced_session().await?, &logins).await
+        .add_handler(|agent, ReplaceLogins { branch, logins, shared_end }| async move {
+            let first_unshared_oid = async {
+                let Some((log, lsn)) = shared_end else { return Ok(u32::MAX) };
+                Ok(agent.fetch_start_state(log, lsn).await?.cluster.control.checkpoint.next_oid)
+            };
+            let session = get_admin(&agent, branch).await?.open_unfenced_session().await?;
+            logins::replace_logins(&session, &logins, first_unshared_oid).await
+        })
+        .add_handler(|agent, AdvanceNamedSequences { branch, database, positions }| async move {
+            sequences::advance_named_sequences(&*get_admin(&agent, branch).await?, &database, positions).await
         })
         .add_handler(|agent, ReadWriteState { branch }| async move {
             read_write_state(&*get_admin(&agent, branch).await?).await

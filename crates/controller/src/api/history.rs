@@ -60,6 +60,9 @@ pub struct HistoryChange {
     pub table: Option<String>,
     /// Exact for `UPDATE` and `DELETE`. For a dropped or truncated table it is an estimate, if one exists.
     pub row_count: Option<u64>,
+    /// For `SETVAL`, the position from which the sequence moved backwards.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub previous_value: Option<i64>,
 }
 
 /// Commits of write transactions in consecutive intervals.

@@ -8,5 +8,5 @@ mod reader;
 mod replaced_sequences;
 mod writes;
 
-pub use logins::{LoginPolicy, prepare_logins};
+pub use logins::{LoginPolicy, follow_logins, prepare_logins};
 pub use writes::{check_source, complete_transfer, prepare_transfer};

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use branchline_metadata::records::{BranchRecord, DatabaseRecord};
 use branchline_rpc::Call;
-use branchline_types::{BranchId, Error, Result};
+use branchline_types::{BranchId, Error, Lsn, Result};
 use tokio::time::timeout;
 
 use crate::api::{CreateBranch, Target};
@@ -71,6 +71,16 @@ impl BranchReader<'_> {
         };
         self.delete_copy(copy).await;
         result
+    }
+
+    /// Returns the last log position that the branch shares with `other`.
+    pub async fn find_shared_end(&self, other: BranchId) -> Result<(BranchId, Lsn)> {
+        let metadata = &self.controller.metadata;
+        let (own, other) = tokio::try_join!(
+            metadata.get_required::<BranchRecord>(&self.branch),
+            metadata.get_required::<BranchRecord>(&other)
+        )?;
+        crate::history::find_shared_end(&own, Lsn::MAX, &other)
     }
 
     pub async fn read_target<C: Call>(&self, target: Target, build_call: fn(BranchId) -> C) -> Result<C::Response> {

@@ -1,11 +1,15 @@
 //! Advances the sequences that the source has dropped or restarted, as a mistaken `DROP TABLE` does.
 //!
 //! The source's head no longer shows how far such a sequence got. Only DDL removes a sequence's file, so a binary search
-//! over the source's notable commits finds the last state that has it.
+//! over the source's notable commits finds the last state that has it. A `setval` keeps the file, and the history
+//! holds the position before it.
 
-use std::collections::HashSet;
+use std::collections::{BTreeMap, HashSet};
 
-use branchline_rpc::calls::endpoint_state::{AdvanceSequences, DatabaseSequences, ReadWriteState};
+use branchline_log::MAX_CLOCK_SKEW;
+use branchline_rpc::calls::endpoint_state::{
+    AdvanceNamedSequences, AdvanceSequences, DatabaseSequences, ReadWriteState,
+};
 use branchline_types::{BranchId, Lsn, Result};
 
 use super::reader::{BranchReader, call_server};
@@ -24,26 +28,45 @@ fn list_files(databases: &[DatabaseSequences]) -> HashSet<(u32, u32)> {
     files
 }
 
-/// Returns an LSN just before each commit that may have removed a file since the branches diverged, newest first.
-async fn list_candidate_lsns(source: &BranchReader<'_>, target: BranchId) -> Result<Vec<Lsn>> {
+/// Returns an LSN just before each of `commits` that may have removed a file.
+fn list_candidate_lsns(commits: &[HistoryEntry]) -> Vec<Lsn> {
+    let may_replace_file = |entry: &&HistoryEntry| {
+        let is_replacing = |action: &str| REPLACING_COMMANDS.iter().any(|command| action.starts_with(command));
+        entry.incomplete || entry.changes.iter().any(|change| is_replacing(&change.action))
+    };
+    commits.iter().filter(may_replace_file).map(|entry| Lsn(entry.lsn.0 - 1)).collect()
+}
+
+/// Returns the positions from which `setval` moved sequences backwards, by PostgreSQL database.
+fn list_rewound_positions(commits: &[HistoryEntry]) -> BTreeMap<String, Vec<(String, i64)>> {
+    let mut positions = BTreeMap::<_, Vec<_>>::new();
+    for commit in commits {
+        for position in commit.changes.iter().filter_map(|change| change.table.clone().zip(change.previous_value)) {
+            positions.entry(commit.database.clone().unwrap_or_default()).or_default().push(position);
+        }
+    }
+    positions
+}
+
+/// Returns the source's notable commits since the branches diverged, newest first.
+async fn list_diverged_commits(source: &BranchReader<'_>, target: BranchId) -> Result<Vec<HistoryEntry>> {
     let controller = source.controller;
     let (source_record, target_record) = tokio::try_join!(
         names::get_live_branch(controller, source.branch),
         names::get_live_branch(controller, target)
     )?;
-    let shared_lsn = history::find_shared_end(&source_record, Lsn::MAX, &target_record)?.1;
-    let may_replace_file = |entry: &&HistoryEntry| {
-        let is_replacing = |action: &str| REPLACING_COMMANDS.iter().any(|command| action.starts_with(command));
-        entry.lsn > shared_lsn && (entry.incomplete || entry.changes.iter().any(|change| is_replacing(&change.action)))
-    };
-    let mut lsns = Vec::new();
-    let mut query = HistoryQuery { limit: Some(history::MAX_LIMIT), ..Default::default() };
+    let (shared_log, shared_lsn) = history::find_shared_end(&source_record, Lsn::MAX, &target_record)?;
+    let mut forks = source_record.ancestry.iter().chain(&target_record.ancestry);
+    let fork = forks.find(|fork| (fork.branch, fork.position.lsn) == (shared_log, shared_lsn));
+    let since = fork.map(|fork| fork.position.commit_time - MAX_CLOCK_SKEW);
+    let mut commits = Vec::new();
+    let mut query = HistoryQuery { since, limit: Some(history::MAX_LIMIT), ..Default::default() };
     loop {
         let page = history::search_history(controller, source.database, &source_record, query.clone()).await?;
-        lsns.extend(page.transactions.iter().filter(may_replace_file).map(|entry| Lsn(entry.lsn.0 - 1)));
+        commits.extend(page.transactions.iter().filter(|entry| entry.lsn > shared_lsn).cloned());
         let has_reached_shared = page.transactions.last().is_some_and(|entry| entry.lsn <= shared_lsn);
         if has_reached_shared || page.continue_until.is_none() || page.continue_until == query.until {
-            return Ok(lsns);
+            return Ok(commits);
         }
         query.until = page.continue_until;
     }
@@ -54,12 +77,17 @@ pub async fn advance_replaced_sequences(
     head_sequences: &[DatabaseSequences],
     target: BranchId,
 ) -> Result<()> {
-    let target_state = call_server(source.controller, target, &ReadWriteState { branch: target }).await?;
+    let request = ReadWriteState { branch: target };
+    let (target_state, commits) =
+        tokio::try_join!(call_server(source.controller, target, &request), list_diverged_commits(source, target))?;
+    for (database, positions) in list_rewound_positions(&commits) {
+        call_server(source.controller, target, &AdvanceNamedSequences { branch: target, database, positions }).await?;
+    }
     let missing_files = &list_files(&target_state.sequences) - &list_files(head_sequences);
     if missing_files.is_empty() {
         return Ok(());
     }
-    let lsns = list_candidate_lsns(source, target).await?;
+    let lsns = list_candidate_lsns(&commits);
     let mut searches = vec![(&lsns[..], missing_files)];
     while let Some((lsns, files)) = searches.pop() {
         let (newer_lsns, [lsn, older_lsns @ ..]) = lsns.split_at(lsns.len() / 2) else { continue };

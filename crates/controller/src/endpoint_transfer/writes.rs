@@ -77,7 +77,8 @@ pub async fn complete_transfer(
     let database = controller.metadata.get_required::<DatabaseRecord>(&target.get_database()).await?;
     let copy_state = async {
         fence_result.clone()?;
-        let state = read_source(&BranchReader { controller, database: &database, branch: transfer.source }).await?;
+        let reader = BranchReader { controller, database: &database, branch: transfer.source };
+        let (state, shared_end) = tokio::try_join!(read_source(&reader), reader.find_shared_end(target))?;
         if let Err(error) = check_prepared_transactions(&state)
             && !transfer.is_forced
         {
@@ -87,7 +88,8 @@ pub async fn complete_transfer(
         let advance = AdvanceSequences { branch: target, sequences: state.sequences };
         let replace_logins = async {
             if transfer.copies_logins {
-                call_server(controller, target, &ReplaceLogins { branch: target, logins: state.logins }).await?;
+                let replacement = ReplaceLogins { branch: target, logins: state.logins, shared_end: Some(shared_end) };
+                call_server(controller, target, &replacement).await?;
             }
             Ok(())
         };

@@ -5,6 +5,7 @@ mod computes;
 mod expiry;
 mod garbage_collection;
 mod leader;
+mod logins;
 mod metrics;
 mod probes;
 mod replacements;
@@ -42,6 +43,7 @@ pub async fn run_reconcilers(controller: Arc<Controller>) -> Infallible {
     let mut cleanup_reconciler = cleanup::CleanupReconciler::new(controller.clone());
     let mut split_reconciler = splits::SplitReconciler::new(controller.clone());
     let restored_log_reconciler = restored_logs::RestoredLogReconciler::new(&controller);
+    let login_reconciler = logins::LoginReconciler::new(&controller);
     let pass_seconds = metrics::register_pass_histogram(&controller);
     let mut schedule = PassSchedule::new();
     let heal_cluster = || {
@@ -69,6 +71,7 @@ pub async fn run_reconcilers(controller: Arc<Controller>) -> Infallible {
         never = update_gauges => never,
         never = refresh_storage_sizes(&controller, || leadership.is_leader()) => never,
         never = repeat_as_leader(&leadership, SLOW_INTERVAL, || restored_log_reconciler.start_steps()) => never,
+        never = repeat_as_leader(&leadership, SLOW_INTERVAL, || login_reconciler.start_steps()) => never,
         never = leadership.run_election(&controller) => never,
         never = probes::run_probes(&controller, &leadership) => never,
         never = repeat_as_leader(&leadership, FAST_INTERVAL, heal_cluster) => never,

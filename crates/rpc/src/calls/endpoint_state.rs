@@ -19,6 +19,8 @@ define_call!(ReadLogins => Logins);
 pub struct ReplaceLogins {
     pub branch: BranchId,
     pub logins: Logins,
+    /// The last log position that the branch shares with the source of `logins`. `None` if the source is its own past.
+    pub shared_end: Option<(BranchId, Lsn)>,
 }
 define_call!(ReplaceLogins => Option<Lsn>);
 
@@ -68,6 +70,17 @@ pub struct AdvanceSequences {
     pub sequences: Vec<DatabaseSequences>,
 }
 define_call!(AdvanceSequences => ());
+
+/// Like [`AdvanceSequences`], for positions from the history.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct AdvanceNamedSequences {
+    pub branch: BranchId,
+    /// The PostgreSQL database.
+    pub database: String,
+    /// Pairs of `SCHEMA.NAME`, without quotes, and an issued value.
+    pub positions: Vec<(String, i64)>,
+}
+define_call!(AdvanceNamedSequences => ());
 
 /// The sequences of one PostgreSQL database.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -17,6 +17,9 @@ declare_postgres_interface! {
         FrozenTransactionId: TransactionId = 2;
         GUC_ACTION_SAVE: GucAction = 2;
         PROCOID: c_int = 47;
+        SEQRELID: c_int = 61;
+        Anum_pg_sequence_seqincrement: AttrNumber = 4;
+        F_PG_SEQUENCE_LAST_VALUE: Oid = 4032;
         RowExclusiveLock: c_int = 3;
         XLTW_None: XLTW_Oper = 0;
         B_INVALID: BackendType = 0;

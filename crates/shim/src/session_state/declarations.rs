@@ -31,7 +31,6 @@ declare_postgres_interface! {
         F_PG_EXPORT_SNAPSHOT: Oid = 3809;
         F_PG_LISTENING_CHANNELS: Oid = 3035;
         F_PG_NOTIFY: Oid = 3036;
-        F_PG_SEQUENCE_LAST_VALUE: Oid = 4032;
         GUC_CUSTOM_PLACEHOLDER: c_int = 512;
         HASH_BLOBS: c_int = 32;
         HASH_ELEM: c_int = 8;

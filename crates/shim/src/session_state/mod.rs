@@ -26,6 +26,7 @@ use branchline_session_protocol::{
     SESSION_KEY_VARIABLE, SessionKey, SessionState, StateChange, decode_message,
 };
 
+pub use self::builtin::BuiltinCall;
 pub use self::sequences::flush_used_sequences;
 use crate::errors::{FEATURE_NOT_SUPPORTED, raise_error};
 use crate::postgres::{borrow_text, define_setting, read_global};
