@@ -280,3 +280,32 @@ async fn base_backup_under_load_starts_on_stock_postgres() {
                        FROM order_lines WHERE order_id >= $ AND line_number = 1";
     assert_eq!(stock.run_sql(&consistency.replace('$', &history.order_ids.start.to_string())).unwrap(), "t");
 }
+
+#[tokio::test]
+async fn listener_that_is_suspended_until_the_release_misses_no_notification() {
+    let cluster = TestCluster::start().await;
+    cluster.create_database("shop", &[]).await;
+    let (listener, mut connection) = tokio_postgres::connect(&cluster.get_uri("shop").await, NoTls).await.unwrap();
+    let (payload_sender, mut payloads) = tokio::sync::mpsc::unbounded_channel();
+    tokio::spawn(async move {
+        while let Some(Ok(AsyncMessage::Notification(message))) =
+            poll_fn(|context| connection.poll_message(context)).await
+        {
+            payload_sender.send(message.payload().to_owned()).unwrap();
+        }
+    });
+    listener.batch_execute("LISTEN events").await.unwrap();
+    let pid = query_text(&listener, "SELECT pg_backend_pid()::text").await.parse().unwrap();
+    signal_process_tree(pid, Signal::STOP);
+    let direct = connect_to_uri(&cluster.get_compute("shop").await.unwrap().direct_uri).await.unwrap();
+    direct.batch_execute("NOTIFY events, 'before'").await.unwrap();
+    let resume_listener = async {
+        wait_until("the old server is released", async || direct.batch_execute("SELECT").await.is_err()).await;
+        signal_process_tree(pid, Signal::CONT);
+    };
+    tokio::join!(cluster.run_json(&["swap", "shop"]), resume_listener);
+    cluster.run_sql("shop", "NOTIFY events, 'after'").await;
+    for expected in ["before", "after"] {
+        assert_eq!(payloads.recv().await.as_deref(), Some(expected));
+    }
+}

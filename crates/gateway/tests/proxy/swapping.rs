@@ -88,7 +88,10 @@ async fn connection_with_usually_long_transactions_is_held_first() {
     for _ in 0..2 {
         long.run_sql(long_query).await;
     }
-    while setup.send_call(build_hold(LONG_TRANSACTION_LIMITS, Duration::ZERO)).await.blocker_count > 0 {}
+    let deadline = std::time::Instant::now() + TIMEOUT;
+    while setup.send_call(build_hold(LONG_TRANSACTION_LIMITS, Duration::ZERO)).await.blocker_count > 0 {
+        assert!(std::time::Instant::now() < deadline, "an idle connection is reported as a blocker");
+    }
     let switch = async {
         assert_eq!(setup.find_server(&setup.connect().await).await, 0);
         setup.send_call(ResumeConnections { branch: MAIN, server: Some(setup.get_address(1)) }).await;
