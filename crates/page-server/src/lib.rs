@@ -20,6 +20,7 @@ mod metrics;
 mod preload;
 mod registry;
 mod repair;
+mod secondary;
 mod serve;
 mod shard;
 mod state;
@@ -29,7 +30,7 @@ use std::sync::Arc;
 
 use branchline_log::LogClient;
 use branchline_metadata::TableCache;
-use branchline_metadata::records::{BranchRecord, HorizonRecord, ReaderPinRecord, ShardMapRecord};
+use branchline_metadata::records::{BranchRecord, EndpointRecord, HorizonRecord, ReaderPinRecord, ShardMapRecord};
 use branchline_node::{Listeners, NodeContext};
 pub use branchline_page_store::Config;
 use branchline_page_store::PageStore;
@@ -46,6 +47,7 @@ struct Node {
     store: PageStore,
     log: LogClient,
     branches: TableCache<BranchRecord>,
+    endpoints: TableCache<EndpointRecord>,
     shard_maps: TableCache<ShardMapRecord>,
     horizons: TableCache<HorizonRecord>,
     reader_pins: TableCache<ReaderPinRecord>,
@@ -69,8 +71,9 @@ pub async fn run_service(context: NodeContext, listeners: Listeners, config: Con
     store.register_metrics(&mut context.metrics.lock());
     let metrics = Metrics::register_metrics(&mut context.metrics.lock());
     let metadata = &context.metadata;
-    let (log, branches, shard_maps, horizons, reader_pins) = tokio::try_join!(
+    let (log, branches, endpoints, shard_maps, horizons, reader_pins) = tokio::try_join!(
         LogClient::start(&context),
+        metadata.watch_table(),
         metadata.watch_table(),
         metadata.watch_table(),
         metadata.watch_table(),
@@ -81,6 +84,7 @@ pub async fn run_service(context: NodeContext, listeners: Listeners, config: Con
         store,
         log,
         branches,
+        endpoints,
         shard_maps,
         horizons,
         reader_pins,
@@ -88,9 +92,10 @@ pub async fn run_service(context: NodeContext, listeners: Listeners, config: Con
         threads,
         metrics,
     });
-    let attachments = Arc::new(Attachments::new(node));
+    let attachments = Arc::new(Attachments::new(node.clone()));
     tokio::select! {
         () = attachments.follow_metadata() => unreachable!("the node owns the metadata caches"),
+        never = secondary::follow_secondary_shards(node) => match never {},
         result = serve::accept_connections(attachments.clone(), listeners.data) => result,
         result = context.serve_control(listeners.control, control::build_routes(attachments.clone())) => result,
     }

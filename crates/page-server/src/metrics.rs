@@ -7,6 +7,7 @@ use prometheus_client::registry::Registry;
 
 pub struct Metrics {
     pub attached_shards: Gauge,
+    pub secondary_bytes: Gauge,
     pub connections: Gauge,
     pub pages_read: Counter,
     pub deferred_read_seconds: Histogram,
@@ -32,6 +33,12 @@ impl Metrics {
         }
         Self {
             attached_shards: add_metric(registry, "attached_shards", "Shards that this node serves", Gauge::default()),
+            secondary_bytes: add_metric(
+                registry,
+                "secondary_bytes",
+                "Layers loaded for other nodes' shards",
+                Gauge::default(),
+            ),
             connections: add_metric(registry, "connections", "Open data connections", Gauge::default()),
             pages_read: add_metric(registry, "pages_read", "Pages returned", Counter::default()),
             deferred_read_seconds: add_metric(

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use branchline_metadata::records::Shard;
 use branchline_page_store::ManifestRegistry;
-use branchline_types::DatabaseId;
+use branchline_types::{BranchId, DatabaseId};
 
 use crate::Node;
 use crate::registry::EtcdRegistry;
@@ -28,11 +28,9 @@ pub async fn preload_attached_shard(shard: Arc<AttachedShard>) {
     preload_shard(node, database, shard.get_record().clone()).await;
 }
 
-/// Covers the branches that have a writer, and their ancestors, within this shard's share of the cache.
-pub async fn preload_shard(node: &Node, database: DatabaseId, shard: Shard) {
-    let logs = node.log.get_logs().list_records(&database);
-    let running_logs = logs.iter().filter(|log| log.get_open_epoch().is_some());
-    let mut branches: Vec<_> = running_logs.filter_map(|log| node.branches.get_record(&log.branch)).collect();
+/// Returns `branches` and their ancestors, each once.
+pub fn list_lineages(node: &Node, branches: Vec<BranchId>) -> Vec<BranchId> {
+    let mut branches: Vec<_> = branches.iter().filter_map(|branch| node.branches.get_record(branch)).collect();
     // Production is on the oldest branch, or descends from it.
     branches.sort_by_key(|branch| branch.created_at);
     let mut ids = Vec::new();
@@ -42,10 +40,20 @@ pub async fn preload_shard(node: &Node, database: DatabaseId, shard: Shard) {
     }
     let mut seen_ids = HashSet::new();
     ids.retain(|&id| seen_ids.insert(id));
+    ids
+}
 
+pub fn count_own_shards(node: &Node) -> usize {
     let maps = node.shard_maps.list_records(&());
-    let shard_count = maps.iter().flat_map(|map| &map.shards).filter(|shard| shard.node == node.context.name).count();
-    let mut remaining_bytes = node.store.get_disk_cache_bytes() / (shard_count as u64 + 1);
+    maps.iter().flat_map(|map| &map.shards).filter(|shard| shard.node == node.context.name).count()
+}
+
+/// Covers the branches that have a writer, and their ancestors, within this shard's share of the cache.
+pub async fn preload_shard(node: &Node, database: DatabaseId, shard: Shard) {
+    let logs = node.log.get_logs().list_records(&database);
+    let running_logs = logs.iter().filter(|log| log.get_open_epoch().is_some());
+    let ids = list_lineages(node, running_logs.map(|log| log.branch).collect());
+    let mut remaining_bytes = node.store.get_disk_cache_bytes() / (count_own_shards(node) as u64 + 1);
     let registry = EtcdRegistry::new(node, database, shard);
     for branch in ids {
         let preload_branch = async {

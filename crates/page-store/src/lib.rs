@@ -73,6 +73,7 @@ mod value;
 mod verification;
 mod view;
 
+pub use crate::preload::LayerMirror;
 pub use batch::WriteBatch;
 pub use branch::{Branch, BranchStatistics};
 pub use bulk_load::{BulkLoad, BulkWriter};

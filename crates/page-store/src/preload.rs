@@ -1,45 +1,105 @@
 //! Filling the disk cache in bulk. On demand, a new owner would load its layers at one chunk per round trip.
 
+use std::collections::{HashMap, HashSet};
+
 use branchline_types::{BranchId, Error, Result};
 use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::format::manifest::Manifest;
 use crate::run::Run;
-use crate::storage::{CHUNK_BYTES, Extent};
+use crate::storage::{CHUNK_BYTES, Extent, StoredObject};
 use crate::{ManifestPointer, PageStore};
 
 const REQUEST_BYTES: u32 = 64 * CHUNK_BYTES;
 /// For all preloads of a node, which leaves bandwidth for the reads that clients wait for.
 pub(crate) const MAX_CONCURRENT_PRELOADS: usize = 16;
 
+/// The layers that [`PageStore::mirror_layers`] has handled for one branch of another node's shard.
+#[derive(Default)]
+pub struct LayerMirror {
+    /// The last manifest that was mirrored completely, and the size of its selected runs.
+    manifest: Option<(ManifestPointer, u64)>,
+    downloaded_layers: HashMap<u128, StoredObject>,
+}
+
+fn split_layer(branch: BranchId, layer: StoredObject) -> impl Iterator<Item = Extent> {
+    (0..layer.cacheable_bytes).step_by(REQUEST_BYTES as usize).map(move |start| {
+        let range = start..layer.cacheable_bytes.min(start.saturating_add(REQUEST_BYTES));
+        Extent { branch, object: layer.name, range }
+    })
+}
+
 impl PageStore {
     pub fn get_disk_cache_bytes(&self) -> u64 {
         self.node.storage.get_disk_cache_bytes()
     }
 
-    /// Copies the newest runs of a manifest that fit in `max_bytes` to the disk cache, and returns their size. It needs
-    /// no open shard. It fails if the manifest's owner deletes an object meanwhile.
-    pub async fn preload_layers(&self, branch: BranchId, pointer: &ManifestPointer, max_bytes: u64) -> Result<u64> {
+    /// Returns the newest layers of a manifest that fit in `max_bytes`, and their size.
+    async fn select_layers(
+        &self,
+        branch: BranchId,
+        pointer: &ManifestPointer,
+        max_bytes: u64,
+    ) -> Result<(Vec<StoredObject>, u64)> {
         let storage = &self.node.storage;
         let manifest: Manifest = storage.read_record(branch, pointer.parse_object_name()?).await?;
-        let (mut runs, mut byte_count) = (Vec::new(), 0);
+        let mut runs = Vec::new();
+        let mut byte_count = 0;
         for descriptor in manifest.runs.into_iter().rev() {
-            if byte_count + descriptor.byte_count > max_bytes {
+            if byte_count >= max_bytes {
                 break;
             }
             byte_count += descriptor.byte_count;
             runs.push(Run::new(branch, descriptor, None));
         }
-        let directories = futures::future::try_join_all(runs.iter().map(|run| run.load_directory(storage))).await?;
-        let mut extents = Vec::new();
-        for layer in directories.iter().flat_map(|directory| &directory.layers) {
-            for start in (0..layer.byte_count).step_by(REQUEST_BYTES as usize) {
-                let range = start..layer.byte_count.min(start.saturating_add(REQUEST_BYTES));
-                extents.push(Extent { branch, object: layer.name, range });
-            }
+        let objects = futures::future::try_join_all(runs.iter().map(|run| run.list_objects(storage))).await?;
+        let mut layers = objects.concat();
+        let mut byte_count: u64 = layers.iter().map(|layer| u64::from(layer.cacheable_bytes)).sum();
+        while let Some(layer) = layers.pop_if(|_| byte_count > max_bytes) {
+            byte_count -= u64::from(layer.cacheable_bytes);
         }
+        Ok((layers, byte_count))
+    }
+
+    /// Copies the newest layers of a manifest that fit in `max_bytes` to the disk cache, and returns their size. It needs
+    /// no open shard. It fails if the manifest's owner deletes an object meanwhile.
+    pub async fn preload_layers(&self, branch: BranchId, pointer: &ManifestPointer, max_bytes: u64) -> Result<u64> {
+        let (layers, byte_count) = self.select_layers(branch, pointer, max_bytes).await?;
+        let extents: Vec<_> = layers.into_iter().flat_map(|layer| split_layer(branch, layer)).collect();
         let preload_extent = |extent| self.preload_extent(extent);
         stream::iter(extents).map(Ok).try_for_each_concurrent(MAX_CONCURRENT_PRELOADS, preload_extent).await?;
+        Ok(byte_count)
+    }
+
+    /// Like `preload_layers`, but with one request at a time, and it evicts the layers of `mirror` that are no longer
+    /// selected. It downloads no layer twice, so a full cache keeps the chunks that this node's own shards read.
+    pub async fn mirror_layers(
+        &self,
+        mirror: &mut LayerMirror,
+        branch: BranchId,
+        pointer: ManifestPointer,
+        max_bytes: u64,
+    ) -> Result<u64> {
+        if let Some((_, byte_count)) = mirror.manifest.as_ref().filter(|(mirrored, _)| *mirrored == pointer) {
+            return Ok(*byte_count);
+        }
+        let storage = &self.node.storage;
+        let (layers, byte_count) = self.select_layers(branch, &pointer, max_bytes).await?;
+        for &layer in &layers {
+            if !mirror.downloaded_layers.contains_key(&layer.name.id)
+                && !split_layer(branch, layer).all(|extent| storage.is_extent_on_disk(&extent))
+            {
+                for extent in split_layer(branch, layer) {
+                    self.preload_extent(extent).await?;
+                }
+                mirror.downloaded_layers.insert(layer.name.id, layer);
+            }
+        }
+        let selected_ids: HashSet<_> = layers.iter().map(|layer| layer.name.id).collect();
+        for (_, layer) in mirror.downloaded_layers.extract_if(|id, _| !selected_ids.contains(id)) {
+            storage.evict_object(&layer);
+        }
+        mirror.manifest = Some((pointer, byte_count));
         Ok(byte_count)
     }
 

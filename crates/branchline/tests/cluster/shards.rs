@@ -1,6 +1,7 @@
 //! Shards move, split and fall behind under load without losing a version.
 
 use branchline_local_cluster::Role;
+use branchline_metadata::records::ShardMapRecord;
 use branchline_workload::{Traffic, verify_orders};
 
 use crate::harness::{Signal, TestCluster, connect_to_uri, wait_until};
@@ -124,4 +125,27 @@ async fn throttled_writer_names_the_cause_and_recovers_when_its_shard_restarts()
         (batch_count + 2).to_string()
     );
     wait_until("the limit is lifted", async || get_cause().await.is_none()).await;
+}
+
+#[tokio::test]
+async fn lost_page_servers_shard_moves_to_a_server_that_has_its_layers() {
+    let cluster = TestCluster::start().await;
+    cluster.create_database("shop", &[&SMALL_CACHE[..], &["--shards", "1"]].concat()).await;
+    let table = "CREATE TABLE items AS SELECT n, sha512(n::text::bytea) FROM generate_series(1, 200000) n";
+    cluster.run_sql("shop", table).await;
+    cluster.run_json(&["gc", "shop"]).await;
+    let read_metric = async |name| cluster.read_metric(Role::PageServer, name).await;
+    let layer_bytes = 200_000.0 * 64.0;
+    wait_until("the secondary has the layers", async || {
+        read_metric("branchline_page_server_secondary_bytes").await > layer_bytes
+    })
+    .await;
+
+    let maps = cluster.open_metadata().list_records::<ShardMapRecord>(&()).await.unwrap();
+    cluster.kill_nodes(&[&maps[0].shards[0].node.0]).await;
+    let earlier_bytes = read_metric("branchline_page_store_object_read_bytes_total").await;
+    assert!(earlier_bytes > layer_bytes, "earlier_bytes={earlier_bytes}");
+    assert_eq!(cluster.run_sql("shop", "SELECT sum(n) FROM items").await, "20000100000");
+    let read_bytes = read_metric("branchline_page_store_object_read_bytes_total").await - earlier_bytes;
+    assert!(read_bytes < layer_bytes / 10.0, "read_bytes={read_bytes}");
 }

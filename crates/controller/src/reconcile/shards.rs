@@ -33,11 +33,11 @@ impl ShardReconciler {
     }
 
     pub fn start_steps(&mut self) {
-        let mut candidates = Candidates::load(&self.controller, NodeRole::PageServer);
+        let candidates = Candidates::load(&self.controller, NodeRole::PageServer);
         let maps = self.controller.shard_maps.list_records(&());
-        let eligible_nodes = candidates.0.iter().map(|(node, _)| node.clone()).collect();
+        let eligible_nodes: Vec<_> = candidates.0.iter().map(|(node, _)| node.clone()).collect();
         for current in &maps {
-            if let Some(map) = evacuate_shards(current, &eligible_nodes, &mut candidates) {
+            if let Some(map) = evacuate_shards(current, &eligible_nodes) {
                 self.publish_map(current, map);
             }
         }
@@ -69,19 +69,13 @@ impl ShardReconciler {
     }
 }
 
-/// Reassigns every shard whose node is not eligible. Returns `None` if there is none, or no node for it.
-fn evacuate_shards(
-    current: &ShardMapRecord,
-    eligible_nodes: &HashSet<NodeName>,
-    candidates: &mut Candidates,
-) -> Option<ShardMapRecord> {
+/// Moves every shard whose node is not eligible to its secondary. Returns `None` if there is none, or no node for it.
+fn evacuate_shards(current: &ShardMapRecord, eligible_nodes: &[NodeName]) -> Option<ShardMapRecord> {
+    let owners = current.shards.iter().map(|shard| &shard.node);
+    let lost_owners: HashSet<_> = owners.filter(|owner| !eligible_nodes.contains(owner)).collect();
     let mut map: Option<ShardMapRecord> = None;
-    for (index, shard) in current.shards.iter().enumerate() {
-        if !eligible_nodes.contains(&shard.node) {
-            let map = map.get_or_insert_with(|| current.clone());
-            let node = candidates.choose_page_server(&map.shards).ok()?;
-            map.shards[index].assign_to(node);
-        }
+    for (index, node) in lost_owners.into_iter().flat_map(|owner| current.list_secondaries(owner, eligible_nodes)) {
+        map.get_or_insert_with(|| current.clone()).shards[index].assign_to(node.clone());
     }
     map
 }
@@ -129,12 +123,14 @@ mod tests {
 
     #[test]
     fn lost_node_shards_spread_over_other_nodes_with_new_generations() {
-        let mut candidates = build_candidates(&[("a", 1), ("b", 5)]);
-        let eligible_nodes = ["a".into(), "b".into()].into();
-        let map = evacuate_shards(&build_map(&["a", "lost", "lost"]), &eligible_nodes, &mut candidates).unwrap();
-        assert_eq!(list_nodes(&map), ["a", "b", "a"]);
+        let eligible_nodes = ["a".into(), "b".into()];
+        let map = evacuate_shards(&build_map(&["a", "lost", "lost"]), &eligible_nodes).unwrap();
+        assert!(matches!(list_nodes(&map)[..], ["a", "b", "a"] | ["a", "a", "b"]), "{map:?}");
+        let reordered_nodes = ["b".into(), "lost".into(), "a".into()];
+        let secondaries = build_map(&["a", "lost", "lost"]).list_secondaries(&"lost".into(), &reordered_nodes);
+        assert_eq!(secondaries, [1, 2].map(|index| (index, &map.shards[index].node)));
         assert_eq!(map.shards.iter().map(|shard| shard.generation.0).collect::<Vec<_>>(), [1, 2, 2]);
-        assert_eq!(evacuate_shards(&map, &eligible_nodes, &mut candidates), None);
+        assert_eq!(evacuate_shards(&map, &eligible_nodes), None);
     }
 
     #[test]

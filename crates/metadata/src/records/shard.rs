@@ -1,5 +1,7 @@
 //! Shard placement and published manifests.
 
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+
 use branchline_types::{BranchId, DatabaseId, Generation, HashRange, Lsn, NodeName, ShardFilter, ShardId, StripeSize};
 use serde::{Deserialize, Serialize};
 
@@ -44,6 +46,27 @@ define_record!(ShardMapRecord, "shard-maps", DatabaseId, |map| map.database);
 impl ShardMapRecord {
     pub fn get_filter(&self, shard: &Shard) -> ShardFilter {
         ShardFilter { stripe_size: self.stripe_size, range: shard.range }
+    }
+
+    /// Returns the index of each shard of `owner` with its secondary: the node that caches its layers, and gets it if
+    /// `owner` is lost. Page servers and controllers agree without a record, since the order of `nodes` does not matter.
+    pub fn list_secondaries<'a>(&self, owner: &NodeName, nodes: &'a [NodeName]) -> Vec<(usize, &'a NodeName)> {
+        let count_shards = |node: &NodeName| self.shards.iter().filter(|shard| shard.node == *node).count();
+        // The hash spreads the secondaries of a node's databases over all other nodes. Builds that hash differently
+        // only cause a cold start.
+        let hash_node =
+            |node: &NodeName| BuildHasherDefault::<DefaultHasher>::new().hash_one((self.database, owner, node));
+        let mut candidates: Vec<_> = nodes
+            .iter()
+            .filter(|node| *node != owner)
+            .map(|node| (count_shards(node), hash_node(node), node))
+            .collect();
+        let choose_secondary = |index| {
+            let (shard_count, _, node) = candidates.iter_mut().min()?;
+            *shard_count += 1;
+            Some((index, *node))
+        };
+        (0..self.shards.len()).filter(|index| self.shards[*index].node == *owner).filter_map(choose_secondary).collect()
     }
 
     /// Replaces the shard at `index` with two halves, the upper one on `upper_node`. No data moves.
