@@ -146,11 +146,18 @@ pub struct MockBackend<'a> {
     pub wal_position: Cell<Lsn>,
     pub min_running_xid: Xid,
     pub is_cancelled: bool,
+    pub is_read_only: bool,
 }
 
 impl<'a> MockBackend<'a> {
     pub fn new(server: &'a SharedServer) -> Self {
-        Self { server, wal_position: Cell::new(START_LSN), min_running_xid: 1000, is_cancelled: false }
+        Self {
+            server,
+            wal_position: Cell::new(START_LSN),
+            min_running_xid: 1000,
+            is_cancelled: false,
+            is_read_only: false,
+        }
     }
 
     /// Returns the end LSN of a new record.
@@ -171,6 +178,10 @@ impl Backend for MockBackend<'_> {
 
     fn is_xid_running(&self, xid: Xid) -> bool {
         xid >= self.min_running_xid
+    }
+
+    fn serves_read_only_endpoint(&self) -> bool {
+        self.is_read_only
     }
 
     fn is_cancelled(&self) -> bool {

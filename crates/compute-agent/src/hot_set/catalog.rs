@@ -6,14 +6,15 @@
 use std::collections::HashSet;
 use std::time::Duration;
 
+use branchline_compute_shared::HotPage;
 use branchline_metadata::records::{BranchRecord, HorizonRecord};
 use branchline_node::NodeContext;
-use branchline_types::{BranchId, Error, Key, Lsn, Result};
+use branchline_types::{BranchId, Error, Lsn, Result};
 use futures::TryStreamExt;
 use object_store::ObjectStoreExt;
 use object_store::path::Path;
 
-use super::encoding::{decode_hot_set, encode_hot_set};
+use super::encoding::{PageOrder, decode_hot_set, encode_hot_set};
 use crate::run_blocking;
 
 /// Retained hot sets per doubling of age.
@@ -50,7 +51,7 @@ async fn list_entries(context: &NodeContext, branch: BranchId) -> Result<Vec<Ent
 
 /// Returns the last hot set at or before `lsn` in the branch's history, hottest first. A later one could describe the
 /// very mistake that a restore undoes, so it is used only if there is no other.
-pub async fn load_hot_set(context: &NodeContext, branch: BranchId, lsn: Lsn) -> Result<Vec<Key>> {
+pub async fn load_hot_set(context: &NodeContext, branch: BranchId, lsn: Lsn, order: PageOrder) -> Result<Vec<HotPage>> {
     let record = context.metadata.get_required::<BranchRecord>(&branch).await?;
     let ancestors = record.ancestry.iter().take(MAX_ANCESTOR_COUNT).map(|fork| (fork.branch, fork.position.lsn));
     let listings = std::iter::once((branch, lsn)).chain(ancestors).map(|(branch, limit)| async move {
@@ -62,11 +63,11 @@ pub async fn load_hot_set(context: &NodeContext, branch: BranchId, lsn: Lsn) -> 
     let (earlier, later): (Vec<_>, Vec<_>) = futures::future::try_join_all(listings).await?.into_iter().unzip();
     let Some(path) = earlier.into_iter().chain(later).flatten().next() else { return Ok(Vec::new()) };
     let object = async { context.objects.get(&path).await?.bytes().await }.await.map_err(Error::unavailable)?;
-    run_blocking(move || decode_hot_set(&object)).await
+    run_blocking(move || decode_hot_set(&object, order)).await
 }
 
-pub async fn store_hot_set(context: &NodeContext, branch: BranchId, lsn: Lsn, keys: Vec<Key>) -> Result<()> {
-    let object = run_blocking(move || encode_hot_set(keys)).await?;
+pub async fn store_hot_set(context: &NodeContext, branch: BranchId, lsn: Lsn, pages: Vec<HotPage>) -> Result<()> {
+    let object = run_blocking(move || encode_hot_set(pages)).await?;
     context.objects.put(&get_object_path(branch, lsn), object.into()).await.map(drop).map_err(Error::unavailable)
 }
 

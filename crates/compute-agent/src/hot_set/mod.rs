@@ -9,12 +9,13 @@ mod window;
 use std::collections::HashSet;
 use std::time::Duration;
 
-use branchline_compute_shared::LIST_BUFFERS_SQL;
+use branchline_compute_shared::{HotPage, LIST_BUFFERS_SQL};
 use branchline_types::{BranchId, ErrorKind, Key, Result};
 use tokio::time::sleep;
 pub use warmer::{Warmer, WarmingLimits};
 pub use window::WarmingWindows;
 
+use self::encoding::PageOrder;
 use crate::agent::Agent;
 use crate::primary::Primary;
 use crate::run_blocking;
@@ -27,33 +28,39 @@ const SIGNIFICANT_CHANGE_DIVISOR: usize = 20;
 const MIN_ACCESS_COUNT: u64 = 1024;
 
 /// A partly warmed cache must not replace a complete hot set, so its pages are followed by the rest of the last one.
-async fn list_hot_pages(agent: &Agent, branch: BranchId, primary: &Primary) -> Result<Vec<Key>> {
-    let mut previous_keys = Vec::new();
+async fn list_hot_pages(agent: &Agent, branch: BranchId, primary: &Primary) -> Result<Vec<HotPage>> {
+    let mut previous_pages = Vec::new();
     if !primary.server.warmer.has_loaded_all_pages() {
-        previous_keys =
-            match catalog::load_hot_set(&agent.context, branch, primary.writer.get_committed_position().lsn).await {
-                Err(error) if error.kind == ErrorKind::Corruption => Vec::new(),
-                result => result?,
-            };
+        previous_pages = match catalog::load_hot_set(
+            &agent.context,
+            branch,
+            primary.writer.get_committed_position().lsn,
+            PageOrder::AllTraffic,
+        )
+        .await
+        {
+            Err(error) if error.kind == ErrorKind::Corruption => Vec::new(),
+            result => result?,
+        };
     }
     primary.server.admin.execute_statements(LIST_BUFFERS_SQL).await?;
     let shared = primary.server.shared.clone();
     run_blocking(move || {
         let capacity_pages = shared.get_statistics().capacity_pages as usize;
-        let mut keys = shared.list_hot_pages(capacity_pages)?;
-        if !previous_keys.is_empty() {
-            let listed_keys: HashSet<Key> = keys.iter().copied().collect();
-            keys.extend(previous_keys.iter().filter(|key| !listed_keys.contains(key)));
-            keys.truncate(capacity_pages.max(previous_keys.len()));
+        let mut pages = shared.list_hot_pages(capacity_pages)?;
+        if !previous_pages.is_empty() {
+            let listed_keys: HashSet<Key> = pages.iter().map(|page| page.key).collect();
+            pages.extend(previous_pages.iter().filter(|page| !listed_keys.contains(&page.key)));
+            pages.truncate(capacity_pages.max(previous_pages.len()));
         }
-        Ok(keys)
+        Ok(pages)
     })
     .await
 }
 
-async fn store_hot_pages(agent: &Agent, branch: BranchId, primary: &Primary, keys: Vec<Key>) -> Result<()> {
-    let page_count = keys.len() as u64;
-    catalog::store_hot_set(&agent.context, branch, primary.writer.get_committed_position().lsn, keys).await?;
+async fn store_hot_pages(agent: &Agent, branch: BranchId, primary: &Primary, pages: Vec<HotPage>) -> Result<()> {
+    let page_count = pages.len() as u64;
+    catalog::store_hot_set(&agent.context, branch, primary.writer.get_committed_position().lsn, pages).await?;
     agent.metrics.published_hot_pages.inc_by(page_count);
     Ok(())
 }
@@ -94,18 +101,20 @@ async fn publish_if_changed(
     agent: &Agent,
     branch: BranchId,
     primary: &Primary,
-    published: &mut HashSet<Key>,
+    published: &mut HashSet<(Key, bool)>,
 ) -> Result<bool> {
-    let (keys, previous) = (list_hot_pages(agent, branch, primary).await?, std::mem::take(published));
-    let compare_keys = move || {
-        let new_page_count = keys.iter().filter(|key| !previous.contains(key)).count();
-        let has_changed = new_page_count > keys.len() / SIGNIFICANT_CHANGE_DIVISOR;
-        Ok(if has_changed { (keys.iter().copied().collect(), Some(keys)) } else { (previous, None) })
+    let (pages, previous) = (list_hot_pages(agent, branch, primary).await?, std::mem::take(published));
+    let compare_pages = move || {
+        // A page also counts as new when read-only endpoints begin to use it.
+        let identify_page = |page: &HotPage| (page.key, page.read_level > 0);
+        let new_page_count = pages.iter().filter(|page| !previous.contains(&identify_page(page))).count();
+        let has_changed = new_page_count > pages.len() / SIGNIFICANT_CHANGE_DIVISOR;
+        Ok(if has_changed { (pages.iter().map(identify_page).collect(), Some(pages)) } else { (previous, None) })
     };
-    let (current, changed_keys) = run_blocking(compare_keys).await?;
-    let has_changed = changed_keys.is_some();
-    if let Some(keys) = changed_keys {
-        store_hot_pages(agent, branch, primary, keys).await?;
+    let (current, changed_pages) = run_blocking(compare_pages).await?;
+    let has_changed = changed_pages.is_some();
+    if let Some(pages) = changed_pages {
+        store_hot_pages(agent, branch, primary, pages).await?;
         catalog::delete_obsolete_hot_sets(&agent.context, branch).await?;
     }
     *published = current;

@@ -14,6 +14,7 @@ use tokio_util::task::AbortOnDropHandle;
 use tracing::Instrument;
 
 use super::catalog::load_hot_set;
+use super::encoding::PageOrder;
 use super::streams::{StreamOptions, load_pages};
 use crate::agent::Agent;
 use crate::run_blocking;
@@ -83,6 +84,10 @@ impl Warmer {
 
         let progress = watch::Sender::new(WarmingProgress::default());
         let (task_progress, context) = (progress.clone(), agent.context.clone());
+        let endpoints = agent.endpoints.list_records(&branch.get_database());
+        let takes_writes = endpoints.iter().any(|endpoint| endpoint.branch == branch && !endpoint.is_read_only);
+        // A restore moves read-only endpoints first.
+        let order = if takes_writes { PageOrder::AllTraffic } else { PageOrder::ReadOnlyEndpoints };
         let windows = agent.warming_windows.clone();
         let (warmed_pages, warmed_bytes) = (agent.metrics.warmed_pages.clone(), agent.metrics.warmed_bytes.clone());
         let has_loaded_all_pages = Arc::new(AtomicBool::new(false));
@@ -90,7 +95,8 @@ impl Warmer {
         let task = async move {
             let mut stopwatch = Stopwatch::start();
             let warm_cache = async {
-                let mut keys = load_hot_set(&context, branch, lsn).await?;
+                let mut keys: Vec<_> =
+                    load_hot_set(&context, branch, lsn, order).await?.into_iter().map(|page| page.key).collect();
                 let is_within_limit = keys.len() <= limits.max_page_count;
                 keys.truncate(limits.max_page_count.min(capacity_pages));
                 stopwatch.finish_phase("list");

@@ -59,6 +59,8 @@ pub(crate) struct CacheSet {
     /// Counts the pages of long scans that found the set full.
     scan_page_count: AtomicU8,
     usages: [AtomicU8; WAY_COUNT],
+    /// Reads by the backends of read-only endpoints. All are halved when one overflows, so old reads lose weight.
+    read_counts: [AtomicU8; WAY_COUNT],
     /// Part of each key's hash, so that a look-up reads few cache lines.
     tags: [AtomicU32; WAY_COUNT],
     keys: [[AtomicU32; 5]; WAY_COUNT],
@@ -171,6 +173,7 @@ impl LockedSlot<'_> {
             let way = self.set.choose_victim();
             self.set.tags[way].store(compute_tag(self.hash), Relaxed);
             self.set.usages[way].store(1, Relaxed);
+            self.set.read_counts[way].store(0, Relaxed);
             self.set.keys[way].iter().zip(encode_key(self.key)).for_each(|(word, value)| word.store(value, Relaxed));
             way
         });
@@ -190,6 +193,14 @@ impl LockedSlot<'_> {
         if let Some(way) = self.way.take() {
             self.set.tags[way].store(EMPTY_TAG, Relaxed);
         }
+    }
+
+    pub fn count_read(&self) {
+        let Some(read_count) = self.way.map(|way| &self.set.read_counts[way]) else { return };
+        if read_count.load(Relaxed) == u8::MAX {
+            self.set.read_counts.iter().for_each(|count| count.store(count.load(Relaxed).div_ceil(2), Relaxed));
+        }
+        read_count.fetch_add(1, Relaxed);
     }
 
     pub fn record_use(&self) {
@@ -237,7 +248,8 @@ impl SharedServer {
         })
     }
 
-    pub(super) fn visit_usages(&self, mut visit: impl FnMut(Key, u8)) -> Result<()> {
-        self.scan_sets(|set, way, key| visit(key, set.usages[way].load(Relaxed)))
+    /// `visit` gets each key with its usage and its read count.
+    pub(super) fn visit_usages(&self, mut visit: impl FnMut(Key, u8, u8)) -> Result<()> {
+        self.scan_sets(|set, way, key| visit(key, set.usages[way].load(Relaxed), set.read_counts[way].load(Relaxed)))
     }
 }

@@ -18,6 +18,8 @@ use super::cache::{KeyWords, MAX_USAGE, decode_key, encode_key};
 use crate::SharedServer;
 
 const BUFFER_LIST_NAME: &str = "buffers";
+/// PostgreSQL's highest usage count, less one pass of its clock sweep.
+const FREQUENT_BUFFER_USAGE: u32 = 4;
 
 /// The agent may be root, and the PostgreSQL user can replace any file of its server.
 fn read_without_symlinks(path: &Path) -> io::Result<Vec<u8>> {
@@ -44,6 +46,32 @@ impl BufferedPage {
     }
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct HotPage {
+    pub key: Key,
+    /// The number of bits in the estimated count of reads through read-only endpoints.
+    pub read_level: u8,
+}
+
+struct PageUsage {
+    key: Key,
+    score: u32,
+    read_count: u8,
+}
+
+impl PageUsage {
+    /// Hits in `shared_buffers` have no known endpoint. They count fully for a page that a read-only endpoint has read
+    /// from the cache, and otherwise as one read if they are frequent.
+    fn compute_read_level(&self) -> u8 {
+        let buffer_usage = self.score.saturating_sub(MAX_USAGE.into());
+        let read_count = match self.read_count {
+            0 => u32::from(buffer_usage >= FREQUENT_BUFFER_USAGE),
+            read_count => buffer_usage.saturating_add(read_count.into()),
+        };
+        (u32::BITS - read_count.leading_zeros()) as u8
+    }
+}
+
 impl SharedServer {
     pub fn save_buffer_list(&self, buffers: &[BufferedPage]) -> Result<()> {
         let temporary_path = self.directory.join(format!("{BUFFER_LIST_NAME}.{}", std::process::id()));
@@ -55,7 +83,7 @@ impl SharedServer {
 
     /// Returns pages hottest first, and in key order within one rank. It includes `shared_buffers` as of the last
     /// [`LIST_BUFFERS_SQL`](crate::LIST_BUFFERS_SQL).
-    pub fn list_hot_pages(&self, max_page_count: usize) -> Result<Vec<Key>> {
+    pub fn list_hot_pages(&self, max_page_count: usize) -> Result<Vec<HotPage>> {
         let buffer_list = match read_without_symlinks(&self.directory.join(BUFFER_LIST_NAME)) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
             result => result.add_context(|| "reading the list of buffers")?,
@@ -67,12 +95,18 @@ impl SharedServer {
         };
         let mut pages: Vec<_> = (buffer_list.chunks_exact(size_of::<BufferedPage>()))
             .map(|bytes| BufferedPage::read_from_bytes(bytes).expect("the chunk has the size of the type"))
-            .map(|buffer| (buffer.compute_score(), decode_key(buffer.key)))
+            .map(|buffer| PageUsage { key: decode_key(buffer.key), score: buffer.compute_score(), read_count: 0 })
             .collect();
-        self.visit_usages(|key, usage| pages.push((usage.into(), key)))?;
-        pages.sort_unstable_by_key(|(score, key)| (*key, Reverse(*score)));
-        pages.dedup_by_key(|(_, key)| *key);
-        pages.sort_by_key(|(score, _)| Reverse(*score));
-        Ok(pages.into_iter().map(|(_, key)| key).take(max_page_count).collect())
+        self.visit_usages(|key, usage, read_count| pages.push(PageUsage { key, score: usage.into(), read_count }))?;
+        pages.sort_unstable_by_key(|page| (page.key, Reverse(page.score)));
+        pages.dedup_by(|next, kept| {
+            if next.key == kept.key {
+                kept.read_count = kept.read_count.max(next.read_count);
+            }
+            next.key == kept.key
+        });
+        pages.sort_by_key(|page| Reverse(page.score));
+        let build_page = |page: &PageUsage| HotPage { key: page.key, read_level: page.compute_read_level() };
+        Ok(pages.iter().map(build_page).take(max_page_count).collect())
     }
 }

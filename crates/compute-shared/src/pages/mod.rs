@@ -35,7 +35,7 @@ pub(crate) use self::cache::{CacheFiles, CacheSet};
 use self::cache::{LockedSlot, hash_words};
 use self::fetcher::FetchedPage;
 pub use self::fetcher::ReadClass;
-pub use self::hot_set::BufferedPage;
+pub use self::hot_set::{BufferedPage, HotPage};
 pub(crate) use self::last_written::WriteRecord;
 pub use self::loader::PageLoader;
 use self::local_state::{LocalState, extract_local_state};
@@ -57,6 +57,7 @@ pub trait Backend {
     fn is_xid_running(&self, xid: Xid) -> bool;
     /// Returns whether a read that is waiting for an unavailable page server should fail.
     fn is_cancelled(&self) -> bool;
+    fn serves_read_only_endpoint(&self) -> bool;
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -129,11 +129,16 @@ impl<'a> PageReader<'a> {
         let miss_count = read.list_missing_pages()?.len();
         let counters = &server.get_header().pages.counters;
         counters.hit_count.fetch_add((page_count - miss_count) as u64, Relaxed);
-        if miss_count == 0 {
-            return Ok(());
+        if miss_count > 0 {
+            counters.miss_count.fetch_add(miss_count as u64, Relaxed);
+            fetch_goal(&mut self.fetcher, &mut read, || backend.is_cancelled())?;
         }
-        counters.miss_count.fetch_add(miss_count as u64, Relaxed);
-        fetch_goal(&mut self.fetcher, &mut read, || backend.is_cancelled())
+        // A scan reads ahead, so it gains little from warming.
+        if access == Access::Random && backend.serves_read_only_endpoint() {
+            (0..page_count)
+                .try_for_each(|index| server.lock_slot(&read.get_key(index)).map(|slot| slot.count_read()))?;
+        }
+        Ok(())
     }
 
     /// Like `read_pages`, and also requests `next_keys`, which a sequential reader needs next.

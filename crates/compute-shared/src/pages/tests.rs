@@ -323,6 +323,26 @@ fn loader_fills_the_cache() {
     assert_eq!(server.get_statistics().miss_count, 0);
 }
 
+fn list_hot_keys(server: &TestServer, max_page_count: usize) -> Vec<Key> {
+    server.list_hot_pages(max_page_count).unwrap().iter().map(|page| page.key).collect()
+}
+
+#[test]
+fn read_levels_count_only_the_reads_of_read_only_endpoints() {
+    let server = start_with_pages(3);
+    let mut reader = PageReader::new(&server);
+    for (block, read_count, is_read_only) in [(0, 20, false), (1, 300, true), (2, 1, true)] {
+        let mut backend = MockBackend::new(&server);
+        backend.is_read_only = is_read_only;
+        for _ in 0..read_count {
+            read_page(&mut reader, block, &backend).unwrap();
+        }
+    }
+    let pages = server.list_hot_pages(3).unwrap();
+    let levels: Vec<_> = pages.iter().map(|page| (page.key.block, page.read_level)).collect();
+    assert_eq!(levels, [(0, 0), (1, 8), (2, 1)]);
+}
+
 #[test]
 fn hot_set_ranks_busy_buffers_first_and_lists_each_page_once() {
     let server = start_with_pages(3);
@@ -331,8 +351,8 @@ fn hot_set_ranks_busy_buffers_first_and_lists_each_page_once() {
         read_page(&mut reader, block, &backend).unwrap();
     }
     server.save_buffer_list(&[BufferedPage::new(&get_key(1), 5)]).unwrap();
-    assert_eq!(server.list_hot_pages(10).unwrap(), [1, 2, 0].map(get_key));
-    assert_eq!(server.list_hot_pages(1).unwrap(), [get_key(1)]);
+    assert_eq!(list_hot_keys(&server, 10), [1, 2, 0].map(get_key));
+    assert_eq!(list_hot_keys(&server, 1), [get_key(1)]);
 }
 
 #[test]
@@ -347,7 +367,7 @@ fn scan_keeps_hot_pages_cached_and_discards_outdated_readahead() {
         reader.read_pages(get_key(block), &mut [&mut page], Access::Scan, &backend).map(|()| page).unwrap()
     };
     assert!((0..300).all(|block| scan_page(&mut reader, block) == build_page(START_LSN, block)));
-    assert!(server.list_hot_pages(32).unwrap().contains(&get_key(399)));
+    assert!(list_hot_keys(&server, 32).contains(&get_key(399)));
 
     reader.prefetch_pages([get_key(300), get_key(301)].into_iter(), &backend);
     scan_page(&mut reader, 300);

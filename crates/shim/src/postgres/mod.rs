@@ -177,6 +177,10 @@ impl Backend for CurrentProcess {
         !is_in_recovery() && running::is_xid_running(xid)
     }
 
+    fn serves_read_only_endpoint(&self) -> bool {
+        crate::admission::is_read_only_endpoint()
+    }
+
     fn is_cancelled(&self) -> bool {
         read_global!(QueryCancelPending) != 0 || read_global!(ProcDiePending) != 0
     }
