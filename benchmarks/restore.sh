@@ -1,20 +1,72 @@
 #!/usr/bin/env bash
-# Measures restores while the parent takes 12,000 write transactions per second: the time to full speed, the time to
-# resolve a target to an LSN, and the first read of a hot page. SIZE is also the size of the hot set, if it fits in three
-# quarters of CACHE_SIZE. Arguments are those of `cluster up`: with `--set page_server.disk_cache_mb=256`, the target's
-# layers are only in the object store.
+# Measures restores and failovers under WRITE_RATE write transactions per second. CASES selects among:
+#
+#   restore           the time to full speed, once for each of WARMING_WAITS
+#   lost-page-server  the same, just after a page server is killed
+#   failover          each second's writes after the primary's host is killed
+#   latencies         the time to resolve a target to an LSN, and the first read of a hot page
+#
+# SIZE is also the size of the hot set, if it fits in three quarters of CACHE_SIZE. LINK_DELAY and LINK_BANDWIDTH emulate a
+# network. SCALED_SIZE=300GB slows the link until SIZE takes as long as that hot set does at LINK_BANDWIDTH, which is then
+# 400MB by default. Arguments are those of `cluster up`: with `--set page_server.disk_cache_mb=256`, the target's layers
+# are only in the object store.
 # shellcheck source=benchmarks/common.sh
 source "$(dirname "$0")/common.sh"
 logs=$BRANCHLINE_CLUSTER_DIR/logs
+size=${SIZE:-4GB}
+write_rate=${WRITE_RATE:-12000}
+read_rate=${READ_RATE:-3000}
+# Covers the warming and 10 s at full speed.
+recovery_seconds=20
+link_arguments=(${LINK_DELAY:+--link-delay "$LINK_DELAY"})
 
-# Arguments are the restore's name and further arguments of `restore`.
-time_full_speed() {
-  local restore="$BRANCHLINE restore shop --at '5s ago' --name $1 --route reads ${*:2} >/dev/null 2>&1"
-  run_orders shop --duration "${DURATION:-8s}" --readers 8 --event "$restore" |
-    grep -E 'control|event +writes|took|full speed|errors' | sed -E 's/, longest pause [0-9.]+ ms| \(.*//g'
+parse_megabytes() {
+  numfmt --from=iec --to-unit=Mi "${1%B}"
+}
+
+if [[ -n ${LINK_BANDWIDTH:-}${SCALED_SIZE:-} ]]; then
+  size_mb=$(parse_megabytes "$size")
+  scaled_mb=$(parse_megabytes "${SCALED_SIZE:-$size}")
+  bandwidth_mb=$(parse_megabytes "${LINK_BANDWIDTH:-400MB}")
+  link_arguments+=(--link-bandwidth "$((1024 * bandwidth_mb * size_mb / scaled_mb))kB")
+  # The traffic keeps its share of the link.
+  write_rate=$(((write_rate * size_mb + scaled_mb - 1) / scaled_mb))
+  read_rate=$(((read_rate * size_mb + scaled_mb - 1) / scaled_mb))
+  recovery_seconds=$((recovery_seconds + scaled_mb / bandwidth_mb))
+fi
+
+# Arguments are a command, and then those of `bench run`.
+measure_event() {
+  run_orders shop --duration "${DURATION:-${recovery_seconds}s}" --write-rate "$write_rate" ${WRITERS:+--writers "$WRITERS"} \
+    --event "$1" "${@:2}" | grep -E 'control|event +(reads|writes)|took|full speed|errors' | sed -E 's/ \(.*//'
   grep -h 'warmed the page cache' "$logs"/compute-agent-*.log | sort | tail -1 | grep -o 'warmed the.*' || true
+}
+
+# Arguments are a command that runs first, and further arguments of `restore`.
+time_full_speed() {
+  local name=restored-$RANDOM
+  measure_event "$1; $BRANCHLINE restore shop --at '5s ago' --name $name --route reads ${*:2} >/dev/null 2>&1" \
+    --readers "${READERS:-32}" --read-rate "$read_rate"
   "$BRANCHLINE" endpoint set shop reads --branch main &>/dev/null
-  "$BRANCHLINE" branch delete "shop/$1" &>/dev/null
+  "$BRANCHLINE" branch delete "shop/$name" &>/dev/null
+}
+
+time_failover() {
+  local agent timeline=$BRANCHLINE_CLUSTER_DIR/timeline.csv
+  agent=$("$BRANCHLINE" branch show shop | grep -om 1 'compute-agent-[0-9]*')
+  measure_event "kill -KILL $(get_node_pid "$agent")" --timeline-file "$timeline"
+  awk -F '[T:Z,]' -v rate="$write_rate" 'NR > 1 {
+      if (NR == 2) first = ($2 * 60 + $3) * 60 + $4
+      times[NR] = (($2 * 60 + $3) * 60 + $4 - first + 86400) % 86400
+      counts[NR] = $6
+      if (times[NR] - times[NR - 1] > pause) { pause = times[NR] - times[NR - 1]; pause_start = times[NR - 1] }
+    } END {
+      for (row = 2; row <= NR; row++) if (times[row] > pause_start) sums[last = int(times[row] - pause_start)] += counts[row]
+      printf "percent of the offered writes in each second:"
+      for (second = 0; second < last; second++) printf " %d", 100 * sums[second] / rate
+      print ""
+    }' "$timeline"
+  "$BRANCHLINE" cluster start-node "$agent" &>/dev/null
 }
 
 # Creates a branch at time $1, and prints the milliseconds in which the controller resolved that time.
@@ -55,19 +107,32 @@ time_hot_pages() {
   "$BRANCHLINE" branch delete shop/hot &>/dev/null
 }
 
-start_cluster --object-latency s3 "$@"
-load_database shop "${SIZE:-4GB}" --cache-size "${CACHE_SIZE:-6GB}"
-for wait in ${WARMING_WAITS:-default}; do
-  echo "== warming wait: $wait"
-  if [[ $wait == default ]]; then
-    time_full_speed "restored-$RANDOM"
-  else
-    time_full_speed "restored-$RANDOM" --max-warming-wait "$wait"
-  fi
+start_cluster --object-latency s3 ${link_arguments:+--link-delay 0s} "$@"
+load_database shop "$size" --cache-size "${CACHE_SIZE:-6GB}"
+((${#link_arguments[@]} == 0)) || start_cluster "${link_arguments[@]}"
+for case_name in ${CASES:-restore lost-page-server failover latencies}; do
+  echo "== $case_name"
+  case $case_name in
+    restore)
+      for wait in ${WARMING_WAITS:-default}; do
+        echo "warming wait: $wait"
+        if [[ $wait == default ]]; then time_full_speed true; else time_full_speed true --max-warming-wait "$wait"; fi
+      done
+      ;;
+    lost-page-server)
+      time_full_speed "kill -KILL $(get_node_pid page-server-2)"
+      "$BRANCHLINE" cluster start-node page-server-2 &>/dev/null
+      ;;
+    failover) time_failover ;;
+    latencies)
+      run_orders shop --duration 35s --write-rate "$write_rate" >/dev/null &
+      time_resolutions
+      time_hot_pages
+      wait $!
+      ;;
+    *)
+      echo "CASES has the unknown case $case_name" >&2
+      exit 2
+      ;;
+  esac
 done
-if [[ -z ${FULL_SPEED_ONLY:-} ]]; then
-  run_orders shop --duration 35s >/dev/null &
-  time_resolutions
-  time_hot_pages
-  wait $!
-fi
