@@ -3,7 +3,7 @@
 # shellcheck source=benchmarks/common.sh
 source "$(dirname "$0")/common.sh"
 
-start_cluster
+start_cluster "$@"
 "$BRANCHLINE" database create shop --cache-size 256MB >/dev/null
 run_sql shop "CREATE TABLE orders (id bigserial)" "DO \$\$ BEGIN FOR n IN 1..200 LOOP
   EXECUTE format('CREATE ROLE app_%1\$s LOGIN; CREATE SEQUENCE ids_%1\$s', n); END LOOP; END \$\$"
