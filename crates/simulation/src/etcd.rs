@@ -77,6 +77,23 @@ impl EtcdConnection {
         }
     }
 
+    /// Keeps `Defect::PurgeAncestors` out of stored records. The controller writes a listed record back when it deletes
+    /// an expired branch, and the oracle computes the expected pages from the stored ancestry.
+    async fn restore_stored_ancestry(&self, operations: &mut [Operation]) -> Result<()> {
+        let parse_branch =
+            |value: &[u8]| serde_json::from_slice::<BranchRecord>(value).expect("records are well-formed");
+        for operation in operations {
+            if let Operation::Put { key, value } = operation
+                && is_in_table::<BranchRecord>(key)
+                && let Some(stored) = self.store.get_entry(key).await?
+            {
+                let branch = BranchRecord { ancestry: parse_branch(&stored.value).ancestry, ..parse_branch(value) };
+                *value = serde_json::to_vec(&branch).expect("records serialize as JSON");
+            }
+        }
+        Ok(())
+    }
+
     fn is_condition_dropped(&self, condition: &Condition, written_keys: &[&str]) -> bool {
         let (Condition::HasRevision { key, .. } | Condition::Exists { key }) = condition;
         match self.defect {
@@ -116,8 +133,11 @@ impl Store for EtcdConnection {
     async fn commit_transaction(
         &self,
         mut conditions: Vec<Condition>,
-        operations: Vec<Operation>,
+        mut operations: Vec<Operation>,
     ) -> Result<Option<Revision>> {
+        if self.defect == Some(Defect::PurgeAncestors) {
+            self.restore_stored_ancestry(&mut operations).await?;
+        }
         conditions.retain(|condition| !self.is_condition_dropped(condition, &list_keys(&operations)));
         let (store, host) = (self.store.clone(), self.host);
         let keys = list_keys(&operations).join(" ");

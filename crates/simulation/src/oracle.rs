@@ -101,7 +101,11 @@ impl Oracle {
             require!(!self.purged_branches.contains(&id), "branch {name} returned after its purge");
             self.live_branches.insert(id, branch.value.clone());
         }
-        self.branches.insert(id, branch.value.clone());
+        let previous = self.branches.insert(id, branch.value.clone());
+        require!(
+            previous.is_none_or(|previous| previous.ancestry == branch.ancestry),
+            "the ancestry of {name} changed"
+        );
     }
 
     fn apply_log(&mut self, change: Change<LogRecord>) {
