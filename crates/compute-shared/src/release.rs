@@ -54,7 +54,6 @@ impl SharedServer {
         self.get_header().release.phase.load(SeqCst) >= RELEASED
     }
 
-    /// Call it after a change of the routing: the change then either is in `begin_release`'s result, or fails.
     pub(crate) fn check_not_released(&self) -> Result<()> {
         if self.is_released() { Err(Error::unavailable("the server has been replaced")) } else { Ok(()) }
     }

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release, SeqCst};
 use std::sync::atomic::{AtomicU64, fence};
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 use branchline_page_protocol::ShardRoutes;
 use branchline_types::{BranchId, Error, Result};
@@ -146,7 +147,13 @@ impl SharedServer {
             let version = routing.min_versions.entry(endpoint.to_owned()).or_default();
             *version = min_version.max(*version);
         })?;
-        self.check_not_released()
+        self.confirm_route_change()
+    }
+
+    /// Call it after the change. Only a lease proves that no other server accepts transactions, and that a later handover
+    /// carries the change.
+    fn confirm_route_change(&self) -> Result<()> {
+        self.wait_for_lease(Duration::ZERO, || false)
     }
 
     /// Call it before checking the write fence. Whoever sets a fence then either is seen, or sees this commit.
@@ -165,6 +172,6 @@ impl SharedServer {
     /// Has no effect after a call with a later `route_version`, or with the same one and a stricter `fence`.
     pub fn set_write_fence(&self, route_version: u64, fence: WriteFence) -> Result<()> {
         self.update_routing(|routing| routing.write_fence = routing.write_fence.max((route_version, fence)))?;
-        self.check_not_released()
+        self.confirm_route_change()
     }
 }
