@@ -92,6 +92,7 @@ pub fn open_file(path: DataPath, flags: OFlags, mode: Mode) -> CallResult<OwnedF
         })?;
     }
     let substitute = if is_read_only(flags) { wal_directory::open_substitute(path.relative)? } else { None };
+    let substitute = substitute.or_else(|| wal_directory::open_spare_segment(path.relative));
     let file = substitute.map_or_else(|| fs::open(path.original, flags, mode), Ok)?;
     let segment =
         path.relative.strip_prefix("pg_wal/").and_then(|name| get_server().get_segment_size().parse_file_name(name));

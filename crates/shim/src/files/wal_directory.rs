@@ -7,11 +7,12 @@ use std::io::Seek;
 use std::os::fd::OwnedFd;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
+use std::sync::Once;
 
 use branchline_compute_shared::{ARCHIVE_REQUEST, Backend, call_wal_service};
 use branchline_postgres_format::TimelineHistory;
 use branchline_types::Result;
-use rustix::fs::{MemfdFlags, memfd_create};
+use rustix::fs::{MemfdFlags, Mode, OFlags, memfd_create};
 
 use super::{CallResult, slot_files};
 use crate::postgres::{CurrentProcess, get_redo_lsn, get_wait_event, is_in_recovery, read_global, sys};
@@ -51,6 +52,24 @@ fn fetch_substitute(name: &str) -> Result<Option<File>> {
     Ok(Some(file))
 }
 
+/// Runs before a standby's startup process opens `path`, and returns the file if this function has opened it.
+///
+/// A promotion copies the last segment to a temporary file. Allocating that file's pages takes longer than the copy, so a
+/// spare file gets them when replay begins.
+pub fn open_spare_segment(path: &str) -> Option<OwnedFd> {
+    const SPARE_PATH: &str = "../shim/spare-segment";
+    static CREATION: Once = Once::new();
+    if read_global!(MyBackendType) != sys::B_STARTUP || !path.starts_with("pg_wal/") {
+        return None;
+    }
+    if !get_server().is_primary() {
+        let byte_count = get_server().get_segment_size().get_byte_count() as usize;
+        CREATION.call_once(|| drop(std::fs::write(SPARE_PATH, vec![0; byte_count])));
+    }
+    let is_replaced = path.starts_with("pg_wal/xlogtemp.") && std::fs::rename(SPARE_PATH, path).is_ok();
+    is_replaced.then(|| rustix::fs::open(path, OFlags::RDWR | OFlags::CLOEXEC, Mode::empty()).ok())?
+}
+
 pub fn prepare_rename(source: &str, target: &str) -> Result<()> {
     let Some(path) = target.strip_prefix("pg_wal/") else { return Ok(()) };
     match (
@@ -61,7 +80,10 @@ pub fn prepare_rename(source: &str, target: &str) -> Result<()> {
         (sys::B_ARCHIVER, Some(name)) => ARCHIVED_NAME.set(name.to_owned()),
         // A promotion's history file must not name the alias that was the recovery target.
         (sys::B_STARTUP, _) if TimelineHistory::parse_file_name(path).is_some() => {
-            std::fs::write(source, TimelineHistory::parse_file(&std::fs::read(source)?)?.encode_file())?;
+            let history = TimelineHistory::parse_file(&std::fs::read(source)?)?;
+            // ext4 starts a disk write when a truncated file is closed, and this runs in a swap's pause.
+            std::fs::remove_file(source)?;
+            std::fs::write(source, history.encode_file())?;
         }
         _ => {}
     }
