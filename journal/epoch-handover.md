@@ -1,0 +1,55 @@
+# Switching servers inside one epoch
+
+## Problem
+
+Between machines, a swap's pause had up to ten sequential round trips, and five or more of them were etcd's. At 3,000 TPS
+nothing committed for 54-75 ms, and a second order workload fell to 73-82%.
+
+The release also lost WAL. PostgreSQL does not flush a rollback, so a sequence's record could stay in the old server's
+buffers while another session returned the values that it covered. A test saw 8,073 after 8,183.
+
+## Options
+
+|Design|Round trips from the drain's end until the new server can commit|Verdict|
+|---|---|---|
+|Close the epoch and open the next in one etcd transaction, then read the routes|0.5, plus 2-3 for each of two etcd calls, plus the promotion's flushes|The old design|
+|Hand over the open epoch once its WAL is committed|0.5, plus 1 if unflushed WAL is left|Chosen|
+|Also hand over uncommitted chunks|0.5|Not built. Both processes would then wait for the same acknowledgements, and the standby would replay WAL that can be lost. The release took 0.9-1.2 ms in the measured swaps, so there was rarely such WAL|
+|Let the successor renew a lease in advance|The same|Not built. The first lease arrived within 0.1-0.3 ms of the promotion's end anyway|
+
+The successor keeps its predecessor's writer name in later epochs. A fence takes a new name as proof that the writer has
+read etcd again, which a successor has not. The route fences travel in the handover instead.
+
+## The old server after its release
+
+The first plan for the sequences was to refuse every commit, also those without an XID. That needs exceptions for the
+agent, exiting backends and parallel workers, and still shows values inside open transactions. Refusing *output* is one
+rule for all cases: whatever a client saw was inserted before the release, and so is covered by the flush after it.
+
+The first version of that rule also dropped a listener's pending notifications, silently. A backend whose last transaction
+ended before the release may now send.
+
+Readers of `reads` finish on the old server. They write WAL by pruning, and evicting a pruned page waits for its flush. So
+the server becomes a private fork: flushes return at once, and written pages go to the spill files. Dropping those pages
+instead was rejected, because autovacuum can be in the middle of a change of several pages.
+
+## What the checks found
+
+- The model check of the two roles failed at first. A successor whose epoch had been sealed could still confirm a route
+  change, while the restarted predecessor served the old route. A route change is now confirmed only under a valid lease.
+- The log's simulation runs a second time with frequent handovers. It must catch a predecessor that closes the epoch, and
+  a handover that is used twice.
+- The handover was first one `postcard` message. The log's record omits empty fields, which only JSON can read back.
+
+## The promotion
+
+With etcd gone, PostgreSQL's promotion was the largest part: 11-14 ms on virtual machines. `strace` showed no single cause:
+
+|Part|Change|
+|---|---|
+|Each flush waited for the quorum, because reading WAL suspends pipelined commits|The startup process is exempt|
+|The agent polled `pg_is_in_recovery()` in a loop|The startup process signals a futex when it exits|
+|The last segment is copied to newly allocated pages, and the history file was truncated and rewritten: 6.5 ms together|A spare file is allocated in advance, and the history file is replaced|
+|A multixact segment was fetched from a page server|The standby loads status files in advance|
+
+A hard link would avoid the copy, but recycling could then give one file the names of two future segments.
