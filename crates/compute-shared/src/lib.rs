@@ -78,6 +78,8 @@ pub const WRITE_STATISTICS_SQL: &str = "SET branchline.run_task = write_statisti
 pub const LIST_BUFFERS_SQL: &str = "SET branchline.run_task = list_buffers";
 /// Allocates all of the server's shared memory as huge pages. It requires a superuser.
 pub const USE_HUGE_PAGES_SQL: &str = "SET branchline.run_task = use_huge_pages";
+/// Fetches the newest segments of `pg_xact` and the other status files.
+pub const LOAD_STATUS_FILES_SQL: &str = "SET branchline.run_task = load_status_files";
 /// Makes a primary log a record that ends in a later WAL page. It requires a superuser.
 pub const FILL_WAL_PAGE_SQL: &str = "SET branchline.run_task = fill_wal_page";
 /// Logs the replication slots' latest positions. It requires a superuser.

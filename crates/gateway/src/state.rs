@@ -10,16 +10,6 @@ use crate::backend::{Backend, InternalRequests};
 use crate::protocol::{SqlResult, request};
 use crate::tracker::UnnamedStatement;
 
-const MAX_WARMED_STATEMENTS: usize = 32;
-
-/// Tells whether `text` is one statement that `EXPLAIN` accepts.
-fn is_plannable(text: &[u8]) -> bool {
-    let text = text.trim_ascii();
-    let keyword = text.split(|byte| !byte.is_ascii_alphabetic()).next().unwrap_or_default().to_ascii_lowercase();
-    let has_one_statement = !text.strip_suffix(b";").unwrap_or(text).contains(&b';');
-    has_one_statement && matches!(&keyword[..], b"select" | b"insert" | b"update" | b"delete" | b"merge" | b"with")
-}
-
 impl Backend {
     /// Returns no request if the backend has `state` already. If a request fails, the backend exits.
     pub fn build_restoration(&self, state: &SessionState, must_wait_for_promotion: bool) -> InternalRequests {
@@ -57,18 +47,14 @@ impl Backend {
         self.run_requests(&self.build_restoration(state, false)).await?.check_success()
     }
 
-    /// Analyzes and plans the prepared statements without running them, which fills the caches that their first executions
-    /// would otherwise fill right after a swap's pause (journal/connection-moves.md). One that fails is only not warmed.
-    pub async fn warm_statements(&mut self) -> SqlResult<()> {
-        let mut requests = InternalRequests::default();
-        for (name, statement) in self.state.statements.iter().take(MAX_WARMED_STATEMENTS) {
-            requests.messages.put_describe(name.to_bytes());
-            requests.end_batch();
-            if is_plannable(statement.text.to_bytes()) {
-                requests.put_query(&[b"EXPLAIN (GENERIC_PLAN) ", statement.text.to_bytes()].concat());
-            }
-        }
-        self.run_requests(&requests).await.map(drop)
+    /// Like `restore_state`, and also fills the caches that the first transactions would otherwise fill right after a
+    /// swap's pause (journal/backend-warming.md).
+    pub async fn restore_warm_state(&mut self, state: &SessionState) -> SqlResult<()> {
+        let mut changes = state.list_changes_since(&self.state);
+        changes.push(StateChange::CacheProfile(state.cache_profile.clone()));
+        // The connection can move again before this backend reports a profile.
+        self.state.cache_profile = state.cache_profile.clone();
+        self.run_requests(&self.append_changes(InternalRequests::default(), changes, false)).await?.check_success()
     }
 
     /// Returns false if this server cannot reproduce `statement` as it was described to the client.

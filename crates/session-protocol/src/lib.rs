@@ -13,9 +13,11 @@
 //! assert_eq!(state.list_changes_since(&SessionState::default()).len(), 1);
 //! ```
 
+mod profile;
 mod state;
 
 use branchline_types::{BranchId, Error, Result, Secret};
+pub use profile::{CacheProfile, CatalogEntry, CatalogKey, FunctionProfile, FunctionQuery, PlanHistory};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 pub use state::{

@@ -105,11 +105,16 @@ pub enum StateChange {
     Defaults(Vec<Setting>),
     Placeholders(Vec<CString>),
     Settings(Vec<Setting>),
-    Statement { name: CString, statement: Option<Arc<PreparedStatement>> },
+    Statement {
+        name: CString,
+        statement: Option<Arc<PreparedStatement>>,
+    },
     Sequences(SequenceValues),
     Channels(Vec<CString>),
     BlockingReason(Option<BlockingReason>),
     OpenTransaction(Option<OpenTransaction>),
+    /// In a restoration, it makes the backend warm its caches before it answers.
+    CacheProfile(Arc<[u8]>),
 }
 
 #[derive(Clone, Default)]
@@ -129,6 +134,8 @@ pub struct SessionState {
     pub blocking_reason: Option<BlockingReason>,
     /// `None` also for a transaction that a swap must wait for.
     pub open_transaction: Option<OpenTransaction>,
+    /// Empty, or an encoded [`CacheProfile`](crate::CacheProfile). Only spare backends receive it.
+    pub cache_profile: Arc<[u8]>,
 }
 
 impl SessionState {
@@ -150,6 +157,7 @@ impl SessionState {
             StateChange::Statement { name, statement } => self.statements.get(name) == statement.as_ref(),
             StateChange::Sequences(sequences) => self.sequences == *sequences,
             StateChange::Channels(channels) => self.channels == *channels,
+            StateChange::CacheProfile(profile) => self.cache_profile == *profile,
             StateChange::BlockingReason(reason) => self.blocking_reason == *reason,
             StateChange::OpenTransaction(transaction) => self.open_transaction == *transaction,
         }
@@ -167,6 +175,7 @@ impl SessionState {
             StateChange::Statement { name, statement: None } => drop(self.statements.remove(&name)),
             StateChange::Sequences(sequences) => self.sequences = sequences,
             StateChange::Channels(channels) => self.channels = channels,
+            StateChange::CacheProfile(profile) => self.cache_profile = profile,
             StateChange::BlockingReason(reason) => self.blocking_reason = reason,
             StateChange::OpenTransaction(transaction) => self.open_transaction = transaction,
         }

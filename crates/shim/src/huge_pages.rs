@@ -6,6 +6,8 @@ use std::ffi::{c_int, c_void};
 use std::ops::Range;
 use std::ptr;
 use std::sync::OnceLock;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use branchline_compute_shared::{Backend, HUGE_PAGE_BYTES, collapse_huge_page, map_aligned};
@@ -19,6 +21,8 @@ const MAX_INTERRUPTED_BACKEND_COUNT: c_int = 32;
 /// Most failures concern the buffers that are being filled at that moment.
 const RETRY_DELAY: Duration = Duration::from_millis(20);
 const MAX_ATTEMPT_COUNT: usize = 8;
+/// `has_huge_pages` tolerates the refusal of one page in this many.
+const REFUSAL_DIVISOR: usize = 32;
 
 /// Unset if PostgreSQL got reserved huge pages.
 static SEGMENT_ADDRESSES: OnceLock<Range<usize>> = OnceLock::new();
@@ -53,20 +57,35 @@ fn is_allocated(address: usize) -> bool {
     unsafe { libc::mincore(ptr::with_exposed_provenance_mut(address), 1, &mut flags) == 0 && flags & 1 != 0 }
 }
 
+/// Yields the start of each huge page that the shared memory can have.
+pub fn iterate_addresses() -> impl Iterator<Item = usize> {
+    let mappings = SEGMENT_ADDRESSES.get().cloned().into_iter().chain([get_server().get_addresses()]);
+    mappings.flat_map(|range| (range.start..range.end - range.len() % HUGE_PAGE_BYTES).step_by(HUGE_PAGE_BYTES))
+}
+
+fn get_collapse_flag() -> &'static AtomicBool {
+    // SAFETY: the first call allocates the byte from the zeroed reserve of PostgreSQL's shared memory.
+    unsafe { &*sys::ShmemInitStruct(c"Branchline Huge Pages".as_ptr(), 1, &mut false).cast() }
+}
+
+/// Tells whether `collapse_shared_memory` has succeeded for nearly all pages.
+pub fn has_huge_pages() -> bool {
+    get_collapse_flag().load(Relaxed)
+}
+
 /// Allocates all of the server's shared memory.
 pub fn collapse_shared_memory() -> Result<(), String> {
     // SAFETY: the caller is a backend, and zero selects all databases.
     let is_busy = unsafe { sys::CountDBBackends(0) } > MAX_INTERRUPTED_BACKEND_COUNT;
-    let mappings = SEGMENT_ADDRESSES.get().cloned().into_iter().chain([get_server().get_addresses()]);
-    let mut addresses: Vec<_> = mappings
-        .flat_map(|range| (range.start..range.end - range.len() % HUGE_PAGE_BYTES).step_by(HUGE_PAGE_BYTES))
-        .collect();
+    let mut addresses: Vec<_> = iterate_addresses().collect();
+    let max_refusal_count = addresses.len() / REFUSAL_DIVISOR;
     let mut last_error = String::new();
     for _ in 0..MAX_ATTEMPT_COUNT {
         addresses.retain(|&address| {
             let is_skipped = CurrentProcess.is_cancelled() || is_busy && is_allocated(address);
             !is_skipped && collapse_huge_page(address).map_err(|error| last_error = error.to_string()).is_err()
         });
+        get_collapse_flag().fetch_or(!is_busy && addresses.len() <= max_refusal_count, Relaxed);
         if addresses.is_empty() {
             return Ok(());
         }

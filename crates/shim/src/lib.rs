@@ -41,3 +41,4 @@ mod system_v_memory;
 mod tasks;
 mod unlogged;
 mod wal_sender;
+mod warming;

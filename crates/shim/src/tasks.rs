@@ -32,6 +32,7 @@ unsafe extern "C" fn run_task(value: *mut *mut c_char, _: *mut *mut c_void, sour
     finish_setting_check(match unsafe { borrow_text(*value) } {
         b"list_buffers" => get_server().save_buffer_list(&list_buffers()).map_err(|error| error.message),
         b"evict_pages" => get_server().evict_all_pages().map_err(|error| error.message),
+        b"load_status_files" => crate::warming::load_status_files().map_err(|error| error.to_string()),
         b"use_huge_pages" => crate::huge_pages::collapse_shared_memory(),
         b"flush_unlogged" => {
             crate::unlogged::flush_buffers();

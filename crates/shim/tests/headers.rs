@@ -16,7 +16,10 @@ const HEADERS: &str = "postgres.h access/genam.h access/relscan.h access/table.h
     access/xlogrecovery.h catalog/pg_control.h executor/executor.h libpq/libpq-be.h miscadmin.h pgstat.h \
     storage/buf_internals.h storage/ipc.h storage/procarray.h tcop/pquery.h tcop/utility.h utils/guc_tables.h \
     catalog/dependency.h catalog/partition.h commands/dbcommands.h utils/lsyscache.h utils/pgstat_internal.h \
-    catalog/objectaccess.h utils/fmgroids.h utils/rel.h";
+    catalog/objectaccess.h utils/fmgroids.h utils/rel.h \
+    access/nbtree.h access/relation.h access/tableam.h access/visibilitymap.h commands/proclang.h executor/spi_priv.h \
+    nodes/nodeFuncs.h optimizer/planner.h partitioning/partdesc.h plpgsql.h storage/freespace.h utils/catcache.h \
+    utils/partcache.h";
 
 /// Translates a Rust type such as `*mut *const c_char`. The empty string stands for no return type.
 fn translate_type(rust_type: &str) -> String {
@@ -37,6 +40,8 @@ fn translate_type(rust_type: &str) -> String {
         "usize" => "size_t",
         "config_generic" => "struct config_generic",
         "config_real" => "struct config_real",
+        "ResourceOwnerData" => "struct ResourceOwnerData",
+        "FunctionCallback" => "__typeof__(((PLpgSQL_plugin *) 0)->func_beg)",
         "PutMessageMethod" => "__typeof__(PqCommMethods->putmessage)",
         name => name,
     };
@@ -98,6 +103,12 @@ mod session_state {
     include!("../src/session_state/declarations.rs");
 }
 
+mod warming {
+    use super::*;
+
+    include!("../src/warming/declarations.rs");
+}
+
 #[test]
 fn declarations_match_the_server_headers() {
     let include_directory = install_postgres().unwrap().get_prefix().join("include");
@@ -111,7 +122,7 @@ fn declarations_match_the_server_headers() {
             "extern void fail_{index}(void) __attribute__((error({condition:?})));\nif (!({condition})) fail_{index}();\n"
         )
     };
-    let conditions = [list_conditions(), session_state::list_conditions()].concat();
+    let conditions = [list_conditions(), session_state::list_conditions(), warming::list_conditions()].concat();
     let checks: Vec<_> = conditions.iter().enumerate().map(format_check).collect();
     let functions = checks.iter().enumerate().map(|(index, check)| format!("void check_{index}(void) {{\n{check}}}\n"));
     fs::write(directory.path().join("check.c"), includes + &functions.collect::<String>()).unwrap();

@@ -41,3 +41,27 @@ async fn half_warm_server_keeps_the_complete_hot_set() {
     cluster.run_sql("shop", "SELECT").await;
     assert!(publish_hot_set(&cluster).await >= TABLE_PAGE_COUNT);
 }
+
+#[tokio::test]
+async fn replacement_has_its_status_files_before_the_switch() {
+    let cluster = TestCluster::start().await;
+    cluster.create_database("shop", &[]).await;
+    cluster.run_sql("shop", "CREATE TABLE items AS SELECT 1 AS id").await;
+    // Each subtransaction's lock forms a multixact. Their members fill more than one segment.
+    let create_multixacts = "DO $$ BEGIN FOR n IN 1..30000 LOOP
+        PERFORM FROM items FOR SHARE; BEGIN PERFORM FROM items FOR UPDATE; RAISE no_data_found;
+        EXCEPTION WHEN no_data_found THEN END; END LOOP; END $$";
+    cluster.run_sql("shop", create_multixacts).await;
+    cluster.run_json(&["swap", "shop"]).await;
+
+    let client = cluster.connect_to_branch("shop").await;
+    let count_members = async |multixact: u32| {
+        let query = format!("SELECT count(*) FROM pg_get_multixact_members('{multixact}')");
+        client.query_one(&query, &[]).await.unwrap().get::<_, i64>(0)
+    };
+    // This one is in the newest segment. Its query loads the catalog pages that the next one needs.
+    assert_eq!(count_members(29_999).await, 2);
+    client.batch_execute("SET statement_timeout = '30s'").await.unwrap();
+    cluster.kill_nodes(&cluster.list_node_names(Role::PageServer)).await;
+    assert_eq!(count_members(1).await, 2);
+}

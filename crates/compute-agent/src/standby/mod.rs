@@ -6,6 +6,7 @@ mod replication;
 
 use std::time::{Duration, Instant};
 
+use branchline_compute_shared::LOAD_STATUS_FILES_SQL;
 use branchline_metadata::records::ReaderPinRecord;
 use branchline_postgres_format::{ServerParameters, build_standby_start};
 use branchline_rpc::calls::agent::StandbyStatus;
@@ -91,6 +92,9 @@ impl Standby {
         let (shared, directory) = (server.shared.clone(), server.directory.clone());
         let subscription = agent.log.subscribe_wal(compute.branch, start.lsn);
         let feed = WalFeed::start(listener, FeedSource { subscription, control, start, shared, directory })?;
+        if let Err(error) = server.admin.execute_statements(LOAD_STATUS_FILES_SQL).await {
+            tracing::warn!(%error, "the standby will fetch its status files on demand");
+        }
         let (writer_connected_at, lag_marker) = (Instant::now(), (start.lsn, started_at));
         Ok(Self { server, feed, writer, session, writer_connected_at, started_at, warming_time: None, lag_marker })
     }

@@ -47,8 +47,12 @@ impl Preparation {
         self,
         previous: Option<SpareBackend>,
         target: Target,
-        state: SessionState,
+        mut state: SessionState,
     ) -> SqlResult<Backend> {
+        if !self.is_swap {
+            // A restored server has few pages yet, so loading a profile would delay the route by many round trips.
+            state.cache_profile = Arc::default();
+        }
         if let Some(previous) = previous
             && let Some(mut backend) = previous.into_backend(&target).await
             && backend.restore_state(&state).await.is_ok()
@@ -58,7 +62,7 @@ impl Preparation {
         let _permit = if self.is_swap { self.gateway.preparation_permits.acquire().await.ok() } else { None };
         let open_backend = async {
             let mut backend = Backend::open(target, &self.login).await?;
-            backend.restore_state(&state).await.map(|()| backend)
+            backend.restore_warm_state(&state).await.map(|()| backend)
         };
         let opened = open_backend.await;
         // A conflict with recovery cannot recur after the promotion.
@@ -67,8 +71,7 @@ impl Preparation {
             .err()
             .filter(|error| self.is_swap && !error.is_transient() && !error.has_code(sqlstate::SERIALIZATION_FAILURE));
         self.handle.progress.lock().login_refusal = refusal.map(|error| format!("the new server answered: {error}"));
-        let mut backend = opened?;
-        backend.warm_statements().await.map(|()| backend)
+        opened
     }
 }
 

@@ -11,3 +11,4 @@ mod raw_client;
 mod session_state;
 mod swapping;
 mod threads;
+mod warming;

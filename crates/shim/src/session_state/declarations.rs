@@ -74,11 +74,17 @@ declare_postgres_interface! {
         CachedPlanSource {
             raw_parse_tree: *mut RawStmt = 8, query_string: *const c_char = 24, param_types: *mut Oid = 40,
             num_params: c_int = 48, resultDesc: *mut TupleDescData = 96, context: *mut MemoryContextData = 104,
-            is_valid: bool = 171
+            is_valid: bool = 171, parserSetup: ParserSetupHook = 56, parserSetupArg: *mut c_void = 64,
+            cursor_options: c_int = 88, fixed_result: bool = 92, query_list: *mut List = 112, relationOids: *mut List = 120,
+            search_path: *mut SearchPathMatcher = 136, rewriteRoleId: Oid = 152, generic_cost: double = 192,
+            total_custom_cost: double = 200, num_custom_plans: i64 = 208, num_generic_plans: i64 = 216
         }
         ExprContext {}
         FmgrInfo { fn_addr: PGFunction = 0, fn_oid: Oid = 8 }
-        FunctionCallInfoBaseData { flinfo: *mut FmgrInfo = 0, resultinfo: *mut Node = 16, nargs: short = 30 }
+        FunctionCallInfoBaseData {
+            flinfo: *mut FmgrInfo = 0, context: *mut Node = 8, resultinfo: *mut Node = 16, fncollation: Oid = 24,
+            nargs: short = 30
+        }
         HASHCTL { keysize: usize = 32, entrysize: usize = 40 }
         HASH_SEQ_STATUS {}
         HTAB {}
@@ -95,6 +101,7 @@ declare_postgres_interface! {
         ReplicationSlotCtlData {}
         ReturnSetInfo { econtext: *mut ExprContext = 8, isDone: ExprDoneCond = 32 }
         ScanKeyData {}
+        SearchPathMatcher { schemas: *mut List = 0 }
         SnapshotData {}
         StringInfoData { data: *mut c_char = 0, len: c_int = 8 }
         SysScanDescData {}

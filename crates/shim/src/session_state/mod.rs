@@ -14,7 +14,7 @@ mod output;
 mod sequences;
 mod settings;
 mod statements;
-mod sys;
+pub mod sys;
 mod transaction;
 
 use std::ffi::{c_char, c_int, c_void};
@@ -27,10 +27,12 @@ use branchline_session_protocol::{
 };
 
 pub use self::builtin::BuiltinCall;
+pub use self::hash_table::HashTable;
 pub use self::sequences::flush_used_sequences;
 use crate::errors::{FEATURE_NOT_SUPPORTED, raise_error};
 use crate::postgres::{borrow_text, define_setting, read_global};
 use crate::startup::find_server;
+use crate::warming;
 
 const MAX_RESTORATION_BYTES: c_int = 256 << 20;
 
@@ -68,6 +70,7 @@ unsafe extern "C" fn start_reports(value: *const c_char, _: *mut c_void) {
         libraries::install_hooks();
         blocking::install_callback();
         transaction::install_callback();
+        warming::locate_catalog_caches();
         output::intercept_messages();
     }
 }
@@ -98,6 +101,7 @@ fn collect_changes(status: &[u8]) -> Vec<StateChange> {
     if status == b"I" {
         changes.push(StateChange::BlockingReason(blocking::find_reason()));
         changes.extend(channels::read_channels());
+        changes.extend(warming::read_profile());
     }
     changes.retain(|change| !reported_state.contains_change(change));
     changes.iter().for_each(|change| reported_state.apply_change(change.clone()));
@@ -148,6 +152,7 @@ fn restore_state() {
             StateChange::OpenTransaction(Some(OpenTransaction::Restartable { start_time, .. })) => {
                 transaction::restore_start_time(*start_time)
             }
+            StateChange::CacheProfile(profile) => warming::request_warming(profile),
             StateChange::BlockingReason(_) | StateChange::OpenTransaction(_) => {}
         }
     }

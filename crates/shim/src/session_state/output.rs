@@ -99,6 +99,7 @@ fn send_report(status: &[u8]) {
     }
     if status == b"I" {
         STATE.set(OutputState::Normal);
+        crate::warming::run_requested_warming();
     }
     statements::record_request_end();
     let changes = collect_changes(status);

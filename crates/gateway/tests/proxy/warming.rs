@@ -1,0 +1,154 @@
+//! What a spare backend has cached before its first transaction, and what its warming must not do.
+
+use branchline_gateway::Config;
+use branchline_rpc::calls::gateway::{HoldLimits, PrepareSwap, ResumeConnections};
+use tokio_postgres::AsyncMessage;
+use tokio_postgres::error::SqlState;
+
+use crate::harness::*;
+
+/// Enough for the generic plans, and for a profile that is reported after them.
+const REPETITION_COUNT: usize = 32;
+
+async fn start_with_schema(schema_sql: &str) -> (Setup, Connection) {
+    let setup = Setup::start_with(Config::default(), &["--write-recovery-conf"]).await;
+    setup.servers[0].run_sql(schema_sql).unwrap();
+    let connection = setup.connect().await;
+    (setup, connection)
+}
+
+async fn repeat_sql(connection: &Connection, sql: &str) {
+    for _ in 0..REPETITION_COUNT {
+        connection.run_sql(sql).await;
+    }
+}
+
+/// Returns the process ID of the only spare backend.
+async fn prepare_spare_backend(setup: &Setup) -> String {
+    let lsn = setup.servers[0].run_sql("select pg_logical_emit_message(false, '', '', true)").unwrap();
+    setup.wait_for_sql(1, &format!("pg_last_wal_replay_lsn() >= '{lsn}'")).await;
+    setup.send_call(PrepareSwap { branch: MAIN, replacement: setup.get_address(1), expires_after: TIMEOUT }).await;
+    setup.servers[1].run_sql("select pid from pg_stat_activity where client_addr is not null and pid <> pg_backend_pid() and backend_type = 'client backend' and query like '%UNLISTEN%'").unwrap()
+}
+
+async fn switch_servers(setup: &Setup, connection: &Connection, spare_pid: &str) {
+    setup.send_call(build_hold(HoldLimits::default(), TIMEOUT)).await;
+    setup.servers[1].run_sql("select pg_promote()").unwrap();
+    setup.send_call(ResumeConnections { branch: MAIN, server: Some(setup.get_address(1)) }).await;
+    assert_eq!(connection.query_text("select pg_backend_pid()").await, spare_pid);
+}
+
+async fn swap_servers(setup: &Setup, connection: &Connection) {
+    switch_servers(setup, connection, &prepare_spare_backend(setup).await).await;
+}
+
+async fn count_planner_runs(connection: &mut Connection, sql: &str) -> usize {
+    connection.run_sql(&format!("set local client_min_messages = log; set local debug_print_plan = on; {sql}")).await;
+    let events = std::iter::from_fn(|| connection.events.try_recv().ok());
+    events.filter(|event| matches!(event, Ok(AsyncMessage::Notice(notice)) if notice.detail().is_some_and(|plan| plan.split_whitespace().collect::<Vec<_>>().join(" ").contains(":rtekind 0")))).count()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn first_transaction_plans_no_statement_function_query_or_foreign_key_check() {
+    let (setup, mut connection) = start_with_schema(
+        "insert into items values (1);
+        create table orders (item int references items) partition by hash (item);
+        create table all_orders partition of orders for values with (modulus 1, remainder 0) with (autovacuum_enabled = off);
+        create table audit (item int) with (autovacuum_enabled = off);
+        create function audit_order() returns trigger language plpgsql security definer set search_path = public as $$
+            begin insert into audit values (new.item); return new; end $$;
+        create trigger audit_order before insert on orders for each row execute function audit_order();
+        create function add_orders(item_id int, note text) returns void language plpgsql as $$ begin
+            for line in 1..2 loop
+                if exists (select from items where id = item_id) then insert into orders values (item_id); end if;
+            end loop; end $$",
+    )
+    .await;
+    connection.run_sql("prepare add_order as select add_orders(id, '') from items where id = $1").await;
+    assert_eq!(count_planner_runs(&mut connection, "execute add_order(1)").await, 9);
+    repeat_sql(&connection, "execute add_order(1)").await;
+
+    swap_servers(&setup, &connection).await;
+    assert_eq!(count_planner_runs(&mut connection, "execute add_order(1)").await, 0);
+    let expected_row_count = 2 * (REPETITION_COUNT + 2);
+    assert_eq!(connection.query_text("select count(*) from audit").await, expected_row_count.to_string());
+    connection.run_sql("select pg_stat_force_next_flush()").await;
+    assert_eq!(connection.query_text("select sum(xact_rollback) from pg_stat_database").await, "0");
+    let error = connection.client.batch_execute("insert into orders values (2)").await.unwrap_err();
+    assert_error(&error, &SqlState::FOREIGN_KEY_VIOLATION, "orders_item_fkey");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn first_unprepared_statement_reads_no_catalog() {
+    let (setup, connection) = start_with_schema("create table notes (id serial primary key, body text) with (autovacuum_enabled = off); create index on notes (body)").await;
+    let count_scans = "(select sum(pg_stat_get_xact_numscans(id::oid)) from generate_series(1, 9999) id)";
+    let sql = format!(
+        "do $$ begin perform set_config('test.scan_count', {count_scans}::text, true); end $$;
+        insert into notes (body) values (md5(now()::text)); update notes set body = upper(body) where id = 1;
+        select {count_scans} - current_setting('test.scan_count')::numeric"
+    );
+    assert_ne!(connection.query_text(&sql).await, "0");
+    repeat_sql(&connection, &sql).await;
+    swap_servers(&setup, &connection).await;
+    assert_eq!(connection.query_text(&sql).await, "0");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn warming_runs_no_function_of_a_user() {
+    // A session-level advisory lock is an effect that a standby allows, and that outlasts a rollback.
+    let (setup, connection) = start_with_schema(
+        "create function lock_in_sql() returns bool immutable language sql return pg_try_advisory_lock(1);
+        create function lock_in_c(bigint) returns bool immutable language internal as 'pg_try_advisory_lock_int8';
+        create function lock_in_plpgsql() returns bool immutable language plpgsql as $$
+            declare is_locked bool := pg_try_advisory_lock(3); begin perform from items; return is_locked; end $$",
+    )
+    .await;
+    for (index, call) in ["lock_in_sql()", "lock_in_c(2)", "lock_in_plpgsql()"].iter().enumerate() {
+        connection.run_sql(&format!("prepare lock_{index} as select {call}")).await;
+    }
+    repeat_sql(&connection, "execute lock_0; execute lock_1; execute lock_2; select pg_advisory_unlock_all()").await;
+    swap_servers(&setup, &connection).await;
+    let count_locks = "select count(*) from pg_locks where locktype = 'advisory'";
+    assert_eq!(connection.query_text(count_locks).await, "0");
+    connection.run_sql("execute lock_0; execute lock_1; execute lock_2").await;
+    assert_eq!(connection.query_text(count_locks).await, "3");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn functions_keep_the_types_that_only_a_real_call_determines() {
+    let (setup, connection) = start_with_schema(
+        "insert into items values (1);
+        create schema tenant; create domain tenant.amount as numeric; create domain public.amount as int;
+        create function convert_amount() returns text language plpgsql as $$
+            declare total amount := 1.25; begin return total; end $$;
+        create function format_item() returns text language plpgsql as $$ declare item record; result text; begin
+            select * into item from items limit 1;
+            item := (select items from items where id = item.id);
+            select to_json(item) into result from items; return result; end $$",
+    )
+    .await;
+    let amount_sql = "set local search_path = tenant, public; select convert_amount()";
+    repeat_sql(&connection, &format!("select format_item(); {amount_sql}")).await;
+    swap_servers(&setup, &connection).await;
+    assert_eq!(connection.query_text(amount_sql).await, "1.25");
+    assert_eq!(connection.query_text("select format_item()").await, r#"{"id":1}"#);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn locked_and_dropped_tables_leave_only_their_own_statements_cold() {
+    let (setup, mut connection) = start_with_schema("create table locked (); create table dropped ()").await;
+    connection.run_sql("prepare a as table locked; prepare b as table dropped; prepare c as table items").await;
+    connection.run_sql("set default_transaction_isolation = serializable").await;
+    repeat_sql(&connection, "execute a; execute b; execute c").await;
+    let locker = Connection::open(&setup.servers[0].get_uri().parse().unwrap()).await.unwrap();
+    locker.run_sql("drop table dropped").await;
+    locker.run_sql("begin; lock table locked").await;
+    let spare_pid = prepare_spare_backend(&setup).await;
+    assert_eq!(
+        setup.servers[1].run_sql(&format!("select count(*) from pg_locks where pid = {spare_pid}")).unwrap(),
+        "0"
+    );
+    switch_servers(&setup, &connection, &spare_pid).await;
+    assert_eq!(count_planner_runs(&mut connection, "execute c").await, 0);
+    assert_eq!(count_planner_runs(&mut connection, "execute a").await, 1);
+}
