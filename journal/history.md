@@ -44,6 +44,26 @@ A search by table is a scan, so it stops after 100,000 transactions and says whe
 ingest depend on where it had restarted, and could not give an exact count of the commits that stay behind after a route
 change. Now every commit stores about 40 bytes, and that count is the difference of two reads.
 
+## Runs of batches
+
+**Problem.** 200 transactions of 500 rows overwrote a table, and `history` listed nothing, because each was below the limit
+of 1,000 rows. The options were compared by reasoning; only the last was built, and its cost was not measured.
+
+|Option|Verdict|
+|---|---|
+|Lower the limit|200 entries, of which the default page shows the newest 50, and on-call needs the oldest|
+|Add up in each backend|Misses a shell loop that connects for each batch, and a swap restarts the sum with a wrong first XID|
+|Store every batch, and group them in the search|A steady batch job would displace real DDL from the ring, and make each search a long scan|
+|Add up in the first shard's ingest (chosen)|One value for each run, rewritten by each batch. It survives restarts, and a branch inherits the sum at its fork point|
+
+Ordinary traffic also rewrites a whole table in time, so a total cannot tell it from a mistake. The size of each transaction
+does, imperfectly: a batch changes 20 rows or more of one table. A loop over single rows stays invisible, and a regular batch
+job is listed once for each run. Where the grouping is in doubt it merges, because a first XID that is too early restores
+correct data, and one that is too late does not.
+
+The first version grouped only transactions below the limit, so 200 batches of 1,000 rows were still 200 entries. Grouping
+those too could hide one large mistake inside a regular job's run, so a much larger transaction starts a new run.
+
 ## Fencing the old branch
 
 A route change stopped new transactions but let open ones commit at any later time, so a write could be acknowledged on

@@ -7,11 +7,11 @@ use branchline_log::{CommitLocation, MAX_CLOCK_SKEW};
 use branchline_metadata::records::{BranchRecord, DatabaseRecord, ShardMapRecord};
 use branchline_rpc::Call;
 use branchline_rpc::calls::history::{
-    CommitRate, CountCommits, HistoryPage, LoggedXid, NotableCommit, SearchHistory, WidenXids,
+    BatchRun, CommitRate, CountCommits, HistoryPage, LoggedXid, NotableCommit, SearchHistory, WidenXids,
 };
 use branchline_types::{BranchId, DatabaseId, Error, ErrorKind, Lsn, Result, TableChange};
 
-use crate::api::{CommitRateChart, History, HistoryChange, HistoryEntry, HistoryQuery};
+use crate::api::{CommitRateChart, History, HistoryChange, HistoryEntry, HistoryQuery, HistoryRun};
 use crate::controller::{Controller, retry_until_timeout};
 use crate::targets;
 
@@ -39,12 +39,17 @@ pub async fn search_history(
     let logged_xid = query.xid.map(|xid| xid as u32);
     let search = SearchHistory { branch: branch.id, commit_times, table: query.table, xid: logged_xid, max_count };
     let Some(xid) = query.xid else {
-        let HistoryPage { mut commits, continue_until, rate } =
+        let HistoryPage { commits, runs, continue_until, rate } =
             call_first_shard(controller, database.id, &search).await?;
+        let mut entries = merge_entries(commits, runs);
         // The state before a commit at `oldest_time` is not retained.
-        commits.retain(|commit| commit.commit_time > oldest_time);
-        let xids = widen_xids(controller, commits.iter().map(|commit| locate_xid(branch, commit)).collect()).await?;
-        let transactions = std::iter::zip(commits, xids).map(|(commit, xid)| convert_commit(commit, xid)).collect();
+        entries.retain(|(commit, _)| commit.commit_time > oldest_time);
+        let continue_until = entries.get(max_count).map(|(commit, _)| commit.commit_time).or(continue_until);
+        entries.truncate(max_count);
+        let xids =
+            widen_xids(controller, entries.iter().map(|(commit, _)| locate_xid(branch, commit)).collect()).await?;
+        let transactions =
+            std::iter::zip(entries, xids).map(|((commit, run), xid)| convert_commit(commit, run, xid)).collect();
         return Ok(History { transactions, continue_until, commit_rate: convert_rate(rate) });
     };
 
@@ -55,9 +60,10 @@ pub async fn search_history(
     {
         let commit_times = end.commit_time - MAX_CLOCK_SKEW..=end.commit_time;
         let summary_search = SearchHistory { commit_times, ..search.clone() };
-        match call_first_shard(controller, database.id, &summary_search).await?.commits.pop() {
-            Some(commit) => {
-                transactions.push(convert_commit(NotableCommit { commit_time: end.commit_time, ..commit }, xid))
+        let page = call_first_shard(controller, database.id, &summary_search).await?;
+        match merge_entries(page.commits, page.runs).pop() {
+            Some((commit, run)) => {
+                transactions.push(convert_commit(NotableCommit { commit_time: end.commit_time, ..commit }, run, xid))
             }
             None if search.table.is_some() => {}
             None => transactions.push(HistoryEntry {
@@ -69,6 +75,7 @@ pub async fn search_history(
                 application_name: None,
                 changes: Vec::new(),
                 incomplete: true,
+                run: None,
             }),
         }
     }
@@ -77,6 +84,17 @@ pub async fn search_history(
             .await?
             .rate;
     Ok(History { transactions, continue_until: None, commit_rate: convert_rate(rate) })
+}
+
+/// Returns the commits and the runs' first commits, newest first.
+fn merge_entries(commits: Vec<NotableCommit>, runs: Vec<BatchRun>) -> Vec<(NotableCommit, Option<HistoryRun>)> {
+    let split_run = |BatchRun { first_commit, last_commit_time, transaction_count, .. }| {
+        (first_commit, Some(HistoryRun { transaction_count, last_commit_time }))
+    };
+    let mut entries: Vec<_> =
+        commits.into_iter().map(|commit| (commit, None)).chain(runs.into_iter().map(split_run)).collect();
+    entries.sort_by_key(|(commit, _)| std::cmp::Reverse(commit.lsn));
+    entries
 }
 
 fn locate_xid(branch: &BranchRecord, commit: &NotableCommit) -> LoggedXid {
@@ -130,7 +148,11 @@ async fn call_first_shard<C: Call>(controller: &Controller, database: DatabaseId
     retry_until_timeout(SEARCH_TIMEOUT, call_owner).await
 }
 
-fn convert_commit(NotableCommit { commit_time, lsn, summary, .. }: NotableCommit, xid: u64) -> HistoryEntry {
+fn convert_commit(
+    NotableCommit { commit_time, lsn, summary, .. }: NotableCommit,
+    run: Option<HistoryRun>,
+    xid: u64,
+) -> HistoryEntry {
     let convert_change = |TableChange { action, table, row_count }| {
         let previous_value = row_count.filter(|_| action == TableChange::SETVAL_ACTION).map(|bits| bits as i64);
         HistoryChange { action, table, row_count: row_count.filter(|_| previous_value.is_none()), previous_value }
@@ -144,6 +166,7 @@ fn convert_commit(NotableCommit { commit_time, lsn, summary, .. }: NotableCommit
         application_name: Some(summary.application_name),
         changes: summary.changes.into_iter().map(convert_change).collect(),
         incomplete: summary.is_incomplete,
+        run,
     }
 }
 

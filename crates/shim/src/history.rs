@@ -1,4 +1,4 @@
-//! Makes each notable transaction log a summary of itself just before it commits or prepares.
+//! Makes each notable transaction, and each batch, log a summary of itself just before it commits or prepares.
 //!
 //! DDL is collected as it runs. Row counts come from PostgreSQL's own statistics of the transaction, which include
 //! triggers and cascades and exclude rolled-back subtransactions. An ordinary transaction costs one walk over the
@@ -10,15 +10,16 @@ use std::ffi::{c_char, c_int, c_void};
 use std::ptr;
 use std::sync::{Mutex, MutexGuard, OnceLock};
 
-use branchline_page_protocol::encode_transaction_summary;
+use branchline_page_protocol::{encode_batch_summary, encode_transaction_summary};
 use branchline_types::{TableChange, TransactionSummary};
 
 use crate::postgres::{borrow_text, get_setting, has_transaction_id, read_global, sys};
 
-/// A transaction that updates and deletes this many rows is notable.
-const LARGE_ROW_COUNT: i64 = 1000;
-/// So is one that updates and deletes this many rows of one table, if they are at least half of it.
+const LARGE_ROW_COUNT: i64 = TransactionSummary::NOTABLE_ROW_COUNT as i64;
+/// A transaction that updates and deletes this many rows of one table is notable if they are at least half of it.
 const MIN_ROW_COUNT: i64 = 100;
+/// Any other transaction that updates and deletes this many rows of one table is a batch. Page servers add batches up.
+const MIN_BATCH_ROW_COUNT: i64 = 20;
 /// Applies separately to changes that lose rows and to other DDL, so that the latter cannot displace the former.
 const MAX_CHANGES: usize = 100;
 const MAX_SEQUENCE_CHANGES: usize = 1000;
@@ -259,19 +260,37 @@ fn iterate_row_counts() -> impl Iterator<Item = RowCounts> + Clone {
     }
 }
 
-fn record_row_counts() {
-    if iterate_row_counts().map(RowCounts::get_total).sum::<i64>() < MIN_ROW_COUNT {
-        return;
+#[derive(Clone, Copy)]
+enum ChangeSize {
+    Ordinary,
+    Batch,
+    Notable,
+}
+
+fn classify_row_counts() -> ChangeSize {
+    let is_batch = |counts: RowCounts| counts.get_total() >= MIN_BATCH_ROW_COUNT;
+    // An ordinary transaction returns here, before any catalog look-up.
+    if !iterate_row_counts().any(is_batch)
+        && iterate_row_counts().map(RowCounts::get_total).sum::<i64>() < LARGE_ROW_COUNT
+    {
+        return ChangeSize::Ordinary;
     }
     let tables = iterate_row_counts().filter(|counts| counts.is_user_table());
     let is_most_of_table = |counts: RowCounts| {
         counts.get_total() >= MIN_ROW_COUNT && 2 * counts.get_total() >= estimate_row_count(counts.table)
     };
-    if tables.clone().map(RowCounts::get_total).sum::<i64>() < LARGE_ROW_COUNT && !tables.clone().any(is_most_of_table)
+    if tables.clone().map(RowCounts::get_total).sum::<i64>() >= LARGE_ROW_COUNT || tables.clone().any(is_most_of_table)
     {
-        return;
+        ChangeSize::Notable
+    } else if tables.clone().any(is_batch) {
+        ChangeSize::Batch
+    } else {
+        ChangeSize::Ordinary
     }
-    for RowCounts { mut table, updated, deleted } in tables {
+}
+
+fn record_row_counts() {
+    for RowCounts { mut table, updated, deleted } in iterate_row_counts().filter(|counts| counts.is_user_table()) {
         // SAFETY: the transaction is still in progress, and has a lock on the table.
         unsafe {
             // Users know a partition's rows by the name of the partitioned table.
@@ -289,14 +308,20 @@ fn record_row_counts() {
 }
 
 fn log_summary() {
-    record_row_counts();
-    if lock_collector().changes.is_empty() {
-        return;
+    let has_ddl = !lock_collector().changes.is_empty();
+    let size = classify_row_counts();
+    let encode_summary = match size {
+        ChangeSize::Ordinary if !has_ddl => return,
+        ChangeSize::Batch if !has_ddl => encode_batch_summary,
+        _ => encode_transaction_summary,
+    };
+    if !matches!(size, ChangeSize::Ordinary) {
+        record_row_counts();
     }
     // SAFETY: the transaction has an XID, so the process can write WAL. The record's data outlives its insertion, and
     // the commit's flush covers it.
     unsafe {
-        let record = encode_summary(sys::get_database_name(read_global!(MyDatabaseId)));
+        let record = encode_summary(&take_summary(sys::get_database_name(read_global!(MyDatabaseId))));
         let record = std::mem::ManuallyDrop::new(record);
         sys::XLogBeginInsert();
         sys::XLogRegisterData(record.as_ptr().cast(), record.len() as u32);
@@ -305,18 +330,18 @@ fn log_summary() {
     }
 }
 
-unsafe fn encode_summary(database: *const c_char) -> Vec<u8> {
+unsafe fn take_summary(database: *const c_char) -> TransactionSummary {
     let mut collector = lock_collector();
     let convert_change =
         |Change { action, table, row_count, .. }| TableChange { action: action.to_owned(), table, row_count };
-    encode_transaction_summary(&TransactionSummary {
+    TransactionSummary {
         // SAFETY: the caller passes null or a C string.
         database: unsafe { copy_text(database) },
         role: get_setting("session_authorization"),
         application_name: get_setting("application_name"),
         changes: collector.changes.drain(..).map(convert_change).collect(),
         is_incomplete: collector.is_incomplete,
-    })
+    }
 }
 
 extern "C" fn handle_transaction_event(event: sys::XactEvent, _: *mut c_void) {

@@ -32,6 +32,9 @@ impl TableChange {
 }
 
 impl TransactionSummary {
+    /// A transaction, or a run of batches, that updates and deletes this many rows is notable.
+    pub const NOTABLE_ROW_COUNT: u64 = 1000;
+
     /// `name` may omit the schema, and its case is ignored. An incomplete summary matches every name.
     pub fn may_change_table(&self, name: &str) -> bool {
         let is_match = |table: &str| {

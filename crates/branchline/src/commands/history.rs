@@ -85,6 +85,10 @@ fn format_rows(entry: &HistoryEntry) -> Vec<[String; 8]> {
     } else if entry.incomplete || entry.changes.len() > MAX_SHOWN_CHANGES {
         cells.push(["(more in --json)".to_owned(), String::new(), String::new()]);
     }
+    if let Some(run) = &entry.run {
+        let [_, _, row_count] = &mut cells[0];
+        *row_count += &format!(" in {} transactions, until {}", run.transaction_count, run.last_commit_time);
+    }
     let names = [&entry.database, &entry.role, &entry.application_name].map(format_name);
     let mut identity = Some((entry.commit_time.to_string(), entry.xid.to_string(), names));
     let build_row = |[action, table, row_count]: [String; 3]| {

@@ -123,3 +123,62 @@ async fn history_is_searchable_and_follows_fork_points() {
     assert_eq!(describe_history(&cluster, &["shop", "--table=table_0"]).await, expected[..1]);
     println!("{}", cluster.run_command(&["history", "shop/before", "--limit=3"]).await.stdout);
 }
+
+#[tokio::test]
+async fn run_of_batches_is_one_entry_with_its_first_xid() {
+    let cluster = TestCluster::start().await;
+    cluster.create_database("shop", &[]).await;
+    let setup = "CREATE TABLE orders AS SELECT generate_series(0, 99999) AS id, 1 AS total, 0 AS views;
+        CREATE INDEX ON orders (id); SELECT pg_stat_force_next_flush(); ANALYZE orders";
+    cluster.run_sql("shop", setup).await;
+    let start_time = cluster.run_sql("shop", "SELECT now()").await;
+    let arguments = ["shop", "--since", &start_time];
+    let ordinary_update = "UPDATE orders SET views = views + 1 WHERE id >= 99990;";
+    cluster.run_sql("shop", &ordinary_update.repeat(150)).await;
+    assert_eq!(describe_history(&cluster, &arguments).await, [""; 0]);
+
+    let build_batch =
+        |index: u32| format!("UPDATE orders SET total = 0 WHERE id >= {index} * 500 AND id < {index} * 500 + 500;");
+    let first_batch = format!("BEGIN; {} SELECT pg_current_xact_id(); COMMIT", build_batch(0));
+    cluster.run_sql("shop", &first_batch.replace("COMMIT", "ROLLBACK")).await;
+    let first_xid = cluster.run_sql("shop", &first_batch).await;
+    cluster.run_sql("shop", &(1..100).map(|index| build_batch(index) + ordinary_update).collect::<String>()).await;
+    let middle_time = cluster.run_sql("shop", "SELECT now()").await;
+    cluster.run_json(&["branch", "create", "shop/middle"]).await;
+    cluster.run_json(&["gc", "shop"]).await;
+    cluster.kill_nodes(&cluster.list_node_names(Role::PageServer)).await;
+    cluster.start_all_nodes().await;
+    cluster.run_sql("shop", &(100..200).map(build_batch).collect::<String>()).await;
+
+    assert_eq!(describe_history(&cluster, &arguments).await, ["UPDATE public.orders 100000"]);
+    let entries = list_transactions(&cluster, &arguments).await;
+    assert_eq!(entries[0]["xid"].to_string(), first_xid);
+    assert_eq!(entries[0]["run"]["transaction_count"], 200);
+    assert_eq!(list_transactions(&cluster, &["shop", "--since", &middle_time, "--table=orders"]).await, entries);
+    assert_eq!(list_transactions(&cluster, &["shop", "--xid", &first_xid]).await, entries);
+    assert_eq!(describe_history(&cluster, &["shop/middle", "--limit=1"]).await, ["UPDATE public.orders 50000"]);
+    assert!(cluster.run_command(&["history", "shop"]).await.stdout.contains("100000 in 200 transactions"));
+    cluster.run_json(&["branch", "create", "shop/before", "--before-xid", &first_xid]).await;
+    assert_eq!(cluster.run_sql("shop/before", "SELECT sum(total), sum(views) FROM orders").await, "100000|1500");
+
+    // More clients than there are open runs commit one batch each, which closes the listed run.
+    let build_client =
+        |index| format!("SET application_name = client_{index}; UPDATE orders SET views = 0 WHERE id < 30;");
+    cluster.run_sql("shop", &(0..150).map(build_client).collect::<String>()).await;
+    assert_eq!(list_transactions(&cluster, &arguments).await, entries);
+}
+
+#[tokio::test]
+async fn large_batches_form_a_run_that_hides_no_larger_mistake() {
+    let cluster = TestCluster::start().await;
+    cluster.create_database("shop", &[]).await;
+    cluster.run_sql("shop", "CREATE TABLE orders AS SELECT generate_series(0, 59999) AS id, 1 AS total").await;
+    let build_batch = |index| format!("UPDATE orders SET total = 2 WHERE id / 1000 = {index};");
+    let mut statements: Vec<String> = (0..60).map(build_batch).collect();
+    statements.insert(30, "UPDATE orders SET total = 0 WHERE id < 9000;".to_owned());
+    cluster.run_sql("shop", &statements.concat()).await;
+    let expected = ["CREATE TABLE AS public.orders", "UPDATE public.orders 60000", "UPDATE public.orders 9000"];
+    assert_eq!(describe_history(&cluster, &["shop"]).await, expected);
+    let until = get_text(&cluster.run_json(&["history", "shop", "--limit=1"]).await["continue_until"]);
+    assert_eq!(describe_history(&cluster, &["shop", "--until", &until]).await, expected[..2]);
+}

@@ -50,6 +50,16 @@ pub struct HistoryEntry {
     pub changes: Vec<HistoryChange>,
     /// The transaction made more changes than are listed.
     pub incomplete: bool,
+    /// Present for a run of batches. `commit_time`, `xid` and `lsn` are then its first transaction's, and `changes` has
+    /// the row counts of the whole run.
+    pub run: Option<HistoryRun>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct HistoryRun {
+    pub transaction_count: u64,
+    #[schema(value_type = String, format = DateTime)]
+    pub last_commit_time: Timestamp,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]

@@ -7,10 +7,15 @@
 //! |---|---|---|
 //! | 0 | 0 | [`Counters`] |
 //! | 0 | 1 | The summaries of transactions that have not ended, by XID |
+//! | 0 | 2 | The same for batches |
+//! | 0 | 3 | The number of closed runs of batches |
+//! | 0 | 4 and up | The open `BatchRun`s |
 //! | 1 | A sequence number, modulo `COMMIT_CAPACITY` | `NotableCommit`, in log order |
 //! | 2, 3, 4 | An interval's number, modulo `INTERVAL_CAPACITY` | [`Interval`] of a second, a minute and an hour |
+//! | 5 | A sequence number, modulo `CLOSED_RUN_CAPACITY` | A closed, notable `BatchRun` |
 
 mod recorder;
+mod runs;
 mod search;
 mod xids;
 
@@ -33,6 +38,7 @@ const MICROS_PER_SECOND: i64 = 1_000_000;
 
 const COUNTERS_KEY: Key = build_key(0, 0);
 const PENDING_KEY: Key = build_key(0, 1);
+const PENDING_BATCHES_KEY: Key = build_key(0, 2);
 
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 struct Counters {

@@ -2,25 +2,75 @@
 
 use std::collections::BTreeMap;
 
-use branchline_page_protocol::decode_transaction_summary;
+use branchline_page_protocol::{decode_batch_summary, decode_transaction_summary};
 use branchline_page_store::{Branch, WriteBatch};
-use branchline_postgres_format::{Completion, Event, FIRST_NORMAL_XID, Record, ResourceManager, Xid};
+use branchline_postgres_format::{Event, FIRST_NORMAL_XID, Record, ResourceManager, Xid};
 use branchline_rpc::calls::history::NotableCommit;
 use branchline_types::{Lsn, Result, TransactionSummary};
 
+use super::runs::RunTable;
 use super::*;
+
+/// Summaries of transactions that are committing or prepared, so PostgreSQL's limits bound their number.
+struct PendingSummaries {
+    key: Key,
+    decode_summary: fn(&[u8]) -> Option<TransactionSummary>,
+    summaries: BTreeMap<Xid, TransactionSummary>,
+}
+
+impl PendingSummaries {
+    async fn load(
+        branch: &Branch,
+        lsn: Lsn,
+        key: Key,
+        decode_summary: fn(&[u8]) -> Option<TransactionSummary>,
+    ) -> Result<Self> {
+        Ok(Self { key, decode_summary, summaries: read_or_default(branch, key, lsn).await? })
+    }
+
+    /// Returns the summary of the transaction that `event` ends.
+    fn apply_event(
+        &mut self,
+        record: &Record,
+        event: &Event,
+        is_running: impl Fn(Xid) -> bool,
+        batch: &mut WriteBatch,
+    ) -> Option<TransactionSummary> {
+        let previous_count = self.summaries.len();
+        let mut ended_summary = None;
+        match event {
+            Event::Completion(completion) => ended_summary = self.summaries.remove(&completion.xid),
+            Event::None if record.header.resource_manager == ResourceManager::XLOG => {
+                self.summaries
+                    .extend((self.decode_summary)(record.main_data).map(|summary| (record.header.xid, summary)));
+            }
+            // A crash aborts transactions without a record. The checkpoint after it shows them as ended.
+            Event::Checkpoint { .. } => self.summaries.retain(|xid, _| is_running(*xid)),
+            _ => {}
+        }
+        if self.summaries.len() != previous_count {
+            put_value(batch, self.key, record.end_lsn, &self.summaries);
+        }
+        ended_summary
+    }
+}
 
 pub struct HistoryRecorder {
     counters: Counters,
-    /// Each belongs to a transaction that is committing or prepared, so PostgreSQL's limits bound their number.
-    pending: BTreeMap<Xid, TransactionSummary>,
+    pending_notable: PendingSummaries,
+    pending_batches: PendingSummaries,
+    runs: RunTable,
 }
 
 impl HistoryRecorder {
     pub async fn load(branch: &Branch, lsn: Lsn) -> Result<Self> {
-        let (counters, pending) =
-            tokio::try_join!(read_or_default(branch, COUNTERS_KEY, lsn), read_or_default(branch, PENDING_KEY, lsn))?;
-        Ok(Self { counters, pending })
+        let (counters, pending_notable, pending_batches, runs) = tokio::try_join!(
+            read_or_default(branch, COUNTERS_KEY, lsn),
+            PendingSummaries::load(branch, lsn, PENDING_KEY, decode_transaction_summary),
+            PendingSummaries::load(branch, lsn, PENDING_BATCHES_KEY, decode_batch_summary),
+            RunTable::load(branch, lsn)
+        )?;
+        Ok(Self { counters, pending_notable, pending_batches, runs })
     }
 
     /// `is_running` tells whether an XID is unfinished before `record`.
@@ -31,32 +81,21 @@ impl HistoryRecorder {
         is_running: impl Fn(Xid) -> bool,
         batch: &mut WriteBatch,
     ) {
-        let previous_count = self.pending.len();
-        match event {
-            Event::Completion(completion) => self.complete_transaction(completion, record.end_lsn, batch),
-            Event::None if record.header.resource_manager == ResourceManager::XLOG => {
-                self.pending
-                    .extend(decode_transaction_summary(record.main_data).map(|summary| (record.header.xid, summary)));
-            }
-            // A crash aborts transactions without a record. The checkpoint after it shows them as ended.
-            Event::Checkpoint { .. } => self.pending.retain(|xid, _| is_running(*xid)),
-            _ => {}
-        }
-        if self.pending.len() != previous_count {
-            put_value(batch, PENDING_KEY, record.end_lsn, &self.pending);
-        }
-    }
-
-    fn complete_transaction(&mut self, completion: &Completion, lsn: Lsn, batch: &mut WriteBatch) {
+        let notable_summary = self.pending_notable.apply_event(record, event, &is_running, batch);
+        let batch_summary = self.pending_batches.apply_event(record, event, &is_running, batch);
+        let Event::Completion(completion) = event else { return };
+        let lsn = record.end_lsn;
         let commit_time = self.counters.commit_time.max(completion.time);
         self.counters.commit_time = commit_time;
-        let summary = self.pending.remove(&completion.xid);
         if completion.is_commit && completion.xid >= FIRST_NORMAL_XID {
             self.count_commit(lsn, batch);
-            if let Some(summary) = summary {
-                let commit = NotableCommit { commit_time, xid: completion.xid, lsn, summary };
+            let build_commit = |summary| NotableCommit { commit_time, xid: completion.xid, lsn, summary };
+            if let Some(commit) = notable_summary.map(build_commit) {
                 put_value(batch, get_commit_key(self.counters.notable_count), lsn, &commit);
                 self.counters.notable_count += 1;
+                self.runs.add_commit(commit, true, batch);
+            } else if let Some(commit) = batch_summary.map(build_commit) {
+                self.runs.add_commit(commit, false, batch);
             }
         }
         put_value(batch, COUNTERS_KEY, lsn, &self.counters);

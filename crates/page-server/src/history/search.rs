@@ -4,7 +4,7 @@ use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
 use branchline_page_store::Branch;
-use branchline_rpc::calls::history::{CommitRate, CountCommits, HistoryPage, NotableCommit, SearchHistory};
+use branchline_rpc::calls::history::{BatchRun, CommitRate, CountCommits, HistoryPage, NotableCommit, SearchHistory};
 use branchline_types::{BranchId, Error, Lsn, Result, Timestamp};
 
 use super::*;
@@ -27,6 +27,11 @@ pub async fn count_commits(attachments: Arc<Attachments>, CountCommits { branch,
     Ok(Index::open(&attachments, branch, lsn).await?.counters.commit_count)
 }
 
+fn is_match(request: &SearchHistory, commit: &NotableCommit) -> bool {
+    request.xid.is_none_or(|xid| xid == commit.xid)
+        && request.table.as_ref().is_none_or(|table| commit.summary.may_change_table(table))
+}
+
 struct Index {
     branch: Branch,
     lsn: Lsn,
@@ -41,9 +46,22 @@ impl Index {
     }
 
     async fn build_page(&self, request: &SearchHistory) -> Result<HistoryPage> {
-        let ((commits, continue_until), rate) =
-            tokio::try_join!(self.find_commits(request), self.read_commit_rate(&request.commit_times))?;
-        Ok(HistoryPage { commits, continue_until, rate })
+        let (mut runs, rate) = tokio::try_join!(self.find_runs(request), self.read_commit_rate(&request.commit_times))?;
+        let (commits, continue_until) = self.find_commits(request, &runs).await?;
+        runs.retain(|run| continue_until.is_none_or(|time| run.first_commit.commit_time > time));
+        runs.truncate(request.max_count + 1);
+        Ok(HistoryPage { commits, runs, continue_until, rate })
+    }
+
+    async fn find_runs(&self, request: &SearchHistory) -> Result<Vec<BatchRun>> {
+        let mut runs = runs::read_notable_runs(&self.branch, self.lsn).await?;
+        runs.retain(|run| {
+            run.first_commit.commit_time <= *request.commit_times.end()
+                && run.last_commit_time >= *request.commit_times.start()
+                && is_match(request, &run.first_commit)
+        });
+        runs.sort_by_key(|run| std::cmp::Reverse(run.first_commit.lsn));
+        Ok(runs)
     }
 
     async fn read_commits(&self, sequence_numbers: impl Iterator<Item = u64>) -> Result<Vec<NotableCommit>> {
@@ -69,10 +87,14 @@ impl Index {
         Ok(first_number..unknown.start)
     }
 
-    async fn find_commits(&self, request: &SearchHistory) -> Result<(Vec<NotableCommit>, Option<Timestamp>)> {
-        let is_match = |commit: &NotableCommit| {
-            request.xid.is_none_or(|xid| xid == commit.xid)
-                && request.table.as_ref().is_none_or(|table| commit.summary.may_change_table(table))
+    /// Omits the commits that `runs` stand for.
+    async fn find_commits(
+        &self,
+        request: &SearchHistory,
+        runs: &[BatchRun],
+    ) -> Result<(Vec<NotableCommit>, Option<Timestamp>)> {
+        let is_listed = |commit: &NotableCommit| {
+            is_match(request, commit) && !runs.iter().any(|run| runs::is_part_of_run(run, commit))
         };
         let mut remaining = self.find_range_until(*request.commit_times.end()).await?.rev();
         let (mut matches, mut scan_length, mut scanned_count) = (Vec::new(), FIRST_SCAN_LENGTH, 0);
@@ -86,10 +108,10 @@ impl Index {
                 if commit.commit_time < *request.commit_times.start() {
                     return Ok((matches, None));
                 } else if scanned_count > MAX_SCANNED_COMMITS
-                    || (matches.len() == request.max_count && is_match(&commit))
+                    || (matches.len() == request.max_count && is_listed(&commit))
                 {
                     return Ok((matches, Some(commit.commit_time)));
-                } else if is_match(&commit) {
+                } else if is_listed(&commit) {
                     matches.push(commit);
                 }
             }

@@ -46,6 +46,9 @@ define_call!(SearchHistory => HistoryPage);
 pub struct HistoryPage {
     /// Newest first.
     pub commits: Vec<NotableCommit>,
+    /// The notable runs that overlap the searched times and began after `continue_until`, newest first. There are at
+    /// most `max_count` + 1, so that the caller can tell where to continue.
+    pub runs: Vec<BatchRun>,
     /// The search stopped early, at a commit of this time that it did not return.
     pub continue_until: Option<Timestamp>,
     pub rate: CommitRate,
@@ -58,6 +61,19 @@ pub struct NotableCommit {
     /// End of the commit record.
     pub lsn: Lsn,
     pub summary: TransactionSummary,
+}
+
+/// Transactions that one client committed in quick succession, each changing some rows of the same table.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct BatchRun {
+    /// Its summary has the row counts of the whole run.
+    pub first_commit: NotableCommit,
+    pub last_commit_time: Timestamp,
+    pub transaction_count: u64,
+    /// The row count of the largest transaction.
+    pub max_row_count: u64,
+    /// One of the transactions is notable by itself.
+    pub has_notable_commit: bool,
 }
 
 /// Counts of all write transactions' commits, in consecutive intervals that cover the searched times.
