@@ -3,7 +3,7 @@ rule_files: [alerts.yml]
 tests:
   - interval: 1m
     input_series:
-      - { series: branchline_unavailable_endpoints, values: 0x9 1x90 }
+      - { series: 'branchline_endpoint_available{database="shop", endpoint="writes"}', values: 1x9 0x90 }
       - { series: branchline_unreachable_nodes, values: 0x9 1x90 }
       - { series: branchline_log_degraded_epochs, values: 0x9 1x90 }
       - { series: branchline_log_journal_bytes, values: 10x9 60x90 }

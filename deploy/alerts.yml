@@ -3,7 +3,7 @@ groups:
   - name: branchline
     rules:
       - alert: EndpointUnavailable
-        expr: min(branchline_unavailable_endpoints) > 0
+        expr: max by (database, endpoint, branch) (branchline_endpoint_available) == 0
         for: 30s
         labels: { severity: page }
       - alert: ControllersDown

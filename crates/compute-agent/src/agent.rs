@@ -29,6 +29,7 @@ use crate::metrics::Metrics;
 use crate::primary::Primary;
 use crate::role::Assignment;
 use crate::routes::RouteTable;
+use crate::server_logs::ServerLogs;
 use crate::start_queue::StartQueue;
 use crate::storage_probes::StorageProbes;
 use crate::unlogged::StagingRegistry;
@@ -42,6 +43,7 @@ pub struct Agent {
     pub log: LogClient,
     pub metrics: Metrics,
     pub cache_memory: CacheMemory,
+    pub server_logs: ServerLogs,
     pub start_queue: StartQueue,
     pub warming_windows: Arc<WarmingWindows>,
     pub routes: RouteTable,
@@ -86,6 +88,7 @@ impl Agent {
             metrics,
             storage_probes: StorageProbes::new(log.clone(), context.rpc.clone(), shard_maps.clone()),
             cache_memory: CacheMemory::new(config.cache_memory_megabytes),
+            server_logs: ServerLogs::default(),
             start_queue: StartQueue::new(std::thread::available_parallelism()?.get()),
             warming_windows: Arc::new(WarmingWindows::new(context.issue_node_credential())),
             routes: RouteTable { shard_maps, nodes: log.get_nodes().clone() },

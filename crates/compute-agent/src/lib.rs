@@ -46,6 +46,7 @@ mod role;
 mod routes;
 mod segment_reader;
 mod server;
+mod server_logs;
 mod settings;
 mod slots;
 mod socket_filter;
@@ -102,6 +103,7 @@ pub async fn run_service(context: NodeContext, listeners: Listeners, config: Con
         _ = terminations.recv() => return Ok(()),
         _ = interrupts.recv() => return Ok(()),
     };
+    metrics::register_branch_metrics(&agent);
     let run_computes = async {
         tokio::select! {
             () = agent.follow_assignments() => {}

@@ -20,6 +20,7 @@ use tokio::sync::{oneshot, watch};
 use tokio::time::{sleep, timeout};
 use tracing::Instrument;
 
+use crate::server_logs::BranchLog;
 use crate::socket_filter::filter_sockets;
 
 /// The data directory as PostgreSQL's programs name it. The real path can be longer than a socket address, or lead
@@ -68,12 +69,13 @@ pub struct Postmaster {
 }
 
 impl Postmaster {
-    /// Runs `command` in `data_directory`, and copies its standard error to the agent's log. `server` decides which
-    /// sockets the processes may create.
+    /// Runs `command` in `data_directory`, and copies its standard error to the agent's log and to `log`. `server`
+    /// decides which sockets the processes may create.
     pub async fn spawn(
         mut command: Command,
         data_directory: &Path,
         server: Option<Weak<SharedServer>>,
+        log: Option<BranchLog>,
     ) -> Result<Self> {
         confine_command(&mut command, data_directory)?;
         let (log_reader, log_writer) = std::io::pipe()?;
@@ -103,8 +105,10 @@ impl Postmaster {
 
         let recent_log_lines = Arc::default();
         let (closed_sender, is_log_closed) = watch::channel(false);
-        let forwarder = forward_log(pipe::Receiver::from_owned_fd(log_reader.into())?, Arc::clone(&recent_log_lines));
-        tokio::spawn(async move { closed_sender.send_replace(forwarder.await.is_ok()) }.in_current_span());
+        let span = tracing::info_span!("server", name = log.as_ref().map(|log| tracing::field::display(&log.name)));
+        let forwarder =
+            forward_log(pipe::Receiver::from_owned_fd(log_reader.into())?, Arc::clone(&recent_log_lines), log);
+        tokio::spawn(async move { closed_sender.send_replace(forwarder.await.is_ok()) }.instrument(span));
         Ok(Self { pid, process, data_directory: data_directory.into(), exit_status, recent_log_lines, is_log_closed })
     }
 
@@ -170,13 +174,20 @@ impl Drop for Postmaster {
     }
 }
 
-async fn forward_log(source: pipe::Receiver, recent_lines: Arc<Mutex<VecDeque<String>>>) -> std::io::Result<()> {
+async fn forward_log(
+    source: pipe::Receiver,
+    recent_lines: Arc<Mutex<VecDeque<String>>>,
+    log: Option<BranchLog>,
+) -> std::io::Result<()> {
     let mut reader = BufReader::new(source);
     let mut bytes = Vec::new();
     while (&mut reader).take(MAX_LOG_LINE_BYTES).read_until(b'\n', &mut bytes).await? > 0 {
         let line = String::from_utf8_lossy(bytes.trim_ascii_end()).into_owned();
         bytes.clear();
         tracing::info!(target: "postgres", "{line}");
+        if let Some(log) = &log {
+            log.append_line(line.clone());
+        }
         if !DIAGNOSIS_MARKERS.iter().any(|marker| line.contains(marker)) {
             continue;
         }

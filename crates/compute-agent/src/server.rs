@@ -25,6 +25,7 @@ use crate::ignored_settings::{IgnoredSettings, list_user_assignments};
 use crate::isolation::UserAllocator;
 use crate::postmaster::{DATA_DIRECTORY_ALIAS, Postmaster};
 use crate::routes::RouteTable;
+use crate::server_logs::BranchLog;
 use crate::settings::Settings;
 use crate::trial_server::TrialServer;
 use crate::unlogged::{Staging, UnloggedFiles, UnloggedSender};
@@ -44,6 +45,7 @@ pub struct PreparedServer {
     ignored_settings: IgnoredSettings,
     shared_buffer_bytes: u64,
     is_token_branch: bool,
+    log: BranchLog,
     shared_guard: SharedServerGuard,
 }
 
@@ -138,6 +140,7 @@ impl PreparedServer {
             Ok(ignored_settings)
         })
         .await?;
+        let log = agent.server_logs.open_log(branch, format!("{}/{}", database.name, branch_record.name));
         let is_token_branch = branch_record.owner.is_some();
         Ok(Self {
             shared,
@@ -150,6 +153,7 @@ impl PreparedServer {
             ignored_settings,
             shared_buffer_bytes,
             is_token_branch,
+            log,
             shared_guard,
         })
     }
@@ -193,7 +197,9 @@ impl PreparedServer {
             Ok(command)
         })
         .await?;
-        let postmaster = Postmaster::spawn(command, &directory.get_data_path(), Some(Arc::downgrade(&shared))).await?;
+        let postmaster =
+            Postmaster::spawn(command, &directory.get_data_path(), Some(Arc::downgrade(&shared)), Some(self.log))
+                .await?;
         let admin = Arc::new(AdminSessions::new(directory.open_socket_directory()?, port, database.superuser));
         let readiness = postmaster.wait_until_ready().await;
         let assignments = list_user_assignments(&directory)?;

@@ -63,7 +63,7 @@ impl TrialServer {
         let address = Ipv4Addr::LOCALHOST.into();
         settings::add_managed_settings(&mut command, address, PORT, self.shared_buffer_bytes, &overrides);
         let admin = AdminSessions::new(self.directory.open_socket_directory()?, PORT, SUPERUSER.into());
-        let postmaster = Postmaster::spawn(command, &self.directory.get_data_path(), None).await?;
+        let postmaster = Postmaster::spawn(command, &self.directory.get_data_path(), None, None).await?;
         let check_server = async {
             postmaster.wait_until_ready().await?;
             admin.check_client_login().await?;

@@ -8,11 +8,12 @@ use branchline_rpc::calls::gateway::SyncDrain;
 use branchline_types::{Error, NodeName, Result};
 
 use crate::controller::{Controller, retry_until_timeout};
+use crate::drain_progress::describe_remaining_work;
 use crate::placement::{self, Candidates};
 use crate::request::RequestId;
 
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(60);
-const GATEWAY_CALL_TIMEOUT: Duration = Duration::from_secs(5);
+pub const GATEWAY_CALL_TIMEOUT: Duration = Duration::from_secs(5);
 const LOG_REPLICA_COUNT: usize = 3;
 
 pub async fn find_node(controller: &Controller, name: &str) -> Result<Versioned<NodeRecord>> {
@@ -55,7 +56,14 @@ pub async fn drain_node(controller: &Controller, request: &RequestId, name: &str
             Some(count) => Err(Error::unavailable(format!("node {name} is still draining, with {count} assignments"))),
         }
     };
-    retry_until_timeout(DRAIN_TIMEOUT, check_empty).await
+    let mut result = retry_until_timeout(DRAIN_TIMEOUT, check_empty).await;
+    if let Err(error) = &mut result
+        && let Some(node) = controller.nodes.get_record(&NodeName::from(name))
+        && let Ok(items) = describe_remaining_work(controller, &node).await
+    {
+        error.message.extend(items.iter().map(|item| format!("\n  waiting for {item}")));
+    }
+    result
 }
 
 /// Returns a drained node to service.

@@ -3,65 +3,19 @@
 use std::collections::HashMap;
 use std::time::Duration;
 
-use branchline_gateway::RouteName;
 use branchline_metadata::records::*;
 use branchline_metadata::{RecordKey, Versioned};
 use branchline_rpc::calls::page_server::GetLogicalSize;
-use branchline_types::{BranchId, Error, Result, Secret};
+use branchline_types::{BranchId, Error, Result};
 
 use crate::computes::RunningCompute;
 use crate::controller::{Controller, retry_until_timeout};
 use crate::placement::{self, Candidates};
 use crate::storage_size::get_storage_size;
+use crate::uris::format_direct_uri;
 use crate::{api, endpoints, targets};
 
 const SIZE_TIMEOUT: Duration = Duration::from_secs(30);
-
-/// A role and its password.
-type Login<'a> = (&'a str, Secret);
-
-pub fn get_superuser_login(database: &DatabaseRecord) -> Login<'_> {
-    (&database.superuser, database.superuser_password.clone())
-}
-
-fn format_uri((user, password): Login<'_>, hosts: &str, options: &api::UriQuery) -> String {
-    let encode = |text| percent_encoding::utf8_percent_encode(text, percent_encoding::NON_ALPHANUMERIC);
-    let credentials = match options.role.as_deref() {
-        Some(role) if role != user => encode(role).to_string(),
-        _ => format!("{}:{}", encode(user), encode(password.expose_value())),
-    };
-    format!("postgresql://{credentials}@{hosts}/{}", encode(options.database.as_deref().unwrap_or("postgres")))
-}
-
-/// Lists every gateway that is not draining, so that libpq fails over between them.
-pub fn build_gateway_uri(
-    controller: &Controller,
-    login: Login<'_>,
-    route: &RouteName,
-    options: &api::UriQuery,
-) -> Result<api::Uri> {
-    for (parameter, value) in [("database", &options.database), ("role", &options.role)] {
-        if let Some(name) = value.as_ref().filter(|name| name.is_empty() || name.contains('\0')) {
-            return Err(Error::invalid_input(format!("{parameter}={name:?} is not a PostgreSQL name")));
-        }
-    }
-    let nodes = controller.nodes.list_records(&());
-    let gateways = nodes.iter().filter(|node| node.role == NodeRole::Gateway && !node.is_draining);
-    let hosts = gateways.map(|gateway| gateway.data_address.as_str()).collect::<Vec<_>>().join(",");
-    if hosts.is_empty() {
-        return Err(Error::unavailable("the cluster has no gateway; start one with `branchline serve gateway`"));
-    }
-    // Without a timeout, a client waits on a silent gateway instead of trying the next.
-    let timeout = if hosts.contains(',') { "&connect_timeout=10" } else { "" };
-    let is_remote = |host: &str| !host.parse().is_ok_and(|address: std::net::SocketAddr| address.ip().is_loopback());
-    let has_remote_host = hosts.split(',').any(is_remote);
-    // A client that awaits an answer sends nothing, so by default it notices a gateway's lost machine after two hours.
-    let keepalives = if has_remote_host { "&keepalives_idle=10&keepalives_interval=3" } else { "" };
-    // Such gateways require TLS, and by default a client would not verify it.
-    let tls = if controller.context.tls.is_some() && has_remote_host { "&sslmode=verify-full" } else { "" };
-    let (address, query) = (format_uri(login, &hosts, options), route.format_uri_query());
-    Ok(api::Uri { uri: format!("{address}?{query}{timeout}{keepalives}{tls}") })
-}
 
 /// `prefix` covers all of `databases`. The number of requests to etcd does not depend on how many they are.
 pub async fn build_database_summaries(
@@ -155,10 +109,9 @@ pub async fn list_branches(
             compute: running_computes.get(&branch.id).map(|(compute, backpressure)| api::Compute {
                 node: compute.node.to_string(),
                 pid: compute.pid,
-                direct_uri: format_uri(
+                direct_uri: format_direct_uri(
                     (&database.superuser, branch.get_superuser_password(database)),
                     &compute.address,
-                    &Default::default(),
                 ),
                 started_at: compute.started_at,
                 postgres_version: compute.postgres_version.clone(),

@@ -18,6 +18,9 @@ pub struct Config {
     /// PEM private key of that certificate.
     #[arg(long, value_name = "FILE")]
     pub client_tls_key_file: Option<PathBuf>,
+    /// Route TLS clients by host name: DATABASE.DOMAIN, DATABASE--ENDPOINT.DOMAIN or DATABASE--branch--BRANCH.DOMAIN.
+    #[arg(long, value_name = "DOMAIN")]
+    pub route_domain: Option<String>,
     /// Accept clients of other machines without TLS, and use none to servers. It saves CPU, and is off because queries
     /// and results are then readable on the network. Turn it on in a network that is already encrypted.
     // See journal/gateway-tls.md.
@@ -56,6 +59,7 @@ impl Default for Config {
         Self {
             client_tls_certificate_file: None,
             client_tls_key_file: None,
+            route_domain: None,
             allow_plaintext: false,
             max_connections: 10_000,
             max_message_bytes: 1 << 30,

@@ -63,6 +63,7 @@ pub fn build_router(gateway: Arc<Gateway>) -> RpcRouter<Arc<Gateway>> {
         .add_handler(Gateway::prepare_route)
         .add_handler(Gateway::sync_route)
         .add_handler(Gateway::sync_drain)
+        .add_handler(Gateway::list_draining_connections)
         .add_handler(Gateway::prepare_swap)
         .add_handler(Gateway::hold_connections)
         .add_handler(Gateway::attach_listeners)

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
-use branchline_rpc::calls::gateway::SyncDrain;
+use branchline_rpc::calls::gateway::{ConnectionReport, ListDrainingConnections, SyncDrain};
 use branchline_types::{Error, Result};
 use tokio::time::{interval, sleep, timeout};
 
@@ -54,6 +54,20 @@ impl Gateway {
         let build_error = |_| Error::unavailable(format!("the gateway has not cached is_draining={is_draining}"));
         timeout(SYNC_TIMEOUT, self.directory.wait_for_drain_state(is_draining)).await.map_err(build_error)?;
         Ok(self.client_count.0.load(Ordering::SeqCst))
+    }
+
+    pub(crate) async fn list_draining_connections(
+        self: Arc<Self>,
+        _: ListDrainingConnections,
+    ) -> Result<Vec<ConnectionReport>> {
+        let mut sessions = self.registry.list_all_sessions();
+        sessions.sort_by_cached_key(|handle| (!handle.is_evicted(), handle.client_address));
+        let build_report = |handle: &Arc<SessionHandle>| {
+            let reason =
+                if handle.is_evicted() { "its transaction or query has not ended" } else { "it is queued for closing" };
+            handle.build_report(reason.to_owned())
+        };
+        Ok(sessions.iter().map(build_report).collect())
     }
 
     /// The session must end at its next transaction boundary. An undrain takes effect before the marks are cleared.

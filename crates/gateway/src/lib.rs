@@ -115,6 +115,7 @@ pub async fn run_service(context: NodeContext, listeners: Listeners, config: Con
         metrics: metrics::Metrics::register_in(&mut context.metrics.lock()),
         config,
     });
+    metrics::register_route_metrics(&context, &gateway);
     let routes = control::build_router(gateway.clone()).into_routes(&context.cluster_secret);
     let routes = routes.merge(access::build_router(gateway.clone()).into_routes(&context.cluster_secret));
     tokio::select! {

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use branchline_rpc::calls::gateway::CancelQuery;
+use branchline_session_protocol::CLIENT_ADDRESS_SETTING;
 use branchline_types::Error;
 use tokio::net::TcpStream;
 use tokio::time::timeout;
@@ -108,7 +109,7 @@ impl Gateway {
         self: &Arc<Self>,
         relay: &mut Relay,
         client_address: SocketAddr,
-        Startup { mut parameters, has_long_cancel_key, negotiation }: Startup,
+        Startup { mut parameters, server_name, has_long_cancel_key, negotiation }: Startup,
         is_encrypted: bool,
         binding: Option<&[u8]>,
     ) -> SqlResult<()> {
@@ -118,7 +119,10 @@ impl Gateway {
             SqlError::create_fatal(sqlstate::TOO_MANY_CONNECTIONS, message)
         })?;
         relay.client.send_messages(&negotiation).await?;
-        let route_name = RouteName::extract_from(&mut parameters)?;
+        let host_route =
+            server_name.and_then(|name| RouteName::parse_server_name(&name, self.config.route_domain.as_ref()?));
+        let route_name = RouteName::extract_from(&mut parameters, host_route)?;
+        parameters.push((CLIENT_ADDRESS_SETTING.to_bytes().into(), client_address.to_string().into()));
         let role = get_parameter(&parameters, "user").filter(|role| !role.is_empty());
         let role = role.ok_or_else(|| Error::invalid_input("the startup packet names no user"))?;
         let route = self.directory.resolve_name(&route_name).await?;

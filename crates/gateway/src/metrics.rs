@@ -1,9 +1,16 @@
 //! Prometheus metrics. None is updated for each message.
 
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use branchline_node::{NodeContext, SampledMetric};
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::{Metric, Registry};
+
+use crate::Gateway;
+use crate::directory::Route;
 
 pub struct Metrics {
     pub open_connections: Gauge,
@@ -49,4 +56,21 @@ impl Metrics {
             ),
         }
     }
+}
+
+/// Connections that name a branch share an empty `endpoint` label, so short-lived branches add no series.
+pub fn register_route_metrics(context: &NodeContext, gateway: &Arc<Gateway>) {
+    let metric = SampledMetric::create_gauge("gateway_route_connections", "Authenticated client connections");
+    metric.register_sampler(context, gateway, |gateway| {
+        let mut counts = BTreeMap::new();
+        for session in gateway.registry.list_all_sessions() {
+            let Some(database) = gateway.databases.get_record(&session.route.get_database()) else { continue };
+            let endpoint = match &session.route {
+                Route::Endpoint((_, name)) => name.clone(),
+                Route::Branch(_) => String::new(),
+            };
+            *counts.entry(vec![("database", database.name.clone()), ("endpoint", endpoint)]).or_default() += 1;
+        }
+        counts.into_iter().collect()
+    });
 }

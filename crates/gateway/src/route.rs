@@ -32,6 +32,26 @@ impl RouteName {
         format!("options={}", utf8_percent_encode(&option, URI_ESCAPED))
     }
 
+    /// Returns the suffix that selects this route in a user name.
+    pub fn format_user_suffix(&self) -> String {
+        match self {
+            Self::Branch { database, branch } => format!("@{database}/{branch}"),
+            Self::Endpoint { database, endpoint } => format!("@{database}+{endpoint}"),
+        }
+    }
+
+    /// Returns `None` for a name outside `domain`. A route is one DNS label, so one wildcard certificate covers all.
+    pub(crate) fn parse_server_name(server_name: &str, domain: &str) -> Option<Self> {
+        let server_name = server_name.trim_end_matches('.').to_ascii_lowercase();
+        let label = server_name.strip_suffix(&domain.trim_matches('.').to_ascii_lowercase())?.strip_suffix('.')?;
+        let (database, name) = label.split_once("--").unwrap_or((label, WRITES_ENDPOINT));
+        let database = database.to_owned();
+        Some(match name.strip_prefix("branch--") {
+            Some(branch) => Self::Branch { database, branch: branch.to_owned() },
+            None => Self::Endpoint { database, endpoint: name.to_owned() },
+        })
+    }
+
     /// A database alone means its endpoint `writes`, so the connection follows that endpoint.
     fn parse_branch(text: &str) -> Self {
         match text.split_once('/') {
@@ -56,13 +76,16 @@ impl RouteName {
     }
 
     /// Removes the route from `parameters`, where it is a parameter, part of `options`, or a suffix of `user`.
-    pub(crate) fn extract_from(parameters: &mut StartupParameters) -> SqlResult<Self> {
+    /// `host_route` is that of the TLS server name. With one, an `@` in `user` is part of the role's name.
+    pub(crate) fn extract_from(parameters: &mut StartupParameters, host_route: Option<Self>) -> SqlResult<Self> {
         let mut settings: StartupParameters = parameters.extract_if(.., |(name, _)| is_reserved(name)).collect();
         for (_, options) in parameters.iter_mut().filter(|(name, _)| name == b"options") {
             *options = extract_reserved_options(options, &mut settings);
         }
         let mut routes = settings.iter().map(|(name, value)| Self::parse_setting(name, value));
-        match (routes.next().transpose()?, routes.next().transpose()?) {
+        let first = routes.next().transpose()?.or_else(|| host_route.clone());
+        let second = routes.next().transpose()?.or(host_route.filter(|route| Some(route) != first.as_ref()));
+        match (first, second) {
             (Some(first), Some(second)) => Err(build_refusal(format!("the connection names {first} and {second}"))),
             (Some(route), None) => Ok(route),
             (None, _) => Self::extract_user_suffix(parameters).ok_or_else(|| {
@@ -131,7 +154,7 @@ mod tests {
     /// Returns the route and the remaining values, or the error message.
     fn extract_route(pairs: &[(&str, &str)]) -> String {
         let mut parameters = pairs.iter().map(|&(name, value)| (name.into(), value.into())).collect();
-        let route = RouteName::extract_from(&mut parameters);
+        let route = RouteName::extract_from(&mut parameters, None);
         let values: Vec<_> = parameters.iter().map(|(_, value)| String::from_utf8_lossy(value)).collect();
         route.map_or_else(|error| error.to_string(), |route| format!("{route} {values:?}"))
     }

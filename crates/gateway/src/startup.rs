@@ -27,6 +27,8 @@ pub enum FirstRequest {
 
 pub struct Startup {
     pub parameters: StartupParameters,
+    /// The host name in the TLS handshake.
+    pub server_name: Option<String>,
     pub has_long_cancel_key: bool,
     /// The `NegotiateProtocolVersion`, if the client asked for more than the gateway supports.
     pub negotiation: Messages,
@@ -66,17 +68,18 @@ pub async fn negotiate_stream(socket: TcpStream, tls: Option<&ClientTls>) -> std
             }
             (Ok((SSL_REQUEST_CODE | GSS_REQUEST_CODE, _)), _) => socket.write_all(b"N").await?,
             (packet, _) => {
-                let request = packet.and_then(parse_request);
+                let request = packet.and_then(|packet| parse_request(packet, None));
                 return Ok(Negotiated { stream: Box::new(socket), is_encrypted: false, request });
             }
         }
     };
     let mut stream = tls.acceptor.accept(socket).await?;
-    let request = read_packet(&mut stream).await.and_then(parse_request);
+    let server_name = stream.get_ref().1.server_name().map(str::to_owned);
+    let request = read_packet(&mut stream).await.and_then(|packet| parse_request(packet, server_name));
     Ok(Negotiated { stream: Box::new(TlsStream::from(stream)), is_encrypted: true, request })
 }
 
-fn parse_request((code, body): (u32, Vec<u8>)) -> SqlResult<FirstRequest> {
+fn parse_request((code, body): (u32, Vec<u8>), server_name: Option<String>) -> SqlResult<FirstRequest> {
     if code == CANCEL_REQUEST_CODE {
         return Ok(FirstRequest::Cancel { key: body });
     }
@@ -101,5 +104,10 @@ fn parse_request((code, body): (u32, Vec<u8>)) -> SqlResult<FirstRequest> {
         let count = (unknown_options.len() as u32).to_be_bytes();
         negotiation.put_message(response::NEGOTIATE_PROTOCOL_VERSION, &[&version, &count, &unknown_options.concat()]);
     }
-    Ok(FirstRequest::Startup(Startup { parameters, has_long_cancel_key: minor >= MAX_MINOR_VERSION, negotiation }))
+    Ok(FirstRequest::Startup(Startup {
+        parameters,
+        server_name,
+        has_long_cancel_key: minor >= MAX_MINOR_VERSION,
+        negotiation,
+    }))
 }

@@ -8,6 +8,7 @@ mod control_listener;
 mod health;
 mod metadata_relay;
 mod protocol_check;
+mod sampled_metric;
 
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -27,6 +28,7 @@ use object_store::ObjectStore;
 use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
 pub use protocol_check::check_protocol_versions;
+pub use sampled_metric::{MetricLabels, SampledMetric};
 
 /// A node's identity and its clients of the rest of the cluster. Clones share the clients.
 #[derive(Clone)]

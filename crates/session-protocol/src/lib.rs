@@ -29,6 +29,8 @@ pub const REPORT_TAG: u8 = b'~';
 pub const MAX_REPORT_MESSAGE_BYTES: usize = 32 << 10;
 /// The startup parameter for [`SessionKey::derive_report_token`].
 pub const REPORT_TOKEN_SETTING: &std::ffi::CStr = c"branchline.report_token";
+/// The startup parameter for the client's `IP:PORT`. It takes effect only if a valid report token follows it.
+pub const CLIENT_ADDRESS_SETTING: &std::ffi::CStr = c"branchline.client_address";
 /// The postmaster's environment variable for the keys that it accepts, in hexadecimal and separated by commas.
 pub const SESSION_KEY_VARIABLE: &str = "BRANCHLINE_SESSION_KEY";
 /// `UNLISTEN` needs no snapshot and no privilege, and is allowed on a standby.

@@ -10,7 +10,7 @@ use branchline_types::Error;
 
 use crate::admission;
 use crate::postgres::sys::{self, ErrorData};
-use crate::postgres::{allocate_text, read_global};
+use crate::postgres::{allocate_text, borrow_text, read_global};
 
 #[derive(Clone, Copy)]
 pub struct SqlState(c_int);
@@ -94,6 +94,10 @@ unsafe extern "C" fn amend_report(report: *mut ErrorData) {
             && let Some(cause) = take_io_error()
         {
             ErrorData::detail.write_value(report, allocate_text(&cause.message));
+            let message = borrow_text(ErrorData::message.read_value(report));
+            if let Some(message) = crate::relation_names::add_relation_name(message) {
+                ErrorData::message.write_value(report, sys::pnstrdup(message.as_ptr().cast(), message.len()));
+            }
             if cause.message == crate::read_only::SLOT_REFUSAL {
                 ErrorData::sqlerrcode.write_value(report, READ_ONLY_SQL_TRANSACTION.0);
             }

@@ -20,6 +20,7 @@
 
 mod admission;
 mod agent_slots;
+mod client_address;
 mod commit;
 mod commit_exposure;
 mod errors;
@@ -31,6 +32,7 @@ mod outbound;
 mod pipeline;
 mod postgres;
 mod read_only;
+mod relation_names;
 mod release;
 mod restrictions;
 mod session_state;

@@ -4,7 +4,7 @@ use std::ffi::OsString;
 use std::os::unix::process::CommandExt;
 use std::process::Command;
 
-use branchline_controller::api::{Uri, UriQuery};
+use branchline_controller::api::{Uri, UriFormat, UriQuery};
 use branchline_types::{Error, Result};
 use percent_encoding::percent_decode_str;
 use reqwest::{Method, Url};
@@ -29,7 +29,7 @@ pub struct Destination {
 }
 
 impl Destination {
-    async fn fetch_uri(&self, session: &Session) -> Result<Uri> {
+    async fn fetch_uri(&self, session: &Session, format: Option<UriFormat>) -> Result<Uri> {
         let path = match &self.endpoint {
             None => self.branch.build_path(&["uri"]),
             Some(endpoint) if self.branch.is_database_alone() => {
@@ -42,12 +42,23 @@ impl Destination {
                 )));
             }
         };
-        let query = UriQuery { database: self.database.clone(), role: self.role.clone() };
+        let query = UriQuery { format, database: self.database.clone(), role: self.role.clone() };
         session.location.create_api_client()?.send_request(Method::GET, &path, |request| request.query(&query)).await
     }
+}
 
-    pub async fn print_uri(self, session: &Session) -> Result<()> {
-        session.output.print_result(&self.fetch_uri(session).await?, |uri| uri.uri.clone())
+#[derive(clap::Args)]
+pub struct UriArguments {
+    #[command(flatten)]
+    destination: Destination,
+    /// Use the syntax of this driver [default: libpq]
+    #[arg(long, value_name = "DRIVER", ignore_case = true)]
+    format: Option<UriFormat>,
+}
+
+impl UriArguments {
+    pub async fn run_command(self, session: &Session) -> Result<()> {
+        session.output.print_result(&self.destination.fetch_uri(session, self.format).await?, |uri| uri.uri.clone())
     }
 }
 
@@ -63,7 +74,7 @@ pub struct PsqlArguments {
 impl PsqlArguments {
     /// Replaces this process with psql, as the invoking user.
     pub async fn run_command(self, session: &Session) -> Result<()> {
-        let uri = self.destination.fetch_uri(session).await?.uri;
+        let uri = self.destination.fetch_uri(session, None).await?.uri;
         let spinner = start_spinner("Installing psql if it is missing");
         let program = branchline_runtime::install_postgres()?.get_program_path("psql");
         drop(spinner);

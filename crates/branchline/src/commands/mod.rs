@@ -12,6 +12,7 @@ mod deployment;
 mod endpoint;
 mod history;
 mod import;
+mod logs;
 mod metadata;
 mod node;
 mod restore;
@@ -55,9 +56,11 @@ pub enum Command {
     #[command(subcommand)]
     Branch(branch::BranchCommand),
     /// Print the connection URI of a branch or an endpoint, with superuser credentials
-    Uri(connect::Destination),
+    Uri(connect::UriArguments),
     /// Connect to a branch or an endpoint with psql
     Psql(connect::PsqlArguments),
+    /// Print the recent PostgreSQL log of a branch's servers
+    Logs(logs::LogsArguments),
     /// List endpoints and point them to branches
     #[command(subcommand)]
     Endpoint(endpoint::EndpointCommand),
@@ -114,7 +117,8 @@ impl Command {
             Self::Database(DatabaseGroup::Import(command)) => command.run_command(session).await,
             Self::Database(DatabaseGroup::AccessRules(arguments)) => arguments.run_command(session).await,
             Self::Branch(command) => command.run_command(session).await,
-            Self::Uri(destination) => destination.print_uri(session).await,
+            Self::Uri(arguments) => arguments.run_command(session).await,
+            Self::Logs(arguments) => arguments.run_command(session).await,
             Self::Psql(arguments) => arguments.run_command(session).await,
             Self::Endpoint(command) => command.run_command(session).await,
             Self::History(arguments) => arguments.run_command(session).await,

@@ -1,11 +1,16 @@
 //! `branchline node`.
 
-use branchline_controller::api::{Deleted, Node};
+use std::time::Duration;
+
+use branchline_controller::api::{Deleted, DrainProgress, Node};
 use branchline_types::Result;
 
 use super::Session;
-use crate::output::{format_table, show_spinner};
+use crate::api_client::ApiClient;
+use crate::output::{Output, format_table, start_spinner};
 use crate::values::parse_name;
+
+const PROGRESS_INTERVAL: Duration = Duration::from_secs(2);
 
 #[derive(clap::Subcommand)]
 pub enum NodeCommand {
@@ -38,8 +43,9 @@ impl NodeCommand {
                 session.output.print_result(&nodes, |nodes| format_table(header, nodes.iter().cloned().map(format_row)))
             }
             Self::Drain { name } => {
-                let node: Node =
-                    show_spinner(format!("Draining {name}"), client.run_action(&["nodes", &name, "drain"])).await?;
+                let path = ["nodes", &name, "drain"];
+                let drain = report_drain_progress(&client, session.output, &name, client.run_action(&path));
+                let node: Node = drain.await?;
                 session.output.print_result(&node, |_| format!("Drained {name}. It can be stopped or removed."))
             }
             Self::Undrain { name } => {
@@ -47,11 +53,39 @@ impl NodeCommand {
                 session.output.print_result(&node, |_| format!("{name} takes work again."))
             }
             Self::Remove { name } => {
-                let deleted: Deleted =
-                    show_spinner(format!("Removing {name}"), client.delete_resource(&["nodes", &name])).await?;
+                let path = ["nodes", &name];
+                let removal = report_drain_progress(&client, session.output, &name, client.delete_resource(&path));
+                let deleted: Deleted = removal.await?;
                 session.output.print_result(&deleted, |_| format!("Removed {name}."))
             }
         }
+    }
+}
+
+/// Runs `request`, and meanwhile prints each new reason for which the drain of the node `name` waits.
+async fn report_drain_progress<T>(
+    client: &ApiClient,
+    output: Output,
+    name: &str,
+    request: impl Future<Output = T>,
+) -> T {
+    let spinner = start_spinner(format!("Draining {name}"));
+    let print_reasons = async {
+        let mut printed_items = Vec::new();
+        loop {
+            tokio::time::sleep(PROGRESS_INTERVAL).await;
+            let Ok(DrainProgress { waiting_for }) = client.get_resource(&["nodes", name, "drain"]).await else {
+                continue;
+            };
+            for item in waiting_for.iter().filter(|item| !printed_items.contains(*item)) {
+                spinner.suspend(|| output.print_note(&format!("Waiting for {item}")));
+            }
+            printed_items = waiting_for;
+        }
+    };
+    tokio::select! {
+        result = request => result,
+        never = print_reasons => never,
     }
 }
 

@@ -81,6 +81,7 @@ async fn corrupt_unlogged_or_temporary_page_stays_an_error() {
         change_file(&directory.join(path), |contents| contents[8191] ^= 1);
         let error = client.batch_execute("TABLE items").await.unwrap_err();
         assert!(error.as_db_error().unwrap().detail().unwrap().contains("fails its checksum"), "{error:?}");
+        assert!(error.as_db_error().unwrap().message().contains("in table \"items\", file"), "{error:?}");
     }
     cluster.run_json(&["swap", "shop"]).await;
     let error = cluster.connect_to_branch("shop").await.batch_execute("TABLE items").await.unwrap_err();

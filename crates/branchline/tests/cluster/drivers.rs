@@ -2,7 +2,7 @@
 //!
 //! The drivers of other languages need `--features driver-tests`, after a run of `tests/drivers/prepare`.
 
-use crate::harness::{TestCluster, connect_to_uri, wait_until};
+use crate::harness::{TestCluster, connect_to_uri, get_text, wait_until};
 
 const SWAP_COUNT: usize = 2;
 const SCHEMA: &str = "
@@ -13,11 +13,11 @@ const SCHEMA: &str = "
     GRANT ALL ON control, rows TO writer";
 
 /// `run_client` inserts rows numbered from 1 until `control` says to stop, and returns their count.
-async fn check_swaps(driver: &str, run_client: impl AsyncFnOnce(String) -> String) {
-    let cluster = TestCluster::start().await;
+async fn check_swaps(driver: &str, format: &str, run_client: impl AsyncFnOnce(String) -> String) {
+    let cluster = TestCluster::start_with_arguments(&["--gateways=2"]).await;
     cluster.create_database("shop", &[]).await;
     cluster.run_sql("shop", SCHEMA).await;
-    let uri = cluster.get_endpoint_uri("shop", "writes").await;
+    let uri = get_text(&cluster.run_json(&["uri", "shop", "--endpoint=writes", "--format", format]).await["uri"]);
     let swap_servers = async {
         for index in 0..=SWAP_COUNT {
             if index > 0 {
@@ -37,7 +37,7 @@ async fn check_swaps(driver: &str, run_client: impl AsyncFnOnce(String) -> Strin
 
 #[tokio::test]
 async fn tokio_postgres_survives_swaps() {
-    check_swaps("tokio-postgres", async |uri| {
+    check_swaps("tokio-postgres", "libpq", async |uri| {
         let client = connect_to_uri(&uri).await.unwrap();
         client.batch_execute("SET app.driver = 'tokio-postgres'; SET ROLE writer").await.unwrap();
         let insert = client.prepare("INSERT INTO rows (number) VALUES ($1)").await.unwrap();
@@ -57,18 +57,19 @@ mod other_languages {
     use tokio::process::Command;
 
     use super::check_swaps;
-    use crate::harness::capture_output;
+    use crate::harness::{TestCluster, capture_output, connect_to_uri, get_text, wait_until};
 
     const SOURCE_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/drivers");
     const INSTALL_DIRECTORY: &str = concat!(env!("CARGO_TARGET_TMPDIR"), "/drivers");
 
+    async fn run_program(command: &mut Command, uri: String) -> String {
+        let output = capture_output(command.current_dir(SOURCE_DIRECTORY).env("DATABASE_URI", uri)).await;
+        assert_eq!(output.exit_code, Some(0), "{}", output.stderr);
+        output.stdout.trim().to_owned()
+    }
+
     async fn check_program(driver: &str, command: &mut Command) {
-        check_swaps(driver, async |uri| {
-            let output = capture_output(command.current_dir(SOURCE_DIRECTORY).env("DATABASE_URI", uri)).await;
-            assert_eq!(output.exit_code, Some(0), "{}", output.stderr);
-            output.stdout.trim().to_owned()
-        })
-        .await;
+        check_swaps(driver, driver, async |uri| run_program(command, uri).await).await;
     }
 
     #[tokio::test]
@@ -81,6 +82,49 @@ mod other_languages {
     async fn node_postgres_survives_swaps() {
         let modules = format!("{INSTALL_DIRECTORY}/node_modules");
         check_program("node-postgres", Command::new("node").arg("node_client.mjs").env("NODE_PATH", modules)).await;
+    }
+
+    #[tokio::test]
+    async fn python_libraries_accept_their_uris_and_fail_over() {
+        let cluster = TestCluster::start_with_arguments(&["--gateways=2"]).await;
+        cluster.create_database("shop", &[]).await;
+        cluster.run_sql("shop", "CREATE DATABASE \"sales_eu-1\"").await;
+        for is_first_gateway_down in [false, true] {
+            if is_first_gateway_down {
+                cluster.kill_nodes(&["gateway-1"]).await;
+            }
+            for format in ["libpq", "asyncpg", "django", "sqlalchemy"] {
+                let result = cluster
+                    .run_json(&["uri", "shop", "--endpoint=reads", "--database=sales_eu-1", "--format", format])
+                    .await;
+                let query = "SELECT current_database() || ' ' || current_setting('transaction_read_only')";
+                let mut command = Command::new(format!("{INSTALL_DIRECTORY}/python/bin/python"));
+                let output =
+                    run_program(command.args(["python_query.py", format, query]), get_text(&result["uri"])).await;
+                assert_eq!(output, "sales_eu-1 on", "{format}");
+            }
+        }
+    }
+
+    #[tokio::test]
+    async fn pgbouncer_survives_swaps() {
+        check_swaps("psycopg", "pgbouncer", async |entry| {
+            let directory = branchline_runtime::create_postgres_temp_directory().unwrap();
+            let port = branchline_runtime::reserve_ports(directory.path(), 1).unwrap()[0];
+            let settings = format!("listen_addr = 127.0.0.1\nlisten_port = {port}\nunix_socket_dir =\nauth_type = any");
+            let path = directory.path().join("pgbouncer.ini");
+            std::fs::write(&path, format!("[databases]\nshop = {entry}\n[pgbouncer]\n{settings}\n")).unwrap();
+            let mut command = Command::new("/usr/sbin/pgbouncer");
+            if let Some((user_id, group_id)) = branchline_runtime::get_postgres_user() {
+                command.uid(user_id).gid(group_id);
+            }
+            let _pgbouncer = command.arg(&path).kill_on_drop(true).spawn().unwrap();
+            let uri = format!("postgresql://app@127.0.0.1:{port}/shop");
+            wait_until("PgBouncer accepts a login", async || connect_to_uri(&uri).await.is_ok()).await;
+            let mut client = Command::new(format!("{INSTALL_DIRECTORY}/python/bin/python"));
+            run_program(client.arg("psycopg_client.py"), uri).await
+        })
+        .await;
     }
 
     #[tokio::test]

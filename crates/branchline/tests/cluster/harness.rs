@@ -221,12 +221,14 @@ impl TestCluster {
         self.read_samples(role, metric).await.iter().sum()
     }
 
+    /// `metric` is a name, or a name with all labels of one series.
     pub async fn read_samples(&self, role: Role, metric: &str) -> Vec<f64> {
         let client = configure_http_client(self.load_tls().as_ref()).timeout(TIMEOUT).build().unwrap();
         let mut values = Vec::new();
         for node in self.list_nodes().iter().filter(|node| node.role == role && node.state == ProcessState::Running) {
             let text = client.get(format!("{}/metrics", node.url)).send().await.unwrap().text().await.unwrap();
-            let samples = text.lines().filter(|line| line.split(['{', ' ']).next() == Some(metric));
+            let samples =
+                text.lines().filter(|line| line.strip_prefix(metric).is_some_and(|rest| rest.starts_with(['{', ' '])));
             values.extend(samples.map(|line| line.rsplit(' ').next().unwrap().parse::<f64>().unwrap()));
         }
         values

@@ -1,4 +1,3 @@
-import java.net.URI;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 
@@ -7,10 +6,7 @@ public final class JdbcClient {
     private JdbcClient() {}
 
     public static void main(String[] arguments) throws SQLException {
-        var uri = URI.create(System.getenv("DATABASE_URI"));
-        var url = "jdbc:postgresql://%s:%d%s?%s".formatted(uri.getHost(), uri.getPort(), uri.getPath(), uri.getRawQuery());
-        var credentials = uri.getUserInfo().split(":", 2);
-        try (var connection = DriverManager.getConnection(url, credentials[0], credentials[1]);
+        try (var connection = DriverManager.getConnection(System.getenv("DATABASE_URI"));
                 var setup = connection.createStatement();
                 var insert = connection.prepareStatement("INSERT INTO rows (number) VALUES (?)");
                 var readControl = connection.prepareStatement("SELECT should_stop FROM control")) {

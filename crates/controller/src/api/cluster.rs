@@ -19,3 +19,10 @@ pub struct Node {
     /// Computes, shards or log replicas, according to the role.
     pub assignment_count: usize,
 }
+
+/// The result of `GET /v1/nodes/{node}/drain`.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct DrainProgress {
+    /// The work that is still on a draining node, as text for users. It is empty if the node is not draining.
+    pub waiting_for: Vec<String>,
+}

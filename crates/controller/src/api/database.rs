@@ -130,8 +130,34 @@ pub struct Uri {
 #[serde(deny_unknown_fields)]
 #[into_params(parameter_in = Query)]
 pub struct UriQuery {
+    #[param(inline)]
+    pub format: Option<UriFormat>,
     /// The PostgreSQL database. Defaults to `postgres`.
     pub database: Option<String>,
     /// The URI of a role other than the caller's default one has no password.
     pub role: Option<String>,
+}
+
+/// The driver whose syntax a connection string has.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, ToSchema, clap::ValueEnum)]
+#[serde(rename_all = "kebab-case")]
+pub enum UriFormat {
+    /// psql, psycopg and other users of libpq
+    #[default]
+    #[value(aliases = ["psql", "psycopg", "psycopg2"])]
+    Libpq,
+    /// asyncpg's DSN
+    Asyncpg,
+    /// DATABASE_URL for dj-database-url
+    #[value(alias = "dj-database-url")]
+    Django,
+    /// The PostgreSQL JDBC driver
+    Jdbc,
+    /// The npm package pg, which accepts only one gateway
+    #[value(aliases = ["node", "pg"])]
+    NodePostgres,
+    /// The value of an entry in PgBouncer's databases section
+    Pgbouncer,
+    /// SQLAlchemy with its default driver
+    Sqlalchemy,
 }

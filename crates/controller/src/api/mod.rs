@@ -10,6 +10,7 @@ mod cluster;
 mod database;
 mod history;
 mod import;
+mod server_logs;
 
 pub use access::*;
 pub use access_rules::*;
@@ -20,6 +21,7 @@ pub use database::*;
 pub use history::*;
 pub use import::*;
 use serde::{Deserialize, Serialize};
+pub use server_logs::*;
 use utoipa::ToSchema;
 
 pub const IDEMPOTENCY_KEY_HEADER: &str = "idempotency-key";

@@ -15,7 +15,7 @@ use crate::controller::Controller;
 use crate::names::{find_branch, find_database};
 use crate::request::RequestId;
 use crate::tokens::{self, Caller};
-use crate::{branches, restore, swap, views};
+use crate::{branches, restore, swap, uris, views};
 
 pub fn build_routes() -> OpenApiRouter<Arc<Controller>> {
     OpenApiRouter::new()
@@ -186,7 +186,7 @@ async fn get_branch_uri(
         None => (record.superuser.as_str(), branch_record.get_superuser_password(&record)),
     };
     let route = RouteName::Branch { database, branch: branch_record.value.name };
-    Ok(Json(views::build_gateway_uri(&controller, login, &route, &options)?))
+    Ok(Json(uris::build_gateway_uri(&controller, login, &route, &options)?))
 }
 
 #[utoipa::path(

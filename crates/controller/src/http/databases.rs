@@ -18,7 +18,7 @@ use crate::names::find_database;
 use crate::reconcile;
 use crate::request::RequestId;
 use crate::tokens::Caller;
-use crate::{database_deletion, databases, endpoints, passwords, views};
+use crate::{database_deletion, databases, endpoints, passwords, uris, views};
 
 pub fn build_routes() -> OpenApiRouter<Arc<Controller>> {
     OpenApiRouter::new()
@@ -172,9 +172,9 @@ async fn get_endpoint_uri(
 ) -> ApiResult<Uri> {
     let record = find_database(&controller, &database).await?;
     endpoints::find_endpoint(&controller, &record, &endpoint).await?;
-    Ok(Json(views::build_gateway_uri(
+    Ok(Json(uris::build_gateway_uri(
         &controller,
-        views::get_superuser_login(&record),
+        uris::get_superuser_login(&record),
         &RouteName::Endpoint { database, endpoint },
         &options,
     )?))

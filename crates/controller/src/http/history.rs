@@ -1,4 +1,4 @@
-//! The route of a branch's history.
+//! The routes of a branch's history and of its PostgreSQL log.
 
 use std::sync::Arc;
 
@@ -8,13 +8,13 @@ use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use super::{ApiResult, QueryString, Shared};
-use crate::api::{History, HistoryQuery};
+use crate::api::{History, HistoryQuery, ServerLog, ServerLogQuery};
 use crate::controller::Controller;
-use crate::history;
 use crate::names::{find_branch, find_database};
+use crate::{history, server_logs};
 
 pub fn build_routes() -> OpenApiRouter<Arc<Controller>> {
-    OpenApiRouter::new().routes(routes!(search_history))
+    OpenApiRouter::new().routes(routes!(search_history)).routes(routes!(read_server_log))
 }
 
 #[utoipa::path(
@@ -29,4 +29,18 @@ async fn search_history(
     let database = find_database(&controller, &database).await?;
     let branch = find_branch(&controller, &database, &branch).await?;
     Ok(Json(history::search_history(&controller, &database, &branch, query).await?))
+}
+
+#[utoipa::path(
+    get, path = "/v1/databases/{database}/branches/{branch}/logs",
+    params(ServerLogQuery), responses((status = OK, body = ServerLog))
+)]
+async fn read_server_log(
+    State(controller): Shared,
+    Path((database, branch)): Path<(String, String)>,
+    QueryString(query): QueryString<ServerLogQuery>,
+) -> ApiResult<ServerLog> {
+    let database = find_database(&controller, &database).await?;
+    let branch = find_branch(&controller, &database, &branch).await?;
+    Ok(Json(server_logs::read_server_log(&controller, branch.id, query.cursor.as_deref()).await?))
 }

@@ -9,15 +9,16 @@ use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use super::{ApiResult, Body, Shared};
-use crate::api::{Deleted, Installation, Node};
+use crate::api::{Deleted, DrainProgress, Installation, Node};
 use crate::controller::Controller;
+use crate::drain_progress::describe_remaining_work;
 use crate::request::RequestId;
 use crate::{nodes, swap, views};
 
 pub fn build_routes() -> OpenApiRouter<Arc<Controller>> {
     OpenApiRouter::new()
         .routes(routes!(list_nodes))
-        .routes(routes!(drain_node))
+        .routes(routes!(drain_node, get_drain_progress))
         .routes(routes!(undrain_node))
         .routes(routes!(remove_node))
         .routes(routes!(set_installation))
@@ -33,6 +34,13 @@ async fn list_nodes(State(controller): Shared) -> ApiResult<Vec<Node>> {
 async fn drain_node(State(controller): Shared, request: RequestId, Path(node): Path<String>) -> ApiResult<Node> {
     let node = nodes::drain_node(&controller, &request, &node).await?;
     Ok(Json(views::build_nodes(&controller, &[node]).remove(0)))
+}
+
+#[utoipa::path(get, path = "/v1/nodes/{node}/drain", responses((status = OK, body = DrainProgress)))]
+async fn get_drain_progress(State(controller): Shared, Path(node): Path<String>) -> ApiResult<DrainProgress> {
+    let node = nodes::find_node(&controller, &node).await?;
+    let waiting_for = if node.is_draining { describe_remaining_work(&controller, &node).await? } else { Vec::new() };
+    Ok(Json(DrainProgress { waiting_for }))
 }
 
 #[utoipa::path(post, path = "/v1/nodes/{node}/undrain", responses((status = OK, body = Node)))]

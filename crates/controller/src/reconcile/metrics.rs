@@ -1,6 +1,10 @@
 //! Gauges of the cluster's health, as this controller's caches show it.
 
-use branchline_metadata::records::ComputeState;
+use std::sync::Arc;
+
+use branchline_metadata::records::{ComputeState, ComputeStatusRecord, EndpointRecord};
+use branchline_node::{MetricLabels, SampledMetric};
+use branchline_types::BranchId;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 
@@ -11,6 +15,50 @@ pub fn register_pass_histogram(controller: &Controller) -> Histogram {
     let help = "Time that the leader takes to compare all servers and shards with their nodes";
     controller.context.metrics.lock().register("reconcile_seconds", help, histogram.clone());
     histogram
+}
+
+fn is_running(status: &ComputeStatusRecord) -> bool {
+    matches!(status.state, ComputeState::Running { .. })
+}
+
+/// Returns false if `branch` has no primary that has published a status.
+fn check_primary_status(
+    controller: &Controller,
+    branch: BranchId,
+    predicate: fn(&ComputeStatusRecord) -> bool,
+) -> bool {
+    let compute = controller.computes.get_record(&branch);
+    let status = compute.and_then(|compute| controller.compute_statuses.get_record(&(branch, compute.primary.id)));
+    status.is_some_and(|status| predicate(&status))
+}
+
+fn build_labels(controller: &Controller, endpoint: &EndpointRecord) -> Option<MetricLabels> {
+    let database = controller.databases.get_record(&endpoint.branch.get_database());
+    let database = database.filter(|database| database.deleted_at.is_none())?;
+    let branch = controller.branches.get_record(&endpoint.branch)?;
+    Some(vec![
+        ("database", database.name.clone()),
+        ("endpoint", endpoint.name.clone()),
+        ("branch", branch.name.clone()),
+    ])
+}
+
+pub fn register_endpoint_gauges(controller: &Arc<Controller>) {
+    let register_gauge = |name, help, predicate: fn(&ComputeStatusRecord) -> bool| {
+        SampledMetric::create_gauge(name, help).register_sampler(&controller.context, controller, move |controller| {
+            let read_sample = |endpoint: &EndpointRecord| {
+                Some((
+                    build_labels(controller, endpoint)?,
+                    check_primary_status(controller, endpoint.branch, predicate).into(),
+                ))
+            };
+            controller.endpoints.list_records(&()).iter().filter_map(|endpoint| read_sample(endpoint)).collect()
+        });
+    };
+    register_gauge("endpoint_available", "1 if the endpoint's branch has a running server", is_running);
+    register_gauge("endpoint_throttled", "1 if that server's WAL rate is limited", |status| {
+        status.backpressure.is_some()
+    });
 }
 
 #[derive(Default)]
@@ -35,12 +83,7 @@ impl HealthGauges {
     }
 
     pub fn update_values(&self, controller: &Controller) {
-        let is_running = |branch| {
-            let compute = controller.computes.get_record(&branch);
-            let status =
-                compute.and_then(|compute| controller.compute_statuses.get_record(&(branch, compute.primary.id)));
-            status.is_some_and(|status| matches!(status.state, ComputeState::Running { .. }))
-        };
+        let is_running = |branch| check_primary_status(controller, branch, is_running);
         let (nodes, endpoints) = (controller.nodes.list_records(&()), controller.endpoints.list_records(&()));
         let statuses = controller.compute_statuses.list_records(&());
         let failed_statuses = statuses.iter().filter(|status| status.state.get_failure().is_some());

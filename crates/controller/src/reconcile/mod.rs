@@ -44,6 +44,7 @@ pub async fn run_reconcilers(controller: Arc<Controller>) -> Infallible {
     let mut split_reconciler = splits::SplitReconciler::new(controller.clone());
     let restored_log_reconciler = restored_logs::RestoredLogReconciler::new(&controller);
     let login_reconciler = logins::LoginReconciler::new(&controller);
+    metrics::register_endpoint_gauges(&controller);
     let pass_seconds = metrics::register_pass_histogram(&controller);
     let mut schedule = PassSchedule::new();
     let heal_cluster = || {

@@ -137,15 +137,19 @@ impl LogClient {
 
     /// Counts the branches that have an open epoch or unarchived WAL on each server, according to the caches.
     pub fn count_branches_by_server(&self) -> HashMap<NodeName, usize> {
-        let mut counts = HashMap::new();
+        self.list_branches_by_server().into_iter().map(|(server, branches)| (server, branches.len())).collect()
+    }
+
+    pub fn list_branches_by_server(&self) -> HashMap<NodeName, Vec<BranchId>> {
+        let mut branches: HashMap<_, Vec<_>> = HashMap::new();
         for log in self.0.logs.list_records(&()).iter().filter(|log| !log.epochs.is_empty()) {
             let archived_lsn = self.get_archived_cursor(log.branch).get_lsn().max(log.start.lsn);
             let unarchived = log.epochs.iter().filter(|epoch| epoch.end.is_none_or(|end| end.get_lsn() > archived_lsn));
             let servers: HashSet<_> =
                 unarchived.flat_map(|epoch| &epoch.replicas).map(|replica| &replica.node).collect();
-            servers.into_iter().for_each(|server| *counts.entry(server.clone()).or_default() += 1);
+            servers.into_iter().for_each(|server| branches.entry(server.clone()).or_default().push(log.branch));
         }
-        counts
+        branches
     }
 
     /// Returns the lower median of the log servers' clocks. One wrong clock cannot move it.

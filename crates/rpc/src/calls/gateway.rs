@@ -44,6 +44,11 @@ pub struct SyncDrain {
 }
 define_call!(SyncDrain => usize);
 
+/// Returns the connections that a drain waits for.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ListDrainingConnections;
+define_call!(ListDrainingConnections => Vec<ConnectionReport>);
+
 /// Passes a client's cancel request to another gateway, and returns whether that one has the connection.
 #[derive(Serialize, Deserialize)]
 pub struct CancelQuery {

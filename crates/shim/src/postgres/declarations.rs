@@ -93,6 +93,9 @@ declare_postgres_interface! {
         BUFFER_TAG_OFFSET = 0 => "offsetof(BufferDesc, tag)";
         BUFFER_STATE_OFFSET = 24 => "offsetof(BufferDesc, state.value)";
         NONDEFAULT_LINK_OFFSET = 88 => "offsetof(struct config_generic, nondef_link)";
+        PORT_CLIENT_ADDRESS_OFFSET = 152 => "offsetof(Port, raddr.addr)";
+        STATUS_CLIENT_ADDRESS_OFFSET = 56 => "offsetof(PgBackendStatus, st_clientaddr.addr)";
+        RELATION_LOCATOR_OFFSET = 0 => "offsetof(RelationData, rd_locator)";
         RELATION_NAME_OFFSET = 4 => "offsetof(FormData_pg_class, relname)";
         SLOT_DATA_OFFSET = 24 => "offsetof(ReplicationSlot, data)";
         SLOT_DATA_SIZE = 184 => "sizeof(ReplicationSlotPersistentData)";
@@ -107,7 +110,7 @@ declare_postgres_interface! {
         DestReceiver {}
         ErrorContextCallback {}
         ErrorData { elevel: c_int = 0, sqlerrcode: c_int = 48, message: *mut c_char = 56, detail: *mut c_char = 64 }
-        FormData_pg_class { relnamespace: Oid = 68, relpersistence: c_char = 118, relkind: c_char = 119 }
+        FormData_pg_class { oid: Oid = 0, relnamespace: Oid = 68, relpersistence: c_char = 118, relkind: c_char = 119 }
         FmgrBuiltin { funcName: *const c_char = 8 }
         HeapTupleData {}
         HeapTupleHeaderData {}
@@ -121,6 +124,7 @@ declare_postgres_interface! {
         ObjectAccessPostCreate { is_internal: bool = 0 }
         PGPROC { waitLSN: XLogRecPtr = 152, syncRepState: c_int = 160 }
         ParamListInfoData {}
+        PgBackendStatus { st_changecount: c_int = 0, st_clienthostname: *mut c_char = 192 }
         PgStat_StatTabEntry { live_tuples: i64 = 72 }
         PgStat_SubXactStatus { first: *mut PgStat_TableXactStatus = 40 }
         PgStat_TableStatus { id: Oid = 0 }
@@ -129,12 +133,12 @@ declare_postgres_interface! {
             next: *mut PgStat_TableXactStatus = 80
         }
         PlannedStmt { jitFlags: c_int = 32, utilityStmt: *mut Node = 144 }
-        Port { sock: c_int = 0, remote_host: *mut c_char = 288, application_name: *mut c_char = 416 }
+        Port { sock: c_int = 0, remote_host: *mut c_char = 288, remote_port: *mut c_char = 312, application_name: *mut c_char = 416 }
         PortalData {}
         QueryCompletion {}
         QueryDesc { plannedstmt: *mut PlannedStmt = 8 }
         QueryEnvironment {}
-        RelFileLocator {}
+        RelFileLocator { spcOid: Oid = 0, dbOid: Oid = 4, relNumber: Oid = 8 }
         RelationData { rd_rel: *mut FormData_pg_class = 56 }
         ReplicationSlot { effective_xmin: TransactionId = 12, effective_catalog_xmin: TransactionId = 16 }
         ReplicationSlotPersistentData { persistency: ReplicationSlotPersistency = 68, xmin: TransactionId = 72, catalog_xmin: TransactionId = 76 }
@@ -143,6 +147,7 @@ declare_postgres_interface! {
             xcnt: c_int = 0, subxcnt: c_int = 4, subxid_status: c_uint = 8, nextXid: TransactionId = 12,
             oldestRunningXid: TransactionId = 16, xids: *mut TransactionId = 32
         }
+        SockAddr { salen: u32 = 128 }
         VariableSetStmt { name: *mut c_char = 8 }
         GucStack {}
         config_generic {
@@ -181,6 +186,7 @@ declare_postgres_interface! {
         GUC_check_errmsg_string: *mut c_char;
         InterruptPending: c_int;
         MainLWLockArray: *mut LWLockPadded;
+        MyBEEntry: *mut PgBackendStatus;
         MyBackendType: BackendType;
         MyDatabaseId: Oid;
         MyProc: *mut PGPROC;

@@ -8,7 +8,7 @@
 mod blocking;
 mod builtin;
 mod channels;
-mod hash_table;
+pub mod hash_table;
 mod libraries;
 mod output;
 mod sequences;
@@ -46,6 +46,7 @@ pub fn install_hooks() {
     let description = c"Makes the backend report its session state to a gateway.";
     let hooks: (_, sys::GucStringAssignHook, sys::GucShowHook) = (None, Some(start_reports), Some(hide_token));
     define_setting(REPORT_TOKEN_SETTING, description, sys::PGC_BACKEND, sys::GUC_NO_SHOW_ALL, hooks);
+    crate::client_address::define_address_setting();
     settings::initialize_postmaster();
     NEXT_HOOKS.get_or_init(|| (read_global!(object_access_hook), read_global!(ProcessUtility_hook)));
     // SAFETY: the postmaster has one thread.
@@ -65,6 +66,9 @@ unsafe extern "C" fn start_reports(value: *const c_char, _: *mut c_void) {
     // SAFETY: PostgreSQL passes the new value.
     let token = SessionKey::parse_hex(&String::from_utf8_lossy(unsafe { borrow_text(value) }));
     let is_authentic = SESSION_KEYS.wait().iter().any(|key| token == Some(key.derive_report_token()));
+    if is_authentic {
+        crate::client_address::apply_address_setting();
+    }
     if is_authentic && read_global!(MyBackendType) == sys::B_BACKEND && !output::is_intercepted() {
         settings::record_server_settings();
         libraries::install_hooks();
