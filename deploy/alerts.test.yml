@@ -12,6 +12,8 @@ tests:
       - { series: branchline_page_server_stopped_ingests, values: 0x9 1x90 }
       - { series: branchline_page_server_failed_cleanups_total, values: 0x9 1+1x90 }
       - { series: branchline_certificate_expiry_timestamp_seconds, values: 9000000x9 2000000x90 }
+      - { series: 'branchline_expected_time_to_full_speed_seconds{database="shop"}', values: 60x9 61x90 }
+      - { series: branchline_missing_standbys, values: 0x9 1x90 }
     promql_expr_test:
       - expr: count(ALERTS)
         eval_time: 9m
@@ -26,6 +28,8 @@ tests:
           - { labels: '{alertname="LogRedundancyReduced"}', value: 1 }
           - { labels: '{alertname="NodeUnreachable"}', value: 1 }
           - { labels: '{alertname="RestoresAtRisk"}', value: 1 }
+          - { labels: '{alertname="SlowRestoreExpected"}', value: 1 }
+          - { labels: '{alertname="StandbyNotReady"}', value: 1 }
           - { labels: '{alertname="WritesThrottled"}', value: 1 }
   - interval: 1m
     input_series:

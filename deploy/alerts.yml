@@ -30,6 +30,14 @@ groups:
         expr: branchline_page_server_stopped_ingests > 0 or increase(branchline_page_server_failed_repairs_total[10m]) > 0
         for: 1m
         labels: { severity: page }
+      - alert: SlowRestoreExpected
+        expr: min by (database) (branchline_expected_time_to_full_speed_seconds) > 60
+        for: 30m
+        labels: { severity: ticket }
+      - alert: StandbyNotReady
+        expr: min(branchline_missing_standbys) > 0
+        for: 30m
+        labels: { severity: ticket }
       - alert: CleanupFailing
         expr: increase(branchline_page_server_failed_cleanups_total[10m]) > 0
         for: 1h

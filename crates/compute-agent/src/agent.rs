@@ -25,6 +25,7 @@ use crate::directory::{ServerDirectory, reset_directory};
 use crate::hot_set::WarmingWindows;
 use crate::installation::check_installation;
 use crate::isolation::{PortAllocator, UserAllocator};
+use crate::local_versions::VersionRegistry;
 use crate::metrics::Metrics;
 use crate::primary::Primary;
 use crate::role::Assignment;
@@ -49,6 +50,7 @@ pub struct Agent {
     pub routes: RouteTable,
     pub storage_probes: StorageProbes,
     pub unlogged_stagings: StagingRegistry,
+    pub local_versions: VersionRegistry,
     pub databases: TableCache<DatabaseRecord>,
     pub branches: TableCache<BranchRecord>,
     pub endpoints: TableCache<EndpointRecord>,
@@ -93,6 +95,7 @@ impl Agent {
             warming_windows: Arc::new(WarmingWindows::new(context.issue_node_credential())),
             routes: RouteTable { shard_maps, nodes: log.get_nodes().clone() },
             unlogged_stagings: StagingRegistry::default(),
+            local_versions: VersionRegistry::default(),
             databases: metadata.watch_table().await?,
             branches: metadata.watch_table().await?,
             endpoints: metadata.watch_table().await?,
@@ -132,6 +135,12 @@ impl Agent {
         ServerDirectory::create(&self.servers_directory)
     }
 
+    /// Returns the cache size of the branch's next production server.
+    pub fn get_cache_bytes(&self, branch: BranchId) -> Option<u64> {
+        let database = self.databases.get_record(&branch.get_database())?;
+        Some(self.branches.get_record(&branch)?.cache_bytes.unwrap_or(database.cache_bytes))
+    }
+
     pub async fn fetch_start_state(&self, branch: BranchId, lsn: Lsn) -> Result<StartState> {
         let credential = self.context.issue_node_credential();
         let fetch_state = move |routes: &_| fetch_start_state(routes, &credential, branch, lsn);
@@ -157,16 +166,17 @@ impl Agent {
         }
         let Some(record) = record else { return };
         let is_new = |spec: &&ComputeSpec| spec.node == self.context.name && !computes.contains_key(&spec.id);
-        let replacement = record.replacement.as_ref().map(|replacement| &replacement.spec);
-        let new_specs: Vec<_> = std::iter::once(&record.primary).chain(replacement).filter(is_new).collect();
+        let new_specs: Vec<_> = record.iterate_specs().filter(is_new).collect();
         for spec in new_specs {
             let (compute, requests) =
                 Compute::new(branch, spec.clone(), Assignment::from_record(Some(record), spec.id));
             let compute = Arc::new(compute);
             computes.insert(spec.id, compute.clone());
             let agent = self.clone();
+            let is_standing = record.standby.as_ref() == Some(spec);
+            let versions = is_standing.then(|| self.local_versions.follow_branch(self, branch));
             let supervise = async move {
-                compute.supervise_servers(&agent, requests).await;
+                compute.supervise_servers(&agent, requests, versions).await;
                 agent.computes.lock().remove(&compute.spec.id);
             };
             self.supervisors.spawn(supervise.instrument(tracing::info_span!("compute", %branch, id = %spec.id)));

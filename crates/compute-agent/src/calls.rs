@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Router;
-use branchline_compute_shared::WriteFence;
+use branchline_compute_shared::{FILL_WAL_PAGE_SQL, WriteFence};
 use branchline_log::GetWriterCommit;
 use branchline_rpc::RpcRouter;
 use branchline_rpc::calls::access::ListRoleMemberships;
@@ -104,6 +104,14 @@ pub fn build_routes(agent: &Arc<Agent>) -> Router {
         .add_handler(|agent, call| async move { attempt_switch(&agent, call).await })
         .add_handler(|agent, GetStandbyStatus { compute, head_lsn }| async move {
             agent.find_compute(compute)?.call_standby(|reply| StandbyRequest::GetStatus(head_lsn, reply)).await
+        })
+        .add_handler(|agent, GetCommittedLsn { branch }| async move {
+            let primary = agent.get_primary(branch).await?;
+            primary.server.shared.wait_for_lease(Duration::ZERO, || false).map_err(Error::unavailable)?;
+            Ok(primary.writer.get_committed_position().lsn)
+        })
+        .add_handler(|agent, FillWalPage { branch }| async move {
+            agent.get_primary(branch).await?.server.admin.run_task(FILL_WAL_PAGE_SQL).await
         })
         .add_handler(|agent, GetSwitchReport { branch }| async move {
             Ok(agent.get_primary(branch).await?.switch_report.clone())

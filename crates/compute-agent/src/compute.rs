@@ -14,17 +14,20 @@ use tokio::time::{sleep, timeout};
 use crate::agent::Agent;
 use crate::huge_pages::wait_for_huge_pages;
 use crate::ignored_settings::IgnoredSettings;
+use crate::local_versions::LocalVersions;
 use crate::monitor::monitor_primary;
 use crate::primary::Primary;
 use crate::retirement;
 use crate::role::{Assignment, Role, RoleEvent};
-use crate::standby::{Standby, record_promotion};
+use crate::standby::{Standby, StandingStandby, assign_ready_standby, record_promotion};
 use crate::status::StatusPublisher;
 
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(50);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(5);
 /// A server that crashes sooner than this after its start is restarted with a growing delay.
 const MIN_STABLE_UPTIME: Duration = Duration::from_secs(5);
+/// After this time, a crashed server restarts on its own host.
+const STANDBY_ASSIGNMENT_TIMEOUT: Duration = Duration::from_secs(1);
 const STATUS_DELETION_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long `StopCompute` waits. A predecessor's agent that takes twice as long to reply counts as failed.
 pub const STOP_POLL_INTERVAL: Duration = Duration::from_millis(150);
@@ -127,7 +130,13 @@ impl Compute {
         }
     }
 
-    pub async fn supervise_servers(&self, agent: &Agent, standby_requests: mpsc::Receiver<StandbyRequest>) {
+    /// A standing standby has `versions`.
+    pub async fn supervise_servers(
+        &self,
+        agent: &Agent,
+        standby_requests: mpsc::Receiver<StandbyRequest>,
+        mut versions: Option<Arc<LocalVersions>>,
+    ) {
         let (branch, id, node) = (self.branch, self.spec.id, self.spec.node.clone());
         let initial_status = ComputeStatusRecord {
             branch,
@@ -138,9 +147,21 @@ impl Compute {
             idle_since: None,
             backpressure: None,
             storage_fault: None,
+            cache: Default::default(),
         };
         let status = StatusPublisher::start(agent.context.metadata.clone(), &agent.storage_probes, initial_status);
-        if let Some(primary) = self.run_standby(agent, standby_requests).await {
+        let mut standby = None;
+        if let Some(versions) = &versions {
+            drop(standby_requests);
+            let standing = StandingStandby { agent, compute: self, versions, status: &status };
+            tokio::select! {
+                biased;
+                _ = self.wait_for_role(|role| role != Role::Standby) => {}
+                never = standing.maintain_server(&mut standby) => match never {},
+            }
+            status.set_state(ComputeState::Starting);
+            status.update_cache(|cache| cache.standby_pid = None);
+        } else if let Some(primary) = self.run_standby(agent, standby_requests).await {
             self.run_primary(agent, primary, &status).await;
         }
         self.apply_event(RoleEvent::ServerEnded);
@@ -161,6 +182,14 @@ impl Compute {
                     }
                 };
                 self.stop_predecessors(agent).await?;
+                // If the promotion fails, the new server warms from them.
+                let _versions = versions.take();
+                if let Some(standby) = standby.take() {
+                    match standby.take_over_log(agent, self).await {
+                        Ok(primary) => return Ok(primary),
+                        Err(error) => tracing::warn!(%error, "the standby was not promoted, so a new server starts"),
+                    }
+                }
                 self.ignored_settings.retry_start(|| Primary::start(agent, self)).await
             };
             let started = tokio::select! {
@@ -182,6 +211,9 @@ impl Compute {
             let was_stable = start_time.elapsed() > retry_delay + MIN_STABLE_UPTIME;
             retry_delay =
                 if was_stable { Duration::ZERO } else { (retry_delay * 2).clamp(MIN_RETRY_DELAY, MAX_RETRY_DELAY) };
+        }
+        if let Some(standby) = standby {
+            standby.stop_server().await;
         }
         self.has_stopped.send_replace(true);
         timeout(STATUS_DELETION_TIMEOUT, status.delete_status()).await.ok();
@@ -215,7 +247,7 @@ impl Compute {
             tokio::select! {
                 biased;
                 _ = wait_for_end() => None,
-                started = self.ignored_settings.retry_start(|| Standby::start(agent, self)) => Some(started),
+                started = self.ignored_settings.retry_start(|| Standby::start(agent, self, false)) => Some(started),
             }
         };
         let mut standby = start_standby().await?;
@@ -327,5 +359,11 @@ impl Compute {
             agent.metrics.server_failures.inc();
         }
         primary.stop_server().await;
+        if *self.role.borrow() == Role::Primary && !primary.server.shared.is_released() {
+            let assignment = assign_ready_standby(agent, self.branch, self.spec.id);
+            if timeout(STANDBY_ASSIGNMENT_TIMEOUT, assignment).await == Ok(Ok(true)) {
+                self.set_assignment(Assignment::Superseded);
+            }
+        }
     }
 }

@@ -36,6 +36,7 @@ mod import;
 mod initialize;
 mod installation;
 mod isolation;
+mod local_versions;
 mod metrics;
 mod monitor;
 mod owner_role;

@@ -20,6 +20,8 @@ pub struct Metrics {
     pub published_hot_pages: Counter,
     pub warmed_pages: Counter,
     pub warmed_bytes: Counter,
+    pub local_version_reads: Counter,
+    pub local_version_misses: Counter,
 }
 
 impl Metrics {
@@ -38,6 +40,8 @@ impl Metrics {
             backpressure_seconds,
             server_failures: register_counter("server_failures", "Crashes and failed starts of primaries"),
             published_hot_pages: register_counter("published_hot_pages", "Pages in published hot sets"),
+            local_version_reads: register_counter("local_version_reads", "Pages served from a standby's versions"),
+            local_version_misses: register_counter("local_version_misses", "Pages that those versions lacked"),
             warmed_pages: register_counter("warmed_pages", "Pages loaded from hot sets"),
             warmed_bytes: register_counter("warmed_bytes", "Bytes that those pages took on the network"),
         }

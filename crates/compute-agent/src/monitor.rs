@@ -34,7 +34,7 @@ pub async fn monitor_primary(agent: &Agent, branch: BranchId, primary: &Primary,
             follow_settings(agent, branch, server),
             crate::owner_role::follow_token(agent, branch, server),
             backpressure::regulate_writer(agent, branch, &primary.writer, status),
-            hot_set::publish_hot_sets(agent, branch, primary),
+            hot_set::publish_hot_sets(agent, branch, primary, status),
         );
         std::future::pending().await
     };

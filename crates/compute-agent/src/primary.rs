@@ -200,7 +200,7 @@ async fn start_server(
     }
     // Storage revalidates a database whose DROP did not commit when it ingests a shutdown checkpoint.
     let read_lsn = if state.has_interrupted_drop && snapshot.is_none() { start.end.lsn } else { position.lsn };
-    let prepared = PreparedServer::create(agent, compute, state, start.files, read_lsn).await?;
+    let prepared = PreparedServer::create(agent, compute, state, start.files, first_lsn, read_lsn).await?;
     let login_check = StartLoginCheck::begin(agent, compute.branch, &prepared.directory)?;
     if let Some(snapshot) = &snapshot {
         match snapshot.download_files(&agent.context.objects, &prepared.get_unlogged_files()).await {
@@ -237,18 +237,29 @@ async fn start_server(
         (result, None) => result?,
     };
     stopwatch.finish_phase("postgres");
+    prepare_for_clients(agent, compute.branch, &server, login_check).await?;
+    stopwatch.finish_phase("session");
+    tracing::info!("started a primary:{stopwatch}");
+    Ok(server)
+}
+
+/// Call it after a takeover of the log, before the server's address is published.
+pub async fn prepare_for_clients(
+    agent: &Agent,
+    branch: BranchId,
+    server: &Server,
+    login_check: StartLoginCheck,
+) -> Result<()> {
     // Stock recovery knows nothing of the epoch's time floor, so the WAL needs a stamp after it before any commit.
     // PostgreSQL refuses the XID close to wraparound, and that server must still start in order to be vacuumed.
-    let revocation = login_check.admit_clients(agent, &server);
+    let revocation = login_check.admit_clients(agent, server);
     let (floor_result, revocation_result) = tokio::join!(server.admin.write_abort_record(), revocation);
     if let Err(error) = floor_result {
         tracing::warn!(%error, "the time floor was not written to the WAL");
     }
     revocation_result?;
-    if let Err(error) = apply_password_rotation(agent, compute.branch, &server.admin).await {
+    if let Err(error) = apply_password_rotation(agent, branch, &server.admin).await {
         tracing::warn!(%error, "the superuser keeps an earlier password until its first login at a gateway");
     }
-    stopwatch.finish_phase("session");
-    tracing::info!("started a primary:{stopwatch}");
-    Ok(server)
+    Ok(())
 }

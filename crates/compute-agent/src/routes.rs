@@ -22,7 +22,7 @@ pub struct RouteTable {
 }
 
 impl RouteTable {
-    fn find_routes(&self, database: DatabaseId) -> Option<ShardRoutes> {
+    pub fn find_routes(&self, database: DatabaseId) -> Option<ShardRoutes> {
         let map = self.shard_maps.get_record(&database)?;
         let shards = map.shards.iter().map(|shard| {
             Some(ShardRoute { range: shard.range, address: self.nodes.get_record(&shard.node)?.data_address.clone() })

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use branchline_compute_shared::{ServerConfig, SharedServer, list_logged_forks};
 use branchline_metadata::records::{DatabaseRecord, get_default_cache_bytes};
-use branchline_page_protocol::{ShardRoutes, StartState};
+use branchline_page_protocol::StartState;
 use branchline_postgres_format::SparseFile;
 use branchline_runtime::PostgresInstallation;
 use branchline_session_protocol::{SESSION_KEY_VARIABLE, SessionKey};
@@ -23,6 +23,7 @@ use crate::hot_set::{Warmer, WarmingLimits};
 use crate::huge_pages::HugePages;
 use crate::ignored_settings::{IgnoredSettings, list_user_assignments};
 use crate::isolation::UserAllocator;
+use crate::local_versions::LocalPageService;
 use crate::postmaster::{DATA_DIRECTORY_ALIAS, Postmaster};
 use crate::routes::RouteTable;
 use crate::server_logs::BranchLog;
@@ -60,14 +61,19 @@ impl SharedServerGuard {
     fn start(
         table: RouteTable,
         database: &DatabaseRecord,
-        mut routes: ShardRoutes,
+        local_service: Option<impl Future<Output = ()> + Send + 'static>,
         shared: Arc<SharedServer>,
         cache_reservation: Option<Reservation>,
     ) -> Self {
         let (database, server) = (database.id, shared.clone());
         let task = tokio::spawn(async move {
+            if let Some(service) = local_service {
+                service.await;
+            }
+            let mut previous_routes = None;
             loop {
-                routes = table.wait_for_routes(database, Some(&routes)).await;
+                let routes = table.wait_for_routes(database, previous_routes.as_ref()).await;
+                let routes = previous_routes.insert(routes);
                 if let Err(error) = server.set_shard_routes(routes.clone()) {
                     tracing::error!(%database, %error, "the server did not accept new shard addresses");
                 }
@@ -86,11 +92,13 @@ impl Drop for SharedServerGuard {
 
 impl PreparedServer {
     /// `start_files` are the control file and the WAL to start from. No page is read at an LSN below `read_lsn`.
+    /// The WAL from `state_lsn` up to there is the agent's own.
     pub async fn create(
         agent: &Agent,
         compute: &Compute,
         mut state: StartState,
         start_files: Vec<SparseFile>,
+        state_lsn: Lsn,
         read_lsn: Lsn,
     ) -> Result<Self> {
         let branch = compute.branch;
@@ -112,7 +120,7 @@ impl PreparedServer {
         let config = ServerConfig {
             branch,
             credential: agent.context.issue_credential(Scope::Branch(branch)),
-            routes: routes.clone(),
+            routes,
             start_lsn: read_lsn,
             segment_size: state.cluster.control.segment_size,
             page_cache_bytes,
@@ -126,10 +134,18 @@ impl PreparedServer {
         if branch_record.allows_outbound {
             shared.allow_outbound()?;
         }
+        let mut local_service = None;
+        if !compute.spec.is_test_branch
+            && let Some(snapshot) = agent.local_versions.find_snapshot(&branch_record, state_lsn).await
+        {
+            let service = LocalPageService::bind(agent, &shared, snapshot, read_lsn).await;
+            local_service = service.inspect_err(|error| tracing::warn!(%error, "the local versions are not used")).ok();
+        }
         let limits = WarmingLimits::choose(&compute.spec, compute.is_standby(), agent.start_queue.is_burst());
         let warmer = Warmer::start(agent, branch, read_lsn, &state, shared.clone(), limits);
+        let local_service = local_service.map(|service| service.serve_until(warmer.wait_until_complete()));
         let shared_guard =
-            SharedServerGuard::start(agent.routes.clone(), &database, routes, shared.clone(), reservation);
+            SharedServerGuard::start(agent.routes.clone(), &database, local_service, shared.clone(), reservation);
         let (new_directory, server, user_settings) = (directory.clone(), shared.clone(), database.settings.clone());
         let ignored_settings = compute.ignored_settings.clone();
         let ignored_settings = run_blocking(move || {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use branchline_metadata::records::{BranchRecord, ComputeState, ComputeStatusRecord};
+use branchline_metadata::records::{BranchRecord, CacheStatus, ComputeState, ComputeStatusRecord};
 use branchline_metadata::{Metadata, Record, Transaction};
 use branchline_types::Timestamp;
 use tokio::sync::watch;
@@ -48,6 +48,14 @@ impl StatusPublisher {
     pub fn set_backpressure(&self, cause: Option<String>) {
         self.status
             .send_if_modified(|status| std::mem::replace(&mut status.backpressure, cause) != status.backpressure);
+    }
+
+    pub fn update_cache(&self, change: impl FnOnce(&mut CacheStatus)) {
+        self.status.send_if_modified(|status| {
+            let previous = status.cache;
+            change(&mut status.cache);
+            status.cache != previous
+        });
     }
 
     /// Returns once the record is deleted. The deletion continues if the caller stops waiting.

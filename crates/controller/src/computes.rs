@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use branchline_metadata::records::{ComputeRecord, ComputeSpec, ComputeState};
+use branchline_metadata::records::{BranchRecord, ComputeRecord, ComputeSpec, ComputeState};
 use branchline_metadata::{RecordKey, Transaction};
 use branchline_rpc::Call;
 use branchline_types::{BranchId, ComputeId, Error, NodeName, Result, Timestamp};
@@ -11,6 +11,7 @@ use branchline_types::{BranchId, ComputeId, Error, NodeName, Result, Timestamp};
 use crate::controller::{Controller, retry_until_timeout};
 use crate::names;
 use crate::placement::{self, Priority};
+use crate::standbys::find_usable_standby;
 
 const START_TIMEOUT: Duration = Duration::from_secs(60);
 const STOP_TIMEOUT: Duration = Duration::from_secs(10);
@@ -34,6 +35,17 @@ impl RunningCompute {
     }
 }
 
+fn build_record(
+    branch: BranchId,
+    node: NodeName,
+    postgres_directory: Option<PathBuf>,
+    priority: Priority,
+) -> ComputeRecord {
+    let is_test_branch = priority == Priority::TestBranch;
+    let primary = ComputeSpec { id: ComputeId(rand::random()), node, postgres_directory, is_test_branch };
+    ComputeRecord { branch, primary, replacement: None, standby: None }
+}
+
 /// Places a server for a branch that has none.
 pub fn build_assignment(
     controller: &Controller,
@@ -42,13 +54,25 @@ pub fn build_assignment(
     priority: Priority,
     avoided_node: Option<&NodeName>,
 ) -> Result<ComputeRecord> {
-    let is_test_branch = matches!(priority, Priority::TestBranch);
     let node = placement::reserve_compute_agent(controller, branch, priority, avoided_node, None)?;
-    Ok(ComputeRecord {
-        branch,
-        primary: ComputeSpec { id: ComputeId(rand::random()), node, postgres_directory, is_test_branch },
-        replacement: None,
-    })
+    Ok(build_record(branch, node, postgres_directory, priority))
+}
+
+/// Places the server of a restore from `source` on the host of its standby, which has the hot pages.
+pub fn build_restore_assignment(
+    controller: &Controller,
+    branch: BranchId,
+    source: BranchRecord,
+) -> Result<ComputeRecord> {
+    let compute = controller.computes.get_record(&source.id);
+    // Warming would compete with the source's traffic for that host's cores and network.
+    let source_node = compute.as_ref().map(|compute| &compute.primary.node);
+    let reserve_among =
+        |nodes| placement::reserve_compute_agent(controller, branch, Priority::Production, source_node, nodes);
+    let standby = compute.as_ref().and_then(|compute| find_usable_standby(controller, compute));
+    let node =
+        reserve_among(standby.map(|standby| std::slice::from_ref(&standby.node))).or_else(|_| reserve_among(None))?;
+    Ok(build_record(branch, node, source.postgres_directory, Priority::Production))
 }
 
 /// Does nothing if the branch has a server, unless `priority` lets a new one bypass the start queue.

@@ -42,6 +42,7 @@ fn check_range(parameter: &str, value: u64, range: std::ops::RangeInclusive<u64>
 fn validate_database(database: &DatabaseRecord) -> Result<()> {
     names::validate_name("database", &database.name)?;
     check_range("retention_seconds", database.retention_seconds, 1..=MAX_RETENTION_SECONDS)?;
+    check_range("standby_count", database.standby_count.into(), 0..=crate::standbys::MAX_STANDBY_COUNT)?;
     validate_cache_bytes(database.cache_bytes)
 }
 
@@ -87,6 +88,7 @@ pub fn build_database_record(controller: &Controller, options: &CreateDatabase) 
         previous_retention: None,
         history_start: now,
         cache_bytes: options.cache_bytes.unwrap_or(DEFAULT_CACHE_BYTES),
+        standby_count: options.standby_count.unwrap_or(0),
         settings: options.settings.clone(),
         access_rules: None,
         wal_segment_bytes: WAL_SEGMENT_BYTES,
@@ -200,6 +202,7 @@ pub async fn update_database(
         let mut database = current.value.clone();
         database.retention_seconds = changes.retention_seconds.unwrap_or(database.retention_seconds);
         database.cache_bytes = changes.cache_bytes.unwrap_or(database.cache_bytes);
+        database.standby_count = changes.standby_count.unwrap_or(database.standby_count);
         for (setting, value) in &changes.settings {
             match value {
                 Some(value) => database.settings.insert(setting.clone(), value.clone()),

@@ -36,6 +36,7 @@ mod restore;
 mod server_logs;
 mod shard_handover;
 mod splits;
+mod standbys;
 mod storage_size;
 mod subscriptions;
 mod swap;
@@ -45,6 +46,7 @@ mod tokens;
 mod uris;
 mod views;
 
+use std::num::NonZeroU64;
 use std::path::PathBuf;
 
 use branchline_metadata_backup::{UploadTrigger, back_up_metadata, claim_metadata};
@@ -74,6 +76,9 @@ pub struct Config {
     /// Logical size above which a shard is split, in MB
     #[arg(long, default_value_t = Config::default().max_shard_mb)]
     pub max_shard_mb: u64,
+    /// Rate at which a server loads uncompressed pages over the network, in MB/s, for the expected time to full speed
+    #[arg(long, default_value_t = Config::default().warming_mb_per_second)]
+    pub warming_mb_per_second: NonZeroU64,
 }
 
 impl Default for Config {
@@ -84,6 +89,7 @@ impl Default for Config {
             idle_timeout_seconds: 300,
             max_computes_per_agent: 250,
             max_shard_mb: 512 << 10,
+            warming_mb_per_second: const { NonZeroU64::new(500).unwrap() },
         }
     }
 }

@@ -35,7 +35,9 @@ fn count_occurrences<'a>(nodes: impl Iterator<Item = &'a NodeName>) -> HashMap<N
 pub fn count_assignments(controller: &Controller, role: NodeRole) -> HashMap<NodeName, usize> {
     match role {
         NodeRole::ComputeAgent => {
-            count_occurrences(controller.computes.list_records(&()).iter().map(|compute| &compute.primary.node))
+            let computes = controller.computes.list_records(&());
+            let specs = computes.iter().flat_map(|compute| std::iter::once(&compute.primary).chain(&compute.standby));
+            count_occurrences(specs.map(|spec| &spec.node))
         }
         NodeRole::PageServer => {
             let maps = controller.shard_maps.list_records(&());

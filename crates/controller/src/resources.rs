@@ -55,9 +55,11 @@ impl HostDemands {
     /// Sums the assigned servers and `reservations`.
     pub fn load(controller: &Controller, reservations: &[(NodeName, CacheDemand)]) -> Self {
         let computes = controller.computes.list_records(&());
-        let assignments = computes.iter().map(|compute| {
-            let spec = &compute.primary;
-            (spec.node.clone(), CacheDemand::from_branch(controller, compute.branch, spec.is_test_branch))
+        let assignments = computes.iter().flat_map(|compute| {
+            let specs = std::iter::once(&compute.primary).chain(&compute.standby);
+            specs.map(|spec| {
+                (spec.node.clone(), CacheDemand::from_branch(controller, compute.branch, spec.is_test_branch))
+            })
         });
         let mut totals = HashMap::<_, CacheDemand>::new();
         for (node, demand) in assignments.chain(reservations.iter().cloned()) {

@@ -94,16 +94,7 @@ pub async fn build_started_branch(
         names::find_branch(controller, database, creation.parent.as_deref().unwrap_or(WRITES_BRANCH))
     );
     let (transaction, branch) = built?;
-    let source = source?.value;
-    // Warming would compete with the source's traffic for that host's cores and network.
-    let source_node = controller.computes.get_record(&source.id).map(|compute| compute.primary.node.clone());
-    let assignment = computes::build_assignment(
-        controller,
-        branch,
-        source.postgres_directory,
-        Priority::Production,
-        source_node.as_ref(),
-    )?;
+    let assignment = computes::build_restore_assignment(controller, branch, source?.value)?;
     Ok((transaction.put_record(&assignment), branch))
 }
 

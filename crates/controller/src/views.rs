@@ -39,6 +39,7 @@ pub async fn build_database_summaries(
         shard_count: shard_counts.get(&database.id).copied().unwrap_or(0),
         branch_count: branch_counts.get(&database.id).copied().unwrap_or(0),
         cache_bytes: database.cache_bytes,
+        standby_count: database.standby_count,
         settings: database.settings.clone(),
     };
     Ok(databases.iter().map(build_summary).collect())
@@ -56,7 +57,8 @@ pub async fn build_database(controller: &Controller, database: &DatabaseRecord) 
     )?;
     // The oldest restorable time is computed last, so that it is as fresh as possible.
     let summary = build_database_summaries(controller, &[database], &database.id).await?.remove(0);
-    Ok(api::Database { summary, logical_bytes, storage_bytes, storage_measured_at })
+    let readiness = crate::standbys::estimate_readiness(controller, branch);
+    Ok(api::Database { summary, logical_bytes, storage_bytes, storage_measured_at, readiness })
 }
 
 /// Builds the branches under `prefix` that are not deleted, oldest first.

@@ -17,6 +17,7 @@ mod ingest;
 mod keys;
 mod maintenance;
 mod metrics;
+mod partial;
 mod preload;
 mod registry;
 mod repair;
@@ -32,13 +33,14 @@ use branchline_log::LogClient;
 use branchline_metadata::TableCache;
 use branchline_metadata::records::{BranchRecord, EndpointRecord, HorizonRecord, ReaderPinRecord, ShardMapRecord};
 use branchline_node::{Listeners, NodeContext};
-pub use branchline_page_store::Config;
 use branchline_page_store::PageStore;
+pub use branchline_page_store::{Config, lower_thread_priority};
 use branchline_types::{BranchId, Result};
 use tokio::sync::Semaphore;
 
 use crate::attachment::Attachments;
 use crate::metrics::Metrics;
+pub use crate::partial::{PartialStore, PartialWriter, Seeding};
 pub use crate::verification::find_damaged_branches;
 
 /// What all shards of a node share.

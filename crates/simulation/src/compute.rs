@@ -145,8 +145,17 @@ impl Agent {
     async fn run_compute(&self, record: &ComputeRecord) {
         let (branch, id, node) = (record.branch, record.primary.id, self.context.name.clone());
         let (state, idle_since, backpressure, storage_fault) = (ComputeState::Starting, None, None, None);
-        let status =
-            ComputeStatusRecord { branch, id, node, state, is_queued: false, idle_since, backpressure, storage_fault };
+        let status = ComputeStatusRecord {
+            branch,
+            id,
+            node,
+            state,
+            is_queued: false,
+            idle_since,
+            backpressure,
+            storage_fault,
+            cache: Default::default(),
+        };
         let status = StatusPublisher::start(self.context.metadata.clone(), &self.probes, status);
         let restart_writers = async {
             while let Err(error) = self.write_transactions(record, &status).await {

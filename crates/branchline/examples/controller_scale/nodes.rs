@@ -115,6 +115,7 @@ pub async fn report_statuses(metadata: Metadata) -> Result<()> {
             idle_since: None,
             backpressure: None,
             storage_fault: None,
+            cache: Default::default(),
         };
         let transaction = match change {
             Change::Put(_) => Transaction::new().put_record(&status),

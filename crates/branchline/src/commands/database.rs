@@ -22,7 +22,7 @@ pub enum DatabaseCommand {
         name: String,
     },
     /// Change a database; the cache size and settings apply to servers that start later, as in a swap
-    #[command(group = clap::ArgGroup::new("change").required(true).multiple(true).args(["retention", "discard_history", "cache_size", "settings", "unset", "shards"]))]
+    #[command(group = clap::ArgGroup::new("change").required(true).multiple(true).args(["retention", "discard_history", "cache_size", "standbys", "settings", "unset", "shards"]))]
     Update {
         #[arg(value_parser = parse_name)]
         name: String,
@@ -66,6 +66,9 @@ pub struct MutableOptions {
     /// Bound on the sum of each server's shared buffers and local page cache
     #[arg(long, value_name = "SIZE", value_parser = parse_size)]
     cache_size: Option<u64>,
+    /// With 1, the branch that takes the writes has a warm standby on a second host, for fast restores and failovers
+    #[arg(long, value_name = "N")]
+    standbys: Option<u32>,
     /// PostgreSQL setting of every server; repeat the flag for several
     #[arg(long = "set", value_name = "SETTING=VALUE", value_parser = parse_setting)]
     settings: Vec<(String, String)>,
@@ -93,6 +96,7 @@ impl CreateArguments {
             shard_count: self.shards,
             stripe_blocks: self.stripe_blocks,
             cache_bytes: self.options.cache_size,
+            standby_count: self.options.standbys,
             settings: self.options.settings.into_iter().collect(),
         }
     }
@@ -124,6 +128,7 @@ impl DatabaseCommand {
                     retention_seconds: options.retention,
                     discard_history,
                     cache_bytes: options.cache_size,
+                    standby_count: options.standbys,
                     shard_count: shards,
                     settings: removals.chain(changes).collect(),
                 };
@@ -170,6 +175,16 @@ fn format_row(database: &DatabaseSummary) -> [String; 5] {
     ]
 }
 
+fn format_standbys(database: &Database) -> String {
+    if database.readiness.standbys.len() < database.summary.standby_count as usize {
+        return "waiting for another compute agent".to_owned();
+    }
+    format_list(database.readiness.standbys.iter().map(|standby| {
+        let state = if standby.ready { "ready" } else { "not ready" };
+        format!("{} ({state}, {} local)", standby.node, format_size(standby.local_bytes))
+    }))
+}
+
 fn format_database(database: &Database) -> String {
     let summary = &database.summary;
     let storage_size = match database.storage_measured_at {
@@ -186,6 +201,12 @@ fn format_database(database: &Database) -> String {
         ("Branches", summary.branch_count.to_string()),
         ("Shards", summary.shard_count.to_string()),
         ("Cache size", format_size(summary.cache_bytes)),
+        ("Hot set", format_size(database.readiness.hot_set_bytes)),
+        ("Standbys", format_standbys(database)),
+        (
+            "Time to full speed",
+            format!("about {} s after a restore", database.readiness.expected_seconds_to_full_speed),
+        ),
         ("Settings", format_list(summary.settings.iter().map(|(name, value)| format!("{name}={value}")))),
     ])
 }

@@ -62,6 +62,7 @@ mod server_health;
 mod server_library;
 mod server_names;
 mod shards;
+mod standbys;
 mod storage_outages;
 mod storage_recovery;
 mod storage_size;

@@ -49,6 +49,11 @@ async fn list_entries(context: &NodeContext, branch: BranchId) -> Result<Vec<Ent
     Ok(entries)
 }
 
+/// Returns a value that changes whenever the branch publishes a hot set.
+pub async fn find_latest_publication(context: &NodeContext, branch: BranchId) -> Result<Option<(Lsn, u64)>> {
+    Ok(list_entries(context, branch).await?.last().map(|entry| (entry.lsn, entry.publication_time)))
+}
+
 /// Returns the last hot set at or before `lsn` in the branch's history, hottest first. A later one could describe the
 /// very mistake that a restore undoes, so it is used only if there is no other.
 pub async fn load_hot_set(context: &NodeContext, branch: BranchId, lsn: Lsn, order: PageOrder) -> Result<Vec<HotPage>> {

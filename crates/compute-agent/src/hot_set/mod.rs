@@ -10,7 +10,8 @@ use std::collections::HashSet;
 use std::time::Duration;
 
 use branchline_compute_shared::{HotPage, LIST_BUFFERS_SQL};
-use branchline_types::{BranchId, ErrorKind, Key, Result};
+use branchline_types::{BranchId, ErrorKind, Key, Lsn, Result};
+pub use catalog::find_latest_publication;
 use tokio::time::sleep;
 pub use warmer::{Warmer, WarmingLimits};
 pub use window::WarmingWindows;
@@ -19,6 +20,7 @@ use self::encoding::PageOrder;
 use crate::agent::Agent;
 use crate::primary::Primary;
 use crate::run_blocking;
+use crate::status::StatusPublisher;
 
 const MIN_PUBLICATION_INTERVAL: Duration = Duration::from_secs(2);
 const MAX_PUBLICATION_INTERVAL: Duration = Duration::from_secs(32);
@@ -58,6 +60,12 @@ async fn list_hot_pages(agent: &Agent, branch: BranchId, primary: &Primary) -> R
     .await
 }
 
+/// Returns the pages of the branch's latest hot set, hottest first.
+pub async fn load_latest_keys(agent: &Agent, branch: BranchId) -> Result<Vec<Key>> {
+    let pages = catalog::load_hot_set(&agent.context, branch, Lsn::MAX, PageOrder::AllTraffic).await?;
+    run_blocking(move || Ok(pages.iter().map(|page| page.key).collect())).await
+}
+
 async fn store_hot_pages(agent: &Agent, branch: BranchId, primary: &Primary, pages: Vec<HotPage>) -> Result<()> {
     let page_count = pages.len() as u64;
     catalog::store_hot_set(&agent.context, branch, primary.writer.get_committed_position().lsn, pages).await?;
@@ -70,7 +78,7 @@ pub async fn publish_hot_set(agent: &Agent, branch: BranchId, primary: &Primary)
 }
 
 /// Publishes the hot set whenever it has changed significantly. An idle server causes no request. It never returns.
-pub async fn publish_hot_sets(agent: &Agent, branch: BranchId, primary: &Primary) {
+pub async fn publish_hot_sets(agent: &Agent, branch: BranchId, primary: &Primary, status: &StatusPublisher) {
     let get_access_count = || {
         let statistics = primary.server.shared.get_statistics();
         statistics.hit_count + statistics.miss_count + primary.writer.get_committed_position().lsn.0 / 8192
@@ -80,6 +88,9 @@ pub async fn publish_hot_sets(agent: &Agent, branch: BranchId, primary: &Primary
     primary.server.warmer.wait_until_complete().await;
     let mut interval = MIN_PUBLICATION_INTERVAL;
     loop {
+        let loaded_count = primary.server.warmer.get_progress().total_page_count;
+        let page_count = if published.is_empty() { loaded_count } else { published.len() };
+        status.update_cache(|cache| cache.hot_page_count = page_count as u64);
         sleep(interval).await;
         if get_access_count() < checked_access_count + MIN_ACCESS_COUNT {
             interval = MIN_PUBLICATION_INTERVAL;

@@ -131,8 +131,10 @@ impl Warmer {
         self.has_loaded_all_pages.load(Ordering::Acquire)
     }
 
-    pub async fn wait_until_complete(&self) {
-        self.progress.subscribe().wait_for(|progress| progress.is_complete).await.expect("self is the sender");
+    /// The future also completes if the warmer is dropped.
+    pub fn wait_until_complete(&self) -> impl Future<Output = ()> + use<> {
+        let mut progress = self.progress.subscribe();
+        async move { drop(progress.wait_for(|progress| progress.is_complete).await) }
     }
 }
 

@@ -10,6 +10,8 @@
 //! The handover makes the successor the writer, and etcd learns of it afterwards. Every uncertain outcome returns one
 //! compute to `Primary` without a running server. That compute starts with a takeover of the log, which seals the epoch
 //! and finds the commits of both writers.
+//!
+//! A standing standby never receives a handover. etcd makes it `Primary`, and it is promoted after its own takeover.
 
 #[cfg(test)]
 mod model;
@@ -29,13 +31,14 @@ pub enum Assignment {
 impl Assignment {
     pub fn from_record(record: Option<&ComputeRecord>, id: ComputeId) -> Self {
         let Some(record) = record else { return Self::Stopped };
-        Self::from_ids(record.primary.id, record.replacement.as_ref().map(|replacement| replacement.spec.id), id)
+        let replacement = record.replacement.as_ref().map(|replacement| replacement.spec.id);
+        Self::from_ids(record.primary.id, replacement, record.standby.as_ref().map(|standby| standby.id), id)
     }
 
-    fn from_ids(primary: ComputeId, replacement: Option<ComputeId>, id: ComputeId) -> Self {
+    fn from_ids(primary: ComputeId, replacement: Option<ComputeId>, standby: Option<ComputeId>, id: ComputeId) -> Self {
         if primary == id {
             Self::Primary { replacement }
-        } else if replacement == Some(id) {
+        } else if [replacement, standby].contains(&Some(id)) {
             Self::Standby
         } else {
             Self::Superseded

@@ -128,7 +128,7 @@ impl SwitchModel {
                 require(!has_defect(Defect::IgnoreAbandonment) || index != OLD || state.recorded_primary == NEW)?;
                 let replacement = state.has_replacement.then_some(successor);
                 let [primary, id] = [state.recorded_primary, index].map(|index| ComputeId(index as u64));
-                state.apply_event(index, RoleEvent::Assigned(Assignment::from_ids(primary, replacement, id)));
+                state.apply_event(index, RoleEvent::Assigned(Assignment::from_ids(primary, replacement, None, id)));
             }
             Action::EndServer(index) => {
                 let (server, role) = (state.servers[index]?, state.roles[index]);

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use branchline_compute_shared::{ReadClass, SharedServer, SlotLog};
 use branchline_log::{Subscription, WalBatch};
 use branchline_page_protocol::decode_file_change;
-use branchline_postgres_format::{ControlFile, Record, ResourceManager, WalDecoder};
+use branchline_postgres_format::{ControlFile, Event, Record, ResourceManager, WalDecoder};
 use branchline_types::{Error, Key, LogPosition, Lsn, Result};
 use bytes::Bytes;
 use futures::FutureExt;
@@ -49,6 +49,8 @@ pub struct FeedSource {
     pub start: LogPosition,
     pub shared: Arc<SharedServer>,
     pub directory: Arc<ServerDirectory>,
+    /// The feed fails where the primary stops or another one starts.
+    pub follows_one_primary: bool,
 }
 
 /// The end of the predecessor's WAL.
@@ -169,6 +171,7 @@ async fn run_feed(
             while window_end.is_none()
                 && let Some(record) = decoder.decode_record(&mut input)?
             {
+                check_primary_change(&record, &source)?;
                 apply_file_change(&record, &source, progress)?;
                 for block in record.iterate_blocks() {
                     let key = Key::for_page(block.file, block.block);
@@ -211,6 +214,17 @@ async fn send_segment_prefix(source: &FeedSource, requested_lsn: Lsn, sender: &m
         source.directory.open_file(&format_segment_path(&source.control, start_lsn))?.read_exact_at(&mut prefix, 0)?;
     }
     sender.send_wal(requested_lsn, &prefix).await
+}
+
+/// Such a change can switch timelines, save unlogged relations or undo a `DROP DATABASE`, which replay would all miss.
+fn check_primary_change(record: &Record, source: &FeedSource) -> Result<()> {
+    if source.follows_one_primary
+        && record.header.resource_manager == ResourceManager::XLOG
+        && let Event::Checkpoint { is_shutdown: true, .. } | Event::EndOfRecovery { .. } = record.decode_event()?
+    {
+        return Err(Error::unavailable(format!("the primary stopped or changed at {}", record.end_lsn)));
+    }
+    Ok(())
 }
 
 /// PostgreSQL's replay ignores the records that version small files.

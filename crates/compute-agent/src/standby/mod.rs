@@ -1,8 +1,10 @@
-//! A swap's replacement server: a hot standby that follows the log until it is promoted or abandoned.
+//! A hot standby that follows the log until it is promoted or abandoned: a swap's replacement, or a standing standby.
 
+mod failover;
 mod feed;
 mod promotion;
 mod replication;
+mod standing;
 
 use std::time::{Duration, Instant};
 
@@ -10,11 +12,13 @@ use branchline_compute_shared::LOAD_STATUS_FILES_SQL;
 use branchline_metadata::records::ReaderPinRecord;
 use branchline_postgres_format::{ServerParameters, build_standby_start};
 use branchline_rpc::calls::agent::StandbyStatus;
-use branchline_types::{Error, Lsn, Result};
+use branchline_types::{Error, Lsn, PAGE_SIZE, Result};
 use tokio::time::{sleep, timeout};
 
+pub use self::failover::assign_ready_standby;
 use self::feed::{FEED_PORT, FeedSource, WalFeed};
 pub use self::promotion::record_promotion;
+pub use self::standing::{StandingStandby, wait_for_committed_lsn};
 use crate::agent::Agent;
 use crate::compute::Compute;
 use crate::directory::SOCKET_DIRECTORY;
@@ -45,6 +49,29 @@ const STANDBY_SETTINGS: [(&str, &str); 9] = [
     ("wal_receiver_create_temp_slot", "off"),
 ];
 
+/// A former head of the log, and when it was reported.
+struct LagMarker {
+    lsn: Lsn,
+    report_time: Instant,
+}
+
+impl LagMarker {
+    fn new(head_lsn: Lsn) -> Self {
+        Self { lsn: head_lsn, report_time: Instant::now() }
+    }
+
+    /// The marker moves only once the follower, which is at `follower_lsn`, has passed it.
+    fn observe_head(&mut self, follower_lsn: Lsn, head_lsn: Lsn) {
+        if follower_lsn >= self.lsn {
+            *self = Self::new(head_lsn);
+        }
+    }
+
+    fn get_lag(&self, follower_lsn: Lsn) -> Duration {
+        if follower_lsn < self.lsn { self.report_time.elapsed() } else { Duration::ZERO }
+    }
+}
+
 pub struct Standby {
     server: Server,
     feed: WalFeed,
@@ -55,13 +82,13 @@ pub struct Standby {
     started_at: Instant,
     /// From the start until the cache was warm, which is what a restart would cost.
     warming_time: Option<Duration>,
-    /// A former head of the log, and when it was reported. It is replaced once replay has passed it.
-    lag_marker: (Lsn, Instant),
+    start_lsn: Lsn,
+    lag_marker: LagMarker,
 }
 
 impl Standby {
     /// Starts at the log's current head. Warming continues in the background.
-    pub async fn start(agent: &Agent, compute: &Compute) -> Result<Self> {
+    pub async fn start(agent: &Agent, compute: &Compute, is_standing: bool) -> Result<Self> {
         let started_at = Instant::now();
         let start = agent.log.get_head(compute.branch).await?;
         let pin = ReaderPinRecord { branch: compute.branch, holder: compute.spec.id, lsn: start.lsn };
@@ -81,7 +108,7 @@ impl Standby {
         let control = cluster.control.clone();
         let files = build_standby_start(&control, start, &state.list_running_xids()?, &state.cluster.standby_locks)?;
 
-        let prepared = PreparedServer::create(agent, compute, state, files, start.lsn).await?;
+        let prepared = PreparedServer::create(agent, compute, state, files, start.lsn, start.lsn).await?;
         let listener = WalFeed::bind_listener(&prepared.directory)?;
         let source = format!("host={DATA_DIRECTORY_ALIAS}/{SOCKET_DIRECTORY} port={FEED_PORT} user=standby");
         let settings = [&STANDBY_SETTINGS[..], &[("primary_conninfo", &source)]].concat();
@@ -91,20 +118,43 @@ impl Standby {
         let writer = PreparedWalWriter::connect(agent, compute).await?;
         let (shared, directory) = (server.shared.clone(), server.directory.clone());
         let subscription = agent.log.subscribe_wal(compute.branch, start.lsn);
-        let feed = WalFeed::start(listener, FeedSource { subscription, control, start, shared, directory })?;
+        let feed = WalFeed::start(
+            listener,
+            FeedSource { subscription, control, start, shared, directory, follows_one_primary: is_standing },
+        )?;
         if let Err(error) = server.admin.execute_statements(LOAD_STATUS_FILES_SQL).await {
             tracing::warn!(%error, "the standby will fetch its status files on demand");
         }
-        let (writer_connected_at, lag_marker) = (Instant::now(), (start.lsn, started_at));
-        Ok(Self { server, feed, writer, session, writer_connected_at, started_at, warming_time: None, lag_marker })
+        Ok(Self {
+            server,
+            feed,
+            writer,
+            session,
+            writer_connected_at: Instant::now(),
+            started_at,
+            warming_time: None,
+            start_lsn: start.lsn,
+            lag_marker: LagMarker::new(start.lsn),
+        })
     }
 
     /// Tells whether a new start at the log's head would be current sooner than this server. That bounds the lag when
     /// the primary's backends together write faster than one process can replay.
     pub fn has_fallen_behind(&self) -> bool {
-        let (lsn, report_time) = self.lag_marker;
-        let is_late = |warming_time: Duration| report_time.elapsed() > MIN_RESTART_LAG.max(2 * warming_time);
-        self.feed.get_progress().replay_lsn < lsn && self.warming_time.is_some_and(is_late)
+        let lag = self.lag_marker.get_lag(self.feed.get_progress().replay_lsn);
+        self.warming_time.is_some_and(|warming_time| lag > MIN_RESTART_LAG.max(2 * warming_time))
+    }
+
+    /// The first WAL page is partly fabricated. After a promotion in it, WAL senders would read it from the WAL buffers.
+    fn has_left_first_page(&self) -> bool {
+        self.feed.get_progress().replay_lsn.0 >= self.start_lsn.0.next_multiple_of(PAGE_SIZE as u64)
+    }
+
+    fn observe_head(&mut self, head_lsn: Lsn) {
+        self.lag_marker.observe_head(self.feed.get_progress().replay_lsn, head_lsn);
+        if self.server.warmer.get_progress().is_complete {
+            self.warming_time.get_or_insert(self.started_at.elapsed());
+        }
     }
 
     pub async fn stop_server(&self) {
@@ -129,12 +179,7 @@ impl Standby {
             self.writer = PreparedWalWriter::connect(agent, compute).await?;
             self.writer_connected_at = Instant::now();
         }
-        if self.feed.get_progress().replay_lsn >= self.lag_marker.0 {
-            self.lag_marker = (head_lsn, Instant::now());
-        }
-        if self.server.warmer.get_progress().is_complete {
-            self.warming_time.get_or_insert(self.started_at.elapsed());
-        }
+        self.observe_head(head_lsn);
         let start_time = Instant::now();
         let replay = timeout(CATCH_UP_TIMEOUT, self.feed.wait_for_replay(head_lsn)).await;
         if let Ok(Err(_)) = replay {

@@ -7,16 +7,17 @@ use branchline_metadata::Metadata;
 use branchline_metadata::records::{ComputeRecord, ComputeSpec, ReaderPinRecord};
 use branchline_rpc::calls::agent::PromoteStandby;
 use branchline_rpc::calls::swap_timeouts::PROMOTION_TIMEOUT;
-use branchline_types::{BranchId, Error, Result};
+use branchline_types::{BranchId, Error, LogPosition, Result};
 use rustix::process::Signal;
 use tokio::time::{sleep, timeout};
 
 use super::Standby;
-use super::feed::WalTail;
+use super::feed::{WalFeed, WalTail};
 use crate::handover::ServerHandover;
 use crate::primary::Primary;
 use crate::role::Assignment;
 use crate::run_blocking;
+use crate::server::Server;
 use crate::slots::install_slots;
 use crate::stopwatch::Stopwatch;
 use crate::writer::WalWriter;
@@ -35,26 +36,7 @@ impl Standby {
         let writer = writer.accept_handover(handover.log)?;
         let promote_postgres = async {
             server.shared.inherit_route_state(handover.routes)?;
-            feed.wait_for_replay(end.lsn).await?;
-            stopwatch.finish_phase("replay");
-            let progress = feed.get_progress();
-            if progress.replay_lsn != end.lsn {
-                return Err(Error::fenced(format!("replay is at {}, past the end {}", progress.replay_lsn, end.lsn)));
-            }
-            install_slots(&server.directory, &session).await?;
-            if progress.has_new_configuration {
-                server.postmaster.send_signal(Signal::HUP);
-            }
-            server.directory.write_file("promote", b"")?;
-            server.postmaster.send_signal(Signal::USR1);
-            writer.attach_server(&server.shared, end).await?;
-            let shared = server.shared.clone();
-            run_blocking(move || shared.wait_for_end_of_recovery(|| false)).await?;
-            stopwatch.finish_phase("recovery_end");
-            let shared = server.shared.clone();
-            run_blocking(move || shared.wait_for_lease(PROMOTION_TIMEOUT, || false)).await?;
-            stopwatch.finish_phase("lease");
-            Ok(())
+            end_recovery(&server, &feed, &writer, &session, end, &mut stopwatch).await
         };
         let build_error = |_| Error::unavailable(format!("the promotion took over {PROMOTION_TIMEOUT:?}"));
         let result = tokio::select! {
@@ -69,6 +51,37 @@ impl Standby {
         tracing::info!("promoted the standby:{stopwatch}");
         Ok(Primary { server, writer, switch_report: Some(call.report), reader_pids: OnceLock::new() })
     }
+}
+
+/// Returns once `server` has replayed the log up to its `end`, and accepts writes through `writer`.
+pub(super) async fn end_recovery(
+    server: &Server,
+    feed: &WalFeed,
+    writer: &WalWriter,
+    session: &tokio_postgres::Client,
+    end: LogPosition,
+    stopwatch: &mut Stopwatch,
+) -> Result<()> {
+    feed.wait_for_replay(end.lsn).await?;
+    stopwatch.finish_phase("replay");
+    let progress = feed.get_progress();
+    if progress.replay_lsn != end.lsn {
+        return Err(Error::fenced(format!("replay is at {}, past the end {}", progress.replay_lsn, end.lsn)));
+    }
+    install_slots(&server.directory, session).await?;
+    if progress.has_new_configuration {
+        server.postmaster.send_signal(Signal::HUP);
+    }
+    server.directory.write_file("promote", b"")?;
+    server.postmaster.send_signal(Signal::USR1);
+    writer.attach_server(&server.shared, end).await?;
+    let shared = server.shared.clone();
+    run_blocking(move || shared.wait_for_end_of_recovery(|| false)).await?;
+    stopwatch.finish_phase("recovery_end");
+    let shared = server.shared.clone();
+    run_blocking(move || shared.wait_for_lease(PROMOTION_TIMEOUT, || false)).await?;
+    stopwatch.finish_phase("lease");
+    Ok(())
 }
 
 /// Returns once etcd names `spec` as the primary, or no longer as the replacement. The server keeps serving meanwhile,

@@ -64,7 +64,7 @@ impl Link {
 pub(super) struct FetchedPage<'a> {
     pub key: &'a Key,
     pub contents: Option<&'a Page>,
-    /// `contents` has every change up to here. It is at least the request's `not_modified_since`.
+    /// `contents` has every change up to here.
     pub valid_lsn: Lsn,
 }
 

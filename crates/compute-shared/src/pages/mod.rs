@@ -14,6 +14,7 @@ mod fetcher;
 mod hot_set;
 mod last_written;
 mod loader;
+mod local_source;
 mod local_state;
 mod readahead;
 mod reader;

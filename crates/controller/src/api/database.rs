@@ -17,6 +17,8 @@ pub struct CreateDatabase {
     /// Consecutive 8 kB blocks per shard.
     pub stripe_blocks: Option<u32>,
     pub cache_bytes: Option<u64>,
+    /// Warm standbys of the branch that takes the writes: 0, the default, or 1.
+    pub standby_count: Option<u32>,
     #[serde(default)]
     pub settings: BTreeMap<String, String>,
 }
@@ -32,6 +34,7 @@ pub struct UpdateDatabase {
     #[serde(default)]
     pub discard_history: bool,
     pub cache_bytes: Option<u64>,
+    pub standby_count: Option<u32>,
     /// Splits shards until there are this many. Shards never merge.
     pub shard_count: Option<u32>,
     /// A null value removes the setting.
@@ -59,6 +62,7 @@ pub struct DatabaseSummary {
     pub shard_count: u32,
     pub branch_count: usize,
     pub cache_bytes: u64,
+    pub standby_count: u32,
     pub settings: BTreeMap<String, String>,
 }
 
@@ -75,6 +79,30 @@ pub struct Database {
     /// null, and `storage_bytes` is a lower bound.
     #[schema(value_type = Option<String>, format = DateTime)]
     pub storage_measured_at: Option<Timestamp>,
+    #[serde(flatten)]
+    pub readiness: RestoreReadiness,
+}
+
+/// How soon a restore of the branch that takes the writes would reach full speed.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct RestoreReadiness {
+    /// Size of the pages that the branch's server uses most.
+    pub hot_set_bytes: u64,
+    /// An estimate for a recent target, from the hot pages that no standby's host holds.
+    pub expected_seconds_to_full_speed: u64,
+    /// It has fewer than `standby_count` entries while no other compute agent is available.
+    pub standbys: Vec<Standby>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Standby {
+    pub node: String,
+    /// Its server is warm and current, so a failover needs no warming.
+    pub ready: bool,
+    /// Its postmaster, while it is ready.
+    pub pid: Option<u32>,
+    /// Size of the hot pages whose recent versions are on its host's disk.
+    pub local_bytes: u64,
 }
 
 /// `GET /v1/databases/{database}/endpoints` returns an array of these.

@@ -12,6 +12,7 @@ mod replacements;
 mod restored_logs;
 mod shards;
 mod splits;
+mod standbys;
 
 use std::collections::HashSet;
 use std::convert::Infallible;
@@ -42,6 +43,7 @@ pub async fn run_reconcilers(controller: Arc<Controller>) -> Infallible {
     let mut expiry_reconciler = expiry::ExpiryReconciler::new(controller.clone());
     let mut cleanup_reconciler = cleanup::CleanupReconciler::new(controller.clone());
     let mut split_reconciler = splits::SplitReconciler::new(controller.clone());
+    let mut standby_reconciler = standbys::StandbyReconciler::new(controller.clone());
     let restored_log_reconciler = restored_logs::RestoredLogReconciler::new(&controller);
     let login_reconciler = logins::LoginReconciler::new(&controller);
     metrics::register_endpoint_gauges(&controller);
@@ -73,6 +75,7 @@ pub async fn run_reconcilers(controller: Arc<Controller>) -> Infallible {
         never = refresh_storage_sizes(&controller, || leadership.is_leader()) => never,
         never = repeat_as_leader(&leadership, SLOW_INTERVAL, || restored_log_reconciler.start_steps()) => never,
         never = repeat_as_leader(&leadership, SLOW_INTERVAL, || login_reconciler.start_steps()) => never,
+        never = repeat_as_leader(&leadership, SLOW_INTERVAL, || standby_reconciler.start_steps()) => never,
         never = leadership.run_election(&controller) => never,
         never = probes::run_probes(&controller, &leadership) => never,
         never = repeat_as_leader(&leadership, FAST_INTERVAL, heal_cluster) => never,

@@ -13,6 +13,7 @@ use tokio::time::{sleep, timeout};
 use crate::controller::Controller;
 use crate::placement::{self, Priority};
 use crate::resources::CacheDemand;
+use crate::standbys::find_usable_standby;
 
 /// A server that cannot start for this long moves, because its host's disk may be full or faulty.
 const START_FAILURE_TIMEOUT: Duration = Duration::from_secs(1);
@@ -28,7 +29,7 @@ const MIN_RENEWED_LEASE: Duration = Duration::from_secs(1);
 const LEASE_POLL_INTERVAL: Duration = Duration::from_millis(200);
 const STORAGE_CHECK_TIMEOUT: Duration = Duration::from_secs(2);
 /// The least loaded host can share the fault, all the more once its own servers have left.
-const MAX_COMPARED_HOSTS: usize = 4;
+pub const MAX_COMPARED_HOSTS: usize = 4;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Fault {
@@ -77,12 +78,20 @@ impl ServerFailures {
     }
 }
 
+/// Returns which of the storage nodes of `branch` the agent `node` cannot reach.
+pub async fn find_storage_fault(controller: &Controller, branch: BranchId, node: &NodeName) -> Result<Option<String>> {
+    controller.call_node(node, &build_storage_check(controller, branch), STORAGE_CHECK_TIMEOUT).await
+}
+
+fn build_storage_check(controller: &Controller, branch: BranchId) -> FindStorageFault {
+    let map = controller.shard_maps.get_record(&branch.get_database());
+    FindStorageFault { page_servers: map.iter().flat_map(|map| &map.shards).map(|shard| shard.node.clone()).collect() }
+}
+
 /// Returns the hosts to which a move would help. They must reach the same storage nodes both before and after the
 /// current host fails to, so that a storage node's own failure or recovery in between moves nothing.
 async fn list_better_hosts(controller: &Controller, current: &ComputeRecord, fault: Fault) -> Result<Vec<NodeName>> {
-    let map = controller.shard_maps.get_record(&current.branch.get_database());
-    let page_servers = map.iter().flat_map(|map| &map.shards).map(|shard| shard.node.clone()).collect();
-    let (request, old_node) = (&FindStorageFault { page_servers }, &current.primary.node);
+    let (request, old_node) = (&build_storage_check(controller, current.branch), &current.primary.node);
     let check_host = |node: NodeName| async move {
         match controller.call_node(&node, request, STORAGE_CHECK_TIMEOUT).await? {
             Some(fault) => Err(Error::unavailable(format!("the server stays; on {node} too, {fault}"))),
@@ -101,6 +110,7 @@ async fn list_better_hosts(controller: &Controller, current: &ComputeRecord, fau
     if hosts.len() > 1 {
         hosts.retain(|node| node != old_node);
     }
+    hosts.sort_by_key(|node| current.standby.as_ref().is_none_or(|standby| standby.node != *node));
     hosts.truncate(MAX_COMPARED_HOSTS);
     let hosts = select_healthy_hosts(hosts).await?;
     if fault == Fault::FailingServer {
@@ -139,11 +149,18 @@ pub async fn replace_compute(controller: &Controller, current: &Versioned<Comput
     if hosts.as_ref().is_some_and(Vec::is_empty) {
         return Ok(());
     }
-    let node =
-        placement::reserve_compute_agent(controller, branch, Priority::Production, Some(old_node), hosts.as_deref())?;
-    tracing::warn!(%branch, %old_node, %node, ?fault, "replacing a server");
-    let primary = ComputeSpec { id: ComputeId(rand::random()), node, ..current.primary.clone() };
-    let record = ComputeRecord { branch, primary, replacement: None };
+    let hosts = hosts.as_deref();
+    let primary = match find_usable_standby(controller, current) {
+        Some(standby) if hosts.is_none_or(|hosts| hosts.contains(&standby.node)) => standby.clone(),
+        _ => {
+            let node =
+                placement::reserve_compute_agent(controller, branch, Priority::Production, Some(old_node), hosts)?;
+            ComputeSpec { id: ComputeId(rand::random()), node, ..current.primary.clone() }
+        }
+    };
+    tracing::warn!(%branch, %old_node, node = %primary.node, ?fault, "replacing a server");
+    let standby = current.standby.clone().filter(|standby| standby.node != primary.node);
+    let record = ComputeRecord { branch, primary, replacement: None, standby };
     controller.metadata.commit_transaction(Transaction::new().require_unchanged(current).put_record(&record)).await?;
     Ok(())
 }
@@ -166,6 +183,7 @@ mod tests {
             idle_since: None,
             backpressure: None,
             storage_fault: None,
+            cache: Default::default(),
         };
         let is_moved = |second: &u64| {
             let fault = failures.find_fault(&status, start + Duration::from_secs(*second));

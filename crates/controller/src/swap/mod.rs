@@ -29,6 +29,7 @@ use crate::controller::{Controller, retry_until_timeout};
 use crate::placement::{self, Priority};
 use crate::request::RequestId;
 use crate::resources::CacheDemand;
+use crate::standbys::find_usable_standby;
 use crate::{computes, names, nodes};
 
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(300);
@@ -82,16 +83,21 @@ async fn build_assignment(
 ) -> Result<(Transaction, (ComputeId, SwapPlan))> {
     let branch_record = names::get_live_branch(controller, branch).await?;
     let current = controller.metadata.get_record::<ComputeRecord>(&branch).await?;
-    let spec =
-        choose_spec(controller, &branch_record, current.as_ref().map(|current| &current.primary), options).await?;
-    let id = spec.id;
+    let standby = current.as_ref().and_then(|current| find_usable_standby(controller, current));
+    let old = current.as_ref().map(|current| &current.primary);
+    let spec = choose_spec(controller, &branch_record, old, standby, options).await?;
+    let mut id = spec.id;
     let (transaction, plan) = match &current {
         Some(current) if is_responsive(controller, &current.primary).await => {
             prepare_primary(controller, current).await?;
             let record = set_replacement(controller, current, spec, INITIAL_PROGRESS);
             (Transaction::new().put_record(&record), SwapPlan::Switch)
         }
-        Some(_) => (spec.build_promotion(&controller.metadata, branch).await?, SwapPlan::Restart),
+        Some(_) => {
+            let spec = standby.filter(|standby| ComputeSpec { id, ..(*standby).clone() } == spec).unwrap_or(&spec);
+            id = spec.id;
+            (spec.build_promotion(&controller.metadata, branch).await?, SwapPlan::Restart)
+        }
         None => (spec.build_promotion(&controller.metadata, branch).await?, SwapPlan::Start),
     };
     Ok((transaction.require_unchanged(&branch_record).require_current(&branch, current.as_ref()), (id, plan)))
@@ -111,14 +117,19 @@ async fn choose_spec(
     controller: &Controller,
     branch: &BranchRecord,
     old: Option<&ComputeSpec>,
+    standby: Option<&ComputeSpec>,
     options: &SwapCompute,
 ) -> Result<ComputeSpec> {
     let is_test_branch = old.is_some_and(|old| old.is_test_branch) && !controller.has_endpoint(branch.id);
     let demand = CacheDemand::from_branch(controller, branch.id, is_test_branch);
-    let node = match &options.node {
-        Some(name) => check_agent(controller, name).await?,
-        None => placement::rank_agents(controller, Priority::Production, demand, old.map(|spec| &spec.node), &[])?
-            .swap_remove(0),
+    let node = match (&options.node, standby) {
+        (Some(name), _) => check_agent(controller, name).await?,
+        // The replacement loads its cache from that host's disk.
+        (None, Some(standby)) => standby.node.clone(),
+        (None, None) => {
+            placement::rank_agents(controller, Priority::Production, demand, old.map(|spec| &spec.node), &[])?
+                .swap_remove(0)
+        }
     };
     let postgres_directory = options
         .postgres_directory
@@ -182,8 +193,8 @@ pub async fn clean_up_swaps(controller: &Controller) -> Result<()> {
         let status = controller.compute_statuses.get_record(&(pin.branch, pin.holder));
         let node = status.and_then(|status| controller.nodes.get_record(&status.node));
         let is_reading = |compute: &ComputeRecord| {
-            compute.replacement.as_ref().is_some_and(|new| new.spec.id == pin.holder)
-                || (compute.primary.id != pin.holder && node.is_some_and(|node| node.is_reachable))
+            let is_assigned = compute.iterate_specs().any(|spec| spec.id == pin.holder);
+            compute.primary.id != pin.holder && (is_assigned || node.is_some_and(|node| node.is_reachable))
         };
         if !compute.as_deref().is_some_and(is_reading) {
             let key = (pin.branch, pin.holder);

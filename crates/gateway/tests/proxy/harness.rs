@@ -103,8 +103,10 @@ pub async fn assign_server(metadata: &Metadata, branch: BranchId, server: Server
         idle_since: None,
         backpressure: None,
         storage_fault: None,
+        cache: Default::default(),
     };
-    let transaction = Transaction::new().put_record(&ComputeRecord { branch, primary, replacement: None });
+    let transaction =
+        Transaction::new().put_record(&ComputeRecord { branch, primary, replacement: None, standby: None });
     metadata.commit_transaction(transaction.put_record(&status)).await.unwrap();
 }
 

@@ -35,8 +35,18 @@ pub struct ComputeRecord {
     pub branch: BranchId,
     pub primary: ComputeSpec,
     pub replacement: Option<Replacement>,
+    /// A standing standby, on another node than `primary`. A failover makes it the primary.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub standby: Option<ComputeSpec>,
 }
 define_record!(ComputeRecord, "computes", BranchId, |compute| compute.branch);
+
+impl ComputeRecord {
+    pub fn iterate_specs(&self) -> impl Iterator<Item = &ComputeSpec> {
+        let replacement = self.replacement.as_ref().map(|replacement| &replacement.spec);
+        std::iter::once(&self.primary).chain(replacement).chain(&self.standby)
+    }
+}
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -61,6 +71,14 @@ impl ComputeState {
     }
 }
 
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CacheStatus {
+    /// The size of a primary's latest hot set, or of the latest one that a standing standby's host holds.
+    pub hot_page_count: u64,
+    /// The postmaster of a standing standby, while it is warm and current.
+    pub standby_pid: Option<u32>,
+}
+
 /// Written by the compute's agent, which deletes it once the server has stopped.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ComputeStatusRecord {
@@ -77,6 +95,8 @@ pub struct ComputeStatusRecord {
     pub backpressure: Option<String>,
     /// Which of the storage nodes that the server needs its host cannot reach, while it cannot.
     pub storage_fault: Option<String>,
+    #[serde(default)]
+    pub cache: CacheStatus,
 }
 define_record!(ComputeStatusRecord, "compute-statuses", (BranchId, ComputeId), |status| (status.branch, status.id));
 

@@ -26,6 +26,11 @@ pub struct DatabaseRecord {
     pub history_start: Timestamp,
     /// Bound on the sum of a compute's shared buffers and local page cache.
     pub cache_bytes: u64,
+    /// Standing standbys of the branch that takes the writes. With one, a restore or a failover needs no bulk transfer.
+    /// The default is 0, because it costs a second host. Set it where the hot set cannot cross a link within 60 s. See
+    /// journal/standing-standby.md.
+    #[serde(default)]
+    pub standby_count: u32,
     /// PostgreSQL settings of every compute.
     pub settings: BTreeMap<String, String>,
     /// Which logins gateways accept, in the format of `pg_hba.conf`. `None` accepts all.

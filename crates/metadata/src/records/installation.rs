@@ -17,10 +17,17 @@ define_record!(InstallationRecord, "installation", (), |_installation| ());
 
 impl ComputeSpec {
     /// Returns the transaction that makes this server the branch's primary, and its installation that of later starts.
+    /// The caller adds the condition that the `ComputeRecord` is unchanged since before this call.
     pub async fn build_promotion(&self, metadata: &Metadata, branch: BranchId) -> Result<Transaction> {
+        let (current, mut record) = tokio::try_join!(
+            metadata.get_record::<ComputeRecord>(&branch),
+            metadata.get_required::<BranchRecord>(&branch)
+        )?;
+        let is_kept =
+            |standby: &Self| standby.node != self.node && standby.postgres_directory == self.postgres_directory;
+        let standby = current.and_then(|current| current.value.standby).filter(is_kept);
         let transaction =
-            Transaction::new().put_record(&ComputeRecord { branch, primary: self.clone(), replacement: None });
-        let mut record = metadata.get_required::<BranchRecord>(&branch).await?;
+            Transaction::new().put_record(&ComputeRecord { branch, primary: self.clone(), replacement: None, standby });
         if record.postgres_directory == self.postgres_directory {
             return Ok(transaction);
         }

@@ -53,7 +53,7 @@ impl Ingester {
             return Err(Error::corruption("an in-place update has no block or offset number"));
         };
         let (key, offset_number) = (Key::for_page(block.file, block.block), u16::from_le_bytes(offset_bytes));
-        if !self.filter.contains_page(&key) {
+        if !self.filter.contains_page(&key) || self.coverage.is_some() {
             return Ok(());
         }
         let mut value = self.read_page(&key).await?;

@@ -13,6 +13,8 @@ pub mod task;
 #[cfg(test)]
 mod tests;
 
+use std::sync::Arc;
+
 use branchline_log::ShardRecord;
 use branchline_page_store::{Branch, WriteBatch};
 use branchline_postgres_format::{Event, Record, RecordHeader, SegmentSize};
@@ -21,6 +23,7 @@ use branchline_types::{Lsn, PAGE_SIZE, Result, ResultExt, ShardFilter};
 
 use self::cluster::ClusterIngester;
 use crate::blocking::poll_computation;
+use crate::partial::Coverage;
 use crate::state::document::VersionedDocument;
 use crate::state::relations::Relations;
 
@@ -35,6 +38,8 @@ pub struct Ingester {
     relations: VersionedDocument<Relations>,
     /// Present on the first shard.
     cluster: Option<ClusterIngester>,
+    /// Present in a partial store, which holds only these pages.
+    coverage: Option<Arc<Coverage>>,
 }
 
 /// Returns the end LSN of the record before the one at `start_lsn`. A page header may lie between them.
@@ -46,16 +51,24 @@ fn find_previous_end(start_lsn: Lsn, segment_size: SegmentSize) -> Lsn {
 impl Ingester {
     /// Resumes at the branch's last LSN, which its ancestors must have reached.
     pub async fn load_state(branch: Branch, filter: ShardFilter) -> Result<Self> {
+        Self::load_documents(branch, filter, None).await
+    }
+
+    pub async fn load_partial_state(branch: Branch, coverage: Arc<Coverage>) -> Result<Self> {
+        Self::load_documents(branch, ShardFilter::ALL, Some(coverage)).await
+    }
+
+    async fn load_documents(branch: Branch, filter: ShardFilter, coverage: Option<Arc<Coverage>>) -> Result<Self> {
         let last_lsn = branch.get_last_lsn();
         let load_cluster = async {
-            match filter.is_first_shard() {
+            match filter.is_first_shard() && coverage.is_none() {
                 true => ClusterIngester::load_state(&branch, last_lsn).await.map(Some),
                 false => Ok(None),
             }
         };
         let (relations, cluster) = tokio::try_join!(VersionedDocument::load_document(&branch, last_lsn), load_cluster)?;
         let (batch, splitter) = Default::default();
-        Ok(Self { branch, filter, batch, last_lsn, splitter, relations, cluster })
+        Ok(Self { branch, filter, batch, last_lsn, splitter, relations, cluster, coverage })
     }
 
     pub fn get_last_lsn(&self) -> Lsn {
@@ -88,7 +101,7 @@ impl Ingester {
             // The batch and the documents may hold a part of the failed record, so start again from the stored state.
             let count_records = |lsn| records.partition_point(|record| record.end_lsn <= lsn);
             let failed_index = count_records(self.last_lsn);
-            let mut ingester = Self::load_state(self.branch, self.filter).await?;
+            let mut ingester = Self::load_documents(self.branch, self.filter, self.coverage).await?;
             if let Some(good_records) = records.get(count_records(ingester.last_lsn)..failed_index) {
                 ingester.apply_records(good_records).await?;
                 ingester.last_lsn = find_previous_end(records[failed_index].start_lsn, segment_size);

@@ -13,7 +13,7 @@ const COPY_BATCH_PAGES: usize = 2048;
 
 impl Ingester {
     pub(super) fn apply_page_changes(&mut self, record: &Record) -> Result<()> {
-        let Self { splitter, filter, relations, batch, .. } = self;
+        let Self { splitter, filter, relations, batch, coverage, .. } = self;
         splitter.split_record(
             record,
             |key| filter.contains_page(key),
@@ -33,7 +33,10 @@ impl Ingester {
                     ChangeKind::InitializingDelta => ValueKind::InitializingDelta,
                     ChangeKind::Delta => ValueKind::Delta,
                 };
-                batch.put_value(key, record.end_lsn, kind, change.bytes);
+                let is_whole_page = kind != ValueKind::Delta;
+                if coverage.as_ref().is_none_or(|coverage| coverage.admit_change(key, record.end_lsn, is_whole_page)) {
+                    batch.put_value(key, record.end_lsn, kind, change.bytes);
+                }
                 Ok(())
             },
         )
@@ -111,6 +114,13 @@ impl Ingester {
         target: DatabaseDirectory,
         lsn: Lsn,
     ) -> Result<()> {
+        if let Some(coverage) = &self.coverage {
+            // The copies are seeded like any other pages, if they become hot.
+            coverage.remove_range(get_directory_range(target));
+            self.relations
+                .record_change(RelationChange::CreateDirectory { directory: target, copy_from: Some(source) });
+            return Ok(());
+        }
         self.write_batch()?;
         let load = self.branch.begin_bulk_load(lsn);
         if self.relations.has_directory(target) {

@@ -89,6 +89,13 @@ impl Document for Relations {
 }
 
 impl Relations {
+    pub fn from_listings(listings: &[DirectoryListing]) -> Self {
+        let convert_size = |size: &ForkSize| ((size.relation, size.fork), size.block_count);
+        let directories =
+            listings.iter().map(|listing| (listing.directory, listing.forks.iter().map(convert_size).collect()));
+        Self { directories: directories.collect(), ..Self::default() }
+    }
+
     pub fn get_size(&self, RelationFork { relation, fork }: RelationFork) -> Option<u32> {
         self.directories.get(&get_directory(relation))?.get(&(relation.number, fork)).copied()
     }

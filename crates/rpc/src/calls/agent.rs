@@ -182,6 +182,20 @@ pub struct GetSwitchReport {
 }
 define_call!(GetSwitchReport => Option<SwapReport>);
 
+/// Returns the record boundary up to which the branch's primary has committed, or `Unavailable` if it has no lease.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct GetCommittedLsn {
+    pub branch: BranchId,
+}
+define_call!(GetCommittedLsn => Lsn);
+
+/// Makes the branch's primary write WAL up to the next page.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct FillWalPage {
+    pub branch: BranchId,
+}
+define_call!(FillWalPage => ());
+
 pub const BRANCH_OWNER_ROLE: &str = "branch_owner";
 
 /// Makes [`BRANCH_OWNER_ROLE`] accept `password` on this branch. A repeated call changes nothing.

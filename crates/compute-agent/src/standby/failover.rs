@@ -1,0 +1,88 @@
+//! Promotion of a standing standby after its primary's failure.
+//!
+//! It takes over the log exactly as a start does, and so finds every acknowledged commit and waits out the lease. Only
+//! the source of the state at the log's end differs: replay instead of the page servers. After any error the compute
+//! starts a server in the ordinary way.
+
+use std::sync::OnceLock;
+
+use branchline_metadata::records::{ComputeRecord, ComputeStatusRecord, NodeRole};
+use branchline_rpc::calls::swap_timeouts::PROMOTION_TIMEOUT;
+use branchline_types::{BranchId, ComputeId, Error, Result};
+use bytes::Bytes;
+use tokio::time::timeout;
+
+use super::Standby;
+use super::feed::WalTail;
+use super::promotion::end_recovery;
+use crate::admin::convert_sql_error;
+use crate::agent::Agent;
+use crate::compute::Compute;
+use crate::duties::RoutePolicy;
+use crate::owner_role::StartLoginCheck;
+use crate::primary::{Primary, prepare_for_clients};
+use crate::stopwatch::Stopwatch;
+use crate::writer::WalWriter;
+
+/// Only an ordinary start undoes a `DROP DATABASE` that did not commit.
+const INTERRUPTED_DROP_SQL: &str = "SELECT FROM pg_database WHERE datconnlimit = -2";
+
+impl Standby {
+    /// etcd must name `compute` as the primary.
+    pub async fn take_over_log(self, agent: &Agent, compute: &Compute) -> Result<Primary> {
+        let mut stopwatch = Stopwatch::start();
+        tracing::debug!(target: "swap_step", step = "failover_takeover");
+        let writer = WalWriter::open(agent, compute).await?;
+        stopwatch.finish_phase("epoch");
+        let Self { server, feed, .. } = &self;
+        let end = writer.get_start();
+        feed.finish_with(WalTail { end_lsn: end.lsn, bytes: Bytes::new() });
+        let promote_postgres = async {
+            let load_policy = RoutePolicy::load(&agent.context.metadata, compute.branch);
+            tokio::try_join!(load_policy, feed.wait_for_replay(end.lsn))?.0.apply_to_server(&server.shared)?;
+            // Replay can have ended the session that the standby opened at its start.
+            let session = server.admin.open_session().await?;
+            let drops = session.query_typed(INTERRUPTED_DROP_SQL, &[]).await.map_err(convert_sql_error)?;
+            if !drops.is_empty() || !self.has_left_first_page() {
+                return Err(Error::unavailable("the log ends in a DROP DATABASE, or in the standby's first WAL page"));
+            }
+            tracing::debug!(target: "swap_step", step = "failover_promotion");
+            end_recovery(server, feed, &writer, &session, end, &mut stopwatch).await?;
+            let login_check = StartLoginCheck::begin(agent, compute.branch, &server.directory)?;
+            prepare_for_clients(agent, compute.branch, server, login_check).await
+        };
+        let build_error = |_| Error::unavailable(format!("the promotion took over {PROMOTION_TIMEOUT:?}"));
+        let result = tokio::select! {
+            result = timeout(PROMOTION_TIMEOUT, promote_postgres) => result.map_err(build_error).flatten(),
+            error = server.postmaster.wait_for_failure() => Err(error),
+            error = writer.wait_for_failure() => Err(error),
+        };
+        if let Err(error) = result {
+            tokio::join!(self.stop_server(), writer.close_epoch());
+            return Err(error);
+        }
+        stopwatch.finish_phase("session");
+        tracing::info!("failed over to the standby:{stopwatch}");
+        Ok(Primary { server: self.server, writer, switch_report: None, reader_pids: OnceLock::new() })
+    }
+}
+
+/// Makes a ready standby the primary in place of `primary`, whose server has crashed and would restart with a cold
+/// cache. Returns whether it did.
+pub async fn assign_ready_standby(agent: &Agent, branch: BranchId, primary: ComputeId) -> Result<bool> {
+    let is_current = |record: &ComputeRecord| record.primary.id == primary && record.replacement.is_none();
+    let Some(record) = agent.assignments.get_record(&branch).filter(|record| is_current(record)) else {
+        return Ok(false);
+    };
+    let Some(standby) = &record.standby else { return Ok(false) };
+    let metadata = &agent.context.metadata;
+    let node = agent.routes.nodes.get_record(&standby.node);
+    let status = metadata.get_record::<ComputeStatusRecord>(&(branch, standby.id)).await?;
+    if !node.is_some_and(|node| node.is_eligible_for(NodeRole::ComputeAgent))
+        || !status.is_some_and(|status| status.cache.standby_pid.is_some() && !status.is_faulty())
+    {
+        return Ok(false);
+    }
+    let promotion = standby.build_promotion(metadata, branch).await?.require_unchanged(&record);
+    Ok(metadata.commit_transaction(promotion).await?.is_some())
+}

@@ -1,0 +1,185 @@
+//! Keeps a standing standby warm and current, for as long as it is assigned.
+//!
+//! It only reads the committed log, and the primary waits for nothing that it does. Whenever it cannot simply continue,
+//! it starts again at the log's head, and loads its cache from the host's local versions.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use branchline_compute_shared::SharedServer;
+use branchline_metadata::Transaction;
+use branchline_metadata::records::{ComputeState, ReaderPinRecord};
+use branchline_page_protocol::MAX_BATCH_PAGES;
+use branchline_rpc::Call;
+use branchline_rpc::calls::agent::{FillWalPage, GetCommittedLsn};
+use branchline_rpc::calls::swap_timeouts::CALL_TIMEOUT;
+use branchline_types::{BranchId, Error, Key, Lsn, Result};
+use futures::FutureExt;
+use tokio::time::{sleep, timeout};
+use tokio_util::task::AbortOnDropHandle;
+
+use super::{LagMarker, Standby};
+use crate::agent::Agent;
+use crate::compute::Compute;
+use crate::local_versions::LocalVersions;
+use crate::run_blocking;
+use crate::status::StatusPublisher;
+
+const CHECK_INTERVAL: Duration = Duration::from_millis(500);
+const PIN_INTERVAL: Duration = Duration::from_secs(5);
+/// A standby or its versions count as current with up to this lag. A failover waits about as long for the lease.
+const MAX_READY_LAG: Duration = Duration::from_secs(3);
+const MAX_RESTART_DELAY: Duration = Duration::from_secs(10);
+
+async fn call_primary<C: Call>(agent: &Agent, branch: BranchId, request: &C) -> Result<C::Response> {
+    let record = agent.assignments.get_record(&branch);
+    let node = record.and_then(|record| agent.routes.nodes.get_record(&record.primary.node));
+    let node = node.ok_or_else(|| Error::unavailable(format!("branch {branch} has no primary")))?;
+    agent.context.rpc.send_call(&node.control_address, request, CALL_TIMEOUT).await
+}
+
+/// Asks the primary, because asking the log servers for the head can end the epoch of a writer that lacks its lease.
+pub async fn wait_for_committed_lsn(agent: &Agent, branch: BranchId) -> Lsn {
+    loop {
+        match call_primary(agent, branch, &GetCommittedLsn { branch }).await {
+            Ok(lsn) => return lsn,
+            Err(_) => sleep(CHECK_INTERVAL).await,
+        }
+    }
+}
+
+pub struct StandingStandby<'a> {
+    pub agent: &'a Agent,
+    pub compute: &'a Compute,
+    pub versions: &'a Arc<LocalVersions>,
+    pub status: &'a StatusPublisher,
+}
+
+impl StandingStandby<'_> {
+    /// Keeps the running server in `slot`, from which a failover takes it after cancelling this call.
+    pub async fn maintain_server(&self, slot: &mut Option<Standby>) -> Infallible {
+        let Self { agent, compute, status, .. } = *self;
+        // The hot set then crosses the network only once.
+        self.versions.progress.clone().wait_for(|progress| progress.hot_keys.is_some()).await.map(drop).ok();
+        let mut restart_delay = Duration::ZERO;
+        loop {
+            wait_for_committed_lsn(agent, compute.branch).await;
+            let start_time = Instant::now();
+            let cache_bytes = agent.get_cache_bytes(compute.branch);
+            match compute.ignored_settings.retry_start(|| Standby::start(agent, compute, true)).await {
+                Ok(standby) => {
+                    status.set_state(ComputeState::Starting);
+                    let Err(reason) = self.follow_primary(slot.insert(standby), cache_bytes).await;
+                    tracing::info!(%reason, "restarting the standby");
+                    status.update_cache(|cache| cache.standby_pid = None);
+                    slot.take().expect("it was just inserted").stop_server().await;
+                }
+                Err(error) => {
+                    tracing::warn!(%error, "the standby failed to start");
+                    status.set_state(ComputeState::Failed { message: error.message });
+                }
+            }
+            restart_delay = match start_time.elapsed() > MAX_RESTART_DELAY {
+                true => Duration::ZERO,
+                false => (restart_delay * 2).clamp(CHECK_INTERVAL, MAX_RESTART_DELAY),
+            };
+            sleep(restart_delay).await;
+        }
+    }
+
+    /// Returns the reason for a restart. `cache_bytes` is the size that `standby` started with.
+    async fn follow_primary(&self, standby: &mut Standby, cache_bytes: Option<u64>) -> Result<Infallible> {
+        let (agent, branch) = (self.agent, self.compute.branch);
+        let refresh = refresh_cache(self.versions.clone(), standby.server.shared.clone());
+        let warming = standby.server.warmer.wait_until_complete();
+        let _refresh_task = AbortOnDropHandle::new(tokio::spawn(warming.then(|()| refresh)));
+        let mut version_lag = LagMarker::new(standby.start_lsn);
+        let mut next_pin = (standby.start_lsn, Instant::now());
+        let mut pinned_lsn = standby.start_lsn;
+        loop {
+            let replay_lsn = standby.feed.get_progress().replay_lsn;
+            // Page servers then read at this LSN, instead of at each page's last write, which cleanup may have passed.
+            standby.server.shared.set_committed_lsn(replay_lsn);
+            if next_pin.1.elapsed() > PIN_INTERVAL {
+                // The pin trails by one interval, for the reads in flight.
+                let (lsn, _) = std::mem::replace(&mut next_pin, (replay_lsn, Instant::now()));
+                if lsn > pinned_lsn && self.advance_pin(lsn).await {
+                    pinned_lsn = lsn;
+                }
+            }
+            if !standby.has_left_first_page() {
+                call_primary(agent, branch, &FillWalPage { branch }).await.ok();
+            }
+            let progress = self.versions.progress.borrow().clone();
+            if let Ok(head_lsn) = call_primary(agent, branch, &GetCommittedLsn { branch }).await {
+                standby.observe_head(head_lsn);
+                version_lag.observe_head(progress.ingested_lsn, head_lsn);
+            }
+            self.check_server(standby, cache_bytes)?;
+            let is_warm = standby.warming_time.is_some() && !standby.server.poll_huge_pages(0);
+            let is_current = standby.has_left_first_page() && standby.lag_marker.get_lag(replay_lsn) < MAX_READY_LAG;
+            let hot_keys = progress.hot_keys.filter(|_| version_lag.get_lag(progress.ingested_lsn) < MAX_READY_LAG);
+            self.status.update_cache(|cache| {
+                cache.standby_pid = (is_warm && is_current).then(|| standby.server.postmaster.get_pid());
+                cache.hot_page_count = hot_keys.map_or(0, |keys| keys.len() as u64);
+            });
+            if let Ok(error) = timeout(CHECK_INTERVAL, standby.wait_for_failure()).await {
+                return Err(error);
+            }
+        }
+    }
+
+    fn check_server(&self, standby: &Standby, cache_bytes: Option<u64>) -> Result<()> {
+        let database = self.agent.databases.get_record(&self.compute.branch.get_database());
+        let has_old_configuration = standby.feed.get_progress().has_new_configuration
+            || database.is_some_and(|database| database.settings != standby.server.user_settings)
+            || self.agent.get_cache_bytes(self.compute.branch) != cache_bytes;
+        Err(Error::unavailable(if has_old_configuration {
+            "the settings have changed"
+        } else if standby.has_fallen_behind() {
+            "replay has fallen behind"
+        } else if standby.server.postmaster.is_stopped() {
+            "the postmaster was stopped by a signal"
+        } else {
+            return Ok(());
+        }))
+    }
+
+    /// Raising a pin needs no check of the horizon. Returns false if it failed.
+    async fn advance_pin(&self, lsn: Lsn) -> bool {
+        let pin = ReaderPinRecord { branch: self.compute.branch, holder: self.compute.spec.id, lsn };
+        let transaction =
+            Transaction::new().require_present::<ReaderPinRecord>(&(pin.branch, pin.holder)).put_record(&pin);
+        let commit = self.agent.context.metadata.commit_transaction(transaction);
+        matches!(timeout(CALL_TIMEOUT, commit).await, Ok(Ok(Some(_))))
+    }
+}
+
+/// Adds the pages of each new hot set to the cache, because replay never touches those that are only read.
+async fn refresh_cache(versions: Arc<LocalVersions>, server: Arc<SharedServer>) {
+    let mut progress = versions.progress.clone();
+    progress.mark_changed();
+    while progress.changed().await.is_ok() {
+        let hot_keys = progress.borrow_and_update().hot_keys.clone().unwrap_or_default();
+        // By then the server's read LSN has passed the new pages' images.
+        sleep(2 * CHECK_INTERVAL).await;
+        // The hottest pages come last, so that the others do not displace them.
+        for keys in hot_keys.chunks(MAX_BATCH_PAGES).rev() {
+            if let Err(error) = cache_local_pages(&versions, server.clone(), keys.to_vec()).await {
+                tracing::debug!(%error, "the standby's cache lacks part of a hot set");
+                break;
+            }
+        }
+    }
+}
+
+async fn cache_local_pages(versions: &LocalVersions, server: Arc<SharedServer>, keys: Vec<Key>) -> Result<()> {
+    let snapshot = versions.open_snapshot(server.get_committed_lsn()).await;
+    let snapshot = snapshot.ok_or_else(|| Error::unavailable("the local versions are behind replay"))?;
+    run_blocking(move || {
+        let read_pages = |keys: &[Key]| tokio::runtime::Handle::current().block_on(snapshot.read_pages(keys));
+        server.cache_pages_from(&keys, snapshot.lsn, read_pages)
+    })
+    .await
+}

@@ -1,0 +1,107 @@
+//! Gives the branch that takes a database's writes its standing standby, and removes every other.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use branchline_metadata::records::{ComputeRecord, ComputeSpec};
+use branchline_metadata::{Transaction, Versioned};
+use branchline_types::{BranchId, ComputeId, NodeName, Result};
+
+use super::StepRunner;
+use super::replacements::{MAX_COMPARED_HOSTS, find_storage_fault};
+use crate::controller::Controller;
+use crate::endpoints::WRITES_ENDPOINT;
+use crate::placement::{self, Priority};
+use crate::resources::CacheDemand;
+use crate::standbys::find_usable_standby;
+
+/// A new host must load the whole hot set, so a standby outlasts a brief fault of its own.
+const FAULT_TIMEOUT: Duration = Duration::from_secs(10);
+/// Each placement then sees the previous ones.
+const MAX_CONCURRENT_CHANGES: usize = 1;
+
+enum StandbyChange {
+    Remove,
+    /// Assigns a standby to another host, if there is a healthy one.
+    Move,
+}
+
+pub struct StandbyReconciler {
+    controller: Arc<Controller>,
+    changes: StepRunner<BranchId>,
+    fault_start_times: HashMap<ComputeId, Instant>,
+}
+
+impl StandbyReconciler {
+    pub fn new(controller: Arc<Controller>) -> Self {
+        let changes = StepRunner::new(&controller, "assigning a standby", MAX_CONCURRENT_CHANGES);
+        Self { controller, changes, fault_start_times: HashMap::new() }
+    }
+
+    pub fn start_steps(&mut self) {
+        let earlier_faults = std::mem::take(&mut self.fault_start_times);
+        for compute in self.controller.computes.list_records(&()) {
+            if let Some(standby) = &compute.standby
+                && find_usable_standby(&self.controller, &compute).is_none()
+            {
+                let start_time = earlier_faults.get(&standby.id).copied().unwrap_or_else(Instant::now);
+                self.fault_start_times.insert(standby.id, start_time);
+            }
+            if let Some(change) = self.choose_change(&compute) {
+                self.changes.start_step(compute.branch, |controller| async move {
+                    apply_change(&controller, &compute, change).await
+                });
+            }
+        }
+    }
+
+    fn needs_standby(&self, branch: BranchId) -> bool {
+        let database = branch.get_database();
+        let get_writes = || self.controller.endpoints.get_record(&(database, WRITES_ENDPOINT.into()));
+        self.controller.databases.get_record(&database).is_some_and(|record| record.standby_count > 0)
+            && get_writes().is_some_and(|endpoint| endpoint.branch == branch)
+    }
+
+    fn choose_change(&self, compute: &ComputeRecord) -> Option<StandbyChange> {
+        let is_needed = self.needs_standby(compute.branch);
+        let Some(standby) = &compute.standby else { return is_needed.then_some(StandbyChange::Move) };
+        if !is_needed || self.controller.nodes.get_record(&standby.node).is_none_or(|node| node.is_draining) {
+            return Some(StandbyChange::Remove);
+        }
+        (self.fault_start_times.get(&standby.id)?.elapsed() > FAULT_TIMEOUT).then_some(StandbyChange::Move)
+    }
+}
+
+/// Returns a host that runs no server of the branch, and reaches its storage. So a storage outage moves no standby.
+async fn find_other_host(controller: &Controller, current: &ComputeRecord) -> Option<NodeName> {
+    let demand = CacheDemand::from_branch(controller, current.branch, false);
+    let mut hosts = placement::rank_agents(controller, Priority::Production, demand, None, &[]).ok()?;
+    hosts.retain(|host| current.iterate_specs().all(|spec| spec.node != *host));
+    for host in hosts.into_iter().take(MAX_COMPARED_HOSTS) {
+        if find_storage_fault(controller, current.branch, &host).await == Ok(None) {
+            return Some(host);
+        }
+    }
+    None
+}
+
+async fn apply_change(
+    controller: &Controller,
+    current: &Versioned<ComputeRecord>,
+    change: StandbyChange,
+) -> Result<()> {
+    let node = match change {
+        StandbyChange::Remove => None,
+        StandbyChange::Move => match find_other_host(controller, current).await {
+            None => return Ok(()),
+            node => node,
+        },
+    };
+    tracing::info!(branch = %current.branch, ?node, "changing a standby");
+    let id = ComputeId(rand::random());
+    let standby = node.map(|node| ComputeSpec { id, node, is_test_branch: false, ..current.primary.clone() });
+    let record = ComputeRecord { standby, ..current.value.clone() };
+    controller.metadata.commit_transaction(Transaction::new().require_unchanged(current).put_record(&record)).await?;
+    Ok(())
+}

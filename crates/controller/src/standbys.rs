@@ -1,0 +1,43 @@
+//! What a branch's standing standby offers to restores, swaps and failovers. `reconcile::standbys` assigns it.
+
+use branchline_metadata::records::{ComputeRecord, ComputeSpec, NodeRole};
+use branchline_types::{BranchId, PAGE_SIZE};
+
+use crate::api;
+use crate::controller::Controller;
+
+pub const MAX_STANDBY_COUNT: u64 = 1;
+/// From a restore's request until its server has connections, apart from warming.
+const START_SECONDS: u64 = 2;
+
+/// Returns the standby, if its host can take a new server.
+pub fn find_usable_standby<'a>(controller: &Controller, compute: &'a ComputeRecord) -> Option<&'a ComputeSpec> {
+    compute.standby.as_ref().filter(|standby| {
+        let status = controller.compute_statuses.get_record(&(compute.branch, standby.id));
+        controller.nodes.get_record(&standby.node).is_some_and(|node| node.is_eligible_for(NodeRole::ComputeAgent))
+            && !status.is_some_and(|status| status.is_faulty())
+    })
+}
+
+/// Estimates a restore of `branch` to a recent time, from the part of its hot set that must cross the network.
+pub fn estimate_readiness(controller: &Controller, branch: BranchId) -> api::RestoreReadiness {
+    let compute = controller.computes.get_record(&branch);
+    let get_cache = |spec: &ComputeSpec| Some(controller.compute_statuses.get_record(&(branch, spec.id))?.cache);
+    let primary_cache = compute.as_ref().and_then(|compute| get_cache(&compute.primary)).unwrap_or_default();
+    let usable_standby = compute.as_ref().and_then(|compute| find_usable_standby(controller, compute));
+    let standby_cache = usable_standby.and_then(get_cache).unwrap_or_default();
+    let [hot_set_bytes, local_bytes] =
+        [primary_cache, standby_cache].map(|cache| cache.hot_page_count * PAGE_SIZE as u64);
+    let remote_megabytes = hot_set_bytes.saturating_sub(local_bytes) >> 20;
+    let standbys = compute.iter().flat_map(|compute| &compute.standby).map(|spec| api::Standby {
+        node: spec.node.to_string(),
+        ready: standby_cache.standby_pid.is_some(),
+        pid: standby_cache.standby_pid,
+        local_bytes,
+    });
+    api::RestoreReadiness {
+        hot_set_bytes,
+        expected_seconds_to_full_speed: START_SECONDS + remote_megabytes / controller.config.warming_mb_per_second,
+        standbys: standbys.collect(),
+    }
+}
