@@ -40,6 +40,7 @@ fn translate_type(rust_type: &str) -> String {
         "usize" => "size_t",
         "config_generic" => "struct config_generic",
         "config_real" => "struct config_real",
+        "BufferAccessStrategyData" => "struct BufferAccessStrategyData",
         "ResourceOwnerData" => "struct ResourceOwnerData",
         "FunctionCallback" => "__typeof__(((PLpgSQL_plugin *) 0)->func_beg)",
         "PutMessageMethod" => "__typeof__(PqCommMethods->putmessage)",

@@ -5,6 +5,7 @@ declare_postgres_interface! {
 
     constants {
         BTREE_AM_OID: Oid = 403;
+        FSM_FORKNUM: ForkNumber = 1;
         F_RI_FKEY_CHECK_INS: Oid = 1644;
         INDEX_ATTR_BITMAP_KEY: c_uint = 0;
         INT4OID: Oid = 23;
@@ -27,6 +28,7 @@ declare_postgres_interface! {
         PLPGSQL_STMT_RETURN: PLpgSQL_stmt_type = 11;
         PLPGSQL_STMT_RETURN_QUERY: PLpgSQL_stmt_type = 13;
         PLPGSQL_STMT_WHILE: PLpgSQL_stmt_type = 5;
+        RBM_ZERO_ON_ERROR: c_uint = 3;
         SECURITY_LOCAL_USERID_CHANGE: c_int = 1;
         SECURITY_NOFORCE_RLS: c_int = 4;
         TEXTOID: Oid = 25;
@@ -76,6 +78,7 @@ declare_postgres_interface! {
         PREPARE_OPTIONS_SIZE = 24 => "sizeof(SPIPrepareOptions)";
         PUBLICATION_DESCRIPTION_SIZE = 10 => "sizeof(PublicationDesc)";
         RELATION_ACCESS_METHOD_OFFSET = 320 => "offsetof(RelationData, rd_tableam)";
+        RELATION_FILES_OFFSET = 16 => "offsetof(RelationData, rd_smgr)";
         RELATION_SIZE = 488 => "sizeof(RelationData)";
         RELATION_TRIGGERS_OFFSET = 104 => "offsetof(RelationData, trigdesc)";
         RETURN_EXPRESSION_OFFSET = 16 => "offsetof(PLpgSQL_stmt_return, expr)";
@@ -89,6 +92,7 @@ declare_postgres_interface! {
 
     structures {
         Bitmapset {}
+        BufferAccessStrategyData {}
         CachedFunctionHashKey { trigOid: Oid = 16 }
         CachedPlan {}
         CatCList { nkeys: short = 62 }
@@ -113,6 +117,7 @@ declare_postgres_interface! {
         PublicationDesc {}
         Query { utilityStmt: *mut Node = 32 }
         ResourceOwnerData {}
+        SMgrRelationData {}
         SPIPrepareOptions {
             parserSetup: ParserSetupHook = 0, parserSetupArg: *mut c_void = 8, parseMode: RawParseMode = 16,
             cursorOptions: c_int = 20
@@ -162,6 +167,10 @@ declare_postgres_interface! {
         fn GetTransactionSnapshot() -> *mut SnapshotData;
         fn IsTransactionState() -> bool;
         fn PushActiveSnapshot(snapshot: *mut SnapshotData);
+        fn ReadBufferExtended(
+            relation: *mut RelationData, fork: ForkNumber, block: BlockNumber, mode: c_uint,
+            strategy: *mut BufferAccessStrategyData
+        ) -> c_int;
         fn RelationBuildPublicationDesc(relation: *mut RelationData, description: *mut PublicationDesc);
         fn RelationGetFKeyList(relation: *mut RelationData) -> *mut List;
         fn RelationGetIndexAttrBitmap(relation: *mut RelationData, kind: c_uint) -> *mut Bitmapset;
@@ -185,6 +194,7 @@ declare_postgres_interface! {
         fn lookup_type_cache(type_id: Oid, flags: c_int) -> *mut TypeCacheEntry;
         fn pgstat_prep_database_pending(database: Oid) -> *mut PgStat_StatDBEntry;
         fn query_tree_walker_impl(query: *mut Query, walker: tree_walker_callback, context: *mut c_void, flags: c_int) -> bool;
+        fn smgrexists(files: *mut SMgrRelationData, fork: ForkNumber) -> bool;
         fn table_slot_create(relation: *mut RelationData, slots: *mut *mut List) -> *mut TupleTableSlot;
         fn try_relation_open(relation: Oid, lock_mode: c_int) -> *mut RelationData;
         fn visibilitymap_get_status(relation: *mut RelationData, block: BlockNumber, buffer: *mut c_int) -> u8;

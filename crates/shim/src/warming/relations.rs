@@ -5,6 +5,8 @@ use super::sys::{self, FormData_pg_class, Oid, RelationData, Trigger, TriggerDat
 use crate::session_state::HashTable;
 
 const MAX_RELATION_COUNT: usize = 1024;
+/// The levels above the leaves of a free-space map, for a table of up to 126 GB.
+const UPPER_MAP_PAGE_COUNT: u32 = 2;
 
 static RELATIONS: HashTable = HashTable::new(c"Relcache by OID");
 
@@ -43,6 +45,24 @@ unsafe fn iterate_triggers(table: *mut RelationData) -> impl Iterator<Item = *mu
     }
 }
 
+/// A backend's first insertion searches the map from its root. Until a vacuum has written the upper levels, storage has no
+/// such pages, so loading the hot set does not cache them.
+///
+/// # Safety
+/// `table` is open, and has storage.
+unsafe fn load_free_space_map(table: *mut RelationData) {
+    // SAFETY: the first call opens the table's files. The lock prevents a truncation, and the step's end releases the buffers.
+    unsafe {
+        sys::GetRecordedFreeSpace(table, 0);
+        if sys::smgrexists(*borrow_field(table, sys::RELATION_FILES_OFFSET), sys::FSM_FORKNUM) {
+            let block_count = sys::RelationGetNumberOfBlocksInFork(table, sys::FSM_FORKNUM);
+            for block in 0..block_count.min(UPPER_MAP_PAGE_COUNT) {
+                sys::ReadBufferExtended(table, sys::FSM_FORKNUM, block, sys::RBM_ZERO_ON_ERROR, std::ptr::null_mut());
+            }
+        }
+    }
+}
+
 /// # Safety
 /// `relation` is open.
 unsafe fn load_details(relation: *mut RelationData) {
@@ -63,7 +83,7 @@ unsafe fn load_details(relation: *mut RelationData) {
         match kind {
             b'r' | b't' | b'm' => {
                 sys::RelationGetNumberOfBlocksInFork(relation, sys::MAIN_FORKNUM);
-                sys::GetRecordedFreeSpace(relation, 0);
+                load_free_space_map(relation);
                 sys::visibilitymap_get_status(relation, 0, &mut 0);
                 sys::RelationGetIndexAttrBitmap(relation, sys::INDEX_ATTR_BITMAP_KEY);
             }
