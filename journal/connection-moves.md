@@ -70,7 +70,8 @@ transaction, median of 15 backends, on a machine with a load average near 90:
 |`Parse` of each statement|1,306 µs|1,638 µs|501 µs|351 µs|
 |Also `EXPLAIN (GENERIC_PLAN)`|2,336 µs|959 µs|453 µs|312 µs|
 
-The last is used. Binding null parameters would plan too, but those plans are folded to nothing and would count as very
+The last was used until backend-warming.md replaced it.
+Binding null parameters would plan too, but those plans are folded to nothing and would count as very
 cheap custom plans, which could keep PostgreSQL from ever choosing the generic plan.
 
 ## Which connections to hold first
