@@ -27,8 +27,8 @@ configure_standby() {
 measure_event() {
   run_orders shop --duration "${DURATION:-20s}" --write-rate "${RATE:-1000}" --writers "${WRITERS:-40}" \
     --readers "${READERS:-8}" --no-verify --event "$1" | grep -E 'control|event|took|full speed|errors'
-  grep -hE 'warmed the page cache|failed over|started a primary' "$BRANCHLINE_CLUSTER_DIR"/logs/compute-agent-*.log |
-    sort | tail -2 | grep -oE '(warmed the|failed over|started a).*'
+  grep -hE 'warmed |failed over|started a primary' "$BRANCHLINE_CLUSTER_DIR"/logs/compute-agent-*.log |
+    sort | tail -3 | grep -oE '(warmed |failed over|started a).*'
 }
 
 start_cluster --link-delay 0s "$@"

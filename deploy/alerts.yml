@@ -35,7 +35,7 @@ groups:
         for: 30m
         labels: { severity: ticket }
       - alert: StandbyNotReady
-        expr: min(branchline_missing_standbys) > 0
+        expr: min by (database) (branchline_missing_standbys) > 0
         for: 30m
         labels: { severity: ticket }
       - alert: CleanupFailing

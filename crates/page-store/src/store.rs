@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use branchline_types::{Error, Generation, Result, ShardId};
 use object_store::ObjectStore;
+use object_store::local::LocalFileSystem;
 use prometheus_client::registry::Registry;
 use tokio::sync::Semaphore;
 
@@ -59,6 +60,20 @@ pub struct PageStore {
 impl PageStore {
     /// Call it inside the Tokio runtime that is to run the background work. `cache_directory` is disposable.
     pub fn open(config: Config, cache_directory: &Path, objects: Arc<dyn ObjectStore>) -> Result<Self> {
+        let storage = Storage::new(&config, cache_directory, objects)?;
+        Self::from_storage(config, storage)
+    }
+
+    /// Like `open`, but the layers are unsynced files in `directory`, and need no disk cache.
+    pub fn open_local(config: Config, directory: &Path) -> Result<Self> {
+        let config = Config { disk_cache_mb: 0, upload_mb_per_second: 0, ..config };
+        let objects = Arc::new(LocalFileSystem::new_with_prefix(directory).map_err(Error::unavailable)?);
+        let mut storage = Storage::new(&config, &directory.join("cache"), objects)?;
+        storage.object_directory = Some(directory.to_owned());
+        Self::from_storage(config, storage)
+    }
+
+    fn from_storage(config: Config, storage: Storage) -> Result<Self> {
         if config.memory_layer_limit_mb == 0 || config.tuning.fan_in < 2 {
             return Err(Error::invalid_input(format!(
                 "memory_layer_limit_mb={} must be at least 1, and fan_in={} at least 2",
@@ -68,7 +83,7 @@ impl PageStore {
         let memory_limit_bytes = config.memory_layer_limit_mb.saturating_mul(MEGABYTE) as usize;
         let merge_count = (std::thread::available_parallelism()?.get() / 4).max(1);
         let node = Node {
-            storage: Arc::new(Storage::new(&config, cache_directory, objects)?),
+            storage: Arc::new(storage),
             tuning: config.tuning,
             compaction_codec: if config.compact_with_zstd { Codec::Zstd } else { Codec::Lz4 },
             memory_budget: Arc::new(MemoryBudget::new(memory_limit_bytes)),

@@ -182,6 +182,31 @@ async fn failovers_promote_the_standby_and_a_swap_warms_from_its_versions() {
 }
 
 #[tokio::test]
+async fn promoted_standby_has_slots_and_prepared_transactions_from_before_its_restartpoints() {
+    let cluster = TestCluster::start().await;
+    let settings = ["wal_level=logical", "max_prepared_transactions=2", "min_wal_size=2MB", "max_wal_size=4MB"];
+    cluster.create_database("shop", settings.map(|setting| ["--set", setting]).as_flattened()).await;
+    let standby = add_standby(&cluster, 0).await;
+    let setup =
+        "CREATE TABLE items (id serial); SELECT FROM pg_create_logical_replication_slot('feed', 'test_decoding');
+        INSERT INTO items DEFAULT VALUES; BEGIN; INSERT INTO items DEFAULT VALUES; PREPARE TRANSACTION 'pending';
+        CREATE DATABASE copy STRATEGY file_copy";
+    cluster.run_sql("shop", setup).await;
+    let write_wal =
+        "SELECT FROM pg_logical_emit_message(true, 'padding', repeat('x', 3000000)); CHECKPOINT; SELECT pg_sleep(0.2);";
+    cluster.run_sql("shop", &write_wal.repeat(10)).await;
+    wait_for_standby(&cluster, |current| current.pid == standby.pid).await;
+    cluster.kill_nodes(&[cluster.get_compute("shop").await.unwrap().node]).await;
+    wait_for_primary_pid(&cluster, standby.pid).await;
+    let check = "SELECT restartpoints_done > 0 FROM pg_stat_checkpointer;
+        COMMIT PREPARED 'pending'; INSERT INTO items DEFAULT VALUES; SELECT count(DISTINCT id) FROM items;
+        SELECT count(*) FROM pg_logical_slot_get_changes('feed', NULL, NULL) WHERE data LIKE 'table public.items%';
+        \\connect copy
+        SELECT count(*) > 0 FROM pg_class";
+    assert_eq!(cluster.run_sql("shop", check).await, "t\n3\n3\nt");
+}
+
+#[tokio::test]
 async fn clean_stop_of_the_primarys_host_keeps_unlogged_tables() {
     let cluster = TestCluster::start().await;
     cluster.create_database("shop", &[]).await;

@@ -5,6 +5,8 @@
 
 use std::net::TcpStream;
 use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use branchline_compute_shared::SharedServer;
@@ -47,6 +49,8 @@ struct Handler {
     remote: RemoteReader,
     local_pages: Counter,
     forwarded_pages: Counter,
+    /// This server's share of those two metrics.
+    page_counts: [AtomicUsize; 2],
     lifetime: CancellationToken,
 }
 
@@ -68,6 +72,7 @@ impl LocalPageService {
             remote: RemoteReader::new(agent.routes.clone(), agent.context.issue_credential(Scope::Branch(branch))),
             local_pages: agent.metrics.local_version_reads.clone(),
             forwarded_pages: agent.metrics.local_version_misses.clone(),
+            page_counts: Default::default(),
             lifetime: CancellationToken::new(),
         };
         Ok(Self { listener, handler: Arc::new(handler) })
@@ -77,7 +82,11 @@ impl LocalPageService {
     pub async fn serve_until(self, warming: impl Future<Output = ()>) {
         let _lifetime_guard = self.handler.lifetime.clone().drop_guard();
         tokio::select! {
-            () = warming => drop(timeout(LIFETIME_AFTER_WARMING, self.accept_connections()).await),
+            () = warming => {
+                let [local_count, forwarded_count] = self.handler.page_counts.each_ref().map(|count| count.load(Relaxed));
+                tracing::info!(local_count, forwarded_count, "warmed from local versions");
+                timeout(LIFETIME_AFTER_WARMING, self.accept_connections()).await.ok();
+            }
             Err(error) = self.accept_connections() => tracing::warn!(%error, "the local page service failed"),
         }
     }
@@ -149,6 +158,8 @@ impl Handler {
         let local_count = images.len() - missing_keys.len();
         self.local_pages.inc_by(local_count as u64);
         self.forwarded_pages.inc_by(missing_keys.len() as u64);
+        self.page_counts[0].fetch_add(local_count, Relaxed);
+        self.page_counts[1].fetch_add(missing_keys.len(), Relaxed);
         if missing_keys.is_empty() {
             return Ok((images, self.start_lsn));
         }

@@ -1,8 +1,8 @@
 //! An exhaustive model of one switch, with the production [`Role`] on both sides.
 //!
 //! At every step, either server can crash, a message can be lost or arrive late, and an agent can see etcd late. A
-//! controller can abandon the swap, fail over to the replacement, or move an endpoint away. The log is reduced to its
-//! guarantee, which its own model checks: a takeover ends the previous epoch.
+//! controller can abandon the swap, fail over to the replacement or to a standing standby, or move an endpoint away.
+//! The log is reduced to its guarantee, which its own model checks: a takeover ends the previous epoch.
 
 use branchline_types::ComputeId;
 use stateright::{Checker, HasDiscoveries, Model, Property};
@@ -11,6 +11,8 @@ use super::{Assignment, Role, RoleEvent};
 
 const OLD: usize = 0;
 const NEW: usize = 1;
+const STANDING: usize = 2;
+const COMPUTES: [usize; 3] = [OLD, NEW, STANDING];
 const MAX_EPOCH: u8 = 4;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -21,6 +23,8 @@ enum Defect {
     ConfirmFenceAfterRelease,
     RecordWithoutCheckingEpoch,
     IgnoreAbandonment,
+    FailOverWithoutTakeover,
+    FailOverWithoutRoutePolicy,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -42,8 +46,8 @@ struct State {
     recorded_primary: usize,
     has_replacement: bool,
     open_epoch: u8,
-    roles: [Role; 2],
-    servers: [Option<Server>; 2],
+    roles: [Role; 3],
+    servers: [Option<Server>; 3],
     handover: Option<Server>,
     has_reply: bool,
     route_change: RouteChange,
@@ -63,6 +67,7 @@ enum Action {
     CrashServer(usize),
     Abandon,
     FailOver,
+    FailOverToStanding,
     ChangeRoute,
     SendFence,
 }
@@ -127,8 +132,10 @@ impl SwitchModel {
             Action::ObserveRecord(index) => {
                 require(!has_defect(Defect::IgnoreAbandonment) || index != OLD || state.recorded_primary == NEW)?;
                 let replacement = state.has_replacement.then_some(successor);
-                let [primary, id] = [state.recorded_primary, index].map(|index| ComputeId(index as u64));
-                state.apply_event(index, RoleEvent::Assigned(Assignment::from_ids(primary, replacement, None, id)));
+                let [primary, standing, id] =
+                    [state.recorded_primary, STANDING, index].map(|index| ComputeId(index as u64));
+                let standby = (standing != primary).then_some(standing);
+                state.apply_event(index, RoleEvent::Assigned(Assignment::from_ids(primary, replacement, standby, id)));
             }
             Action::EndServer(index) => {
                 let (server, role) = (state.servers[index]?, state.roles[index]);
@@ -140,8 +147,11 @@ impl SwitchModel {
             Action::StartServer(index) => {
                 require(state.roles[index] == Role::Primary && state.recorded_primary == index)?;
                 require(state.servers[index].is_none())?;
-                state.open_epoch += 1;
-                let has_route_fence = state.route_change >= RouteChange::Recorded;
+                // A standing standby's promotion takes the same steps as a start.
+                let omits_step = |defect| index == STANDING && has_defect(defect);
+                state.open_epoch += u8::from(!omits_step(Defect::FailOverWithoutTakeover));
+                let has_route_fence =
+                    state.route_change >= RouteChange::Recorded && !omits_step(Defect::FailOverWithoutRoutePolicy);
                 state.servers[index] = Some(Server { epoch: state.open_epoch, has_route_fence, is_released: false });
             }
             Action::CrashServer(index) => state.end_server(index),
@@ -150,6 +160,7 @@ impl SwitchModel {
                 require(state.has_replacement)?;
                 (state.recorded_primary, state.has_replacement) = (NEW, false);
             }
+            Action::FailOverToStanding => (state.recorded_primary, state.has_replacement) = (STANDING, false),
             Action::ChangeRoute => {
                 require(state.route_change == RouteChange::Absent)?;
                 state.route_change = RouteChange::Recorded;
@@ -158,6 +169,8 @@ impl SwitchModel {
                 require(state.route_change == RouteChange::Recorded)?;
                 let server = state.servers[state.recorded_primary].as_mut()?;
                 require(!server.is_released || has_defect(Defect::ConfirmFenceAfterRelease))?;
+                // A fence needs a valid lease.
+                require(server.epoch == state.open_epoch)?;
                 server.has_route_fence = true;
                 state.route_change = RouteChange::Confirmed;
             }
@@ -168,8 +181,7 @@ impl SwitchModel {
     /// Tells whether the agents restore a recorded writer by themselves, once the replacement has expired.
     fn can_recover(&self, state: &State) -> bool {
         use Action::*;
-        let steps =
-            [OLD, NEW].into_iter().flat_map(|index| [ObserveRecord(index), EndServer(index), StartServer(index)]);
+        let steps = COMPUTES.into_iter().flat_map(|index| [ObserveRecord(index), EndServer(index), StartServer(index)]);
         let actions = [TimeOut, RecordSuccessor, Abandon].into_iter().chain(steps);
         let state = actions.fold(*state, |state, action| self.apply_action(state, action).unwrap_or(state));
         state.servers[state.recorded_primary].is_some() && state.list_writers().count() == 1
@@ -185,8 +197,8 @@ impl Model for SwitchModel {
             recorded_primary: OLD,
             has_replacement: true,
             open_epoch: 0,
-            roles: [Role::Primary, Role::Standby],
-            servers: [Some(Server { epoch: 0, has_route_fence: false, is_released: false }), None],
+            roles: [Role::Primary, Role::Standby, Role::Standby],
+            servers: [Some(Server { epoch: 0, has_route_fence: false, is_released: false }), None, None],
             handover: None,
             has_reply: false,
             route_change: RouteChange::Absent,
@@ -197,8 +209,8 @@ impl Model for SwitchModel {
     fn actions(&self, _: &State, actions: &mut Vec<Action>) {
         use Action::*;
         actions.extend([Release, DeliverHandover, DeliverReply, TimeOut, RecordSuccessor]);
-        actions.extend([Abandon, FailOver, ChangeRoute, SendFence]);
-        for index in [OLD, NEW] {
+        actions.extend([Abandon, FailOver, FailOverToStanding, ChangeRoute, SendFence]);
+        for index in COMPUTES {
             actions.extend([ObserveRecord(index), EndServer(index), StartServer(index), CrashServer(index)]);
         }
     }
@@ -243,6 +255,8 @@ fn the_switch_model_catches_each_seeded_defect() {
         Defect::ConfirmFenceAfterRelease,
         Defect::RecordWithoutCheckingEpoch,
         Defect::IgnoreAbandonment,
+        Defect::FailOverWithoutTakeover,
+        Defect::FailOverWithoutRoutePolicy,
     ] {
         println!("{defect:?}: {}", check_model(Some(defect)).expect_err(&format!("{defect:?} is not caught")));
     }

@@ -2,14 +2,15 @@
 
 use std::sync::Arc;
 
-use branchline_metadata::records::{ComputeState, ComputeStatusRecord, EndpointRecord};
+use branchline_metadata::records::{ComputeState, ComputeStatusRecord, DatabaseRecord, EndpointRecord};
 use branchline_node::{MetricLabels, SampledMetric};
 use branchline_types::BranchId;
-use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 
+use crate::api::RestoreReadiness;
 use crate::controller::Controller;
+use crate::endpoints::WRITES_ENDPOINT;
 use crate::standbys::estimate_readiness;
 
 pub fn register_pass_histogram(controller: &Controller) -> Histogram {
@@ -63,13 +64,31 @@ pub fn register_endpoint_gauges(controller: &Arc<Controller>) {
     });
 }
 
+pub fn register_readiness_gauges(controller: &Arc<Controller>) {
+    let register_gauge = |name, help, get_value: fn(&DatabaseRecord, RestoreReadiness) -> u32| {
+        SampledMetric::create_gauge(name, help).register_sampler(&controller.context, controller, move |controller| {
+            let read_sample = |database: &DatabaseRecord| {
+                let writes = controller.endpoints.get_record(&(database.id, WRITES_ENDPOINT.into()))?;
+                let value = get_value(database, estimate_readiness(controller, writes.branch));
+                database.deleted_at.is_none().then(|| (vec![("database", database.name.clone())], value.into()))
+            };
+            controller.databases.list_records(&()).iter().filter_map(|database| read_sample(database)).collect()
+        });
+    };
+    let help = "Expected time until a restore reaches full speed";
+    register_gauge("expected_time_to_full_speed_seconds", help, |_, readiness| {
+        readiness.expected_seconds_to_full_speed as u32
+    });
+    register_gauge("missing_standbys", "Requested standbys that are not ready", |database, readiness| {
+        database.standby_count.saturating_sub(readiness.standbys.iter().filter(|standby| standby.ready).count() as u32)
+    });
+}
+
 #[derive(Default)]
 pub struct HealthGauges {
     unreachable_nodes: Gauge,
     unavailable_endpoints: Gauge,
     failed_computes: Gauge,
-    missing_standbys: Gauge,
-    seconds_to_full_speed: Family<[(&'static str, String); 1], Gauge>,
 }
 
 impl HealthGauges {
@@ -80,35 +99,13 @@ impl HealthGauges {
             ("unreachable_nodes", "Nodes that fail their probes", &gauges.unreachable_nodes),
             ("unavailable_endpoints", "Endpoints whose branch has no running server", &gauges.unavailable_endpoints),
             ("failed_computes", "Servers that cannot start or have lost their lease", &gauges.failed_computes),
-            ("missing_standbys", "Requested standbys that are not ready", &gauges.missing_standbys),
         ] {
             registry.register(name, help, gauge.clone());
         }
-        let help = "Expected time until a restore of the database reaches full speed";
-        registry.register("expected_time_to_full_speed_seconds", help, gauges.seconds_to_full_speed.clone());
         gauges
     }
 
-    fn update_readiness(&self, controller: &Controller) {
-        let mut missing_count = 0;
-        let mut estimates = Vec::new();
-        for endpoint in controller.endpoints.list_records(&()).iter().filter(|endpoint| !endpoint.is_read_only) {
-            let database = controller.databases.get_record(&endpoint.branch.get_database());
-            let Some(database) = database.filter(|database| database.deleted_at.is_none()) else { continue };
-            let readiness = estimate_readiness(controller, endpoint.branch);
-            let ready_count = readiness.standbys.iter().filter(|standby| standby.ready).count();
-            missing_count += database.standby_count.saturating_sub(ready_count as u32);
-            estimates.push(([("database", database.name.clone())], readiness.expected_seconds_to_full_speed));
-        }
-        self.missing_standbys.set(missing_count.into());
-        self.seconds_to_full_speed.clear();
-        for (labels, seconds) in estimates {
-            self.seconds_to_full_speed.get_or_create(&labels).set(seconds as i64);
-        }
-    }
-
     pub fn update_values(&self, controller: &Controller) {
-        self.update_readiness(controller);
         let is_running = |branch| check_primary_status(controller, branch, is_running);
         let (nodes, endpoints) = (controller.nodes.list_records(&()), controller.endpoints.list_records(&()));
         let statuses = controller.compute_statuses.list_records(&());

@@ -47,6 +47,7 @@ pub async fn run_reconcilers(controller: Arc<Controller>) -> Infallible {
     let restored_log_reconciler = restored_logs::RestoredLogReconciler::new(&controller);
     let login_reconciler = logins::LoginReconciler::new(&controller);
     metrics::register_endpoint_gauges(&controller);
+    metrics::register_readiness_gauges(&controller);
     let pass_seconds = metrics::register_pass_histogram(&controller);
     let mut schedule = PassSchedule::new();
     let heal_cluster = || {

@@ -17,9 +17,8 @@ use branchline_page_store::{
     Branch, CleanupEffort, Config, Materializer, PageStore, ReadClass, Shard, Tuning, ValueKind, WriteBatch,
 };
 use branchline_postgres_format::Page;
-use branchline_types::{BranchId, Error, ErrorKind, Key, Lsn, PAGE_SIZE, Result, ShardFilter, ShardId};
+use branchline_types::{BranchId, ErrorKind, Key, Lsn, PAGE_SIZE, Result, ShardFilter, ShardId};
 use futures::future::join_all;
-use object_store::local::LocalFileSystem;
 
 pub(crate) use self::coverage::Coverage;
 pub use self::writer::{PartialWriter, Seeding};
@@ -59,16 +58,13 @@ impl PartialStore {
         let config = Config {
             memory_layer_limit_mb: memory_mb,
             memory_cache_mb: memory_mb,
-            disk_cache_mb: 0,
-            upload_mb_per_second: 0,
             tuning: Tuning { memory_layer_bytes: (memory_mb as usize / 2).min(128) << 20, ..Tuning::default() },
             ..Config::default()
         };
-        let objects = Arc::new(LocalFileSystem::new_with_prefix(directory).map_err(Error::unavailable)?);
         let coverage = Arc::new(Coverage::new(max_page_count));
         let materializer = Arc::new(PartialMaterializer(coverage.clone()));
         let (generation, registry) = MemoryRegistry::default().assign_shard(ShardId(0));
-        let page_store = PageStore::open(config, &directory.join("cache"), objects)?;
+        let page_store = PageStore::open_local(config, directory)?;
         let shard = page_store.open_shard(ShardId(0), generation, registry, materializer);
         let branch = shard.open_branch(branch_id, &[]).await?;
         let mut batch = WriteBatch::default();

@@ -6,6 +6,8 @@ mod memory_cache;
 
 use std::collections::HashSet;
 use std::ops::Range;
+use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
 use std::sync::Arc;
 
 use branchline_objects::classify_not_found;
@@ -60,6 +62,8 @@ pub(crate) struct Storage {
     blocks: MemoryCache<SectionAddress, Block>,
     pub values: MemoryCache<ValueKey, CachedValue>,
     disk_cache: DiskCache,
+    /// The root of `objects`, if they are local files. Readers then use them like the disk cache.
+    pub object_directory: Option<PathBuf>,
     urgent_reads: Arc<ChunkReads>,
     background_reads: Arc<ChunkReads>,
     pub runtime: Handle,
@@ -79,6 +83,7 @@ impl Storage {
             blocks: create_memory_cache(memory_bytes / 8 * 3),
             values: create_memory_cache(memory_bytes / 8 * 3),
             disk_cache: DiskCache::create_cache(cache_directory, config.disk_cache_mb.saturating_mul(MEGABYTE))?,
+            object_directory: None,
             urgent_reads: ChunkReads::new(MAX_URGENT_CHUNKS),
             background_reads: ChunkReads::new(MAX_BACKGROUND_CHUNKS),
             runtime: Handle::current(),
@@ -96,8 +101,18 @@ impl Storage {
         })
     }
 
+    fn read_disk_extent(&self, extent: &Extent) -> Option<Vec<u8>> {
+        let Some(directory) = &self.object_directory else {
+            return self.disk_cache.read_range(extent.object.id, &extent.range);
+        };
+        let file = std::fs::File::open(directory.join(extent.object.get_path(extent.branch).as_ref())).ok()?;
+        let mut bytes = vec![0; extent.range.len()];
+        file.read_exact_at(&mut bytes, extent.range.start.into()).ok()?;
+        Some(bytes)
+    }
+
     pub fn read_disk_section<T: LayerSection>(&self, extent: &Extent) -> Option<Arc<T>> {
-        let bytes = self.disk_cache.read_range(extent.object.id, &extent.range)?;
+        let bytes = self.read_disk_extent(extent)?;
         self.metrics.disk_cache_reads.inc();
         let section = self.decode_extent(extent, &bytes).map(Arc::new);
         section.inspect_err(|error| tracing::warn!(%error, "ignoring the disk cache's copy")).ok()
