@@ -43,6 +43,11 @@ async fn guarantees_hold_on_a_corrupt_compute_disk() {
     check_guarantees("corrupt-disk-history.jsonl", &[], &kinds).await;
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn guarantees_hold_while_standbys_fail() {
+    check_guarantees("standby-history.jsonl", &[], &[KillHost, PauseStandby, RollBackStandbyHost]).await;
+}
+
 async fn check_guarantees(history_name: &str, cluster_flags: &[&str], kinds: &[FaultKind]) {
     let arguments = ["--log-servers=4", "--compute-agents=3", "--gateways=2", "--controllers=2", "--etcd-nodes=3"];
     let cluster = TestCluster::start_with_arguments(&[&arguments, cluster_flags].concat()).await;
@@ -56,7 +61,7 @@ async fn check_guarantees(history_name: &str, cluster_flags: &[&str], kinds: &[F
         stream_consumer_program: Some(install_postgres().unwrap().get_program_path("pg_recvlogical")),
         continuous_writer_count: 0,
         data_megabytes: 1,
-        has_standby: false,
+        has_standby: kinds.iter().any(|kind| kind.needs_standby()),
         seed: SEED,
         duration: Duration::ZERO,
         recovery_timeout: TIMEOUT,
