@@ -282,3 +282,31 @@ checker routes the nodes' packets through a TUN device instead. Two attempts fai
 All three are fixed, each with a cluster test. The first run also reported 11 `XX001` errors of a consumer on the very
 server whose snapshot files the checker had corrupted. Stock PostgreSQL gives those too, so they are now accepted: only
 from consumers, and only until that server's successor commits.
+
+These runs used test builds on 32 shared cores, at a load average of 110 to 300. Three earlier ones were abandoned for
+defects of the checker: two for the TUN device, and one because `pg_recvlogical` had no CA certificate.
+
+|Product|Seed|Faults|Round trip|Commits|Swaps|Long reads across one|Outcome|
+|---|---|---|---|---|---|---|---|
+|6249510|102|12: single links, swaps|4 ms|3,810|4|0|No violation|
+|6249510|103|27: statuses, corrupt disks|0|14,148|5|0|**The first two findings**|
+|39c57ef with their fix|103|28, likewise|0|16,033|5|0|**The third finding**|
+|The same|104|88: all kinds|0|45,878|3|0|**The third finding**|
+|b34b649|111|15 at the handover|4 ms|5,955|11|3|No violation|
+|b34b649|112|15 at the promotion|4 ms|5,719|13|5|**The third finding**|
+|b34b649|113|14 at the resumption|4 ms|6,700|14|5|No violation|
+|b716cde with the third fix|103|35: statuses, corrupt disks|0|26,012|5|3|No violation|
+|The same|114|35 at the handover and promotion|10 ms|9,743|32|20|No violation|
+|1b7c91f|115|51 from the handover to the resumption|10 ms|18,722|47|28|No violation|
+|1b7c91f|104|89: all kinds|0|74,968|3|2|No violation|
+|11169c2 with standbys|116|35 at the other steps, without a standby|4 ms|10,889|30|16|No violation|
+|The same|121|48, with a standby|0|47,502|4|1|No violation|
+|The same|122|42, with a standby|4 ms|7,796|3|3|No violation|
+|17aa93b|131|14, with a standby|4 ms|9,502|6|4|No violation|
+
+Two slow recoveries were no violations, and are not fixed:
+
+- A server crashed just after its host had lost etcd, and commits stopped for 11.3 s (seed 102). The agent spent 5 s of
+  that on closing the epoch, before it changed to a controller's relay. With a standby the gap was 4.3 s (seed 131).
+- Losing the new host or server just after its promotion stopped commits for up to 10.4 s. In one case the fenced server's
+  next start began almost 4 s after its failure, for a reason that was not found.
