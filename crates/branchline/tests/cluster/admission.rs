@@ -203,7 +203,7 @@ async fn read_waits_for_page_servers_and_can_be_cancelled() {
 }
 
 #[tokio::test]
-async fn custom_resource_manager_keeps_the_server_from_starting() {
+async fn no_server_starts_with_a_custom_resource_manager() {
     let source = r#"
         #include "postgres.h"
         #include "access/xlog_internal.h"
@@ -217,8 +217,12 @@ async fn custom_resource_manager_keeps_the_server_from_starting() {
     let library = compile_server_library(&source_path, directory.path());
     let setting = format!("--set=shared_preload_libraries={}", library.display());
     let cluster = start_with_table().await;
-    cluster.run_json(&["database", "update", "shop", &setting]).await;
-    let output = cluster.run_command(&["swap", "shop"]).await;
-    assert_ne!(output.exit_code, Some(0));
-    assert!(output.stderr.contains("cannot replay the custom resource manager \"example\""), "{}", output.stderr);
+    let message = cluster.expect_failure(2, &["database", "update", "shop", &setting]).await;
+    assert!(message.contains("cannot replay the custom resource manager \"example\""), "{message}");
+
+    // ALTER SYSTEM is not validated, so the next server omits the value.
+    cluster.run_sql("shop", &format!("ALTER SYSTEM SET shared_preload_libraries = '{}'", library.display())).await;
+    cluster.run_json(&["swap", "shop"]).await;
+    let query = "SELECT count(*) FROM pg_get_wal_resource_managers() WHERE NOT rm_builtin";
+    assert_eq!(cluster.run_sql("shop", query).await, "0");
 }
