@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use branchline_types::Error;
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::Gateway;
 use crate::directory::{Route, Target};
@@ -11,6 +11,7 @@ use crate::protocol::{SqlError, SqlResult, sqlstate};
 
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(2);
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(250);
+const QUEUE_POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 pub struct Attempts<'a> {
     gateway: &'a Gateway,
@@ -42,6 +43,20 @@ impl Gateway {
         Err(Error::unavailable(reason).into())
     }
 
+    /// Renews `deadline` while the route's server is in an agent's start queue, because that queue always advances.
+    async fn wait_for_deadline(&self, route: &Route, deadline: &mut Instant) {
+        loop {
+            let now = Instant::now();
+            if self.directory.is_start_queued(route) {
+                *deadline = now + self.get_server_timeout();
+            }
+            if *deadline <= now {
+                return;
+            }
+            sleep_until((now + QUEUE_POLL_INTERVAL).min(*deadline)).await;
+        }
+    }
+
     fn get_server_timeout(&self) -> Duration {
         Duration::from_secs(self.config.server_timeout_seconds.into())
     }
@@ -54,32 +69,25 @@ impl Attempts<'_> {
 
     /// Returns the target to try next. If the branch has no server, it starts one.
     pub async fn wait_for_target(&mut self) -> SqlResult<Target> {
-        loop {
-            match timeout_at(self.deadline, self.find_next_target()).await {
-                Ok(result) => return result,
-                Err(_) => self.extend_deadline_if_queued(),
+        let (gateway, route) = (self.gateway, self.route);
+        let mut deadline = self.deadline;
+        tokio::select! {
+            biased;
+            result = self.find_next_target() => {
+                self.deadline = deadline;
+                return result;
             }
-            if self.deadline <= Instant::now() {
-                break;
-            }
+            () = gateway.wait_for_deadline(route, &mut deadline) => {}
         }
         let cause = self.last_error.as_ref().map_or("no controller answered".to_owned(), SqlError::to_string);
         let message = format!("no server was available within {:?}: {cause}", self.gateway.get_server_timeout());
         Err(SqlError::create_fatal(sqlstate::CANNOT_CONNECT_NOW, message))
     }
 
-    /// The time in an agent's start queue does not count, because that queue always advances.
-    fn extend_deadline_if_queued(&mut self) {
-        if self.gateway.directory.is_start_queued(self.route) {
-            self.deadline = Instant::now() + self.gateway.get_server_timeout();
-        }
-    }
-
     async fn find_next_target(&mut self) -> SqlResult<Target> {
         let directory = &self.gateway.directory;
         let mut target = directory.find_target(self.route)?;
         loop {
-            self.extend_deadline_if_queued();
             if self.last_error.is_some() {
                 let delay = sleep(self.retry_delay);
                 self.retry_delay = MAX_RETRY_DELAY.min(self.retry_delay * 2);
