@@ -26,11 +26,11 @@ const VALIDATION_BUFFER_BYTES: u64 = 1 << 20;
 /// The server accepts no network connection, and writes nothing to the user's archive.
 const TRIAL_SETTINGS: &[(&str, &str)] = &[("listen_addresses", ""), ("fsync", "off"), ("archive_mode", "off")];
 /// The conditions under which the shim refuses to start, apart from `ENFORCED_SETTINGS`.
-const SHIM_CHECK_SQL: &str = "DO $$ BEGIN
+const SHIM_CHECK_SQL: &str = "DO $$ DECLARE name text; BEGIN
     IF current_setting('wal_level') = 'minimal' THEN RAISE 'wal_level is minimal'; END IF;
-    IF EXISTS (SELECT FROM pg_get_wal_resource_managers() WHERE NOT rm_builtin) THEN
-        RAISE 'page servers cannot replay the custom resource manager of a preloaded library';
-    END IF;
+    FOR name IN SELECT rm_name FROM pg_get_wal_resource_managers() WHERE NOT rm_builtin LOOP
+        RAISE 'page servers cannot replay the custom resource manager \"%\"', name;
+    END LOOP;
 END $$";
 
 pub struct TrialServer {
