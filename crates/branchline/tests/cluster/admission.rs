@@ -226,3 +226,17 @@ async fn no_server_starts_with_a_custom_resource_manager() {
     let query = "SELECT count(*) FROM pg_get_wal_resource_managers() WHERE NOT rm_builtin";
     assert_eq!(cluster.run_sql("shop", query).await, "0");
 }
+
+#[tokio::test]
+async fn direct_connection_commits_after_discarding_its_sequences() {
+    let cluster = start_with_table().await;
+    let client = connect_to_uri(&cluster.get_compute("shop").await.unwrap().direct_uri).await.unwrap();
+    client.batch_execute("CREATE SEQUENCE discarded_ids").await.unwrap();
+    let advance = "SELECT nextval('discarded_ids')";
+    for discard in ["DISCARD SEQUENCES", "DISCARD ALL"] {
+        // A commit without an XID reads the session's sequence table, which `discard` frees.
+        for statement in [advance, advance, advance, discard, advance, "TABLE discarded_ids", "SELECT 1"] {
+            client.batch_execute(statement).await.expect(statement);
+        }
+    }
+}

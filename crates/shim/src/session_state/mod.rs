@@ -17,9 +17,9 @@ mod statements;
 pub mod sys;
 mod transaction;
 
+use std::env;
 use std::ffi::{c_char, c_int, c_void};
 use std::sync::{LazyLock, Mutex, OnceLock};
-use std::{env, ptr};
 
 use branchline_session_protocol::{
     BlockingReason, FAILED_TRANSACTION_QUERY, OpenTransaction, REPORT_TOKEN_SETTING, RESTORE_QUERY, Restoration,
@@ -176,8 +176,13 @@ unsafe extern "C" fn process_utility(
     // SAFETY: the statement is PostgreSQL's, and a command's name is static.
     let command = unsafe {
         let tag = sys::CreateCommandTag(sys::PlannedStmt::utilityStmt.read_value(statement));
-        borrow_text(if output::is_intercepted() { sys::GetCommandTagName(tag) } else { ptr::null() })
+        borrow_text(sys::GetCommandTagName(tag))
     };
+    // `flush_used_sequences` also reads the table in a process that has no gateway.
+    if matches!(command, b"DISCARD ALL" | b"DISCARD SEQUENCES") {
+        sequences::forget_table();
+    }
+    let command = if output::is_intercepted() { command } else { b"" };
     // SAFETY: it only reads a variable.
     if command == b"UNLISTEN" && is_running_query(RESTORE_QUERY) && unsafe { sys::IsTransactionBlock() } {
         // The command would remove the restored registrations when the client's transaction commits.
@@ -188,7 +193,6 @@ unsafe extern "C" fn process_utility(
         channels::record_change();
     }
     match command {
-        b"DISCARD ALL" | b"DISCARD SEQUENCES" => sequences::forget_table(),
         b"LOAD" => blocking::record_permanent_reason(BlockingReason::LoadedLibrary),
         b"UNLISTEN" if is_running_query(FAILED_TRANSACTION_QUERY) => output::raise_forced_rollback(),
         _ => {}
