@@ -1,6 +1,6 @@
 //! Each driver keeps one busy connection, with a setting, a role and prepared statements, through two swaps.
 //!
-//! The drivers of other languages need `--features driver-tests`, after a run of `tests/drivers/prepare`.
+//! The drivers of other languages need `--ignored`, after a run of `tests/drivers/prepare`.
 
 use crate::harness::{TestCluster, connect_to_uri, get_text, wait_until};
 
@@ -52,7 +52,6 @@ async fn tokio_postgres_survives_swaps() {
     .await;
 }
 
-#[cfg(feature = "driver-tests")]
 mod other_languages {
     use tokio::process::Command;
 
@@ -73,18 +72,21 @@ mod other_languages {
     }
 
     #[tokio::test]
+    #[ignore = "needs tests/drivers/prepare"]
     async fn psycopg_survives_swaps() {
         let python = format!("{INSTALL_DIRECTORY}/python/bin/python");
         check_program("psycopg", Command::new(python).arg("psycopg_client.py")).await;
     }
 
     #[tokio::test]
+    #[ignore = "needs tests/drivers/prepare"]
     async fn node_postgres_survives_swaps() {
         let modules = format!("{INSTALL_DIRECTORY}/node_modules");
         check_program("node-postgres", Command::new("node").arg("node_client.mjs").env("NODE_PATH", modules)).await;
     }
 
     #[tokio::test]
+    #[ignore = "needs tests/drivers/prepare"]
     async fn python_libraries_accept_their_uris_and_fail_over() {
         let cluster = TestCluster::start_with_arguments(&["--gateways=2"]).await;
         cluster.create_database("shop", &[]).await;
@@ -107,6 +109,7 @@ mod other_languages {
     }
 
     #[tokio::test]
+    #[ignore = "needs tests/drivers/prepare"]
     async fn pgbouncer_survives_swaps() {
         check_swaps("psycopg", "pgbouncer", async |entry| {
             let directory = branchline_runtime::create_postgres_temp_directory().unwrap();
@@ -128,6 +131,7 @@ mod other_languages {
     }
 
     #[tokio::test]
+    #[ignore = "needs tests/drivers/prepare"]
     async fn jdbc_survives_swaps() {
         let class_path = format!("{INSTALL_DIRECTORY}/java:{INSTALL_DIRECTORY}/java/*");
         check_program("jdbc", Command::new("java").args(["-cp", &class_path, "JdbcClient"])).await;
