@@ -21,6 +21,12 @@ struct Suite {
     database: &'static str,
 }
 
+enum ConnectionKind {
+    Direct,
+    /// The backends also report their session state.
+    Gateway,
+}
+
 const REGRESSION: Suite =
     Suite { directory: "regress", driver: "pg_regress", schedule: "parallel_schedule", database: "regression" };
 const ISOLATION: Suite = Suite {
@@ -39,14 +45,18 @@ fn prepare_inputs(source: &Path, suite: Suite, directory: &Path) {
     transfer_to_postgres_user(directory).unwrap();
 }
 
-async fn run_suite(suite: Suite, cache_size: &str) {
+async fn run_suite(suite: Suite, cache_size: &str, connection: ConnectionKind) {
     let source = PathBuf::from(std::env::var(SOURCE_VARIABLE).expect(SOURCE_VARIABLE));
     let directory = create_postgres_temp_directory().unwrap();
     prepare_inputs(&source, suite, directory.path());
     let cluster = TestCluster::start().await;
     let stock_default = "--set=allow_in_place_tablespaces=off";
     cluster.create_database("suite", &["--cache-size", cache_size, "--shards", "3", stock_default]).await;
-    let server: tokio_postgres::Config = cluster.get_compute("suite").await.unwrap().direct_uri.parse().unwrap();
+    let uri = match connection {
+        ConnectionKind::Direct => cluster.get_compute("suite").await.unwrap().direct_uri,
+        ConnectionKind::Gateway => cluster.get_uri("suite").await,
+    };
+    let server: tokio_postgres::Config = uri.parse().unwrap();
 
     // The driver runs as the server's user, because some tests have both write to one file.
     let installation = install_postgres().unwrap();
@@ -54,6 +64,7 @@ async fn run_suite(suite: Suite, cache_size: &str) {
     driver.current_dir(&directory).args(["--schedule", suite.schedule, "--host=127.0.0.1"]);
     driver.args(["--port", &server.get_ports()[0].to_string(), "--user", server.get_user().unwrap()]);
     driver.arg("--bindir").arg(installation.get_prefix().join("bin")).arg("--dlpath").arg(directory.path());
+    driver.env("PGOPTIONS", server.get_options().unwrap_or_default());
     let output = driver.env("PGPASSWORD", str::from_utf8(server.get_password().unwrap()).unwrap()).output().unwrap();
     let report = String::from_utf8_lossy(&output.stdout);
     let differences = fs::read(directory.path().join("regression.diffs")).unwrap_or_default();
@@ -64,20 +75,25 @@ async fn run_suite(suite: Suite, cache_size: &str) {
 
 #[tokio::test]
 async fn regression_suite_passes_with_a_normal_cache() {
-    run_suite(REGRESSION, "1GB").await;
+    run_suite(REGRESSION, "1GB", ConnectionKind::Direct).await;
 }
 
 #[tokio::test]
 async fn regression_suite_passes_with_a_small_cache() {
-    run_suite(REGRESSION, "16MB").await;
+    run_suite(REGRESSION, "16MB", ConnectionKind::Direct).await;
 }
 
 #[tokio::test]
 async fn isolation_suite_passes_with_a_normal_cache() {
-    run_suite(ISOLATION, "1GB").await;
+    run_suite(ISOLATION, "1GB", ConnectionKind::Direct).await;
 }
 
 #[tokio::test]
 async fn isolation_suite_passes_with_a_small_cache() {
-    run_suite(ISOLATION, "16MB").await;
+    run_suite(ISOLATION, "16MB", ConnectionKind::Direct).await;
+}
+
+#[tokio::test]
+async fn regression_suite_passes_through_a_gateway() {
+    run_suite(REGRESSION, "1GB", ConnectionKind::Gateway).await;
 }
