@@ -38,6 +38,17 @@ impl PageConnection {
         Self::wrap_connection(Connection::connect_while(address, credential, poll_interval, check_wait)?)
     }
 
+    /// Like `connect_while` for each of `addresses`, concurrently.
+    pub fn connect_all(
+        addresses: &[&str],
+        credential: &Credential,
+        poll_interval: Duration,
+        check_wait: &impl Fn() -> Result<()>,
+    ) -> impl Iterator<Item = Result<Self>> {
+        let connections = Connection::connect_all(addresses, credential, poll_interval, check_wait);
+        connections.into_iter().map(|connection| Self::wrap_connection(connection?))
+    }
+
     fn wrap_connection(connection: Connection) -> Result<Self> {
         let (local_ip, peer_ip) =
             (connection.get_socket().local_addr()?.ip(), connection.get_socket().peer_addr()?.ip());

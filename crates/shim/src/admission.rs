@@ -170,12 +170,12 @@ fn force_read_only() {
     unsafe { sys::XactReadOnly = true };
 }
 
-/// After a swap, all backends start their work in the same millisecond. Their handshakes with the page servers would
-/// queue behind each other.
+/// After a swap, a failover or a route change, all moved connections start their work at once. Their handshakes with the
+/// page servers would queue behind each other, each while its backend holds buffer locks that the others need.
 fn prepare_spare_backend() {
     if IS_NEW_GATEWAY_CONNECTION.load(Relaxed) {
         IS_NEW_GATEWAY_CONNECTION.store(false, Relaxed);
-        if is_serving_client() && is_in_recovery() {
+        if is_serving_client() && (is_in_recovery() || is_reading_session_state()) {
             use_page_reader(PageReader::open_connections);
         }
     }

@@ -50,22 +50,24 @@ impl<'a> HandshakeWait<'a> {
     }
 }
 
-fn connect_socket(address: &str, wait: &HandshakeWait<'_>) -> Result<TcpStream> {
+fn start_socket(address: &str) -> Result<TcpStream> {
     let address = address.to_socket_addrs()?.next().ok_or_else(|| Error::unavailable("no address"))?;
     let family = if address.is_ipv4() { AddressFamily::INET } else { AddressFamily::INET6 };
     let socket = socket_with(family, SocketType::STREAM, SocketFlags::CLOEXEC | SocketFlags::NONBLOCK, None);
     let socket = TcpStream::from(socket.map_err(io::Error::from)?);
     match rustix::net::connect(&socket, &address) {
-        Ok(()) | Err(Errno::INPROGRESS) => {}
-        Err(error) => return Err(io::Error::from(error).into()),
+        Ok(()) | Err(Errno::INPROGRESS) => Ok(socket),
+        Err(error) => Err(io::Error::from(error).into()),
     }
-    // The first write reports a failed connection.
+}
+
+/// The first write reports a failed connection.
+fn wait_for_socket(socket: &TcpStream, wait: &HandshakeWait<'_>) -> Result<()> {
     wait.retry_attempt(|timeout| {
         let timeout = Timespec::try_from(timeout).expect("the timeout is at most HANDSHAKE_TIMEOUT");
-        Ok(poll(&mut [PollFd::new(&socket, PollFlags::OUT)], Some(&timeout)) == Ok(1))
+        Ok(poll(&mut [PollFd::new(socket, PollFlags::OUT)], Some(&timeout)) == Ok(1))
     })?;
-    socket.set_nonblocking(false)?;
-    Ok(socket)
+    Ok(socket.set_nonblocking(false)?)
 }
 
 impl Connection {
@@ -80,15 +82,34 @@ impl Connection {
         poll_interval: Duration,
         check_wait: &dyn Fn() -> Result<()>,
     ) -> Result<Self> {
+        Self::connect_all(&[address], credential, poll_interval, check_wait).swap_remove(0)
+    }
+
+    /// Like `connect_while` for each of `addresses`. Their round trips overlap, except the last one of a TLS handshake.
+    pub fn connect_all(
+        addresses: &[&str],
+        credential: &Credential,
+        poll_interval: Duration,
+        check_wait: &dyn Fn() -> Result<()>,
+    ) -> Vec<Result<Self>> {
         let wait = HandshakeWait::start(poll_interval, check_wait);
-        let run_handshake = || {
-            let socket = connect_socket(address, &wait)?;
+        let send_hello = |(socket, address): (Result<TcpStream>, &&str)| {
+            let socket = socket?;
+            wait_for_socket(&socket, &wait)?;
             let mut connection = Self::start_handshake(socket, credential.start_session(address)?)?;
-            connection.writer.queue_message(&Hello::new(credential));
-            connection.receive_first_message::<Result<Scope>>(&wait)??;
-            connection.finish_handshake(MAX_FRAME_BYTES)
+            connection.writer.send_message(&Hello::new(credential))?;
+            Ok(connection)
         };
-        run_handshake().add_context(|| format!("connecting to {address}"))
+        let receive_scope = |(connection, address): (Result<Self>, &&str)| {
+            let connection = connection.and_then(|mut connection| {
+                connection.receive_first_message::<Result<Scope>>(&wait)??;
+                connection.finish_handshake(MAX_FRAME_BYTES)
+            });
+            connection.add_context(|| format!("connecting to {address}"))
+        };
+        let sockets: Vec<_> = addresses.iter().map(|address| start_socket(address)).collect();
+        let connections: Vec<_> = sockets.into_iter().zip(addresses).map(send_hello).collect();
+        connections.into_iter().zip(addresses).map(receive_scope).collect()
     }
 
     pub fn accept(socket: TcpStream, cluster_secret: &Secret, tls: Option<&NodeTls>) -> Result<(Self, Scope)> {

@@ -3,7 +3,7 @@
 //! The fetcher never retries. When a connection fails or the shards move, it forgets the affected requests, and the
 //! caller asks again for whatever it still needs. Replies therefore cannot outlive the connection of their request.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::{Duration, Instant};
 
 use branchline_page_protocol::{MAX_BATCH_PAGES, MAX_PENDING_REQUESTS, PageConnection, ReadRequest};
@@ -40,6 +40,13 @@ struct Link {
 }
 
 impl Link {
+    fn set_connection(&mut self, connection: PageConnection) -> Result<()> {
+        connection.get_socket().set_read_timeout(Some(POLL_INTERVAL))?;
+        connection.get_socket().set_write_timeout(Some(REPLY_TIMEOUT))?;
+        self.connection = Some(connection);
+        Ok(())
+    }
+
     /// Connects if necessary. `check_wait` receives the address.
     fn open_connection(
         &mut self,
@@ -52,9 +59,7 @@ impl Link {
             let check_wait = || check_wait(&self.address);
             let connection =
                 PageConnection::connect_while(&self.address, &routing.credential, POLL_INTERVAL, &check_wait)?;
-            connection.get_socket().set_read_timeout(Some(POLL_INTERVAL))?;
-            connection.get_socket().set_write_timeout(Some(REPLY_TIMEOUT))?;
-            self.connection = Some(connection);
+            self.set_connection(connection)?;
         }
         Ok(self.connection.as_mut().expect("it was just set"))
     }
@@ -144,14 +149,21 @@ impl<'a> Fetcher<'a> {
         })
     }
 
-    /// Connects to every page server in advance. It gives up at the first one that fails or is slow.
+    /// Connects to all page servers in advance and concurrently. It skips those that fail or are slow.
     pub fn open_connections(&mut self) -> Result<()> {
         let routing = self.server.get_routing()?;
-        for shard in &routing.routes.shards {
-            let link_index = self.find_link(&shard.address);
-            self.links[link_index].open_connection(self.server, &routing, |address| {
-                Err(Error::unavailable(format!("{address} is slow")))
-            })?;
+        let addresses: BTreeSet<_> = routing.routes.shards.iter().map(|shard| shard.address.as_str()).collect();
+        let is_connected =
+            |address: &str| self.links.iter().any(|link| link.address == address && link.connection.is_some());
+        let addresses: Vec<_> = addresses.into_iter().filter(|address| !is_connected(address)).collect();
+        let _permit = self.server.acquire_socket_permit();
+        let check_wait = || Err(Error::unavailable("the page server is slow"));
+        let connections = PageConnection::connect_all(&addresses, &routing.credential, POLL_INTERVAL, &check_wait);
+        for (connection, address) in connections.zip(&addresses) {
+            if let Ok(connection) = connection {
+                let link_index = self.find_link(address);
+                self.links[link_index].set_connection(connection)?;
+            }
         }
         Ok(())
     }
