@@ -44,11 +44,19 @@ impl WindowState {
     /// Moves `window_pages` halfway to the size at which `round_trip` would include the target delay.
     fn update_window(&mut self, round_trip: Duration, stream_count: usize) {
         self.min_round_trip = self.min_round_trip.min(round_trip);
-        let target_round_trip = self.min_round_trip + MIN_TARGET_DELAY.max(self.min_round_trip / 2);
+        let target_delay = MIN_TARGET_DELAY.max(self.min_round_trip / 2);
+        let received_pages = std::mem::take(&mut self.received_page_count) as f64;
+        // Once the link is full, only its own pages are scaled. Scaling those that wait for the object store too would
+        // overcorrect, and the window would oscillate.
+        let scaled_pages = match round_trip < self.min_round_trip + target_delay / 4 {
+            true => self.window_pages,
+            false => self.window_pages.min(received_pages / PROBES_PER_UPDATE as f64),
+        };
+        let ratio = (self.min_round_trip + target_delay).div_duration_f64(round_trip);
         // The constant term makes the windows of page servers that share a link converge to the same size.
-        let change = self.window_pages * (target_round_trip.div_duration_f64(round_trip) - 1.0) / 2.0 + 1.0;
+        let change = scaled_pages * (ratio - 1.0) / 2.0 + 1.0;
         // While no page arrives, an empty queue says nothing about the link's capacity.
-        let max_change = self.window_pages.min(std::mem::take(&mut self.received_page_count) as f64);
+        let max_change = self.window_pages.min(received_pages);
         let max_window_pages = (stream_count.max(1) * MAX_STREAM_PAGES) as f64;
         self.window_pages =
             (self.window_pages + change.min(max_change)).clamp(MIN_STREAM_PAGES as f64, max_window_pages);
