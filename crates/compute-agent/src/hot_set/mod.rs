@@ -117,7 +117,7 @@ async fn publish_if_changed(
     let (pages, previous) = (list_hot_pages(agent, branch, primary).await?, std::mem::take(published));
     let compare_pages = move || {
         // A page also counts as new when read-only endpoints begin to use it.
-        let identify_page = |page: &HotPage| (page.key, page.read_level > 0);
+        let identify_page = |page: &HotPage| (page.key, page.read_level > 1);
         let new_page_count = pages.iter().filter(|page| !previous.contains(&identify_page(page))).count();
         let has_changed = new_page_count > pages.len() / SIGNIFICANT_CHANGE_DIVISOR;
         Ok(if has_changed { (pages.iter().map(identify_page).collect(), Some(pages)) } else { (previous, None) })

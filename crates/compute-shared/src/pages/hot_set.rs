@@ -18,8 +18,8 @@ use super::cache::{KeyWords, MAX_USAGE, decode_key, encode_key};
 use crate::SharedServer;
 
 const BUFFER_LIST_NAME: &str = "buffers";
-/// PostgreSQL's highest usage count, less one pass of its clock sweep.
-const FREQUENT_BUFFER_USAGE: u32 = 4;
+/// A fork stays in `shared_buffers` if at most one of this many pages does not.
+const UNBUFFERED_DIVISOR: usize = 8;
 
 /// The agent may be root, and the PostgreSQL user can replace any file of its server.
 fn read_without_symlinks(path: &Path) -> io::Result<Vec<u8>> {
@@ -49,7 +49,7 @@ impl BufferedPage {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct HotPage {
     pub key: Key,
-    /// The number of bits in the estimated count of reads through read-only endpoints.
+    /// Zero if read-only endpoints do not use the page's fork. It grows with the logarithm of their reads of the page.
     pub read_level: u8,
 }
 
@@ -60,16 +60,24 @@ struct PageUsage {
 }
 
 impl PageUsage {
-    /// Hits in `shared_buffers` have no known endpoint. They count fully for a page that a read-only endpoint has read
-    /// from the cache, and otherwise as one read if they are frequent.
-    fn compute_read_level(&self) -> u8 {
-        let buffer_usage = self.score.saturating_sub(MAX_USAGE.into());
-        let read_count = match self.read_count {
-            0 => u32::from(buffer_usage >= FREQUENT_BUFFER_USAGE),
-            read_count => buffer_usage.saturating_add(read_count.into()),
-        };
-        (u32::BITS - read_count.leading_zeros()) as u8
+    /// Zero unless the page was used repeatedly in `shared_buffers`.
+    fn get_buffer_usage(&self) -> u32 {
+        self.score.saturating_sub(MAX_USAGE.into())
     }
+}
+
+/// Returns each page of one relation fork with its score.
+///
+/// Most pages have too few reads to predict the next one, so a fork that read-only endpoints use ranks as a whole above
+/// those that they do not. Hits in `shared_buffers` have no known endpoint, so a fork that stays there counts as used.
+fn rank_fork(pages: &[PageUsage]) -> impl Iterator<Item = (u32, HotPage)> {
+    let unbuffered_count = pages.iter().filter(|page| page.get_buffer_usage() == 0).count();
+    let is_read = pages.iter().any(|page| page.read_count > 0) || unbuffered_count <= pages.len() / UNBUFFERED_DIVISOR;
+    pages.iter().map(move |page| {
+        let use_count = page.get_buffer_usage().saturating_add(page.read_count.into());
+        let read_level = if is_read { 1 + (u32::BITS - use_count.leading_zeros()) as u8 } else { 0 };
+        (page.score, HotPage { key: page.key, read_level })
+    })
 }
 
 impl SharedServer {
@@ -105,8 +113,9 @@ impl SharedServer {
             }
             next.key == kept.key
         });
-        pages.sort_by_key(|page| Reverse(page.score));
-        let build_page = |page: &PageUsage| HotPage { key: page.key, read_level: page.compute_read_level() };
-        Ok(pages.iter().map(build_page).take(max_page_count).collect())
+        let forks = pages.chunk_by(|left, right| left.key.get_relation_fork() == right.key.get_relation_fork());
+        let mut pages: Vec<_> = forks.flat_map(rank_fork).collect();
+        pages.sort_by_key(|(score, _)| Reverse(*score));
+        Ok(pages.into_iter().map(|(_, page)| page).take(max_page_count).collect())
     }
 }

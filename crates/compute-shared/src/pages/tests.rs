@@ -338,9 +338,11 @@ fn read_levels_count_only_the_reads_of_read_only_endpoints() {
             read_page(&mut reader, block, &backend).unwrap();
         }
     }
-    let pages = server.list_hot_pages(3).unwrap();
+    let unread_key = Key { relation: get_key(3).relation + 1, ..get_key(3) };
+    server.write_page(&unread_key, &build_page(START_LSN, 3), &MockBackend::new(&server)).unwrap();
+    let pages = server.list_hot_pages(4).unwrap();
     let levels: Vec<_> = pages.iter().map(|page| (page.key.block, page.read_level)).collect();
-    assert_eq!(levels, [(0, 0), (1, 8), (2, 1)]);
+    assert_eq!(levels, [(0, 1), (1, 9), (2, 2), (3, 0)]);
 }
 
 #[test]
