@@ -20,7 +20,8 @@ so they behave as between hosts.
 
 A bandwidth limit needs both ends of a connection: warming is bound by the compute host's incoming link, not by the page
 servers' outgoing ones. Every loopback connection has the source address 127.0.0.1, so the relay finds the opener in
-`/proc`, up to 50 ms late.
+`/proc`, in a pass every 50 ms. Reading `/proc/net/tcp` and listing all processes made that about 2 s on a busy machine, where
+warming then beat its bound by half. The relay now asks `sock_diag` for the one socket, and visits only the nodes' children.
 
 ## What it does not show
 
