@@ -28,6 +28,10 @@ if [[ -n ${LINK_BANDWIDTH:-}${SCALED_SIZE:-} ]]; then
   size_mb=$(parse_megabytes "$size")
   scaled_mb=$(parse_megabytes "${SCALED_SIZE:-$size}")
   bandwidth_mb=$(parse_megabytes "${LINK_BANDWIDTH:-400MB}")
+  if ((bandwidth_mb * size_mb < scaled_mb)); then
+    echo "SIZE=$size needs a link below the minimum of 1MB; raise SIZE" >&2
+    exit 2
+  fi
   link_arguments+=(--link-bandwidth "$((1024 * bandwidth_mb * size_mb / scaled_mb))kB")
   # The traffic keeps its share of the link.
   write_rate=$(((write_rate * size_mb + scaled_mb - 1) / scaled_mb))

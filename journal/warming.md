@@ -90,7 +90,7 @@ for the reads. A wait of 60 s took 22.1 s, with 55%.
 
 So the order hardly moves the time to full speed. It trades seconds of wrong reads against seconds of slow ones, which only
 the operator can weigh. The default stays at 3 s: a small hot set is then loaded before any read moves, and a large one delays
-correct answers by no more than that.
+correct answers by no more than that. warming-window.md later changed it to none.
 
 ## The limit on separate machines
 
