@@ -191,7 +191,11 @@ impl SessionState {
             StateChange::Sequences(self.sequences.clone()),
             StateChange::Channels(self.channels.clone()),
         ];
-        changes.retain(|change| !base.contains_change(change));
+        // Removing a default also removes its placeholder, which this state may have for another reason.
+        let may_lose_placeholder = self.defaults != base.defaults;
+        changes.retain(|change| {
+            !base.contains_change(change) || (may_lose_placeholder && matches!(change, StateChange::Placeholders(_)))
+        });
         let removed_names = base.statements.keys().filter(|name| !self.statements.contains_key(*name));
         for name in removed_names.chain(self.statements.keys()) {
             let statement = self.statements.get(name);

@@ -29,17 +29,18 @@ async fn swap_changes_no_result() {
     let connection = connect_as_app(&setup).await;
     let all_columns = connection.client.prepare("select * from items").await.unwrap();
     connection
-        .run_sql("set transaction_context.tenant_id = 7; select enter(); insert into other.orders default values")
+        .run_sql("set transaction_context.tenant_id = 7; reset app.region; select enter(); insert into other.orders default values")
         .await;
     connection.run_sql("set local search_path = other; prepare find as select id from orders").await;
-    let changes =
-        "alter role app set timezone = 'UTC'; alter role app set search_path = other; alter table items add name text";
+    let changes = "alter role app set timezone = 'UTC'; alter role app set search_path = other;
+        alter role app set app.region = north; alter table items add name text";
     setup.servers[0].run_sql(changes).unwrap();
     for _ in 0..2 {
         let pid = connection.query_text("select pg_backend_pid()").await;
         assert_eq!(swap_backends(&setup).await, [""; 0]);
         for (sql, expected) in [
             ("show transaction_context.tenant_id", "7"),
+            ("show app.region", ""),
             ("show log_statement", "ddl"),
             ("select currval('other.orders_id_seq') + lastval()", "2"),
             ("reset timezone; show timezone", "Asia/Tokyo"),

@@ -69,7 +69,13 @@ struct Generations {
 
 impl Generations {
     /// Returns the limit for a pause that lasts a whole generation, if that is due. It is due at most once.
-    fn take_long_pause(&mut self, oldest_age: Duration, deadline: Duration, now: Duration) -> Option<Duration> {
+    fn take_long_pause(
+        &mut self,
+        oldest_age: Duration,
+        has_queues: bool,
+        deadline: Duration,
+        now: Duration,
+    ) -> Option<Duration> {
         let duration = now - self.start_time;
         if oldest_age >= duration || self.has_caused_pause {
             return None;
@@ -79,7 +85,8 @@ impl Generations {
         self.max_duration = self.max_duration.max(duration);
         self.has_caused_pause = self.completed_count >= MIN_GENERATION_COUNT
             && now >= MAX_LONG_PAUSE_DELAY.min(deadline / 2).min(self.max_duration * 10)
-            && self.max_duration * 3 / 2 <= MAX_LONG_PAUSE;
+            // Without new arrivals, a queue empties much sooner than its longest wait.
+ && (has_queues || self.max_duration * 3 / 2 <= MAX_LONG_PAUSE);
         self.has_caused_pause.then_some(MAX_LONG_PAUSE.min(self.max_duration * 3))
     }
 }
@@ -157,7 +164,9 @@ impl DrainPolicy {
         self.predicted_end_time = now + report.remaining_time;
         // By Little's law, the mean duration is `blocker_count / transaction_rate`.
         let wait_ratio = report.remaining_time.as_secs_f64() * report.transaction_rate / report.blocker_count as f64;
-        self.is_paced = now >= PACING_DELAY && wait_ratio <= MAX_QUEUE_WAIT_RATIO;
+        // One waiter that starves must not end the pacing, because the queues would fill again at once.
+        let max_wait_ratio = MAX_QUEUE_WAIT_RATIO * if self.is_paced { 4.0 } else { 1.0 };
+        self.is_paced = now >= PACING_DELAY && wait_ratio <= max_wait_ratio;
         let has_long_transaction = report.remaining_time > self.get_max_short_duration();
         match self.phase {
             Phase::RollingBack => return Action::Switch,
@@ -181,7 +190,8 @@ impl DrainPolicy {
             Phase::Waiting { .. } if now >= self.readiness_time + READINESS_INTERVAL => return Action::CheckReadiness,
             Phase::Waiting { .. } => {
                 if has_long_transaction
-                    && let Some(limit) = self.generations.take_long_pause(report.oldest_age, self.deadline, now)
+                    && let Some(limit) =
+                        self.generations.take_long_pause(report.oldest_age, self.is_paced, self.deadline, now)
                 {
                     self.phase =
                         Phase::Switching { deadline: self.deadline.min(now + limit), fixed_switch_time: Some(now) };
