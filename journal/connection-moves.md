@@ -13,7 +13,7 @@ also be known when the server is already dead.
 |Parse the client's SQL, and replay `SET` and `PREPARE`|Misses `set_config` in functions, which row-level security schemes rely on, and needs its own model of rollbacks.|
 |Query the old backend at the move|Works on stock PostgreSQL, but not after a crash, puts the query in the pause, and `pg_settings` omits custom settings such as `app.tenant`.|
 |The shim serializes everything at each transaction's end|No query, but prepared statements, `LISTEN` and temporary objects sit in private tables or need catalog access, so it is the most `unsafe` code.|
-|Query, and let the shim report a version|Chosen. The gateway reads the state once it has been stable for 200 ms, and it stays known until the version changes.|
+|Query, and let the shim report a version|Chosen at first, and later replaced by the previous row ([session-reports.md](session-reports.md)). The gateway reads the state once it has been stable for 200 ms, and it stays known until the version changes.|
 
 The first plan for the version was to hook `SET` and `set_config`. That misses C functions such as pg_trgm's
 `set_limit`. The shim now walks PostgreSQL's list of non-default settings at each transaction's end, and hashes the
@@ -79,7 +79,7 @@ cheap custom plans, which could keep PostgreSQL from ever choosing the generic p
 Holding every connection whose last transaction exceeded the pause budget is dangerous: after one stall of the server
 that is all of them, and they would wait behind a 3 s transaction. A connection counts as slow by the second longest of its
 last four transactions, and is held only for transactions up to about 8 times as long as its own. This was reasoned, not
-measured against the simpler rule.
+measured against the simpler rule. [swap-drain.md](swap-drain.md) describes what replaced it.
 
 With 200 connections at 12,000 TPS on a quiet 32-core machine, 12 swaps had no error and no disconnect, and the drain of
 all transactions took 2 to 10 ms.

@@ -1,0 +1,49 @@
+# Session state without a query
+
+## Problem
+
+The gateway read a session's state with SQL, and restored it with `set_config` and `Parse`. Three kinds of fault followed:
+
+- SQL cannot see everything: `lastval`'s sequence, the role's defaults at the login, or a library's memory.
+- SQL cannot reproduce everything: a setting made by a `SECURITY DEFINER` function, or a statement whose table or search
+  path has changed since.
+- The query ran on the client's backend. It read catalogs, so a stopped page server blocked a client whose own pages were
+  cached. With 380 clients that set `application_name` in every transaction, 380 such queries ran inside a swap's pause.
+
+## Options
+
+|Option|Verdict|
+|---|---|
+|Fix each case in SQL|Leaves the blocking, and cannot restore privileged settings or `lastval`.|
+|One `SHOW` that the shim answers from memory|No catalogs, but `currval` changes in every write transaction. So the query costs each swap a round trip, and after a crash the state is unknown.|
+|The shim sends changes before `ReadyForQuery`|Chosen. It needs the most `unsafe` code, and the gateway's tests now need the shim.|
+
+## What made it possible
+
+|Need|Mechanism|
+|---|---|
+|A hook after settings are kept or undone, and for `Parse` and `Close`|`PqCommMethods` is an exported pointer, so the shim sees each outgoing message.|
+|Private hash tables of statements, sequences, portals, locks and settings|Each has a memory context whose identifier directly follows the table's structure. The offset is measured on a table of the shim's own.|
+|`lastval`'s sequence|Its variable is the one word of the executable's static data that points to an entry. Calling `lastval` cannot follow an abort, and equal values would be ambiguous.|
+|Setting it|`nextval` on an entry with a reserved value touches no page, so it works on a standby.|
+|Statements that fail exactly as before|They are restored as invalidated plans with the old result type. PostgreSQL's own revalidation then raises 0A000 or 42P01.|
+|Privileged settings|A key derived for each branch authenticates the gateway. It travels as `CopyData`, which no log shows.|
+
+A backend whose restoration fails exits. The held request can therefore follow the restoration in the same flight.
+
+A library's memory stays invisible. Ending every connection that has *loaded* a library would end all of them for one in
+`shared_preload_libraries`, so the shim follows function look-ups instead, and has a list of stateless libraries. The test
+installation has no PL/Python; the test uses a renamed copy of PL/pgSQL.
+
+## Failures
+
+- Twelve seeds of the differential test passed at once. Fifty found that removing a default of the new login also removed
+  a placeholder that the session had created with `RESET`.
+- Swaps inside transactions, added to that test later, found a flag that survived a move and let a swap roll back a
+  transaction without `--force`.
+- The first standalone mode for tests crashed in the shim's `recv`. Preloading the C library before the shim disables all
+  its replacements, including future ones.
+- An idle connection now always survives a crash, so it can notice a repeated sequence value. A transaction without an XID
+  can take a value whose WAL record another open transaction has not flushed. Its commit now flushes the sequence's page LSN.
+
+The cost of a report for each transaction was not measured.
