@@ -7,6 +7,7 @@ use branchline_local_cluster::{Role, list_process_tree};
 use branchline_metadata::records::ReaderPinRecord;
 use branchline_types::{Lsn, Timestamp};
 use tokio::process::Command;
+use tokio_postgres::error::SqlState;
 use walkdir::WalkDir;
 
 use crate::harness::*;
@@ -204,6 +205,18 @@ async fn promoted_standby_has_slots_and_prepared_transactions_from_before_its_re
         \\connect copy
         SELECT count(*) > 0 FROM pg_class";
     assert_eq!(cluster.run_sql("shop", check).await, "t\n3\n3\nt");
+}
+
+#[tokio::test]
+async fn standby_accepts_no_client() {
+    let cluster = TestCluster::start().await;
+    cluster.create_database("shop", &[]).await;
+    let pid = add_standby(&cluster, 0).await.pid.unwrap();
+    let lock_file = std::fs::read_to_string(format!("/proc/{pid}/cwd/postmaster.pid")).unwrap();
+    let primary_uri = cluster.get_compute("shop").await.unwrap().direct_uri;
+    let uri = format!("{}:{}/postgres", primary_uri.rsplit_once(':').unwrap().0, lock_file.lines().nth(3).unwrap());
+    let error = connect_to_uri(&uri).await.err().unwrap();
+    assert_eq!(error.code(), Some(&SqlState::INVALID_AUTHORIZATION_SPECIFICATION), "{error:?}");
 }
 
 #[tokio::test]

@@ -10,6 +10,7 @@ use branchline_metadata::records::{ComputeRecord, ComputeStatusRecord, NodeRole}
 use branchline_rpc::calls::swap_timeouts::PROMOTION_TIMEOUT;
 use branchline_types::{BranchId, ComputeId, Error, Result};
 use bytes::Bytes;
+use rustix::process::Signal;
 use tokio::time::timeout;
 
 use super::Standby;
@@ -21,6 +22,7 @@ use crate::compute::Compute;
 use crate::duties::RoutePolicy;
 use crate::owner_role::StartLoginCheck;
 use crate::primary::{Primary, prepare_for_clients};
+use crate::settings::write_login_rules;
 use crate::stopwatch::Stopwatch;
 use crate::writer::WalWriter;
 
@@ -49,7 +51,11 @@ impl Standby {
             tracing::debug!(target: "swap_step", step = "failover_promotion");
             end_recovery(server, feed, &writer, &session, end, &mut stopwatch).await?;
             let login_check = StartLoginCheck::begin(agent, compute.branch, &server.directory)?;
-            prepare_for_clients(agent, compute.branch, server, login_check).await
+            prepare_for_clients(agent, compute.branch, server, login_check).await?;
+            write_login_rules(&server.directory, true)?;
+            // The postmaster handles a pending reload before it accepts another connection.
+            server.postmaster.send_signal(Signal::HUP);
+            Ok(())
         };
         let build_error = |_| Error::unavailable(format!("the promotion took over {PROMOTION_TIMEOUT:?}"));
         let result = tokio::select! {

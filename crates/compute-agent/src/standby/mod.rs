@@ -25,6 +25,7 @@ use crate::directory::SOCKET_DIRECTORY;
 use crate::postmaster::DATA_DIRECTORY_ALIAS;
 use crate::retirement::record_reader_pin;
 use crate::server::{PreparedServer, Server};
+use crate::settings::write_login_rules;
 use crate::writer::PreparedWalWriter;
 
 const CATCH_UP_TIMEOUT: Duration = Duration::from_millis(200);
@@ -109,6 +110,10 @@ impl Standby {
         let files = build_standby_start(&control, start, &state.list_running_xids()?, &state.cluster.standby_locks)?;
 
         let prepared = PreparedServer::create(agent, compute, state, files, start.lsn, start.lsn).await?;
+        if is_standing {
+            // It can have the port of an earlier primary, whose former clients would read stale data.
+            write_login_rules(&prepared.directory, false)?;
+        }
         let listener = WalFeed::bind_listener(&prepared.directory)?;
         let source = format!("host={DATA_DIRECTORY_ALIAS}/{SOCKET_DIRECTORY} port={FEED_PORT} user=standby");
         let settings = [&STANDBY_SETTINGS[..], &[("primary_conninfo", &source)]].concat();
