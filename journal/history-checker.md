@@ -303,6 +303,7 @@ defects of the checker: two for the TUN device, and one because `pg_recvlogical`
 |The same|121|48, with a standby|0|47,502|4|1|No violation|
 |The same|122|42, with a standby|4 ms|7,796|3|3|No violation|
 |17aa93b|131|14, with a standby|4 ms|9,502|6|4|No violation|
+|17aa93b|112|35 at the promotion|4 ms|17,397|33|18|No violation|
 
 Two slow recoveries were no violations, and are not fixed:
 
