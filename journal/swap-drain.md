@@ -65,6 +65,11 @@ after a swap, and makes the first write, instead of `BEGIN`, the key of a predic
 The second build also had the handover within an epoch and the early resume, which the second row shows together. Their
 gains were not measured separately.
 
+**The first row's gain was withdrawn.** A restarted transaction lost its share locks, so a `TRUNCATE` that it had blocked could
+commit, and its next read returned no rows. Now only a transaction without locks is restarted, which mostly saves `BEGIN`.
+Commit 8643335 has the measured version. To get the gain back, the new server must hold those locks before any other client
+runs there. Comparing `pg_class` rows after locking again would miss a renamed column.
+
 ## Resuming before the promotion
 
 Gateways resume while the log is handed over. Each held request follows a restoration that waits for the end of recovery

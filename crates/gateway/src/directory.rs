@@ -215,9 +215,11 @@ impl Directory {
         })
     }
 
-    /// While this is true, the branch's server can still be a standby.
-    pub fn has_unrecorded_promotion(&self, branch: BranchId) -> bool {
-        self.promotions.lock().contains_key(&branch)
+    /// Returns false only if the metadata names the target's server as the primary. A promotion can be dropped at any time,
+    /// so the reads must be in this order.
+    pub fn may_be_standby(&self, target: &Target) -> bool {
+        let has_promotion = self.promotions.lock().contains_key(&target.branch);
+        has_promotion || self.find_cached_server(target.branch).as_ref() != Some(&target.server)
     }
 
     pub fn record_promotion(&self, branch: BranchId, server: ServerAddress) {

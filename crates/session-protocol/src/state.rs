@@ -45,7 +45,7 @@ pub enum OpenTransaction {
     /// It is read-only, and all its statements use a snapshot that it has already taken. So it stays correct on a
     /// replaced server.
     FixedSnapshot,
-    /// Each statement takes a new snapshot, and it has no cursor, savepoint, advisory lock or setting of its own. So a new
+    /// Each statement takes a new snapshot, and it has no cursor, savepoint, lock or setting of its own. So a new
     /// transaction can continue it. `start_time` is the value of `now()`.
     Restartable { start_time: i64, is_read_only: bool },
 }

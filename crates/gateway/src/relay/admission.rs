@@ -57,19 +57,19 @@ impl Relay {
         match backend.state.open_transaction {
             Some(OpenTransaction::Restartable { .. }) if !self.tracker.has_pending_requests() => true,
             Some(OpenTransaction::FixedSnapshot) => true,
-            None if self.tracker.is_in_transaction() => false,
-            _ => self.tracker.is_between_batches() && !self.may_create_transaction_state(),
+            _ if self.tracker.is_in_transaction() => false,
+            _ => self.tracker.is_between_batches() && !self.may_open_blocking_transaction(),
         }
     }
 
-    /// Predicts whether the pending requests leave a transaction that is not restartable. If the result is wrongly false,
+    /// Predicts whether the pending requests open a transaction without a fixed snapshot. If the result is wrongly false,
     /// that transaction is rolled back after the switch.
-    fn may_create_transaction_state(&self) -> bool {
+    fn may_open_blocking_transaction(&self) -> bool {
         let Some(mut requests) = self.client.get_retained_bytes(self.tracker.get_answered_position()) else {
             return true;
         };
-        let mut may_be_in_transaction = self.tracker.is_in_transaction();
-        let mut may_have_state = false;
+        let mut may_be_in_transaction = false;
+        let mut has_fixed_snapshot = false;
         let mut execute_count = 0;
         while let Ok(Some(message)) = split_message(requests) {
             let has_keyword = |keywords: &[&[u8]]| {
@@ -77,12 +77,11 @@ impl Relay {
                 matches!(message.tag, request::QUERY | request::PARSE)
                     && words.any(|word| keywords.iter().any(|keyword| word.eq_ignore_ascii_case(keyword)))
             };
-            let has_row_limit = message.tag == request::EXECUTE && !message.body.ends_with(&[0; 4]);
             execute_count += usize::from(message.tag == request::EXECUTE);
             may_be_in_transaction |= execute_count > 1 || has_keyword(&[b"begin", b"start"]);
-            may_have_state |= has_row_limit || has_keyword(&[b"declare", b"savepoint", b"set", b"set_config"]);
+            has_fixed_snapshot |= has_keyword(&[b"repeatable"]);
             requests = requests.get(message.size..).unwrap_or_default();
         }
-        may_be_in_transaction && may_have_state
+        may_be_in_transaction && !has_fixed_snapshot
     }
 }

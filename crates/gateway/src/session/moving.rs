@@ -136,7 +136,7 @@ impl Session<'_> {
             Some(backend) => backend,
             None => Backend::open(target.clone(), &self.login).await?,
         };
-        let may_be_standby = self.gateway.directory.has_unrecorded_promotion(target.branch);
+        let may_be_standby = self.gateway.directory.may_be_standby(target);
         if can_pipeline {
             // The client's requests follow at once, so the move adds no round trip to a swap's pause.
             let mut requests = backend.build_restoration(state, may_be_standby);

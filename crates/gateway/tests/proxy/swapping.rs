@@ -247,29 +247,22 @@ async fn long_reads_with_a_fixed_snapshot_finish_on_the_old_server() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn read_committed_report_continues_on_the_new_server() {
+async fn read_committed_report_moves_only_without_table_locks() {
     let setup = Setup::start().await;
     let config = setup.build_config("-c branchline.endpoint=shop/reads");
-    let idle = Connection::open(&config).await.unwrap();
-    let running = Connection::open(&config).await.unwrap();
-    let locker = Connection::open(&setup.servers[0].get_uri().parse().unwrap()).await.unwrap();
-    locker.run_sql("begin; insert into items values (1); lock items").await;
-    let begin = "begin read only; prepare start_time as select now(); execute start_time";
-    let start_times = [idle.query_text(begin).await, running.query_text(begin).await];
-    idle.client.query("select 1", &[]).await.unwrap();
-    let swap_servers = async {
-        setup.wait_for_sql(0, "exists (select from pg_locks where not granted)").await;
-        assert!(setup.send_call(build_hold(HoldLimits::default(), TIMEOUT)).await.is_drained());
-        let resume = setup.send_call(ResumeConnections { branch: MAIN, server: Some(setup.get_address(1)) });
-        assert_eq!(tokio::join!(biased; setup.find_server(&idle), resume).0, 1);
-        locker.run_sql("commit").await;
-    };
-    assert_eq!(tokio::join!(running.query_text("table items"), swap_servers).0, "1");
-    for (connection, start_time) in [idle, running].iter().zip(start_times) {
-        assert_eq!(setup.find_server(connection).await, 1);
-        assert_eq!(connection.query_text("execute start_time").await, start_time);
-        assert_ne!(connection.query_text("commit; execute start_time").await, start_time);
-    }
+    let unlocked = Connection::open(&config).await.unwrap();
+    let locking = Connection::open(&config).await.unwrap();
+    locking.run_sql("begin read only; table items").await;
+    let start_time =
+        unlocked.query_text("begin read only; prepare start_time as select now(); execute start_time").await;
+    let report = setup.send_call(build_hold(HoldLimits::default(), Duration::from_secs(2))).await;
+    assert_eq!((report.reader_pids.len(), report.blocker_count), (1, 1));
+    locking.run_sql("table items; commit").await;
+    assert!(setup.send_call(build_hold(HoldLimits::default(), TIMEOUT)).await.is_drained());
+    let resume = setup.send_call(ResumeConnections { branch: MAIN, server: Some(setup.get_address(1)) });
+    assert_eq!(tokio::join!(biased; setup.find_server(&unlocked), resume).0, 1);
+    assert_eq!(unlocked.query_text("execute start_time").await, start_time);
+    assert_ne!(unlocked.query_text("commit; execute start_time").await, start_time);
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -292,6 +285,7 @@ async fn transaction_continues_on_the_new_server_only_if_it_has_had_no_effect() 
     let setup = Setup::start().await;
     let mut blockers = Vec::new();
     for statement in [
+        "table items",
         "notify events",
         "select pg_notify('events', '')",
         "lock items in access share mode",
@@ -307,7 +301,7 @@ async fn transaction_continues_on_the_new_server_only_if_it_has_had_no_effect() 
         blockers.push(connection);
     }
     let connection = setup.connect().await;
-    let start_time = connection.query_text("begin; table items; select now()").await;
+    let start_time = connection.query_text("begin; select now()").await;
     setup.send_call(build_preparation(&setup)).await;
     let hold = build_hold(HoldLimits::default(), Duration::from_millis(100));
     assert_eq!(setup.send_call(hold).await.blocker_count, blockers.len() + 1);

@@ -37,7 +37,6 @@ declare_postgres_interface! {
         HASH_ENTER: HASHACTION = 1;
         HASH_REMOVE: HASHACTION = 2;
         LANGOID: c_int = 36;
-        LOCKTAG_RELATION: u8 = 0;
         NAMEDATALEN: usize = 64;
         NamespaceRelationId: Oid = 2615;
         PGC_REAL: c_uint = 2;
@@ -60,8 +59,6 @@ declare_postgres_interface! {
         HASH_CONTROL_SIZE = 96 => "sizeof(HASHCTL)";
         HASH_SCAN_SIZE = 32 => "sizeof(HASH_SEQ_STATUS)";
         LOCAL_TRANSACTION_OFFSET = 72 => "offsetof(PGPROC, vxid.lxid)";
-        LOCK_MODE_OFFSET = 16 => "offsetof(LOCALLOCK, tag.mode)";
-        LOCK_TYPE_OFFSET = 14 => "offsetof(LOCALLOCK, tag.lock.locktag_type)";
         PORTAL_AT_END_OFFSET = 193 => "offsetof(PortalData, atEnd)";
         PROTOCOL_METHODS_SIZE = 48 => "sizeof(PQcommMethods)";
         RETURN_SET_INFO_SIZE = 56 => "sizeof(ReturnSetInfo)";

@@ -69,17 +69,14 @@ pub fn classify_transaction(last_state: &SessionState) -> Option<OpenTransaction
         let is_finished_portal = |entry: *mut PortalEntry| {
             (*entry).name[0] == 0 && (*entry).portal.byte_add(sys::PORTAL_AT_END_OFFSET).cast::<bool>().read()
         };
-        let is_read_lock = |entry: *mut u8| {
-            entry.add(sys::LOCK_TYPE_OFFSET).read() == sys::LOCKTAG_RELATION
-                && entry.add(sys::LOCK_MODE_OFFSET).cast::<c_int>().read() == sys::AccessShareLock
-        };
         let timeouts_ms = [sys::IdleInTransactionSessionTimeout, sys::TransactionTimeout];
         let is_restartable = !MAY_HAVE_EFFECTS.load(Relaxed)
             && !timeouts_ms.iter().any(|timeout_ms| (1..MIN_TIMEOUT_MS).contains(timeout_ms))
             && !libraries::may_have_remote_transaction()
             && !has_permanent_reason()
             && PORTALS.list_entries().into_iter().all(is_finished_portal)
-            && LOCAL_LOCKS.list_entries().into_iter().all(is_read_lock)
+            // On the new server, `TRUNCATE` could run before the transaction had locked its tables again.
+            && LOCAL_LOCKS.count_entries() == 0
             && settings::list_session_settings() == last_state.settings;
         is_restartable.then(|| OpenTransaction::Restartable {
             start_time: sys::GetCurrentTransactionStartTimestamp(),
