@@ -5,23 +5,21 @@ use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
-use branchline_runtime::StockServer;
 use branchline_types::{Error, Result, ResultExt, Timestamp, parse_duration, parse_size};
 use indicatif::ProgressBar;
 use serde::Serialize;
 use serde_json::json;
 
 use crate::orders::Dataset;
+use crate::stock_peer::{StockArguments, StockPeer};
 use crate::timeline::{RepetitionReport, build_repetition_reports, format_timeline};
 use crate::{
-    Counters, FULL_SPEED_DURATION, History, Summary, Traffic, TrafficConfig, connect_client, load_orders, verify_orders,
+    Counters, FULL_SPEED_DURATION, History, ServerUri, Summary, Traffic, TrafficConfig, load_orders, verify_orders,
 };
 
 const HISTORY_FILE_HEADER: &[u8] = b"branchline order history v1\n";
 const PROGRESS_STEPS: u64 = 100;
-/// Stock PostgreSQL keeps its defaults for durability. These spare it small buffers and frequent checkpoints.
-const STOCK_SETTINGS: [(&str, &str); 3] =
-    [("shared_buffers", "1GB"), ("max_wal_size", "8GB"), ("max_connections", "500")];
+const BASELINE_URI_VARIABLE: &str = "BRANCHLINE_BENCH_BASELINE_URI";
 
 #[derive(clap::Subcommand)]
 pub enum BenchCommand {
@@ -34,7 +32,16 @@ pub enum BenchCommand {
         size: u64,
     },
     /// Run the order workload, check every answer, and report throughput and latency.
+    #[command(mut_group("StockArguments", |group| group.requires("stock")))]
     Run(Box<RunArguments>),
+    /// Run a command beside an empty, temporary stock PostgreSQL server, whose URI is in BRANCHLINE_BENCH_BASELINE_URI.
+    WithStock {
+        #[command(flatten)]
+        stock_arguments: StockArguments,
+        /// The program and its arguments.
+        #[arg(last = true, required = true)]
+        command: Vec<String>,
+    },
     /// Check a database, such as a restored branch, against the history file of a run.
     Verify {
         #[command(flatten)]
@@ -108,14 +115,13 @@ pub struct RunArguments {
     #[arg(long, default_value_t = 1)]
     repeat: u32,
     /// Alternate with this server, which is already loaded and gets no event.
-    #[arg(long, env = "BRANCHLINE_BENCH_BASELINE_URI", hide_env_values = true, conflicts_with = "stock")]
+    #[arg(long, env = BASELINE_URI_VARIABLE, hide_env_values = true, conflicts_with = "stock")]
     baseline_uri: Option<String>,
-    /// Alternate with a temporary stock PostgreSQL server that is loaded to the same size.
+    /// Alternate with a temporary stock PostgreSQL server that is loaded to the same size. It uses TLS if --uri does.
     #[arg(long)]
     stock: bool,
-    /// A setting of that stock server.
-    #[arg(long, value_name = "SETTING=VALUE", requires = "stock")]
-    stock_set: Vec<String>,
+    #[command(flatten)]
+    stock_arguments: StockArguments,
     /// Skip the final comparison of the database with the run's history. Clients still check every answer.
     #[arg(long)]
     no_verify: bool,
@@ -214,6 +220,9 @@ pub async fn run_bench(command: BenchCommand, is_json: bool) -> Result<()> {
             (json!({"order_count": order_count, "duration_seconds": seconds}), Some(text))
         }
         BenchCommand::Run(arguments) => (json!({"runs": run_alternately(&arguments, is_json).await?}), None),
+        BenchCommand::WithStock { stock_arguments, command } => {
+            return run_with_stock(&stock_arguments, &command).await;
+        }
         BenchCommand::Verify { server, history_file, at, clock_skew } => {
             let history = read_history(&history_file)?.allow_clock_skew(clock_skew);
             let verification = verify_orders(&server.uri, &history, at).await?;
@@ -265,24 +274,32 @@ fn read_history(path: &Path) -> Result<History> {
     history.ok_or_else(|| Error::invalid_input(format!("{} is not a history file of this release", path.display())))
 }
 
-async fn start_stock_server(arguments: &RunArguments) -> Result<StockServer> {
-    let mut settings = STOCK_SETTINGS.to_vec();
-    for setting in &arguments.stock_set {
-        let build_error = || Error::invalid_input(format!("--stock-set {setting:?} is not SETTING=VALUE"));
-        settings.push(setting.split_once('=').ok_or_else(build_error)?);
-    }
-    let dataset = Dataset::read_from(&connect_client(&arguments.server.uri).await?).await?;
-    let server = StockServer::start_new(&settings)?;
-    load_with_progress(&server.get_uri(), dataset.get_size_bytes()).await?;
-    server.run_sql("CHECKPOINT")?;
-    Ok(server)
+async fn run_with_stock(stock_arguments: &StockArguments, command: &[String]) -> Result<()> {
+    let peer = StockPeer::start(stock_arguments, false)?;
+    peer.wait_for_replay().await?;
+    let (program, arguments) = command.split_first().expect("the command is a required argument");
+    let status = tokio::process::Command::new(program).args(arguments).env(BASELINE_URI_VARIABLE, &peer.uri).status();
+    let status = status.await.add_context(|| program)?;
+    status.success().then_some(()).ok_or_else(|| Error::invalid_input(format!("{program} failed with {status}")))
+}
+
+async fn start_loaded_peer(arguments: &RunArguments) -> Result<StockPeer> {
+    let uri = ServerUri::parse(&arguments.server.uri)?;
+    let dataset = Dataset::read_from(&uri.connect_client().await?).await?;
+    let peer = StockPeer::start(&arguments.stock_arguments, uri.uses_tls())?;
+    load_with_progress(&peer.uri, dataset.get_size_bytes()).await?;
+    peer.write_checkpoint()?;
+    Ok(peer)
 }
 
 async fn run_alternately(arguments: &RunArguments, is_json: bool) -> Result<Vec<RunReport>> {
-    let stock_server = if arguments.stock { Some(start_stock_server(arguments).await?) } else { None };
-    let baseline_uri = stock_server.as_ref().map(StockServer::get_uri).or(arguments.baseline_uri.clone());
+    let peer = if arguments.stock { Some(start_loaded_peer(arguments).await?) } else { None };
+    let baseline_uri = peer.as_ref().map(|peer| peer.uri.clone()).or(arguments.baseline_uri.clone());
     let mut reports = Vec::new();
     for _ in 0..arguments.repeat {
+        if let Some(peer) = &peer {
+            peer.wait_for_replay().await?;
+        }
         for baseline_uri in [None].into_iter().chain(baseline_uri.as_deref().map(Some)) {
             let report = run_once(arguments, baseline_uri).await?;
             if !is_json {

@@ -25,6 +25,7 @@ mod load;
 mod orders;
 mod server_uri;
 mod statistics;
+mod stock_peer;
 mod timeline;
 mod traffic;
 mod verify;

@@ -56,6 +56,10 @@ impl ServerUri {
         Ok(Self { config, tls: tls.map(Arc::new) })
     }
 
+    pub(crate) fn uses_tls(&self) -> bool {
+        self.tls.is_some()
+    }
+
     pub async fn connect_client(&self) -> Result<Client> {
         let client = match &self.tls {
             Some(tls) => {

@@ -15,6 +15,11 @@ async fn start_loaded_server() -> StockServer {
     server
 }
 
+fn parse_command(arguments: &[&str]) -> Result<BenchCommand, clap::Error> {
+    let command = BenchCommand::augment_subcommands(clap::Command::new("bench").no_binary_name(true));
+    BenchCommand::from_arg_matches(&command.try_get_matches_from(arguments)?)
+}
+
 async fn start_traffic(server: &StockServer, mode: ClientMode) -> Traffic {
     let (write_rate, read_rate, check_freshness) = (1000, 1000, true);
     let (writer_count, long_writer_count, reader_count) = (4, 1, 2);
@@ -127,6 +132,10 @@ async fn clients_use_tls_and_verify_the_certificate() {
     let history = traffic.stop().await;
     history.check_answers().unwrap();
     verify_orders(&uri, &history, None).await.unwrap();
+    let arguments = ["run", "--uri", &uri, "--writers=2", "--warmup=0s", "--duration=200ms", "--stock-standbys=2"];
+    assert!(parse_command(&arguments).is_err(), "--stock-standbys requires --stock");
+    let arguments = [&arguments[..], &["--stock", "--stock-set=shared_buffers=32MB", "--stock-set=fsync=off"]].concat();
+    run_bench(parse_command(&arguments).unwrap(), true).await.unwrap();
 
     let error = Traffic::start(&uri, &build_uri("other.crt"), &config).await.err().unwrap();
     assert!(error.to_string().contains("invalid peer certificate"), "{error}");
@@ -139,13 +148,26 @@ async fn report_reads_a_saved_run_and_refuses_a_window_outside_it() {
     let server = start_loaded_server().await;
     let history_file = server.get_directory().join("run.bin").display().to_string();
     let run_command = async |arguments: &[&str]| {
-        let arguments = ["bench"].iter().chain(arguments).copied().chain(["--history-file", &history_file]);
-        let matches = BenchCommand::augment_subcommands(clap::Command::new("bench")).get_matches_from(arguments);
-        run_bench(BenchCommand::from_arg_matches(&matches).unwrap(), true).await
+        run_bench(parse_command(&[arguments, &["--history-file", &history_file]].concat()).unwrap(), true).await
     };
     let uri = server.get_uri();
     run_command(&["run", "--uri", &uri, "--writers", "2", "--warmup", "0s", "--duration", "200ms"]).await.unwrap();
     run_command(&["report"]).await.unwrap();
     let error = run_command(&["report", "--from", &Timestamp::now().to_string()]).await.unwrap_err();
     assert!(error.message.contains("select no part of the run"), "{error}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn stock_peer_has_two_quorum_standbys_and_reports_a_failed_command() {
+    let psql = branchline_runtime::install_postgres().unwrap().get_program_path("psql").display().to_string();
+    let query = "SELECT count(*) FROM pg_stat_replication WHERE sync_state = 'quorum'";
+    let script = r#"test "$("$0" -XAtc "$1" "$BRANCHLINE_BENCH_BASELINE_URI")" = 2"#;
+    let check_standbys = async |option| {
+        let arguments =
+            ["with-stock", option, "--stock-set=shared_buffers=32MB", "--", "sh", "-c", script, &psql, query];
+        run_bench(parse_command(&arguments).unwrap(), false).await
+    };
+    check_standbys("--stock-standbys=2").await.unwrap();
+    let error = check_standbys("--stock-standbys=0").await.unwrap_err();
+    assert!(error.message.contains("sh failed with exit status: 1"), "{error}");
 }
