@@ -8,7 +8,8 @@
 use std::ffi::c_void;
 
 use branchline_compute_shared::Backend;
-use branchline_types::Lsn;
+use branchline_postgres_format::{RECORD_HEADER_SIZE, RecordHeader};
+use branchline_types::{Lsn, PAGE_SIZE};
 
 use crate::postgres::{CurrentProcess, has_transaction_id, read_global, sys};
 use crate::startup::get_server;
@@ -67,9 +68,25 @@ fn ensure_committed(last_record_end: Lsn) {
         CurrentProcess.flush_wal(last_record_end);
     } else if pipeline::is_enabled() {
         // A transaction without an XID can have flushed a record of its own, such as a logical message.
-        // SAFETY: a process that has written WAL is not in recovery, and the timeline is optional.
-        if unsafe { sys::GetFlushRecPtr(std::ptr::null_mut()) } >= last_record_end.0 {
+        let mut timeline = 0;
+        // SAFETY: a process that has written WAL is not in recovery.
+        let is_flushed = unsafe { sys::GetFlushRecPtr(&mut timeline) } >= last_record_end.0;
+        // Other commits often flush the record of a query that pruned a page, and that query must not wait for them.
+        if is_flushed && !read_last_header(timeline).is_some_and(|header| header.is_side_effect_of_read()) {
             CurrentProcess.flush_wal(last_record_end);
         }
     }
+}
+
+/// Returns the header of this process's last record, which must be flushed. Returns `None` if the header spans two WAL
+/// pages or has left the WAL buffers.
+fn read_last_header(timeline: sys::TimeLineID) -> Option<RecordHeader> {
+    let record_lsn = read_global!(ProcLastRecPtr);
+    if record_lsn as usize % PAGE_SIZE + RECORD_HEADER_SIZE > PAGE_SIZE {
+        return None;
+    }
+    let mut bytes = [0u8; RECORD_HEADER_SIZE];
+    // SAFETY: the length is the buffer's. The function raises an error only beyond the inserted WAL.
+    let byte_count = unsafe { sys::WALReadFromBuffers(bytes.as_mut_ptr().cast(), record_lsn, bytes.len(), timeline) };
+    RecordHeader::parse(&bytes[..byte_count]).ok()
 }

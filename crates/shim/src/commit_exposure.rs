@@ -8,7 +8,7 @@
 use std::ptr;
 
 use branchline_compute_shared::Backend;
-use branchline_types::Result;
+use branchline_types::{Lsn, Result};
 
 use crate::interception::builtins::intercept_builtins;
 use crate::interception::{Call, Interception, define_interceptions};
@@ -20,6 +20,7 @@ static BUILTINS: &[Interception] = define_interceptions! {
     wait_for_last_commit => [pg_last_committed_xact],
     limit_flush_lsn => [pg_current_wal_flush_lsn],
     flush_origin_progress => [pg_replication_origin_progress],
+    wait_for_flushed_message => [pg_logical_emit_message_bytea, pg_logical_emit_message_text],
 };
 
 pub fn install_hooks() -> Result<()> {
@@ -70,4 +71,14 @@ fn flush_origin_progress(call: Call) -> usize {
         CurrentProcess.flush_wal(CurrentProcess.get_wal_position());
     }
     progress
+}
+
+/// With `flush` and without `transactional`, the function promises that the message is durable when it returns.
+fn wait_for_flushed_message(call: Call) -> usize {
+    let end_lsn = call.run_original();
+    // SAFETY: the function is strict, and its first and fourth arguments are Booleans.
+    if unsafe { *call.locate_sql_argument(0) == 0 && *call.locate_sql_argument(3) != 0 } {
+        CurrentProcess.flush_wal(Lsn(end_lsn as u64));
+    }
+    end_lsn
 }

@@ -182,3 +182,27 @@ async fn commit_timestamps_and_flush_position_wait_for_the_quorum() {
     assert_eq!(outcome, ("f f in progress f active".to_owned(), vec![true, true]));
     assert_eq!(cluster.run_sql("shop", &format!("SELECT {exposure}")).await, "t t committed t idle");
 }
+
+#[tokio::test]
+async fn flushed_message_waits_for_the_quorum_and_a_query_that_pruned_does_not() {
+    let cluster = start_with_tables("autovacuum=off").await;
+    cluster.run_sql("shop", "INSERT INTO orders SELECT generate_series(1, 226); DELETE FROM orders").await;
+    let (reader, emitter) = (open_session(&cluster).await, open_session(&cluster).await);
+    // In a new segment, the header of the reader's record does not span two WAL pages.
+    cluster.run_sql("shop", "SELECT pg_switch_wal()").await;
+    let build_lock_check = |key| format!("EXISTS (SELECT FROM pg_locks WHERE locktype = 'advisory' AND objid = {key})");
+    let reader_sql = format!(
+        "DO $$ DECLARE start_lsn pg_lsn := pg_current_wal_insert_lsn();
+            BEGIN PERFORM FROM orders; ASSERT pg_current_wal_insert_lsn() > start_lsn; END $$;
+        SELECT pg_advisory_lock(1); {}; COMMIT; SELECT pg_advisory_lock(2)",
+        build_wait_loop("pg_current_wal_lsn() = pg_current_wal_insert_lsn()")
+    );
+    let emitter_sql = format!(
+        "{}; SELECT pg_logical_emit_message(false, 'test', '', flush => true); SELECT pg_advisory_lock(3)",
+        build_wait_loop(&build_lock_check(1))
+    );
+    let observer_sql = format!("{}; SELECT pg_sleep(0.3)", build_wait_loop(&build_lock_check(2)));
+    let statements = [(&reader, reader_sql.as_str()), (&emitter, &emitter_sql)];
+    let outcome = observe_without_quorum(&cluster, &statements, &observer_sql, &build_lock_check(3)).await;
+    assert_eq!(outcome, ("f".to_owned(), vec![true, true]));
+}

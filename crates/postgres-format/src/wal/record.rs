@@ -56,6 +56,13 @@ impl RecordHeader {
     pub fn is_segment_switch(&self) -> bool {
         self.resource_manager == ResourceManager::XLOG && self.get_opcode() == xlog_opcode::SWITCH
     }
+
+    /// Tells whether the record prunes a page on access or sets hint bits. No result depends on its durability.
+    pub fn is_side_effect_of_read(&self) -> bool {
+        const HEAP2_PRUNE_ON_ACCESS: u8 = 0x10;
+        [(ResourceManager::HEAP2, HEAP2_PRUNE_ON_ACCESS), (ResourceManager::XLOG, xlog_opcode::IMAGE_FOR_HINT)]
+            .contains(&(self.resource_manager, self.get_opcode()))
+    }
 }
 
 /// Computes the CRC of the record's body followed by its header up to the CRC field.

@@ -195,6 +195,7 @@ declare_postgres_interface! {
         NBuffers: c_int;
         PostmasterPid: c_int;
         ProcDiePending: c_int;
+        ProcLastRecPtr: XLogRecPtr;
         ProcessUtility_hook: ProcessUtility_hook_type;
         QueryCancelPending: c_int;
         XactLastCommitEnd: XLogRecPtr;
@@ -268,6 +269,7 @@ declare_postgres_interface! {
         fn SysCacheGetAttr(cache: c_int, row: *mut HeapTupleData, column: AttrNumber, is_null: *mut bool) -> Datum;
         fn TransactionIdIsInProgress(xid: TransactionId) -> bool;
         fn UnlockReleaseBuffer(buffer: c_int);
+        fn WALReadFromBuffers(output: *mut c_char, lsn: XLogRecPtr, byte_count: usize, timeline: TimeLineID) -> usize;
         fn XactLockTableWait(xid: TransactionId, relation: *mut RelationData, row: *mut ItemPointerData, operation: XLTW_Oper);
         fn XLOGShmemSize() -> usize;
         fn XLogBeginInsert();
