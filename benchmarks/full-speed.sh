@@ -1,0 +1,129 @@
+#!/usr/bin/env bash
+# Reports steady-state speed through a gateway, on direct connections, and on a peer with the same durability: stock
+# PostgreSQL with two standbys, one of which must flush each commit. The three alternate for ROUNDS rounds.
+#
+# MEASURES selects from the measure_* functions below. Each gets a new cluster and a new peer. `sysbench` needs that
+# program, and confines servers and clients to SYSBENCH_CPUS.
+set -euo pipefail
+seconds=${SECONDS_PER_RUN:-5}
+size_mb=${SIZE_MB:-300}
+
+if (($# == 0)); then
+  for measure in ${MEASURES:-orders hot_row sysbench index_scans}; do
+    launcher=()
+    [[ $measure == sysbench ]] && launcher=(taskset --cpu-list "${SYSBENCH_CPUS:-0-4}")
+    cache_mb=${CACHE_MB:-8000}
+    [[ $measure == index_scans ]] && cache_mb=$((size_mb / 8))
+    "${launcher[@]}" "${BRANCHLINE:-target/release/branchline}" bench with-stock --stock-standbys 2 \
+      --stock-set "shared_buffers=${cache_mb}MB" -- bash "$0" "$measure" "$cache_mb"
+  done
+  exit
+fi
+
+# shellcheck source=benchmarks/common.sh
+source "$(dirname "$0")/common.sh"
+# shellcheck source=benchmarks/workloads.sh
+SIZE_MB=$size_mb source "$(dirname "$0")/workloads.sh"
+PATH=$postgres_programs:$PATH
+
+# Replay on the peer's standbys would take CPU from the next run.
+wait_for_replay() {
+  psql -Xq "${uris[peer]}" -c "DO \$\$ DECLARE end_lsn pg_lsn := pg_current_wal_flush_lsn(); BEGIN
+    WHILE EXISTS (SELECT FROM pg_stat_replication WHERE replay_lsn < end_lsn) LOOP PERFORM pg_sleep(0.05); END LOOP; END \$\$"
+}
+
+# Arguments are a label and a command, which prints one figure for the server at WRITE_URI.
+report_row() {
+  local path
+  local -A figures=()
+  for _ in $(seq "${ROUNDS:-3}"); do
+    for path in gateway direct peer; do
+      wait_for_replay
+      figures[$path]+="${figures[$path]:+, }$(WRITE_URI=${uris[$path]} "${@:2}")"
+    done
+  done
+  echo "|$1|${figures[gateway]}|${figures[direct]}|${figures[peer]}|"
+}
+
+# The arguments are a command that loads the server at WRITE_URI.
+load_both_servers() {
+  WRITE_URI=${uris[direct]} "$@" >/dev/null &
+  WRITE_URI=${uris[peer]} "$@" >/dev/null
+  psql -Xq "${uris[peer]}" -c CHECKPOINT
+  wait $!
+}
+
+run_bench() {
+  BRANCHLINE_BENCH_URI=$WRITE_URI "$BRANCHLINE" --json bench "$@"
+}
+
+# Arguments are a jq filter of the measured window, and then those of `bench run`.
+select_order_figure() {
+  run_bench run --no-verify --warmup 500ms --duration "${seconds}s" "${@:2}" |
+    jq -r "def round_ms: . * 100 | round / 100; (.runs[0] // error(tojson)).control | $1"
+}
+
+measure_orders() {
+  local mode
+  load_both_servers run_bench load --size "${size_mb}MB"
+  report_row "8 readers beside 12,000 TPS, reads/s (p99, ms)" \
+    select_order_figure '.reads | "\(.rate | round) (\(.p99_ms | round_ms))"' --readers 8
+  report_row "Transaction p50 at 4,000 TPS, ms" select_order_figure '.writes.p50_ms | round_ms' --write-rate 4000
+  for mode in pipelined statement; do
+    report_row "128 clients in $mode mode, TPS" \
+      select_order_figure '.writes.rate | round' --mode "$mode" --write-rate 0 --writers 128
+  done
+}
+
+run_statements() {
+  printf '%s;\n' "$@" | psql -XqAt --set=ON_ERROR_STOP=1 "$WRITE_URI"
+}
+
+update_hot_row() {
+  pgbench -n -M prepared -c 16 -j 4 -T "$seconds" -f - "$WRITE_URI" <<<"UPDATE counter SET value = value + 1" |
+    awk '/^tps/ { print int($3) }'
+}
+
+measure_hot_row() {
+  load_both_servers run_statements "CREATE TABLE counter AS SELECT 0 AS value"
+  report_row "One hot row, 16 clients, TPS" update_hot_row
+}
+
+get_sysbench_rate() {
+  run_sysbench --threads=32 "--time=$seconds" run | grep -oP 'transactions:.*\(\K[0-9]+'
+}
+
+measure_sysbench() {
+  load_both_servers load_workload sysbench
+  report_row "sysbench oltp_read_write, TPS" get_sysbench_rate
+}
+
+# Arguments are the ORDER BY clause and the number of rows to read.
+time_index_scan() {
+  local start_time=${EPOCHREALTIME/./} row_count
+  row_count=$(run_statements "SET enable_sort = off" "SET max_parallel_workers_per_gather = 0" "SET jit = off" \
+    "SELECT count(payload) FROM (SELECT payload FROM scanned ORDER BY $1 LIMIT $2)")
+  ((row_count == $2)) || { echo "ORDER BY $1 returned $row_count rows instead of $2" >&2 && return 1; }
+  echo $(((${EPOCHREALTIME/./} - start_time) / 1000))
+}
+
+# The peer's misses are served by the operating system's cache.
+measure_index_scans() {
+  local order row_count=$((size_mb * 850))
+  load_both_servers run_statements "CREATE TABLE scanned AS SELECT id, hashint4(id) AS random_key, repeat('x', 1000) AS payload
+    FROM generate_series(1, $row_count) id" "CREATE INDEX ON scanned (id)" "CREATE INDEX ON scanned (random_key)" \
+    "VACUUM (FREEZE, ANALYZE) scanned"
+  for order in id "id DESC" random_key; do
+    report_row "Index scan by $order, cache of 1/8, ms" time_index_scan "$order" "$row_count"
+  done
+}
+
+start_cluster --object-latency s3
+"$BRANCHLINE" database create shop --cache-size "$2MB" >/dev/null
+declare -A uris=(
+  [gateway]=$("$BRANCHLINE" uri shop --endpoint writes)
+  [direct]=$("$BRANCHLINE" --json branch show shop | jq -r .compute.direct_uri)
+  [peer]=$BRANCHLINE_BENCH_BASELINE_URI
+)
+unset BRANCHLINE_BENCH_BASELINE_URI
+"measure_$1"
