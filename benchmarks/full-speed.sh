@@ -9,6 +9,7 @@ seconds=${SECONDS_PER_RUN:-5}
 size_mb=${SIZE_MB:-300}
 
 if (($# == 0)); then
+  printf '|Measure|Gateway|Direct|Peer|\n|---|---|---|---|\n'
   for measure in ${MEASURES:-orders hot_row sysbench index_scans}; do
     launcher=()
     [[ $measure == sysbench ]] && launcher=(taskset --cpu-list "${SYSBENCH_CPUS:-0-4}")
