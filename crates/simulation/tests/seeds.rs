@@ -71,7 +71,9 @@ fn defects_of_backup_and_restore_are_caught() {
 
 /// `symptoms` are parts of the violations that the defect can cause.
 fn expect_violation(defect: &str, symptoms: &[&str]) {
-    let (has_passed, output) = run_simulation(&["--defect", defect, "--seeds", DEFECT_SEEDS, "--jobs", "2"]);
+    // Results are reported in the order of their seeds, so `job_count` does not change which violation is the first.
+    let job_count = std::thread::available_parallelism().map_or(2, |cores| (cores.get() / 4).max(2)).to_string();
+    let (has_passed, output) = run_simulation(&["--defect", defect, "--seeds", DEFECT_SEEDS, "--jobs", &job_count]);
     let last_line = output.lines().last().unwrap_or_default();
     assert!(!has_passed && symptoms.iter().any(|symptom| last_line.contains(symptom)), "{output}");
 }
