@@ -11,6 +11,7 @@ use branchline_objects::ObjectStoreConfig;
 use branchline_runtime::run_command;
 use branchline_types::Timestamp;
 use object_store::ObjectStoreExt;
+use rustix::fs::{CWD, RenameFlags, renameat_with};
 use tokio::time::sleep;
 use walkdir::WalkDir;
 
@@ -91,7 +92,14 @@ async fn not_found_answers_for_longer_than_the_retention_lose_nothing() {
     writer.batch_execute(INSERT).await.unwrap();
 
     let (bucket_directory, saved_directory) = (find_bucket_directory(&cluster), cluster.get_directory().join("bucket"));
-    fs::rename(&bucket_directory, &saved_directory).unwrap();
+    // A dangling link takes the bucket's path, because an upload in progress would create a missing directory again.
+    std::os::unix::fs::symlink(cluster.get_directory().join("absent"), &saved_directory).unwrap();
+    let exchange_paths =
+        || renameat_with(CWD, &bucket_directory, CWD, &saved_directory, RenameFlags::EXCHANGE).unwrap();
+    let object = cluster.list_objects().await.remove(0);
+    exchange_paths();
+    let error = cluster.open_object_store().get_opts(&object.location, Default::default()).await.unwrap_err();
+    assert!(error.to_string().contains("NoSuchBucket"), "{error}");
     let insert_rows = async {
         for _ in 1..100 {
             writer.batch_execute(INSERT).await.unwrap();
@@ -100,7 +108,7 @@ async fn not_found_answers_for_longer_than_the_retention_lose_nothing() {
     };
     let end_outage = async {
         sleep(Duration::from_secs(8)).await;
-        fs::rename(&saved_directory, &bucket_directory).unwrap();
+        exchange_paths();
     };
     let (cold_count, (), ()) =
         tokio::join!(reader.query_one("SELECT count(*) FROM cold", &[]), insert_rows, end_outage);
