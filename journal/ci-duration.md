@@ -1,0 +1,39 @@
+# The duration of CI
+
+The aim is 15 minutes on an idle 32-core machine, builds included. That is not shown: every figure here is from one run
+at a load average between 90 and 270, so CPU seconds say more than elapsed time.
+
+|Test binary|Tests|Elapsed|CPU|Slowest test|
+|---|---|---|---|---|
+|`cluster`, five clusters at a time|255|845 s|Not measured|`guarantees_hold_while_nodes_fail`|
+|`storage`|26|277 s|401 s|`branch_inside_subtransactions_and_multixacts_is_whole`|
+|`seeds`|12|259 s|709 s|`creation_without_the_horizon_condition_is_caught`|
+|`proxy`|47|124 s|128 s|`moved_connection_behaves_like_one_on_a_stock_server`|
+|`cleanup_model`|6|79 s|41 s||
+|`oracle`|11|42 s|124 s||
+|`store`|31|31 s|39 s||
+
+Compiling the workspace's own crates and their tests took 37 CPU minutes. The controller and then the cluster tests are the
+longest chain.
+
+|Change|Result|
+|---|---|
+|The release build, the test build, Clippy and the linters run concurrently|Chosen. Not timed|
+|The driver tests are ignored tests instead of a feature|Chosen. The feature compiled the program and the cluster tests again, which took 78 and 132 s|
+|The search for a seeded defect runs on a quarter of the cores instead of two|Chosen. 79 s instead of 147 s, but not measured side by side|
+|Eight `storage` clusters at a time instead of 26|Chosen, for the reason below. No faster: 114 and 116 s|
+|One process for each `storage` test|44 s, and 157 s of system time instead of 300. Not adopted, because `cargo test` cannot do it|
+
+## Stalls in `storage`
+
+Its 26 clusters shared one process of about 4 GB and 500 threads. In both such runs, two or three tests failed while opening
+a log, because too few log servers were reachable. No test failed with six or eight at a time, or with 26 separate
+processes. So the harness now runs one cluster for each four cores, as the cluster tests do. The guess, which is not
+confirmed, is that the process stalls in `fork`: changing to the PostgreSQL user rules out `posix_spawn` for each `psql`.
+
+## What the full runs found
+
+- PostgreSQL's regression suite crashed the server in `sequence`: after `DISCARD SEQUENCES` on a direct connection, the shim
+  read a freed hash table. No test of `cargo test` had covered it, so run the suites after each change of the shim's hooks.
+- `purge_of_an_ancestor_is_caught` reported a wrong page. The guess was that a read through a purged ancestor returns wrong
+  data. In fact the seeded defect had reached a stored record, and with it the oracle's expected pages.
