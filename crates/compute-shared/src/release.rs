@@ -24,6 +24,7 @@ pub(crate) struct ReleaseState {
     phase: AtomicU32,
     has_left_recovery: AtomicU32,
     recovery_end: Notifier,
+    promotion_waiter_count: AtomicU32,
 }
 
 /// What the controllers have told a primary about its branch's endpoints.
@@ -88,6 +89,11 @@ impl SharedServer {
         let state = &self.get_header().release;
         state.has_left_recovery.store(1, SeqCst);
         state.recovery_end.notify_all();
+    }
+
+    /// Returns the number of earlier calls.
+    pub fn register_promotion_waiter(&self) -> u32 {
+        self.get_header().release.promotion_waiter_count.fetch_add(1, SeqCst)
     }
 
     /// Returns once a promoted standby accepts writes.

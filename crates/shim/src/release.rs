@@ -21,6 +21,10 @@ use crate::startup::{find_server, get_server};
 /// have restarted, because the gateway then stops waiting for this one.
 const PROMOTION_WAIT_TIMEOUT: Duration = Duration::from_secs(1);
 
+/// It includes a margin for the commit path. journal/epoch-handover.md has the measurements.
+const FIRST_TRANSACTION_CPU_TIME: Duration = Duration::from_micros(1500);
+const MAX_ADMISSION_DELAY: Duration = Duration::from_millis(100);
+
 /// When this backend's latest input arrived.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum InputState {
@@ -85,8 +89,14 @@ pub fn may_send(socket: c_int) -> bool {
 pub fn wait_for_promotion() {
     let deadline = Instant::now() + PROMOTION_WAIT_TIMEOUT;
     let is_cancelled = || read_global!(ProcDiePending) != 0 || Instant::now() >= deadline;
-    if is_in_recovery() && get_server().wait_for_end_of_recovery(is_cancelled).is_err() {
-        raise_error(sys::ERROR, ADMIN_SHUTDOWN, "this standby was not promoted".to_owned());
+    if is_in_recovery() {
+        let waiter_index = get_server().register_promotion_waiter();
+        let core_count = rustix::thread::sched_getaffinity(None).map_or(1, |cores| cores.count());
+        if get_server().wait_for_end_of_recovery(is_cancelled).is_err() {
+            raise_error(sys::ERROR, ADMIN_SHUTDOWN, "this standby was not promoted".to_owned());
+        }
+        // Linux would otherwise run every held transaction before it resumes the first committer.
+        std::thread::sleep(MAX_ADMISSION_DELAY.min(FIRST_TRANSACTION_CPU_TIME * (waiter_index / core_count)));
     }
     // The input arrived while the server was a standby, which needs no lease.
     wait_for_lease();

@@ -33,6 +33,7 @@ use crate::standbys::find_usable_standby;
 use crate::{computes, names, nodes};
 
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(300);
+const DEFAULT_FORCED_DRAIN_TIMEOUT: Duration = Duration::from_secs(10);
 const INITIAL_PROGRESS: &str = "the replacement is starting";
 /// A swap renews its replacement much more often.
 const REPLACEMENT_LIFETIME: Duration = Duration::from_secs(30);
@@ -48,15 +49,19 @@ pub async fn swap_compute(
     options: &SwapCompute,
 ) -> Result<Option<SwapSummary>> {
     let timeout = options.timeout_millis.map_or(DEFAULT_TIMEOUT, Duration::from_millis);
+    let drain_timeout =
+        if options.force && options.timeout_millis.is_none() { DEFAULT_FORCED_DRAIN_TIMEOUT } else { timeout };
     let deadline =
         Instant::now().checked_add(timeout).ok_or_else(|| Error::invalid_input("the timeout is too long"))?;
     let (id, plan) = request.commit_once(controller, "swap", || build_assignment(controller, branch, options)).await?;
     let summary = match plan {
         SwapPlan::Start => None,
         SwapPlan::Restart => Some(summarize_restart("the old server did not respond")),
-        SwapPlan::Switch => {
-            Some(Switchover { controller, branch, id, is_forced: options.force, deadline }.run_attempts().await?)
-        }
+        SwapPlan::Switch => Some(
+            Switchover { controller, branch, id, is_forced: options.force, drain_timeout, deadline }
+                .run_attempts()
+                .await?,
+        ),
     };
     computes::wait_for_compute(controller, branch).await?;
     Ok(summary)

@@ -22,8 +22,6 @@ use crate::controller::{Controller, retry_until_timeout};
 const PAUSE_INTERVAL: Duration = Duration::from_secs(1);
 const RETRY_DELAY: Duration = Duration::from_millis(10);
 const RENEWAL_INTERVAL: Duration = Duration::from_millis(400);
-/// Bounds how long gateways keep spare backends after the failure of both the controller and the old server's agent.
-const MAX_DRAIN_TIME: Duration = Duration::from_secs(300);
 
 pub struct Switchover<'a> {
     pub controller: &'a Controller,
@@ -32,6 +30,8 @@ pub struct Switchover<'a> {
     pub id: ComputeId,
     /// Open transactions do not prevent the switch.
     pub is_forced: bool,
+    /// How long one attempt waits for open transactions.
+    pub drain_timeout: Duration,
     pub deadline: Instant,
 }
 
@@ -159,7 +159,7 @@ impl Switchover<'_> {
             replacement_address: find_control_address(nodes, &new.node)?,
             gateway_addresses: self.list_gateway_addresses(),
             is_forced: self.is_forced,
-            remaining_time: self.deadline.saturating_duration_since(Instant::now()).min(MAX_DRAIN_TIME),
+            remaining_time: self.deadline.saturating_duration_since(Instant::now()).min(self.drain_timeout),
         };
         let result = tokio::select! {
             result = self.controller.call_node(&old.node, &request, request.remaining_time + MAX_ATTEMPT_OVERHEAD) => result,

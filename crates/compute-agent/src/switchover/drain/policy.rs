@@ -13,8 +13,6 @@ use std::time::Duration;
 
 use branchline_rpc::calls::gateway::{HoldLimits, SwapReport};
 
-/// A forced drain waits at most this long before it rolls back.
-const MAX_FORCED_WAIT: Duration = Duration::from_secs(10);
 const ROLLBACK_TIMEOUT: Duration = Duration::from_secs(2);
 /// Separates abandoned pauses, so that no second contains two.
 const PAUSE_INTERVAL: Duration = Duration::from_secs(1);
@@ -111,7 +109,7 @@ impl DrainPolicy {
     /// The replacement has just been found ready. The first call holds nothing, and measures the round trip.
     pub fn start(timeout: Duration, is_forced: bool) -> (Self, Action) {
         let policy = Self {
-            deadline: if is_forced { timeout.min(MAX_FORCED_WAIT) } else { timeout },
+            deadline: timeout,
             is_forced,
             phase: Phase::Waiting { earliest_pause_time: Duration::ZERO },
             round_trip: Duration::from_millis(100),
