@@ -128,7 +128,8 @@ pub async fn regulate_writer(agent: &Agent, branch: BranchId, writer: &WalWriter
     status.set_backpressure(None);
     let mut histories = HashMap::<ShardId, ProgressHistory>::new();
     let mut archive_history = ProgressHistory::default();
-    let (mut min_ingested_lsn, mut is_limited) = (writer.get_start().lsn, false);
+    let mut min_ingested_lsn = writer.get_start().lsn;
+    let mut is_limited = false;
     loop {
         tokio::time::sleep(POLL_INTERVAL).await;
         let committed_lsn = writer.get_committed_position().lsn;

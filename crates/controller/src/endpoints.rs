@@ -19,7 +19,7 @@ use branchline_rpc::calls::gateway::{PrepareRoute, ServerAddress, SyncRoute};
 use branchline_types::{BranchId, Error, Result};
 use futures::future::{join_all, try_join_all};
 
-use crate::api::{LeftBehind, SetEndpoint};
+use crate::api::{DivergedCommits, SetEndpoint};
 use crate::controller::{Controller, retry_until_timeout};
 use crate::endpoint_transfer::{self, LoginPolicy};
 use crate::records::ReplacedLoginsRecord;
@@ -58,7 +58,7 @@ pub async fn set_endpoint(
     name: &str,
     options: &SetEndpoint,
     login_policy: LoginPolicy,
-) -> Result<Option<LeftBehind>> {
+) -> Result<Option<DivergedCommits>> {
     let build_transaction = || build_route_change(controller, database, name, options, login_policy);
     let (previous_branch, endpoint) =
         request.commit_once(controller, &format!("route-{name}"), build_transaction).await?;
@@ -72,7 +72,7 @@ pub async fn set_endpoint(
         Some(Transfer::Forced { warning }) if current.version == endpoint.version => Some(warning),
         _ => None,
     };
-    Ok(Some(LeftBehind { warning, ..describe_left_behind(controller, previous_branch, endpoint.branch).await? }))
+    Ok(Some(DivergedCommits { warning, ..describe_left_behind(controller, previous_branch, endpoint.branch).await? }))
 }
 
 /// Prepares the new branch. The outcome is the endpoint's previous branch and its new record.
@@ -152,7 +152,11 @@ fn set_branch(endpoint: &mut EndpointRecord, branch: BranchId) {
     }
 }
 
-async fn describe_left_behind(controller: &Controller, previous: BranchId, current: BranchId) -> Result<LeftBehind> {
+async fn describe_left_behind(
+    controller: &Controller,
+    previous: BranchId,
+    current: BranchId,
+) -> Result<DivergedCommits> {
     let previous = controller.metadata.get_required::<BranchRecord>(&previous).await?.value;
     let current = controller.metadata.get_required::<BranchRecord>(&current).await?.value;
     // The move is complete, so it succeeds even without the count.
@@ -161,7 +165,7 @@ async fn describe_left_behind(controller: &Controller, previous: BranchId, curre
     let result = result.map_err(Error::unavailable).flatten();
     let commit_count = result.inspect_err(|error| tracing::warn!(%error, "cannot count the commits left behind")).ok();
     let disabled_subscriptions = crate::subscriptions::list_disabled_names(controller, current.id).await?;
-    Ok(LeftBehind { warning: None, branch: previous.name, commit_count, disabled_subscriptions })
+    Ok(DivergedCommits { warning: None, branch: previous.name, commit_count, disabled_subscriptions })
 }
 
 pub async fn complete_route_change(controller: &Controller, endpoint: &EndpointRecord) -> Result<()> {

@@ -6,7 +6,7 @@ use branchline_metadata::Transaction;
 use branchline_metadata::records::{BranchRecord, DatabaseRecord};
 use branchline_types::{BranchId, Error, ErrorKind, Result};
 
-use crate::api::{CreateBranch, LeftBehind, RecoverBranch, RestoreBranch, SetEndpoint, WRITES_BRANCH};
+use crate::api::{CreateBranch, DivergedCommits, RecoverBranch, RestoreBranch, SetEndpoint, WRITES_BRANCH};
 use crate::controller::Controller;
 use crate::endpoint_transfer::{self, LoginPolicy};
 use crate::placement::Priority;
@@ -21,7 +21,7 @@ pub async fn restore_branch(
     database: &DatabaseRecord,
     source_name: &str,
     options: &RestoreBranch,
-) -> Result<(BranchId, Option<LeftBehind>)> {
+) -> Result<(BranchId, Option<DivergedCommits>)> {
     // By default, correct answers from a cold server are better than wrong ones from a warm server.
     let warming_wait = Duration::from_millis(options.max_warming_wait_millis.unwrap_or(0));
     if warming_wait > MAX_WARMING_WAIT {

@@ -37,7 +37,8 @@ pub async fn add_splits(
             "shard_count={shard_count} is not from {current_count} to {MAX_SHARD_COUNT}: shards split, but never merge"
         )));
     }
-    let (mut map, mut candidates) = (current.value.clone(), Candidates::load(controller, NodeRole::PageServer));
+    let mut map = current.value.clone();
+    let mut candidates = Candidates::load(controller, NodeRole::PageServer);
     for _ in current_count..shard_count {
         let index = find_widest_shard(&map);
         map.split_shard(index, candidates.choose_page_server(&map.shards)?);

@@ -30,7 +30,7 @@ pub async fn resolve_target(
     target: Target,
 ) -> Result<Vec<ForkPoint>> {
     let now = controller.clock.get_time();
-    let history = History { controller, source, oldest_time: get_oldest_restorable_time(database, now), now };
+    let history = TargetResolver { controller, source, oldest_time: get_oldest_restorable_time(database, now), now };
     let resolve = || async {
         match target {
             Target::Head => Ok(history.build_ancestry(0, controller.log.get_head(source.id).await?)),
@@ -54,19 +54,19 @@ pub async fn find_commit(
     xid: u64,
 ) -> Result<Option<CommitLocation>> {
     let now = controller.clock.get_time();
-    let history = History { controller, source, oldest_time: get_oldest_restorable_time(database, now), now };
+    let history = TargetResolver { controller, source, oldest_time: get_oldest_restorable_time(database, now), now };
     Ok(history.find_commit(xid).await?.map(|(_, commit)| commit))
 }
 
 /// Depth 0 is the source's own log, and depth `n` is the log of `source.ancestry[n - 1]`.
-struct History<'a> {
+struct TargetResolver<'a> {
     controller: &'a Controller,
     source: &'a BranchRecord,
     oldest_time: Timestamp,
     now: Timestamp,
 }
 
-impl History<'_> {
+impl TargetResolver<'_> {
     fn get_branch(&self, depth: usize) -> BranchId {
         depth.checked_sub(1).map_or(self.source.id, |index| self.source.ancestry[index].branch)
     }

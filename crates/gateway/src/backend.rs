@@ -227,7 +227,9 @@ impl Backend {
     /// Sends `requests`, and reads the responses to `requests.batch_count` batches. An `Err` leaves the backend unusable.
     pub async fn run_requests(&mut self, requests: &InternalRequests) -> SqlResult<InternalResult> {
         let mut result = InternalResult::default();
-        let (mut remaining_batches, mut remaining_bytes, mut sent_bytes) = (requests.batch_count, MAX_RESULT_BYTES, 0);
+        let mut remaining_batches = requests.batch_count;
+        let mut remaining_bytes = MAX_RESULT_BYTES;
+        let mut sent_bytes = 0;
         let mut is_unanswered = !requests.messages.0.is_empty();
         let may_be_in_transaction = requests.may_open_transaction || self.state.has_restartable_transaction();
         let mut last_error = None;

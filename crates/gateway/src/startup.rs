@@ -88,7 +88,9 @@ fn parse_request((code, body): (u32, Vec<u8>), server_name: Option<String>) -> S
         let message = format!("unsupported frontend protocol {major}.{minor}: the gateway supports 3.0 to 3.2");
         return Err(SqlError::create_fatal(sqlstate::FEATURE_NOT_SUPPORTED, message));
     }
-    let (mut fields, mut parameters, mut unknown_options) = (Fields(&body), Vec::new(), Vec::new());
+    let mut fields = Fields(&body);
+    let mut parameters = Vec::new();
+    let mut unknown_options = Vec::new();
     while let name @ [_, ..] = fields.take_string()? {
         let value = fields.take_string()?;
         if name.starts_with(b"_pq_.") {

@@ -61,7 +61,8 @@ impl RecordBatch {
     /// Checks and reassembles every record of `wal`.
     pub(crate) fn decode_wal(wal: &WalBatch, segment_size: SegmentSize) -> Result<Self> {
         let mut decoder = WalDecoder::new(wal.start_lsn, segment_size);
-        let (mut input, mut entries) = (&wal.bytes[..], Vec::with_capacity(wal.bytes.len() * 3 / 2));
+        let mut input = &wal.bytes[..];
+        let mut entries = Vec::with_capacity(wal.bytes.len() * 3 / 2);
         while let Some(Record { start_lsn, end_lsn, bytes, .. }) = decoder.decode_record(&mut input)? {
             ShardRecord { start_lsn, end_lsn, bytes, is_header_only: false }.encode_entry(&mut entries);
         }

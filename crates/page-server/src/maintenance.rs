@@ -24,7 +24,8 @@ const MAX_CONCURRENT_BRANCHES: usize = 8;
 
 /// Cleans up whenever that can reclaim more than before, so an idle shard makes no requests between orphan scans.
 pub async fn run_maintenance(shard: Arc<AttachedShard>) {
-    let (mut next_orphan_scan, mut cleaned_limits) = (Instant::now(), None);
+    let mut next_orphan_scan = Instant::now();
+    let mut cleaned_limits = None;
     loop {
         tokio::time::sleep(CHECK_INTERVAL).await;
         let (limits, is_scan_due) = (Some(shard.summarize_cleanup_limits()), next_orphan_scan <= Instant::now());

@@ -115,7 +115,8 @@ async fn extend_manifest(
     let mut manifest: Manifest =
         decode_record(&decode_section(SectionAddress { object_id: name.id, offset: 0 }, &bytes)?)?;
     manifest.runs[0].start_lsn = Lsn(runs.len() as u64);
-    let (mut layer_total, mut directory_bytes) = (0, 0);
+    let mut layer_total = 0;
+    let mut directory_bytes = 0;
     for (index, &(tier, byte_count)) in runs.iter().enumerate() {
         let (start_lsn, end_lsn) = (Lsn(index as u64), Lsn(index as u64 + 1));
         let layer_count = byte_count.div_ceil(layer_bytes.into()) as u32;

@@ -10,7 +10,7 @@ use foldhash::fast::FixedState;
 use parking_lot::{RwLock, RwLockReadGuard};
 
 use crate::deletions::{DeletionSet, RangeDeletion};
-use crate::format::history::{Change, History, HistoryBuffer};
+use crate::format::history::{Change, HistoryBuffer, HistorySegment};
 use crate::memory_budget::MemoryBudget;
 
 /// Keys are spread over this many locks, so that a reader never waits for more than a small rehash.
@@ -36,11 +36,11 @@ impl KeyHistory {
         self.closed_segments.as_deref().map_or(&[], Vec::as_slice)
     }
 
-    pub fn iterate_segments(&self) -> impl Iterator<Item = History<'_>> {
+    pub fn iterate_segments(&self) -> impl Iterator<Item = HistorySegment<'_>> {
         self.get_closed_segments().iter().chain([&self.last_segment]).map(HistoryBuffer::get_history)
     }
 
-    fn find_segment(&self, lsn: Lsn) -> Option<History<'_>> {
+    fn find_segment(&self, lsn: Lsn) -> Option<HistorySegment<'_>> {
         let last_segment = self.last_segment.get_history();
         if last_segment.previous_lsn <= lsn {
             return Some(last_segment);
@@ -101,7 +101,7 @@ impl MemoryLayer {
     }
 
     /// Calls `visit` with the only segment that a read of `key` at `lsn` needs, if there is one.
-    pub fn visit_history<T>(&self, key: &Key, lsn: Lsn, visit: impl FnOnce(Option<History<'_>>) -> T) -> T {
+    pub fn visit_history<T>(&self, key: &Key, lsn: Lsn, visit: impl FnOnce(Option<HistorySegment<'_>>) -> T) -> T {
         visit(self.get_stripe(key).read().get(key).and_then(|history| history.find_segment(lsn)))
     }
 

@@ -230,7 +230,9 @@ fn build_segment_files(identity: WalIdentity, start_lsn: Lsn, mut wal: &[u8]) ->
         identity.append_page_header(page_lsn, 0, &mut header);
         extents.push((page_lsn - first_segment_lsn, header));
     }
-    let (mut files, mut lsn, length) = (Vec::new(), start_lsn, segment_size.get_byte_count());
+    let mut files = Vec::new();
+    let mut lsn = start_lsn;
+    let length = segment_size.get_byte_count();
     while !wal.is_empty() {
         let offset = lsn - segment_size.get_segment_start(lsn);
         let contents;

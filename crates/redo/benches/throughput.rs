@@ -38,7 +38,9 @@ struct PageHistory {
 
 fn collect_histories(recording: &Recording) -> Result<BTreeMap<Key, PageHistory>> {
     let initial_relations = load_relations(&recording.get_initial_directory())?;
-    let (mut relations, mut splitter, mut histories) = (initial_relations, RecordSplitter::default(), BTreeMap::new());
+    let mut relations = initial_relations;
+    let mut splitter = RecordSplitter::default();
+    let mut histories = BTreeMap::new();
     recording.visit_records(|record| {
         splitter.split_record(
             record,
@@ -67,7 +69,8 @@ fn measure_workload(name: &str, run: impl FnOnce(&StockServer) -> Result<()>) ->
     let (start_lsn, segment_size) = (recording.initial_control.checkpoint_lsn, recording.initial_control.segment_size);
     let wal: Vec<u8> =
         recording.iterate_wal().flatten().take((recording.checkpoint_lsn - start_lsn) as usize).collect();
-    let (mut packed_records, mut extents) = (Vec::new(), Vec::new());
+    let mut packed_records = Vec::new();
+    let mut extents = Vec::new();
     recording.visit_records(|record| {
         extents.push((packed_records.len()..packed_records.len() + record.bytes.len(), record.end_lsn));
         packed_records.extend_from_slice(record.bytes);
@@ -85,7 +88,8 @@ fn measure_workload(name: &str, run: impl FnOnce(&StockServer) -> Result<()>) ->
 
     let decode_all = |visit: fn(&Record, &ShardFilter)| {
         let filter = ShardFilter { range: HashRange::FULL.split_evenly(8).last().unwrap(), ..ShardFilter::ALL };
-        let (mut decoder, mut input) = (WalDecoder::new(start_lsn, segment_size), wal.as_slice());
+        let mut decoder = WalDecoder::new(start_lsn, segment_size);
+        let mut input = wal.as_slice();
         while let Some(record) = decoder.decode_record(&mut input)? {
             visit(&record, &filter);
         }

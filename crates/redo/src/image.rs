@@ -42,7 +42,9 @@ pub fn restore_image(page: &mut Page, image: &BlockImage, end_lsn: Lsn) -> Resul
 fn decompress_pglz(input: &[u8], output: &mut [u8]) -> Result<usize> {
     const MIN_MATCH_LENGTH: usize = 3;
     let mut reader = ByteReader::new(input);
-    let (mut length, mut control, mut token_index) = (0, 0u8, 0);
+    let mut length = 0;
+    let mut control = 0u8;
+    let mut token_index = 0;
     while !reader.is_empty() {
         if token_index % 8 == 0 {
             control = reader.read_value()?;

@@ -205,7 +205,8 @@ pub fn compact_items(page: &mut Page) -> Result<()> {
     let original = *page;
     let (header, storage) = page.split_at_mut(lower);
     // Items that are already adjacent and in order move together. `run` is their old range, and moves to `new_upper`.
-    let (mut run, mut new_upper) = (special..special, special);
+    let mut run = special..special;
+    let mut new_upper = special;
     let mut move_run = |run: Range<usize>, target: usize| {
         if run.start != target {
             storage[target - lower..][..run.len()].copy_from_slice(&original[run]);

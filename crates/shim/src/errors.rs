@@ -17,7 +17,8 @@ pub struct SqlState(c_int);
 
 impl SqlState {
     const fn new(text: &[u8; 5]) -> Self {
-        let (mut code, mut index) = (0, 0);
+        let mut code = 0;
+        let mut index = 0;
         while index < text.len() {
             code |= ((text[index] - b'0') as c_int) << (6 * index);
             index += 1;

@@ -117,7 +117,8 @@ pub fn begin_commit() {
     }
     // SAFETY: the sets are initialized before use. The flags are taken after their signal handlers are blocked.
     unsafe {
-        let (mut blocked_signals, mut signal_mask) = (mem::zeroed(), mem::zeroed());
+        let mut blocked_signals = mem::zeroed();
+        let mut signal_mask = mem::zeroed();
         libc::sigemptyset(&mut blocked_signals);
         libc::sigaddset(&mut blocked_signals, libc::SIGINT);
         libc::sigaddset(&mut blocked_signals, libc::SIGTERM);

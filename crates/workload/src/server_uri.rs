@@ -120,7 +120,8 @@ fn connect_socket(host: &str, port: u16) -> io::Result<TcpStream> {
 }
 
 fn start_tls(tls: Arc<ClientConfig>, host: &str, mut socket: TcpStream) -> io::Result<impl Stream + use<>> {
-    let (mut request, mut response) = (BytesMut::new(), [0]);
+    let mut request = BytesMut::new();
+    let mut response = [0];
     postgres_protocol::message::frontend::ssl_request(&mut request);
     socket.write_all(&request)?;
     socket.read_exact(&mut response)?;

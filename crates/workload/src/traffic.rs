@@ -209,7 +209,9 @@ impl Traffic {
     pub async fn stop(mut self) -> History {
         let stopped_at = Timestamp::now();
         self.request_stop();
-        let (mut writes, mut reads, mut failures) = (Vec::new(), Vec::new(), Vec::new());
+        let mut writes = Vec::new();
+        let mut reads = Vec::new();
+        let mut failures = Vec::new();
         loop {
             match tokio::time::timeout(STOP_TIMEOUT, self.finished_clients.recv()).await {
                 Ok(Some(records)) => {

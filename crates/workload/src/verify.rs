@@ -107,7 +107,8 @@ pub async fn verify_orders(uri: &str, history: &History, time: Option<Timestamp>
         tasks.spawn(read_rows(client, dataset, history.order_ids.clone(), table));
     }
     let wrong_items = client.query(FIND_WRONG_STOCK_SQL, &[&FIRST_WRITTEN_ORDER_ID]).await.map_err(convert_error)?;
-    let (mut row_counts, mut violations) = (HashMap::new(), Vec::new());
+    let mut row_counts = HashMap::new();
+    let mut violations = Vec::new();
     while let Some(result) = tasks.join_next().await {
         let rows = result.map_err(Error::internal)?.map_err(convert_error)?;
         violations.extend(rows.violations);

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use branchline_controller::api::{Endpoint, LeftBehind, SetEndpoint};
+use branchline_controller::api::{DivergedCommits, Endpoint, SetEndpoint};
 use branchline_types::Result;
 use reqwest::Method;
 
@@ -47,8 +47,8 @@ pub struct TransferArguments {
 }
 
 /// Returns a sentence on a new line, or nothing.
-pub async fn describe_left_behind(client: &ApiClient, database: &str, left_behind: &Option<LeftBehind>) -> String {
-    let Some(LeftBehind { warning, branch, commit_count, disabled_subscriptions }) = left_behind else {
+pub async fn describe_left_behind(client: &ApiClient, database: &str, left_behind: &Option<DivergedCommits>) -> String {
+    let Some(DivergedCommits { warning, branch, commit_count, disabled_subscriptions }) = left_behind else {
         return String::new();
     };
     let count = commit_count.map_or("unknown".to_owned(), |count| count.to_string());

@@ -63,7 +63,8 @@ struct TestBranch {
 /// Returns the branches that are not deleted.
 async fn churn_branches(cluster: &TestCluster, branch_count: usize, duration: Duration) -> Vec<TestBranch> {
     let mut random = StdRng::seed_from_u64(1);
-    let (mut survivors, mut live) = (Vec::new(), Vec::<TestBranch>::new());
+    let mut survivors = Vec::new();
+    let mut live = Vec::<TestBranch>::new();
     let start = Instant::now();
     for index in 0..branch_count {
         let name = format!("shop/branch-{index}");
@@ -183,7 +184,8 @@ async fn target_at_the_retention_edge_is_refused_or_stays_readable() {
         }
     };
     let create_branches = async {
-        let (mut accepted, mut margin) = (Vec::new(), Duration::ZERO);
+        let mut accepted = Vec::new();
+        let mut margin = Duration::ZERO;
         while accepted.len() < 8 {
             let oldest = get_text(&cluster.run_json(&["database", "list"]).await[0]["oldest_restorable_time"]);
             let (name, target) =

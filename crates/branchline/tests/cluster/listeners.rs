@@ -27,7 +27,8 @@ fn has_data_listener(node: &NodeRecord) -> bool {
 
 /// Sends `request`, and returns what the server sends before it closes the connection.
 async fn exchange_bytes(address: &str, request: &[u8]) -> String {
-    let (mut socket, mut response) = (TcpStream::connect(address).await.unwrap(), Vec::new());
+    let mut socket = TcpStream::connect(address).await.unwrap();
+    let mut response = Vec::new();
     // A server that refuses early resets the connection.
     socket.write_all(request).await.ok();
     let reading = timeout(TIMEOUT, socket.read_to_end(&mut response)).await;

@@ -43,7 +43,8 @@ impl Writers {
             let (uri, commit_count, is_stopping) =
                 (uri.clone(), writers.commit_count.clone(), writers.is_stopping.clone());
             writers.tasks.spawn(async move {
-                let (mut acknowledged, mut number) = (Vec::new(), 0i64);
+                let mut acknowledged = Vec::new();
+                let mut number = 0i64;
                 let mut write_entries = async || {
                     let client = connect_to_uri(&uri).await?;
                     let statement = "WITH updated AS (UPDATE accounts SET balance = balance + 1 WHERE id = $3)

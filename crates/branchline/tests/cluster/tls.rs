@@ -140,7 +140,8 @@ fn frames_survive_a_full_socket_with_and_without_tls() {
         });
         client.get_socket().set_nonblocking(true).unwrap();
         server.get_socket().set_nonblocking(true).unwrap();
-        let (mut sent_count, mut received_count) = (0, 0);
+        let mut sent_count = 0;
+        let mut received_count = 0;
         for _ in 0..5 {
             // The last frames are queued behind a partial write.
             let mut blocked_count = 0;

@@ -83,7 +83,8 @@ pub async fn publish_hot_sets(agent: &Agent, branch: BranchId, primary: &Primary
         let statistics = primary.server.shared.get_statistics();
         statistics.hit_count + statistics.miss_count + primary.writer.get_committed_position().lsn.0 / 8192
     };
-    let (mut published, mut checked_access_count) = (HashSet::new(), get_access_count());
+    let mut published = HashSet::new();
+    let mut checked_access_count = get_access_count();
     // Until then, the last hot set ranks the pages better than this cache does.
     primary.server.warmer.wait_until_complete().await;
     let mut interval = MIN_PUBLICATION_INTERVAL;

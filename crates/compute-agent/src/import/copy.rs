@@ -52,7 +52,8 @@ pub async fn copy_base_backup(
     let (sender, receiver) = mpsc::channel(MAX_QUEUED_CHUNKS);
     let extraction =
         tokio::task::spawn_blocking(move || extract_archive(importer, ChunkReader { receiver, chunk: Bytes::new() }));
-    let (mut copied_bytes, mut report_time) = (0, Instant::now());
+    let mut copied_bytes = 0;
+    let mut report_time = Instant::now();
     while let Some(mut message) = connection.receive_copy_data().await? {
         // The other messages name the archive and report progress.
         if message.try_get_u8() == Ok(b'd') {
@@ -109,7 +110,8 @@ async fn find_previous_record(
 /// Returns the importer and the number of unlogged relations. It reads all of `reader` unless it fails.
 fn extract_archive(mut importer: Importer, reader: impl Read) -> Result<(Importer, u64)> {
     let mut archive = tar::Archive::new(reader);
-    let (mut unlogged_relation_count, mut has_control_file) = (0, false);
+    let mut unlogged_relation_count = 0;
+    let mut has_control_file = false;
     for entry in archive.entries()? {
         let mut entry = entry?;
         let path = String::from_utf8_lossy(&entry.path_bytes()).trim_start_matches("./").to_owned();

@@ -150,7 +150,8 @@ async fn run_feed(
     let mut decoder = WalDecoder::resume_at(source.start, source.control.segment_size);
     let cache_pages = source.shared.get_statistics().capacity_pages as usize;
     let window_pages = (cache_pages / WINDOW_CACHE_DIVISOR).clamp(1, MAX_WINDOW_PAGES);
-    let (mut window_keys, mut window_start) = (HashSet::new(), source.start.lsn);
+    let mut window_keys = HashSet::new();
+    let mut window_start = source.start.lsn;
     let mut keys = Vec::new();
     loop {
         let start_lsn = decoder.get_input_lsn();
@@ -164,7 +165,8 @@ async fn run_feed(
         if tail.borrow().as_ref().is_some_and(|tail| start_lsn >= tail.end_lsn) {
             return std::future::pending().await;
         }
-        let (mut input, mut sent_length) = (&wal[..], 0);
+        let mut input = &wal[..];
+        let mut sent_length = 0;
         while sent_length < wal.len() {
             let mut window_end = None;
             keys.clear();

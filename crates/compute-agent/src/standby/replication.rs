@@ -25,7 +25,8 @@ fn append_message(output: &mut Vec<u8>, tag: u8, parts: &[&[u8]]) {
 }
 
 fn append_single_row(output: &mut Vec<u8>, columns: &[(&str, String)]) {
-    let (mut description, mut row) = (Vec::new(), Vec::new());
+    let mut description = Vec::new();
+    let mut row = Vec::new();
     for (name, value) in columns {
         description.put_slice(name.as_bytes());
         // The name's terminator, and no table or column.

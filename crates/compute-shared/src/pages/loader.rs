@@ -8,7 +8,7 @@ use branchline_types::{Key, Lsn, PAGE_SIZE, Result};
 
 use super::Access;
 use super::fetcher::{FetchedPage, Fetcher, ReadClass};
-use super::retry::{FetchGoal, fetch_goal};
+use super::retry::{PageRequest, fetch_requested_pages};
 use crate::SharedServer;
 
 /// The most pages that `load_pages` has requested and not received. These 16 MB cover a read from the object store.
@@ -25,7 +25,7 @@ struct Load<'a, TakeBatch> {
     added_page_count: usize,
 }
 
-impl<'keys, TakeBatch: FnMut(usize) -> Result<Option<&'keys [Key]>>> FetchGoal for Load<'_, TakeBatch> {
+impl<'keys, TakeBatch: FnMut(usize) -> Result<Option<&'keys [Key]>>> PageRequest for Load<'_, TakeBatch> {
     fn list_missing_pages(&mut self) -> Result<Vec<(Key, Lsn)>> {
         let mut first_batch_size = None;
         while let Some(keys) = (self.take_batch)(self.pending_pages.len())? {
@@ -93,7 +93,7 @@ impl PageLoader<'_> {
             scratch_page: [0; PAGE_SIZE],
             added_page_count: 0,
         };
-        fetch_goal(&mut self.fetcher, &mut load, || false)?;
+        fetch_requested_pages(&mut self.fetcher, &mut load, || false)?;
         Ok(load.added_page_count)
     }
 

@@ -75,7 +75,9 @@ mod tests {
     /// Reads each run in steps of 16 blocks. Returns the counts of reads that were not prefetched, and of prefetched
     /// blocks that were not read.
     fn count_misses_and_waste(runs: impl IntoIterator<Item = Range<u32>>) -> (usize, usize) {
-        let (mut readahead, mut prefetched_blocks, mut miss_count) = (Readahead::default(), BTreeSet::new(), 0);
+        let mut readahead = Readahead::default();
+        let mut prefetched_blocks = BTreeSet::new();
+        let mut miss_count = 0;
         for first_block in runs.into_iter().flat_map(|run| run.step_by(16)) {
             let blocks = first_block..first_block + 16;
             miss_count += usize::from(blocks.clone().filter(|block| !prefetched_blocks.remove(block)).count() > 0);

@@ -9,7 +9,7 @@ use branchline_types::{Key, Lsn, PAGE_SIZE, Result};
 
 use super::fetcher::{FetchedPage, Fetcher, ReadClass};
 use super::readahead::MAX_SCAN_DISTANCE;
-use super::retry::{FetchGoal, build_wait_check, cache_prefetched_page, fetch_goal};
+use super::retry::{PageRequest, build_wait_check, cache_prefetched_page, fetch_requested_pages};
 use super::staging::StagedPages;
 use super::{Access, Backend, Lookup};
 use crate::SharedServer;
@@ -37,7 +37,7 @@ impl<B: Backend> DemandRead<'_, '_, B> {
     }
 }
 
-impl<B: Backend> FetchGoal for DemandRead<'_, '_, B> {
+impl<B: Backend> PageRequest for DemandRead<'_, '_, B> {
     fn list_missing_pages(&mut self) -> Result<Vec<(Key, Lsn)>> {
         let mut missing_pages = Vec::new();
         for index in std::mem::take(&mut self.missing_indexes) {
@@ -77,7 +77,7 @@ struct UncachedRead<'a> {
     pages: Vec<Option<Page>>,
 }
 
-impl FetchGoal for UncachedRead<'_> {
+impl PageRequest for UncachedRead<'_> {
     fn list_missing_pages(&mut self) -> Result<Vec<(Key, Lsn)>> {
         let missing_keys = self.keys.iter().zip(&self.pages).filter(|(_, page)| page.is_none());
         Ok(missing_keys.map(|(key, _)| (*key, self.not_modified_since)).collect())
@@ -131,7 +131,7 @@ impl<'a> PageReader<'a> {
         counters.hit_count.fetch_add((page_count - miss_count) as u64, Relaxed);
         if miss_count > 0 {
             counters.miss_count.fetch_add(miss_count as u64, Relaxed);
-            fetch_goal(&mut self.fetcher, &mut read, || backend.is_cancelled())?;
+            fetch_requested_pages(&mut self.fetcher, &mut read, || backend.is_cancelled())?;
         }
         // A scan reads ahead, so it gains little from warming.
         if access == Access::Random && backend.serves_read_only_endpoint() {
@@ -220,7 +220,7 @@ impl<'a> PageReader<'a> {
     pub(crate) fn read_uncached_pages(&mut self, keys: &[Key], is_cancelled: impl Fn() -> bool) -> Result<Vec<u8>> {
         let not_modified_since = self.fetcher.get_server().get_header().pages.min_lsn.get_lsn();
         let mut read = UncachedRead { keys, not_modified_since, pages: vec![None; keys.len()] };
-        fetch_goal(&mut self.fetcher, &mut read, is_cancelled)?;
+        fetch_requested_pages(&mut self.fetcher, &mut read, is_cancelled)?;
         Ok(read.pages.into_iter().flatten().collect::<Vec<Page>>().into_flattened())
     }
 }

@@ -15,13 +15,13 @@ const MIN_RETRY_DELAY: Duration = Duration::from_millis(1);
 const CANCEL_DELAY: Duration = Duration::from_millis(500);
 
 /// A set of pages that someone waits for.
-pub(super) trait FetchGoal {
+pub(super) trait PageRequest {
     /// Returns the pages that are still needed, most urgent first, each with a committed `not_modified_since`.
     fn list_missing_pages(&mut self) -> Result<Vec<(Key, Lsn)>>;
     fn get_max_request_pages(&self) -> usize {
         MAX_BATCH_PAGES
     }
-    /// Returns false if the page is not part of this goal.
+    /// Returns false if the page is not part of this request.
     fn accept_page(&mut self, page: &FetchedPage<'_>) -> Result<bool>;
 }
 
@@ -45,9 +45,9 @@ pub(super) fn cache_prefetched_page(server: &SharedServer, page: &FetchedPage<'_
 }
 
 /// Retries `Unavailable` and `Fenced` without limit, until the server is closed or `is_cancelled` returns true.
-pub(super) fn fetch_goal(
+pub(super) fn fetch_requested_pages(
     fetcher: &mut Fetcher,
-    goal: &mut impl FetchGoal,
+    request: &mut impl PageRequest,
     is_cancelled: impl Fn() -> bool,
 ) -> Result<()> {
     let server = fetcher.get_server();
@@ -55,12 +55,12 @@ pub(super) fn fetch_goal(
     let mut retry_delay = MIN_RETRY_DELAY;
     let mut has_discarded_prefetches = false;
     loop {
-        let mut pages = goal.list_missing_pages()?;
+        let mut pages = request.list_missing_pages()?;
         let Some(&(awaited_key, _)) = pages.first() else { return Ok(()) };
         pages.retain(|(key, _)| !fetcher.is_pending(key));
         let mut goal_result = Ok(());
-        let fetch_result = fetcher.request_pages(&pages, goal.get_max_request_pages(), &check_wait).and_then(|()| {
-            fetcher.receive_reply(&awaited_key, &check_wait, |page| match goal.accept_page(page) {
+        let fetch_result = fetcher.request_pages(&pages, request.get_max_request_pages(), &check_wait).and_then(|()| {
+            fetcher.receive_reply(&awaited_key, &check_wait, |page| match request.accept_page(page) {
                 Ok(true) => {}
                 Ok(false) => cache_prefetched_page(server, page),
                 Err(error) => goal_result = Err(error),

@@ -265,7 +265,8 @@ fn reads_keep_page_identity_across_faults_during_prefetch() {
 #[test]
 fn cancelled_read_leaves_no_reply_for_the_next_read() {
     let server = start_with_pages(2);
-    let (mut reader, mut backend) = (PageReader::new(&server), MockBackend::new(&server));
+    let mut reader = PageReader::new(&server);
+    let mut backend = MockBackend::new(&server);
     set_faults(&server, vec![Fault::NeverReply]);
     backend.is_cancelled = true;
     assert_eq!(read_page(&mut reader, 0, &backend).unwrap_err().kind, ErrorKind::Unavailable);

@@ -60,7 +60,8 @@ impl SharedServer {
         let is_rewrite = range.start < written_lsn && written_lsn.0.is_multiple_of(PAGE_BYTES);
         let first_changed_lsn =
             if is_rewrite { range.start.max(header.wal.capture.published_lsn.get_lsn()) } else { range.start };
-        let (mut bytes, mut used_lsn) = (Vec::with_capacity(2 * PAGE_SIZE), range.end);
+        let mut bytes = Vec::with_capacity(2 * PAGE_SIZE);
+        let mut used_lsn = range.end;
         for start_lsn in (range.start.0..range.end.0).step_by(MAX_PART_BYTES as usize).map(Lsn) {
             let part = start_lsn..range.end.min(start_lsn + MAX_PART_BYTES);
             self.wait_for_commit(Lsn(part.end.0.saturating_sub(RING_BYTES)))?;

@@ -70,7 +70,8 @@ impl Wal {
     fn check_forwarding(&self, targets: &[Lsn], torn_bytes: u64) {
         let server = TestServer::start();
         let end_lsn = START_LSN + self.bytes.len() as u64;
-        let (mut forwarded, mut local_copy) = (Vec::new(), Vec::new());
+        let mut forwarded = Vec::new();
+        let mut local_copy = Vec::new();
         std::thread::scope(|scope| {
             scope.spawn(|| forwarded = commit_until_closed(&server));
             let mut written_lsn = START_LSN;

@@ -103,7 +103,7 @@ pub struct Branch {
     pub swap: Option<SwapSummary>,
     /// Only in the response to a restore that moved a read-write endpoint.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub left_behind: Option<super::LeftBehind>,
+    pub left_behind: Option<super::DivergedCommits>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]

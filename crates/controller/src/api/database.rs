@@ -113,12 +113,13 @@ pub struct Endpoint {
     pub read_only: bool,
     /// Only in the response to a move of a read-write endpoint.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub left_behind: Option<LeftBehind>,
+    pub left_behind: Option<DivergedCommits>,
 }
 
 /// What stays on the branch that a read-write endpoint has left. The endpoint's connections cannot add to it.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
-pub struct LeftBehind {
+#[schema(as = LeftBehind)]
+pub struct DivergedCommits {
     /// What would have prevented the move if it had not been forced.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub warning: Option<String>,

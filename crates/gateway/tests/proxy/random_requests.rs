@@ -35,7 +35,8 @@ const STATEMENTS: &[&str] = &[
 ];
 
 fn generate_requests(random: &mut StdRng) -> Vec<u8> {
-    let (mut requests, mut has_unsynced_execute) = (Vec::new(), false);
+    let mut requests = Vec::new();
+    let mut has_unsynced_execute = false;
     let mut put_message = |tag, body: &str| {
         // A `Query` right after an `Execute` can leave PostgreSQL itself in a state where its next request fails.
         if tag == b'Q' && has_unsynced_execute {
@@ -90,7 +91,8 @@ async fn run_requests(mut client: RawClient, mut requests: &[u8], random: &mut S
         }
     };
     let read_responses = async {
-        let (mut reader, mut responses) = (BufReader::new(reader), Vec::new());
+        let mut reader = BufReader::new(reader);
+        let mut responses = Vec::new();
         while let Some(response) = receive_message(&mut reader).await {
             responses.push(response);
         }

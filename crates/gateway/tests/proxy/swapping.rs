@@ -30,7 +30,9 @@ fn build_preparation(setup: &Setup) -> PrepareSwap {
 #[tokio::test(flavor = "multi_thread")]
 async fn connections_switch_to_their_prepared_backends_and_miss_no_notification() {
     let setup = start_with_standby().await;
-    let (writer, mut listener, mut unmovable) = (setup.connect().await, setup.connect().await, setup.connect().await);
+    let writer = setup.connect().await;
+    let mut listener = setup.connect().await;
+    let mut unmovable = setup.connect().await;
     writer.run_sql("set work_mem = '5MB'; set jit = off; prepare gone as select").await;
     let insert =
         writer.client.prepare("insert into items values ($1) returning pg_notify('A b', 'after')").await.unwrap();

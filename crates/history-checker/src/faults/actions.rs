@@ -136,7 +136,8 @@ impl Injector<'_> {
 
     pub(super) async fn apply_repairs(&self, repairs: Vec<Repair>) -> Result<()> {
         eprintln!("{} Repair", format_time(self.clients.recorder.get_time()));
-        let (mut stopped_nodes, mut copied_nodes) = (Vec::new(), Vec::new());
+        let mut stopped_nodes = Vec::new();
+        let mut copied_nodes = Vec::new();
         for repair in repairs {
             match repair {
                 Repair::Start(node) => stopped_nodes.push(node),

@@ -63,7 +63,8 @@ impl Direction<'_> {
     }
 
     fn copy_segments(&self) -> io::Result<()> {
-        let (mut source, mut destination) = (self.source.0, self.destination.0);
+        let mut source = self.source.0;
+        let mut destination = self.destination.0;
         let mut segments = VecDeque::<(Instant, Vec<u8>)>::new();
         let mut buffer = vec![0; MAX_SEGMENT_BYTES];
         let mut window_bytes = 0;

@@ -219,7 +219,8 @@ impl Archive {
         segment_size: SegmentSize,
         xid: Xid,
     ) -> Result<Vec<CommitLocation>> {
-        let (mut entries, mut locations) = (self.load_root(record).await?.entries, Vec::new());
+        let mut entries = self.load_root(record).await?.entries;
+        let mut locations = Vec::new();
         while !entries.is_empty() {
             entries.retain(|entry| entry.may_commit_xid(xid) && check_retained(record, &entry.extent).is_ok());
             let load_entry =

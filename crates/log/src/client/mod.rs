@@ -165,7 +165,8 @@ impl LogClient {
             [first, second] => first.max(second).get_duration_since(*first.min(second)) <= MAX_CLOCK_SKEW,
             _ => times.len() > QUORUM_SIZE,
         };
-        let (mut times, mut deadline) = (Vec::<Timestamp>::new(), Instant::now() + OPERATION_TIMEOUT);
+        let mut times = Vec::<Timestamp>::new();
+        let mut deadline = Instant::now() + OPERATION_TIMEOUT;
         while let Ok(Some(result)) = tokio::time::timeout_at(deadline, calls.next()).await {
             times.extend(result);
             if is_decisive(&times) {

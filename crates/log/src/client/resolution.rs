@@ -37,7 +37,8 @@ impl LogClient {
     where
         T: DeserializeOwned + Send + 'static,
     {
-        let (mut indexes, mut calls) = (self.0.pool.rank_replicas(epoch).into_iter(), FuturesUnordered::new());
+        let mut indexes = self.0.pool.rank_replicas(epoch).into_iter();
+        let mut calls = FuturesUnordered::new();
         loop {
             if let Some(index) = indexes.next() {
                 let request = Request::Replica(ReplicaAddress::new(branch, epoch, index), request.clone());

@@ -289,7 +289,8 @@ impl LogClient {
     /// Reads raw WAL from the record boundary `range.start`. It waits until `range.end` is committed.
     pub async fn read_wal(&self, branch: BranchId, range: Range<Lsn>) -> Result<Vec<u8>> {
         let length = range.end.0.saturating_sub(range.start.0) as usize;
-        let (mut subscription, mut wal) = (self.subscribe_wal(branch, range.start), Vec::new());
+        let mut subscription = self.subscribe_wal(branch, range.start);
+        let mut wal = Vec::new();
         while wal.len() < length {
             wal.extend_from_slice(&subscription.receive_batch().await?.bytes);
         }

@@ -231,7 +231,8 @@ impl LogClient {
         let Some(epoch) = log.get_open_epoch() else { return Ok(log.get_closed_cursor()) };
         // It keeps its view of the archive, because a later view can cover bytes that replaced this epoch's tail.
         let recoverer = self.create_recoverer(log.branch, epoch);
-        let (mut backoff, mut head) = (Backoff::new(), None);
+        let mut backoff = Backoff::new();
+        let mut head = None;
         loop {
             let survey = recoverer.survey_replicas(false).await;
             survey.check_quorum()?;

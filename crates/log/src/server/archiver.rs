@@ -117,7 +117,9 @@ pub async fn archive_wal(
     };
     let segment_size = SegmentSize::new(log.wal_segment_bytes)?;
     let max_upload_count = (range.end - range.start).div_ceil(BACKLOG_BYTES_PER_UPLOAD).min(MAX_CONCURRENT_UPLOADS);
-    let (mut uploads, mut object_count, mut has_lost_race) = (VecDeque::<Upload>::new(), 0, false);
+    let mut uploads = VecDeque::<Upload>::new();
+    let mut object_count = 0;
+    let mut has_lost_race = false;
     loop {
         let has_more_wal = !has_lost_race && end.get_lsn() < range.end && object_count < MAX_OBJECTS_PER_JOB;
         let may_build = has_more_wal && uploads.len() < max_upload_count as usize;

@@ -113,7 +113,8 @@ impl ReplicaReader<'_> {
             let bytes = Payload::encode_bytes(self.branch.read_wal(self.address, range)?.bytes, encoding);
             return Ok(Fetched::Wal { bytes, ends_at_boundary });
         };
-        let (mut lsn, mut entries) = (from, Vec::new());
+        let mut lsn = from;
+        let mut entries = Vec::new();
         while lsn < boundary {
             let decode = || RecordBatch::decode_wal(&self.branch.read_wal(self.address, lsn..boundary)?, segment_size);
             let batch = self.branch.decoded.lock().load_batch(lsn, decode)?;
@@ -147,7 +148,8 @@ impl ReplicaReader<'_> {
     fn find_commits(&self, scan: Scan, xid: Xid) -> Result<Vec<CommitLocation>> {
         let end = self.get_scan_end(&scan)?;
         let mut scanner = WalScanner::new(scan.start, scan.segment_size);
-        let (mut lsn, mut locations) = (scan.start.get_lsn(), Vec::new());
+        let mut lsn = scan.start.get_lsn();
+        let mut locations = Vec::new();
         while lsn < end {
             let wal = self.branch.read_wal(self.address, limit_range(lsn, end))?;
             locations.extend(find_commits(&mut scanner, &wal.bytes, xid)?);

@@ -33,7 +33,8 @@ async fn each_shard_receives_exactly_its_records() {
     };
     let mut subscriptions = subscribe_shards(&cluster);
     let file = RelationFork { relation: RelationId { tablespace: 1663, database: 5, number: 16384 }, fork: Fork::Main };
-    let (mut pages, mut end) = (Vec::new(), START);
+    let mut pages = Vec::new();
+    let mut end = START;
     for _ in 0..2 {
         let mut writer = cluster.open_writer(branch).await;
         for block in (0..300).map(|stripe| stripe * 256) {
@@ -49,7 +50,8 @@ async fn each_shard_receives_exactly_its_records() {
     }
     for _ in ["log servers", "archive"] {
         for (filter, subscription) in filters.iter().zip(&mut subscriptions) {
-            let (mut received, mut end_lsn) = (Vec::new(), START.lsn);
+            let mut received = Vec::new();
+            let mut end_lsn = START.lsn;
             while end_lsn < end.lsn {
                 let batch = limit_time(subscription.receive_batch()).await.unwrap();
                 let page_records = batch.iterate_records().filter(|record| record.bytes.len() < 2000);
@@ -91,14 +93,14 @@ async fn wal_is_compressed_only_between_hosts() {
 }
 
 /// A log of several epochs whose stamps are out of order, and whose XIDs wrap around twice.
-struct History {
+struct WrittenLog {
     branch: BranchId,
     boundaries: Vec<LogPosition>,
     /// The XID, whether it committed, and the end of its record.
     completions: Vec<(u32, bool, LogPosition)>,
 }
 
-impl History {
+impl WrittenLog {
     async fn write_log(cluster: &Cluster) -> Self {
         let mut history =
             Self { branch: cluster.create_branch().await, boundaries: vec![START], completions: Vec::new() };
@@ -159,7 +161,7 @@ impl History {
 #[tokio::test(flavor = "multi_thread")]
 async fn searches_are_exact_in_the_journal_and_in_the_archive() {
     let mut cluster = Cluster::start(3).await;
-    let history = History::write_log(&cluster).await;
+    let history = WrittenLog::write_log(&cluster).await;
     history.verify_searches(&cluster).await;
     leave_only_the_archive(&mut cluster, history.branch, history.boundaries.last().unwrap().lsn).await;
     history.verify_searches(&cluster).await;
@@ -168,7 +170,7 @@ async fn searches_are_exact_in_the_journal_and_in_the_archive() {
 #[tokio::test(flavor = "multi_thread")]
 async fn deleting_archived_wal_keeps_every_later_target() {
     let mut cluster = Cluster::start_with(3, build_eager_config()).await;
-    let history = History::write_log(&cluster).await;
+    let history = WrittenLog::write_log(&cluster).await;
     let (branch, end) = (history.branch, *history.boundaries.last().unwrap());
     leave_only_the_archive(&mut cluster, branch, end.lsn).await;
     let count_objects = async || {

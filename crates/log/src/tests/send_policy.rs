@@ -87,7 +87,7 @@ fn the_third_replica_gets_batches_until_a_commit_needs_it() {
     assert_eq!(writer.protocol.get_next_deadline(), Some(writer.now + Duration::from_millis(1)));
     writer.advance_time(1_000);
     writer.acknowledge_chunks(&[2]);
-    assert_eq!(writer.protocol.get_promises().durable_lsn, third_lsn);
+    assert_eq!(writer.protocol.get_commit_state().durable_lsn, third_lsn);
     let fourth_lsn = writer.append_record(100);
     assert_eq!(writer.sent_lsns, [fourth_lsn; 3]);
 }

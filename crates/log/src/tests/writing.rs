@@ -14,7 +14,8 @@ use crate::{LogWriter, Successor};
 async fn successive_writers_continue_one_log() {
     let cluster = Cluster::start(3).await;
     let branch = cluster.create_branch().await;
-    let (mut wal, mut end) = (Vec::new(), START);
+    let mut wal = Vec::new();
+    let mut end = START;
     for should_close in [true, false, true] {
         let mut writer = cluster.open_writer(branch).await;
         assert_eq!(writer.writer.get_start(), end);

@@ -51,7 +51,8 @@ impl Connector {
         mut connected: Vec<NodeName>,
         mut accept: impl FnMut(NodeName, Link),
     ) -> Result<()> {
-        let (mut candidates, mut deadline) = (ranked.to_vec(), Instant::now() + CONNECT_TIMEOUT);
+        let mut candidates = ranked.to_vec();
+        let mut deadline = Instant::now() + CONNECT_TIMEOUT;
         // An attempt from an earlier round that is still pending suggests a paused server.
         candidates.sort_by_key(|server| self.pending_nodes.contains(&server.name));
         loop {

@@ -45,7 +45,7 @@ impl IoThread {
         loop {
             self.append_batch();
             let deadline = self.prepare_poll();
-            if self.report_promises() {
+            if self.report_commit_state() {
                 return;
             }
             self.poll_descriptors(deadline);
@@ -155,26 +155,27 @@ impl IoThread {
     }
 
     /// Returns true once the writer has ended.
-    fn report_promises(&self) -> bool {
+    fn report_commit_state(&self) -> bool {
         let state = self.transport.state.lock();
-        let (promises, reported, is_stopped) = (state.protocol.get_promises(), state.reported, state.is_stopped);
+        let (commit_state, reported, is_stopped) =
+            (state.protocol.get_commit_state(), state.reported, state.is_stopped);
         let failure = state.protocol.get_failure().cloned();
         drop(state);
-        if promises == reported && failure.is_none() {
+        if commit_state == reported && failure.is_none() {
             self.transport.progress.notify_waiters();
             return false;
         }
-        if promises.lease_expiry != reported.lease_expiry {
-            self.observer.report_lease(promises.lease_expiry.0);
+        if commit_state.lease_expiry != reported.lease_expiry {
+            self.observer.report_lease(commit_state.lease_expiry.0);
         }
-        if promises.durable_lsn != reported.durable_lsn {
-            self.observer.report_commit(promises.durable_lsn, promises.commit.position);
+        if commit_state.durable_lsn != reported.durable_lsn {
+            self.observer.report_commit(commit_state.durable_lsn, commit_state.commit.position);
         }
         if let Some(error) = failure.clone().filter(|_| !is_stopped) {
             self.observer.report_failure(error);
         }
         let mut state = self.transport.state.lock();
-        state.reported = promises;
+        state.reported = commit_state;
         if failure.is_some() {
             state.send_messages(|protocol, send| protocol.emit_release(send));
             state.links.clear();

@@ -280,14 +280,14 @@ impl LogWriter {
     pub async fn close(&self) -> Result<LogPosition> {
         let transport = &self.transport.0;
         let end_lsn = transport.state.lock().protocol.get_appended_cursor().get_lsn();
-        let is_committed = |state: &State| state.protocol.get_promises().commit.get_lsn() >= end_lsn;
+        let is_committed = |state: &State| state.protocol.get_commit_state().commit.get_lsn() >= end_lsn;
         self.wait_for_quorum("the last commits", |state| is_committed(state).then_some(())).await?;
         let mut recorder = self.lock_recorder().await?;
         if transport.state.lock().protocol.has_handed_over() {
             return Err(Error::fenced("the epoch belongs to a successor"));
         }
         self.stop_io_thread().await?;
-        let end = transport.state.lock().protocol.get_promises().commit;
+        let end = transport.state.lock().protocol.get_commit_state().commit;
         let mut closed = recorder.log.value.clone();
         if closed.get_open_epoch().is_some() {
             closed.close_epoch(end);

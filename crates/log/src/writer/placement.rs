@@ -26,7 +26,8 @@ pub fn rank_servers<'a>(
 
 /// Picks `count` servers in the order of `ranked`, but repeats a failure domain only when it must.
 pub fn spread_servers<'a>(ranked: &[&'a NodeRecord], count: usize) -> Vec<&'a NodeRecord> {
-    let (mut remaining, mut chosen) = (ranked.to_vec(), Vec::<&NodeRecord>::new());
+    let mut remaining = ranked.to_vec();
+    let mut chosen = Vec::<&NodeRecord>::new();
     while chosen.len() < count {
         let get_cost = |server: &NodeRecord| {
             let neighbor_count = chosen.iter().filter(|other| other.failure_domain == server.failure_domain).count();

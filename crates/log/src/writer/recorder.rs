@@ -70,7 +70,7 @@ impl Recorder {
         let proposal = transport.update_state(|state| {
             let replicas = select_replicas(state).filter(|_| state.protocol.get_failure().is_none())?;
             let mut closed = self.log.value.clone();
-            closed.close_epoch(state.protocol.get_promises().commit);
+            closed.close_epoch(state.protocol.get_commit_state().commit);
             Some(self.propose_epoch(state, closed, replicas))
         });
         let Some(proposal) = proposal else { return Ok(()) };

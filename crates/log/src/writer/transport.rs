@@ -17,7 +17,7 @@ use super::{WalSource, WriterObserver};
 use crate::clock::BootTime;
 use crate::payload::Encoding;
 use crate::protocol::messages::Append;
-use crate::protocol::writer::{MAX_CHUNK_BYTES, Promises, WriterState};
+use crate::protocol::writer::{CommitState, MAX_CHUNK_BYTES, WriterState};
 
 /// With this much WAL in flight, the links or the disks bound the rate. It is half of what a source may have in flight.
 const LINK_BACKLOG_BYTES: u64 = 4 << 20;
@@ -26,7 +26,7 @@ pub struct State {
     pub protocol: WriterState,
     pub links: BTreeMap<NodeName, Link>,
     /// What the observer has been told.
-    pub reported: Promises,
+    pub reported: CommitState,
     /// True if the writer was stopped on purpose, which is not reported as a failure.
     pub is_stopped: bool,
     /// Until the I/O thread takes it.
@@ -87,7 +87,7 @@ impl Transport {
     /// The I/O thread runs until `protocol` fails or is stopped.
     pub fn start(protocol: WriterState, observer: Arc<dyn WriterObserver>) -> Result<Arc<Self>> {
         let state = State {
-            reported: protocol.get_promises(),
+            reported: protocol.get_commit_state(),
             protocol,
             links: BTreeMap::new(),
             is_stopped: false,

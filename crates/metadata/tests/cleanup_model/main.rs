@@ -37,7 +37,8 @@ fn add_step<S: Copy>(steps: &mut Steps<S>, name: &'static str, mut state: S, mod
 /// Returns the number of states, or a shortest trace that ends with a violation.
 fn explore_states<M: Model>(model: &M) -> Result<usize, Vec<&'static str>> {
     let initial_state = model.build_initial_state();
-    let (mut predecessors, mut queue) = (HashMap::from_iter([(initial_state, None)]), VecDeque::from([initial_state]));
+    let mut predecessors = HashMap::from_iter([(initial_state, None)]);
+    let mut queue = VecDeque::from([initial_state]);
     while let Some(mut state) = queue.pop_front() {
         if let Some(violation) = model.find_violation(&state) {
             let mut trace = vec![violation];

@@ -97,7 +97,9 @@ impl Index {
             is_match(request, commit) && !runs.iter().any(|run| runs::is_part_of_run(run, commit))
         };
         let mut remaining = self.find_range_until(*request.commit_times.end()).await?.rev();
-        let (mut matches, mut scan_length, mut scanned_count) = (Vec::new(), FIRST_SCAN_LENGTH, 0);
+        let mut matches = Vec::new();
+        let mut scan_length = FIRST_SCAN_LENGTH;
+        let mut scanned_count = 0;
         loop {
             let commits = self.read_commits(remaining.by_ref().take(scan_length as usize)).await?;
             if commits.is_empty() {

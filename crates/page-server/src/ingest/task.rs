@@ -153,7 +153,8 @@ impl AttachedShard {
             self.node.log.subscribe_records_at_pace(id, branch.store.get_last_lsn(), self.filter, pace);
         self.wait_for_lsn(&branch, branch.store.get_last_lsn()).await?;
         let mut ingester = Ingester::load_state(branch.store.clone(), self.filter).await?;
-        let (mut is_first_batch, mut flush_trigger) = (true, FlushTrigger::default());
+        let mut is_first_batch = true;
+        let mut flush_trigger = FlushTrigger::default();
         loop {
             let start_lsn = ingester.get_last_lsn();
             let batch = match tokio::time::timeout(IDLE_TIMEOUT, subscription.receive_batch()).await {

@@ -88,7 +88,9 @@ async fn arbitrary_records_never_panic_and_stored_documents_equal_those_in_memor
         let branch = shard.open_branch(BranchId::new(DatabaseId(seed), 1), &[]).await.unwrap();
         create_documents(&branch);
         let load_ingester = async || Ingester::load_state(branch.clone(), ShardFilter::ALL).await.unwrap();
-        let (mut ingester, mut random, mut accepted_count) = (load_ingester().await, StdRng::seed_from_u64(seed), 0);
+        let mut ingester = load_ingester().await;
+        let mut random = StdRng::seed_from_u64(seed);
+        let mut accepted_count = 0;
         for _ in 0..RECORDS_PER_SEED {
             let (bytes, documents) = (generate_record(&mut random), encode_documents(&ingester));
             // A copy takes time in proportion to the fork sizes, and random ones reach terabytes.

@@ -64,7 +64,9 @@ mod tests {
     proptest! {
         #[test]
         fn set_equals_a_set_of_single_xids(steps in prop::collection::vec((0..5u64, 0..80u64, 1..6u64), 0..40)) {
-            let (mut set, mut expected, mut next_xid) = (XidSet::default(), BTreeSet::new(), 0);
+            let mut set = XidSet::default();
+            let mut expected = BTreeSet::new();
+            let mut next_xid = 0;
             for (assigned_count, first_removed, removed_count) in steps {
                 set.append_range(next_xid..next_xid + assigned_count);
                 expected.extend(next_xid..next_xid + assigned_count);

@@ -14,9 +14,9 @@ const BLOCK_COUNT: u32 = 40;
 
 /// What each (branch, LSN) must read.
 #[derive(Default)]
-struct History(Vec<(BranchId, Lsn, u8)>);
+struct WrittenVersions(Vec<(BranchId, Lsn, u8)>);
 
-impl History {
+impl WrittenVersions {
     fn write_version(&mut self, writer: &mut ImageWriter, branch: BranchId) -> LogPosition {
         let marker = self.0.len() as u8 + 1;
         let position = writer.commit_images(0..BLOCK_COUNT, marker);
@@ -47,8 +47,9 @@ fn count_layer_bytes(storage: &Storage) -> u64 {
 
 #[test]
 fn restarted_server_ingests_a_chain_of_stopped_ancestors() {
-    let (storage, mut history) = (Storage::start(2), History::default());
-    let (mut writer, mut branch) = (ImageWriter::start_root(&storage), ROOT);
+    let (storage, mut history) = (Storage::start(2), WrittenVersions::default());
+    let mut writer = ImageWriter::start_root(&storage);
+    let mut branch = ROOT;
     for _ in 0..3 {
         let position = history.write_version(&mut writer, branch);
         writer.writer.close_log();
@@ -75,7 +76,7 @@ fn shard_flushes_after_much_wal_although_its_own_changes_are_few() {
 
 #[test]
 fn moved_and_split_shards_keep_history_and_branches() {
-    let (storage, mut history) = (Storage::start(1), History::default());
+    let (storage, mut history) = (Storage::start(1), WrittenVersions::default());
     let mut parent = ImageWriter::start_root(&storage);
     let child = storage.create_branch(ROOT, history.write_version(&mut parent, ROOT));
     let mut child_writer = ImageWriter::open_branch(&storage, child);
@@ -100,7 +101,7 @@ fn moved_and_split_shards_keep_history_and_branches() {
 
 #[test]
 fn preloaded_server_reads_no_layer_from_the_object_store_after_a_move() {
-    let (storage, mut history) = (Storage::start(1), History::default());
+    let (storage, mut history) = (Storage::start(1), WrittenVersions::default());
     let mut writer = ImageWriter::start_root(&storage);
     history.write_version(&mut writer, ROOT);
     storage.broadcast_call(&FlushDatabase { database: DATABASE });
@@ -116,7 +117,7 @@ fn preloaded_server_reads_no_layer_from_the_object_store_after_a_move() {
 
 #[test]
 fn cleanup_keeps_the_horizon_and_fork_points_and_refuses_other_reads() {
-    let (storage, mut history) = (Storage::start(2), History::default());
+    let (storage, mut history) = (Storage::start(2), WrittenVersions::default());
     let mut writer = ImageWriter::start_root(&storage);
     let positions: Vec<_> = (0..30).map(|_| history.write_version(&mut writer, ROOT)).collect();
     let child = storage.create_branch(ROOT, positions[3]);
@@ -135,7 +136,7 @@ fn cleanup_keeps_the_horizon_and_fork_points_and_refuses_other_reads() {
 
 #[test]
 fn cleanup_runs_by_itself_when_the_horizon_advances() {
-    let (storage, mut history) = (Storage::start(1), History::default());
+    let (storage, mut history) = (Storage::start(1), WrittenVersions::default());
     let mut writer = ImageWriter::start_root(&storage);
     let positions: Vec<_> = (0..3).map(|_| history.write_version(&mut writer, ROOT)).collect();
     storage.broadcast_call(&FlushDatabase { database: DATABASE });
@@ -173,7 +174,7 @@ fn purge_of_a_branch_does_not_fail_a_concurrent_cleanup() {
 #[test]
 fn damaged_layers_are_never_served_and_are_rebuilt_from_the_log() {
     for is_deleted in [true, false] {
-        let (storage, mut history) = (Storage::start(1), History::default());
+        let (storage, mut history) = (Storage::start(1), WrittenVersions::default());
         let mut writer = ImageWriter::start_root(&storage);
         let imported_objects = list_layer_objects(&storage);
         history.write_version(&mut writer, ROOT);
@@ -209,7 +210,7 @@ fn damaged_layers_are_never_served_and_are_rebuilt_from_the_log() {
 
 #[test]
 fn repair_discards_nothing_while_the_wal_that_it_needs_is_missing() {
-    let (storage, mut history) = (Storage::start(1), History::default());
+    let (storage, mut history) = (Storage::start(1), WrittenVersions::default());
     let mut writer = ImageWriter::start_root(&storage);
     let imported_objects = list_layer_objects(&storage);
     let position = history.write_version(&mut writer, ROOT);

@@ -171,7 +171,8 @@ impl Server {
         let wal = read_wal(&self.postgres, self.timeline, self.writer.position.lsn, end_lsn);
         let mut decoder = WalDecoder::resume_at(self.writer.position, SegmentSize::DEFAULT);
         self.writer.commit_wal(&wal);
-        let (mut input, mut records) = (&wal[..], Vec::new());
+        let mut input = &wal[..];
+        let mut records = Vec::new();
         while let Some(record) = decoder.decode_record(&mut input).unwrap() {
             let is_commit =
                 matches!(record.decode_event().unwrap(), Event::Completion(completion) if completion.is_commit);

@@ -178,7 +178,8 @@ impl Measurement {
         const BRANCH_WAL_BYTES: u64 = 200_000;
         self.ingest_until(Lsn(self.recording.traffic_end_lsn.0 - 100 * BRANCH_WAL_BYTES)).await?;
         wait_for_merges(&self.root).await;
-        let (mut branches, mut ancestry) = (vec![self.root.clone()], Vec::new());
+        let mut branches = vec![self.root.clone()];
+        let mut ancestry = Vec::new();
         for depth in 0..100 {
             let position = LogPosition { lsn: branches[depth].get_last_lsn(), ..LogPosition::default() };
             ancestry.insert(0, ForkPoint { branch: BranchId::new(DATABASE, depth as u64), position });

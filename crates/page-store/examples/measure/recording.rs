@@ -62,7 +62,9 @@ pub async fn record_workload(directory: &Path, database_bytes: u64, wal_bytes: u
     }
 
     fs::create_dir_all(directory)?;
-    let (mut output, mut lsn, end_lsn) = (File::create(directory.join(WAL_FILE))?, start_lsn, get_lsn()?);
+    let mut output = File::create(directory.join(WAL_FILE))?;
+    let mut lsn = start_lsn;
+    let end_lsn = get_lsn()?;
     while lsn < end_lsn {
         let name = SegmentSize::DEFAULT.format_file_name(1, lsn);
         let mut segment = File::open(server.get_data_directory().join("pg_wal").join(name))?;

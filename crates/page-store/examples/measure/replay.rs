@@ -44,7 +44,9 @@ impl Replay {
     }
 
     pub async fn ingest_until(&mut self, branch: &Branch, end_lsn: Lsn) -> Result<()> {
-        let (mut splitter, mut batch, mut buffer) = (RecordSplitter::default(), WriteBatch::default(), Vec::new());
+        let mut splitter = RecordSplitter::default();
+        let mut batch = WriteBatch::default();
+        let mut buffer = Vec::new();
         while self.decoder.get_input_lsn() < end_lsn {
             buffer.resize((end_lsn - self.decoder.get_input_lsn()).min(MAX_BATCH_WAL_BYTES) as usize, 0);
             self.wal.read_exact(&mut buffer)?;

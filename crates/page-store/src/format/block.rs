@@ -11,7 +11,7 @@ use std::ops::Range;
 
 use branchline_types::{Error, Lsn, Result};
 
-use super::history::History;
+use super::history::HistorySegment;
 use super::varint::{read_varint, write_varint};
 use crate::storage::Weighted;
 
@@ -22,7 +22,7 @@ pub(crate) struct BlockBuilder {
 }
 
 impl BlockBuilder {
-    pub fn push_history(&mut self, history: History<'_>) {
+    pub fn push_history(&mut self, history: HistorySegment<'_>) {
         let difference = history.previous_lsn.0.wrapping_sub(self.previous_lsn.0) as i64;
         write_varint(&mut self.bytes, (difference << 1 ^ difference >> 63) as u64);
         write_varint(&mut self.bytes, history.bytes.len() as u64);
@@ -55,9 +55,12 @@ impl Block {
         self.entries.len()
     }
 
-    pub fn get_history(&self, entry_index: usize) -> Option<History<'_>> {
+    pub fn get_history(&self, entry_index: usize) -> Option<HistorySegment<'_>> {
         let (previous_lsn, range) = self.entries.get(entry_index)?;
-        Some(History { previous_lsn: *previous_lsn, bytes: &self.bytes[range.start as usize..range.end as usize] })
+        Some(HistorySegment {
+            previous_lsn: *previous_lsn,
+            bytes: &self.bytes[range.start as usize..range.end as usize],
+        })
     }
 }
 
@@ -76,7 +79,7 @@ fn parse_entries(bytes: &[u8]) -> Option<Vec<(Lsn, Range<u32>)>> {
         previous_lsn.0 = previous_lsn.0.wrapping_add(zigzag >> 1 ^ (zigzag & 1).wrapping_neg());
         let length = read_varint(&mut input)? as usize;
         let start = (bytes.len() - input.len()) as u32;
-        if !(History { previous_lsn, bytes: input.split_off(..length)? }).is_well_formed() {
+        if !(HistorySegment { previous_lsn, bytes: input.split_off(..length)? }).is_well_formed() {
             return None;
         }
         entries.push((previous_lsn, start..start + length as u32));

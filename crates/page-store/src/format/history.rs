@@ -52,13 +52,13 @@ impl<'a> Change<'a> {
 
 /// Encoded changes. Iteration ends at the first malformed change, which `is_well_formed` rules out.
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct History<'a> {
+pub(crate) struct HistorySegment<'a> {
     /// The LSN to which the first change's LSN is relative.
     pub previous_lsn: Lsn,
     pub bytes: &'a [u8],
 }
 
-impl<'a> Iterator for History<'a> {
+impl<'a> Iterator for HistorySegment<'a> {
     type Item = Change<'a>;
 
     #[inline]
@@ -75,14 +75,14 @@ impl<'a> Iterator for History<'a> {
 
 /// The part of a history that a read must apply.
 pub(crate) struct Chain<'a> {
-    pub changes: History<'a>,
+    pub changes: HistorySegment<'a>,
     pub change_count: usize,
     pub starts_with_base: bool,
     pub last_lsn: Lsn,
     pub ends_with_deletion: bool,
 }
 
-impl<'a> History<'a> {
+impl<'a> HistorySegment<'a> {
     pub fn is_well_formed(mut self) -> bool {
         self.by_ref().count() > 0 && self.bytes.is_empty()
     }
@@ -91,7 +91,8 @@ impl<'a> History<'a> {
     pub fn select_chain(mut self, min_lsn: Lsn, max_lsn: Lsn) -> Option<Chain<'a>> {
         let mut start = None;
         let mut last = None;
-        let (mut position, mut change_count) = (self, 0);
+        let mut position = self;
+        let mut change_count = 0;
         while let Some(change) = self.next().filter(|change| change.lsn <= max_lsn) {
             if change.lsn >= min_lsn {
                 if change.is_base() || start.is_none() {
@@ -148,8 +149,8 @@ impl HistoryBuffer {
     }
 
     /// The result's `previous_lsn` is the LSN of the first change.
-    pub fn get_history(&self) -> History<'_> {
-        History { previous_lsn: self.first_lsn, bytes: &self.bytes }
+    pub fn get_history(&self) -> HistorySegment<'_> {
+        HistorySegment { previous_lsn: self.first_lsn, bytes: &self.bytes }
     }
 
     pub fn get_byte_count(&self) -> usize {

@@ -66,7 +66,8 @@ async fn flush_layer(branch: &Arc<BranchState>, layer: &Arc<MemoryLayer>) -> Res
     // The index is `None` if a repair has discarded the layer.
     let find_layer = |view: &View| view.frozen_layers.iter().position(|frozen| Arc::ptr_eq(frozen, layer));
     let new_objects = NewObjects::new(branch);
-    let (mut run, mut objects) = (None, Vec::new());
+    let mut run = None;
+    let mut objects = Vec::new();
     if layer.get_byte_count() > 0 {
         let _permit = branch.shard.node.flush_permits.acquire().await;
         let input = layer.clone();

@@ -90,7 +90,9 @@ async fn build_summary(branch: &BranchState) -> Result<AncestorSummary> {
     let mut large_ancestors: Vec<_> = candidates.drain(small_count..).map(|(_, index, _)| index).collect();
 
     let contents = try_join_all(candidates.iter().map(|(_, _, view)| list_changes(branch.get_storage(), view))).await?;
-    let (mut changed_keys, mut deletions, mut key_count) = (HashMap::<_, Vec<_>>::default(), DeletionSet::default(), 0);
+    let mut changed_keys = HashMap::<_, Vec<_>>::default();
+    let mut deletions = DeletionSet::default();
+    let mut key_count = 0;
     for (&(_, index, _), (keys, ranges)) in candidates.iter().zip(contents) {
         key_count += keys.len() + ranges.len();
         if key_count > MAX_SUMMARIZED_KEYS {
@@ -107,7 +109,9 @@ async fn build_summary(branch: &BranchState) -> Result<AncestorSummary> {
 
 /// Returns the keys and ranges that the view's sources change, at any LSN.
 async fn list_changes(storage: &Arc<Storage>, view: &View) -> Result<(HashSet<Key>, Vec<RangeDeletion>)> {
-    let (mut keys, mut ranges, mut index_extents) = (HashSet::default(), Vec::new(), Vec::new());
+    let mut keys = HashSet::default();
+    let mut ranges = Vec::new();
+    let mut index_extents = Vec::new();
     for layer in view.iterate_memory_layers() {
         keys.extend(layer.list_keys());
         ranges.extend(layer.lock_deletions().get_deletions());

@@ -8,7 +8,7 @@ use branchline_types::{BranchId, Error, Key, Lsn, Result};
 use super::ancestor_summary::{MIN_SUMMARIZED_DEPTH, start_summary};
 use super::{Access, CachedValue, Fetches, ReadClass};
 use crate::deletions::DeletionSet;
-use crate::format::history::History;
+use crate::format::history::HistorySegment;
 use crate::run::Run;
 use crate::state::BranchState;
 use crate::view::View;
@@ -86,7 +86,7 @@ impl<'a> Attempt<'a> {
             return Ok(CachedRead::NotCached);
         }
         for (previous_lsn, range) in self.pending_deltas.iter().rev() {
-            let deltas = History { previous_lsn: *previous_lsn, bytes: &self.delta_bytes[range.clone()] };
+            let deltas = HistorySegment { previous_lsn: *previous_lsn, bytes: &self.delta_bytes[range.clone()] };
             deltas.apply_changes(&*shard.materializer, self.key, self.value)?;
         }
         if let Some(CachedRead::Found(version)) = self.outcome
@@ -224,7 +224,7 @@ impl<'a> Attempt<'a> {
     fn visit_history(
         &mut self,
         branch: BranchId,
-        history: Option<History>,
+        history: Option<HistorySegment>,
         deletion_lsn: Option<Lsn>,
         lsn: Lsn,
     ) -> Step {

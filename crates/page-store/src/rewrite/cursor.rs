@@ -11,7 +11,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use super::Job;
 use super::job::{convert_join_error, retry_request};
 use crate::format::block::Block;
-use crate::format::history::History;
+use crate::format::history::HistorySegment;
 use crate::format::index::Index;
 use crate::storage::{Extent, Storage};
 
@@ -111,7 +111,7 @@ impl<'a> RunCursor<'a> {
     }
 
     /// A key whose history spans several blocks has one entry for each.
-    pub fn get_entry(&self) -> Option<(Key, History<'_>)> {
+    pub fn get_entry(&self) -> Option<(Key, HistorySegment<'_>)> {
         let position = self.position.as_ref()?;
         self.key.zip(position.block.get_history(position.entry_index))
     }

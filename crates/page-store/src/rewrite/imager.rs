@@ -71,7 +71,8 @@ impl<'a> Imager<'a> {
         window: impl Iterator<Item = (Key, impl Iterator<Item = Change<'b>>)>,
     ) -> Result<Vec<usize>> {
         let branch = &self.job.branch;
-        let (mut carried_costs, mut due_keys) = (Vec::new(), Vec::new());
+        let mut carried_costs = Vec::new();
+        let mut due_keys = Vec::new();
         for (key, mut changes) in window {
             let mut cost = 0;
             let has_base = changes.any(|change| {

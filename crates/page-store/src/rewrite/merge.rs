@@ -54,7 +54,9 @@ pub(crate) fn merge_runs(job: &Job, runs: &[Arc<Run>], tier: u8, retention: &Ret
 impl<'a> Merge<'a> {
     /// Gives the reusable layers to `writer`, and returns a cursor over the other layers of each input.
     fn open_cursors(&self, writer: &mut RunWriter) -> Result<Vec<RunCursor<'a>>> {
-        let (mut layers, mut partitions, mut cursors) = (Vec::new(), Vec::new(), Vec::new());
+        let mut layers = Vec::new();
+        let mut partitions = Vec::new();
+        let mut cursors = Vec::new();
         for (input_index, &(run, directory)) in self.inputs.iter().enumerate() {
             let mut new_layer_indexes = Vec::new();
             for (layer, is_reusable) in directory.layers.iter().zip(self.find_reusable_layers(input_index)?) {

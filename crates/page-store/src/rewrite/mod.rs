@@ -27,7 +27,7 @@ pub(crate) use self::merge::merge_runs;
 pub(crate) use self::pacer::Pacer;
 pub(crate) use self::run_writer::{RunPlan, RunWriter};
 use crate::deletions::DeletionSet;
-use crate::format::history::History;
+use crate::format::history::HistorySegment;
 use crate::memory_layer::MemoryLayer;
 use crate::retention::Retention;
 use crate::run::Run;
@@ -64,7 +64,7 @@ impl<'a> Rewriter<'a> {
     }
 
     /// Histories must arrive in (key, LSN) order.
-    fn push_history(&mut self, key: Key, history: History<'_>) -> Result<()> {
+    fn push_history(&mut self, key: Key, history: HistorySegment<'_>) -> Result<()> {
         let start = self.window_bytes.len();
         self.window_bytes.extend_from_slice(history.bytes);
         self.pieces.push(Piece { key, previous_lsn: history.previous_lsn, range: start..self.window_bytes.len() });
@@ -76,8 +76,10 @@ impl<'a> Rewriter<'a> {
 
     fn process_window(&mut self) -> Result<()> {
         let Self { cleaner, imager, pieces, window_bytes, current_key } = self;
-        let get_history =
-            |piece: &Piece| History { previous_lsn: piece.previous_lsn, bytes: &window_bytes[piece.range.clone()] };
+        let get_history = |piece: &Piece| HistorySegment {
+            previous_lsn: piece.previous_lsn,
+            bytes: &window_bytes[piece.range.clone()],
+        };
         let groups =
             || pieces.chunk_by(|a, b| a.key == b.key).map(|group| (group[0].key, group.iter().flat_map(get_history)));
         let carried_costs = imager.prepare_window(groups())?;

@@ -106,7 +106,8 @@ impl Cluster {
 
 /// Writes one change per block of relation 1, each at its own LSN, and returns the last LSN. The payloads do not compress.
 pub fn write_blocks(branch: &Branch, blocks: Range<u32>, kind: ValueKind, byte_count: usize) -> Lsn {
-    let (mut batch, mut lsn) = (WriteBatch::default(), branch.get_last_lsn());
+    let mut batch = WriteBatch::default();
+    let mut lsn = branch.get_last_lsn();
     for block in blocks {
         lsn += 1;
         let mut bytes = vec![0; byte_count];

@@ -110,8 +110,13 @@ impl<'a> Record<'a> {
         let header: RecordHeader = reader.read_value()?;
         let total_length = header.total_length as usize;
         ensure_valid!(total_length == bytes.len(), "total_length={total_length}, but it has {} bytes", bytes.len());
-        let (mut origin, mut top_level_xid, mut block_count) = (0, 0, 0);
-        let (mut block_payload_length, mut main_length, mut next_block_id, mut relation) = (0, 0, 0, None);
+        let mut origin = 0;
+        let mut top_level_xid = 0;
+        let mut block_count = 0;
+        let mut block_payload_length = 0;
+        let mut main_length = 0;
+        let mut next_block_id = 0;
+        let mut relation = None;
         while reader.get_remaining().len() > block_payload_length && main_length == 0 {
             match reader.read_value()? {
                 SHORT_MAIN_DATA_ID => main_length = reader.read_value::<u8>()?.into(),

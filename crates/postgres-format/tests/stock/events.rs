@@ -192,7 +192,8 @@ fn records_and_events_agree_with_pg_waldump() -> Result<()> {
     waldump.env("TZ", "UTC").arg("--path").arg(server.get_data_directory());
     let dump = run_command(waldump.args([format!("--start={start_lsn}"), format!("--end={last_record_lsn}")]))?;
     let wal = read_wal(&server, 1, start_lsn);
-    let (mut decoder, mut input) = (WalDecoder::new(start_lsn, SegmentSize::DEFAULT), wal.as_slice());
+    let mut decoder = WalDecoder::new(start_lsn, SegmentSize::DEFAULT);
+    let mut input = wal.as_slice();
     let mut unseen_types = list_event_record_types();
     for line in dump.lines() {
         let record = decoder.decode_record(&mut input)?.expect("the WAL has every record that pg_waldump prints");

@@ -86,7 +86,8 @@ pub fn deduplicate_page(page: &mut Page, delta: &Delta) -> Result<()> {
     let original = *page;
     let special: Special = read_special(&original)?;
     initialize_with_special(page, Special { flags: special.flags & !HAS_DEAD_ITEMS, ..special });
-    let (mut offset_numbers, mut merged_tuple) = (1..=original.get_item_count(), Vec::new());
+    let mut offset_numbers = 1..=original.get_item_count();
+    let mut merged_tuple = Vec::new();
     while let Some(offset_number) = offset_numbers.next() {
         let first_tuple = original.get_item(offset_number)?;
         let Some(interval) = intervals.next_if(|interval| interval.first_offset_number == offset_number) else {

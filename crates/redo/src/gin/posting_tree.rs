@@ -87,7 +87,8 @@ fn convert_to_integer(pointer: ItemPointer) -> u64 {
 fn decode_segment(segment: &[u8]) -> Result<Vec<u64>> {
     let header: SegmentHeader = read_at(segment, 0)?;
     let mut pointer = convert_to_integer(header.first_pointer);
-    let (mut pointers, mut shift) = (vec![pointer], 0);
+    let mut pointers = vec![pointer];
+    let mut shift = 0;
     for byte in get_bytes_at(segment, SegmentHeader::SIZE, header.length.into())? {
         ensure_valid!(shift < MAX_DIFFERENCE_BITS, "posting list has a difference of over {shift} bits");
         pointer = pointer.wrapping_add(u64::from(byte & 0x7F) << shift);
@@ -144,7 +145,8 @@ pub fn edit_leaf_segments(page: &mut Page, delta: &Delta) -> Result<()> {
     let mut old_segments = ByteReader::new(&page[..lower]);
     old_segments.skip_bytes(CONTENTS_OFFSET)?;
     let mut edits = ByteReader::new(delta.block_data);
-    let (mut contents, mut next_index) = (Vec::with_capacity(page.len()), 0);
+    let mut contents = Vec::with_capacity(page.len());
+    let mut next_index = 0;
     for _ in 0..edits.read_value::<u16>()? {
         let (index, action) = (usize::from(edits.read_value::<u8>()?), edits.read_value()?);
         ensure_valid!(next_index <= index, "edit of segment index={index} follows that of a later segment");

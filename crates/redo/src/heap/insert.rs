@@ -107,7 +107,8 @@ pub fn insert_tuple(page: &mut Page, delta: &Delta) -> Result<()> {
 }
 
 pub fn insert_tuples(page: &mut Page, delta: &Delta) -> Result<()> {
-    let (mut main_reader, mut reader) = (ByteReader::new(delta.main_data), ByteReader::new(delta.block_data));
+    let mut main_reader = ByteReader::new(delta.main_data);
+    let mut reader = ByteReader::new(delta.block_data);
     let MultiInsert { flags, tuple_count } = main_reader.read_value()?;
     prepare_page(page, delta, flags & CLEARS_MAP_BITS != 0);
     for sequence_number in 1..=tuple_count {

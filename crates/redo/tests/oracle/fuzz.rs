@@ -133,8 +133,8 @@ fn fuzz_stream(wal: &[u8], control: &ControlFile, boundaries: &[Lsn], random: &m
     let original = &wal[(start_lsn - control.checkpoint_lsn) as usize..];
     let mut stream = original[..original.len().min(MAX_STREAM_LENGTH)].to_vec();
     mutate_bytes(&mut stream, random);
-    let (mut decoder, mut reference_decoder) =
-        (WalDecoder::new(start_lsn, control.segment_size), WalDecoder::new(start_lsn, control.segment_size));
+    let mut decoder = WalDecoder::new(start_lsn, control.segment_size);
+    let mut reference_decoder = WalDecoder::new(start_lsn, control.segment_size);
     let mut reference_input = original;
     for mut chunk in stream.chunks(random.random_range(1..MAX_STREAM_LENGTH)) {
         while let Some(record) = decoder.decode_record(&mut chunk)? {
@@ -167,7 +167,8 @@ fn malformed_input_never_panics() -> Result<()> {
         Ok(())
     })?;
 
-    let (mut splitter, mut rejected_count) = (RecordSplitter::default(), 0);
+    let mut splitter = RecordSplitter::default();
+    let mut rejected_count = 0;
     for iteration in 0..iteration_count {
         let result = catch_unwind(AssertUnwindSafe(|| {
             if iteration % 16 == 0 {

@@ -61,7 +61,8 @@ pub fn disable_jit_if_intercepted(function: sys::Oid) {
         if !read_global!(jit_enabled) || !HAS_JIT_PLAN.load(Relaxed) {
             return;
         }
-        let (mut library, mut symbol) = (std::ptr::null_mut(), std::ptr::null_mut());
+        let mut library = std::ptr::null_mut();
+        let mut symbol = std::ptr::null_mut();
         sys::fmgr_symbol(function, &mut library, &mut symbol);
         let symbol = borrow_text(symbol);
         if INTERCEPTED_SYMBOLS.lock().expect("a panic aborts").iter().any(|known| known.to_bytes() == symbol) {

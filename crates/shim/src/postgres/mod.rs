@@ -103,7 +103,8 @@ pub fn log_page_image(key: &Key, page: &Page) {
     if can_be_shutting_down || read_global!(CritSectionCount) > 0 || is_in_recovery() {
         return;
     }
-    let (mut relation, mut copy) = ([key.tablespace, key.database, key.relation], AlignedPage(*page));
+    let mut relation = [key.tablespace, key.database, key.relation];
+    let mut copy = AlignedPage(*page);
     // SAFETY: a `RelFileLocator` is these three OIDs. Records are assembled in critical sections, or after all buffers
     // were read, so none is in progress while a buffer is written.
     unsafe {

@@ -65,7 +65,8 @@ fn transfer_bytes(socket: c_int, flags: c_int, events: c_short, mut transfer: im
             return None;
         }
         let option = if events == libc::POLLIN { libc::SO_RCVTIMEO } else { libc::SO_SNDTIMEO };
-        let (mut time, mut length) = (libc::timeval { tv_sec: 0, tv_usec: 0 }, size_of::<libc::timeval>() as socklen_t);
+        let mut time = libc::timeval { tv_sec: 0, tv_usec: 0 };
+        let mut length = size_of::<libc::timeval>() as socklen_t;
         // SAFETY: The pointer and the length describe `time`.
         unsafe { libc::getsockopt(socket, libc::SOL_SOCKET, option, (&raw mut time).cast(), &mut length) };
         let timeout = Duration::new(time.tv_sec as u64, time.tv_usec as u32 * 1000);

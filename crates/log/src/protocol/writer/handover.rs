@@ -31,7 +31,7 @@ impl WriterState {
     ///
     /// PostgreSQL must know of the revocation before the result leaves this process. It may reach only one successor.
     pub fn hand_over_epoch(&mut self) -> Option<EpochHandover> {
-        let end = self.promises.commit;
+        let end = self.commit_state.commit;
         if self.failure.is_some() || self.proposed.is_some() || self.end_lsn != end.get_lsn() {
             return None;
         }

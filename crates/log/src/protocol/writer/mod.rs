@@ -30,7 +30,7 @@ const ANNOUNCEMENT_DELAY: Duration = Duration::from_millis(1);
 
 /// What the writer has promised to PostgreSQL.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Promises {
+pub struct CommitState {
     pub durable_lsn: Lsn,
     /// The last whole record below `durable_lsn`.
     pub commit: LogCursor,
@@ -50,7 +50,7 @@ pub struct WriterState {
     proposed: Option<Replication>,
     /// True once the proposal's etcd transaction may have been sent.
     is_submitted: bool,
-    promises: Promises,
+    commit_state: CommitState,
     /// The uncommitted ends of the WAL that became sendable at each time.
     send_times: VecDeque<(Lsn, BootTime)>,
     announcement_deadline: Option<BootTime>,
@@ -71,7 +71,7 @@ impl WriterState {
             current: None,
             proposed: None,
             is_submitted: false,
-            promises: Promises { durable_lsn: start_lsn, commit: start, lease_expiry: BootTime::ZERO },
+            commit_state: CommitState { durable_lsn: start_lsn, commit: start, lease_expiry: BootTime::ZERO },
             send_times: VecDeque::new(),
             announcement_deadline: None,
             failure: None,
@@ -79,8 +79,8 @@ impl WriterState {
         }
     }
 
-    pub fn get_promises(&self) -> Promises {
-        self.promises
+    pub fn get_commit_state(&self) -> CommitState {
+        self.commit_state
     }
 
     pub fn get_failure(&self) -> Option<&Error> {
@@ -88,7 +88,7 @@ impl WriterState {
     }
 
     pub fn get_uncommitted_bytes(&self) -> u64 {
-        self.end_lsn - self.promises.durable_lsn
+        self.end_lsn - self.commit_state.durable_lsn
     }
 
     /// Returns the cursor after the last whole record that was appended.
@@ -117,7 +117,7 @@ impl WriterState {
 
     /// Stops for good: no later commit, and no lease.
     pub fn record_failure(&mut self, error: Error) {
-        self.promises.lease_expiry = BootTime::ZERO;
+        self.commit_state.lease_expiry = BootTime::ZERO;
         self.failure.get_or_insert(error);
     }
 
@@ -142,7 +142,7 @@ impl WriterState {
     /// Starts to replicate to `epoch`, whose start is the committed position and whose servers are connected.
     pub fn propose_epoch(&mut self, epoch: &Epoch, now: BootTime) {
         assert!(self.proposed.is_none(), "branch {} already has a proposed epoch", self.branch);
-        assert_eq!(epoch.start, self.promises.commit);
+        assert_eq!(epoch.start, self.commit_state.commit);
         self.proposed = Some(Replication::new(self.branch, epoch, now));
     }
 
@@ -152,7 +152,7 @@ impl WriterState {
     /// current epoch alone, which a recoverer of the replacement would not wait for.
     pub fn submit_proposal(&mut self) -> bool {
         let proposed = self.proposed.as_ref().expect("an epoch is proposed");
-        self.is_submitted = self.failure.is_none() && proposed.get_lease_expiry() >= self.promises.lease_expiry;
+        self.is_submitted = self.failure.is_none() && proposed.get_lease_expiry() >= self.commit_state.lease_expiry;
         self.is_submitted
     }
 
@@ -164,7 +164,7 @@ impl WriterState {
             self.current = Some(proposed);
         }
         self.is_submitted = false;
-        self.advance_promises(now);
+        self.advance_commit_state(now);
     }
 
     /// Reports a new connection to `node`, or with `None` a broken one.
@@ -199,21 +199,21 @@ impl WriterState {
                 }
             }
         }
-        self.advance_promises(now);
+        self.advance_commit_state(now);
     }
 
-    fn advance_promises(&mut self, now: BootTime) {
+    fn advance_commit_state(&mut self, now: BootTime) {
         if self.current.is_none() || self.failure.is_some() {
             return;
         }
         let lease_expiry = self.iterate_epochs().map(Replication::get_lease_expiry).min();
-        self.promises.lease_expiry = self.promises.lease_expiry.max(lease_expiry.unwrap_or_default());
+        self.commit_state.lease_expiry = self.commit_state.lease_expiry.max(lease_expiry.unwrap_or_default());
         let durable_lsn = self.iterate_epochs().map(Replication::get_durable_lsn).min().unwrap_or_default();
-        if durable_lsn > self.promises.durable_lsn {
-            self.promises.durable_lsn = durable_lsn;
+        if durable_lsn > self.commit_state.durable_lsn {
+            self.commit_state.durable_lsn = durable_lsn;
             let durable_count = self.chunks.partition_point(|chunk| chunk.get_end_lsn() <= durable_lsn);
             if let Some(last_index) = durable_count.checked_sub(1) {
-                self.promises.commit = self.chunks[last_index].cursor;
+                self.commit_state.commit = self.chunks[last_index].cursor;
             }
             self.announcement_deadline.get_or_insert(now + ANNOUNCEMENT_DELAY);
         }
@@ -221,7 +221,7 @@ impl WriterState {
     }
 
     fn release_chunks(&mut self) {
-        let commit_lsn = self.promises.commit.get_lsn();
+        let commit_lsn = self.commit_state.commit.get_lsn();
         let mut needed_lsn = commit_lsn;
         for replica in self.iterate_replicas().filter(|replica| replica.state != ReplicaState::Failed) {
             if replica.acknowledged_lsn + MAX_LAG_BYTES < commit_lsn {
@@ -241,14 +241,14 @@ impl WriterState {
     /// Emits what is due. Call it after every other input, and at `get_next_deadline`.
     pub fn emit_messages(&mut self, now: BootTime, mut send: impl FnMut(&NodeName, Append)) {
         // Without a lease, the readings of the quorum's clocks are too old to blame the local clock.
-        let has_lease = now < self.promises.lease_expiry;
+        let has_lease = now < self.commit_state.lease_expiry;
         if let Err(error) = self.clock_guard.admit_chunks(self.end_lsn, self.get_quorum_clock(), has_lease, now) {
             self.record_failure(error);
         }
         if self.failure.is_some() {
             return;
         }
-        let (sendable_lsn, durable_lsn) = (self.clock_guard.get_sendable_lsn(), self.promises.durable_lsn);
+        let (sendable_lsn, durable_lsn) = (self.clock_guard.get_sendable_lsn(), self.commit_state.durable_lsn);
         self.send_times.drain(..self.send_times.partition_point(|(lsn, _)| *lsn <= durable_lsn));
         if sendable_lsn > self.send_times.back().map_or(durable_lsn, |(lsn, _)| *lsn) {
             self.send_times.push_back((sendable_lsn, now));
@@ -257,7 +257,7 @@ impl WriterState {
             chunks: &self.chunks,
             sendable_lsn,
             waiting_since: self.send_times.front().map(|(_, time)| *time),
-            commit_lsn: self.promises.commit.get_lsn(),
+            commit_lsn: self.commit_state.commit.get_lsn(),
             is_announcement_due: self.announcement_deadline.take_if(|deadline| now >= *deadline).is_some(),
         };
         for epoch in self.current.iter_mut().chain(&mut self.proposed) {
@@ -273,7 +273,7 @@ impl WriterState {
     /// Emits the final announcement. The writer must have stopped, and PostgreSQL must know that its lease is revoked.
     pub fn emit_release(&mut self, mut send: impl FnMut(&NodeName, Append)) {
         assert!(self.failure.is_some(), "branch {} released its lease before stopping", self.branch);
-        let commit_lsn = self.promises.commit.get_lsn();
+        let commit_lsn = self.commit_state.commit.get_lsn();
         // A release would seal the epoch under the successor.
         let lease = if self.has_handed_over { LeaseRequest::Keep } else { LeaseRequest::Release };
         for replica in self.current.iter_mut().flat_map(|current| &mut current.replicas) {

@@ -76,7 +76,8 @@ fn parse_seeds(text: String) -> Range<u64> {
 #[test]
 fn no_fault_schedule_breaks_a_guarantee() {
     let seeds = std::env::var("BRANCHLINE_SIMULATION_SEEDS").map_or(DEFAULT_SEEDS, parse_seeds);
-    let (mut commit_count, mut epoch_count) = (0, 0);
+    let mut commit_count = 0;
+    let mut epoch_count = 0;
     for seed in seeds.clone() {
         let summary = run_simulation(seed, None).unwrap_or_else(|violation| panic!("seed={seed}: {violation}"));
         commit_count += summary.commit_count;

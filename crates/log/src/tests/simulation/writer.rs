@@ -35,7 +35,7 @@ struct Process {
 
 impl Process {
     fn create(protocol: WriterState) -> Arc<Mutex<Self>> {
-        let start = protocol.get_promises().commit;
+        let start = protocol.get_commit_state().commit;
         Arc::new(Mutex::new(Self {
             protocol,
             encoder: create_encoder(start.position),
@@ -57,7 +57,7 @@ struct Writer {
 }
 
 impl Writer {
-    /// Applies one input once the process runs, then reports its promises and sends its messages.
+    /// Applies one input once the process runs, then reports its commit state and sends its messages.
     async fn step_protocol<T>(&self, apply: impl FnOnce(&mut Process, BootTime) -> T) -> T {
         while self.simulation.get_time() < self.process.lock().paused_until {
             self.simulation.sleep_up_to(100).await;
@@ -65,13 +65,13 @@ impl Writer {
         let (now, process) = (self.simulation.get_time(), &mut *self.process.lock());
         let result = apply(process, now);
         process.protocol.emit_messages(now, |node, append| self.send_append(node, append));
-        let (promises, world) = (process.protocol.get_promises(), &mut *self.simulation.lock_world());
-        world.checker.observe_lease((self.id, self.handover_count), promises.lease_expiry, now);
-        if promises.commit.get_lsn() > process.committed_lsn {
+        let (commit_state, world) = (process.protocol.get_commit_state(), &mut *self.simulation.lock_world());
+        world.checker.observe_lease((self.id, self.handover_count), commit_state.lease_expiry, now);
+        if commit_state.commit.get_lsn() > process.committed_lsn {
             let committed: Vec<_> =
-                process.wal.drain(..(promises.commit.get_lsn() - process.committed_lsn) as usize).collect();
+                process.wal.drain(..(commit_state.commit.get_lsn() - process.committed_lsn) as usize).collect();
             world.checker.observe_wal(process.committed_lsn, &committed);
-            process.committed_lsn = promises.commit.get_lsn();
+            process.committed_lsn = commit_state.commit.get_lsn();
         }
         while let Some((end, true_time)) =
             process.pending_commits.pop_front_if(|(end, _)| end.lsn <= process.committed_lsn)
@@ -197,7 +197,8 @@ impl Writer {
             return Err(Error::unavailable("too few servers"));
         }
         let propose_epoch = |process: &mut Process, now| {
-            let (mut new, mut world) = (close_log(process), simulation.lock_world());
+            let mut new = close_log(process);
+            let mut world = simulation.lock_world();
             let (number, start) = (new.get_next_number(), new.get_next_start());
             let epoch = Epoch { number, nonce: world.random.random(), writer: self.id, replicas, start, end: None };
             process.protocol.propose_epoch(&epoch, now);
@@ -235,7 +236,7 @@ impl Writer {
             if self.simulation.lock_world().random.random_bool(if is_degraded { 0.3 } else { 0.05 }) {
                 let mut closed = log.value.clone();
                 let close_log = |process: &Process| {
-                    closed.close_epoch(process.protocol.get_promises().commit);
+                    closed.close_epoch(process.protocol.get_commit_state().commit);
                     closed
                 };
                 self.change_epoch(log, close_log)
@@ -300,7 +301,7 @@ async fn run_writer(simulation: Simulation, has_handovers: bool) -> Result<()> {
     let is_crash = simulation.lock_world().draw_fault(0.5);
     if result.is_ok() && !is_crash {
         let mut closed = log.value.clone();
-        closed.close_epoch(writer.process.lock().protocol.get_promises().commit);
+        closed.close_epoch(writer.process.lock().protocol.get_commit_state().commit);
         writer.process.lock().protocol.emit_release(|node, append| writer.send_append(node, append));
         simulation.record_log(&log, closed).await?;
     }
