@@ -131,7 +131,7 @@ five times as long as they ran. Each such wait delays all of a thread's connecti
 
 Priority changes nothing and pinning halves the wait, which suggests that the threads wait for each other on shared CPUs. I did not trace
 the scheduler to confirm it. Pinning is the switch `pin_threads`. It is off because two gateways on a host would select the same CPUs,
-and it has not been measured on a quiet machine.
+and on a quiet machine it [gained nothing](full-speed.md).
 
 ## What remains
 
