@@ -95,3 +95,12 @@ Waking and switching tasks (`_raw_spin_unlock_irqrestore`, `finish_task_switch`)
 |8, 60% (default)|18,940, 18,342, (12,337)|20,163, 20,252, (6,497)|
 |16, 30%|19,143, 19,780, (13,621)|19,112, 19,579, (18,626)|
 |8, 60%, `pin_threads`|15,874, 17,369, (15,154)|20,032, 20,685, (19,044)|
+
+On five cores the default is 2 threads, which compete with 32 backends and 32 clients. More threads help sysbench a little, but do not reach 90% of the
+peer. These runs had `SIZE_MB=100 CACHE_MB=1000` and a quieter host. The default is unchanged, because I did not measure their cost to other workloads.
+
+|Threads, utilization limit|Gateway, TPS|Peer, TPS|Median ratio|
+|---|---|---|---|
+|2, 60%|1,297, 1,193, 1,098, 1,165, 1,122, 1,184|1,860, 1,714, 1,899, 1,814, 1,813, 1,945|0.63|
+|5, 60%|1,286, 1,065, 1,435, 1,334, 1,226, 1,229|1,829, 1,294, 1,961, 1,893, 1,655, 1,769|0.72|
+|16, spread|1,305, 1,214, 1,354, 1,304, 1,177, 1,221|1,742, 1,825, 1,821, 1,843, 1,624, 1,478|0.73|
