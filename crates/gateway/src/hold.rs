@@ -132,7 +132,11 @@ impl Gateway {
                 Some(OpenWork::Reader) => report.reader_pids.push(handle.progress.lock().cancel_target.get_pid()),
                 Some(OpenWork::Blocker { age, predicted_duration }) => {
                     report.add_blocker(age, predicted_duration);
-                    blockers.push((age, handle.clone()));
+                    // A session that has only not seen the hold yet has no age. It is counted, but it delays nothing
+                    // while transactions are still admitted, so it is not named.
+                    if will_hold_all || !age.is_zero() {
+                        blockers.push((age, handle.clone()));
+                    }
                 }
             }
             handle.add_to_report(&mut report);

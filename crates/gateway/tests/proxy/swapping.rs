@@ -230,7 +230,9 @@ async fn long_reads_with_a_fixed_snapshot_finish_on_the_old_server() {
     let swap_servers = async {
         setup.wait_for_sql(0, "exists (select from pg_locks where not granted)").await;
         let mut report = SwapReport::default();
+        let deadline = std::time::Instant::now() + TIMEOUT;
         while report.reader_pids.len() < 2 {
+            assert!(std::time::Instant::now() < deadline, "expected two readers: {report:?}");
             report = setup.send_call(build_hold(HoldLimits::default(), Duration::from_millis(100))).await;
         }
         assert_eq!((report.reader_pids.len(), report.blocker_count), (2, 1));
