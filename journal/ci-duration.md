@@ -33,6 +33,8 @@ confirmed, is that the process stalls in `fork`: changing to the PostgreSQL user
 
 ## What the full runs found
 
+- `long_transaction_is_named_and_does_not_stall_the_others` failed beside three history checks. An idle session had not
+  seen the hold within 10 ms, and the gateway named it as an open transaction. The gateway was fixed; the test is unchanged.
 - PostgreSQL's regression suite crashed the server in `sequence`: after `DISCARD SEQUENCES` on a direct connection, the shim
   read a freed hash table. No test of `cargo test` had covered it, so run the suites after each change of the shim's hooks.
 - `purge_of_an_ancestor_is_caught` reported a wrong page. The guess was that a read through a purged ancestor returns wrong

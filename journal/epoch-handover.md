@@ -53,3 +53,33 @@ With etcd gone, PostgreSQL's promotion was the largest part: 11-14 ms on virtual
 |A multixact segment was fetched from a page server|The standby loads status files in advance|
 
 A hard link would avoid the copy, but recycling could then give one file the names of two future segments.
+
+Together these changes brought the promotion to 3-5 ms. Only the spare file was timed alone: 6.5 ms became about 1.
+
+## The first transactions
+
+After the promotion, all held transactions became runnable at once. The kernel ran each of the 128 before it resumed the
+first committer, so none was answered until all had used their CPU time. They are now admitted one for each core, every 1.5 ms.
+
+## Measurements
+
+Separate machines with round trips of about 3 ms, 2 GB of orders, 128 writers and 3,000 TPS. The last two rows were
+alternated. The rows differ in several changes, so the gain of the staggered admission alone was not measured.
+
+|Build|Worst second, %|Longest time without a commit, ms|
+|---|---|---|
+|0.1.0|92.0, 94.1, 92.5|69, 54, 75|
+|The handover, with the slow promotion|94.9, 95.4, 94.1|47, 47, 51|
+|0.1.0, an hour later|94.5, 91.2, 95.1|47, 84, 50|
+|Also the fast promotion, the new drain, early requests and staggered admission|96.7, 97.5, 95.4|31, 24, 27|
+
+The same load on 51 GB with a 14 GB cache. Release 0.1.0 was not run on it.
+
+|Build|Worst second of each swap, %|Control|Connections held, ms|Longest time without a commit, ms|
+|---|---|---|---|---|
+|b9ce5ad, before staggered admission|92.9, 95.1, 94.5, 92.4, 94.2, 92.2, 89.6, 93.5, 83.2, 93.1|98.6%|38-50|43-66, and 92 and 141|
+|With it, and with 32 readers instead of 4|92.3, 91.5, 87.5, 93.5, 86.6, 93.4|94.1%|26, 41, 36, 27, 92, 26|67, 56, 64, 39, 104, 45|
+
+So at this size a shorter hold did not raise the worst second. The two long stalls of the first row came during warming,
+not at the switch, while a fault test shared the network and the object store. The second row's control had a stall of
+59 ms without any swap. Neither those stalls nor the hold of 92 ms were explained; they are the next thing to profile.

@@ -311,3 +311,17 @@ Two slow recoveries were no violations, and are not fixed:
   that on closing the epoch, before it changed to a controller's relay. With a standby the gap was 4.3 s (seed 131).
 - Losing the new host or server just after its promotion stopped commits for up to 10.4 s. In one case the fenced server's
   next start began almost 4 s after its failure, for a reason that was not found.
+
+## Release builds after the last fixes
+
+|Where|Product|Seed|Faults|Commits|Swaps|Violations|
+|---|---|---|---|---|---|---|
+|16 machines and 6 of the object store|b9ce5ad|204|Power losses, partitions and pauses, some during swaps|106,054|23|0|
+|The same|b00d7d7|205|4 power losses, 2 partitions, a pause, clock steps of +1 h, -1 h and +40 days, 3 destroyed machines|99,427|22|0|
+|One machine|b00d7d7|201|36, of which 34 during swaps: 26 at the planned step, and 8 at the next|14,207|33|0|
+|One machine|b00d7d7|202|69, with a standby|77,252|5|0|
+|One machine|b00d7d7|203|49, of storage|110,304|6|0|
+
+The count of long reads across a swap is an upper bound, because the first read need only precede the swap's end. The
+exception for consumers on a corrupted host matches a time interval and any error code, which is broader than necessary.
+A fenced server can answer 58030, "Input/output error", which wrongly suggests a failed disk.

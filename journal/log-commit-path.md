@@ -201,7 +201,7 @@ and 116 ms. That was probably wrong: see the next section.
 
 ## On an idle machine
 
-docs/performance.md has the runs. The comparison covers all changes between two commits, not only those above.
+measurements-0.1.0.md has the runs. The comparison covers all changes between two commits, not only those above.
 
 |Measure|Result|What limits it|
 |---|---|---|

@@ -84,7 +84,7 @@ the bytes on readahead past the end of its short ranges.
 ## The run at 50 GB
 
 At `d9780d4`, with TLS. The load took 783 s, in which 4 shards split into 8. They split into 16 under the traffic, five
-of those splits during the swap and the first restore. The figures are in [performance.md](../docs/performance.md).
+of those splits during the swap and the first restore. The figures are in [measurements-0.1.0.md](measurements-0.1.0.md).
 
 **The rate was missed: 9,208 of 12,000 TPS.** A transaction cost 560 µs of the compute host's CPU: PostgreSQL and its
 libraries 315, the kernel 115, the shim 50, the tunnel 45 and the agent 28. Log servers, page servers and gateways each
