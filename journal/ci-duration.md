@@ -33,6 +33,8 @@ confirmed, is that the process stalls in `fork`: changing to the PostgreSQL user
 
 ## What the full runs found
 
+- `the_model_catches_a_removed_pin_check` hung once. It first looked like a livelock of reads. In fact the test had finished,
+  and the runtime's last worker ran an abandoned seed, which retried failed requests without yielding. Its retries now yield.
 - `long_transaction_is_named_and_does_not_stall_the_others` failed beside three history checks. An idle session had not
   seen the hold within 10 ms, and the gateway named it as an open transaction. The gateway was fixed; the test is unchanged.
 - PostgreSQL's regression suite crashed the server in `sequence`: after `DISCARD SEQUENCES` on a direct connection, the shim

@@ -300,14 +300,15 @@ impl Model {
         Ok(())
     }
 
-    /// Replaces the server as often as it crashes.
+    /// Replaces the server as often as it crashes. Every retry loop must yield: while the runtime shuts down, requests
+    /// fail at once, and a seed that is still running would block the shutdown forever.
     async fn ingest_lineage(&mut self, server_index: usize, branch: BranchId, lsn: Lsn) -> Result<Branch> {
         loop {
             if self.servers[server_index].node.link.has_crashed() {
                 self.replace_server(server_index);
             }
             match self.servers[server_index].ingest_lineage(&self.logs, branch, lsn).await {
-                Err(error) if error.is_retryable() => {}
+                Err(error) if error.is_retryable() => tokio::task::yield_now().await,
                 result => return result,
             }
         }
@@ -320,7 +321,7 @@ impl Model {
         for (chunk, class) in keys.chunks(40).zip(classes.into_iter().cycle().skip(lsn.0 as usize % 4)) {
             let values = loop {
                 match self.ingest_lineage(server_index, branch, lsn).await?.read_values(chunk, lsn, class).await {
-                    Err(error) if error.is_retryable() => {}
+                    Err(error) if error.is_retryable() => tokio::task::yield_now().await,
                     result => break result?,
                 }
             };
