@@ -321,6 +321,8 @@ Two slow recoveries were no violations, and are not fixed:
 |One machine|b00d7d7|201|36, of which 34 during swaps: 26 at the planned step, and 8 at the next|14,207|33|0|
 |One machine|b00d7d7|202|69, with a standby|77,252|5|0|
 |One machine|b00d7d7|203|49, of storage|110,304|6|0|
+|One machine|ac82a66|201|36, as above|16,800|33|0|
+|One machine|ac82a66|206|65: disks, fsyncs and splits|80,851|1|0|
 
 The count of long reads across a swap is an upper bound, because the first read need only precede the swap's end. The
 exception for consumers on a corrupted host matches a time interval and any error code, which is broader than necessary.
