@@ -24,8 +24,7 @@ page also writes a record, and at 12,000 TPS another session flushes every 83 µ
 |Wait only in known SQL functions|Misses extensions that call `XLogFlush`|
 |Skip the wait if the last record is a pruning on access or a hint|Chosen. Its header is in the WAL buffers, and an unreadable header still waits|
 
-The last record can hide an earlier flushed message, as it could before. `pg_logical_emit_message` with `flush` therefore waits by itself.
-An extension that flushes without an XID, and then prunes a page in the same transaction, still commits without waiting for its record.
+The last record can hide an earlier flushed one, so [each explicit flush now waits by itself](pipelined-commit.md#explicit-flushes).
 
 |Commit|Gateway, reads/s|Its p99, ms|Direct, reads/s|Its p99, ms|
 |---|---|---|---|---|

@@ -83,6 +83,22 @@ One run of the `PREPARE TRANSACTION` case hung. The likely cause: the command fi
 wait event, so the test never saw it reach its flush. That wait was redundant, because the command's own flush covers the
 earlier WAL. Removing it also saves a round trip.
 
+## Explicit flushes
+
+A transaction without an XID waited only if its last record was flushed and was no pruning. An extension that called
+`XLogFlush` and then read a table therefore ended before the quorum had its record. A test with two paused log servers
+showed the same for a rollback after the flush, `pg_switch_wal`, `CHECKPOINT`, and polling of `GetFlushRecPtr`.
+
+|Option|Verdict|
+|---|---|
+|Wait at commit unless `pgWalUsage` counts exactly one record, a pruning|Sound at commit, but a query that prunes two pages waits again|
+|Read the transaction's records from the WAL|A record without an XID does not name its process|
+|Any other check at commit|Misses a rollback, a result that is sent inside the transaction, and a background worker without a transaction|
+|Wait inside the flushing call|Chosen. It is stock PostgreSQL's contract, and costs readers nothing|
+
+The wrappers go into the table of built-in functions, and into a library's imports when PostgreSQL loads it. The shim sees
+that by replacing `dlopen`. The check of the last record remains for calls that bypass the imports.
+
 ## What remains
 
 A commit wakes the agent's writer, two log servers, the writer again and the backend; log-commit-path.md has the timeline.

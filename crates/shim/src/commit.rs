@@ -67,7 +67,7 @@ fn ensure_committed(last_record_end: Lsn) {
         // A transaction that only sends a notification gets its XID after the pre-commit callbacks.
         CurrentProcess.flush_wal(last_record_end);
     } else if pipeline::is_enabled() {
-        // A transaction without an XID can have flushed a record of its own, such as a logical message.
+        // A flush that bypassed `explicit_flush`, as JIT-inlined code does, can cover a transaction without an XID.
         let mut timeline = 0;
         // SAFETY: a process that has written WAL is not in recovery.
         let is_flushed = unsafe { sys::GetFlushRecPtr(&mut timeline) } >= last_record_end.0;

@@ -7,20 +7,17 @@
 
 use std::ptr;
 
-use branchline_compute_shared::Backend;
-use branchline_types::{Lsn, Result};
+use branchline_types::Result;
 
 use crate::interception::builtins::intercept_builtins;
 use crate::interception::{Call, Interception, define_interceptions};
-use crate::postgres::{CurrentProcess, is_in_recovery, sys};
+use crate::postgres::{is_in_recovery, sys};
 use crate::startup::get_server;
 
 static BUILTINS: &[Interception] = define_interceptions! {
     hide_pending_commit => [pg_xact_commit_timestamp, pg_xact_commit_timestamp_origin],
     wait_for_last_commit => [pg_last_committed_xact],
     limit_flush_lsn => [pg_current_wal_flush_lsn],
-    flush_origin_progress => [pg_replication_origin_progress],
-    wait_for_flushed_message => [pg_logical_emit_message_bytea, pg_logical_emit_message_text],
 };
 
 pub fn install_hooks() -> Result<()> {
@@ -61,24 +58,4 @@ fn wait_for_last_commit(call: Call) -> usize {
 
 fn limit_flush_lsn(call: Call) -> usize {
     call.run_original().min(get_server().get_committed_lsn().0 as usize)
-}
-
-/// With `flush`, the function promises that the commit behind its result is durable.
-fn flush_origin_progress(call: Call) -> usize {
-    let progress = call.run_original();
-    // SAFETY: the function is strict, and its second argument is a Boolean.
-    if unsafe { *call.locate_sql_argument(1) } != 0 && !is_in_recovery() {
-        CurrentProcess.flush_wal(CurrentProcess.get_wal_position());
-    }
-    progress
-}
-
-/// With `flush` and without `transactional`, the function promises that the message is durable when it returns.
-fn wait_for_flushed_message(call: Call) -> usize {
-    let end_lsn = call.run_original();
-    // SAFETY: the function is strict, and its first and fourth arguments are Booleans.
-    if unsafe { *call.locate_sql_argument(0) == 0 && *call.locate_sql_argument(3) != 0 } {
-        CurrentProcess.flush_wal(Lsn(end_lsn as u64));
-    }
-    end_lsn
 }

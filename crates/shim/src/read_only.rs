@@ -244,9 +244,9 @@ fn restrict_libraries() -> std::io::Result<()> {
     for library in list_loaded_objects() {
         if !visited_addresses.contains(&library.base_address) && library.is_extension() {
             if PAGE_WRITING_SYMBOLS.iter().any(|symbol| library.has_import(symbol)) {
-                library.intercept_imports(RECOVERY_IMPORTS)?;
+                library.intercept_imports(RECOVERY_IMPORTS, &[])?;
             }
-            library.intercept_imports(WRITING_IMPORTS)?;
+            library.intercept_imports(WRITING_IMPORTS, crate::explicit_flush::IMPORTS)?;
         }
         visited_addresses.insert(library.base_address);
     }

@@ -13,6 +13,7 @@ use tokio_postgres::Client;
 
 use crate::admission::build_wait_loop;
 use crate::harness::{Signal, TIMEOUT, TestCluster, connect_to_uri, wait_until};
+use crate::server_library::compile_server_library;
 
 const FLUSH_WAIT_EVENTS: &str = "'WalSync', 'WALWrite'";
 const PIPELINED_WAIT_EVENTS: &str = "'SyncRep'";
@@ -205,4 +206,39 @@ async fn flushed_message_waits_for_the_quorum_and_a_query_that_pruned_does_not()
     let statements = [(&reader, reader_sql.as_str()), (&emitter, &emitter_sql)];
     let outcome = observe_without_quorum(&cluster, &statements, &observer_sql, &build_lock_check(3)).await;
     assert_eq!(outcome, ("f".to_owned(), vec![true, true]));
+}
+
+#[tokio::test]
+async fn flush_without_an_xid_waits_for_the_quorum_although_a_query_prunes_afterwards() {
+    let cluster = start_with_tables("autovacuum=off").await;
+    let directory = create_postgres_temp_directory().unwrap();
+    let source_path = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/flushing_library.c");
+    let library = compile_server_library(&source_path, directory.path());
+    let definition = format!("CREATE FUNCTION flush_message(text) RETURNS void LANGUAGE c AS '{}'", library.display());
+    cluster.run_sql("shop", &definition).await;
+    let mut unsafe_flushes = Vec::new();
+    for (flush, transaction_end) in [
+        ("SELECT flush_message('XLogFlush')", "COMMIT"),
+        ("SELECT flush_message('XLogFlush')", "ROLLBACK"),
+        ("SELECT flush_message('LogLogicalMessage')", "COMMIT"),
+        ("SELECT flush_message('RequestXLogSwitch')", "COMMIT"),
+        ("SELECT flush_message('pg_switch_wal')", "COMMIT"),
+        ("SELECT flush_message('RequestCheckpoint')", "COMMIT"),
+        ("SELECT flush_message('GetFlushRecPtr')", "COMMIT"),
+        ("SELECT flush_message('none'), pg_switch_wal()", "COMMIT"),
+        ("SELECT flush_message('none'); CHECKPOINT", "COMMIT"),
+    ] {
+        let dead_rows = "TRUNCATE orders; INSERT INTO orders SELECT generate_series(1, 226); DELETE FROM orders";
+        let start_lsn = cluster.run_sql("shop", &format!("{dead_rows}; SELECT pg_current_wal_insert_lsn()")).await;
+        let session = open_session(&cluster).await;
+        let pid = session.pid;
+        let sql = format!("BEGIN; {flush}; SELECT FROM orders; {transaction_end}; SELECT pg_advisory_lock({pid})");
+        let wait_for_write = build_wait_loop(&format!("pg_current_wal_lsn() > '{start_lsn}'"));
+        let observer_sql = format!("{wait_for_write}; SELECT pg_sleep(0.3)");
+        let has_ended = format!("EXISTS (SELECT FROM pg_locks WHERE locktype = 'advisory' AND objid = {pid})");
+        let (value, results) = observe_without_quorum(&cluster, &[(&session, &sql)], &observer_sql, &has_ended).await;
+        assert_eq!(results, [true], "{sql}");
+        unsafe_flushes.extend((value != "f").then_some((flush, transaction_end)));
+    }
+    assert_eq!(unsafe_flushes, []);
 }

@@ -88,14 +88,21 @@ impl LoadedObject {
         self.find_pointers(find_symbol(symbol)).next().is_some()
     }
 
-    pub fn intercept_imports(&self, interceptions: &'static [Interception]) -> io::Result<()> {
+    /// The object already has the wrappers of `installed`. A new wrapper of the same function calls the installed one.
+    pub fn intercept_imports(
+        &self,
+        interceptions: &'static [Interception],
+        installed: &[Interception],
+    ) -> io::Result<()> {
         let mut replacements = Vec::new();
         for interception in interceptions {
-            let function_address = find_symbol(interception.symbol);
+            let inner = installed.iter().find(|inner| inner.symbol == interception.symbol);
+            let function_address =
+                inner.map_or_else(|| find_symbol(interception.symbol), |inner| inner.wrapper as usize);
             interception.original_address.store(function_address, Relaxed);
             replacements.extend(self.find_pointers(function_address).map(|address| (address, interception)));
         }
-        self.install_wrappers(&replacements)
+        if replacements.is_empty() { Ok(()) } else { self.install_wrappers(&replacements) }
     }
 
     /// Each address in `replacements` is that of a pointer in this object to the intercepted function.

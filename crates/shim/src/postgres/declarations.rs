@@ -13,6 +13,7 @@ declare_postgres_interface! {
 
     constants {
         Anum_pg_proc_probin: AttrNumber = 27;
+        CMDTAG_CHECKPOINT: CommandTag = 48;
         FirstGenbkiObjectId: Oid = 10000;
         FrozenTransactionId: TransactionId = 2;
         GUC_ACTION_SAVE: GucAction = 2;

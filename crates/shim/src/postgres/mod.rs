@@ -148,6 +148,13 @@ pub fn get_wait_event() -> u32 {
     unsafe { read_global!(my_wait_event_info).read_volatile() }
 }
 
+/// Returns once the quorum has the WAL up to `lsn`, which PostgreSQL has written. No signal interrupts it.
+pub fn wait_for_commit(lsn: Lsn) {
+    if let Err(error) = get_server().wait_for_commit(lsn) {
+        raise_error(sys::PANIC, IO_ERROR, format!("the log did not commit {lsn}: {error}"));
+    }
+}
+
 pub struct CurrentProcess;
 
 impl Backend for CurrentProcess {
@@ -166,10 +173,8 @@ impl Backend for CurrentProcess {
         // SAFETY: a process that accesses a relation holds no WAL lock.
         unsafe { sys::XLogFlush(lsn.0) };
         // This waits only if commits are pipelined, or if the flush somehow bypassed the shim.
-        if !is_in_recovery()
-            && let Err(error) = get_server().wait_for_commit(lsn)
-        {
-            raise_error(sys::PANIC, IO_ERROR, format!("the log did not commit {lsn}: {error}"));
+        if !is_in_recovery() {
+            wait_for_commit(lsn);
         }
     }
 
