@@ -2,80 +2,54 @@
 
 use std::collections::{HashMap, HashSet};
 use std::net::IpAddr;
-use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
-use branchline_log::LogClient;
-use branchline_metadata::records::{
-    BranchRecord, ComputeRecord, ComputeSpec, ComputeStatusRecord, DatabaseRecord, EndpointRecord,
-};
-use branchline_metadata::{Change, Record, TableCache, Transaction};
+use branchline_metadata::records::{ComputeRecord, ComputeSpec, ComputeStatusRecord};
+use branchline_metadata::{Change, Record, Transaction};
 use branchline_node::NodeContext;
-use branchline_page_protocol::{StartState, fetch_start_state};
-use branchline_runtime::{PostgresInstallation, install_postgres};
-use branchline_types::{BranchId, ComputeId, DatabaseId, Error, Lsn, Result, ResultExt};
+use branchline_types::{BranchId, ComputeId, DatabaseId, Error, Result};
 use parking_lot::Mutex;
 use tokio_util::task::TaskTracker;
 use tracing::Instrument;
 
 use crate::cache_memory::CacheMemory;
+use crate::cluster_client::ClusterClient;
 use crate::compute::Compute;
-use crate::directory::{ServerDirectory, reset_directory};
-use crate::hot_set::WarmingWindows;
-use crate::installation::check_installation;
+use crate::config::Config;
+use crate::directory::DirectoryAllocator;
+use crate::hot_set::WarmingService;
+use crate::installation::Installations;
 use crate::isolation::{PortAllocator, UserAllocator};
 use crate::local_versions::VersionRegistry;
 use crate::metrics::Metrics;
 use crate::primary::Primary;
 use crate::role::Assignment;
-use crate::routes::RouteTable;
+use crate::server_factory::{ServerFactory, ServerSpec};
 use crate::server_logs::ServerLogs;
 use crate::start_queue::StartQueue;
 use crate::storage_probes::StorageProbes;
+use crate::supervisor::Supervisor;
 use crate::unlogged::StagingRegistry;
-use crate::{Config, run_blocking};
 
 /// How long a call waits for a starting server.
 const SERVER_WAIT_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub struct Agent {
-    pub context: NodeContext,
-    pub log: LogClient,
-    pub metrics: Metrics,
-    pub cache_memory: CacheMemory,
-    pub server_logs: ServerLogs,
-    pub start_queue: StartQueue,
-    pub warming_windows: Arc<WarmingWindows>,
-    pub routes: RouteTable,
+    pub cluster: Arc<ClusterClient>,
+    pub servers: ServerFactory,
     pub storage_probes: StorageProbes,
-    pub unlogged_stagings: StagingRegistry,
-    pub local_versions: VersionRegistry,
-    pub databases: TableCache<DatabaseRecord>,
-    pub branches: TableCache<BranchRecord>,
-    pub endpoints: TableCache<EndpointRecord>,
-    pub assignments: TableCache<ComputeRecord>,
-    pub default_installation: PostgresInstallation,
-    /// The interface on which PostgreSQL servers listen.
-    pub listen_address: IpAddr,
-    pub ports: PortAllocator,
-    /// Without TLS the agent is on loopback, possibly in a container that has few user IDs, and its servers share one.
-    pub users: Option<UserAllocator>,
-    servers_directory: PathBuf,
     /// Includes computes that are still stopping.
     computes: Mutex<HashMap<ComputeId, Arc<Compute>>>,
     supervisors: TaskTracker,
-    accepted_programs: tokio::sync::Mutex<HashSet<(SystemTime, PathBuf)>>,
 }
 
 impl Agent {
     pub async fn start(context: NodeContext, listen_address: IpAddr, config: Config) -> Result<Arc<Self>> {
-        let servers_directory = context.data_directory.join("servers");
-        reset_directory(&servers_directory)?;
-        let default_installation = match &config.postgres_directory {
-            Some(path) => PostgresInstallation::open_directory(path)?,
-            None => run_blocking(install_postgres).await?,
-        };
+        // Without TLS the agent is on loopback, possibly in a container that has few user IDs, and its servers share one.
+        let users = context.tls.is_some().then(UserAllocator::new);
+        let directories = Arc::new(DirectoryAllocator::new(context.data_directory.join("servers"), users)?);
+        let installations = Installations::new(config.postgres_directory.as_deref(), directories.clone()).await?;
         let metadata = &context.metadata;
         for status in metadata.list_records::<ComputeStatusRecord>(&()).await? {
             if status.node == context.name {
@@ -83,74 +57,36 @@ impl Agent {
                 metadata.commit_transaction(deletion).await?;
             }
         }
-        let log = LogClient::start(&context).await?;
+        let cluster = Arc::new(ClusterClient::connect(context.clone()).await?);
         let metrics = Metrics::register(&mut context.metrics.lock());
-        let shard_maps = metadata.watch_table().await?;
-        let agent = Self {
-            metrics,
-            storage_probes: StorageProbes::new(log.clone(), context.rpc.clone(), shard_maps.clone()),
+        let servers = ServerFactory {
+            cluster: cluster.clone(),
+            installations,
             cache_memory: CacheMemory::new(config.cache_memory_megabytes),
             server_logs: ServerLogs::default(),
             start_queue: StartQueue::new(std::thread::available_parallelism()?.get()),
-            warming_windows: Arc::new(WarmingWindows::new(context.issue_node_credential())),
-            routes: RouteTable { shard_maps, nodes: log.get_nodes().clone() },
+            warming: WarmingService::new(context.clone(), cluster.records.endpoints.clone(), &metrics),
             unlogged_stagings: StagingRegistry::default(),
-            local_versions: VersionRegistry::default(),
-            databases: metadata.watch_table().await?,
-            branches: metadata.watch_table().await?,
-            endpoints: metadata.watch_table().await?,
-            assignments: metadata.watch_table().await?,
-            ports: PortAllocator::new(listen_address, config.server_ports.clone()),
-            users: context.tls.is_some().then(UserAllocator::new),
-            log,
-            context,
-            default_installation,
+            local_versions: VersionRegistry::new(cluster.clone(), directories.clone()),
+            directories,
             listen_address,
-            servers_directory,
+            ports: PortAllocator::new(listen_address, config.server_ports),
+            metrics,
+        };
+        let storage_probes =
+            StorageProbes::new(cluster.log.clone(), context.rpc.clone(), cluster.routes.shard_maps.clone());
+        Ok(Arc::new(Self {
+            cluster,
+            servers,
+            storage_probes,
             computes: Mutex::default(),
             supervisors: TaskTracker::new(),
-            accepted_programs: Default::default(),
-        };
-        if let Some(path) = &config.postgres_directory {
-            agent.open_installation(path).await?;
-        }
-        Ok(Arc::new(agent))
-    }
-
-    /// Checks the build, unless it has passed since its last modification.
-    pub async fn open_installation(&self, directory: &Path) -> Result<PostgresInstallation> {
-        let installation = PostgresInstallation::open_directory(directory)?;
-        let path = installation.get_program_path("postgres");
-        let program = (path.metadata()?.modified()?, path);
-        let mut accepted_programs = self.accepted_programs.lock().await;
-        if !accepted_programs.contains(&program) {
-            let (installation, directory) = (installation.clone(), self.create_server_directory()?);
-            run_blocking(move || check_installation(&installation, &directory)).await?;
-            accepted_programs.insert(program);
-        }
-        Ok(installation)
-    }
-
-    pub fn create_server_directory(&self) -> Result<ServerDirectory> {
-        ServerDirectory::create(&self.servers_directory)
-    }
-
-    /// Returns the cache size of the branch's next production server.
-    pub fn get_cache_bytes(&self, branch: BranchId) -> Option<u64> {
-        let database = self.databases.get_record(&branch.get_database())?;
-        Some(self.branches.get_record(&branch)?.cache_bytes.unwrap_or(database.cache_bytes))
-    }
-
-    pub async fn fetch_start_state(&self, branch: BranchId, lsn: Lsn) -> Result<StartState> {
-        let credential = self.context.issue_node_credential();
-        let fetch_state = move |routes: &_| fetch_start_state(routes, &credential, branch, lsn);
-        let result = self.routes.call_page_servers(branch.get_database(), fetch_state).await;
-        result.add_context(|| format!("reading the state of branch {branch} at {lsn}"))
+        }))
     }
 
     /// Starts and stops computes as their records change. It never returns.
     pub async fn follow_assignments(self: &Arc<Self>) {
-        let mut changes = self.assignments.subscribe_changes();
+        let mut changes = self.cluster.records.assignments.subscribe_changes();
         while let Some(change) = changes.recv().await {
             match change {
                 Change::Put(record) => self.apply_record(record.branch, Some(&record)),
@@ -162,22 +98,24 @@ impl Agent {
     fn apply_record(self: &Arc<Self>, branch: BranchId, record: Option<&ComputeRecord>) {
         let mut computes = self.computes.lock();
         for compute in computes.values().filter(|compute| compute.branch == branch) {
-            compute.set_assignment(Assignment::from_record(record, compute.spec.id));
+            compute.set_assignment(Assignment::from_record(record, compute.id));
         }
         let Some(record) = record else { return };
-        let is_new = |spec: &&ComputeSpec| spec.node == self.context.name && !computes.contains_key(&spec.id);
+        let is_new = |spec: &&ComputeSpec| spec.node == self.cluster.context.name && !computes.contains_key(&spec.id);
         let new_specs: Vec<_> = record.iterate_specs().filter(is_new).collect();
         for spec in new_specs {
-            let (compute, requests) =
-                Compute::new(branch, spec.clone(), Assignment::from_record(Some(record), spec.id));
+            let (compute, requests) = Compute::new(branch, spec.id, Assignment::from_record(Some(record), spec.id));
             let compute = Arc::new(compute);
             computes.insert(spec.id, compute.clone());
             let agent = self.clone();
             let is_standing = record.standby.as_ref() == Some(spec);
-            let versions = is_standing.then(|| self.local_versions.follow_branch(self, branch));
+            let versions = is_standing.then(|| self.servers.local_versions.follow_branch(branch));
+            let server_spec = ServerSpec { branch, compute: spec.clone(), ignored_settings: Default::default() };
             let supervise = async move {
-                compute.supervise_servers(&agent, requests, versions).await;
-                agent.computes.lock().remove(&compute.spec.id);
+                let Agent { cluster, servers: factory, storage_probes, .. } = &*agent;
+                let supervisor = Supervisor { compute: &compute, spec: server_spec, factory, cluster, storage_probes };
+                supervisor.supervise_servers(requests, versions).await;
+                agent.computes.lock().remove(&compute.id);
             };
             self.supervisors.spawn(supervise.instrument(tracing::info_span!("compute", %branch, id = %spec.id)));
         }
@@ -195,7 +133,8 @@ impl Agent {
     }
 
     pub fn find_compute(&self, id: ComputeId) -> Result<Arc<Compute>> {
-        let build_error = || Error::unavailable(format!("node {} does not run compute {id}", self.context.name));
+        let build_error =
+            || Error::unavailable(format!("node {} does not run compute {id}", self.cluster.context.name));
         self.computes.lock().get(&id).cloned().ok_or_else(build_error)
     }
 
@@ -204,7 +143,7 @@ impl Agent {
         let computes: Vec<_> =
             self.computes.lock().values().filter(|compute| compute.branch == branch).cloned().collect();
         let build_error =
-            || Error::unavailable(format!("node {} runs no server of branch {branch}", self.context.name));
+            || Error::unavailable(format!("node {} runs no server of branch {branch}", self.cluster.context.name));
         if computes.is_empty() {
             return Err(build_error());
         }

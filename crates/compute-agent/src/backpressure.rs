@@ -6,15 +6,16 @@
 //! current answers: a shard that does not answer imposes no limit, since its WAL is safe in the log.
 
 use std::collections::{BTreeSet, HashMap, VecDeque};
-use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
+use branchline_rpc::RpcClient;
 use branchline_rpc::calls::page_server::{GetIngestStatus, IngestStatus};
 use branchline_types::{BranchId, Lsn, NodeName, ShardId};
 use futures::future::join_all;
 
-use crate::agent::Agent;
+use crate::cluster_client::ClusterClient;
+use crate::metrics::Metrics;
+use crate::routes::RouteTable;
 use crate::status::StatusPublisher;
 use crate::writer::WalWriter;
 
@@ -38,37 +39,6 @@ const ARCHIVE_POLICY: LagPolicy =
 const MIN_RATE_FRACTION: f64 = 0.5;
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 const POLL_TIMEOUT: Duration = Duration::from_millis(500);
-/// Unused allowance accumulates for this long, so a writer below the limit never waits.
-const MAX_BURST: Duration = Duration::from_millis(50);
-
-/// Bytes of WAL per second, or zero for no limit.
-#[derive(Default)]
-pub struct RateLimit(AtomicU64);
-
-/// Spaces appends so that they obey a limit.
-pub struct Pacer {
-    limit: Arc<RateLimit>,
-    next_append_time: Instant,
-}
-
-impl Pacer {
-    pub fn new(limit: Arc<RateLimit>) -> Self {
-        Self { limit, next_append_time: Instant::now() }
-    }
-
-    /// Returns how long the next append must wait, if at all.
-    pub fn get_delay(&self) -> Option<Duration> {
-        self.next_append_time.checked_duration_since(Instant::now())
-    }
-
-    pub fn record_append(&mut self, byte_count: usize) {
-        let bytes_per_second = self.limit.0.load(Ordering::Relaxed);
-        if bytes_per_second > 0 {
-            let cost = Duration::from_secs_f64(byte_count as f64 / bytes_per_second as f64);
-            self.next_append_time = self.next_append_time.max(Instant::now() - MAX_BURST) + cost;
-        }
-    }
-}
 
 /// Recent LSNs of one consumer, oldest first.
 #[derive(Default)]
@@ -109,14 +79,14 @@ fn describe_cause(node: &NodeName, status: &IngestStatus) -> String {
     }
 }
 
-async fn poll_shards(agent: &Agent, branch: BranchId) -> Vec<(NodeName, IngestStatus)> {
-    let map = agent.routes.shard_maps.get_record(&branch.get_database());
+async fn poll_shards(rpc: &RpcClient, routes: &RouteTable, branch: BranchId) -> Vec<(NodeName, IngestStatus)> {
+    let map = routes.shard_maps.get_record(&branch.get_database());
     let nodes: BTreeSet<_> = map.iter().flat_map(|map| &map.shards).map(|shard| &shard.node).collect();
     let poll_node = |name: &NodeName| {
-        let node = agent.routes.nodes.get_record(name);
+        let node = routes.nodes.get_record(name);
         async move {
             let (node, request) = (node?, GetIngestStatus { branch });
-            let statuses = agent.context.rpc.send_call(&node.control_address, &request, POLL_TIMEOUT).await.ok()?;
+            let statuses = rpc.send_call(&node.control_address, &request, POLL_TIMEOUT).await.ok()?;
             Some(statuses.into_iter().map(move |status| (node.name.clone(), status)))
         }
     };
@@ -124,7 +94,13 @@ async fn poll_shards(agent: &Agent, branch: BranchId) -> Vec<(NodeName, IngestSt
 }
 
 /// Never returns.
-pub async fn regulate_writer(agent: &Agent, branch: BranchId, writer: &WalWriter, status: &StatusPublisher) {
+pub async fn regulate_writer(
+    cluster: &ClusterClient,
+    metrics: &Metrics,
+    branch: BranchId,
+    writer: &WalWriter,
+    status: &StatusPublisher,
+) {
     status.set_backpressure(None);
     let mut histories = HashMap::<ShardId, ProgressHistory>::new();
     let mut archive_history = ProgressHistory::default();
@@ -133,7 +109,7 @@ pub async fn regulate_writer(agent: &Agent, branch: BranchId, writer: &WalWriter
     loop {
         tokio::time::sleep(POLL_INTERVAL).await;
         let committed_lsn = writer.get_committed_position().lsn;
-        let archived_lsn = agent.log.get_archived_cursor(branch).get_lsn().max(writer.get_start().lsn);
+        let archived_lsn = cluster.log.get_archived_cursor(branch).get_lsn().max(writer.get_start().lsn);
         let archive_limit = archive_history.compute_limit(&ARCHIVE_POLICY, Instant::now(), archived_lsn, committed_lsn);
         let archive_limit = archive_limit.map(|limit| (limit, "the WAL archive is behind the log".to_owned()));
         // Polling starts well before limiting, so that rates are known by then. A light writer rarely polls.
@@ -144,7 +120,7 @@ pub async fn regulate_writer(agent: &Agent, branch: BranchId, writer: &WalWriter
             histories.clear();
             continue;
         }
-        let shards = poll_shards(agent, branch).await;
+        let shards = poll_shards(&cluster.context.rpc, &cluster.routes, branch).await;
         let (time, committed_lsn) = (Instant::now(), writer.get_committed_position().lsn);
         histories.retain(|id, _| shards.iter().any(|(_, shard)| shard.shard == *id));
         min_ingested_lsn = shards.iter().map(|(_, shard)| shard.ingested_lsn).min().unwrap_or(min_ingested_lsn);
@@ -158,14 +134,14 @@ pub async fn regulate_writer(agent: &Agent, branch: BranchId, writer: &WalWriter
             Some((limit?, describe_cause(node, shard)))
         });
         let (bytes_per_second, cause) = limits.chain(archive_limit).min().unzip();
-        writer.get_rate_limit().0.store(bytes_per_second.unwrap_or(0), Ordering::Relaxed);
+        writer.get_rate_limit().set_limit(bytes_per_second);
         match &cause {
             Some(cause) if !is_limited => tracing::warn!(bytes_per_second, cause, "limiting the WAL rate"),
             None if is_limited => tracing::info!("the WAL rate is no longer limited"),
             _ => {}
         }
         is_limited = cause.is_some();
-        agent.metrics.backpressure_seconds.inc_by(if is_limited { POLL_INTERVAL.as_secs_f64() } else { 0.0 });
+        metrics.backpressure_seconds.inc_by(if is_limited { POLL_INTERVAL.as_secs_f64() } else { 0.0 });
         status.set_backpressure(cause);
     }
 }

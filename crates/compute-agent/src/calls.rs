@@ -14,10 +14,13 @@ use branchline_types::{Error, Result};
 use tokio::time::timeout;
 
 use crate::agent::Agent;
-use crate::compute::{STOP_POLL_INTERVAL, StandbyRequest};
+use crate::compute::StandbyRequest;
+use crate::owner_role::{create_owner_role, revoke_stale_login};
 use crate::role::Assignment;
 use crate::server::Server;
 use crate::subscriptions::{disable_subscriptions, list_subscriptions, stop_workers};
+use crate::superuser_password::apply_password_rotation;
+use crate::supervisor::STOP_POLL_INTERVAL;
 use crate::switchover::attempt_switch;
 use crate::{initialize, trial_server};
 
@@ -38,35 +41,45 @@ async fn fence_writes(server: &Server, route_version: u64, open_transaction_time
 
 pub fn build_routes(agent: &Arc<Agent>) -> Router {
     RpcRouter::new(agent.clone())
-        .add_handler(|agent, request: GetWriterCommit| async move { Ok(agent.log.get_writer_commit(&request)) })
-        .add_handler(
-            |agent, InitializeBranch { branch }| async move { initialize::initialize_branch(&agent, branch).await },
-        )
+        .add_handler(|agent, request: GetWriterCommit| async move { Ok(agent.cluster.log.get_writer_commit(&request)) })
+        .add_handler(|agent, InitializeBranch { branch }| async move {
+            initialize::initialize_branch(
+                &agent.cluster,
+                &agent.servers.directories,
+                &agent.servers.installations.default,
+                branch,
+            )
+            .await
+        })
         .add_handler(|agent, ValidateSettings { settings }| async move {
-            trial_server::validate_settings(&agent, &settings).await
+            trial_server::validate_settings(&agent.servers.directories, &agent.servers.installations.default, &settings)
+                .await
         })
         .add_handler(|agent, WriteTimeBarrier { branch, time }| async move {
             agent.get_primary(branch).await?.write_time_barrier(time).await
         })
         .add_handler(|agent, call| async move { Ok(agent.storage_probes.find_storage_fault(call).await) })
-        .add_handler(|agent, call| async move { Ok(agent.server_logs.read_lines(call)) })
+        .add_handler(|agent, call| async move { Ok(agent.servers.server_logs.read_lines(call)) })
         .add_handler(|agent, ListRoleMemberships { branch, role }| async move {
             agent.get_primary(branch).await?.server.admin.list_role_memberships(&role).await
         })
         .add_handler(|agent, GetRoleVerifier { branch, role }| async move {
             let server = &agent.get_primary(branch).await?.server;
             if role == BRANCH_OWNER_ROLE {
-                crate::owner_role::revoke_stale_login(&agent, branch, server).await?;
+                revoke_stale_login(&agent.cluster.records, branch, server).await?;
             }
-            if agent.databases.get_record(&branch.get_database()).is_some_and(|database| database.superuser == role) {
-                crate::endpoint_state::apply_password_rotation(&agent, branch, &server.admin).await?;
+            let database = agent.cluster.records.databases.get_record(&branch.get_database());
+            if database.is_some_and(|database| database.superuser == role) {
+                apply_password_rotation(&agent.cluster.records, branch, &server.admin).await?;
             }
             server.admin.get_role_verifier(&role).await
         })
         .add_handler(|agent, RevokeStaleLogin { branch }| async move {
-            crate::owner_role::revoke_stale_login(&agent, branch, &agent.get_primary(branch).await?.server).await
+            revoke_stale_login(&agent.cluster.records, branch, &agent.get_primary(branch).await?.server).await
         })
-        .add_handler(|agent, call| async move { crate::owner_role::create_owner_role(&agent, call).await })
+        .add_handler(|agent, call: CreateOwnerRole| async move {
+            create_owner_role(&agent.cluster.records, &agent.get_primary(call.branch).await?.server, call).await
+        })
         .add_handler(|agent, FenceRoute { branch, endpoint, min_version }| async move {
             agent.get_primary(branch).await?.server.shared.set_min_route_version(&endpoint, min_version)
         })
@@ -88,7 +101,7 @@ pub fn build_routes(agent: &Arc<Agent>) -> Router {
             Ok(timeout(STOP_POLL_INTERVAL, compute.wait_until_stopped()).await.is_ok())
         })
         .add_handler(|agent, CheckInstallation { directory }| async move {
-            agent.open_installation(&directory).await.map(drop)
+            agent.servers.installations.open_installation(&directory).await.map(drop)
         })
         .add_handler(|agent, ProbePrimary { compute }| async move {
             let Ok(primary) = agent.find_compute(compute).and_then(|compute| compute.get_primary()) else {
@@ -96,12 +109,15 @@ pub fn build_routes(agent: &Arc<Agent>) -> Router {
             };
             Ok(timeout(PROBE_TIMEOUT, primary.server.admin.probe_postmaster()).await == Ok(Ok(())))
         })
-        .add_handler(|agent, call| async move { agent.unlogged_stagings.stage_pages(call).await })
+        .add_handler(|agent, call| async move { agent.servers.unlogged_stagings.stage_pages(call).await })
         .add_handler(|agent, PublishServerState { compute }| async move {
             let compute = agent.find_compute(compute)?;
-            compute.get_primary()?.publish_state(&agent, compute.branch).await
+            compute.get_primary()?.publish_state(&agent.cluster.context, &agent.servers.metrics, compute.branch).await
         })
-        .add_handler(|agent, call| async move { attempt_switch(&agent, call).await })
+        .add_handler(|agent, call: AttemptSwitch| async move {
+            let compute = agent.find_compute(call.compute)?;
+            attempt_switch(&agent.cluster.context.rpc, &agent.cluster.records.assignments, &compute, call).await
+        })
         .add_handler(|agent, GetStandbyStatus { compute, head_lsn }| async move {
             agent.find_compute(compute)?.call_standby(|reply| StandbyRequest::GetStatus(head_lsn, reply)).await
         })
@@ -119,6 +135,6 @@ pub fn build_routes(agent: &Arc<Agent>) -> Router {
         .add_handler(|agent, call: PromoteStandby| async move {
             agent.find_compute(call.compute)?.call_standby(|reply| StandbyRequest::Promote(call, reply)).await
         })
-        .into_routes(&agent.context.cluster_secret)
+        .into_routes(&agent.cluster.context.cluster_secret)
         .merge(crate::endpoint_state::build_routes(agent))
 }

@@ -23,7 +23,8 @@ use branchline_types::{Lsn, Result, ResultExt};
 use rustix::fs::{Mode, OFlags, ResolveFlags, openat2};
 use walkdir::WalkDir;
 
-use crate::postmaster::confine_command;
+use crate::confinement::confine_command;
+use crate::isolation::UserAllocator;
 
 /// The socket directory, relative to the data directory.
 pub const SOCKET_DIRECTORY: &str = "../socket";
@@ -53,7 +54,7 @@ const DATA_SUBDIRECTORIES: [&str; 20] = [
 ];
 
 /// Leaves `path` as an empty directory.
-pub fn reset_directory(path: &Path) -> Result<()> {
+fn reset_directory(path: &Path) -> Result<()> {
     match std::fs::remove_dir_all(path) {
         Err(error) if error.kind() != ErrorKind::NotFound => Err(error),
         _ => create_private_directory(path),
@@ -73,6 +74,30 @@ pub fn get_socket_path(socket_directory: &File, port: u16) -> String {
 /// Returns the path, relative to the data directory, of the current timeline's segment that contains `lsn`.
 pub fn format_segment_path(control: &ControlFile, lsn: Lsn) -> String {
     format!("pg_wal/{}", control.segment_size.format_file_name(control.checkpoint.timeline, lsn))
+}
+
+/// Provides each server's directory and operating-system user.
+pub struct DirectoryAllocator {
+    parent: PathBuf,
+    /// Without it, all servers share the PostgreSQL user.
+    users: Option<UserAllocator>,
+}
+
+impl DirectoryAllocator {
+    /// Deletes the contents of `parent`.
+    pub fn new(parent: PathBuf, users: Option<UserAllocator>) -> Result<Self> {
+        reset_directory(&parent)?;
+        Ok(Self { parent, users })
+    }
+
+    pub fn create_directory(&self) -> Result<ServerDirectory> {
+        ServerDirectory::create(&self.parent)
+    }
+
+    /// Returns the argument for `ServerDirectory::assign_user`.
+    pub fn allocate_user_id(&self) -> Option<u32> {
+        self.users.as_ref().map(UserAllocator::allocate_user_id)
+    }
 }
 
 /// Deleted in the background on drop.

@@ -8,22 +8,29 @@ use branchline_postgres_format::WalDecoder;
 use branchline_runtime::PostgresInstallation;
 use branchline_types::{BranchId, Error, LogPosition, Result, Timestamp};
 
-use crate::agent::Agent;
-use crate::directory::ServerDirectory;
-use crate::postmaster::DATA_DIRECTORY_ALIAS;
-use crate::{run_blocking, trial_server};
+use crate::blocking::run_blocking;
+use crate::cluster_client::ClusterClient;
+use crate::directory::{DirectoryAllocator, ServerDirectory};
+use crate::installation::run_initdb;
+use crate::trial_server;
 
 const PASSWORD_PATH: &str = "../password";
 
 /// Runs `initdb`, and imports the result into the page servers.
-pub async fn initialize_branch(agent: &Agent, branch: BranchId) -> Result<LogPosition> {
-    let database = agent.context.metadata.get_required::<DatabaseRecord>(&branch.get_database()).await?.value;
+pub async fn initialize_branch(
+    cluster: &ClusterClient,
+    directories: &DirectoryAllocator,
+    installation: &PostgresInstallation,
+    branch: BranchId,
+) -> Result<LogPosition> {
+    let database = cluster.context.metadata.get_required::<DatabaseRecord>(&branch.get_database()).await?.value;
     if database.is_ready {
         return Err(Error::refused(format!("database {} is already initialized", database.name)));
     }
-    trial_server::validate_settings(agent, &database.settings).await?;
-    let directory = Arc::new(agent.create_server_directory()?);
-    let (installation, new_directory) = (agent.default_installation.clone(), directory.clone());
+    trial_server::validate_settings(directories, installation, &database.settings).await?;
+    let directory = Arc::new(directories.create_directory()?);
+    let installation = installation.clone();
+    let new_directory = directory.clone();
     let position = run_blocking(move || {
         let DatabaseRecord { superuser, superuser_password, wal_segment_bytes, .. } = database;
         new_directory.write_file(PASSWORD_PATH, superuser_password.expose_value().as_bytes())?;
@@ -37,20 +44,11 @@ pub async fn initialize_branch(agent: &Agent, branch: BranchId) -> Result<LogPos
     })
     .await?;
 
-    let credential = agent.context.issue_node_credential();
+    let credential = cluster.context.issue_node_credential();
     let import =
         move |routes: &_| import_data_directory(routes, &credential, branch, position.lsn, &directory.get_data_path());
-    agent.routes.call_page_servers(branch.get_database(), import).await?;
+    cluster.routes.call_page_servers(branch.get_database(), import).await?;
     Ok(position)
-}
-
-pub fn run_initdb(installation: &PostgresInstallation, directory: &ServerDirectory, options: &[String]) -> Result<()> {
-    let mut command = installation.build_command("initdb");
-    command.args(["--pgdata", DATA_DIRECTORY_ALIAS, "--auth=trust", "--no-sync"]).args(options);
-    // Storage has its own checksums. The built-in collation provider sorts identically on every host, so a server can
-    // move between C library versions without invalidating indexes.
-    command.args(["--no-data-checksums", "--encoding=UTF8", "--locale=C.UTF-8", "--locale-provider=builtin"]);
-    directory.run_program(command)
 }
 
 /// Returns the position after the shutdown checkpoint of a cleanly stopped data directory.

@@ -7,6 +7,9 @@
 //! - PostgreSQL does not outlive the agent, and stops answering when the log writer's lease lapses.
 //! - A running server keeps serving while etcd and the controllers are unreachable.
 //!
+//! Modules import only lower layers. From the top, they are the call handlers, `agent`, `supervisor`, `compute`,
+//! `standby`, `primary`, `server_factory`, `server`, and the services that those use, such as `records`.
+//!
 //! ```no_run
 //! # use branchline_node::{Listeners, NodeContext};
 //! # async fn run_node(context: NodeContext, listeners: Listeners) -> branchline_types::Result<()> {
@@ -19,9 +22,14 @@ mod admin;
 mod agent;
 mod archiving;
 mod backpressure;
+mod blocking;
+mod branch_metrics;
 mod cache_memory;
 mod calls;
+mod cluster_client;
 mod compute;
+mod config;
+mod confinement;
 mod credentials;
 mod directory;
 mod directory_entries;
@@ -40,13 +48,16 @@ mod local_versions;
 mod metrics;
 mod monitor;
 mod owner_role;
+mod pacer;
 mod postmaster;
 mod primary;
+mod records;
 mod retirement;
 mod role;
 mod routes;
 mod segment_reader;
 mod server;
+mod server_factory;
 mod server_logs;
 mod settings;
 mod slots;
@@ -57,6 +68,8 @@ mod status;
 mod stopwatch;
 mod storage_probes;
 mod subscriptions;
+mod superuser_password;
+mod supervisor;
 mod switchover;
 mod tls;
 mod trial_server;
@@ -65,32 +78,15 @@ mod wal_service;
 mod wal_setup;
 mod writer;
 
-use std::path::PathBuf;
-
 use branchline_node::{Listeners, NodeContext};
-use branchline_types::{Error, Result};
-use serde::Deserialize;
+use branchline_types::Result;
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::agent::Agent;
+pub use crate::config::Config;
 pub use crate::isolation::PortRange;
 pub use crate::status::StatusPublisher;
 pub use crate::storage_probes::StorageProbes;
-
-#[derive(Clone, Debug, Default, Deserialize, clap::Args)]
-#[serde(default, deny_unknown_fields)]
-#[group(id = "compute-agent")]
-pub struct Config {
-    /// Stock PostgreSQL 18 installation for servers that name none [default: the pinned release]
-    #[arg(long, value_name = "DIRECTORY")]
-    pub postgres_directory: Option<PathBuf>,
-    /// Memory for the page caches of servers other than test branches; caches beyond it go to disk [default: a quarter of the memory]
-    #[arg(long, value_name = "MEGABYTES")]
-    pub cache_memory_megabytes: Option<u32>,
-    /// Ports of the servers, one each and two during a swap [default: 7500-7999; any free port on loopback]
-    #[arg(long, value_name = "FIRST-LAST")]
-    pub server_ports: Option<PortRange>,
-}
 
 /// Runs the agent until SIGTERM or SIGINT, then stops its servers cleanly. They start again with the agent.
 pub async fn run_service(context: NodeContext, listeners: Listeners, config: Config) -> Result<()> {
@@ -104,7 +100,7 @@ pub async fn run_service(context: NodeContext, listeners: Listeners, config: Con
         _ = terminations.recv() => return Ok(()),
         _ = interrupts.recv() => return Ok(()),
     };
-    metrics::register_branch_metrics(&agent);
+    branch_metrics::register_branch_metrics(&agent);
     let run_computes = async {
         tokio::select! {
             () = agent.follow_assignments() => {}
@@ -115,12 +111,8 @@ pub async fn run_service(context: NodeContext, listeners: Listeners, config: Con
     };
     tokio::select! {
         result = context.serve_control(control, calls::build_routes(&agent).merge(import::build_routes(&agent))) => result,
-        Err(error) = import::follow_imports(&agent) => Err(error),
+        Err(error) = import::follow_imports(&agent.cluster) => Err(error),
         never = agent.storage_probes.run_probes(|| agent.list_databases()) => match never {},
         () = run_computes => Ok(()),
     }
-}
-
-async fn run_blocking<T: Send + 'static>(task: impl FnOnce() -> Result<T> + Send + 'static) -> Result<T> {
-    tokio::task::spawn_blocking(task).await.map_err(Error::internal)?
 }

@@ -2,17 +2,19 @@
 
 use std::time::{Duration, Instant};
 
+use branchline_metadata::TableCache;
 use branchline_metadata::records::{ComputeState, DatabaseRecord};
 use branchline_types::{BranchId, Error, Timestamp};
 use rustix::process::Signal;
 use tokio::time::{sleep, timeout};
 
-use crate::agent::Agent;
+use crate::cluster_client::ClusterClient;
 use crate::hung_processes::wait_for_hung_process;
+use crate::metrics::Metrics;
 use crate::primary::Primary;
 use crate::server::Server;
 use crate::status::StatusPublisher;
-use crate::{backpressure, duties, hot_set, settings};
+use crate::{backpressure, duties, owner_role, settings};
 
 const PROBE_INTERVAL: Duration = Duration::from_secs(5);
 const LEASE_POLL_INTERVAL: Duration = Duration::from_millis(500);
@@ -24,17 +26,25 @@ const STOP_POLL_INTERVAL: Duration = Duration::from_millis(500);
 const MAX_STOPPED_POLLS: u32 = 3;
 
 /// Publishes the server's state and hot sets, and applies setting changes. It returns when the server fails.
-pub async fn monitor_primary(agent: &Agent, branch: BranchId, primary: &Primary, status: &StatusPublisher) -> Error {
+pub async fn monitor_primary(
+    cluster: &ClusterClient,
+    metrics: &Metrics,
+    branch: BranchId,
+    primary: &Primary,
+    status: &StatusPublisher,
+) -> Error {
+    let ClusterClient { context, records, .. } = cluster;
+    let hot_set_publisher = primary.build_hot_set_publisher(context, metrics, branch);
     let server = &primary.server;
     let get_committed_lsn = || primary.writer.get_committed_position().lsn;
     let run_tasks = async {
         tokio::join!(
             report_state(server, status),
             report_idleness(server, status),
-            follow_settings(agent, branch, server),
-            crate::owner_role::follow_token(agent, branch, server),
-            backpressure::regulate_writer(agent, branch, &primary.writer, status),
-            hot_set::publish_hot_sets(agent, branch, primary, status),
+            follow_settings(&records.databases, branch, server),
+            owner_role::follow_token(records, branch, server),
+            backpressure::regulate_writer(cluster, metrics, branch, &primary.writer, status),
+            hot_set_publisher.publish_hot_sets(status),
         );
         std::future::pending().await
     };
@@ -42,7 +52,7 @@ pub async fn monitor_primary(agent: &Agent, branch: BranchId, primary: &Primary,
         error = primary.wait_for_failure() => error,
         error = wait_for_hang(server) => error,
         error = wait_for_stop_signal(server) => error,
-        error = duties::follow_endpoints(&agent.endpoints, branch, &server.shared) => error,
+        error = duties::follow_endpoints(&records.endpoints, branch, &server.shared) => error,
         error = wait_for_hung_process(server.postmaster.get_pid(), get_committed_lsn) => error,
         error = run_tasks => error,
     }
@@ -106,11 +116,11 @@ async fn wait_for_hang(server: &Server) -> Error {
 }
 
 /// A setting that needs a restart takes effect at the next start or swap.
-async fn follow_settings(agent: &Agent, branch: BranchId, server: &Server) {
+async fn follow_settings(databases: &TableCache<DatabaseRecord>, branch: BranchId, server: &Server) {
     let mut current = server.user_settings.clone();
     loop {
         let get_changed = |record: &DatabaseRecord| (record.settings != current).then(|| record.settings.clone());
-        current = agent.databases.wait_until(|cache| get_changed(&*cache.get_record(&branch.get_database())?)).await;
+        current = databases.wait_until(|cache| get_changed(&*cache.get_record(&branch.get_database())?)).await;
         match settings::write_settings(&server.directory, &current) {
             Ok(()) => server.postmaster.send_signal(Signal::HUP),
             Err(error) => tracing::warn!(%error, "the database's new settings were not applied"),

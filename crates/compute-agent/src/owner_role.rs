@@ -13,12 +13,12 @@ use rustix::process::Signal;
 use tokio::time::{sleep, timeout};
 
 use crate::admin::{AdminSessions, convert_sql_error};
-use crate::agent::Agent;
 use crate::credentials::remove_credentials;
 use crate::directory::ServerDirectory;
-use crate::endpoint_state::apply_password_rotation;
+use crate::records::Records;
 use crate::server::Server;
 use crate::settings::write_login_rules;
+use crate::superuser_password::apply_password_rotation;
 
 const COMMENT_PREFIX: &str = "Branchline login ";
 const REVOCATION_TIMEOUT: Duration = Duration::from_secs(8);
@@ -56,19 +56,18 @@ fn format_comment_prefix(branch: BranchId) -> String {
     format!("{COMMENT_PREFIX}v2 {branch} ")
 }
 
-pub async fn create_owner_role(agent: &Agent, call: CreateOwnerRole) -> Result<()> {
+pub async fn create_owner_role(records: &Records, server: &Server, call: CreateOwnerRole) -> Result<()> {
     let CreateOwnerRole { branch, grant_id, password } = call;
-    let server = &agent.get_primary(branch).await?.server;
     let _lock = server.owner_login_lock.lock().await;
     let comment = format!("{}{grant_id}", format_comment_prefix(branch));
     // Setting the same password again would change its salt, and open connections could then not move.
     if server.admin.get_role_comment(BRANCH_OWNER_ROLE).await?.as_ref() == Some(&comment) {
         return Ok(());
     }
-    if has_stale_login(agent, branch, &server.admin).await? {
+    if has_stale_login(records, branch, &server.admin).await? {
         revoke_login(&server.admin).await?;
     }
-    apply_password_rotation(agent, branch, &server.admin).await?;
+    apply_password_rotation(records, branch, &server.admin).await?;
     remove_credentials(&server.admin).await?;
     let verifier = postgres_protocol::password::scram_sha_256(password.expose_value().as_bytes());
     let statement = CREATE_ROLE_SQL.replace("{role}", BRANCH_OWNER_ROLE).replace("{comment}", &comment);
@@ -76,11 +75,11 @@ pub async fn create_owner_role(agent: &Agent, call: CreateOwnerRole) -> Result<(
 }
 
 /// Tells whether the role's password was set for another branch, or for a token that is deleted or has expired.
-async fn has_stale_login(agent: &Agent, branch: BranchId, admin: &AdminSessions) -> Result<bool> {
+async fn has_stale_login(records: &Records, branch: BranchId, admin: &AdminSessions) -> Result<bool> {
     let comment = admin.get_role_comment(BRANCH_OWNER_ROLE).await?;
     let Some(comment) = comment.filter(|comment| comment.starts_with(COMMENT_PREFIX)) else { return Ok(false) };
     let Some(key) = comment.strip_prefix(&format_comment_prefix(branch)).map(str::to_owned) else { return Ok(true) };
-    let grant = agent.context.metadata.get_record::<TokenGrantRecord>(&key).await?;
+    let grant = records.metadata.get_record::<TokenGrantRecord>(&key).await?;
     Ok(grant.is_none_or(|grant| grant.expires_at.is_some_and(|time| time <= Timestamp::now())))
 }
 
@@ -113,9 +112,9 @@ async fn revoke_login(admin: &AdminSessions) -> Result<()> {
 }
 
 /// If there is a stale login and it cannot be revoked, this ends the server, whose next start tries again.
-pub async fn revoke_stale_login(agent: &Agent, branch: BranchId, server: &Server) -> Result<()> {
+pub async fn revoke_stale_login(records: &Records, branch: BranchId, server: &Server) -> Result<()> {
     let _lock = server.owner_login_lock.lock().await;
-    if has_stale_login(agent, branch, &server.admin).await?
+    if has_stale_login(records, branch, &server.admin).await?
         && let Err(error) = revoke_login(&server.admin).await
     {
         tracing::error!(%error, "ending a server that has a stale login");
@@ -123,14 +122,6 @@ pub async fn revoke_stale_login(agent: &Agent, branch: BranchId, server: &Server
         return Err(error);
     }
     Ok(())
-}
-
-/// Tells whether a token may own the branch or one of its ancestors.
-pub fn may_have_token_login(agent: &Agent, branch: BranchId) -> bool {
-    let may_have_owner = |id: &BranchId| agent.branches.get_record(id).is_none_or(|record| record.owner.is_some());
-    let record = agent.branches.get_record(&branch);
-    may_have_owner(&branch)
-        || record.is_some_and(|record| record.ancestry.iter().any(|fork| may_have_owner(&fork.branch)))
 }
 
 /// Keeps clients out of a starting server that can have a stale login, until that is revoked.
@@ -141,17 +132,17 @@ pub struct StartLoginCheck {
 
 impl StartLoginCheck {
     /// Call it before PostgreSQL starts.
-    pub fn begin(agent: &Agent, branch: BranchId, directory: &ServerDirectory) -> Result<Self> {
-        let is_needed = may_have_token_login(agent, branch);
+    pub fn begin(records: &Records, branch: BranchId, directory: &ServerDirectory) -> Result<Self> {
+        let is_needed = records.may_have_token_login(branch);
         if is_needed {
             write_login_rules(directory, false)?;
         }
         Ok(Self { branch, is_needed })
     }
 
-    pub async fn admit_clients(self, agent: &Agent, server: &Server) -> Result<()> {
+    pub async fn admit_clients(self, records: &Records, server: &Server) -> Result<()> {
         if self.is_needed {
-            revoke_stale_login(agent, self.branch, server).await?;
+            revoke_stale_login(records, self.branch, server).await?;
             write_login_rules(&server.directory, true)?;
             // The postmaster handles a pending reload before it accepts another connection.
             server.postmaster.send_signal(Signal::HUP);
@@ -161,10 +152,10 @@ impl StartLoginCheck {
 }
 
 /// Revokes the login of a token's branch once the token expires, or if the call of its deletion was lost.
-pub async fn follow_token(agent: &Agent, branch: BranchId, server: &Server) {
-    while agent.branches.get_record(&branch).is_some_and(|record| record.owner.is_some()) {
+pub async fn follow_token(records: &Records, branch: BranchId, server: &Server) {
+    while records.branches.get_record(&branch).is_some_and(|record| record.owner.is_some()) {
         sleep(CHECK_INTERVAL).await;
-        if let Err(error) = revoke_stale_login(agent, branch, server).await {
+        if let Err(error) = revoke_stale_login(records, branch, server).await {
             tracing::warn!(%error, "the check of a token's login failed, and will be repeated");
         }
     }

@@ -1,9 +1,7 @@
 //! The PostgreSQL process tree of one server.
 
 use std::collections::VecDeque;
-use std::fs::File;
 use std::os::fd::OwnedFd;
-use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, ExitStatus, Stdio};
 use std::sync::{Arc, Weak};
@@ -20,12 +18,9 @@ use tokio::sync::{oneshot, watch};
 use tokio::time::{sleep, timeout};
 use tracing::Instrument;
 
+use crate::confinement::confine_command;
 use crate::server_logs::BranchLog;
 use crate::socket_filter::filter_sockets;
-
-/// The data directory as PostgreSQL's programs name it. The real path can be longer than a socket address, or lead
-/// through a directory that the PostgreSQL user may not search.
-pub const DATA_DIRECTORY_ALIAS: &str = "/proc/self/cwd";
 
 const READINESS_POLL_INTERVAL: Duration = Duration::from_millis(1);
 /// Zero-based index of the status line in `postmaster.pid`.
@@ -37,25 +32,6 @@ const RETAINED_LOG_LINE_COUNT: usize = 5;
 /// Lines that can explain an exit. Errors in configuration files and deaths by signal have the level `LOG`.
 const DIAGNOSIS_MARKERS: [&str; 9] =
     ["FATAL:", "PANIC:", "DETAIL:", "HINT:", "parameter", "could not", "terminated by", "exited with", "postgres: "];
-
-/// Makes `directory` the command's working directory without resolving its path as the PostgreSQL user, and makes the
-/// process receive SIGQUIT, which is PostgreSQL's immediate shutdown, when the spawning thread ends.
-pub fn confine_command(command: &mut Command, directory: &Path) -> Result<()> {
-    let directory = File::open(directory).add_context(|| format!("opening {}", directory.display()))?;
-    let agent_pid = rustix::process::getpid();
-    // The standard library runs this after setuid, which would clear the parent-death signal.
-    let prepare_process = move || {
-        rustix::process::fchdir(&directory)?;
-        rustix::process::set_parent_process_death_signal(Some(Signal::QUIT))?;
-        if rustix::process::getppid() == Some(agent_pid) { Ok(()) } else { Err(rustix::io::Errno::SRCH.into()) }
-    };
-    // SAFETY: the closure makes only async-signal-safe system calls, and does not allocate.
-    #[allow(unsafe_code)]
-    unsafe {
-        command.pre_exec(prepare_process)
-    };
-    Ok(())
-}
 
 /// Dropping it starts an immediate shutdown.
 pub struct Postmaster {

@@ -4,6 +4,7 @@ use std::sync::OnceLock;
 use std::time::Duration;
 
 use branchline_compute_shared::{LOG_FREE_SPACE_SQL, WRITE_STATISTICS_SQL};
+use branchline_node::NodeContext;
 use branchline_page_protocol::{MAX_SMALL_FILE_BYTES, encode_file_change};
 use branchline_postgres_format::{ControlFile, ResourceManager, WalEncoder, build_primary_start};
 use branchline_rpc::calls::gateway::SwapReport;
@@ -11,14 +12,16 @@ use branchline_types::{BranchId, Error, ErrorKind, LogPosition, Result, ResultEx
 use rustix::process::Signal;
 use tokio::time::{sleep, timeout};
 
-use crate::agent::Agent;
-use crate::compute::Compute;
+use crate::cluster_client::ClusterClient;
 use crate::duties::RoutePolicy;
-use crate::endpoint_state::apply_password_rotation;
-use crate::hot_set;
+use crate::hot_set::HotSetPublisher;
+use crate::metrics::Metrics;
 use crate::owner_role::StartLoginCheck;
-use crate::server::{PreparedServer, Server};
+use crate::records::Records;
+use crate::server::Server;
+use crate::server_factory::{ServerFactory, ServerSpec, StartPoint};
 use crate::stopwatch::Stopwatch;
+use crate::superuser_password::apply_password_rotation;
 use crate::unlogged::{SNAPSHOT_PATH, Snapshot, UnloggedFiles};
 use crate::wal_setup::begin_branch_timeline;
 use crate::writer::WalWriter;
@@ -27,6 +30,8 @@ const STATISTICS_PATH: &str = "pg_stat/pgstat.stat";
 const XLOG_NOOP: u8 = 0x20;
 const FREE_SPACE_TIMEOUT: Duration = Duration::from_secs(2);
 const FAST_SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(20);
+const MIN_HUGE_PAGE_POLL_INTERVAL: Duration = Duration::from_millis(10);
+const MAX_HUGE_PAGE_POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// A barrier waits at most this long for the local clock to pass its time.
 const MAX_BARRIER_DELAY: Duration = branchline_log::MAX_CLOCK_SKEW.saturating_mul(2);
 
@@ -41,12 +46,12 @@ pub struct Primary {
 
 impl Primary {
     /// Takes over the log and starts PostgreSQL at its end, with no recovery.
-    pub async fn start(agent: &Agent, compute: &Compute) -> Result<Self> {
+    pub async fn start(factory: &ServerFactory, spec: &ServerSpec) -> Result<Self> {
         let mut stopwatch = Stopwatch::start();
-        let writer = WalWriter::open(agent, compute).await?;
+        let writer = WalWriter::open(&factory.cluster.log, spec.branch, spec.compute.id).await?;
         stopwatch.finish_phase("epoch");
         let started = tokio::select! {
-            started = start_server(agent, compute, &writer, stopwatch) => started,
+            started = start_server(factory, spec, &writer, stopwatch) => started,
             error = writer.wait_for_failure() => Err(error),
         };
         match started {
@@ -83,11 +88,31 @@ impl Primary {
         Ok(())
     }
 
+    /// Returns once the allocation of huge pages has started.
+    pub async fn wait_for_huge_pages(&self) {
+        let mut interval = MIN_HUGE_PAGE_POLL_INTERVAL;
+        while !self.server.huge_pages.has_started_allocation() {
+            tokio::time::sleep(interval).await;
+            interval = MAX_HUGE_PAGE_POLL_INTERVAL.min(interval + interval / 4);
+            self.server.poll_huge_pages(self.writer.get_committed_position().lsn - self.writer.get_start().lsn);
+        }
+    }
+
+    pub fn build_hot_set_publisher<'a>(
+        &'a self,
+        context: &'a NodeContext,
+        metrics: &'a Metrics,
+        branch: BranchId,
+    ) -> HotSetPublisher<'a> {
+        let Server { admin, shared, warmer, .. } = &self.server;
+        HotSetPublisher { context, metrics, branch, admin, shared, warmer, writer: &self.writer }
+    }
+
     /// Publishes the state that WAL normally omits, for a replacement to start from.
-    pub async fn publish_state(&self, agent: &Agent, branch: BranchId) -> Result<()> {
+    pub async fn publish_state(&self, context: &NodeContext, metrics: &Metrics, branch: BranchId) -> Result<()> {
         let statements = format!("{LOG_FREE_SPACE_SQL}; {WRITE_STATISTICS_SQL}");
         let publish_hot_set = async {
-            if let Err(error) = hot_set::publish_hot_set(agent, branch, self).await {
+            if let Err(error) = self.build_hot_set_publisher(context, metrics, branch).publish_hot_set().await {
                 tracing::warn!(%error, "the replacement will load an older hot set");
             }
         };
@@ -95,8 +120,8 @@ impl Primary {
     }
 
     /// Ends the sessions, writes a shutdown checkpoint, and saves what stock PostgreSQL keeps across a clean restart.
-    pub async fn shut_down_cleanly(&self, agent: &Agent, branch: BranchId) -> Result<()> {
-        let (postmaster, directory) = (&self.server.postmaster, &self.server.directory);
+    pub async fn shut_down_cleanly(&self, context: &NodeContext, records: &Records, branch: BranchId) -> Result<()> {
+        let Server { postmaster, directory, .. } = &self.server;
         // Stale free space maps only waste space, so a failure does not prevent the shutdown.
         timeout(FREE_SPACE_TIMEOUT, self.server.admin.execute_statements(LOG_FREE_SPACE_SQL)).await.ok();
         self.server.wal_service.get_archive_queue().begin_shutdown();
@@ -127,10 +152,11 @@ impl Primary {
             position = append_file(&self.writer, &control, position, STATISTICS_PATH, &statistics)?;
         }
         // A deleted database's objects are purged at once, and an upload would outlive them.
-        let is_needed = || agent.databases.get_record(&branch.get_database()).is_some_and(|database| database.is_ready);
+        let is_needed =
+            || records.databases.get_record(&branch.get_database()).is_some_and(|database| database.is_ready);
         let files = UnloggedFiles { shared: self.server.shared.clone(), directory: directory.clone() };
         let snapshot = tokio::select! {
-            snapshot = Snapshot::upload_files(&agent.context.objects, &files, (&control, shutdown.lsn), is_needed) => snapshot?,
+            snapshot = Snapshot::upload_files(&context.objects, &files, (&control, shutdown.lsn), is_needed) => snapshot?,
             error = self.writer.wait_for_failure() => return Err(error),
         };
         if let Some(snapshot) = snapshot {
@@ -169,24 +195,25 @@ fn append_noop_record(
 }
 
 async fn start_server(
-    agent: &Agent,
-    compute: &Compute,
+    factory: &ServerFactory,
+    spec: &ServerSpec,
     writer: &WalWriter,
     mut stopwatch: Stopwatch,
 ) -> Result<Server> {
+    let ClusterClient { context, log, records, .. } = &*factory.cluster;
+    let branch = spec.branch;
     let mut position = writer.get_start();
     let (mut state, route_policy) = tokio::try_join!(
-        agent.fetch_start_state(compute.branch, position.lsn),
-        RoutePolicy::load(&agent.context.metadata, compute.branch)
+        factory.cluster.fetch_start_state(branch, position.lsn),
+        RoutePolicy::load(&context.metadata, branch)
     )?;
     stopwatch.finish_phase("state");
-    let snapshot = Snapshot::take_from(&mut state, compute.branch, position)?;
-    let database = agent.databases.wait_until(|cache| cache.get_record(&compute.branch.get_database())).await;
+    let snapshot = Snapshot::take_from(&mut state, branch, position)?;
+    let database = records.databases.wait_until(|cache| cache.get_record(&branch.get_database())).await;
     let first_lsn = position.lsn;
     let mut initial_wal = Vec::new();
     if let Some((wal, end)) =
-        begin_branch_timeline(&agent.context.metadata, compute.branch, &database.settings, &mut state.cluster, position)
-            .await?
+        begin_branch_timeline(&context.metadata, branch, &database.settings, &mut state.cluster, position).await?
     {
         initial_wal = wal;
         position = end;
@@ -200,10 +227,11 @@ async fn start_server(
     }
     // Storage revalidates a database whose DROP did not commit when it ingests a shutdown checkpoint.
     let read_lsn = if state.has_interrupted_drop && snapshot.is_none() { start.end.lsn } else { position.lsn };
-    let prepared = PreparedServer::create(agent, compute, state, start.files, first_lsn, read_lsn).await?;
-    let login_check = StartLoginCheck::begin(agent, compute.branch, &prepared.directory)?;
+    let start_point = StartPoint { state, start_files: start.files, state_lsn: first_lsn, read_lsn, is_standby: false };
+    let prepared = factory.prepare_server(spec, start_point).await?;
+    let login_check = StartLoginCheck::begin(records, branch, &prepared.directory)?;
     if let Some(snapshot) = &snapshot {
-        match snapshot.download_files(&agent.context.objects, &prepared.get_unlogged_files()).await {
+        match snapshot.download_files(&context.objects, &prepared.get_unlogged_files()).await {
             Err(error) if error.kind != ErrorKind::Corruption => return Err(error),
             result => {
                 writer.append_wal(first_lsn, &initial_wal)?;
@@ -215,11 +243,12 @@ async fn start_server(
         stopwatch.finish_phase("files");
         route_policy.apply_to_server(&prepared.shared)?;
         writer.attach_server(&prepared.shared, start.end).await?;
-        prepared.start_postgres(agent, &[]).await
+        prepared.start_postgres(&[]).await
     };
     let server = match (start_postgres.await, snapshot) {
         (Ok(started), Some(snapshot)) => {
-            let (log, objects, branch) = (agent.log.clone(), agent.context.objects.clone(), compute.branch);
+            let log = log.clone();
+            let objects = context.objects.clone();
             tokio::spawn(async move {
                 // Until then, a recovery from the object store alone could end the log with the snapshot's record.
                 log.wait_for_archive_backup(branch, first_lsn).await?;
@@ -237,7 +266,7 @@ async fn start_server(
         (result, None) => result?,
     };
     stopwatch.finish_phase("postgres");
-    prepare_for_clients(agent, compute.branch, &server, login_check).await?;
+    prepare_for_clients(records, branch, &server, login_check).await?;
     stopwatch.finish_phase("session");
     tracing::info!("started a primary:{stopwatch}");
     Ok(server)
@@ -245,20 +274,20 @@ async fn start_server(
 
 /// Call it after a takeover of the log, before the server's address is published.
 pub async fn prepare_for_clients(
-    agent: &Agent,
+    records: &Records,
     branch: BranchId,
     server: &Server,
     login_check: StartLoginCheck,
 ) -> Result<()> {
     // Stock recovery knows nothing of the epoch's time floor, so the WAL needs a stamp after it before any commit.
     // PostgreSQL refuses the XID close to wraparound, and that server must still start in order to be vacuumed.
-    let revocation = login_check.admit_clients(agent, server);
+    let revocation = login_check.admit_clients(records, server);
     let (floor_result, revocation_result) = tokio::join!(server.admin.write_abort_record(), revocation);
     if let Err(error) = floor_result {
         tracing::warn!(%error, "the time floor was not written to the WAL");
     }
     revocation_result?;
-    if let Err(error) = apply_password_rotation(agent, branch, &server.admin).await {
+    if let Err(error) = apply_password_rotation(records, branch, &server.admin).await {
         tracing::warn!(%error, "the superuser keeps an earlier password until its first login at a gateway");
     }
     Ok(())

@@ -9,7 +9,7 @@ use branchline_page_protocol::{ShardRoute, ShardRoutes};
 use branchline_types::{DatabaseId, Error, ErrorKind, Result};
 use tokio::time::timeout;
 
-use crate::run_blocking;
+use crate::blocking::run_blocking;
 
 const REQUEST_RETRY_TIMEOUT: Duration = Duration::from_secs(20);
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(2);

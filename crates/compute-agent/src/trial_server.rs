@@ -10,12 +10,11 @@ use branchline_types::{Error, Result};
 use tokio::time::timeout;
 
 use crate::admin::AdminSessions;
-use crate::agent::Agent;
-use crate::directory::ServerDirectory;
-use crate::initialize::run_initdb;
-use crate::isolation::UserAllocator;
-use crate::postmaster::{DATA_DIRECTORY_ALIAS, Postmaster};
-use crate::run_blocking;
+use crate::blocking::run_blocking;
+use crate::confinement::DATA_DIRECTORY_ALIAS;
+use crate::directory::{DirectoryAllocator, ServerDirectory};
+use crate::installation::run_initdb;
+use crate::postmaster::Postmaster;
 use crate::settings::{self, CONFIGURATION_PATH, Settings};
 
 const TRIAL_TIMEOUT: Duration = Duration::from_secs(20);
@@ -40,9 +39,13 @@ pub struct TrialServer {
 }
 
 impl TrialServer {
-    pub async fn create(agent: &Agent, installation: PostgresInstallation, shared_buffer_bytes: u64) -> Result<Self> {
-        let directory = agent.create_server_directory()?;
-        let user_id = agent.users.as_ref().map(UserAllocator::allocate_user_id);
+    pub async fn create(
+        directories: &DirectoryAllocator,
+        installation: PostgresInstallation,
+        shared_buffer_bytes: u64,
+    ) -> Result<Self> {
+        let directory = directories.create_directory()?;
+        let user_id = directories.allocate_user_id();
         run_blocking(move || {
             run_initdb(&installation, &directory, &[format!("--username={SUPERUSER}"), "--wal-segsize=1".into()])?;
             settings::write_configuration(&directory, &Settings::new())?;
@@ -77,12 +80,16 @@ impl TrialServer {
 }
 
 /// Returns `InvalidInput` if Branchline manages one of `user_settings`, or a server with them cannot serve clients.
-pub async fn validate_settings(agent: &Agent, user_settings: &Settings) -> Result<()> {
+pub async fn validate_settings(
+    directories: &DirectoryAllocator,
+    installation: &PostgresInstallation,
+    user_settings: &Settings,
+) -> Result<()> {
     if user_settings.is_empty() {
         return Ok(());
     }
     let configuration = settings::format_configuration(user_settings)?;
-    let server = TrialServer::create(agent, agent.default_installation.clone(), VALIDATION_BUFFER_BYTES).await?;
+    let server = TrialServer::create(directories, installation.clone(), VALIDATION_BUFFER_BYTES).await?;
     server.check_configuration(configuration.as_bytes()).await
 }
 

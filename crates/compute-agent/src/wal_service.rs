@@ -22,7 +22,7 @@ use tracing::Instrument;
 use crate::archiving::ArchiveQueue;
 use crate::directory::{ServerDirectory, get_socket_path};
 use crate::segment_reader::SegmentReader;
-use crate::slots::publish_pins;
+use crate::slots::pin::publish_pins;
 
 const MAX_REQUEST_BYTES: u64 = 256;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);

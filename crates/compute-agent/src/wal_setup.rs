@@ -10,8 +10,8 @@ use branchline_postgres_format::{TimelineHistory, switch_timeline};
 use branchline_types::{BranchId, LogPosition, Lsn, Result};
 
 use crate::archiving::{allocate_timeline, configure_promotion};
+use crate::blocking::run_blocking;
 use crate::directory::ServerDirectory;
-use crate::run_blocking;
 use crate::settings::{AUTO_CONFIGURATION_PATH, Settings};
 use crate::slots::LoggedSlots;
 use crate::wal_service::{WalOrigin, WalService};

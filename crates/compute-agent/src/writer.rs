@@ -8,9 +8,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use branchline_compute_shared::SharedServer;
-use branchline_log::{Handover, LogWriter, SourceEvent, Successor, WalSource, WriterObserver};
+use branchline_log::{Handover, LogClient, LogWriter, SourceEvent, Successor, WalSource, WriterObserver};
 use branchline_metadata::Transaction;
-use branchline_types::{Error, LogPosition, Lsn, Result};
+use branchline_types::{BranchId, ComputeId, Error, LogPosition, Lsn, Result};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::sync::watch;
@@ -18,9 +18,7 @@ use tokio::time::timeout;
 use tokio_util::task::TaskTracker;
 use tokio_util::task::task_tracker::TaskTrackerToken;
 
-use crate::agent::Agent;
-use crate::backpressure::{Pacer, RateLimit};
-use crate::compute::Compute;
+use crate::pacer::{Pacer, RateLimit};
 
 /// After this, the epoch is left open for the next writer to recover.
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -128,9 +126,9 @@ pub struct PreparedWalWriter {
 }
 
 impl PreparedWalWriter {
-    pub async fn connect(agent: &Agent, compute: &Compute) -> Result<Self> {
+    pub async fn connect(log: &LogClient, branch: BranchId) -> Result<Self> {
         let observer = Arc::new(Observer::default());
-        let log_writer = Successor::connect(&agent.log, compute.branch, observer.clone()).await?;
+        let log_writer = Successor::connect(log, branch, observer.clone()).await?;
         Ok(Self { log_writer: Mutex::new(log_writer), observer })
     }
 
@@ -153,9 +151,9 @@ pub struct WalWriter {
 }
 
 impl WalWriter {
-    pub async fn open(agent: &Agent, compute: &Compute) -> Result<Self> {
+    pub async fn open(log: &LogClient, branch: BranchId, compute: ComputeId) -> Result<Self> {
         let observer = Arc::new(Observer::default());
-        let log_writer = LogWriter::open(&agent.log, compute.branch, compute.spec.id, observer.clone()).await?;
+        let log_writer = LogWriter::open(log, branch, compute, observer.clone()).await?;
         Ok(Self::new(log_writer, observer))
     }
 

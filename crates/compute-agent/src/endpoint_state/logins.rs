@@ -8,7 +8,7 @@ use branchline_types::{Lsn, Result};
 use postgres_protocol::escape::{escape_identifier, escape_literal};
 use tokio_postgres::Client;
 
-use super::query_json;
+use super::json_query::query_json;
 use crate::admin::convert_sql_error;
 
 /// The lock serializes concurrent replacements. A failed statement must not write verifiers to the server's log.

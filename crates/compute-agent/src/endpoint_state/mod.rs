@@ -1,7 +1,7 @@
 //! The state that must not go back in time with a branch's data: logins, sequences and the superuser's password.
 
+mod json_query;
 mod logins;
-mod password;
 mod sequences;
 
 use std::sync::Arc;
@@ -10,13 +10,12 @@ use axum::Router;
 use axum::extract::DefaultBodyLimit;
 use branchline_rpc::RpcRouter;
 use branchline_rpc::calls::endpoint_state::*;
-use branchline_types::{BranchId, Error, Result};
-pub use password::apply_password_rotation;
-use serde::de::DeserializeOwned;
-use tokio_postgres::Client;
+use branchline_types::{BranchId, Result};
 
-use crate::admin::{AdminSessions, convert_sql_error};
+use self::json_query::query_json;
+use crate::admin::AdminSessions;
 use crate::agent::Agent;
+use crate::superuser_password::apply_password_rotation;
 
 /// Enough for a million sequences or roles.
 const MAX_REQUEST_BYTES: usize = 512 << 20;
@@ -31,7 +30,7 @@ pub fn build_routes(agent: &Arc<Agent>) -> Router {
         .add_handler(|agent, ReplaceLogins { branch, logins, shared_end }| async move {
             let first_unshared_oid = async {
                 let Some((log, lsn)) = shared_end else { return Ok(u32::MAX) };
-                Ok(agent.fetch_start_state(log, lsn).await?.cluster.control.checkpoint.next_oid)
+                Ok(agent.cluster.fetch_start_state(log, lsn).await?.cluster.control.checkpoint.next_oid)
             };
             let session = get_admin(&agent, branch).await?.open_unfenced_session().await?;
             logins::replace_logins(&session, &logins, first_unshared_oid).await
@@ -48,14 +47,16 @@ pub fn build_routes(agent: &Arc<Agent>) -> Router {
         .add_handler(|agent, ApplyPasswordRotation { branch, min_number }| async move {
             let database = branch.get_database();
             agent
+                .cluster
+                .records
                 .databases
                 .wait_until(|cache| {
                     cache.get_record(&database).filter(|record| record.get_rotation_number() >= min_number)
                 })
                 .await;
-            apply_password_rotation(&agent, branch, &*get_admin(&agent, branch).await?).await
+            apply_password_rotation(&agent.cluster.records, branch, &*get_admin(&agent, branch).await?).await
         })
-        .into_routes(&agent.context.cluster_secret)
+        .into_routes(&agent.cluster.context.cluster_secret)
         .layer(DefaultBodyLimit::max(MAX_REQUEST_BYTES))
 }
 
@@ -71,10 +72,4 @@ async fn read_write_state(admin: &AdminSessions) -> Result<WriteState> {
         query_json(&session, PREPARED_TRANSACTIONS_QUERY)
     )?;
     Ok(WriteState { logins, sequences, prepared_transactions })
-}
-
-/// Runs a query whose only value is a JSON text.
-async fn query_json<T: DeserializeOwned>(session: &Client, query: &str) -> Result<T> {
-    let row = session.query_typed_one(query, &[]).await.map_err(convert_sql_error)?;
-    serde_json::from_str(row.get(0)).map_err(Error::internal)
 }

@@ -8,7 +8,7 @@ use futures::{StreamExt, TryStreamExt};
 use tokio_postgres::types::Type;
 use tokio_postgres::{Client, Row};
 
-use super::query_json;
+use super::json_query::query_json;
 use crate::admin::{AdminSessions, convert_sql_error};
 
 const MAX_CONCURRENT_SESSIONS: usize = 3;

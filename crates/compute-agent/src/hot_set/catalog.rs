@@ -9,13 +9,13 @@ use std::time::Duration;
 use branchline_compute_shared::HotPage;
 use branchline_metadata::records::{BranchRecord, HorizonRecord};
 use branchline_node::NodeContext;
-use branchline_types::{BranchId, Error, Lsn, Result};
+use branchline_types::{BranchId, Error, Key, Lsn, Result};
 use futures::TryStreamExt;
 use object_store::ObjectStoreExt;
 use object_store::path::Path;
 
 use super::encoding::{PageOrder, decode_hot_set, encode_hot_set};
-use crate::run_blocking;
+use crate::blocking::run_blocking;
 
 /// Retained hot sets per doubling of age.
 const BUCKETS_PER_OCTAVE: u64 = 4;
@@ -52,6 +52,12 @@ async fn list_entries(context: &NodeContext, branch: BranchId) -> Result<Vec<Ent
 /// Returns a value that changes whenever the branch publishes a hot set.
 pub async fn find_latest_publication(context: &NodeContext, branch: BranchId) -> Result<Option<(Lsn, u64)>> {
     Ok(list_entries(context, branch).await?.last().map(|entry| (entry.lsn, entry.publication_time)))
+}
+
+/// Returns the pages of the branch's latest hot set, hottest first.
+pub async fn load_latest_keys(context: &NodeContext, branch: BranchId) -> Result<Vec<Key>> {
+    let pages = load_hot_set(context, branch, Lsn::MAX, PageOrder::AllTraffic).await?;
+    run_blocking(move || Ok(pages.iter().map(|page| page.key).collect())).await
 }
 
 /// Returns the last hot set at or before `lsn` in the branch's history, hottest first. A later one could describe the

@@ -4,11 +4,14 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use branchline_compute_shared::{ReadClass, SharedServer};
-use branchline_metadata::records::ComputeSpec;
+use branchline_metadata::TableCache;
+use branchline_metadata::records::{ComputeSpec, EndpointRecord};
+use branchline_node::NodeContext;
 use branchline_page_protocol::StartState;
 use branchline_postgres_format::DatabaseDirectory;
 use branchline_rpc::calls::agent::WarmingProgress;
 use branchline_types::{BranchId, Error, Fork, Key, Lsn, RelationFork, RelationId};
+use prometheus_client::metrics::counter::Counter;
 use tokio::sync::watch;
 use tokio_util::task::AbortOnDropHandle;
 use tracing::Instrument;
@@ -16,8 +19,9 @@ use tracing::Instrument;
 use super::catalog::load_hot_set;
 use super::encoding::PageOrder;
 use super::streams::{StreamOptions, load_pages};
-use crate::agent::Agent;
-use crate::run_blocking;
+use super::window::WarmingWindows;
+use crate::blocking::run_blocking;
+use crate::metrics::Metrics;
 use crate::stopwatch::Stopwatch;
 
 /// 256 MB. A test branch rarely needs its parent's working set, and hundreds of them share a host and the page servers.
@@ -61,6 +65,27 @@ impl WarmingLimits {
     }
 }
 
+/// The state that the warmers of one host share.
+pub struct WarmingService {
+    context: NodeContext,
+    endpoints: TableCache<EndpointRecord>,
+    windows: Arc<WarmingWindows>,
+    warmed_pages: Counter,
+    warmed_bytes: Counter,
+}
+
+impl WarmingService {
+    pub fn new(context: NodeContext, endpoints: TableCache<EndpointRecord>, metrics: &Metrics) -> Self {
+        Self {
+            windows: Arc::new(WarmingWindows::new(context.issue_node_credential())),
+            context,
+            endpoints,
+            warmed_pages: metrics.warmed_pages.clone(),
+            warmed_bytes: metrics.warmed_bytes.clone(),
+        }
+    }
+}
+
 /// Its threads end when the shared server is closed.
 pub struct Warmer {
     progress: watch::Sender<WarmingProgress>,
@@ -70,7 +95,7 @@ pub struct Warmer {
 
 impl Warmer {
     pub fn start(
-        agent: &Agent,
+        service: &WarmingService,
         branch: BranchId,
         lsn: Lsn,
         state: &StartState,
@@ -83,13 +108,15 @@ impl Warmer {
         tokio::task::spawn_blocking(move || load_pages(&catalog_server, &catalog_keys, options, None, drop));
 
         let progress = watch::Sender::new(WarmingProgress::default());
-        let (task_progress, context) = (progress.clone(), agent.context.clone());
-        let endpoints = agent.endpoints.list_records(&branch.get_database());
+        let task_progress = progress.clone();
+        let context = service.context.clone();
+        let endpoints = service.endpoints.list_records(&branch.get_database());
         let takes_writes = endpoints.iter().any(|endpoint| endpoint.branch == branch && !endpoint.is_read_only);
         // A restore moves read-only endpoints first.
         let order = if takes_writes { PageOrder::AllTraffic } else { PageOrder::ReadOnlyEndpoints };
-        let windows = agent.warming_windows.clone();
-        let (warmed_pages, warmed_bytes) = (agent.metrics.warmed_pages.clone(), agent.metrics.warmed_bytes.clone());
+        let windows = service.windows.clone();
+        let warmed_pages = service.warmed_pages.clone();
+        let warmed_bytes = service.warmed_bytes.clone();
         let has_loaded_all_pages = Arc::new(AtomicBool::new(false));
         let task_has_loaded_all_pages = has_loaded_all_pages.clone();
         let task = async move {

@@ -12,8 +12,9 @@ use bytes::{Buf, Bytes};
 use tokio::sync::mpsc;
 
 use super::connection::{SourceConnection, build_protocol_error, parse_column};
-use super::{Import, PROGRESS_INTERVAL, source};
-use crate::run_blocking;
+use super::record::{Import, PROGRESS_INTERVAL};
+use super::source;
+use crate::blocking::run_blocking;
 
 /// The source sends chunks of 32 kB, so at most 8 MB wait for the page servers.
 const MAX_QUEUED_CHUNKS: usize = 256;
@@ -45,9 +46,9 @@ pub async fn copy_base_backup(
     // The record boundary precedes the page header if the record is the first on its page.
     let page_lsn = Lsn(redo_lsn.0 - redo_lsn.0 % PAGE_SIZE as u64);
     let start_lsn = if segment_size.skip_page_header(page_lsn) == redo_lsn { page_lsn } else { redo_lsn };
-    let (credential, branch) = (import.agent.context.issue_node_credential(), import.branch);
+    let (credential, branch) = (import.cluster.context.issue_node_credential(), import.branch);
     let begin_import = move |routes: &_| Importer::begin_import(routes, &credential, branch, start_lsn);
-    let importer = import.agent.routes.call_page_servers(branch.get_database(), begin_import).await?;
+    let importer = import.cluster.routes.call_page_servers(branch.get_database(), begin_import).await?;
 
     let (sender, receiver) = mpsc::channel(MAX_QUEUED_CHUNKS);
     let extraction =

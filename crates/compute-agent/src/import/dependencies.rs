@@ -4,13 +4,13 @@ use std::collections::BTreeSet;
 use std::path::Path;
 
 use branchline_rpc::calls::import::{CheckDependencies, SourceDependencies};
-use branchline_runtime::run_command;
-use branchline_types::{Error, Result, ResultExt, Secret};
+use branchline_runtime::{PostgresInstallation, run_command};
+use branchline_types::{Error, NodeName, Result, ResultExt, Secret};
 
 use super::connection::{SourceConnection, parse_source_uri};
-use crate::agent::Agent;
-use crate::postmaster::DATA_DIRECTORY_ALIAS;
-use crate::run_blocking;
+use crate::blocking::run_blocking;
+use crate::confinement::DATA_DIRECTORY_ALIAS;
+use crate::directory::ServerDirectory;
 
 /// A connection limit of -2 marks a database whose `DROP DATABASE` was interrupted.
 const DATABASES_QUERY: &str =
@@ -36,11 +36,14 @@ pub async fn list_dependencies(uri: &Secret) -> Result<SourceDependencies> {
     Ok(dependencies)
 }
 
-/// Returns `Refused` with all that this host lacks.
-pub async fn check_dependencies(agent: &Agent, call: CheckDependencies) -> Result<()> {
+/// Returns `Refused` with all that this host lacks. `directory` is scratch space.
+pub async fn check_dependencies(
+    node: &NodeName,
+    installation: PostgresInstallation,
+    directory: ServerDirectory,
+    call: CheckDependencies,
+) -> Result<()> {
     let CheckDependencies { dependencies, library_path } = call;
-    let installation = agent.default_installation.clone();
-    let directory = agent.create_server_directory()?;
     let list_missing = move || {
         let library_directory = run_command(installation.build_command("pg_config").arg("--pkglibdir"))?;
         let mut missing = BTreeSet::new();
@@ -63,8 +66,7 @@ pub async fn check_dependencies(agent: &Agent, call: CheckDependencies) -> Resul
     match run_blocking(list_missing).await? {
         missing if missing.is_empty() => Ok(()),
         missing => Err(Error::refused(format!(
-            "{} lacks {missing}; install each on every compute host, or remove its use from the source",
-            agent.context.name
+            "{node} lacks {missing}; install each on every compute host, or remove its use from the source"
         ))),
     }
 }

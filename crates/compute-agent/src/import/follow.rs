@@ -12,7 +12,7 @@ use bytes::{Buf, BufMut, Bytes};
 use tokio::sync::watch;
 
 use super::connection::{SourceConnection, build_protocol_error};
-use super::{Import, PROGRESS_INTERVAL};
+use super::record::{Import, PROGRESS_INTERVAL};
 
 const MAX_UNCOMMITTED_BYTES: u64 = 32 << 20;
 /// Each status update asks for a reply, so a longer silence means that the source is unreachable.
@@ -49,12 +49,12 @@ pub async fn follow_wal(
     slot: &str,
     state: &mut FollowState,
 ) -> Result<()> {
-    let log = import.agent.context.metadata.get_required::<LogRecord>(&import.branch).await?;
+    let log = import.cluster.context.metadata.get_required::<LogRecord>(&import.branch).await?;
     let authority = || async { Ok(Transaction::new().require_unchanged(&import.load_record().await?)) };
     let (sender, commits) = watch::channel(Ok((Lsn::ZERO, Lsn::ZERO)));
     let observer = Arc::new(CommitObserver(sender));
     let writer = LogWriter::open_with_authority(
-        &import.agent.log,
+        &import.cluster.log,
         import.branch,
         ComputeId(rand::random()),
         authority,

@@ -11,6 +11,7 @@ mod connection;
 mod copy;
 mod dependencies;
 mod follow;
+mod record;
 mod source;
 
 use std::collections::HashMap;
@@ -19,19 +20,20 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Router;
+use branchline_metadata::Transaction;
 use branchline_metadata::records::{DatabaseRecord, FollowState, ImportRecord, ImportState, LogRecord};
-use branchline_metadata::{TableCache, Transaction, Versioned};
 use branchline_postgres_format::SegmentSize;
 use branchline_rpc::RpcRouter;
 use branchline_rpc::calls::import::*;
-use branchline_types::{BranchId, Error, Lsn, Result, Secret};
+use branchline_types::{Error, Lsn, Result};
 use tokio_util::task::AbortOnDropHandle;
 use tracing::Instrument;
 
 use self::connection::SourceConnection;
+use self::record::Import;
 use crate::agent::Agent;
+use crate::cluster_client::ClusterClient;
 
-const PROGRESS_INTERVAL: Duration = Duration::from_millis(250);
 const RETRY_INTERVAL: Duration = Duration::from_millis(500);
 
 pub fn build_routes(agent: &Arc<Agent>) -> Router {
@@ -41,42 +43,38 @@ pub fn build_routes(agent: &Arc<Agent>) -> Router {
             access_rules::read_access_rules(&mut SourceConnection::connect(&uri).await?).await
         })
         .add_handler(|_, ListDependencies { uri }| async move { dependencies::list_dependencies(&uri).await })
-        .add_handler(|agent, call| async move { dependencies::check_dependencies(&agent, call).await })
+        .add_handler(|agent, call| async move {
+            let directory = agent.servers.directories.create_directory()?;
+            let installation = agent.servers.installations.default.clone();
+            dependencies::check_dependencies(&agent.cluster.context.name, installation, directory, call).await
+        })
         .add_handler(|agent, FindCutoverLsn { name, is_forced }| async move {
-            source::find_cutover_lsn(&agent, &name, is_forced).await
+            source::find_cutover_lsn(&agent.cluster.records.metadata, &name, is_forced).await
         })
         .add_handler(|agent, SetRolePassword { branch, role, password }| async move {
-            source::set_role_password(&agent, branch, &role, &password).await
+            source::set_role_password(&agent.get_primary(branch).await?.server.admin, &role, &password).await
         })
-        .into_routes(&agent.context.cluster_secret)
+        .into_routes(&agent.cluster.context.cluster_secret)
 }
 
 /// Runs each import that names this node, for as long as its record exists.
-pub async fn follow_imports(agent: &Arc<Agent>) -> Result<Infallible> {
-    let records = agent.context.metadata.watch_table::<ImportRecord>().await?;
+pub async fn follow_imports(cluster: &Arc<ClusterClient>) -> Result<Infallible> {
+    let records = cluster.context.metadata.watch_table::<ImportRecord>().await?;
     let mut changes = records.subscribe_changes();
     let mut tasks = HashMap::new();
     loop {
         changes.recv().await;
         let mut previous_tasks = std::mem::take(&mut tasks);
-        for record in records.list_records(&()).into_iter().filter(|record| record.node == agent.context.name) {
+        for record in records.list_records(&()).into_iter().filter(|record| record.node == cluster.context.name) {
             let start_task = || {
-                let (name, branch, source_uri) = (record.name.clone(), record.branch, record.source_uri.clone());
+                let ImportRecord { name, branch, source_uri, .. } = record.value.clone();
                 let span = tracing::info_span!("import", name);
-                let import = Import { agent: agent.clone(), records: records.clone(), name, branch, source_uri };
+                let import = Import { cluster: cluster.clone(), records: records.clone(), name, branch, source_uri };
                 AbortOnDropHandle::new(tokio::spawn(import.run_to_end(record.state.clone()).instrument(span)))
             };
             tasks.insert(record.branch, previous_tasks.remove(&record.branch).unwrap_or_else(start_task));
         }
     }
-}
-
-struct Import {
-    agent: Arc<Agent>,
-    records: TableCache<ImportRecord>,
-    name: String,
-    branch: BranchId,
-    source_uri: Secret,
 }
 
 impl Import {
@@ -101,7 +99,7 @@ impl Import {
         self.update_state(ImportState::Copying { copied_bytes: 0, total_bytes: 0 }).await?;
         let mut connection = SourceConnection::connect(&self.source_uri).await?;
         let slot = follow::reserve_wal(&mut connection).await?;
-        let metadata = &self.agent.context.metadata;
+        let metadata = &self.cluster.context.metadata;
         let segment_bytes =
             metadata.get_required::<DatabaseRecord>(&self.branch.get_database()).await?.wal_segment_bytes;
         let backup = copy::copy_base_backup(self, &mut connection, SegmentSize::new(segment_bytes)?).await?;
@@ -143,35 +141,6 @@ impl Import {
             }
             self.report_progress(ImportState::Following(state.clone())).await;
             tokio::time::sleep(RETRY_INTERVAL).await;
-        }
-    }
-
-    fn is_cutover_reached(&self, state: &FollowState) -> bool {
-        let cutover_lsn = self.records.get_record(&self.name).and_then(|record| Some(record.cutover.as_ref()?.lsn));
-        cutover_lsn.is_some_and(|lsn| state.imported_lsn >= lsn.max(state.consistent_lsn))
-    }
-
-    /// Fails if the import was canceled, also if another one has taken its name.
-    async fn load_record(&self) -> Result<Versioned<ImportRecord>> {
-        let record = self.agent.context.metadata.get_record::<ImportRecord>(&self.name).await?;
-        record.filter(|record| record.branch == self.branch).ok_or_else(|| Error::fenced("the import was canceled"))
-    }
-
-    async fn update_state(&self, state: ImportState) -> Result<()> {
-        loop {
-            let current = self.load_record().await?;
-            let record = ImportRecord { state: state.clone(), ..current.value.clone() };
-            let transaction = Transaction::new().require_unchanged(&current).put_record(&record);
-            if current.state == state || self.agent.context.metadata.commit_transaction(transaction).await?.is_some() {
-                return Ok(());
-            }
-        }
-    }
-
-    /// The import continues while etcd is down.
-    async fn report_progress(&self, state: ImportState) {
-        if let Err(error) = self.update_state(state).await {
-            tracing::warn!(%error, "cannot report the import's progress");
         }
     }
 }

@@ -1,12 +1,13 @@
 //! Questions about the source server, and the login of the imported one.
 
+use branchline_metadata::Metadata;
 use branchline_metadata::records::{FollowState, ImportRecord, ImportState};
 use branchline_rpc::calls::import::SourceDescription;
-use branchline_types::{BranchId, Error, Lsn, Result, Secret};
+use branchline_types::{Error, Lsn, Result, Secret};
 use postgres_protocol::escape::{escape_identifier, escape_literal};
 
 use super::connection::{SourceConnection, parse_column, parse_source_uri};
-use crate::agent::Agent;
+use crate::admin::AdminSessions;
 
 const SUPPORTED_MAJOR_VERSION: u32 = 18;
 
@@ -67,8 +68,8 @@ pub async fn reconnect_to_source(uri: &Secret, state: &FollowState) -> Result<So
 }
 
 /// Returns an LSN that covers every commit that the source has acknowledged, asynchronous ones included.
-pub async fn find_cutover_lsn(agent: &Agent, name: &String, is_forced: bool) -> Result<Lsn> {
-    let import = agent.context.metadata.get_required::<ImportRecord>(name).await?;
+pub async fn find_cutover_lsn(metadata: &Metadata, name: &String, is_forced: bool) -> Result<Lsn> {
+    let import = metadata.get_required::<ImportRecord>(name).await?;
     let ImportState::Following(state) = &import.state else {
         return Err(Error::unavailable(format!("the import of {name} is not following its source")));
     };
@@ -90,8 +91,8 @@ pub async fn find_cutover_lsn(agent: &Agent, name: &String, is_forced: bool) -> 
 }
 
 /// Gives the role a SCRAM verifier, which gateways need and which the source may lack.
-pub async fn set_role_password(agent: &Agent, branch: BranchId, role: &str, password: &Secret) -> Result<()> {
+pub async fn set_role_password(admin: &AdminSessions, role: &str, password: &Secret) -> Result<()> {
     let verifier = postgres_protocol::password::scram_sha_256(password.expose_value().as_bytes());
     let statement = format!("ALTER ROLE {} PASSWORD {}", escape_identifier(role), escape_literal(&verifier));
-    agent.get_primary(branch).await?.server.admin.execute_statements(&statement).await
+    admin.execute_statements(&statement).await
 }

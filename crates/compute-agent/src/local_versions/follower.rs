@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use branchline_log::{RecordBatch, Subscription};
+use branchline_node::NodeContext;
 use branchline_page_protocol::{MAX_BATCH_PAGES, ReadRequest};
 use branchline_page_server::{PartialStore, PartialWriter, Seeding};
 use branchline_types::{BranchId, Key, Result, ShardFilter};
@@ -14,11 +15,11 @@ use tokio::time::{Instant, interval, sleep, sleep_until, timeout};
 
 use super::cleanup::{Limits, RETENTION, run_cleanup};
 use super::remote::RemoteReader;
-use super::{Progress, VersionStore};
-use crate::agent::Agent;
+use super::store::{Progress, VersionStore};
+use crate::blocking::run_blocking;
+use crate::cluster_client::ClusterClient;
+use crate::directory::DirectoryAllocator;
 use crate::hot_set::{find_latest_publication, load_latest_keys};
-use crate::run_blocking;
-use crate::standby::wait_for_committed_lsn;
 
 /// Images are read at the LSN that ingest has reached, so a seeding suspends ingest. It ends after this time if WAL waits.
 pub const MAX_SEEDING_TIME: Duration = Duration::from_millis(500);
@@ -28,21 +29,31 @@ const EVICTION_INTERVAL: Duration = Duration::from_secs(60);
 const RETRY_DELAY: Duration = Duration::from_secs(2);
 
 /// It never returns. A store that fails is replaced by an empty one.
-pub async fn maintain_versions(agent: Arc<Agent>, branch: BranchId, progress: watch::Sender<Progress>) {
+pub async fn maintain_versions(
+    cluster: Arc<ClusterClient>,
+    directories: Arc<DirectoryAllocator>,
+    branch: BranchId,
+    progress: watch::Sender<Progress>,
+) {
     loop {
-        let Err(error) = run_store(&agent, branch, &progress).await;
+        let Err(error) = run_store(&cluster, &directories, branch, &progress).await;
         tracing::warn!(%error, "discarding the local versions");
         progress.send_replace(Progress { hot_keys: Some(Arc::default()), ..Progress::default() });
         sleep(RETRY_DELAY).await;
     }
 }
 
-async fn run_store(agent: &Agent, branch: BranchId, progress: &watch::Sender<Progress>) -> Result<Infallible> {
-    let lsn = wait_for_committed_lsn(agent, branch).await;
-    let state = agent.fetch_start_state(branch, lsn).await?;
-    let get_limits = || Limits::from_cache_bytes(agent.get_cache_bytes(branch).unwrap_or(0));
+async fn run_store(
+    cluster: &ClusterClient,
+    directories: &DirectoryAllocator,
+    branch: BranchId,
+    progress: &watch::Sender<Progress>,
+) -> Result<Infallible> {
+    let lsn = cluster.wait_for_committed_lsn(branch).await;
+    let state = cluster.fetch_start_state(branch, lsn).await?;
+    let get_limits = || Limits::from_cache_bytes(cluster.records.get_cache_bytes(branch).unwrap_or(0));
     let Limits { memory_mb, page_count, .. } = get_limits();
-    let directory = agent.create_server_directory()?;
+    let directory = directories.create_directory()?;
     let (pages, writer) =
         PartialStore::create(&directory.get_data_path(), (branch, lsn), &state, memory_mb, page_count).await?;
     drop(state);
@@ -51,8 +62,8 @@ async fn run_store(agent: &Agent, branch: BranchId, progress: &watch::Sender<Pro
     let follower = Follower {
         branch,
         progress,
-        subscription: agent.log.subscribe_records(branch, lsn, ShardFilter::ALL),
-        remote: Arc::new(RemoteReader::new(agent.routes.clone(), agent.context.issue_node_credential())),
+        subscription: cluster.log.subscribe_records(branch, lsn, ShardFilter::ALL),
+        remote: Arc::new(RemoteReader::new(cluster.routes.clone(), cluster.context.issue_node_credential())),
         missing_keys: Vec::new(),
         next_seeding_time: Instant::now(),
     };
@@ -60,19 +71,19 @@ async fn run_store(agent: &Agent, branch: BranchId, progress: &watch::Sender<Pro
     tokio::select! {
         result = follower.follow_branch(writer, hot_sets, get_limits) => result,
         result = run_cleanup(&store.pages, get_limits, || progress.borrow().ingested_lsn) => result,
-        never = poll_hot_sets(agent, branch, hot_set_sender) => match never {},
+        never = poll_hot_sets(&cluster.context, branch, hot_set_sender) => match never {},
         error = store.damage.wait() => Err(error.clone()),
     }
 }
 
 /// Sends the current hot set, and then each new one.
-async fn poll_hot_sets(agent: &Agent, branch: BranchId, sender: mpsc::Sender<Vec<Key>>) -> Infallible {
+async fn poll_hot_sets(context: &NodeContext, branch: BranchId, sender: mpsc::Sender<Vec<Key>>) -> Infallible {
     let mut sent_publication = None;
     loop {
         if let Ok(permit) = sender.reserve().await
-            && let Ok(publication) = find_latest_publication(&agent.context, branch).await
+            && let Ok(publication) = find_latest_publication(context, branch).await
             && sent_publication != Some(publication)
-            && let Ok(keys) = load_latest_keys(agent, branch).await
+            && let Ok(keys) = load_latest_keys(context, branch).await
         {
             sent_publication = Some(publication);
             permit.send(keys);

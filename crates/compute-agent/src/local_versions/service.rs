@@ -24,9 +24,10 @@ use tokio::runtime::Handle;
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 
-use super::Snapshot;
 use super::remote::{PageImage, RemoteReader};
-use crate::agent::Agent;
+use super::store::Snapshot;
+use crate::metrics::Metrics;
+use crate::routes::RouteTable;
 
 /// The local versions also hold pages that are newer or older than the hot set that the server loads.
 const LIFETIME_AFTER_WARMING: Duration = Duration::from_secs(30);
@@ -56,22 +57,29 @@ struct Handler {
 
 impl LocalPageService {
     /// Points the routes of `server` to the service.
-    pub async fn bind(agent: &Agent, server: &Arc<SharedServer>, snapshot: Snapshot, start_lsn: Lsn) -> Result<Self> {
+    pub async fn bind(
+        context: &NodeContext,
+        routes: &RouteTable,
+        metrics: &Metrics,
+        server: &Arc<SharedServer>,
+        snapshot: Snapshot,
+        start_lsn: Lsn,
+    ) -> Result<Self> {
         // The node's certificate names this host, and need not name a loopback address.
-        let host = agent.context.get_host();
+        let host = context.get_host();
         let listener = TcpListener::bind(format!("{host}:0")).await?;
         let route = ShardRoute { range: HashRange::FULL, address: format!("{host}:{}", listener.local_addr()?.port()) };
         let branch = server.get_routing()?.branch;
         server.set_shard_routes(ShardRoutes { stripe_size: StripeSize::DEFAULT, shards: vec![route] })?;
         let handler = Handler {
-            context: agent.context.clone(),
+            context: context.clone(),
             branch,
             server: server.clone(),
             snapshot,
             start_lsn,
-            remote: RemoteReader::new(agent.routes.clone(), agent.context.issue_credential(Scope::Branch(branch))),
-            local_pages: agent.metrics.local_version_reads.clone(),
-            forwarded_pages: agent.metrics.local_version_misses.clone(),
+            remote: RemoteReader::new(routes.clone(), context.issue_credential(Scope::Branch(branch))),
+            local_pages: metrics.local_version_reads.clone(),
+            forwarded_pages: metrics.local_version_misses.clone(),
             page_counts: Default::default(),
             lifetime: CancellationToken::new(),
         };

@@ -3,7 +3,7 @@
 //! A primary starts with the slots in `pg_replslot`. A standby keeps their state in staging files until its promotion:
 //! PostgreSQL reads slot files only at its start, and replay would invalidate a slot that does not advance.
 
-mod pin;
+pub mod pin;
 
 use std::os::unix::fs::FileExt;
 
@@ -13,7 +13,6 @@ use branchline_postgres_format::{SLOT_DIRECTORY, SlotState};
 use branchline_types::{BranchId, ErrorKind, Result};
 use tokio_postgres::Client;
 
-pub use self::pin::publish_pins;
 use crate::admin::{AdminSessions, convert_sql_error};
 use crate::directory::ServerDirectory;
 

@@ -6,6 +6,7 @@
 
 use std::sync::OnceLock;
 
+use branchline_log::LogClient;
 use branchline_metadata::records::{ComputeRecord, ComputeStatusRecord, NodeRole};
 use branchline_rpc::calls::swap_timeouts::PROMOTION_TIMEOUT;
 use branchline_types::{BranchId, ComputeId, Error, Result};
@@ -13,15 +14,14 @@ use bytes::Bytes;
 use rustix::process::Signal;
 use tokio::time::timeout;
 
-use super::Standby;
 use super::feed::WalTail;
 use super::promotion::end_recovery;
+use super::server::Standby;
 use crate::admin::convert_sql_error;
-use crate::agent::Agent;
-use crate::compute::Compute;
 use crate::duties::RoutePolicy;
 use crate::owner_role::StartLoginCheck;
 use crate::primary::{Primary, prepare_for_clients};
+use crate::records::Records;
 use crate::settings::write_login_rules;
 use crate::stopwatch::Stopwatch;
 use crate::writer::WalWriter;
@@ -31,16 +31,22 @@ const INTERRUPTED_DROP_SQL: &str = "SELECT FROM pg_database WHERE datconnlimit =
 
 impl Standby {
     /// etcd must name `compute` as the primary.
-    pub async fn take_over_log(self, agent: &Agent, compute: &Compute) -> Result<Primary> {
+    pub async fn take_over_log(
+        self,
+        log: &LogClient,
+        records: &Records,
+        branch: BranchId,
+        compute: ComputeId,
+    ) -> Result<Primary> {
         let mut stopwatch = Stopwatch::start();
         tracing::debug!(target: "swap_step", step = "failover_takeover");
-        let writer = WalWriter::open(agent, compute).await?;
+        let writer = WalWriter::open(log, branch, compute).await?;
         stopwatch.finish_phase("epoch");
         let Self { server, feed, .. } = &self;
         let end = writer.get_start();
         feed.finish_with(WalTail { end_lsn: end.lsn, bytes: Bytes::new() });
         let promote_postgres = async {
-            let load_policy = RoutePolicy::load(&agent.context.metadata, compute.branch);
+            let load_policy = RoutePolicy::load(&records.metadata, branch);
             tokio::try_join!(load_policy, feed.wait_for_replay(end.lsn))?.0.apply_to_server(&server.shared)?;
             // Replay can have ended the session that the standby opened at its start.
             let session = server.admin.open_session().await?;
@@ -50,8 +56,8 @@ impl Standby {
             }
             tracing::debug!(target: "swap_step", step = "failover_promotion");
             end_recovery(server, feed, &writer, &session, end, &mut stopwatch).await?;
-            let login_check = StartLoginCheck::begin(agent, compute.branch, &server.directory)?;
-            prepare_for_clients(agent, compute.branch, server, login_check).await?;
+            let login_check = StartLoginCheck::begin(records, branch, &server.directory)?;
+            prepare_for_clients(records, branch, server, login_check).await?;
             write_login_rules(&server.directory, true)?;
             // The postmaster handles a pending reload before it accepts another connection.
             server.postmaster.send_signal(Signal::HUP);
@@ -75,14 +81,14 @@ impl Standby {
 
 /// Makes a ready standby the primary in place of `primary`, whose server has crashed and would restart with a cold
 /// cache. Returns whether it did.
-pub async fn assign_ready_standby(agent: &Agent, branch: BranchId, primary: ComputeId) -> Result<bool> {
+pub async fn assign_ready_standby(records: &Records, branch: BranchId, primary: ComputeId) -> Result<bool> {
     let is_current = |record: &ComputeRecord| record.primary.id == primary && record.replacement.is_none();
-    let Some(record) = agent.assignments.get_record(&branch).filter(|record| is_current(record)) else {
+    let Some(record) = records.assignments.get_record(&branch).filter(|record| is_current(record)) else {
         return Ok(false);
     };
     let Some(standby) = &record.standby else { return Ok(false) };
-    let metadata = &agent.context.metadata;
-    let node = agent.routes.nodes.get_record(&standby.node);
+    let metadata = &records.metadata;
+    let node = records.nodes.get_record(&standby.node);
     let status = metadata.get_record::<ComputeStatusRecord>(&(branch, standby.id)).await?;
     if !node.is_some_and(|node| node.is_eligible_for(NodeRole::ComputeAgent))
         || !status.is_some_and(|status| status.cache.standby_pid.is_some() && !status.is_faulty())

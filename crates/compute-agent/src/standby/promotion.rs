@@ -11,12 +11,12 @@ use branchline_types::{BranchId, Error, LogPosition, Result};
 use rustix::process::Signal;
 use tokio::time::{sleep, timeout};
 
-use super::Standby;
 use super::feed::{WalFeed, WalTail};
+use super::server::Standby;
+use crate::blocking::run_blocking;
 use crate::handover::ServerHandover;
 use crate::primary::Primary;
 use crate::role::Assignment;
-use crate::run_blocking;
 use crate::server::Server;
 use crate::slots::install_slots;
 use crate::stopwatch::Stopwatch;

@@ -11,19 +11,17 @@ use branchline_compute_shared::SharedServer;
 use branchline_metadata::Transaction;
 use branchline_metadata::records::{ComputeState, ReaderPinRecord};
 use branchline_page_protocol::MAX_BATCH_PAGES;
-use branchline_rpc::Call;
 use branchline_rpc::calls::agent::{FillWalPage, GetCommittedLsn};
 use branchline_rpc::calls::swap_timeouts::CALL_TIMEOUT;
-use branchline_types::{BranchId, Error, Key, Lsn, Result};
+use branchline_types::{Error, Key, Lsn, Result};
 use futures::FutureExt;
 use tokio::time::{sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
-use super::{LagMarker, Standby};
-use crate::agent::Agent;
-use crate::compute::Compute;
+use super::server::{LagMarker, Standby};
+use crate::blocking::run_blocking;
 use crate::local_versions::LocalVersions;
-use crate::run_blocking;
+use crate::server_factory::{ServerFactory, ServerSpec};
 use crate::status::StatusPublisher;
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);
@@ -32,26 +30,9 @@ const PIN_INTERVAL: Duration = Duration::from_secs(5);
 const MAX_READY_LAG: Duration = Duration::from_secs(3);
 const MAX_RESTART_DELAY: Duration = Duration::from_secs(10);
 
-async fn call_primary<C: Call>(agent: &Agent, branch: BranchId, request: &C) -> Result<C::Response> {
-    let record = agent.assignments.get_record(&branch);
-    let node = record.and_then(|record| agent.routes.nodes.get_record(&record.primary.node));
-    let node = node.ok_or_else(|| Error::unavailable(format!("branch {branch} has no primary")))?;
-    agent.context.rpc.send_call(&node.control_address, request, CALL_TIMEOUT).await
-}
-
-/// Asks the primary, because asking the log servers for the head can end the epoch of a writer that lacks its lease.
-pub async fn wait_for_committed_lsn(agent: &Agent, branch: BranchId) -> Lsn {
-    loop {
-        match call_primary(agent, branch, &GetCommittedLsn { branch }).await {
-            Ok(lsn) => return lsn,
-            Err(_) => sleep(CHECK_INTERVAL).await,
-        }
-    }
-}
-
 pub struct StandingStandby<'a> {
-    pub agent: &'a Agent,
-    pub compute: &'a Compute,
+    pub factory: &'a ServerFactory,
+    pub spec: &'a ServerSpec,
     pub versions: &'a Arc<LocalVersions>,
     pub status: &'a StatusPublisher,
 }
@@ -59,15 +40,15 @@ pub struct StandingStandby<'a> {
 impl StandingStandby<'_> {
     /// Keeps the running server in `slot`, from which a failover takes it after cancelling this call.
     pub async fn maintain_server(&self, slot: &mut Option<Standby>) -> Infallible {
-        let Self { agent, compute, status, .. } = *self;
+        let Self { factory, spec, status, .. } = *self;
         // The hot set then crosses the network only once.
         self.versions.progress.clone().wait_for(|progress| progress.hot_keys.is_some()).await.map(drop).ok();
         let mut restart_delay = Duration::ZERO;
         loop {
-            wait_for_committed_lsn(agent, compute.branch).await;
+            factory.cluster.wait_for_committed_lsn(spec.branch).await;
             let start_time = Instant::now();
-            let cache_bytes = agent.get_cache_bytes(compute.branch);
-            match compute.ignored_settings.retry_start(|| Standby::start(agent, compute, true)).await {
+            let cache_bytes = factory.cluster.records.get_cache_bytes(spec.branch);
+            match spec.ignored_settings.retry_start(|| Standby::start(factory, spec, true)).await {
                 Ok(standby) => {
                     status.set_state(ComputeState::Starting);
                     let Err(reason) = self.follow_primary(slot.insert(standby), cache_bytes).await;
@@ -90,7 +71,8 @@ impl StandingStandby<'_> {
 
     /// Returns the reason for a restart. `cache_bytes` is the size that `standby` started with.
     async fn follow_primary(&self, standby: &mut Standby, cache_bytes: Option<u64>) -> Result<Infallible> {
-        let (agent, branch) = (self.agent, self.compute.branch);
+        let cluster = &self.factory.cluster;
+        let branch = self.spec.branch;
         let refresh = refresh_cache(self.versions.clone(), standby.server.shared.clone());
         let warming = standby.server.warmer.wait_until_complete();
         let _refresh_task = AbortOnDropHandle::new(tokio::spawn(warming.then(|()| refresh)));
@@ -109,10 +91,10 @@ impl StandingStandby<'_> {
                 }
             }
             if !standby.has_left_first_page() {
-                call_primary(agent, branch, &FillWalPage { branch }).await.ok();
+                cluster.call_primary(branch, &FillWalPage { branch }).await.ok();
             }
             let progress = self.versions.progress.borrow().clone();
-            if let Ok(head_lsn) = call_primary(agent, branch, &GetCommittedLsn { branch }).await {
+            if let Ok(head_lsn) = cluster.call_primary(branch, &GetCommittedLsn { branch }).await {
                 standby.observe_head(head_lsn);
                 version_lag.observe_head(progress.ingested_lsn, head_lsn);
             }
@@ -131,10 +113,10 @@ impl StandingStandby<'_> {
     }
 
     fn check_server(&self, standby: &Standby, cache_bytes: Option<u64>) -> Result<()> {
-        let database = self.agent.databases.get_record(&self.compute.branch.get_database());
+        let database = self.factory.cluster.records.databases.get_record(&self.spec.branch.get_database());
         let has_old_configuration = standby.feed.get_progress().has_new_configuration
             || database.is_some_and(|database| database.settings != standby.server.user_settings)
-            || self.agent.get_cache_bytes(self.compute.branch) != cache_bytes;
+            || self.factory.cluster.records.get_cache_bytes(self.spec.branch) != cache_bytes;
         Err(Error::unavailable(if has_old_configuration {
             "the settings have changed"
         } else if standby.has_fallen_behind() {
@@ -148,10 +130,10 @@ impl StandingStandby<'_> {
 
     /// Raising a pin needs no check of the horizon. Returns false if it failed.
     async fn advance_pin(&self, lsn: Lsn) -> bool {
-        let pin = ReaderPinRecord { branch: self.compute.branch, holder: self.compute.spec.id, lsn };
+        let pin = ReaderPinRecord { branch: self.spec.branch, holder: self.spec.compute.id, lsn };
         let transaction =
             Transaction::new().require_present::<ReaderPinRecord>(&(pin.branch, pin.holder)).put_record(&pin);
-        let commit = self.agent.context.metadata.commit_transaction(transaction);
+        let commit = self.factory.cluster.records.metadata.commit_transaction(transaction);
         matches!(timeout(CALL_TIMEOUT, commit).await, Ok(Ok(Some(_))))
     }
 }

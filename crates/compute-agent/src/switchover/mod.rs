@@ -11,6 +11,9 @@ mod readiness;
 use std::sync::Arc;
 
 use branchline_compute_shared::FLUSH_WAL_SQL;
+use branchline_metadata::TableCache;
+use branchline_metadata::records::ComputeRecord;
+use branchline_rpc::RpcClient;
 use branchline_rpc::calls::agent::{AttemptSwitch, PromoteStandby, SwitchOutcome};
 use branchline_rpc::calls::gateway::*;
 use branchline_rpc::calls::swap_timeouts::*;
@@ -21,7 +24,6 @@ use self::drain::{DrainOptions, DrainOutcome, drain_transactions};
 use self::gateways::Gateways;
 use self::readiness::{Readiness, Replacement};
 use crate::admin::convert_sql_error;
-use crate::agent::Agent;
 use crate::compute::Compute;
 use crate::handover::ServerHandover;
 use crate::primary::Primary;
@@ -29,7 +31,8 @@ use crate::role::Assignment;
 use crate::unlogged::CommitHold;
 
 struct Attempt<'a> {
-    agent: &'a Agent,
+    rpc: &'a RpcClient,
+    assignments: &'a TableCache<ComputeRecord>,
     compute: &'a Compute,
     primary: &'a Arc<Primary>,
     call: &'a AttemptSwitch,
@@ -46,15 +49,18 @@ struct Pause {
     commit_hold: CommitHold,
 }
 
-pub async fn attempt_switch(agent: &Agent, call: AttemptSwitch) -> Result<SwitchOutcome> {
-    let compute = &agent.find_compute(call.compute)?;
+pub async fn attempt_switch(
+    rpc: &RpcClient,
+    assignments: &TableCache<ComputeRecord>,
+    compute: &Compute,
+    call: AttemptSwitch,
+) -> Result<SwitchOutcome> {
     // Another controller can continue the swap while the attempt of a failed one still runs.
     let _guard = compute.switch_lock.lock().await;
-    let rpc = &agent.context.rpc;
     let primary = &compute.get_primary()?;
     let gateways = Gateways { rpc, addresses: &call.gateway_addresses };
     let replacement = Replacement { rpc, primary, call: &call };
-    Attempt { agent, compute, primary, call: &call, gateways, replacement }.run_steps().await
+    Attempt { rpc, assignments, compute, primary, call: &call, gateways, replacement }.run_steps().await
 }
 
 impl Attempt<'_> {
@@ -113,7 +119,7 @@ impl Attempt<'_> {
             }
         };
         let (commit_hold, ()) = tokio::join!(unlogged_copy.copy_difference(self.call.is_forced), save_slots);
-        let record = self.agent.assignments.get_record(&branch);
+        let record = self.assignments.get_record(&branch);
         if Assignment::from_record(record.as_ref().map(|record| &record.value), server.compute) != Assignment::Standby {
             return Err(Error::refused("the swap was abandoned"));
         }
@@ -145,11 +151,7 @@ impl Attempt<'_> {
             let release_time = start_time.elapsed();
             let handover = ServerHandover { log, wal_tail, routes }.encode_message();
             let promotion = PromoteStandby { compute: server.compute, handover, report };
-            self.agent
-                .context
-                .rpc
-                .send_call(&self.call.replacement_address, &promotion, PROMOTION_CALL_TIMEOUT)
-                .await?;
+            self.rpc.send_call(&self.call.replacement_address, &promotion, PROMOTION_CALL_TIMEOUT).await?;
             release.confirm_promotion();
             Ok::<_, Error>((release_time, start_time.elapsed()))
         };

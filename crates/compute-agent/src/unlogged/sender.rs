@@ -23,10 +23,10 @@ use tokio::sync::{Mutex, OnceCell, OwnedMutexGuard};
 use tokio::time::{Instant, timeout};
 use tokio_postgres::Client;
 
-use super::UnloggedFiles;
+use super::files::UnloggedFiles;
 use super::staging::encode_pages;
 use crate::admin::{AdminSessions, WRITE_ABORT_RECORD_SQL, convert_sql_error};
-use crate::run_blocking;
+use crate::blocking::run_blocking;
 
 /// Small enough that the pause's pages are compressed on several cores, and that a call fits its limit of 2 MB.
 const MAX_BATCH_PAGE_COUNT: usize = 64;

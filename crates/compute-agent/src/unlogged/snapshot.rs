@@ -21,8 +21,8 @@ use object_store::{ObjectStore, ObjectStoreExt};
 use serde::{Deserialize, Serialize};
 use tokio::io::AsyncWriteExt;
 
-use super::UnloggedFiles;
-use crate::run_blocking;
+use super::files::UnloggedFiles;
+use crate::blocking::run_blocking;
 
 /// The versioned small file that holds the snapshot. It is never written to a data directory.
 pub const SNAPSHOT_PATH: &str = "branchline/unlogged-v1.json";

@@ -15,8 +15,8 @@ use branchline_types::{BranchId, Error, PAGE_SIZE, Result};
 use parking_lot::Mutex;
 use rustix::fs::AtFlags;
 
-use super::UnloggedFiles;
-use crate::run_blocking;
+use super::files::UnloggedFiles;
+use crate::blocking::run_blocking;
 
 const COMPRESSION_LEVEL: i32 = -1;
 

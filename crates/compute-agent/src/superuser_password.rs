@@ -10,8 +10,7 @@ use postgres_protocol::escape::{escape_identifier, escape_literal};
 use postgres_protocol::password::scram_sha_256;
 
 use crate::admin::{AdminSessions, convert_sql_error};
-use crate::agent::Agent;
-use crate::owner_role::may_have_token_login;
+use crate::records::Records;
 
 const COMMENT_PREFIX: &str = "Branchline password rotation";
 const BRANCH_SEPARATOR: &str = " for branch ";
@@ -19,10 +18,10 @@ const BRANCH_SEPARATOR: &str = " for branch ";
 const BEGIN_ROTATION: &str =
     "BEGIN; SET LOCAL log_min_error_statement = panic; LOCK pg_shdescription IN SHARE ROW EXCLUSIVE MODE";
 
-pub async fn apply_password_rotation(agent: &Agent, branch: BranchId, admin: &AdminSessions) -> Result<()> {
-    let find_database = || agent.databases.get_record(&branch.get_database());
-    let (Some(database), Some(record)) = (find_database(), agent.branches.get_record(&branch)) else { return Ok(()) };
-    if database.password_rotation.is_none() && !may_have_token_login(agent, branch) {
+pub async fn apply_password_rotation(records: &Records, branch: BranchId, admin: &AdminSessions) -> Result<()> {
+    let find_database = || records.databases.get_record(&branch.get_database());
+    let (Some(database), Some(record)) = (find_database(), records.branches.get_record(&branch)) else { return Ok(()) };
+    if database.password_rotation.is_none() && !records.may_have_token_login(branch) {
         return Ok(());
     }
     let branch_label = record.owner.as_ref().map_or(String::new(), |_| format!("{BRANCH_SEPARATOR}{branch}"));

@@ -1,0 +1,43 @@
+//! The cluster's metadata. The cached tables stay readable while etcd is unreachable.
+
+use branchline_metadata::records::{BranchRecord, ComputeRecord, DatabaseRecord, EndpointRecord, NodeRecord};
+use branchline_metadata::{Metadata, TableCache};
+use branchline_types::{BranchId, Result};
+
+#[derive(Clone)]
+pub struct Records {
+    /// For transactions, and for reads that must be current.
+    pub metadata: Metadata,
+    pub databases: TableCache<DatabaseRecord>,
+    pub branches: TableCache<BranchRecord>,
+    pub endpoints: TableCache<EndpointRecord>,
+    pub assignments: TableCache<ComputeRecord>,
+    pub nodes: TableCache<NodeRecord>,
+}
+
+impl Records {
+    pub async fn watch_tables(metadata: &Metadata, nodes: TableCache<NodeRecord>) -> Result<Self> {
+        Ok(Self {
+            metadata: metadata.clone(),
+            databases: metadata.watch_table().await?,
+            branches: metadata.watch_table().await?,
+            endpoints: metadata.watch_table().await?,
+            assignments: metadata.watch_table().await?,
+            nodes,
+        })
+    }
+
+    /// Returns the cache size of the branch's next production server.
+    pub fn get_cache_bytes(&self, branch: BranchId) -> Option<u64> {
+        let database = self.databases.get_record(&branch.get_database())?;
+        Some(self.branches.get_record(&branch)?.cache_bytes.unwrap_or(database.cache_bytes))
+    }
+
+    /// Tells whether a token may own the branch or one of its ancestors.
+    pub fn may_have_token_login(&self, branch: BranchId) -> bool {
+        let may_have_owner = |id: &BranchId| self.branches.get_record(id).is_none_or(|record| record.owner.is_some());
+        let record = self.branches.get_record(&branch);
+        may_have_owner(&branch)
+            || record.is_some_and(|record| record.ancestry.iter().any(|fork| may_have_owner(&fork.branch)))
+    }
+}

@@ -1,0 +1,251 @@
+//! Starts a server in two steps: first its shared memory and directory, then PostgreSQL.
+
+use std::net::IpAddr;
+use std::sync::Arc;
+
+use branchline_compute_shared::{ServerConfig, SharedServer, list_logged_forks};
+use branchline_metadata::records::{ComputeSpec, DatabaseRecord, get_default_cache_bytes};
+use branchline_page_protocol::StartState;
+use branchline_postgres_format::SparseFile;
+use branchline_runtime::PostgresInstallation;
+use branchline_session_protocol::{SESSION_KEY_VARIABLE, SessionKey};
+use branchline_shim_launcher::{CacheSizes, configure_command, split_cache_bytes};
+use branchline_types::{BranchId, Error, Lsn, Result};
+use branchline_wire::Scope;
+
+use crate::admin::AdminSessions;
+use crate::blocking::run_blocking;
+use crate::cache_memory::CacheMemory;
+use crate::cluster_client::ClusterClient;
+use crate::confinement::DATA_DIRECTORY_ALIAS;
+use crate::credentials::CLEARED_SETTINGS;
+use crate::directory::{DirectoryAllocator, ServerDirectory};
+use crate::hot_set::{Warmer, WarmingLimits, WarmingService};
+use crate::huge_pages::HugePages;
+use crate::ignored_settings::{IgnoredSettings, list_user_assignments};
+use crate::installation::Installations;
+use crate::isolation::PortAllocator;
+use crate::local_versions::{LocalPageService, VersionRegistry};
+use crate::metrics::Metrics;
+use crate::postmaster::Postmaster;
+use crate::server::{Server, SharedServerGuard};
+use crate::server_logs::{BranchLog, ServerLogs};
+use crate::settings;
+use crate::start_queue::StartQueue;
+use crate::trial_server::TrialServer;
+use crate::unlogged::{StagingRegistry, UnloggedFiles, UnloggedSender};
+use crate::wal_setup::WalSetup;
+
+/// The resources of this host that its servers share.
+pub struct ServerFactory {
+    pub cluster: Arc<ClusterClient>,
+    pub directories: Arc<DirectoryAllocator>,
+    pub installations: Installations,
+    pub cache_memory: CacheMemory,
+    pub server_logs: ServerLogs,
+    pub start_queue: StartQueue,
+    pub warming: WarmingService,
+    pub unlogged_stagings: StagingRegistry,
+    pub local_versions: VersionRegistry,
+    /// The interface on which PostgreSQL servers listen.
+    pub listen_address: IpAddr,
+    pub ports: PortAllocator,
+    pub metrics: Metrics,
+}
+
+/// The parameters that all successive servers of one compute have in common.
+pub struct ServerSpec {
+    pub branch: BranchId,
+    pub compute: ComputeSpec,
+    pub ignored_settings: IgnoredSettings,
+}
+
+/// The position in the log at which one server starts.
+pub struct StartPoint {
+    pub state: StartState,
+    /// The control file and the WAL to start from.
+    pub start_files: Vec<SparseFile>,
+    /// The LSN of `state`. The WAL from here up to `read_lsn` is the agent's own.
+    pub state_lsn: Lsn,
+    /// No page is read at a lower LSN.
+    pub read_lsn: Lsn,
+    pub is_standby: bool,
+}
+
+/// The shared memory and the directory, before PostgreSQL runs.
+pub struct PreparedServer<'a> {
+    factory: &'a ServerFactory,
+    pub shared: Arc<SharedServer>,
+    pub directory: Arc<ServerDirectory>,
+    read_lsn: Lsn,
+    warmer: Warmer,
+    wal_setup: WalSetup,
+    database: DatabaseRecord,
+    installation: PostgresInstallation,
+    ignored_settings: IgnoredSettings,
+    shared_buffer_bytes: u64,
+    is_token_branch: bool,
+    log: BranchLog,
+    shared_guard: SharedServerGuard,
+}
+
+impl ServerFactory {
+    pub async fn prepare_server(&self, spec: &ServerSpec, start: StartPoint) -> Result<PreparedServer<'_>> {
+        let StartPoint { mut state, start_files, state_lsn, read_lsn, is_standby } = start;
+        assert!(state_lsn <= read_lsn, "state_lsn {state_lsn} is after read_lsn {read_lsn}");
+        let ClusterClient { context, records, routes: route_table, .. } = &*self.cluster;
+        let branch = spec.branch;
+        let database =
+            records.databases.wait_until(|cache| cache.get_record(&branch.get_database())).await.value.clone();
+        let branch_record = records.branches.wait_until(|cache| cache.get_record(&branch)).await;
+        let installation = match &spec.compute.postgres_directory {
+            Some(path) => self.installations.open_installation(path).await?,
+            None => self.installations.default.clone(),
+        };
+        let metadata = &records.metadata;
+        let wal_setup =
+            WalSetup::prepare(metadata, branch, &database.settings, &mut state.cluster, read_lsn, is_standby).await?;
+        let routes = route_table.wait_for_routes(database.id, None).await;
+        let default_cache_bytes = get_default_cache_bytes(&database, spec.compute.is_test_branch);
+        let CacheSizes { shared_buffer_bytes, page_cache_bytes } =
+            split_cache_bytes(branch_record.cache_bytes.unwrap_or(default_cache_bytes));
+        let reservation =
+            if spec.compute.is_test_branch { None } else { self.cache_memory.reserve_bytes(branch, page_cache_bytes) };
+        let config = ServerConfig {
+            branch,
+            credential: context.issue_credential(Scope::Branch(branch)),
+            routes,
+            start_lsn: read_lsn,
+            segment_size: state.cluster.control.segment_size,
+            page_cache_bytes,
+            is_cache_in_memory: reservation.is_some(),
+            logged_forks: list_logged_forks(&state),
+        };
+        let directory = Arc::new(self.directories.create_directory()?.assign_user(self.directories.allocate_user_id()));
+        let shared = Arc::new(SharedServer::create(&directory.get_shared_path(), config)?);
+        if branch_record.allows_outbound {
+            shared.allow_outbound()?;
+        }
+        let mut local_service = None;
+        if !spec.compute.is_test_branch
+            && let Some(snapshot) = self.local_versions.find_snapshot(&branch_record, state_lsn).await
+        {
+            let service =
+                LocalPageService::bind(context, route_table, &self.metrics, &shared, snapshot, read_lsn).await;
+            local_service = service.inspect_err(|error| tracing::warn!(%error, "the local versions are not used")).ok();
+        }
+        let limits = WarmingLimits::choose(&spec.compute, is_standby, self.start_queue.is_burst());
+        let warmer = Warmer::start(&self.warming, branch, read_lsn, &state, shared.clone(), limits);
+        let local_service = local_service.map(|service| service.serve_until(warmer.wait_until_complete()));
+        let shared_guard =
+            SharedServerGuard::start(route_table.clone(), &database, local_service, shared.clone(), reservation);
+        let new_directory = directory.clone();
+        let server = shared.clone();
+        let user_settings = database.settings.clone();
+        let ignored_settings = spec.ignored_settings.clone();
+        let ignored_settings = run_blocking(move || {
+            new_directory.write_start_files(&state.cluster, &start_files)?;
+            server.create_placeholders(&new_directory.get_data_path(), &state)?;
+            settings::write_configuration(&new_directory, &user_settings)?;
+            ignored_settings.remove_assignments(&new_directory)?;
+            Ok(ignored_settings)
+        })
+        .await?;
+        let log = self.server_logs.open_log(branch, format!("{}/{}", database.name, branch_record.name));
+        let is_token_branch = branch_record.owner.is_some();
+        Ok(PreparedServer {
+            factory: self,
+            shared,
+            directory,
+            read_lsn,
+            warmer,
+            wal_setup,
+            database,
+            installation,
+            ignored_settings,
+            shared_buffer_bytes,
+            is_token_branch,
+            log,
+            shared_guard,
+        })
+    }
+}
+
+impl PreparedServer<'_> {
+    pub fn get_unlogged_files(&self) -> UnloggedFiles {
+        UnloggedFiles { shared: self.shared.clone(), directory: self.directory.clone() }
+    }
+
+    /// Returns once PostgreSQL accepts connections. Users cannot override `extra_settings`.
+    pub async fn start_postgres(self, extra_settings: &[(&str, &str)]) -> Result<Server> {
+        let unlogged_files = self.get_unlogged_files();
+        let Self {
+            factory,
+            shared,
+            directory,
+            read_lsn,
+            warmer,
+            wal_setup,
+            database,
+            installation,
+            ignored_settings,
+            shared_guard,
+            ..
+        } = self;
+        let context = &factory.cluster.context;
+        let port_reservation = factory.ports.reserve_port()?;
+        let port = port_reservation.port;
+        let shared_buffer_bytes = self.shared_buffer_bytes;
+        let mut command = installation.build_command("postgres");
+        directory.set_command_user(&mut command);
+        command.args(["-D", DATA_DIRECTORY_ALIAS]);
+        let session_key = SessionKey::derive_for_branch(&context.cluster_secret, shared.get_routing()?.branch);
+        command.env(SESSION_KEY_VARIABLE, session_key.format_hex());
+        let tls_settings = if context.tls.is_some() { crate::tls::create_certificate(&directory)? } else { &[] };
+        let cleared_settings = if self.is_token_branch { CLEARED_SETTINGS } else { &[] };
+        let extra_settings = &[cleared_settings, extra_settings, &wal_setup.list_settings(), tls_settings].concat();
+        settings::add_managed_settings(&mut command, factory.listen_address, port, shared_buffer_bytes, extra_settings);
+        let wal_service = wal_setup.start_service(&factory.cluster.log, &context.metadata, &shared, &directory).await?;
+        let (server_directory, shared_server) = (directory.clone(), shared.clone());
+        let command = run_blocking(move || {
+            configure_command(&mut command, &shared_server)?;
+            server_directory.transfer_ownership()?;
+            Ok(command)
+        })
+        .await?;
+        let postmaster =
+            Postmaster::spawn(command, &directory.get_data_path(), Some(Arc::downgrade(&shared)), Some(self.log))
+                .await?;
+        let admin = Arc::new(AdminSessions::new(directory.open_socket_directory()?, port, database.superuser));
+        let readiness = postmaster.wait_until_ready().await;
+        let assignments = list_user_assignments(&directory)?;
+        if !assignments.is_empty() && (readiness.is_err() || admin.check_client_login().await.is_err()) {
+            let search = async {
+                let trial_server = TrialServer::create(&factory.directories, installation, shared_buffer_bytes).await?;
+                ignored_settings.add_fatal_assignments(&trial_server, &assignments).await
+            };
+            match search.await {
+                Ok(true) => return Err(Error::unavailable("a setting prevents the start or every login")),
+                Ok(false) => {}
+                Err(error) => tracing::warn!(%error, "the settings were not checked"),
+            }
+        }
+        readiness?;
+        wal_service.write_timeline_history()?;
+        Ok(Server {
+            address: format!("{}:{port}", context.get_host()),
+            unlogged: UnloggedSender::new(unlogged_files.clone(), admin.clone(), read_lsn),
+            _staging: factory.unlogged_stagings.register_server(postmaster.get_pid(), unlogged_files)?,
+            admin,
+            wal_service,
+            huge_pages: HugePages::new(shared_buffer_bytes),
+            user_settings: database.settings,
+            owner_login_lock: Default::default(),
+            warmer,
+            postmaster,
+            shared,
+            directory,
+            _shared_guard: shared_guard,
+        })
+    }
+}

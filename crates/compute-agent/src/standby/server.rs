@@ -1,0 +1,196 @@
+//! The start of a standby, and the measurement of its lag.
+
+use std::time::{Duration, Instant};
+
+use branchline_compute_shared::LOAD_STATUS_FILES_SQL;
+use branchline_log::LogClient;
+use branchline_metadata::records::ReaderPinRecord;
+use branchline_postgres_format::{ServerParameters, build_standby_start};
+use branchline_rpc::calls::agent::StandbyStatus;
+use branchline_types::{BranchId, Error, Lsn, PAGE_SIZE, Result};
+use tokio::time::{sleep, timeout};
+
+use super::feed::{FEED_PORT, FeedSource, WalFeed};
+use crate::confinement::DATA_DIRECTORY_ALIAS;
+use crate::directory::SOCKET_DIRECTORY;
+use crate::retirement::record_reader_pin;
+use crate::server::Server;
+use crate::server_factory::{ServerFactory, ServerSpec, StartPoint};
+use crate::settings::write_login_rules;
+use crate::writer::PreparedWalWriter;
+
+const CATCH_UP_TIMEOUT: Duration = Duration::from_millis(200);
+/// A standby that lags by less than this is never restarted.
+const MIN_RESTART_LAG: Duration = Duration::from_secs(10);
+/// Log servers close a connection that stays idle for a minute.
+const LOG_CONNECTION_LIFETIME: Duration = Duration::from_secs(20);
+
+const STANDBY_SETTINGS: [(&str, &str); 9] = [
+    ("hot_standby", "on"),
+    ("primary_slot_name", ""),
+    ("recovery_min_apply_delay", "0"),
+    ("recovery_target_timeline", "current"),
+    // The feed loads pages ahead of replay, in larger batches.
+    ("recovery_prefetch", "off"),
+    // A new backend's catalog snapshot conflicts with any pruning on the primary. Replay waits for such short readers,
+    // unless the WAL is older than this.
+    ("max_standby_streaming_delay", "1s"),
+    // The feed sends no keepalives.
+    ("wal_receiver_timeout", "0"),
+    ("wal_receiver_status_interval", "10s"),
+    ("wal_receiver_create_temp_slot", "off"),
+];
+
+/// A former head of the log, and when it was reported.
+pub(super) struct LagMarker {
+    lsn: Lsn,
+    report_time: Instant,
+}
+
+impl LagMarker {
+    pub(super) fn new(head_lsn: Lsn) -> Self {
+        Self { lsn: head_lsn, report_time: Instant::now() }
+    }
+
+    /// The marker moves only once the follower, which is at `follower_lsn`, has passed it.
+    pub(super) fn observe_head(&mut self, follower_lsn: Lsn, head_lsn: Lsn) {
+        if follower_lsn >= self.lsn {
+            *self = Self::new(head_lsn);
+        }
+    }
+
+    pub(super) fn get_lag(&self, follower_lsn: Lsn) -> Duration {
+        if follower_lsn < self.lsn { self.report_time.elapsed() } else { Duration::ZERO }
+    }
+}
+
+pub struct Standby {
+    pub(super) server: Server,
+    pub(super) feed: WalFeed,
+    pub(super) writer: PreparedWalWriter,
+    /// Opened in advance, for the promotion.
+    pub(super) session: tokio_postgres::Client,
+    writer_connected_at: Instant,
+    started_at: Instant,
+    /// From the start until the cache was warm, which is what a restart would cost.
+    pub(super) warming_time: Option<Duration>,
+    pub(super) start_lsn: Lsn,
+    pub(super) lag_marker: LagMarker,
+}
+
+impl Standby {
+    /// Starts at the log's current head. Warming continues in the background.
+    pub async fn start(factory: &ServerFactory, spec: &ServerSpec, is_standing: bool) -> Result<Self> {
+        let started_at = Instant::now();
+        let cluster = &factory.cluster;
+        let start = cluster.log.get_head(spec.branch).await?;
+        let pin = ReaderPinRecord { branch: spec.branch, holder: spec.compute.id, lsn: start.lsn };
+        record_reader_pin(&cluster.context.metadata, &pin).await?;
+        let mut state = cluster.fetch_start_state(spec.branch, start.lsn).await?;
+        // A standby refuses limits below those in its control file, but a swap is how a lowered limit takes effect. If
+        // the primary really exceeds one, the standby fails and the swap is abandoned.
+        state.cluster.control.parameters = ServerParameters {
+            max_connections: 0,
+            max_worker_processes: 0,
+            max_wal_senders: 0,
+            max_prepared_transactions: 0,
+            max_locks_per_transaction: 0,
+            ..state.cluster.control.parameters
+        };
+        let control = state.cluster.control.clone();
+        let files = build_standby_start(&control, start, &state.list_running_xids()?, &state.cluster.standby_locks)?;
+
+        let start_point =
+            StartPoint { state, start_files: files, state_lsn: start.lsn, read_lsn: start.lsn, is_standby: true };
+        let prepared = factory.prepare_server(spec, start_point).await?;
+        if is_standing {
+            // It can have the port of an earlier primary, whose former clients would read stale data.
+            write_login_rules(&prepared.directory, false)?;
+        }
+        let listener = WalFeed::bind_listener(&prepared.directory)?;
+        let source = format!("host={DATA_DIRECTORY_ALIAS}/{SOCKET_DIRECTORY} port={FEED_PORT} user=standby");
+        let settings = [&STANDBY_SETTINGS[..], &[("primary_conninfo", &source)]].concat();
+        let server = prepared.start_postgres(&settings).await?;
+        // Replay would end a starting session that conflicts with it, so the feed starts last.
+        let session = server.admin.open_session().await?;
+        let writer = PreparedWalWriter::connect(&cluster.log, spec.branch).await?;
+        let (shared, directory) = (server.shared.clone(), server.directory.clone());
+        let subscription = cluster.log.subscribe_wal(spec.branch, start.lsn);
+        let feed = WalFeed::start(
+            listener,
+            FeedSource { subscription, control, start, shared, directory, follows_one_primary: is_standing },
+        )?;
+        if let Err(error) = server.admin.execute_statements(LOAD_STATUS_FILES_SQL).await {
+            tracing::warn!(%error, "the standby will fetch its status files on demand");
+        }
+        Ok(Self {
+            server,
+            feed,
+            writer,
+            session,
+            writer_connected_at: Instant::now(),
+            started_at,
+            warming_time: None,
+            start_lsn: start.lsn,
+            lag_marker: LagMarker::new(start.lsn),
+        })
+    }
+
+    /// Tells whether a new start at the log's head would be current sooner than this server. That bounds the lag when
+    /// the primary's backends together write faster than one process can replay.
+    pub fn has_fallen_behind(&self) -> bool {
+        let lag = self.lag_marker.get_lag(self.feed.get_progress().replay_lsn);
+        self.warming_time.is_some_and(|warming_time| lag > MIN_RESTART_LAG.max(2 * warming_time))
+    }
+
+    /// The first WAL page is partly fabricated. After a promotion in it, WAL senders would read it from the WAL buffers.
+    pub(super) fn has_left_first_page(&self) -> bool {
+        self.feed.get_progress().replay_lsn.0 >= self.start_lsn.0.next_multiple_of(PAGE_SIZE as u64)
+    }
+
+    pub(super) fn observe_head(&mut self, head_lsn: Lsn) {
+        self.lag_marker.observe_head(self.feed.get_progress().replay_lsn, head_lsn);
+        if self.server.warmer.get_progress().is_complete {
+            self.warming_time.get_or_insert(self.started_at.elapsed());
+        }
+    }
+
+    pub async fn stop_server(&self) {
+        self.server.postmaster.terminate_processes().await;
+    }
+
+    pub async fn wait_for_failure(&self) -> Error {
+        let wait_for_feed = async {
+            let result = self.feed.wait_for_replay(Lsn::MAX).await;
+            // PostgreSQL's exit also ends the feed, and its log is the better explanation.
+            sleep(CATCH_UP_TIMEOUT).await;
+            result.expect_err("replay never reaches the maximum LSN")
+        };
+        tokio::select! {
+            error = self.server.postmaster.wait_for_failure() => error,
+            error = wait_for_feed => error,
+        }
+    }
+
+    pub async fn measure_status(&mut self, log: &LogClient, branch: BranchId, head_lsn: Lsn) -> Result<StandbyStatus> {
+        if self.writer_connected_at.elapsed() > LOG_CONNECTION_LIFETIME {
+            self.writer = PreparedWalWriter::connect(log, branch).await?;
+            self.writer_connected_at = Instant::now();
+        }
+        self.observe_head(head_lsn);
+        let start_time = Instant::now();
+        let replay = timeout(CATCH_UP_TIMEOUT, self.feed.wait_for_replay(head_lsn)).await;
+        if let Ok(Err(_)) = replay {
+            return Err(Error::internal(format!("the replacement server failed: {}", self.wait_for_failure().await)));
+        }
+        Ok(StandbyStatus {
+            address: self.server.address.clone(),
+            pid: self.server.postmaster.get_pid(),
+            writer_id: self.writer.get_id(),
+            warming: self.server.warmer.get_progress(),
+            is_allocating_memory: self.server.poll_huge_pages(0),
+            lag_bytes: head_lsn.0.saturating_sub(self.feed.get_progress().replay_lsn.0),
+            catch_up_time: replay.is_ok().then(|| start_time.elapsed()),
+        })
+    }
+}
