@@ -31,7 +31,7 @@ load_workload() {
 }
 
 # Arguments are the workload, the client count, the offered rate or 0 for a closed loop, the seconds, and a directory.
-# It writes the clients' report to `report` in that directory, and each commit's Unix time to `times`.
+# It writes the clients' report to `report` in that directory, and the input of `bench summarize` to `times`.
 run_workload() {
   local options=(--no-vacuum --protocol=prepared "--time=$4" "--define=warehouses=$((size_megabytes / 25))")
   local scripts=() read_script=--file=$script_directory/order-status.sql first_xid reader_pid
@@ -56,7 +56,9 @@ run_workload() {
   (($3 == 0)) || options+=("--rate=$3")
   "$postgres_programs/pgbench" "$WRITE_URI" "${options[@]}" "--client=$2" --jobs=8 --log "--log-prefix=$5/log" \
     "${scripts[@]/#/--file=$script_directory/}" &>"$5/report"
-  awk '$3 ~ /^[0-9]+$/ { printf "%d.%06d\n", $5, $6 }' "$5"/log.* >"$5/times"
+  # With a rate, the log's latency counts from the scheduled time.
+  awk -v rate="$3" '$3 ~ /^[0-9]+$/ { printf rate ? "%.6f %.6f\n" : "%.6f\n", $5 + $6 / 1e6, $5 + ($6 - $3) / 1e6 }' \
+    "$5"/log.* >"$5/times"
   rm "$5"/log.*
   [[ -z ${reader_pid:-} ]] || wait "$reader_pid"
 }

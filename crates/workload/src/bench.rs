@@ -68,7 +68,7 @@ pub enum BenchCommand {
     },
     /// Report the worst second and the longest pause of another load generator's run.
     Summarize {
-        /// Each line is the time of one completion, in seconds.
+        /// Each line is the time of one completion, and optionally its scheduled start, in seconds.
         #[arg(long, value_name = "FILE")]
         times_file: PathBuf,
         /// Each line is a window's name, start and end.
@@ -234,7 +234,7 @@ pub async fn run_bench(command: BenchCommand, is_json: bool) -> Result<()> {
         }
         BenchCommand::Summarize { times_file, windows_file, rate } => {
             let summaries = crate::external::summarize_windows(&times_file, &windows_file, rate)?;
-            let format_line = |(name, summary): &(String, Summary)| format!("{name}: {}", summary.format_throughput());
+            let format_line = |(name, summary): &(_, _)| format!("{name}: {summary}");
             (json!(summaries), Some(summaries.iter().map(format_line).collect::<Vec<_>>().join("\n")))
         }
         BenchCommand::Report { history_file, from, to } => {

@@ -1,10 +1,14 @@
 //! Summaries of other load generators' runs, with the same definitions as the order workload's.
 
+use std::fmt::{self, Display};
+use std::ops::Range;
 use std::path::Path;
+use std::time::Duration;
 
 use branchline_types::{Error, Result, ResultExt, Timestamp};
+use serde::Serialize;
 
-use crate::statistics::summarize_samples;
+use crate::statistics::{find_indexes, list_sliding_seconds, summarize_samples};
 use crate::{ReadRecord, Summary};
 
 /// Only differences between these times matter, so their epoch is arbitrary.
@@ -20,14 +24,64 @@ fn parse_lines<T>(path: &Path, parse_line: impl Fn(&str) -> Result<T>) -> Result
     lines.map(parse_line).collect::<Result<_>>().add_context(|| path.display())
 }
 
-pub fn summarize_windows(times_file: &Path, windows_file: &Path, offered_rate: u32) -> Result<Vec<(String, Summary)>> {
-    let mut samples = parse_lines(times_file, |line| {
-        parse_seconds(line).map(|time| ReadRecord { scheduled_at: time, sent_at: time, finished_at: time })
+#[derive(Serialize)]
+pub struct ExternalSummary {
+    #[serde(flatten)]
+    summary: Summary,
+    /// The worst second relative to the transactions that were due in it, if their scheduled times are known. With random
+    /// arrivals, `worst_second_ratio` mostly measures the load generator: at 600 a second it is near 90% without any event.
+    worst_arrival_ratio: Option<f64>,
+}
+
+impl Display for ExternalSummary {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{}", self.summary.format_throughput())?;
+        let write_ratio = |ratio| write!(formatter, ", worst second {:.1}% of its arrivals", 100.0 * ratio);
+        self.worst_arrival_ratio.iter().try_for_each(write_ratio)
+    }
+}
+
+/// A transaction is due one `usual_latency` after its scheduled time. Both lists are sorted.
+fn measure_worst_arrival_ratio(
+    samples: &[ReadRecord],
+    scheduled_times: &[Timestamp],
+    usual_latency: Duration,
+    window: Range<Timestamp>,
+) -> Option<f64> {
+    let count_due_before = |time| scheduled_times.partition_point(|scheduled| *scheduled + usual_latency < time);
+    let compute_ratio = |second: Range<Timestamp>| {
+        let due_count = count_due_before(second.end) - count_due_before(second.start);
+        (due_count > 0).then(|| find_indexes(samples, &second).len() as f64 / due_count as f64)
+    };
+    list_sliding_seconds(samples, window).filter_map(compute_ratio).min_by(f64::total_cmp)
+}
+
+pub fn summarize_windows(
+    times_file: &Path,
+    windows_file: &Path,
+    offered_rate: u32,
+) -> Result<Vec<(String, ExternalSummary)>> {
+    let times = parse_lines(times_file, |line| match line.split_whitespace().collect::<Vec<_>>()[..] {
+        [commit] => Ok((parse_seconds(commit)?, None)),
+        [commit, scheduled] => Ok((parse_seconds(commit)?, Some(parse_seconds(scheduled)?))),
+        _ => Err(Error::invalid_input(format!("{line:?} is not COMMIT_TIME [SCHEDULED_TIME]"))),
     })?;
+    let build_sample = |&(time, _): &(_, _)| ReadRecord { scheduled_at: time, sent_at: time, finished_at: time };
+    let mut samples: Vec<_> = times.iter().map(build_sample).collect();
     samples.sort_unstable_by_key(|sample| sample.finished_at);
+    let (mut scheduled_times, mut latencies): (Vec<_>, Vec<_>) = times
+        .iter()
+        .filter_map(|(commit, scheduled)| scheduled.map(|scheduled| (scheduled, commit.get_duration_since(scheduled))))
+        .unzip();
+    scheduled_times.sort_unstable();
+    latencies.sort_unstable();
+    let median_latency = latencies.get(latencies.len() / 2).copied().unwrap_or_default();
     parse_lines(windows_file, |line| match line.split_whitespace().collect::<Vec<_>>()[..] {
         [name, start, end] => {
-            Ok((name.to_owned(), summarize_samples(&samples, parse_seconds(start)?..parse_seconds(end)?, offered_rate)))
+            let window = parse_seconds(start)?..parse_seconds(end)?;
+            let summary = summarize_samples(&samples, window.clone(), offered_rate);
+            let worst_arrival_ratio = measure_worst_arrival_ratio(&samples, &scheduled_times, median_latency, window);
+            Ok((name.to_owned(), ExternalSummary { summary, worst_arrival_ratio }))
         }
         _ => Err(Error::invalid_input(format!("{line:?} is not NAME START END"))),
     })
@@ -37,15 +91,32 @@ pub fn summarize_windows(times_file: &Path, windows_file: &Path, offered_rate: u
 mod tests {
     use super::*;
 
-    #[test]
-    fn unordered_times_give_each_windows_worst_second() {
+    /// Returns the summaries of seconds 0 to 3 and 3 to 6.
+    fn summarize_lines(lines: impl Iterator<Item = String>) -> [ExternalSummary; 2] {
         let directory = tempfile::tempdir().unwrap();
         let [times_file, windows_file] = ["times", "windows"].map(|name| directory.path().join(name));
-        let times = (0..6000).rev().filter(|millisecond| !(4000..4050).contains(millisecond));
-        let lines: Vec<_> = times.map(|millisecond| (f64::from(millisecond) / 1000.0).to_string()).collect();
-        std::fs::write(&times_file, lines.join("\n")).unwrap();
+        std::fs::write(&times_file, lines.collect::<Vec<_>>().join("\n")).unwrap();
         std::fs::write(&windows_file, "control 0 3\nevent 3 6\n").unwrap();
-        let summaries = summarize_windows(&times_file, &windows_file, 1000).unwrap();
-        assert_eq!(summaries.iter().map(|(_, summary)| summary.worst_second_ratio).collect::<Vec<_>>(), [1.0, 0.95]);
+        let mut summaries = summarize_windows(&times_file, &windows_file, 1000).unwrap();
+        [summaries.remove(0).1, summaries.remove(0).1]
+    }
+
+    #[test]
+    fn unordered_times_give_each_windows_worst_second() {
+        let times = (0..6000).rev().filter(|millisecond| !(4000..4050).contains(millisecond));
+        let summaries = summarize_lines(times.map(|millisecond| format!("{millisecond}e-3")));
+        let ratios = summaries.map(|window| (window.summary.worst_second_ratio, window.worst_arrival_ratio));
+        assert_eq!(ratios, [(1.0, None), (0.95, None)]);
+    }
+
+    #[test]
+    fn arrival_ratio_counts_a_stall_of_the_server_but_not_a_gap_in_the_arrivals() {
+        let arrivals = (0..6000).filter(|millisecond| !(1000..1100).contains(millisecond));
+        let summaries = summarize_lines(arrivals.map(|scheduled| {
+            let commit = if (4000..4050).contains(&scheduled) { 4070 } else { scheduled + 20 };
+            format!("{commit}e-3 {scheduled}e-3")
+        }));
+        let ratios = summaries.map(|window| (window.summary.worst_second_ratio, window.worst_arrival_ratio));
+        assert_eq!(ratios, [(0.9, Some(1.0)), (0.95, Some(0.95))]);
     }
 }

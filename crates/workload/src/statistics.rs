@@ -67,18 +67,27 @@ fn select_percentile(values: impl Iterator<Item = f64>, percent: usize) -> f64 {
 }
 
 /// `samples` are in order of completion.
-fn find_indexes(samples: &[ReadRecord], window: &Range<Timestamp>) -> Range<usize> {
+pub(crate) fn find_indexes(samples: &[ReadRecord], window: &Range<Timestamp>) -> Range<usize> {
     let count_before = |time| samples.partition_point(|sample| sample.finished_at < time);
     count_before(window.start)..count_before(window.end.max(window.start))
+}
+
+/// Returns the seconds of `window` that can have the fewest completions: a sliding count falls only just after one.
+pub(crate) fn list_sliding_seconds(
+    samples: &[ReadRecord],
+    window: Range<Timestamp>,
+) -> impl Iterator<Item = Range<Timestamp>> {
+    let samples = &samples[find_indexes(samples, &window)];
+    let starts =
+        [window.start].into_iter().chain(samples.iter().map(|sample| sample.finished_at + Duration::from_micros(1)));
+    starts.map(|start| start..start + SECOND).take_while(move |second| second.end <= window.end)
 }
 
 pub(crate) fn summarize_samples(samples: &[ReadRecord], window: Range<Timestamp>, offered_rate: u32) -> Summary {
     let samples = &samples[find_indexes(samples, &window)];
     let times = || samples.iter().map(|sample| sample.finished_at);
     let rate = 1000.0 * samples.len() as f64 / measure_milliseconds(window.start, window.end).max(f64::MIN_POSITIVE);
-    // A sliding count falls only just after a completion.
-    let starts = [window.start].into_iter().chain(times().map(|time| time + Duration::from_micros(1)));
-    let seconds = starts.map(|start| start..start + SECOND).take_while(|second| second.end <= window.end);
+    let seconds = list_sliding_seconds(samples, window.clone());
     let worst_second_count = seconds.map(|second| find_indexes(samples, &second).len()).min().unwrap_or(rate as usize);
     let pauses = [window.start].into_iter().chain(times()).zip(times().chain([window.end]));
     let latencies = || samples.iter().map(|sample| measure_milliseconds(sample.sent_at, sample.finished_at));
