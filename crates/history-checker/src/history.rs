@@ -18,7 +18,6 @@ pub type DecodedEntry = (usize, usize, TransactionId);
 
 /// The two counters of a transaction belong to one group of this many consecutive counters.
 pub const COUNTERS_PER_GROUP: usize = 16;
-pub const SLOT_OPERATION_PREFIX: &str = "consumer of slot ";
 pub const MAIN_BRANCH: &str = "main";
 
 /// From just before a request was sent until just after its response arrived or the client gave up.
@@ -57,6 +56,11 @@ pub enum Event {
     SlotDrained {
         slot: String,
     },
+    ConsumerFailure(ConsumerFailure),
+    HotUpdate(HotUpdate),
+    HotOutput(HotOutput),
+    /// After all clients have stopped.
+    FinalHotRows(Vec<HotRow>),
     Append(Append),
     AppendedRows(AppendedRows),
     SessionCheck(SessionCheck),
@@ -73,8 +77,7 @@ pub enum Event {
     WriterMove(RouteChange),
     /// Throughout the interval, every fsync failed on all log servers but one.
     QuorumOutage(Interval),
-    /// From the corruption of the server's local WAL or slot files until a commit of its successor.
-    CorruptWal(Interval),
+    CorruptWal(WalCorruption),
     Swap {
         interval: Interval,
     },
@@ -131,6 +134,72 @@ impl From<Counter> for (usize, TransactionId) {
     fn from(counter: Counter) -> Self {
         (counter.value, counter.last_transaction)
     }
+}
+
+/// A transaction on `main` that increments one hot row and inserts an entry, and whose commit was requested.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct HotUpdate {
+    pub id: TransactionId,
+    pub row_index: usize,
+    pub interval: Interval,
+    /// If false, the outcome is unknown.
+    pub is_acknowledged: bool,
+}
+
+/// A reply that is possible only if at least `committed_count` of the hot-row updates `ids` have committed.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct HotOutput {
+    pub kind: OutputKind,
+    pub interval: Interval,
+    pub ids: Vec<TransactionId>,
+    pub committed_count: usize,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum OutputKind {
+    /// The last update of each row, in the order of the rows.
+    Read,
+    /// A read in the same query as a preceding COMMIT.
+    ReadAfterCommit,
+    LockingRead,
+    /// The predecessor of an update whose commit was requested.
+    Returning,
+    ReturningBeforeRollback,
+    /// Of a DELETE of the entries of unacknowledged updates.
+    RowCount,
+    /// Of an INSERT with the keys of unacknowledged updates.
+    UniqueViolation,
+    /// The text of a failed cast.
+    ErrorMessage,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct HotRow {
+    pub counter: Counter,
+    /// The row's updates, in the order of its values.
+    pub entries: Vec<TransactionId>,
+}
+
+/// The end of a connection of a slot's consumer.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ConsumerFailure {
+    pub slot: String,
+    /// The postmaster that ran the failed request. `pg_recvlogical` does not report it.
+    pub server_pid: Option<i32>,
+    /// The connection's lifetime.
+    pub interval: Interval,
+    pub error: ClientError,
+}
+
+/// The checker changed bytes of a running server's WAL or slot files.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct WalCorruption {
+    pub server_pid: i32,
+    /// Relative to the server's data directory.
+    pub directory: String,
+    /// Until a commit of the server's successor.
+    pub interval: Interval,
 }
 
 /// A transaction that inserts its ID into a table without a key.

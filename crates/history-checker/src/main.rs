@@ -80,9 +80,18 @@ struct RunArguments {
     /// Writers that do not pause, in addition to the other clients' few hundred commits a second
     #[arg(long, default_value_t = 0, value_name = "COUNT")]
     writers: usize,
-    /// Size of the table that the writers update at random. The cache has 32 MB
+    /// Size of the table that the writers update at random
     #[arg(long, default_value_t = 1, value_name = "MEGABYTES")]
     data_mb: usize,
+    /// Cache size of the database
+    #[arg(long, default_value_t = 32, value_name = "MEGABYTES")]
+    cache_mb: usize,
+    /// Writers that update three hot rows without a pause, while other clients observe those rows
+    #[arg(long, default_value_t = 0, value_name = "COUNT")]
+    hot_writers: usize,
+    /// Consume no replication slot. Consumers suspend pipelined commits and early lock release
+    #[arg(long, conflicts_with = "pg_recvlogical")]
+    no_slots: bool,
     #[arg(long, default_value_t = 1)]
     seed: u64,
     #[arg(long, default_value = "5m", value_parser = parse_duration)]
@@ -106,6 +115,9 @@ async fn main() -> Result<ExitCode> {
         stream_consumer_program: run.pg_recvlogical,
         continuous_writer_count: run.writers,
         data_megabytes: run.data_mb,
+        cache_megabytes: run.cache_mb,
+        hot_writer_count: run.hot_writers,
+        has_slots: !run.no_slots,
         has_standby: run.standby,
         seed: run.seed,
         duration: run.duration,

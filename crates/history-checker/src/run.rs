@@ -14,12 +14,13 @@ use crate::clients::Clients;
 use crate::clients::appends::AppendStyle::{Autocommit, LongTransaction, MultiStatement};
 use crate::clients::branches::BranchCommand;
 use crate::clients::command_line::CommandLine;
+use crate::clients::hot_rows::UpdateStyle;
 use crate::clients::slots::SlotConsumer;
 use crate::clients::tls::TlsSettings;
 use crate::clients::traffic::Workload;
 use crate::faults::{FaultKind, Injector, Nodes, SwapFaultQueue, SwapStep};
 use crate::history::{
-    AppendPath, COUNTERS_PER_GROUP, ConnectionPath, Database, Event, MAIN_BRANCH, Micros, Recorder, Target,
+    AppendPath, COUNTERS_PER_GROUP, ConnectionPath, Database, Event, MAIN_BRANCH, Micros, OutputKind, Recorder, Target,
 };
 
 /// Short, so that cleanup passes fork points and targets within a run.
@@ -31,13 +32,18 @@ pub struct RunOptions {
     pub command_line: CommandLine,
     /// Requires TLS from the gateways, and verifies their certificates with this PEM file.
     pub gateway_ca_file: Option<PathBuf>,
+    /// Logical decoding suspends pipelined commits and early lock release, so only a run without slots checks those.
+    pub has_slots: bool,
     /// With this `pg_recvlogical` executable, a second slot is consumed through the replication protocol.
     pub stream_consumer_program: Option<PathBuf>,
     pub history_path: PathBuf,
     /// Writers that do not pause, in addition to the other clients' few hundred commits a second.
     pub continuous_writer_count: usize,
-    /// The approximate size of the table that the writers update at random. The cache has 32 MB.
+    /// The approximate size of the table that the writers update at random.
     pub data_megabytes: usize,
+    pub cache_megabytes: usize,
+    /// Writers that update three rows without a pause. If there are any, other clients observe those rows.
+    pub hot_writer_count: usize,
     /// Creates the first database with `--standbys 1`.
     pub has_standby: bool,
     /// Determines the faults and the clients' choices, but not their timing.
@@ -72,20 +78,28 @@ pub async fn record_history(options: RunOptions, faults: Faults) -> Result<()> {
         setup_time: 0.into(),
         next_id: 1.into(),
         recent_commits: Default::default(),
+        pending_hot_updates: Default::default(),
         target_times: Default::default(),
         reads_route_lock: Default::default(),
         stop: Default::default(),
         has_hung: false.into(),
     });
-    create_database(&clients, &clients.move_database, 0, &[]).await?;
-    let flags = [&["--set=wal_level=logical"], options.has_standby.then_some("--standbys=1").as_slice()].concat();
+    create_database(&clients, &clients.move_database, 0, &["--cache-size=32MB"]).await?;
+    let cache_flag = format!("--cache-size={}MB", options.cache_megabytes);
+    let mut flags = vec![cache_flag.as_str()];
+    flags.extend(options.has_slots.then_some("--set=wal_level=logical"));
+    flags.extend(options.has_standby.then_some("--standbys=1"));
     create_database(&clients, &clients.database, options.data_megabytes, &flags).await?;
     let first_move_target = clients.move_writes_to_new_branch().await.context("moving the endpoint `writes`")?;
     record_setup(&clients).await;
     let mut random = StdRng::seed_from_u64(options.seed);
-    let consumers = spawn_slot_consumers(&clients, options.stream_consumer_program, options.seed).await?;
+    let consumers = match options.has_slots {
+        true => spawn_slot_consumers(&clients, options.stream_consumer_program, options.seed).await?,
+        false => JoinSet::new(),
+    };
     let mut tasks = spawn_traffic(&clients, options.continuous_writer_count, &mut random).await?;
     let other_tasks = spawn_sequence_clients_and_long_readers(&clients, options.seed).await?;
+    let hot_row_tasks = spawn_hot_row_clients(&clients, options.hot_writer_count, options.seed).await?;
     let mut fork_random = || StdRng::from_rng(&mut random);
     tasks.spawn(clients.clone().run_direct_clients(fork_random()));
 
@@ -121,7 +135,7 @@ pub async fn record_history(options: RunOptions, faults: Faults) -> Result<()> {
         clients.run_restore_client(fork_random()),
         clients.run_cleanup_client(fork_random()),
     );
-    tokio::join!(tasks.join_all(), other_tasks.join_all());
+    tokio::join!(tasks.join_all(), other_tasks.join_all(), hot_row_tasks.join_all());
     fault_result?;
     clients.record_appended_rows(&clients.database, MAIN_BRANCH).await;
     for branch in move_targets {
@@ -135,13 +149,15 @@ async fn create_database(clients: &Clients, name: &str, data_megabytes: usize, f
     let retention_flag = format!("--retention={}s", RETENTION.as_secs());
     // A transaction that a paused or partitioned gateway left open would otherwise keep its row locks.
     let timeout_flag = "--set=idle_in_transaction_session_timeout=5s";
-    let arguments = ["database", "create", name, &retention_flag, "--cache-size=32MB", timeout_flag];
+    let arguments = ["database", "create", name, &retention_flag, timeout_flag];
     let result = clients.command_line.run_json(&[&arguments, flags].concat()).await;
     result.map_err(|error| anyhow!("creating the database: {}", error.message))?;
     let counter_count = clients.group_count * COUNTERS_PER_GROUP;
     let slots_per_counter = (data_megabytes * 1000 / counter_count).max(1);
     let create_schema = || async {
-        clients.connect_to_qualified_branch(name).await?.create_schema(counter_count, slots_per_counter).await
+        let connection = clients.connect_to_qualified_branch(name).await?;
+        connection.create_hot_rows().await?;
+        connection.create_schema(counter_count, slots_per_counter).await
     };
     clients.retry_until_success("schema creation", create_schema).await.context("creating the schema")
 }
@@ -203,6 +219,19 @@ async fn spawn_sequence_clients_and_long_readers(clients: &Arc<Clients>, seed: u
     spawn_workloads(clients, &workloads_by_uri, &mut StdRng::seed_from_u64(seed)).await
 }
 
+async fn spawn_hot_row_clients(clients: &Arc<Clients>, writer_count: usize, seed: u64) -> Result<JoinSet<()>> {
+    use OutputKind::*;
+    if writer_count == 0 {
+        return Ok(JoinSet::new());
+    }
+    let styles = [UpdateStyle::Autocommit, UpdateStyle::Pipelined].into_iter().cycle().take(writer_count);
+    let updates = styles.chain([UpdateStyle::FollowedByRead; 2]).map(Workload::HotUpdates);
+    let outputs = [Read, Read, LockingRead, ReturningBeforeRollback, RowCount, UniqueViolation, ErrorMessage];
+    let workloads: Vec<_> = updates.chain(outputs.map(Workload::HotOutputs)).collect();
+    let uri_arguments = [&clients.database, "--endpoint=writes"];
+    spawn_workloads(clients, &[(&uri_arguments, &workloads)], &mut StdRng::seed_from_u64(seed)).await
+}
+
 /// Each element of `workloads_by_uri` has the arguments of `uri`, and the workloads that connect to its result.
 async fn spawn_workloads(
     clients: &Arc<Clients>,
@@ -226,6 +255,9 @@ async fn record_final_state(clients: &Clients, kept_branches: &[String], consume
     let read_entries = || async { clients.connect_to_branch(MAIN_BRANCH).await?.read_entries().await };
     let entries = clients.retry_until_success("final read", read_entries).await.ok_or(())?;
     clients.recorder.record_event(Event::FinalEntries(entries));
+    let read_hot_rows = || async { clients.connect_to_branch(MAIN_BRANCH).await?.read_hot_rows().await };
+    let hot_rows = clients.retry_until_success("final read of the hot rows", read_hot_rows).await.ok_or(())?;
+    clients.recorder.record_event(Event::FinalHotRows(hot_rows));
     clients.record_snapshot(MAIN_BRANCH).await;
     clients.retry_until_success("final gc", || clients.run_cleanup()).await.ok_or(())?;
     clients.emit_end_message().await.ok_or(())?;

@@ -48,12 +48,19 @@ async fn guarantees_hold_while_standbys_fail() {
     check_guarantees("standby-history.jsonl", &[], &[KillHost, PauseStandby, RollBackStandbyHost]).await;
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn no_output_reveals_a_lost_update_of_a_hot_row() {
+    let kinds = [LoseLogTail, LoseLogTail, LoseLogTail, LoseUnreplicatedWrites];
+    check_guarantees("hot-row-history.jsonl", &["--link-delay=4ms"], &kinds).await;
+}
+
 async fn check_guarantees(history_name: &str, cluster_flags: &[&str], kinds: &[FaultKind]) {
     let arguments = ["--log-servers=4", "--compute-agents=3", "--gateways=2", "--controllers=2", "--etcd-nodes=3"];
     let cluster = TestCluster::start_with_arguments(&[&arguments, cluster_flags].concat()).await;
     let nodes = Nodes::open_cluster(Path::new(PROGRAM), cluster.get_directory()).await.unwrap();
     // The file stays if the test fails.
     let history_path = Path::new(env!("CARGO_TARGET_TMPDIR")).join(history_name);
+    let has_hot_rows = kinds.contains(&LoseLogTail);
     let options = RunOptions {
         command_line: nodes.get_command_line(),
         history_path: history_path.clone(),
@@ -61,6 +68,9 @@ async fn check_guarantees(history_name: &str, cluster_flags: &[&str], kinds: &[F
         stream_consumer_program: Some(install_postgres().unwrap().get_program_path("pg_recvlogical")),
         continuous_writer_count: 0,
         data_megabytes: 1,
+        cache_megabytes: 32,
+        hot_writer_count: if has_hot_rows { 8 } else { 0 },
+        has_slots: !has_hot_rows,
         has_standby: kinds.iter().any(|kind| kind.needs_standby()),
         seed: SEED,
         duration: Duration::ZERO,

@@ -3,6 +3,7 @@
 mod appends;
 mod branches;
 mod commit_order;
+mod hot_rows;
 mod report;
 mod routes;
 mod sequences;
@@ -15,9 +16,7 @@ use std::time::Duration;
 use self::branches::Branches;
 use self::commit_order::CommitOrder;
 pub use self::report::{Guarantee, Report, Violation};
-use crate::history::{
-    ConnectionPath, Event, Interval, Micros, Outcome, Read, SLOT_OPERATION_PREFIX, Snapshot, format_time,
-};
+use crate::history::{ConnectionPath, Event, Interval, Micros, Outcome, Read, Snapshot, format_time};
 
 /// PostgreSQL's `data_corrupted`, `index_corrupted` and `unique_violation`, and the command line's code. The workload
 /// causes none of them on correct storage.
@@ -29,17 +28,11 @@ const LOST_STATEMENT_CODE: &str = "26000";
 /// time targets; all others compare times of the recorder with each other.
 pub fn check_history(events: &[Event], clock_skew: Duration) -> Report {
     let mut report = Report::summarize_history(events);
-    let wal_corruptions =
-        events.iter().filter_map(|event| if let Event::CorruptWal(interval) = event { Some(interval) } else { None });
-    let wal_corruptions: Vec<_> = wal_corruptions.map(|interval| interval.start..=interval.end).collect();
-    let is_wal_corrupt = |time| wal_corruptions.iter().any(|times| times.contains(&time));
     for event in events {
         match event {
             Event::Hang { operation, time } => {
                 report.add_violation(Guarantee::Recovery, format!("at {}: {operation}", format_time(*time)));
             }
-            Event::Failure { operation, time, .. }
-                if operation.starts_with(SLOT_OPERATION_PREFIX) && is_wal_corrupt(*time) => {}
             Event::Failure { operation, error, time } if CORRUPTION_CODES.contains(&error.code.as_str()) => {
                 let message = format!("{operation} at {}: {}", format_time(*time), error.message);
                 report.add_violation(Guarantee::Durability, message);
@@ -56,6 +49,8 @@ pub fn check_history(events: &[Event], clock_skew: Duration) -> Report {
             _ => {}
         }
     }
+    slots::check_consumer_failures(events, &mut report);
+    hot_rows::check_hot_rows(events, &mut report);
     sequences::check_sequences(events, &mut report);
     let Some(order) = CommitOrder::build_from_history(events, &mut report) else {
         report.add_violation(Guarantee::Recovery, "the history has no final read of main".to_owned());
@@ -98,6 +93,7 @@ fn check_quorum_outage(events: &[Event], outage: Interval, report: &mut Report) 
     for event in events {
         let (id, interval) = match event {
             Event::Commit(commit) if commit.is_acknowledged => (commit.id, commit.interval),
+            Event::HotUpdate(update) if update.is_acknowledged => (update.id, update.interval),
             Event::Append(append) if append.outcome == Outcome::Succeeded => (append.id, append.interval),
             _ => continue,
         };

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::fmt::{self, Display};
 
-use crate::history::{ConnectionPath, Event};
+use crate::history::{ConnectionPath, ConsumerFailure, Event};
 
 const PRINTED_VIOLATIONS_PER_GUARANTEE: usize = 5;
 
@@ -51,7 +51,7 @@ impl Report {
                 Event::RepeatableRead { .. } => "repeatable reads".to_owned(),
                 Event::SequenceValue(value) => format!("sequence values, {:?}", value.database),
                 Event::DecodedEntries { slot, entries, .. } => {
-                    *report.event_counts.entry(format!("decoded entries, {slot}")).or_default() += entries.len();
+                    report.add_count(&format!("decoded entries, {slot}"), entries.len());
                     continue;
                 }
                 Event::SlotDrained { .. } => "slots drained".to_owned(),
@@ -66,18 +66,46 @@ impl Report {
                 Event::SessionCheck(_) => "session checks".to_owned(),
                 Event::Swap { .. } => "swaps".to_owned(),
                 Event::Fault { .. } => "faults".to_owned(),
-                Event::Failure { error, .. } => format!("errors, {}", error.code),
+                Event::HotUpdate(update) if update.is_acknowledged => "hot-row updates, acknowledged".to_owned(),
+                Event::HotUpdate(_) => "hot-row updates, outcome unknown".to_owned(),
+                Event::HotOutput(output) => format!("hot-row outputs, {:?}", output.kind),
+                Event::Failure { error, .. } | Event::ConsumerFailure(ConsumerFailure { error, .. }) => {
+                    format!("errors, {}", error.code)
+                }
                 Event::AppendedRows(_)
                 | Event::QuorumOutage(_)
                 | Event::CorruptWal(_)
                 | Event::Setup { .. }
                 | Event::Marker { .. }
                 | Event::FinalEntries(_)
+                | Event::FinalHotRows(_)
                 | Event::Hang { .. } => continue,
             };
-            *report.event_counts.entry(label).or_default() += 1;
+            report.add_count(&label, 1);
         }
+        report.add_commit_rates(events);
         report
+    }
+
+    /// Includes the updates of hot rows. The mean includes the seconds in which a fault stopped all commits.
+    fn add_commit_rates(&mut self, events: &[Event]) {
+        let mut counts_by_second = BTreeMap::<i64, usize>::new();
+        for event in events {
+            let interval = match event {
+                Event::Commit(commit) if commit.is_acknowledged => commit.interval,
+                Event::HotUpdate(update) if update.is_acknowledged => update.interval,
+                _ => continue,
+            };
+            *counts_by_second.entry(interval.end / 1_000_000).or_default() += 1;
+        }
+        let Some((first, last)) = counts_by_second.keys().min().zip(counts_by_second.keys().max()) else { return };
+        let second_count = (last - first + 1) as usize;
+        self.add_count("commits a second, mean", counts_by_second.values().sum::<usize>() / second_count);
+        self.add_count("commits a second, peak", counts_by_second.into_values().max().unwrap_or(0));
+    }
+
+    pub(super) fn add_count(&mut self, label: &str, count: usize) {
+        *self.event_counts.entry(label.to_owned()).or_default() += count;
     }
 
     pub(super) fn add_violation(&mut self, guarantee: Guarantee, message: String) {

@@ -423,12 +423,75 @@ fn open_transaction_stays_on_its_branch_and_sees_new_commits() {
 
 #[test]
 fn corrupt_local_wal_fails_only_consumers_on_its_server() {
-    for (operation, time, expected) in [
-        (SLOT_OPERATION_PREFIX, 105, &[][..]),
-        (SLOT_OPERATION_PREFIX, 111, &[Durability]),
-        ("read", 105, &[Durability]),
+    let snapshot_message = "checksum mismatch for snapbuild state file";
+    let wal_message = "could not find record for logical decoding: invalid record length";
+    let directory = "pg_logical".to_owned();
+    let corruption = Event::CorruptWal(WalCorruption { server_pid: 7, directory, interval: build_interval(100) });
+    for (code, message, server_pid, start, expected) in [
+        ("XX001", snapshot_message, Some(7), 95, &[][..]),
+        ("XX001", snapshot_message, Some(7), 89, &[Durability]),
+        ("XX001", snapshot_message, Some(7), 111, &[Durability]),
+        ("XX001", snapshot_message, Some(8), 95, &[Durability]),
+        ("XX001", snapshot_message, None, 95, &[Durability]),
+        ("XX001", "invalid page in block 1", Some(7), 95, &[Durability]),
+        ("XX002", snapshot_message, Some(7), 95, &[Durability]),
+        ("XX000", wal_message, Some(7), 95, &[Durability]),
+        ("26000", "", Some(7), 95, &[Sessions]),
+        ("57P01", "", Some(8), 200, &[]),
+        ("pg_recvlogical", snapshot_message, None, 95, &[]),
+        ("pg_recvlogical", snapshot_message, None, 111, &[Durability]),
+        ("pg_recvlogical", wal_message, None, 95, &[Durability]),
     ] {
-        let failure = Event::Failure { operation: operation.to_owned(), error: ClientError::new("XX001", ""), time };
-        assert_violations(vec![failure, Event::CorruptWal(build_interval(100))], expected);
+        let error = ClientError::new(code, message);
+        let failure = ConsumerFailure { slot: "polled".to_owned(), server_pid, interval: build_interval(start), error };
+        assert_violations(vec![Event::ConsumerFailure(failure), corruption.clone()], expected);
+    }
+    let error = ClientError::new("XX001", snapshot_message);
+    assert_violations(
+        vec![Event::Failure { operation: "read".to_owned(), error, time: 105 }, corruption],
+        &[Durability],
+    );
+}
+
+/// Update 11 of the only hot row is acknowledged at 110. The outcomes of 12 and 13 are unknown.
+fn build_hot_row_history(saved_ids: &[TransactionId]) -> Vec<Event> {
+    let build_update = |id| HotUpdate { id, row_index: 0, interval: build_interval(100), is_acknowledged: id == 11 };
+    let counter = Counter { value: saved_ids.len(), last_transaction: saved_ids.last().copied().unwrap_or(0) };
+    let final_rows = Event::FinalHotRows(vec![HotRow { counter, entries: saved_ids.to_vec() }]);
+    (11..=13).map(build_update).map(Event::HotUpdate).chain([final_rows]).collect()
+}
+
+#[test]
+fn hot_row_has_each_acknowledged_update_once_and_no_rolled_back_update() {
+    for (saved_ids, expected) in [
+        (&[11][..], &[][..]),
+        (&[13, 11, 12], &[]),
+        (&[12], &[Durability]),
+        (&[11, 11], &[AtMostOnce]),
+        (&[11, 14], &[Atomicity]),
+    ] {
+        assert_violations(build_hot_row_history(saved_ids), expected);
+    }
+    let mut events = build_hot_row_history(&[11]);
+    events.pop();
+    assert_violations(events.clone(), &[Recovery]);
+    events.push(Event::FinalHotRows(vec![HotRow { counter: Counter::default(), entries: vec![11] }]));
+    assert_violations(events, &[Atomicity]);
+}
+
+#[test]
+fn output_reveals_only_commits_that_survive() {
+    for (kind, start, ids, committed_count, expected) in [
+        (OutputKind::ReturningBeforeRollback, 200, &[12][..], 1, &[][..]),
+        (OutputKind::ReturningBeforeRollback, 200, &[13], 1, &[Durability]),
+        (OutputKind::UniqueViolation, 200, &[12, 13], 1, &[]),
+        (OutputKind::RowCount, 200, &[12, 13], 2, &[Durability]),
+        (OutputKind::Read, 200, &[13], 1, &[Durability]),
+        (OutputKind::Read, 200, &[11], 1, &[]),
+        (OutputKind::Read, 110, &[0], 1, &[]),
+        (OutputKind::Read, 111, &[0], 1, &[FreshReads]),
+    ] {
+        let output = HotOutput { kind, interval: build_interval(start), ids: ids.to_vec(), committed_count };
+        assert_violations([build_hot_row_history(&[11, 12]), vec![Event::HotOutput(output)]].concat(), expected);
     }
 }

@@ -1,7 +1,9 @@
 //! The schema, and the statements that the clients run on it.
 
+use std::pin::pin;
 use std::time::Duration;
 
+use futures::TryStreamExt;
 use tokio::task::JoinHandle;
 use tokio_postgres::config::LoadBalanceHosts;
 use tokio_postgres::{Client, Row, SimpleQueryMessage, Statement};
@@ -27,6 +29,7 @@ const INCREMENT_COUNTER: &str = "
     )
     INSERT INTO entries SELECT $1, value, $2, md5(value::text) FROM updated
     RETURNING value, pg_current_xact_id()::text::bigint, (pg_current_wal_insert_lsn() - '0/0')::bigint";
+const READ_POSTMASTER_PID: &str = r"SELECT split_part(pg_read_file('postmaster.pid'), E'\n', 1)::int";
 const READ_COUNTERS: &str = "SELECT value, transaction_id FROM counters ORDER BY id";
 const READ_SNAPSHOT: &str = "
     SELECT value, transaction_id, coalesce(entry_count, 0), coalesce(checksum, 0), ARRAY(SELECT branch FROM markers),
@@ -89,11 +92,39 @@ impl Connection {
     /// Uses the simple protocol. NULL reads as the empty string.
     pub async fn query_text_rows(&self, sql: &str) -> Result<Vec<Vec<String>>, ClientError> {
         let messages = run_with_timeout(STATEMENT_TIMEOUT, self.client.simple_query(sql)).await?;
-        let rows = messages.iter().filter_map(|message| match message {
-            SimpleQueryMessage::Row(row) => Some(row),
-            _ => None,
-        });
-        Ok(rows.map(|row| (0..row.len()).map(|index| row.get(index).unwrap_or("").to_owned()).collect()).collect())
+        Ok(messages.iter().filter_map(parse_text_row).collect())
+    }
+
+    /// Like `query_text_rows`. Sets `server_pid` to the postmaster that ran `sql`, also if `sql` fails.
+    pub async fn query_and_identify_server(
+        &self,
+        sql: &str,
+        server_pid: &mut Option<i32>,
+    ) -> Result<Vec<Vec<String>>, ClientError> {
+        let mut rows = Vec::new();
+        let receive_rows = async {
+            let mut messages = pin!(self.client.simple_query_raw(&format!("{READ_POSTMASTER_PID}; {sql}")).await?);
+            while let Some(message) = messages.try_next().await? {
+                rows.extend(parse_text_row(&message));
+            }
+            Ok(())
+        };
+        let result = run_with_timeout(STATEMENT_TIMEOUT, receive_rows).await;
+        let mut rows = rows.into_iter();
+        *server_pid = rows.next().and_then(|row| row[0].parse().ok());
+        result.map(|()| rows.collect())
+    }
+
+    /// Returns the row count in the command tag of the last statement of `sql`.
+    pub async fn count_affected_rows(&self, sql: &str) -> Result<usize, ClientError> {
+        match run_with_timeout(STATEMENT_TIMEOUT, self.client.simple_query(sql)).await?.last() {
+            Some(SimpleQueryMessage::CommandComplete(row_count)) => Ok(*row_count as usize),
+            _ => Err(ClientError::new("output", format!("{sql} returned no command tag"))),
+        }
+    }
+
+    pub async fn scan_tables(&self, sql: &str) -> Result<Vec<Row>, ClientError> {
+        run_with_timeout(SCAN_TIMEOUT, self.client.query(sql, &[])).await
     }
 
     pub async fn query_integer(&self, sql: &str) -> Result<i64, ClientError> {
@@ -149,14 +180,13 @@ impl Connection {
     }
 
     pub async fn read_postmaster_pid(&self) -> Result<i32, ClientError> {
-        let sql = r"SELECT split_part(pg_read_file('postmaster.pid'), E'\n', 1)::int";
-        Ok(run_with_timeout(STATEMENT_TIMEOUT, self.client.query_one(sql, &[])).await?.get(0))
+        Ok(run_with_timeout(STATEMENT_TIMEOUT, self.client.query_one(READ_POSTMASTER_PID, &[])).await?.get(0))
     }
 
     /// `get_time` is the recorder's clock.
     pub async fn read_snapshot(&self, branch: &str, get_time: impl Fn() -> i64) -> Result<Snapshot, ClientError> {
         let start = get_time();
-        let rows = run_with_timeout(SCAN_TIMEOUT, self.client.query(READ_SNAPSHOT, &[])).await?;
+        let rows = self.scan_tables(READ_SNAPSHOT).await?;
         Ok(Snapshot {
             branch: branch.to_owned(),
             interval: Interval { start, end: get_time() },
@@ -170,7 +200,7 @@ impl Connection {
     pub async fn read_entries(&self) -> Result<Vec<Vec<TransactionId>>, ClientError> {
         run_with_timeout(SCAN_TIMEOUT, self.client.batch_execute(CHECK_ENTRY_INDEX)).await?;
         self.execute_sql(FORCE_BITMAP_SCANS).await?;
-        let rows = run_with_timeout(SCAN_TIMEOUT, self.client.query(READ_ENTRIES, &[])).await?;
+        let rows = self.scan_tables(READ_ENTRIES).await?;
         Ok(rows.iter().map(|row| row.get(0)).collect())
     }
 
@@ -204,7 +234,12 @@ impl Session {
     }
 }
 
-fn parse_counter(row: &Row) -> Counter {
+fn parse_text_row(message: &SimpleQueryMessage) -> Option<Vec<String>> {
+    let SimpleQueryMessage::Row(row) = message else { return None };
+    Some((0..row.len()).map(|index| row.get(index).unwrap_or("").to_owned()).collect())
+}
+
+pub(super) fn parse_counter(row: &Row) -> Counter {
     Counter { value: row.get::<_, i64>(0) as usize, last_transaction: row.get(1) }
 }
 

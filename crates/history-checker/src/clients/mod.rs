@@ -6,6 +6,7 @@ pub(crate) mod command_line;
 pub(crate) mod commit_times;
 pub(crate) mod connection;
 pub(crate) mod direct;
+pub(crate) mod hot_rows;
 pub(crate) mod long_reads;
 pub(crate) mod operator;
 pub(crate) mod sequences;
@@ -14,6 +15,7 @@ pub(crate) mod slots;
 pub(crate) mod tls;
 pub(crate) mod traffic;
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, AtomicI64, Ordering};
@@ -28,7 +30,7 @@ use tokio_util::sync::CancellationToken;
 use self::command_line::CommandLine;
 use self::commit_times::RecentCommits;
 use self::tls::TlsSettings;
-use crate::history::{ClientError, Event, Micros, Recorder};
+use crate::history::{ClientError, Event, Micros, Recorder, TransactionId};
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -50,6 +52,8 @@ pub(crate) struct Clients {
     pub setup_time: AtomicI64,
     pub next_id: AtomicI64,
     pub recent_commits: watch::Sender<RecentCommits>,
+    /// The updates of hot rows that were sent and have no reply yet.
+    pub pending_hot_updates: Mutex<BTreeSet<TransactionId>>,
     /// The times that were used as targets.
     pub target_times: Mutex<Vec<Micros>>,
     /// Held during each change of the endpoint `reads`, and while it must stay on `main`.

@@ -10,7 +10,7 @@ use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::process::Command;
 
 use super::Clients;
-use crate::history::{ClientError, DecodedEntry, Event, MAIN_BRANCH, SLOT_OPERATION_PREFIX};
+use crate::history::{ClientError, ConsumerFailure, DecodedEntry, Event, Interval, MAIN_BRANCH};
 
 const EMIT_END_MESSAGE: &str = "SELECT pg_logical_emit_message(true, 'checker-end', '')";
 const END_MESSAGE_PREFIX: &str = "message: transactional: 1 prefix: checker-end,";
@@ -57,18 +57,27 @@ impl Clients {
     pub async fn run_slot_consumer(&self, consumer: SlotConsumer, mut random: StdRng) {
         let slot = consumer.get_slot_name();
         loop {
+            let start = self.recorder.get_time();
+            let mut server_pid = None;
             let result = match &consumer {
-                SlotConsumer::SqlFunctions => self.poll_changes(slot, &mut random).await,
+                SlotConsumer::SqlFunctions => self.poll_changes(slot, &mut server_pid, &mut random).await,
                 SlotConsumer::Stream(program) => self.stream_changes(slot, program).await,
             };
             let Err(error) = result else { break };
-            self.recorder.record_failure(&format!("{SLOT_OPERATION_PREFIX}{slot}"), error);
+            let interval = Interval { start, end: self.recorder.get_time() };
+            let failure = ConsumerFailure { slot: slot.to_owned(), server_pid, interval, error };
+            self.recorder.record_event(Event::ConsumerFailure(failure));
             tokio::time::sleep(RECONNECT_INTERVAL).await;
         }
         self.recorder.record_event(Event::SlotDrained { slot: slot.to_owned() });
     }
 
-    async fn poll_changes(&self, slot: &str, random: &mut StdRng) -> Result<(), ClientError> {
+    async fn poll_changes(
+        &self,
+        slot: &str,
+        server_pid: &mut Option<i32>,
+        random: &mut StdRng,
+    ) -> Result<(), ClientError> {
         let connection = self.connect_to_branch(MAIN_BRANCH).await?;
         let query =
             format!("SELECT lsn, data FROM pg_logical_slot_peek_changes('{slot}', NULL, {MAX_CHANGES_PER_POLL})");
@@ -78,14 +87,14 @@ impl Clients {
             let is_long_pause = random.random_ratio(1, MEAN_POLLS_PER_LONG_PAUSE);
             let pause_millis = if is_long_pause { retention_millis..2 * retention_millis } else { 0..1500 };
             self.sleep_randomly(random, pause_millis).await;
-            let rows = connection.query_text_rows(&query).await?;
+            let rows = connection.query_and_identify_server(&query, server_pid).await?;
             if self.record_changes(slot, rows.iter().map(|row| row[1].as_str())) {
                 return Ok(());
             }
             let Some(lsn) = rows.last().map(|row| &row[0]) else { continue };
             // The slot's `restart_lsn` advances only to a logged snapshot.
             let sql = format!("SELECT pg_replication_slot_advance('{slot}', '{lsn}'), pg_log_standby_snapshot()");
-            connection.execute_sql(&sql).await?;
+            connection.query_and_identify_server(&sql, server_pid).await?;
         }
     }
 

@@ -9,7 +9,10 @@ use rand::rngs::StdRng;
 use super::Clients;
 use super::appends::AppendStyle;
 use super::connection::{Connection, Session};
-use crate::history::{AppendPath, COUNTERS_PER_GROUP, ClientError, Commit, ConnectionPath, Database, Event, Read};
+use super::hot_rows::UpdateStyle;
+use crate::history::{
+    AppendPath, COUNTERS_PER_GROUP, ClientError, Commit, ConnectionPath, Database, Event, OutputKind, Read,
+};
 
 /// A connection ends after one in this many requests, so that new connections are checked along with old ones.
 const MEAN_REQUESTS_PER_CONNECTION: u32 = 2000;
@@ -23,6 +26,9 @@ pub(crate) enum Workload {
     SlowWrites,
     /// Does not pause between transactions.
     ContinuousWrites,
+    /// Does not pause between transactions.
+    HotUpdates(UpdateStyle),
+    HotOutputs(OutputKind),
     Reads(ConnectionPath),
     RepeatableReads,
     /// Several reads in each READ COMMITTED transaction.
@@ -56,7 +62,11 @@ impl Clients {
             self.run_request(&session, workload, random).await?;
             match workload {
                 Workload::SessionState => break,
-                Workload::ContinuousWrites | Workload::Appends(AppendPath::Main, AppendStyle::Autocommit) => {}
+                Workload::ContinuousWrites
+                | Workload::HotUpdates(_)
+                | Workload::Appends(AppendPath::Main, AppendStyle::Autocommit) => {}
+                // Some of these hold a hot row's lock for a round trip.
+                Workload::HotOutputs(_) => _ = self.sleep_randomly(random, 0..100).await,
                 _ => _ = self.sleep_randomly(random, 0..20).await,
             }
         }
@@ -72,6 +82,8 @@ impl Clients {
     ) -> Result<(), ClientError> {
         match workload {
             Workload::Reads(path) => self.record_read(session, path.clone()).await,
+            Workload::HotUpdates(style) => self.record_hot_update(&session.connection, *style, random).await,
+            Workload::HotOutputs(kind) => self.record_hot_output(&session.connection, *kind, random).await,
             Workload::RepeatableReads => self.record_repeatable_read(session, random).await,
             Workload::CommittedReads => self.record_committed_reads(session, random).await,
             Workload::SequenceValues(database) => {

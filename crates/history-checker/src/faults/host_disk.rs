@@ -15,7 +15,7 @@ use super::actions::Repair;
 use super::disks::{corrupt_file, corrupt_open_files};
 use super::nodes::Node;
 use crate::clients::direct::Server;
-use crate::history::{Event, Interval};
+use crate::history::{Event, Interval, WalCorruption};
 
 /// The directory, relative to a PostgreSQL server's data directory, and the start of the names of the files to corrupt.
 const PAGE_FILES: [(&str, &str); 5] =
@@ -71,7 +71,9 @@ impl Injector<'_> {
             self.kill_postmaster(server.pid);
         }
         clients.wait_for_new_commit("after the replacement of a server with corrupt WAL").await;
-        clients.recorder.record_event(Event::CorruptWal(Interval { start, end: clients.recorder.get_time() }));
+        let interval = Interval { start, end: clients.recorder.get_time() };
+        let corruption = WalCorruption { server_pid: server.pid, directory: (*name).to_owned(), interval };
+        clients.recorder.record_event(Event::CorruptWal(corruption));
         Ok(())
     }
 }

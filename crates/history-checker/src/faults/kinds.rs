@@ -25,6 +25,8 @@ pub enum FaultKind {
     KillAllLogServers,
     /// Pauses all log servers but one, kills the host, then erases that one
     LoseUnreplicatedWrites,
+    /// Pauses all log servers, may cancel or terminate the waiting backends, then kills the log servers and the host
+    LoseLogTail,
     /// Changes bytes in a running log server's journal, then kills some of the nodes that will read it
     CorruptJournal,
     /// Changes bytes in the disk caches of all page servers
@@ -177,6 +179,7 @@ impl FaultKind {
             self,
             KillAllLogServers
                 | LoseUnreplicatedWrites
+                | LoseLogTail
                 | EraseAllPageServers
                 | PauseObjectStore
                 | KillObjectStore

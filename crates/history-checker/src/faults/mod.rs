@@ -8,6 +8,7 @@ mod disks;
 mod host_disk;
 mod kinds;
 mod link_delay;
+mod log_tail;
 mod maintenance;
 mod network;
 mod nodes;
@@ -238,6 +239,7 @@ impl Injector<'_> {
             RollBackLogServer => (Action::RollBack, vec![unreliable_log_server.clone()]),
             KillAllLogServers => (Action::Kill, list_nodes(&[Role::LogServer])),
             LoseUnreplicatedWrites => return self.lose_unreplicated_writes(host, unreliable_log_server).await,
+            LoseLogTail => return self.lose_log_tail(host, server).await,
             KillPageServer => (Action::Kill, vec![self.choose_node(Role::PageServer)?]),
             PausePageServer => (Action::Pause, vec![self.choose_node(Role::PageServer)?]),
             RestartPageServer => (Action::Terminate, vec![self.choose_node(Role::PageServer)?]),
@@ -303,19 +305,6 @@ impl Injector<'_> {
             | PartitionRandomLinks => return self.inject_partition(kind, host).await,
         };
         self.apply_action(action, &nodes).await
-    }
-
-    /// Whatever is acknowledged while only `log_server` runs exists on one disk, which is then lost with the writer.
-    async fn lose_unreplicated_writes(&mut self, host: Node, log_server: &Node) -> Result<Vec<Repair>> {
-        let mut others = self.nodes.list_nodes(Role::LogServer);
-        others.retain(|node| node.name != log_server.name);
-        self.apply_action(Action::Pause, &others).await?;
-        self.clients.sleep_randomly(&mut self.random, 50..300).await;
-        // Killing the paused servers discards the appends in their sockets.
-        others.push(host);
-        let mut repairs = self.apply_action(Action::Kill, &others).await?;
-        repairs.extend(self.apply_action(Action::Erase, std::slice::from_ref(log_server)).await?);
-        Ok(repairs)
     }
 
     async fn inject_partition(&mut self, kind: FaultKind, host: Node) -> Result<Vec<Repair>> {

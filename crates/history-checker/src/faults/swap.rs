@@ -18,6 +18,8 @@ use super::{FaultKind, Injector};
 use crate::clients::direct::Server;
 
 const LOG_POLL_INTERVAL: Duration = Duration::from_micros(100);
+/// A fault that misses its step is repeated with a shorter delay, at most this often.
+const MAX_RETRY_COUNT: u32 = 3;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, ValueEnum)]
 pub enum SwapStep {
@@ -73,6 +75,8 @@ struct SwapFault {
     victim: Participant,
     /// `None` cuts the victim off from all other nodes.
     action: Option<Action>,
+    /// How often the fault has arrived at another step.
+    miss_count: u32,
 }
 
 /// Yields every combination of a step, a participant and an action once, in random order, and then starts again.
@@ -92,7 +96,12 @@ impl SwapFaultQueue {
             for &step in &self.steps {
                 for victim in [OldHost, NewHost, OldServer, NewServer, Controllers, Gateway, LogServer, Etcd] {
                     let actions = [Some(Action::Kill), Some(Action::Pause), None];
-                    self.remaining_faults.extend(actions.map(|action| SwapFault { step, victim, action }));
+                    self.remaining_faults.extend(actions.map(|action| SwapFault {
+                        step,
+                        victim,
+                        action,
+                        miss_count: 0,
+                    }));
                 }
             }
             self.remaining_faults.retain(|fault| match (fault.victim, fault.action) {
@@ -109,9 +118,10 @@ impl SwapFaultQueue {
 impl Injector<'_> {
     pub(super) async fn interrupt_swap(&mut self, server: &Server) -> Result<()> {
         let clients = self.clients;
-        let SwapFault { step, victim, action } =
+        let SwapFault { step, victim, action, miss_count } =
             self.swap_faults.pop_fault(self.nodes.network.is_some(), &mut self.random);
-        let delay = Duration::from_micros(self.random.random_range(0..step.get_trigger().1 * 1000));
+        let delay =
+            Duration::from_micros(self.random.random_range(0..step.get_trigger().1 * 1000)) / 8_u32.pow(miss_count);
         let force_flag = self.random.random_ratio(1, 4).then_some("--force");
         let old_host = self.find_node(&server.node)?;
         let mut agents = self.nodes.list_nodes(Role::ComputeAgent);
@@ -155,9 +165,13 @@ impl Injector<'_> {
             let (mut logs, trees) = tokio::task::spawn_blocking(wait_for_step).await??;
             let actual_step = logs.read_current_step()?;
             eprintln!(
-                "  {victim:?} at step {actual_step:?} (planned: {step:?}) of a swap from {} to {}",
+                "  {action:?} of {victim:?} at step {actual_step:?} (planned: {step:?}) of a swap from {} to {}",
                 server.node, new_host.name
             );
+            if actual_step != step && miss_count < MAX_RETRY_COUNT {
+                let retry = SwapFault { step, victim, action, miss_count: miss_count + 1 };
+                self.swap_faults.remaining_faults.insert(0, retry);
+            }
             let mut repairs = match action {
                 Some(action) => self.apply_action_to_processes(action, &victims, trees).await?,
                 None => self.isolate_node(&victims[0], rule_editor.expect("spawned above")).await?,
