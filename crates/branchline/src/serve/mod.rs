@@ -116,17 +116,19 @@ impl<C: clap::Args> ServeArguments<C> {
         let _lock = lock_data_directory(&data_directory)?;
         let mut metrics = Registry::with_prefix("branchline");
         let objects = branchline_objects::open_object_store(&object_store, &mut metrics)?;
-        let metadata = Metadata::connect_to_etcd(etcd, tls.as_ref())?;
+        let rpc = RpcClient::new(&cluster_secret, tls.as_ref());
+        let health = NodeHealth::measure_resources(&data_directory)?;
+        let direct_metadata = Metadata::connect_to_etcd(etcd, tls.as_ref())?;
+        let metadata = add_metadata_relay(direct_metadata, role, &rpc, &health, &data_directory);
         // Until it can serve, the node refuses connections instead of leaving them unanswered.
         wait_for_etcd(&metadata, &NodeName(name.clone())).await?;
-        let rpc = RpcClient::new(&cluster_secret, tls.as_ref());
         check_protocol_versions(&metadata, &rpc).await?;
         let (default_control_port, default_data_port) = get_default_ports(role);
         let listeners = Listeners {
             control: bind_listener((listen_address, node.control_port.unwrap_or(default_control_port)).into())?,
             data: bind_listener((listen_address, node.data_port.unwrap_or(default_data_port)).into())?,
         };
-        let mut context = NodeContext {
+        let context = NodeContext {
             role,
             failure_domain: node.failure_domain.unwrap_or_else(|| name.clone()),
             name: NodeName(name),
@@ -139,9 +141,8 @@ impl<C: clap::Args> ServeArguments<C> {
             metadata,
             objects,
             metrics: Arc::new(Mutex::new(metrics)),
-            health: NodeHealth::measure_resources(&data_directory)?,
+            health,
         };
-        add_metadata_relay(&mut context).await?;
         if role != NodeRole::Gateway {
             tokio::spawn(context.health.clone().monitor_object_store(context.objects.clone()));
         }

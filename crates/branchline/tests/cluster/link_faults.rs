@@ -13,38 +13,54 @@ use tokio::sync::watch;
 
 use crate::harness::*;
 
-/// Restarts `node` with a proxy on its link to the service in `config_section`. While the result holds true, the proxy
-/// forwards nothing and closes nothing.
-async fn insert_proxy(cluster: &TestCluster, node: &str, config_section: &str) -> watch::Sender<bool> {
-    let section: toml::Table = cluster.read_config_section(config_section);
-    let service_url = section["endpoints"][0].as_str().unwrap();
-    let (url_prefix, service_port) = service_url.rsplit_once(':').unwrap();
-    let service_address = (Ipv4Addr::LOCALHOST, service_port.parse::<u16>().unwrap());
-    let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await.unwrap();
-    let proxy_url = format!("{url_prefix}:{}", listener.local_addr().unwrap().port());
-    let (sender, is_blocked) = watch::channel(false);
-    tokio::spawn(async move {
-        while let Ok((mut incoming, _)) = listener.accept().await {
-            let mut is_blocked = is_blocked.clone();
-            tokio::spawn(async move {
-                let mut outgoing = TcpStream::connect(service_address).await.ok()?;
-                incoming.set_nodelay(true).and_then(|()| outgoing.set_nodelay(true)).ok()?;
-                tokio::select! {
-                    biased;
-                    _ = is_blocked.wait_for(|is_blocked| *is_blocked) => {}
-                    _ = tokio::io::copy_bidirectional(&mut incoming, &mut outgoing) => return None,
-                }
-                is_blocked.wait_for(|is_blocked| !is_blocked).await.ok().map(drop)
-            });
-        }
-    });
-    let config_path = cluster.get_directory().join("branchline.toml");
-    let config = fs::read_to_string(&config_path).unwrap();
-    cluster.stop_node(node).await;
-    fs::write(&config_path, config.replace(service_url, &proxy_url)).unwrap();
-    cluster.start_node(node).await;
-    fs::write(&config_path, config).unwrap();
-    sender
+/// A proxy for a link to etcd or to the object store.
+struct LinkProxy {
+    service_url: String,
+    proxy_url: String,
+    is_blocked: watch::Sender<bool>,
+}
+
+impl LinkProxy {
+    async fn start(cluster: &TestCluster, config_section: &str) -> Self {
+        let section: toml::Table = cluster.read_config_section(config_section);
+        let service_url = section["endpoints"][0].as_str().unwrap();
+        let (url_prefix, service_port) = service_url.rsplit_once(':').unwrap();
+        let service_address = (Ipv4Addr::LOCALHOST, service_port.parse::<u16>().unwrap());
+        let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await.unwrap();
+        let proxy_url = format!("{url_prefix}:{}", listener.local_addr().unwrap().port());
+        let (sender, is_blocked) = watch::channel(false);
+        tokio::spawn(async move {
+            while let Ok((mut incoming, _)) = listener.accept().await {
+                let mut is_blocked = is_blocked.clone();
+                tokio::spawn(async move {
+                    let mut outgoing = TcpStream::connect(service_address).await.ok()?;
+                    incoming.set_nodelay(true).and_then(|()| outgoing.set_nodelay(true)).ok()?;
+                    tokio::select! {
+                        biased;
+                        _ = is_blocked.wait_for(|is_blocked| *is_blocked) => {}
+                        _ = tokio::io::copy_bidirectional(&mut incoming, &mut outgoing) => return None,
+                    }
+                    is_blocked.wait_for(|is_blocked| !is_blocked).await.ok().map(drop)
+                });
+            }
+        });
+        Self { service_url: service_url.into(), proxy_url, is_blocked: sender }
+    }
+
+    /// A blocked proxy forwards nothing and closes nothing.
+    fn set_blocked(&self, is_blocked: bool) {
+        self.is_blocked.send_replace(is_blocked);
+    }
+
+    /// Only `node` uses the proxy afterward.
+    async fn restart_node(&self, cluster: &TestCluster, node: &str) {
+        let config_path = cluster.get_directory().join("branchline.toml");
+        let config = fs::read_to_string(&config_path).unwrap();
+        cluster.stop_node(node).await;
+        fs::write(&config_path, config.replace(&self.service_url, &self.proxy_url)).unwrap();
+        cluster.start_node(node).await;
+        fs::write(&config_path, config).unwrap();
+    }
 }
 
 async fn wait_for_faults(cluster: &TestCluster, name: &str, expected_faults: &[&str]) {
@@ -58,7 +74,8 @@ async fn wait_for_faults(cluster: &TestCluster, name: &str, expected_faults: &[&
 /// Cuts the link and kills a page server. Then it restores a dropped table and kills the server of `main`.
 async fn check_link_fault(node: &str, config_section: &str, expected_faults: &[&str]) {
     let cluster = TestCluster::start_with_arguments(&["--compute-agents", "1"]).await;
-    let is_blocked = insert_proxy(&cluster, node, config_section).await;
+    let proxy = LinkProxy::start(&cluster, config_section).await;
+    proxy.restart_node(&cluster, node).await;
     cluster.create_database("shop", &["--shards", "6"]).await;
     cluster
         .run_sql("shop", "CREATE TABLE items AS SELECT id, repeat('x', 500) FROM generate_series(1, 40000) id")
@@ -68,7 +85,7 @@ async fn check_link_fault(node: &str, config_section: &str, expected_faults: &[&
     cluster.run_sql("shop", "DROP TABLE items").await;
     let reader = connect_to_uri(&cluster.get_endpoint_uri("shop", "reads").await).await.unwrap();
 
-    is_blocked.send_replace(true);
+    proxy.set_blocked(true);
     let start_time = Instant::now();
     // Each other page server gets one of its shards, with empty caches.
     cluster.kill_nodes(&["page-server-2"]).await;
@@ -82,7 +99,7 @@ async fn check_link_fault(node: &str, config_section: &str, expected_faults: &[&
     signal_process_tree(cluster.get_compute("shop").await.unwrap().pid as i32, Signal::KILL);
     assert_eq!(cluster.run_sql("shop", "CREATE TABLE later AS SELECT 7; TABLE later").await, "7");
 
-    is_blocked.send_replace(false);
+    proxy.set_blocked(false);
     wait_for_faults(&cluster, node, &[]).await;
     cluster.run_json(&["branch", "create", "shop/copy"]).await;
     assert_eq!(cluster.run_sql("shop/copy", "TABLE later").await, "7");
@@ -101,6 +118,25 @@ async fn agent_works_without_its_link_to_etcd() {
 #[tokio::test]
 async fn page_server_works_without_its_link_to_etcd() {
     check_link_fault("page-server-1", "etcd", &["cannot reach etcd"]).await;
+}
+
+#[tokio::test]
+async fn nodes_restart_without_their_links_to_etcd() {
+    let cluster = TestCluster::start_with_arguments(&["--compute-agents", "1"]).await;
+    cluster.create_database("shop", &[]).await;
+    cluster.run_sql("shop", "CREATE TABLE restarts (node text)").await;
+    let nodes = ["compute-agent-1", "gateway-1", "log-server-1", "page-server-1"];
+    let mut proxies = Vec::new();
+    for node in nodes {
+        let proxy = LinkProxy::start(&cluster, "etcd").await;
+        proxy.set_blocked(true);
+        proxy.restart_node(&cluster, node).await;
+        proxies.push(proxy);
+        wait_for_faults(&cluster, node, &["cannot reach etcd"]).await;
+        cluster.run_sql("shop", &format!("INSERT INTO restarts VALUES ('{node}')")).await;
+    }
+    cluster.run_json(&["branch", "create", "shop/copy"]).await;
+    assert_eq!(cluster.run_sql("shop/copy", "TABLE restarts ORDER BY 1").await, nodes.join("\n"));
 }
 
 #[tokio::test]

@@ -1,100 +1,56 @@
 //! A store that uses etcd while it answers, and otherwise a controller.
 
+use std::path::Path;
 use std::sync::Arc;
-use std::time::Duration;
 
 use async_trait::async_trait;
-use branchline_metadata::records::{NodeRecord, NodeRole};
+use branchline_metadata::Metadata;
+use branchline_metadata::records::NodeRole;
 use branchline_metadata::store::{EventStream, Store};
-use branchline_metadata::{KEY_ROOT, Metadata, TableCache};
 use branchline_rpc::RpcClient;
 use branchline_types::{Error, Result};
-use futures::stream::FuturesUnordered;
 use futures::{StreamExt, stream};
 use tokio::sync::watch;
-use tokio::time::{sleep, timeout};
 
+use super::controllers::ControllerAddresses;
+use super::route::RouteSelector;
 use super::*;
-use crate::health::{LINK_TIMEOUT, PROBE_INTERVAL};
-use crate::{NodeContext, NodeHealth};
-
-const RELAY_PROBE_TIMEOUT: Duration = Duration::from_millis(500);
-/// When etcd itself resumes after a pause, the direct probe ends within this time of the relayed one.
-const MAX_REPLY_SKEW: Duration = Duration::from_millis(100);
+use crate::{LINK_TIMEOUT, NodeHealth};
 
 struct RelayedStore {
     direct: Metadata,
     rpc: RpcClient,
-    /// The control address of the controller in use, or `None` while requests go to etcd.
     relay_address: watch::Sender<Option<String>>,
 }
 
-/// Starts probing etcd, and makes `context.metadata` use a controller while the probes fail.
-pub async fn add_metadata_relay(context: &mut NodeContext) -> Result<()> {
+/// Starts probing etcd through `direct`, and returns a client that uses a controller while the probes fail.
+pub fn add_metadata_relay(
+    direct: Metadata,
+    role: NodeRole,
+    rpc: &RpcClient,
+    health: &NodeHealth,
+    data_directory: &Path,
+) -> Metadata {
+    let relay_address = watch::Sender::default();
+    let store = RelayedStore { direct: direct.clone(), rpc: rpc.clone(), relay_address: relay_address.clone() };
+    let metadata = Metadata::new(Arc::new(store));
+    let mut controllers = ControllerAddresses::default();
     // A controller uses no relay, so requests cannot loop.
-    let nodes = if context.role == NodeRole::Controller { None } else { Some(context.metadata.watch_table().await?) };
-    let store = Arc::new(RelayedStore {
-        direct: context.metadata.clone(),
-        rpc: context.rpc.clone(),
-        relay_address: watch::Sender::default(),
-    });
-    tokio::spawn(store.clone().monitor_link(nodes, context.health.clone()));
-    context.metadata = Metadata::new(store);
-    Ok(())
+    if role != NodeRole::Controller {
+        controllers = ControllerAddresses::load(data_directory);
+        tokio::spawn(controllers.clone().follow_records(metadata.clone()));
+    }
+    let selector = RouteSelector { direct, rpc: rpc.clone(), controllers, health: health.clone(), relay_address };
+    tokio::spawn(selector.monitor_link());
+    metadata
 }
 
 impl RelayedStore {
-    async fn monitor_link(self: Arc<Self>, nodes: Option<TableCache<NodeRecord>>, health: NodeHealth) {
-        loop {
-            sleep(PROBE_INTERVAL).await;
-            // The request outlives `LINK_TIMEOUT`, because only its own failure selects another member of etcd.
-            let direct = self.direct.clone();
-            let mut probe = tokio::spawn(async move { direct.get_store().get_entry(KEY_ROOT).await });
-            let mut result = timeout(LINK_TIMEOUT, &mut probe).await;
-            let mut relay_address = None;
-            if let Some(nodes) = nodes.as_ref().filter(|_| !matches!(result, Ok(Ok(Ok(_))))) {
-                relay_address = self.find_relay(nodes).await;
-                if result.is_err() {
-                    result = timeout(MAX_REPLY_SKEW, &mut probe).await;
-                }
-            }
-            let is_reachable = matches!(result, Ok(Ok(Ok(_))));
-            health.links.lock().is_etcd_unreachable = !is_reachable;
-            let relay_address = relay_address.filter(|_| !is_reachable);
-            if relay_address != self.get_relay_address() {
-                tracing::warn!(?relay_address, "the route to etcd changed");
-                self.relay_address.send_replace(relay_address);
-            }
-        }
-    }
-
-    /// Returns the address of a controller that reaches etcd. It prefers the current one.
-    async fn find_relay(&self, nodes: &TableCache<NodeRecord>) -> Option<String> {
-        let probe_relay = |address: String| async move {
-            let request = GetMetadataEntry { key: KEY_ROOT.into() };
-            self.rpc.send_call(&address, &request, RELAY_PROBE_TIMEOUT).await.ok().map(|_| address)
-        };
-        if let Some(address) = self.get_relay_address()
-            && let Some(address) = probe_relay(address).await
-        {
-            return Some(address);
-        }
-        let mut probes = FuturesUnordered::new();
-        for node in nodes.list_records(&()).iter().filter(|node| node.role == NodeRole::Controller) {
-            probes.push(probe_relay(node.control_address.clone()));
-        }
-        loop {
-            if let Some(address) = probes.next().await? {
-                return Some(address);
-            }
-        }
-    }
-
     fn get_relay_address(&self) -> Option<String> {
         self.relay_address.borrow().clone()
     }
 
-    /// Sends `call` to the relay, or else runs `direct_request`. Returns `None` if that route fails meanwhile.
+    /// Sends `call` to the relay, or else runs `direct_request`. Returns `None` if another route is selected meanwhile.
     async fn send_once<C: branchline_rpc::Call + Sync>(
         &self,
         call: &C,
@@ -108,10 +64,17 @@ impl RelayedStore {
                 None => direct_request.await,
             }
         };
+        let wait_for_other_route = async {
+            changes.wait_for(|current| *current != address).await.ok();
+            // The return to etcd does not mean that the relay has failed.
+            if self.get_relay_address().is_none() {
+                tokio::time::sleep(LINK_TIMEOUT).await;
+            }
+        };
         tokio::select! {
             biased;
             result = request => Some(result),
-            _ = changes.wait_for(|current| current.is_some() && *current != address) => None,
+            () = wait_for_other_route => None,
         }
     }
 

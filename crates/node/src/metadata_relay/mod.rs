@@ -3,6 +3,8 @@
 //! The controller passes each request to etcd unchanged, so reads stay linearizable and transactions keep their conditions.
 
 mod client;
+mod controllers;
+mod route;
 mod server;
 
 use std::time::Duration;
