@@ -17,6 +17,8 @@ pub const RECORD_HEADER_SIZE: usize = 24;
 /// PostgreSQL's `XLogRecordMaxSize`.
 pub(crate) const MAX_RECORD_LENGTH: usize = 1020 << 20;
 const CRC_OFFSET: usize = 20;
+/// A restore point with this name counts as an abort in commit times. Unlike an abort record, it needs no XID.
+pub const TIME_BARRIER_NAME: &str = "branchline.barrier";
 
 pub(super) const SHORT_MAIN_DATA_ID: u8 = 255;
 pub(super) const LONG_MAIN_DATA_ID: u8 = 254;
@@ -166,13 +168,20 @@ impl<'a> Record<'a> {
         }
     }
 
-    /// Returns the stamp of a COMMIT, ABORT, COMMIT PREPARED or ABORT PREPARED record.
+    /// Returns the stamp of a COMMIT, ABORT, COMMIT PREPARED or ABORT PREPARED record, or of a restore point that is
+    /// named [`TIME_BARRIER_NAME`].
     #[inline]
     pub fn get_completion_time(&self) -> Option<Timestamp> {
         use xact_opcode::{ABORT, ABORT_PREPARED, COMMIT, COMMIT_PREPARED};
-        let is_completion = self.header.resource_manager == ResourceManager::XACT
-            && matches!(self.header.get_opcode(), COMMIT | ABORT | COMMIT_PREPARED | ABORT_PREPARED);
-        self.main_data.get(..Timestamp::SIZE).filter(|_| is_completion).map(Timestamp::unpack)
+        let (stamp, rest) = self.main_data.split_at_checked(Timestamp::SIZE)?;
+        let is_completion = match (self.header.resource_manager, self.header.get_opcode()) {
+            (ResourceManager::XACT, COMMIT | ABORT | COMMIT_PREPARED | ABORT_PREPARED) => true,
+            (ResourceManager::XLOG, xlog_opcode::RESTORE_POINT) => {
+                rest.split(|byte| *byte == 0).next() == Some(TIME_BARRIER_NAME.as_bytes())
+            }
+            _ => false,
+        };
+        is_completion.then(|| Timestamp::unpack(stamp))
     }
 }
 
