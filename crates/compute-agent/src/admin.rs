@@ -7,6 +7,7 @@ use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use branchline_compute_shared::{AGENT_APPLICATION_NAME, SAVE_SLOTS_SQL};
+use branchline_postgres_format::TIME_BARRIER_NAME;
 use branchline_types::{Error, Result, Secret};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::UnixStream;
@@ -34,9 +35,6 @@ const UNFENCED_OPTIONS: &str = "-c branchline.endpoint=+agent -c branchline.rout
 
 /// Selects a client's process slot, for the case that autovacuum and the agent's other sessions use all others.
 const OVERFLOW_APPLICATION_NAME: &str = "branchline agent (overflow)";
-/// PostgreSQL does not flush abort records. A flushed logical message is the shortest record that follows one.
-pub const WRITE_ABORT_RECORD_SQL: &str = "BEGIN; SELECT pg_current_xact_id(); ROLLBACK; \
-    SELECT pg_logical_emit_message(false, 'branchline.barrier', '', true)";
 const SSL_REQUEST: [u8; 8] = [0, 0, 0, 8, 0x04, 0xD2, 0x16, 0x2F];
 
 pub fn convert_sql_error(error: tokio_postgres::Error) -> Error {
@@ -232,8 +230,20 @@ impl AdminSessions {
         Ok(rows.first().and_then(|row| row.get(0)))
     }
 
-    /// Inserts an abort record with the current time into the WAL, and returns once the log has committed it.
-    pub async fn write_abort_record(&self) -> Result<()> {
-        self.execute_statements(WRITE_ABORT_RECORD_SQL).await
+    pub async fn write_time_barrier(&self) -> Result<()> {
+        write_time_barrier(&self.open_session().await?).await
     }
+}
+
+/// Writes the current time and the next XID to the WAL, and returns once the log has committed them.
+pub async fn write_time_barrier(session: &Client) -> Result<()> {
+    // PostgreSQL flushes neither aborts nor restore points. A logical message is the shortest record that it flushes.
+    let flush = format!("SELECT pg_logical_emit_message(false, '{TIME_BARRIER_NAME}', '', true)");
+    let mut result = session.batch_execute(&format!("BEGIN; SELECT pg_current_xact_id(); ROLLBACK; {flush}")).await;
+    // An abort is preferred, because stock recovery stops at it too. Close to wraparound, PostgreSQL refuses its XID.
+    if result.as_ref().is_err_and(|error| error.code() == Some(&SqlState::PROGRAM_LIMIT_EXCEEDED)) {
+        let records = format!("SELECT pg_log_standby_snapshot(), pg_create_restore_point('{TIME_BARRIER_NAME}')");
+        result = session.batch_execute(&format!("ROLLBACK; {records}; {flush}")).await;
+    }
+    result.map_err(convert_sql_error)
 }

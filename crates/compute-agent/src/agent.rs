@@ -73,8 +73,12 @@ impl Agent {
             ports: PortAllocator::new(listen_address, config.server_ports),
             metrics,
         };
-        let storage_probes =
-            StorageProbes::new(cluster.log.clone(), context.rpc.clone(), cluster.routes.shard_maps.clone());
+        let storage_probes = StorageProbes::new(
+            cluster.log.clone(),
+            context.rpc.clone(),
+            context.health.clone(),
+            cluster.routes.shard_maps.clone(),
+        );
         Ok(Arc::new(Self {
             cluster,
             servers,

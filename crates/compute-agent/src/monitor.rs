@@ -36,7 +36,6 @@ pub async fn monitor_primary(
     let ClusterClient { context, records, .. } = cluster;
     let hot_set_publisher = primary.build_hot_set_publisher(context, metrics, branch);
     let server = &primary.server;
-    let get_committed_lsn = || primary.writer.get_committed_position().lsn;
     let run_tasks = async {
         tokio::join!(
             report_state(server, status),
@@ -53,7 +52,7 @@ pub async fn monitor_primary(
         error = wait_for_hang(server) => error,
         error = wait_for_stop_signal(server) => error,
         error = duties::follow_endpoints(&records.endpoints, branch, &server.shared) => error,
-        error = wait_for_hung_process(server.postmaster.get_pid(), get_committed_lsn) => error,
+        error = wait_for_hung_process(primary, &context.health, status) => error,
         error = run_tasks => error,
     }
 }

@@ -76,7 +76,7 @@ impl Primary {
         while self.writer.get_committed_position().commit_time <= time {
             let now = Timestamp::now();
             match time.get_duration_since(now) {
-                _ if now > time => self.server.admin.write_abort_record().await?,
+                _ if now > time => self.server.admin.write_time_barrier().await?,
                 delay if delay <= MAX_BARRIER_DELAY => sleep(delay).await,
                 _ => {
                     return Err(Error::refused(format!(
@@ -280,9 +280,8 @@ pub async fn prepare_for_clients(
     login_check: StartLoginCheck,
 ) -> Result<()> {
     // Stock recovery knows nothing of the epoch's time floor, so the WAL needs a stamp after it before any commit.
-    // PostgreSQL refuses the XID close to wraparound, and that server must still start in order to be vacuumed.
     let revocation = login_check.admit_clients(records, server);
-    let (floor_result, revocation_result) = tokio::join!(server.admin.write_abort_record(), revocation);
+    let (floor_result, revocation_result) = tokio::join!(server.admin.write_time_barrier(), revocation);
     if let Err(error) = floor_result {
         tracing::warn!(%error, "the time floor was not written to the WAL");
     }

@@ -9,7 +9,7 @@ use tokio::sync::watch;
 use tokio::task::JoinHandle;
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::storage_probes::StorageProbes;
+use crate::storage_probes::{DISK_FAULT, StorageProbes};
 
 const RETRY_DELAY: Duration = Duration::from_millis(200);
 
@@ -25,9 +25,18 @@ impl StatusPublisher {
         let database = initial_status.branch.get_database();
         let (status, receiver) = watch::channel(initial_status);
         let sender = status.clone();
-        let report_fault = move |fault| {
-            sender
-                .send_if_modified(|status| std::mem::replace(&mut status.storage_fault, fault) != status.storage_fault);
+        let report_fault = move |fault: Option<String>| {
+            sender.send_if_modified(|status| {
+                // A running server may not need the disk. If it does, `set_disk_fault` reports that.
+                let is_unaffected =
+                    fault.as_deref() == Some(DISK_FAULT) && matches!(status.state, ComputeState::Running { .. });
+                let fault = if is_unaffected {
+                    fault.filter(|fault| status.storage_fault.as_ref() == Some(fault))
+                } else {
+                    fault
+                };
+                std::mem::replace(&mut status.storage_fault, fault) != status.storage_fault
+            });
         };
         let fault_reporter = AbortOnDropHandle::new(tokio::spawn(probes.clone().follow_faults(database, report_fault)));
         Self { status, fault_reporter, task: tokio::spawn(publish_statuses(metadata, receiver)) }
@@ -48,6 +57,16 @@ impl StatusPublisher {
     pub fn set_backpressure(&self, cause: Option<String>) {
         self.status
             .send_if_modified(|status| std::mem::replace(&mut status.backpressure, cause) != status.backpressure);
+    }
+
+    pub fn has_disk_fault(&self) -> bool {
+        self.status.borrow().storage_fault.as_deref() == Some(DISK_FAULT)
+    }
+
+    pub fn set_disk_fault(&self, has_fault: bool) {
+        if has_fault != self.has_disk_fault() {
+            self.status.send_modify(|status| status.storage_fault = has_fault.then(|| DISK_FAULT.into()));
+        }
     }
 
     pub fn update_cache(&self, change: impl FnOnce(&mut CacheStatus)) {

@@ -1,4 +1,4 @@
-//! Finds the storage nodes that this host cannot reach. Controllers' probes do not see such a partition.
+//! Finds the storage that this host cannot reach: log servers, page servers or its own disk.
 //!
 //! A fault only makes a controller compare this host with another. It moves a server if the other host has no fault.
 
@@ -9,6 +9,7 @@ use std::time::Duration;
 use branchline_log::LogClient;
 use branchline_metadata::TableCache;
 use branchline_metadata::records::ShardMapRecord;
+use branchline_node::NodeHealth;
 use branchline_rpc::RpcClient;
 use branchline_rpc::calls::ProbeNode;
 use branchline_rpc::calls::agent::FindStorageFault;
@@ -21,10 +22,12 @@ const PROBE_INTERVAL: Duration = Duration::from_millis(500);
 const ATTEMPT_DURATION: Duration = Duration::from_millis(150);
 /// A pause of the agent itself fails only one attempt.
 const ATTEMPT_COUNT: u32 = 3;
+pub const DISK_FAULT: &str = "the host's disk does not answer";
 
 #[derive(Debug, Default, PartialEq, Eq)]
 struct StorageFaults {
     is_log_unreachable: bool,
+    is_disk_unresponsive: bool,
     unreachable_page_servers: BTreeSet<NodeName>,
 }
 
@@ -34,8 +37,10 @@ impl StorageFaults {
         if self.is_log_unreachable {
             return Some("the host cannot reach a quorum of log servers".into());
         }
-        let page_server = page_servers.intersection(&self.unreachable_page_servers).next()?;
-        Some(format!("the host cannot reach {page_server}"))
+        match page_servers.intersection(&self.unreachable_page_servers).next() {
+            Some(page_server) => Some(format!("the host cannot reach {page_server}")),
+            None => self.is_disk_unresponsive.then(|| DISK_FAULT.into()),
+        }
     }
 }
 
@@ -54,13 +59,14 @@ async fn has_successful_attempt<F: Future<Output = bool>>(attempt: impl Fn() -> 
 pub struct StorageProbes {
     log: LogClient,
     rpc: RpcClient,
+    health: NodeHealth,
     shard_maps: TableCache<ShardMapRecord>,
     faults: watch::Sender<StorageFaults>,
 }
 
 impl StorageProbes {
-    pub fn new(log: LogClient, rpc: RpcClient, shard_maps: TableCache<ShardMapRecord>) -> Self {
-        Self { log, rpc, shard_maps, faults: watch::Sender::default() }
+    pub fn new(log: LogClient, rpc: RpcClient, health: NodeHealth, shard_maps: TableCache<ShardMapRecord>) -> Self {
+        Self { log, rpc, health, shard_maps, faults: watch::Sender::default() }
     }
 
     fn list_page_servers(&self, databases: impl IntoIterator<Item = DatabaseId>) -> BTreeSet<NodeName> {
@@ -79,7 +85,11 @@ impl StorageProbes {
             join_all(page_servers.iter().map(probe_page_server)),
         );
         let unreachable_page_servers = unreachable_page_servers.into_iter().flatten().collect();
-        StorageFaults { is_log_unreachable: !is_log_reachable, unreachable_page_servers }
+        StorageFaults {
+            is_log_unreachable: !is_log_reachable,
+            is_disk_unresponsive: self.health.is_disk_unresponsive(),
+            unreachable_page_servers,
+        }
     }
 
     pub async fn find_storage_fault(&self, FindStorageFault { page_servers }: FindStorageFault) -> Option<String> {

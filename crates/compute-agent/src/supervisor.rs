@@ -257,7 +257,7 @@ impl Supervisor<'_> {
         tokio::select! {
             biased;
             role = self.compute.wait_for_role(|role| role.is_final() || primary.server.shared.is_released()) => {
-                is_clean_stop = role == Role::Stopped && !primary.server.shared.is_released();
+                is_clean_stop = role == Role::Stopped && !primary.server.shared.is_released() && !status.has_disk_fault();
             }
             () = finish_start => {}
             error = monitor_primary(self.cluster, &self.factory.metrics, self.spec.branch, &primary, status) => {

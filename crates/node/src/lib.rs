@@ -5,6 +5,7 @@
 
 mod certificate_watch;
 mod control_listener;
+mod disk_probe;
 mod health;
 mod metadata_relay;
 mod protocol_check;

@@ -197,7 +197,7 @@ pub async fn run_service(context: NodeContext, listeners: Listeners, oracle: Arc
     let metadata = &context.metadata;
     let (log, computes, shard_maps) =
         tokio::try_join!(LogClient::start(&context), metadata.watch_table(), metadata.watch_table())?;
-    let probes = StorageProbes::new(log.clone(), context.rpc.clone(), shard_maps);
+    let probes = StorageProbes::new(log.clone(), context.rpc.clone(), context.health.clone(), shard_maps);
     let agent = Arc::new(Agent { context: context.clone(), log, computes, probes, writers: Mutex::default(), oracle });
     let routes = RpcRouter::new(agent.clone())
         .add_handler(|agent, request: GetWriterCommit| async move { Ok(agent.log.get_writer_commit(&request)) })

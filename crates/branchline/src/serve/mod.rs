@@ -146,6 +146,9 @@ impl<C: clap::Args> ServeArguments<C> {
         if role != NodeRole::Gateway {
             tokio::spawn(context.health.clone().monitor_object_store(context.objects.clone()));
         }
+        if role == NodeRole::ComputeAgent {
+            tokio::spawn(context.health.clone().monitor_disk(context.data_directory.clone()));
+        }
         tracing::info!(name = %context.name, %role, address = context.control_address, "starting");
         run_service(context, listeners, service_config).await
     }

@@ -63,7 +63,7 @@ impl LinkProxy {
     }
 }
 
-async fn wait_for_faults(cluster: &TestCluster, name: &str, expected_faults: &[&str]) {
+pub async fn wait_for_faults(cluster: &TestCluster, name: &str, expected_faults: &[&str]) {
     let has_faults = async || {
         let nodes: Vec<Node> = serde_json::from_value(cluster.run_json(&["node", "list"]).await).unwrap();
         nodes.iter().any(|node| node.name == name && node.faults == expected_faults)

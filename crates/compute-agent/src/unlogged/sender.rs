@@ -25,7 +25,7 @@ use tokio_postgres::Client;
 
 use super::files::UnloggedFiles;
 use super::staging::encode_pages;
-use crate::admin::{AdminSessions, WRITE_ABORT_RECORD_SQL, convert_sql_error};
+use crate::admin::{AdminSessions, convert_sql_error, write_time_barrier};
 use crate::blocking::run_blocking;
 
 /// Small enough that the pause's pages are compressed on several cores, and that a call fits its limit of 2 MB.
@@ -196,7 +196,7 @@ impl UnloggedSender {
                 let page_count = copy.send_round().await?;
                 if page_count <= MAX_BATCH_PAGE_COUNT || page_count > previous_page_count / 4 * 3 {
                     // This loads the catalog entries that the statements need in the pause.
-                    return copy.execute_statements(WRITE_ABORT_RECORD_SQL).await;
+                    return copy.log_next_xid().await;
                 }
                 previous_page_count = page_count;
             }
@@ -231,8 +231,7 @@ impl UnloggedCopy<'_> {
             while self.has_files().await? {
                 round_count += 1;
                 self.execute_statements(FLUSH_UNLOGGED_SQL).await?;
-                let (page_count, ()) =
-                    tokio::try_join!(self.send_round(), self.execute_statements(WRITE_ABORT_RECORD_SQL))?;
+                let (page_count, ()) = tokio::try_join!(self.send_round(), self.log_next_xid())?;
                 if shared.get_unlogged_state().is_flushed() {
                     tracing::info!(page_count, round_count, time = ?start_time.elapsed(), "copied the last unlogged pages");
                     break;
@@ -254,9 +253,17 @@ impl UnloggedCopy<'_> {
         timeout(DIFFERENCE_TIMEOUT, run_rounds).await.map_err(build_error)?.map(|()| hold)
     }
 
+    async fn get_session(&self) -> Result<&Client> {
+        self.session.get_or_try_init(|| self.sender.admin.open_session()).await
+    }
+
     async fn execute_statements(&self, statements: &str) -> Result<()> {
-        let session = self.session.get_or_try_init(|| self.sender.admin.open_session()).await?;
-        session.batch_execute(statements).await.map_err(convert_sql_error)
+        self.get_session().await?.batch_execute(statements).await.map_err(convert_sql_error)
+    }
+
+    /// Keeps the replacement from reusing the XID of a transaction that wrote only unlogged pages.
+    async fn log_next_xid(&self) -> Result<()> {
+        write_time_barrier(self.get_session().await?).await
     }
 
     async fn lock_progress(&self) -> OwnedMutexGuard<Progress> {

@@ -91,6 +91,7 @@ fn list_faults(links: LinkStatus, recorded_faults: &BTreeSet<NodeFault>) -> BTre
         (NodeFault::EtcdUnreachable, links.is_etcd_unreachable),
         (NodeFault::ObjectStoreUnreachable, links.is_object_store_unreachable),
         (NodeFault::ObjectStoreLinkDown, links.is_object_store_unreachable && was_link_down),
+        (NodeFault::DiskUnresponsive, links.is_disk_unresponsive),
     ];
     conditions.into_iter().filter_map(|(fault, is_present)| is_present.then_some(fault)).collect()
 }

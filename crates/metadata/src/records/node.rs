@@ -33,6 +33,7 @@ pub enum NodeFault {
     ObjectStoreUnreachable,
     /// Controllers add it to a page server's `ObjectStoreUnreachable` if another page server reaches the store.
     ObjectStoreLinkDown,
+    DiskUnresponsive,
 }
 
 impl Display for NodeFault {
@@ -41,6 +42,7 @@ impl Display for NodeFault {
             Self::EtcdUnreachable => "cannot reach etcd",
             Self::ObjectStoreUnreachable => "cannot reach the object store",
             Self::ObjectStoreLinkDown => "serves no shards",
+            Self::DiskUnresponsive => "disk does not answer",
         })
     }
 }

@@ -39,5 +39,6 @@ pub struct ProbeReply {
 pub struct LinkStatus {
     pub is_etcd_unreachable: bool,
     pub is_object_store_unreachable: bool,
+    pub is_disk_unresponsive: bool,
 }
 pub mod subscriptions;
