@@ -28,8 +28,18 @@ longest chain.
 
 Its 26 clusters shared one process of about 4 GB and 500 threads. In both such runs, two or three tests failed while opening
 a log, because too few log servers were reachable. No test failed with six or eight at a time, or with 26 separate
-processes. So the harness now runs one cluster for each four cores, as the cluster tests do. The guess, which is not
-confirmed, is that the process stalls in `fork`: changing to the PostgreSQL user rules out `posix_spawn` for each `psql`.
+processes. So the harness first ran only one cluster for each four cores.
+
+The cause was `fork`. Changing to the PostgreSQL user rules out `posix_spawn`, so each `psql` copied the process's page
+tables under its memory-map lock, and each page that the process then wrote faulted again. A preloaded library timed the
+calls, and a thread that repeatedly created a thread and touched a new page. `setpriv` now changes the user, and the limit
+is gone. All 26 tests at once, alternately, at load averages of 34 to 96:
+
+||`fork`|`posix_spawn` and `setpriv`|
+|---|---|---|
+|Time in 306 calls; the longest|83 and 79 s; 1.0 and 1.2 s|No call|
+|Longest stall of the thread; a log connection may take 1 s|3.6 and 4.3 s|0.15 and 0.27 s|
+|The whole binary|106 and 115 s|11 and 16 s|
 
 ## What the full runs found
 

@@ -46,13 +46,28 @@ impl PostgresInstallation {
 
     /// Builds a command that runs as the PostgreSQL user. It inherits no environment variable, and so no secret.
     pub fn build_command(&self, program: &str) -> Command {
-        let mut command = Command::new(self.get_program_path(program));
-        command.env_clear().env("PATH", "/usr/bin:/bin").env("LC_ALL", "C.UTF-8").current_dir("/");
+        let mut command = build_clean_command(&self.get_program_path(program));
         if let Some((user_id, group_id)) = get_postgres_user() {
             command.uid(user_id).gid(group_id);
         }
         command
     }
+
+    /// Like [`Self::build_command`], but util-linux's `setpriv` changes the user. With `Command::uid` the standard library
+    /// calls `fork`, which blocks the page faults of all threads for up to a second in a process of a few GB.
+    pub fn build_command_without_fork(&self, program: &str) -> Command {
+        let Some((user_id, group_id)) = get_postgres_user() else { return self.build_command(program) };
+        let mut command = build_clean_command("/usr/bin/setpriv".as_ref());
+        command.args([format!("--reuid={user_id}"), format!("--regid={group_id}"), "--clear-groups".into()]);
+        command.arg(self.get_program_path(program));
+        command
+    }
+}
+
+fn build_clean_command(program_path: &Path) -> Command {
+    let mut command = Command::new(program_path);
+    command.env_clear().env("PATH", "/usr/bin:/bin").env("LC_ALL", "C.UTF-8").current_dir("/");
+    command
 }
 
 /// Returns the user and group ID that PostgreSQL runs as if this process is root, and otherwise `None`.

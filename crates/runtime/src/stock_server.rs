@@ -72,7 +72,7 @@ impl StockServer {
 
     /// Runs `initdb` with 1 MB WAL segments and UTF-8. `extra_arguments` override those defaults.
     pub fn run_initdb(&self, extra_arguments: &[&str]) -> Result<()> {
-        let mut command = self.installation.build_command("initdb");
+        let mut command = self.installation.build_command_without_fork("initdb");
         command.args(["--username=postgres", "--auth-local=trust", "--auth-host=scram-sha-256", "--no-sync"]);
         command.args(["--wal-segsize=1", "--encoding=UTF8", "--locale=C.UTF-8"]);
         command.arg("--pwfile").arg(self.directory.join("password")).arg("--pgdata").arg(self.get_data_directory());
@@ -91,7 +91,11 @@ impl StockServer {
         }
         transfer_to_postgres_user(&self.directory)?;
         let log = File::options().create(true).append(true).open(self.directory.join("server.log"))?;
-        let mut command = self.installation.build_command("postgres");
+        // `LD_PRELOAD` must not apply to another program.
+        let mut command = match environment.is_empty() {
+            true => self.installation.build_command_without_fork("postgres"),
+            false => self.installation.build_command("postgres"),
+        };
         command.arg("-D").arg(self.get_data_directory()).arg("-k").arg(&self.directory);
         command.args(["-h", "127.0.0.1", "-p", &self.port.to_string()]).envs(environment);
         for (name, value) in settings {
@@ -156,7 +160,7 @@ impl StockServer {
 
     /// Builds a command for a client program, such as `pgbench`, that connects to this server as the superuser.
     pub fn build_client_command(&self, program: &str) -> Command {
-        let mut command = self.installation.build_command(program);
+        let mut command = self.installation.build_command_without_fork(program);
         command.env("PGHOST", &self.directory).env("PGPORT", self.port.to_string()).env("PGUSER", "postgres");
         command
     }

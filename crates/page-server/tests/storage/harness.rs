@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 use std::net::TcpListener;
 use std::num::NonZeroU32;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant};
 
 use branchline_log::{LogClient, LogWriter, WriterObserver};
@@ -21,7 +21,7 @@ use object_store::ObjectStore;
 use object_store::memory::InMemory;
 use parking_lot::Mutex;
 use tokio::runtime::Runtime;
-use tokio::sync::{Semaphore, SemaphorePermit, watch};
+use tokio::sync::watch;
 
 pub const DATABASE: DatabaseId = DatabaseId(1);
 pub const ROOT: BranchId = BranchId::new(DATABASE, 1);
@@ -29,13 +29,6 @@ pub const WAL_SEGMENT_BYTES: u32 = 1 << 20;
 pub const TIMEOUT: Duration = Duration::from_secs(120);
 /// Small, so that even a visibility map is on another shard than most of its table.
 pub const STRIPE_SIZE: StripeSize = StripeSize(NonZeroU32::new(2).unwrap());
-const CORES_PER_CLUSTER: usize = 4;
-
-/// All clusters share this process. With more of them it stalls for longer than a connection's timeout, and the tests
-/// finish no sooner (journal/ci-duration.md). A test holds at most one permit, or it could deadlock.
-static CLUSTER_PERMITS: LazyLock<Semaphore> = LazyLock::new(|| {
-    Semaphore::new(std::thread::available_parallelism().map_or(1, |cores| cores.get().div_ceil(CORES_PER_CLUSTER)))
-});
 
 pub fn wait_until<T>(description: &str, mut check: impl FnMut() -> Option<T>) -> T {
     let deadline = Instant::now() + TIMEOUT;
@@ -72,7 +65,6 @@ pub struct Storage {
     config: Config,
     next_number: AtomicU64,
     directory: tempfile::TempDir,
-    _permit: SemaphorePermit<'static>,
 }
 
 impl Storage {
@@ -85,7 +77,6 @@ impl Storage {
 
     pub fn start_with_config(shard_count: u32, config: Config) -> Self {
         let (runtime, directory) = (create_runtime("client"), tempfile::tempdir().unwrap());
-        let _permit = runtime.block_on(CLUSTER_PERMITS.acquire()).unwrap();
         let cluster_secret = Secret::new("test");
         let context = NodeContext {
             name: "client".into(),
@@ -106,16 +97,8 @@ impl Storage {
         let NodeContext { metadata, objects, .. } = context.clone();
         runtime.spawn(async move { back_up_metadata(&metadata, &objects, UploadTrigger::EachChange).await });
         let log = runtime.block_on(LogClient::start(&context)).unwrap();
-        let storage = Self {
-            nodes: Mutex::default(),
-            runtime,
-            context,
-            log,
-            config,
-            next_number: AtomicU64::new(2),
-            directory,
-            _permit,
-        };
+        let storage =
+            Self { nodes: Mutex::default(), runtime, context, log, config, next_number: AtomicU64::new(2), directory };
         for index in 0..3 {
             storage.start_node(&format!("log-{index}"), NodeRole::LogServer, storage.context.objects.clone());
         }

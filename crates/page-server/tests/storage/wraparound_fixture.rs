@@ -22,7 +22,7 @@ pub fn reset_before_wraparound(postgres: &StockServer) {
     postgres.stop_server(StopMode::Fast).unwrap();
     let [xid, multixact, offset] = [300, 200, 300].map(|distance| (u32::MAX - distance).to_string());
     let directory = postgres.get_data_directory();
-    let mut command = postgres.get_installation().build_command("pg_resetwal");
+    let mut command = postgres.get_installation().build_command_without_fork("pg_resetwal");
     command.args(["-x", &xid, "-u", &xid, "-m", &format!("{multixact},{multixact}"), "-O", &offset]).arg(&directory);
     run_command(&mut command).unwrap();
     for (path, page_count) in
