@@ -15,5 +15,21 @@ the healthy writer, which ended 399 connections, and the gateway retried each lo
 The shim changes `MyBackendType` around `InitProcess`. If a release moved the two `sigprocmask` calls that it relies on, the
 agent would use clients' slots again, and `restore_leaves_a_server_without_free_connections_running` would fail.
 
-Independently, `close_time` now refuses while a log server reports a lease. The cost: if PostgreSQL refuses new XIDs close to
-wraparound, it cannot write a barrier, so a time after its last commit is resolved only after a `swap`.
+Independently, `close_time` now refuses while a log server reports a lease.
+
+## A server that refuses XIDs
+
+That refusal broke a promise: close to wraparound PostgreSQL assigns no XID, so it wrote no abort record, and a time after
+its last commit never resolved. A swap with unlogged tables needed the same record.
+
+|Option|Verdict|
+|---|---|
+|Fence such a server|Not built. It still serves reads, and runs the vacuum that repairs it|
+|An abort record with XID 0|Not built. Stock redo asserts a valid XID, and would write a status page that may have been truncated|
+|Take an XID from the last 3 million, as single-user mode does|Not built. Branch requests would use up the operator's reserve|
+|A logical message that holds a time|Not built. Any role could write a future time|
+|**A restore point with a reserved name**|Chosen. PostgreSQL stamps it, and it needs no XID|
+
+Stock recovery does not stop at a restore point's time, so it is only the fallback. The two can then disagree about one
+commit that read the clock before the barrier and entered the WAL after it. A record of the running transactions gives a
+swap's replacement the next XID.

@@ -105,9 +105,37 @@ open, so another page server must reach the store before and after the suspect f
 These are from one run of the `link_faults` tests on a loaded machine. The last test first passed in 0.5 s without needing
 the fix, because the page server had every layer in its cache; hence the killed page server.
 
+**A crash just after the cut once cost 11.3 s.** The first guess was the 5 s timeout of closing the epoch. The logs showed that
+the agent knew of the fault after 1.7 s, but changed its route only after 5.4 s, and later lost the relay for 1.8 s. The
+machine was so loaded that the start itself took 4.5 s. A relay's probe was canceled after 0.5 s, its TLS handshake with it,
+and each further round waited 1.5 s for etcd first. The probe now has 3 s, and a route is left only for one that answered.
+
+A node could not restart during the fault, because it learned the controllers' addresses from etcd. A setting would go
+stale when controllers are replaced, so the node keeps the addresses in its data directory.
+
 ## Hung backends
 
 A test query with a timeout was rejected: it also times out behind a catalog lock, on a cold cache and on a loaded host, and
 it succeeds while only commits hang. The agent reads each process's `wchan` and count of time slices instead, and only while
 nothing commits. With all children stopped, or one backend that held a lock, the server answered again after 3.5 and 3.1 s in
-one run. A process that spins, or that waits for a disk, is not detected.
+one run.
+
+**A process that spins** looks like a long query, until others wait for a lightweight lock and every process that could hold
+it has used a second of CPU time without sleeping. Even that describes an index insertion with a slow operator class, with one
+reader behind its buffer lock. So the agent then writes a time barrier, and restarts the server only if that blocks too. A
+spinning process that blocks only some tables, or that runs beside a query which does I/O, is left alone.
+
+The same review found a false alarm: any futex wait counted as a lock wait, such as a language runtime's wait for its own
+threads. `/proc/PID/syscall` now has to show a shared futex without a timeout.
+
+|A process that waits for a disk|Verdict|
+|---|---|
+|Restart after a long uninterruptible sleep|Not built. A busy disk causes those too, and the new server would need the same disk|
+|Move all servers when a probe write is slow|Not built. It ends transactions that do not need the disk|
+|**Move a server that waits, while the device completes nothing and another host's does**|Chosen|
+
+|Fault, in one run of the `hung_backends` tests on a busy machine|Until the next commit|
+|---|---|
+|A backend spins with `WALWriteLock`|3.4 s|
+|A backend spins with `ProcArrayLock`|3.7 s|
+|The host's file system is frozen|3.5 s|
