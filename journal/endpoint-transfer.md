@@ -42,9 +42,10 @@ has it. The first version advanced all sequences from each state that it read. T
 untouched sequences continued at 232 instead of 201. It now advances only the missing files.
 
 A `setval` to a lower value keeps the file, and no search over states finds the maximum of a value that is not monotonic.
-A small file for each rewind would grow the start state. So the shim puts the previous position in the transaction's
-summary, which also shows the mistake in `history`. That misses a rolled-back transaction, more than 1,000 sequences in
-one transaction, and a sequence that was renamed between the target and the mistake.
+A small file for each rewind would grow the start state. The first version put the previous position in the transaction's
+summary, which still shows the mistake in `history`. That missed a rolled-back or open transaction, an unlogged sequence
+(no XID), a renamed one, a role that may not read the sequence, and more than 1,000 sequences in one transaction. The shim
+now logs a record of its own before the change, with the OID and the name, and the first shard indexes it without a commit.
 
 ## Later changes of roles
 

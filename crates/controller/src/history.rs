@@ -138,7 +138,7 @@ pub async fn count_missing_commits(
     Ok(count.saturating_sub(shared_count))
 }
 
-async fn call_first_shard<C: Call>(controller: &Controller, database: DatabaseId, call: &C) -> Result<C::Response> {
+pub async fn call_first_shard<C: Call>(controller: &Controller, database: DatabaseId, call: &C) -> Result<C::Response> {
     let call_owner = || async {
         let map = controller.metadata.get_required::<ShardMapRecord>(&database).await?;
         let result = controller.call_node(&map.shards[0].node, call, SEARCH_TIMEOUT).await;

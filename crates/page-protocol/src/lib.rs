@@ -36,4 +36,7 @@ pub use small_file::{
     FileChange, MAX_SMALL_FILE_BYTES, SmallFile, TIMELINE_HISTORY_PATH, decode_file_change, encode_file_change,
 };
 pub use start_state::{ClusterState, DirectoryListing, ForkSize, ShardStartState, StartState, fetch_start_state};
-pub use summary::{decode_batch_summary, decode_transaction_summary, encode_batch_summary, encode_transaction_summary};
+pub use summary::{
+    decode_batch_summary, decode_sequence_rewind, decode_transaction_summary, encode_batch_summary,
+    encode_sequence_rewind, encode_transaction_summary,
+};

@@ -3,12 +3,14 @@
 //! It is an `XLOG_NOOP` record with the transaction's XID. Its main data is [`MAGIC`], whose last byte is the format
 //! version, then `postcard` of a `TransactionSummary`. Stock PostgreSQL ignores it, and SQL cannot forge it.
 //!
-//! A transaction that is notable only as part of a run of batches writes the same record with [`BATCH_MAGIC`].
+//! A transaction that is notable only as part of a run of batches writes the same record with [`BATCH_MAGIC`]. A
+//! `SequenceRewind` has [`REWIND_MAGIC`], and is logged at once.
 
-use branchline_types::TransactionSummary;
+use branchline_types::{SequenceRewind, TransactionSummary};
 
 const MAGIC: &[u8] = b"BLSUMRY\x01";
 const BATCH_MAGIC: &[u8] = b"BLBATCH\x01";
+const REWIND_MAGIC: &[u8] = b"BLREWND\x01";
 
 pub fn encode_transaction_summary(summary: &TransactionSummary) -> Vec<u8> {
     postcard::to_extend(summary, MAGIC.to_vec()).expect("a summary serializes into memory")
@@ -25,4 +27,12 @@ pub fn encode_batch_summary(summary: &TransactionSummary) -> Vec<u8> {
 
 pub fn decode_batch_summary(main_data: &[u8]) -> Option<TransactionSummary> {
     postcard::from_bytes(main_data.strip_prefix(BATCH_MAGIC)?).ok()
+}
+
+pub fn encode_sequence_rewind(rewind: &SequenceRewind) -> Vec<u8> {
+    postcard::to_extend(rewind, REWIND_MAGIC.to_vec()).expect("a rewind serializes into memory")
+}
+
+pub fn decode_sequence_rewind(main_data: &[u8]) -> Option<SequenceRewind> {
+    postcard::from_bytes(main_data.strip_prefix(REWIND_MAGIC)?).ok()
 }

@@ -44,3 +44,28 @@ impl TransactionSummary {
         self.is_incomplete || self.changes.iter().filter_map(|change| change.table.as_deref()).any(is_match)
     }
 }
+
+/// The position from which `setval` moved a sequence backwards. No rollback undoes that, so it belongs to no transaction.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SequenceRewind {
+    pub database_oid: u32,
+    pub database_name: String,
+    pub sequence_oid: u32,
+    /// `hashtextextended` of the quoted, schema-qualified name, with seed 0.
+    pub name_hash: i64,
+    pub last_value: i64,
+    /// `last_value` was issued. Otherwise it was the next value.
+    pub is_called: bool,
+    pub is_ascending: bool,
+}
+
+impl SequenceRewind {
+    /// Tells whether this position comes after the given one, in the sequence's direction.
+    pub fn is_past(&self, last_value: i64, is_called: bool) -> bool {
+        if self.last_value == last_value {
+            self.is_called && !is_called
+        } else {
+            (self.last_value > last_value) == self.is_ascending
+        }
+    }
+}

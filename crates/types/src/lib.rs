@@ -18,7 +18,7 @@ mod shard;
 mod timestamp;
 
 pub use error::{Error, ErrorKind, Result, ResultExt};
-pub use history::{TableChange, TransactionSummary};
+pub use history::{SequenceRewind, TableChange, TransactionSummary};
 pub use id::{BranchId, ComputeId, DatabaseId, EpochNumber, Generation, NodeName, ShardId};
 pub use key::{Fork, Key, KeyKind, RelationFork, RelationId};
 pub use position::{ForkPoint, LogPosition, Lsn};

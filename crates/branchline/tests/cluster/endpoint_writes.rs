@@ -163,3 +163,30 @@ async fn sequence_continues_after_its_position_before_a_mistaken_setval() {
     cluster.run_json(&MOVE_WRITES).await;
     assert_eq!(cluster.run_sql("shop", next_values).await, "501|-501|602");
 }
+
+#[tokio::test]
+async fn backward_setval_is_undone_whatever_its_transaction_role_or_sequence() {
+    let cluster = start_shop(
+        "CREATE SEQUENCE rolled_back; CREATE SEQUENCE unfinished; CREATE UNLOGGED SEQUENCE not_logged;
+        CREATE SEQUENCE renamed; CREATE SEQUENCE unreadable; CREATE SEQUENCE not_called;
+        CREATE SEQUENCE \"Recreated\"; CREATE SEQUENCE at_zero MINVALUE -499;
+        CREATE ROLE updater; GRANT UPDATE ON unreadable TO updater",
+    )
+    .await;
+    let next_values = "SELECT nextval('rolled_back'), nextval('unfinished'), nextval('not_logged'), nextval('renamed'),
+        nextval('unreadable'), nextval('not_called'), nextval('at_zero'), nextval('\"Recreated\"')";
+    let changes = format!(
+        "{next_values} FROM generate_series(1, 500);
+        BEGIN; SELECT setval('rolled_back', 1); ROLLBACK;
+        SELECT setval('not_logged', 1);
+        ALTER SEQUENCE renamed RENAME TO new_name; SELECT setval('new_name', 1);
+        SELECT setval('not_called', 501, false), setval('not_called', 1), setval('at_zero', -499);
+        DROP SEQUENCE \"Recreated\"; CREATE SEQUENCE \"Recreated\" START 900; SELECT setval('\"Recreated\"', 1);
+        SET ROLE updater; SELECT setval('unreadable', 1)"
+    );
+    cluster.run_sql("shop", &changes).await;
+    let open_transaction = cluster.connect_to_branch("shop/main").await;
+    open_transaction.batch_execute("BEGIN; SELECT setval('unfinished', 1)").await.unwrap();
+    cluster.run_json(&["endpoint", "set", "shop", "writes", "--branch=past", "--timeout=100ms"]).await;
+    assert_eq!(cluster.run_sql("shop", next_values).await, "501|501|501|501|501|501|1|900");
+}

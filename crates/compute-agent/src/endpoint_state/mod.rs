@@ -13,7 +13,7 @@ use branchline_rpc::calls::endpoint_state::*;
 use branchline_types::{BranchId, Result};
 
 use self::json_query::query_json;
-use crate::admin::AdminSessions;
+use crate::admin::{AdminSessions, convert_sql_error};
 use crate::agent::Agent;
 use crate::superuser_password::apply_password_rotation;
 
@@ -34,9 +34,6 @@ pub fn build_routes(agent: &Arc<Agent>) -> Router {
             };
             let session = get_admin(&agent, branch).await?.open_unfenced_session().await?;
             logins::replace_logins(&session, &logins, first_unshared_oid).await
-        })
-        .add_handler(|agent, AdvanceNamedSequences { branch, database, positions }| async move {
-            sequences::advance_named_sequences(&*get_admin(&agent, branch).await?, &database, positions).await
         })
         .add_handler(|agent, ReadWriteState { branch }| async move {
             read_write_state(&*get_admin(&agent, branch).await?).await
@@ -71,5 +68,7 @@ async fn read_write_state(admin: &AdminSessions) -> Result<WriteState> {
         logins::read_logins(&session),
         query_json(&session, PREPARED_TRANSACTIONS_QUERY)
     )?;
+    // The history must have each `setval` that `sequences` reflect, also of a transaction that never commits.
+    session.batch_execute("SET branchline.run_task = flush_wal").await.map_err(convert_sql_error)?;
     Ok(WriteState { logins, sequences, prepared_transactions })
 }

@@ -5,8 +5,7 @@ use std::collections::HashMap;
 use branchline_rpc::calls::endpoint_state::{DatabaseSequences, Sequence};
 use branchline_types::Result;
 use futures::{StreamExt, TryStreamExt};
-use tokio_postgres::types::Type;
-use tokio_postgres::{Client, Row};
+use tokio_postgres::Client;
 
 use super::json_query::query_json;
 use crate::admin::{AdminSessions, convert_sql_error};
@@ -21,9 +20,6 @@ const SEQUENCES_QUERY: &str = "
         FROM pg_sequence JOIN pg_class ON oid = seqrelid WHERE relpersistence <> 't')
     SELECT to_json(ARRAY(SELECT to_json(sequences) FROM (
         SELECT * FROM definitions, pg_get_sequence_data(oid::regclass) WHERE last_value IS NOT NULL) sequences))::text";
-const NAMED_SEQUENCES_QUERY: &str = "
-    SELECT pg_class.oid, value FROM pg_class JOIN pg_namespace ON pg_namespace.oid = relnamespace
-    JOIN unnest($1, $2) AS positions (name, value) ON name = nspname || '.' || relname WHERE relkind = 'S'";
 /// Serializes repeated calls. A late one could otherwise set a position that clients have passed since it was read.
 const LOCK_STATEMENT: &str = "SELECT pg_advisory_lock(hashtextextended('branchline sequences', 0))";
 
@@ -52,21 +48,6 @@ pub async fn advance_sequences(admin: &AdminSessions, sources: &[DatabaseSequenc
         }
     }
     Ok(())
-}
-
-pub async fn advance_named_sequences(
-    admin: &AdminSessions,
-    database: &str,
-    positions: Vec<(String, i64)>,
-) -> Result<()> {
-    let Some(session) = admin.open_unfenced_session_in(database).await? else { return Ok(()) };
-    let (names, values): (Vec<_>, Vec<_>) = positions.into_iter().unzip();
-    let rows =
-        session.query_typed(NAMED_SEQUENCES_QUERY, &[(&names, Type::TEXT_ARRAY), (&values, Type::INT8_ARRAY)]).await;
-    let convert_row =
-        |row: &Row| Sequence { oid: row.get(0), last_value: row.get(1), is_called: true, ..Default::default() };
-    let sources: Vec<_> = rows.map_err(convert_sql_error)?.iter().map(convert_row).collect();
-    apply_advances(&session, &sources).await
 }
 
 async fn apply_advances(session: &Client, sources: &[Sequence]) -> Result<()> {

@@ -7,10 +7,9 @@
 use std::collections::{BTreeMap, HashSet};
 
 use branchline_log::MAX_CLOCK_SKEW;
-use branchline_rpc::calls::endpoint_state::{
-    AdvanceNamedSequences, AdvanceSequences, DatabaseSequences, ReadWriteState,
-};
-use branchline_types::{BranchId, Lsn, Result};
+use branchline_rpc::calls::endpoint_state::{AdvanceSequences, DatabaseSequences, ReadWriteState, Sequence};
+use branchline_rpc::calls::history::ListSequenceRewinds;
+use branchline_types::{BranchId, Lsn, Result, SequenceRewind};
 
 use super::reader::{BranchReader, call_server};
 use crate::api::{HistoryEntry, HistoryQuery, Target};
@@ -37,15 +36,16 @@ fn list_candidate_lsns(commits: &[HistoryEntry]) -> Vec<Lsn> {
     commits.iter().filter(may_replace_file).map(|entry| Lsn(entry.lsn.0 - 1)).collect()
 }
 
-/// Returns the positions from which `setval` moved sequences backwards, by PostgreSQL database.
-fn list_rewound_positions(commits: &[HistoryEntry]) -> BTreeMap<String, Vec<(String, i64)>> {
-    let mut positions = BTreeMap::<_, Vec<_>>::new();
-    for commit in commits {
-        for position in commit.changes.iter().filter_map(|change| change.table.clone().zip(change.previous_value)) {
-            positions.entry(commit.database.clone().unwrap_or_default()).or_default().push(position);
-        }
+/// Returns the positions from which `setval` moved the source's sequences backwards since the branches diverged.
+async fn list_rewound_positions(source: &BranchReader<'_>, target: BranchId) -> Result<Vec<DatabaseSequences>> {
+    let request = ListSequenceRewinds { branch: source.branch, after_lsn: source.find_shared_end(target).await?.1 };
+    let mut databases = BTreeMap::<_, Vec<_>>::new();
+    for rewind in history::call_first_shard(source.controller, source.database.id, &request).await? {
+        let SequenceRewind { sequence_oid: oid, name_hash, last_value, is_called, .. } = rewind;
+        let sequence = Sequence { oid, name_hash, last_value, is_called, ..Default::default() };
+        databases.entry((rewind.database_oid, rewind.database_name)).or_default().push(sequence);
     }
-    positions
+    Ok(databases.into_iter().map(|((oid, name), sequences)| DatabaseSequences { oid, name, sequences }).collect())
 }
 
 /// Returns the source's notable commits since the branches diverged, newest first.
@@ -78,10 +78,14 @@ pub async fn advance_replaced_sequences(
     target: BranchId,
 ) -> Result<()> {
     let request = ReadWriteState { branch: target };
-    let (target_state, commits) =
-        tokio::try_join!(call_server(source.controller, target, &request), list_diverged_commits(source, target))?;
-    for (database, positions) in list_rewound_positions(&commits) {
-        call_server(source.controller, target, &AdvanceNamedSequences { branch: target, database, positions }).await?;
+    let (target_state, commits, rewound_sequences) = tokio::try_join!(
+        call_server(source.controller, target, &request),
+        list_diverged_commits(source, target),
+        list_rewound_positions(source, target)
+    )?;
+    if !rewound_sequences.is_empty() {
+        let request = AdvanceSequences { branch: target, sequences: rewound_sequences };
+        call_server(source.controller, target, &request).await?;
     }
     let missing_files = &list_files(&target_state.sequences) - &list_files(head_sequences);
     if missing_files.is_empty() {

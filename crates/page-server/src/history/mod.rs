@@ -13,8 +13,11 @@
 //! | 1 | A sequence number, modulo `COMMIT_CAPACITY` | `NotableCommit`, in log order |
 //! | 2, 3, 4 | An interval's number, modulo `INTERVAL_CAPACITY` | [`Interval`] of a second, a minute and an hour |
 //! | 5 | A sequence number, modulo `CLOSED_RUN_CAPACITY` | A closed, notable `BatchRun` |
+//! | 6 | 0 | The number of sequence rewinds |
+//! | 7 | A sequence number, modulo `REWIND_CAPACITY` | The LSN of a `SequenceRewind`, and the rewind |
 
 mod recorder;
+mod rewinds;
 mod runs;
 mod search;
 mod xids;
@@ -22,6 +25,7 @@ mod xids;
 use branchline_page_store::{Branch, ReadClass, ValueKind, WriteBatch};
 use branchline_types::{BranchId, Error, Key, KeyKind, Lsn, Result, Timestamp};
 pub use recorder::HistoryRecorder;
+pub use rewinds::list_sequence_rewinds;
 pub use search::{count_commits, search_history};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};

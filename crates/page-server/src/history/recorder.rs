@@ -8,6 +8,7 @@ use branchline_postgres_format::{Event, FIRST_NORMAL_XID, Record, ResourceManage
 use branchline_rpc::calls::history::NotableCommit;
 use branchline_types::{Lsn, Result, TransactionSummary};
 
+use super::rewinds::RewindRecorder;
 use super::runs::RunTable;
 use super::*;
 
@@ -60,17 +61,19 @@ pub struct HistoryRecorder {
     pending_notable: PendingSummaries,
     pending_batches: PendingSummaries,
     runs: RunTable,
+    rewinds: RewindRecorder,
 }
 
 impl HistoryRecorder {
     pub async fn load(branch: &Branch, lsn: Lsn) -> Result<Self> {
-        let (counters, pending_notable, pending_batches, runs) = tokio::try_join!(
+        let (counters, pending_notable, pending_batches, runs, rewinds) = tokio::try_join!(
             read_or_default(branch, COUNTERS_KEY, lsn),
             PendingSummaries::load(branch, lsn, PENDING_KEY, decode_transaction_summary),
             PendingSummaries::load(branch, lsn, PENDING_BATCHES_KEY, decode_batch_summary),
-            RunTable::load(branch, lsn)
+            RunTable::load(branch, lsn),
+            RewindRecorder::load(branch, lsn)
         )?;
-        Ok(Self { counters, pending_notable, pending_batches, runs })
+        Ok(Self { counters, pending_notable, pending_batches, runs, rewinds })
     }
 
     /// `is_running` tells whether an XID is unfinished before `record`.
@@ -83,6 +86,7 @@ impl HistoryRecorder {
     ) {
         let notable_summary = self.pending_notable.apply_event(record, event, &is_running, batch);
         let batch_summary = self.pending_batches.apply_event(record, event, &is_running, batch);
+        self.rewinds.apply_event(record, event, batch);
         let Event::Completion(completion) = event else { return };
         let lsn = record.end_lsn;
         let commit_time = self.counters.commit_time.max(completion.time);

@@ -71,17 +71,6 @@ pub struct AdvanceSequences {
 }
 define_call!(AdvanceSequences => ());
 
-/// Like [`AdvanceSequences`], for positions from the history.
-#[derive(Debug, Serialize, Deserialize)]
-pub struct AdvanceNamedSequences {
-    pub branch: BranchId,
-    /// The PostgreSQL database.
-    pub database: String,
-    /// Pairs of `SCHEMA.NAME`, without quotes, and an issued value.
-    pub positions: Vec<(String, i64)>,
-}
-define_call!(AdvanceNamedSequences => ());
-
 /// The sequences of one PostgreSQL database.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct DatabaseSequences {

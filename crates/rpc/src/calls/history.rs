@@ -2,7 +2,7 @@
 
 use std::ops::RangeInclusive;
 
-use branchline_types::{BranchId, Lsn, Timestamp, TransactionSummary};
+use branchline_types::{BranchId, Lsn, SequenceRewind, Timestamp, TransactionSummary};
 use serde::{Deserialize, Serialize};
 
 use crate::define_call;
@@ -14,6 +14,14 @@ pub struct CountCommits {
     pub lsn: Lsn,
 }
 define_call!(CountCommits => u64);
+
+/// Returns the furthest position from which `setval` moved each sequence backwards after `after_lsn`.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ListSequenceRewinds {
+    pub branch: BranchId,
+    pub after_lsn: Lsn,
+}
+define_call!(ListSequenceRewinds => Vec<SequenceRewind>);
 
 /// Returns the 64-bit form of each XID, as `pg_current_xact_id()` prints it.
 #[derive(Debug, Serialize, Deserialize)]

@@ -7,7 +7,7 @@ declare_postgres_interface! {
         GucContext = c_uint; GucSource = c_uint; ProcessUtilityContext = c_uint; RmgrId = u8; TimeLineID = u32;
         GucAction = c_uint; ObjectAccessType = c_uint; Oid = u32; TransactionId = u32; XLogRecPtr = u64; XactEvent = c_uint;
         AttrNumber = i16; TimestampTz = i64; XLTW_Oper = c_uint;
-        ReplicationSlotPersistency = c_uint;
+        ReplicationSlotPersistency = c_uint; AclMode = u64; AclResult = c_uint;
         LogStmtLevel = c_uint; SubTransactionId = u32; SubXactEvent = c_uint;
     }
 
@@ -21,6 +21,10 @@ declare_postgres_interface! {
         SEQRELID: c_int = 61;
         Anum_pg_sequence_seqincrement: AttrNumber = 4;
         F_PG_SEQUENCE_LAST_VALUE: Oid = 4032;
+        F_PG_GET_SEQUENCE_DATA: Oid = 6427;
+        ROLE_PG_READ_ALL_DATA: Oid = 6181;
+        ACL_UPDATE: AclMode = 4;
+        ACLCHECK_OK: AclResult = 0;
         RowExclusiveLock: c_int = 3;
         XLTW_None: XLTW_Oper = 0;
         B_INVALID: BackendType = 0;
@@ -243,11 +247,13 @@ declare_postgres_interface! {
         fn GetRedoRecPtr() -> XLogRecPtr;
         fn GetRunningTransactionData() -> *mut RunningTransactionsData;
         fn GetTopTransactionIdIfAny() -> TransactionId;
+        fn GetUserIdAndSecContext(role: *mut Oid, flags: *mut c_int);
         fn GetXLogInsertRecPtr() -> XLogRecPtr;
         fn IsAbortedTransactionBlockState() -> bool;
         fn IsLogicalWorker() -> bool;
         fn LWLockRelease(lock: *mut LWLock);
         fn LockBuffer(buffer: c_int, mode: c_int);
+        fn LockRelationOid(relation: Oid, mode: c_int);
         fn RecoveryInProgress() -> bool;
         fn RegisterSubXactCallback(callback: SubXactCallback, argument: *mut c_void);
         fn RegisterXactCallback(callback: XactCallback, argument: *mut c_void);
@@ -263,6 +269,7 @@ declare_postgres_interface! {
         fn ReplicationSlotsComputeRequiredLSN();
         fn ReplicationSlotsComputeRequiredXmin(is_locked: bool);
         fn SetConfigOption(name: *const c_char, value: *const c_char, context: GucContext, source: GucSource);
+        fn SetUserIdAndSecContext(role: Oid, flags: c_int);
         fn ShmemInitStruct(name: *const c_char, size: usize, exists: *mut bool) -> *mut c_void;
         fn SyncRepCleanupAtProcExit();
         fn ReleaseSysCache(row: *mut HeapTupleData);
@@ -295,16 +302,19 @@ declare_postgres_interface! {
         fn get_rel_persistence(relation: Oid) -> c_char;
         fn get_rel_relispartition(relation: Oid) -> bool;
         fn get_rel_relkind(relation: Oid) -> c_char;
+        fn hash_bytes_extended(bytes: *const u8, length: c_int, seed: u64) -> u64;
         fn load_file(path: *const c_char, is_restricted: bool);
         fn log_newpage(
             relation: *mut RelFileLocator, fork: ForkNumber, block: BlockNumber, page: *mut c_char, is_standard: bool
         ) -> XLogRecPtr;
         fn on_proc_exit(callback: pg_on_exit_callback, argument: Datum);
+        fn pg_class_aclcheck(relation: Oid, role: Oid, mode: AclMode) -> AclResult;
         fn pgstat_before_server_shutdown(exit_code: c_int, argument: Datum);
         fn pgstat_fetch_stat_tabentry(table: Oid) -> *mut PgStat_StatTabEntry;
         fn pgstat_get_xact_stack_level(level: c_int) -> *mut PgStat_SubXactStatus;
         fn pstrdup(text: *const c_char) -> *mut c_char;
         fn pnstrdup(text: *const c_char, length: usize) -> *mut c_char;
+        fn quote_qualified_identifier(qualifier: *const c_char, name: *const c_char) -> *mut c_char;
         fn set_config_option(
             name: *const c_char, value: *const c_char, context: GucContext, source: GucSource, action: GucAction,
             should_change: bool, level: c_int, is_reload: bool

@@ -186,7 +186,6 @@ declare_postgres_interface! {
         fn SaveCachedPlan(source: *mut CachedPlanSource);
         fn SearchSysCache(cache: c_int, key1: Datum, key2: Datum, key3: Datum, key4: Datum) -> *mut HeapTupleData;
         fn SearchSysCacheList(cache: c_int, key_count: c_int, key1: Datum, key2: Datum, key3: Datum) -> *mut CatCList;
-        fn SetUserIdAndSecContext(role: Oid, flags: c_int);
         fn _bt_getrootheight(index: *mut RelationData) -> c_int;
         fn expression_tree_walker_impl(node: *mut Node, walker: tree_walker_callback, context: *mut c_void) -> bool;
         fn find_rendezvous_variable(name: *const c_char) -> *mut *mut c_void;
