@@ -29,6 +29,7 @@ mod duties;
 mod huge_pages;
 mod lease;
 mod local_files;
+mod lock_transfer;
 mod memory;
 mod pages;
 mod placeholder;

@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use zerocopy::FromBytes;
 
 use crate::duties::Duties;
+use crate::lock_transfer::LockTransfers;
 use crate::sync::Notifier;
 use crate::{SharedServer, WriteFence};
 
@@ -22,6 +23,7 @@ const DETACHED: u32 = 2;
 pub(crate) struct ReleaseState {
     /// Zero, `RELEASED` or `DETACHED`. It never decreases.
     phase: AtomicU32,
+    lock_transfers: LockTransfers,
     has_left_recovery: AtomicU32,
     recovery_end: Notifier,
     promotion_waiter_count: AtomicU32,
@@ -73,6 +75,10 @@ impl SharedServer {
 
     pub(crate) fn is_detached(&self) -> bool {
         self.get_header().release.phase.load(SeqCst) == DETACHED
+    }
+
+    pub fn get_lock_transfers(&self) -> &LockTransfers {
+        &self.get_header().release.lock_transfers
     }
 
     /// Call it on a standby, before `begin_writing`.

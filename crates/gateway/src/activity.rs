@@ -18,8 +18,8 @@ use crate::protocol::request;
 
 /// State that is not released within this time is taken to be permanent, like the advisory lock of a leader election.
 const MAX_TRANSIENT_STATE_AGE: Duration = Duration::from_secs(3);
-/// A younger read-only request may not have reached its server, and is cheaper to wait for than to leave behind.
-const MIN_READER_AGE: Duration = Duration::from_secs(1);
+/// A younger read-only request may not have reached its server, and is cheaper to wait for than to send again.
+pub const MIN_READER_AGE: Duration = Duration::from_millis(10);
 const HISTORY_LENGTH: usize = 128;
 const MAX_SAMPLE_COUNT: usize = 16;
 /// With this many samples the longest is ignored, so that one stall of the server does not mark every connection as slow.
@@ -46,10 +46,19 @@ impl Default for SharedDurations {
     }
 }
 
+/// What an open transaction needs in order to outlast a switch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Continuation {
+    /// A swap waits for a younger unit.
+    pub min_age: Duration,
+    pub needs_old_server: bool,
+    pub needs_lock_transfer: bool,
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum OpenWork {
-    /// It only reads, and can finish after the switch.
-    Reader,
+    /// It has only read, and can continue after the switch.
+    Reader(Continuation),
     Blocker {
         age: Duration,
         predicted_duration: Duration,
@@ -67,10 +76,11 @@ pub struct Activity {
     is_in_transaction: bool,
     /// Since when the connection has had state that cannot move but can be released.
     transient_state_time: Option<Instant>,
-    /// The open transaction is on a read-only endpoint, and can finish after the switch.
-    pub is_reader: bool,
-    /// The open transaction is restartable, and its next request is held.
-    pub is_suspended: bool,
+    /// It is updated only during a hold, and keeps its value from the switch until the connection moves.
+    pub continuation: Option<Continuation>,
+    /// The last report has counted the connection in `lock_transfer_count`.
+    pub is_lock_transfer_awaited: bool,
+    pub is_on_read_only_endpoint: bool,
     is_between_units: bool,
 }
 
@@ -87,8 +97,9 @@ impl Activity {
             start_time: now,
             is_in_transaction: false,
             transient_state_time: None,
-            is_reader: false,
-            is_suspended: false,
+            continuation: None,
+            is_lock_transfer_awaited: false,
+            is_on_read_only_endpoint: false,
             is_between_units: true,
         }
     }
@@ -105,7 +116,7 @@ impl Activity {
             self.start_time = now;
         }
         self.is_in_transaction = true;
-        self.is_reader = false;
+        self.continuation = None;
     }
 
     pub fn end_unit(&mut self, has_transient_state: bool, is_in_transaction: bool, now: Instant) {
@@ -116,16 +127,12 @@ impl Activity {
         }
         self.is_in_transaction = is_in_transaction;
         self.is_between_units = true;
-        self.is_reader &= is_in_transaction;
+        self.continuation.take_if(|_| !is_in_transaction);
     }
 
-    pub fn can_outlast_swap(&self, now: Instant) -> bool {
-        self.is_suspended || (self.is_reader && now >= self.start_time + MIN_READER_AGE)
-    }
-
-    pub fn record_departure(&mut self) {
-        self.is_reader = false;
-        self.is_suspended = false;
+    /// Returns `None` while a swap must wait for the open transaction.
+    pub fn find_continuation(&self, now: Instant) -> Option<Continuation> {
+        self.continuation.filter(|continuation| now >= self.start_time + continuation.min_age)
     }
 
     /// For a transaction that the gateway has ended, whose duration says nothing about the next one.
@@ -167,13 +174,23 @@ impl Activity {
     pub fn find_open_work(&self, must_wait_for_state: bool, now: Instant) -> Option<OpenWork> {
         let has_transient_state = must_wait_for_state && self.has_transient_state(now);
         let age = now - self.start_time;
-        if !has_transient_state && (!self.is_in_transaction || self.is_suspended) {
+        if !has_transient_state && !self.is_in_transaction {
             return None;
         }
-        if !has_transient_state && self.can_outlast_swap(now) {
-            return Some(OpenWork::Reader);
-        }
-        Some(OpenWork::Blocker { age, predicted_duration: self.predict_duration(self.signature) })
+        let predicted_duration = self.predict_duration(self.signature);
+        Some(match self.continuation.filter(|_| !has_transient_state) {
+            Some(continuation) if age >= continuation.min_age => OpenWork::Reader(continuation),
+            Some(Continuation { min_age, .. }) => {
+                OpenWork::Blocker { age, predicted_duration: predicted_duration.min(min_age) }
+            }
+            None => OpenWork::Blocker { age, predicted_duration },
+        })
+    }
+
+    /// Predicts for how long a swap would have to wait for a new unit with `signature`.
+    pub fn predict_blocking_time(&self, signature: u32) -> Duration {
+        let duration = self.predict_duration(signature);
+        if self.is_on_read_only_endpoint { duration.min(MIN_READER_AGE) } else { duration }
     }
 }
 

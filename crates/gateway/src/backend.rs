@@ -77,6 +77,13 @@ pub struct InternalRequests {
 }
 
 impl InternalRequests {
+    pub fn create_noop() -> Self {
+        let mut requests = Self::default();
+        requests.messages.put_close(INTERNAL_STATEMENT);
+        requests.end_batch();
+        requests
+    }
+
     pub fn end_batch(&mut self) {
         self.messages.put_sync();
         self.batch_count += 1;

@@ -9,8 +9,9 @@ use std::time::Duration;
 use branchline_rpc::RpcRouter;
 use branchline_rpc::calls::gateway::{
     AttachListeners, CancelQuery, CancelSwap, PREPARE_TIMEOUT, PrepareRoute, PrepareSwap, ResumeConnections,
-    ServerAddress, SwapReport, SyncRoute,
+    ServerAddress, SwapReport, SyncRoute, TransferReaderLocks,
 };
+use branchline_session_protocol::RelationLock;
 use branchline_types::{BranchId, Error, Result};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep_until};
@@ -68,6 +69,7 @@ pub fn build_router(gateway: Arc<Gateway>) -> RpcRouter<Arc<Gateway>> {
         .add_handler(Gateway::hold_connections)
         .add_handler(Gateway::attach_listeners)
         .add_handler(Gateway::resume_connections)
+        .add_handler(Gateway::transfer_reader_locks)
         .add_handler(Gateway::cancel_swap)
         .add_handler(|gateway, CancelQuery { key }| async move { Ok(gateway.cancel_query(&key).await) })
 }
@@ -205,6 +207,20 @@ impl Gateway {
             state.replacement.take_if(|_| call.server.is_some());
             true
         });
+        Ok(())
+    }
+
+    async fn transfer_reader_locks(self: Arc<Self>, call: TransferReaderLocks) -> Result<()> {
+        for handle in self.list_branch_sessions(call.branch) {
+            let mut progress = handle.progress.lock();
+            if progress.target.as_ref().is_some_and(|target| target.server.compute == call.previous_compute) {
+                let pid = progress.cancel_target.get_pid();
+                let locks = call.locks.iter().filter(|lock| lock.pid == pid);
+                progress.reader_locks =
+                    Some(locks.map(|lock| RelationLock { database: lock.database, relation: lock.relation }).collect());
+                handle.signal.raise_signal();
+            }
+        }
         Ok(())
     }
 

@@ -59,6 +59,12 @@ pub struct Target {
     pub server: ServerAddress,
 }
 
+impl Target {
+    pub fn is_read_only(&self) -> bool {
+        self.endpoint.as_ref().is_some_and(|endpoint| endpoint.is_read_only)
+    }
+}
+
 /// A swap's result, which applies until the caches show it.
 struct Promotion {
     previous_compute: Option<ComputeId>,

@@ -18,7 +18,7 @@ use crate::registry::SessionHandle;
 /// Every call of a drain lists its blockers, and a saturated server has hundreds.
 const MAX_LISTED_BLOCKERS: usize = 5;
 /// A session can stop being a blocker by its age alone, which causes no notification.
-const AGE_CHECK_INTERVAL: Duration = Duration::from_millis(50);
+const AGE_CHECK_INTERVAL: Duration = Duration::from_millis(2);
 
 struct Admission {
     switch_time: Instant,
@@ -103,7 +103,7 @@ impl Gateway {
             let unconfirmed = (progress.completed_generation < generation).then_some(unconfirmed);
             drop(progress);
             let work = handle.activity.lock().find_open_work(!call.limits.must_roll_back, Instant::now());
-            work.filter(|work| *work != OpenWork::Reader).or(unconfirmed).or(work)
+            work.filter(|work| matches!(work, OpenWork::Blocker { .. })).or(unconfirmed).or(work)
         };
 
         let will_hold_all = call.limits.min_held_duration.is_zero() && switch_time <= deadline;
@@ -127,9 +127,15 @@ impl Gateway {
         let mut blockers = Vec::new();
         let mut report = SwapReport::default();
         for handle in self.list_branch_sessions(call.branch) {
-            match find_open_work(&handle) {
-                None => {}
-                Some(OpenWork::Reader) => report.reader_pids.push(handle.progress.lock().cancel_target.get_pid()),
+            let work = find_open_work(&handle);
+            let needs_lock_transfer = matches!(work, Some(OpenWork::Reader(reader)) if reader.needs_lock_transfer);
+            handle.activity.lock().is_lock_transfer_awaited = needs_lock_transfer;
+            report.lock_transfer_count += usize::from(needs_lock_transfer);
+            match work {
+                Some(OpenWork::Reader(reader)) if reader.needs_old_server => {
+                    report.reader_pids.push(handle.progress.lock().cancel_target.get_pid())
+                }
+                None | Some(OpenWork::Reader(_)) => {}
                 Some(OpenWork::Blocker { age, predicted_duration }) => {
                     report.add_blocker(age, predicted_duration);
                     // A session that has only not seen the hold yet has no age. It is counted, but it delays nothing

@@ -10,7 +10,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::{Context, Poll};
 
 use branchline_rpc::calls::gateway::{ConnectionReport, SwapReport};
-use branchline_session_protocol::{BlockingReason, SessionState};
+use branchline_session_protocol::{BlockingReason, RelationLock, SessionState};
 use branchline_types::{BranchId, DatabaseId};
 use futures::task::AtomicWaker;
 use parking_lot::Mutex;
@@ -58,6 +58,8 @@ pub struct Progress {
     pub preparation_count: usize,
     pub is_listening: bool,
     pub blocking_reason: Option<BlockingReason>,
+    /// The table locks of a request that still runs on a replaced server.
+    pub reader_locks: Option<Vec<RelationLock>>,
     /// Why the last replacement server refused the session's login or state.
     pub login_refusal: Option<String>,
 }

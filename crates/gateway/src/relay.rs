@@ -8,7 +8,7 @@ use std::future::poll_fn;
 use std::pin::Pin;
 use std::task::{Context, Poll};
 
-use branchline_session_protocol::{BlockingReason, REPORT_TAG, encode_forced_rollback_error};
+use branchline_session_protocol::{BlockingReason, REPLACEMENT_MESSAGE, REPORT_TAG, encode_forced_rollback_error};
 use tokio::time::{Instant, Sleep};
 
 use crate::activity::compute_signature;
@@ -32,8 +32,10 @@ pub enum RelayExit {
     ClientClosed,
     /// It carries the backend's last error, which the client has not received.
     BackendClosed(Option<SqlError>),
-    /// The next response refuses a transaction for its route version.
+    /// The next response refuses a request for its route version, or because the server has been replaced.
     StaleRoute,
+    /// The session must choose the backend for the client's next batch.
+    UnroutedBatch,
 }
 
 #[derive(Clone, Copy)]
@@ -45,8 +47,10 @@ pub enum RelayMode<'a> {
     Drain,
     /// Forwards no further batch, and stops if a transaction stays open.
     RollBack,
-    /// Forwards no further batch, and stops when the pending ones are answered.
+    /// Like `Drain`, but it also stops between the requests of a restartable transaction.
     Leave,
+    /// Forwards the batch at `routed_position` to a backend that the connection has left, and stops after it.
+    RemoteCursor,
 }
 
 /// The client's side of a connection. It outlives the backends.
@@ -65,6 +69,8 @@ pub struct Relay {
     pub is_mid_response: bool,
     /// The client has sent `Terminate`, and still gets the responses to its earlier requests.
     pub is_terminated: bool,
+    /// Set while the transaction has cursors on other backends. Only a batch at this position in the client's stream may start.
+    pub routed_position: Option<u64>,
     max_message_bytes: usize,
     /// Expires at the next transaction's reserved start time.
     pacing_timer: Option<Pin<Box<Sleep>>>,
@@ -85,6 +91,7 @@ impl Relay {
             is_rolled_back: false,
             is_mid_response: false,
             is_terminated: false,
+            routed_position: None,
             max_message_bytes,
             pacing_timer: None,
             ready_position: 0,
@@ -113,10 +120,13 @@ impl Relay {
 
     fn must_stop(&self, backend: &Backend, mode: RelayMode<'_>) -> bool {
         let is_at_stop = match mode {
+            _ if self.routed_position.is_some() && self.tracker.is_idle() => true,
             RelayMode::Open => return false,
             RelayMode::Hold(_) => false,
             RelayMode::Drain => self.tracker.is_idle(),
-            RelayMode::Leave => !self.tracker.has_pending_requests(),
+            RelayMode::Leave if backend.state.has_restartable_transaction() => !self.tracker.has_pending_requests(),
+            RelayMode::Leave => self.tracker.is_idle(),
+            RelayMode::RemoteCursor => self.routed_position < Some(self.tracker.get_answered_position()),
             RelayMode::RollBack => self.tracker.is_in_transaction() && !self.tracker.has_pending_requests(),
         };
         (is_at_stop || self.tracker.needs_sync()) && self.can_interrupt(backend)
@@ -188,7 +198,7 @@ impl Relay {
                 let new_position = backend.peer.get_forwarded_position() + self.client.get_forwarded_position();
                 if !has_received && new_position == forwarded_position {
                     if matches!(mode, RelayMode::Hold(_)) {
-                        handle.activity.lock().is_reader = self.is_reader(backend);
+                        self.publish_continuation(backend, handle);
                     }
                     return Poll::Pending;
                 }
@@ -210,7 +220,14 @@ impl Relay {
                 let message = format!("a message of {size} bytes exceeds max_message_bytes={}", self.max_message_bytes);
                 return Err(SqlError::create_fatal(sqlstate::PROGRAM_LIMIT_EXCEEDED, message));
             }
-            if matches!(mode, RelayMode::RollBack | RelayMode::Leave) && self.tracker.is_between_batches() {
+            if matches!(mode, RelayMode::RollBack) && self.tracker.is_between_batches() {
+                break;
+            }
+            if self.routed_position.is_some_and(|position| position != self.client.get_accepted_position())
+                && self.tracker.is_between_batches()
+            {
+                let is_answered = !self.tracker.has_pending_requests() && self.restoration_batch_count == 0;
+                self.exit = (is_answered && self.client.is_forwarded()).then_some(RelayExit::UnroutedBatch);
                 break;
             }
             if self.tracker.may_start_unit(tag, is_restartable) {
@@ -284,10 +301,10 @@ impl Relay {
                     backend.parameters.insert(name.to_vec(), value.to_vec());
                 }
                 response::ERROR | response::NOTICE if message.is_whole() => {
-                    if let Some(exit) = self.classify_error(message.tag, message.body) {
+                    if let Some(exit) = self.classify_error(backend, message.tag, message.body) {
                         // Responses to the refused batch that are still buffered must not reach the client.
                         if matches!(exit, RelayExit::StaleRoute) {
-                            if !self.tracker.can_resend_pending()
+                            if !(self.tracker.can_resend_pending() || self.can_restart_pending(backend))
                                 || backend.peer.get_forwarded_position() > self.ready_position
                             {
                                 self.exit = Some(RelayExit::BackendClosed(Some(build_stale_route_error())));
@@ -315,7 +332,11 @@ impl Relay {
 
     /// The state is published before the transaction's end, so a swap that sees the end reports the final state.
     fn complete_batch(&mut self, backend: &mut Backend, handle: &SessionHandle, mode: RelayMode<'_>) -> SqlResult<()> {
-        if backend.apply_report()? {
+        let affects_swaps = backend.apply_report()?;
+        if matches!(mode, RelayMode::RemoteCursor) {
+            return Ok(());
+        }
+        if affects_swaps {
             handle.publish_state(&backend.state);
         }
         let has_pending_requests = self.tracker.has_pending_requests();
@@ -337,9 +358,23 @@ impl Relay {
         Ok(())
     }
 
+    /// Tells whether the pending requests have had no effect, and a restarted transaction can run them instead.
+    fn can_restart_pending(&self, backend: &Backend) -> bool {
+        backend.target.is_read_only()
+            && backend.state.get_restartable_transaction().is_some_and(|transaction| transaction.cursors.is_empty())
+            && self.tracker.is_continuing_transaction()
+            && self.tracker.is_between_batches()
+    }
+
     /// Returns `None` for an error or a notice that is only forwarded.
-    fn classify_error(&self, tag: u8, body: &[u8]) -> Option<RelayExit> {
+    fn classify_error(&self, backend: &Backend, tag: u8, body: &[u8]) -> Option<RelayExit> {
         let has_code = |code| has_error_code(body, code);
+        let is_replacement = || {
+            has_code(sqlstate::SERIALIZATION_FAILURE)
+                && body
+                    .split(|&byte| byte == 0)
+                    .any(|field| field.strip_prefix(b"M") == Some(REPLACEMENT_MESSAGE.as_bytes()))
+        };
         if tag == response::NOTICE {
             // An immediate shutdown sends only this warning.
             let is_shutdown = has_code(sqlstate::ADMIN_SHUTDOWN) || has_code(sqlstate::CRASH_SHUTDOWN);
@@ -352,7 +387,7 @@ impl Relay {
             // `COMMIT AND CHAIN` has opened the transaction that the server refuses.
             let error = SqlError::new("ERROR", sqlstate::SERIALIZATION_FAILURE, SqlError(body.to_vec()));
             Some(RelayExit::ReplacedError(error))
-        } else if has_code(sqlstate::STALE_ROUTE) {
+        } else if has_code(sqlstate::STALE_ROUTE) || (is_replacement() && self.can_restart_pending(backend)) {
             Some(RelayExit::StaleRoute)
         } else if self.tracker.unnamed_statement.is_lost
             && has_code(sqlstate::UNDEFINED_PREPARED_STATEMENT)

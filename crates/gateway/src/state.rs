@@ -3,7 +3,7 @@
 //! The shim reports and restores that state. Parsing the client's SQL would miss whatever functions do.
 
 use branchline_session_protocol::{
-    OpenTransaction, RESTORE_QUERY, Restoration, SessionState, StateChange, encode_message,
+    RESTORE_QUERY, RelationLock, Restoration, SessionState, StateChange, encode_message,
 };
 
 use crate::backend::{Backend, InternalRequests};
@@ -18,14 +18,31 @@ impl Backend {
             state.list_changes_since(&self.state),
             must_wait_for_promotion,
         );
-        let Some(OpenTransaction::Restartable { is_read_only, .. }) = state.open_transaction else { return requests };
-        let access_mode = if is_read_only { "READ ONLY" } else { "READ WRITE" };
-        requests.put_query(format!("BEGIN ISOLATION LEVEL READ COMMITTED {access_mode}").as_bytes());
+        let Some(transaction) = state.get_restartable_transaction() else { return requests };
+        requests.put_query(b"BEGIN");
         requests.may_open_transaction = true;
-        self.append_changes(requests, vec![StateChange::OpenTransaction(state.open_transaction)], false)
+        let changes = vec![
+            StateChange::OpenTransaction(state.open_transaction.clone()),
+            StateChange::RemoteCursors([&state.remote_cursors[..], &transaction.cursors].concat()),
+        ];
+        let mut requests = self.append_changes(requests, changes, false);
+        for name in &transaction.savepoints {
+            requests.put_query(format!("SAVEPOINT \"{}\"", name.replace('"', "\"\"")).as_bytes());
+        }
+        requests
     }
 
-    fn append_changes(
+    /// Ends a restoration with [`StateChange::TransferredLocks`], which leaves only the transaction's own locks.
+    pub fn append_lock_release(&self, requests: InternalRequests, is_awaited: bool) -> InternalRequests {
+        self.append_changes(requests, vec![StateChange::TransferredLocks { locks: Vec::new(), is_awaited }], false)
+    }
+
+    pub async fn hold_locks(&mut self, locks: Vec<RelationLock>, is_awaited: bool) -> SqlResult<()> {
+        let changes = vec![StateChange::TransferredLocks { locks, is_awaited }];
+        self.run_requests(&self.append_changes(InternalRequests::default(), changes, true)).await?.check_success()
+    }
+
+    pub fn append_changes(
         &self,
         mut requests: InternalRequests,
         changes: Vec<StateChange>,

@@ -65,6 +65,8 @@ pub struct RequestTracker {
     pending_definitions: VecDeque<u8>,
     /// The open batch has a `Bind` or an `Execute`.
     has_open_portal: bool,
+    /// The open batch is fetching its last portal's rows in parts.
+    has_suspended_portal: bool,
     /// The backend may still answer a `Sync` that was removed from `pending`.
     may_answer_dropped_sync: bool,
 }
@@ -97,6 +99,10 @@ impl RequestTracker {
         is_statement
             && self.is_between_batches()
             && (is_restartable || !self.is_in_transaction || !self.pending.is_empty())
+    }
+
+    pub fn has_suspended_portal(&self) -> bool {
+        self.has_suspended_portal
     }
 
     pub fn get_answered_position(&self) -> u64 {
@@ -176,6 +182,7 @@ impl RequestTracker {
         self.has_open_portal =
             (self.has_open_portal && self.is_batch_open) || matches!(message.tag, request::BIND | request::EXECUTE);
         self.is_batch_open = pending.get_batch_end().is_none();
+        self.has_suspended_portal &= message.tag == request::EXECUTE;
         self.pending.push_back(pending);
     }
 
@@ -198,6 +205,7 @@ impl RequestTracker {
             COMMAND_COMPLETE | EMPTY_QUERY | PORTAL_SUSPENDED => {
                 (self.has_executed, self.has_dropped_sync) = (true, false);
                 self.complete_extended();
+                self.has_suspended_portal = message.tag == PORTAL_SUSPENDED && self.pending.is_empty();
             }
             READY_FOR_QUERY => {
                 self.complete_batch();

@@ -21,7 +21,8 @@ pub use profile::{CacheProfile, CatalogEntry, CatalogKey, FunctionProfile, Funct
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 pub use state::{
-    BlockingReason, OpenTransaction, PreparedStatement, SequenceValues, SessionState, Setting, StateChange,
+    BlockingReason, OpenTransaction, PreparedStatement, RelationLock, RestartableTransaction, SequenceValues,
+    SessionState, Setting, StateChange, UncommittedSetting,
 };
 
 /// The bodies of the messages with this tag that precede a `ReadyForQuery` form one encoded `Vec<StateChange>`.
@@ -38,6 +39,8 @@ pub const RESTORE_QUERY: &[u8] = b"/* branchline session state */ UNLISTEN *";
 /// Opens a failed transaction in place of one that a forced swap has rolled back. The client's next request in it,
 /// `COMMIT` included, fails with SQLSTATE 40001, unless it is `ROLLBACK`.
 pub const FAILED_TRANSACTION_QUERY: &[u8] = b"/* branchline session state */ BEGIN; UNLISTEN *";
+/// The message with which a server refuses a request that it has read after its handover.
+pub const REPLACEMENT_MESSAGE: &str = "the server has been replaced";
 pub const FORCED_ROLLBACK_MESSAGE: &str = "the transaction was rolled back by a forced swap of its server";
 
 /// Authenticates gateways to one branch's servers. A state can hold settings that its role may neither read nor set.

@@ -40,14 +40,46 @@ pub struct SequenceValues {
 }
 
 /// A transaction that has had no effect so far.
-#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum OpenTransaction {
     /// It is read-only, and all its statements use a snapshot that it has already taken. So it stays correct on a
     /// replaced server.
     FixedSnapshot,
-    /// Each statement takes a new snapshot, and it has no cursor, savepoint, lock or setting of its own. So a new
-    /// transaction can continue it. `start_time` is the value of `now()`.
-    Restartable { start_time: i64, is_read_only: bool },
+    /// It is on a read-only endpoint, and can only roll back.
+    Failed,
+    /// Its next statement takes a new snapshot, so a new transaction on another server can continue it.
+    Restartable(RestartableTransaction),
+}
+
+/// An `ACCESS SHARE` lock. Both fields are OIDs, and `database` is zero for a shared catalog.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RelationLock {
+    pub database: u32,
+    pub relation: u32,
+}
+
+/// A setting that the open transaction has set or reset.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct UncommittedSetting {
+    pub setting: Setting,
+    pub is_local: bool,
+}
+
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RestartableTransaction {
+    /// The value of `now()`.
+    pub start_time: i64,
+    /// PostgreSQL's `XactIsoLevel`.
+    pub isolation_level: i32,
+    pub is_read_only: bool,
+    pub is_deferrable: bool,
+    pub locks: Vec<RelationLock>,
+    /// They precede the first savepoint.
+    pub settings: Vec<UncommittedSetting>,
+    /// The names are ASCII, and the outermost is first.
+    pub savepoints: Vec<String>,
+    /// The names of its portals. These cannot move, so the backend must stay open for them.
+    pub cursors: Vec<CString>,
 }
 
 /// Why a connection cannot move.
@@ -113,6 +145,13 @@ pub enum StateChange {
     Channels(Vec<CString>),
     BlockingReason(Option<BlockingReason>),
     OpenTransaction(Option<OpenTransaction>),
+    RemoteCursors(Vec<CString>),
+    /// Only in a restoration. The backend holds `locks` until the next such change, for a statement that still runs on
+    /// the previous server. With `is_awaited`, the server has been delaying DDL for this connection.
+    TransferredLocks {
+        locks: Vec<RelationLock>,
+        is_awaited: bool,
+    },
     /// In a restoration, it makes the backend warm its caches before it answers.
     CacheProfile(Arc<[u8]>),
 }
@@ -134,6 +173,8 @@ pub struct SessionState {
     pub blocking_reason: Option<BlockingReason>,
     /// `None` also for a transaction that a swap must wait for.
     pub open_transaction: Option<OpenTransaction>,
+    /// The names of the cursors that the open transaction has left on replaced servers.
+    pub remote_cursors: Vec<CString>,
     /// Empty, or an encoded [`CacheProfile`](crate::CacheProfile). Only spare backends receive it.
     pub cache_profile: Arc<[u8]>,
 }
@@ -143,8 +184,20 @@ impl SessionState {
         !self.channels.is_empty()
     }
 
+    pub fn get_restartable_transaction(&self) -> Option<&RestartableTransaction> {
+        match &self.open_transaction {
+            Some(OpenTransaction::Restartable(transaction)) => Some(transaction),
+            _ => None,
+        }
+    }
+
     pub fn has_restartable_transaction(&self) -> bool {
-        matches!(self.open_transaction, Some(OpenTransaction::Restartable { .. }))
+        self.get_restartable_transaction().is_some()
+    }
+
+    /// Returns the cursors of a restartable transaction.
+    pub fn get_cursors(&self) -> &[CString] {
+        self.get_restartable_transaction().map_or(&[], |transaction| &transaction.cursors)
     }
 
     /// Tells whether applying `change` would have no effect.
@@ -160,6 +213,8 @@ impl SessionState {
             StateChange::CacheProfile(profile) => self.cache_profile == *profile,
             StateChange::BlockingReason(reason) => self.blocking_reason == *reason,
             StateChange::OpenTransaction(transaction) => self.open_transaction == *transaction,
+            StateChange::RemoteCursors(names) => self.remote_cursors == *names,
+            StateChange::TransferredLocks { .. } => false,
         }
     }
 
@@ -178,6 +233,8 @@ impl SessionState {
             StateChange::CacheProfile(profile) => self.cache_profile = profile,
             StateChange::BlockingReason(reason) => self.blocking_reason = reason,
             StateChange::OpenTransaction(transaction) => self.open_transaction = transaction,
+            StateChange::RemoteCursors(names) => self.remote_cursors = names,
+            StateChange::TransferredLocks { .. } => {}
         }
     }
 

@@ -13,6 +13,7 @@ use std::sync::{Mutex, OnceLock};
 use std::time::Duration;
 
 use branchline_compute_shared::{PageReader, WriteFence};
+use branchline_session_protocol::REPLACEMENT_MESSAGE;
 
 use crate::errors::{
     ADMIN_SHUTDOWN, READ_ONLY_SQL_TRANSACTION, SERIALIZATION_FAILURE, STALE_ROUTE, raise_error, take_io_error,
@@ -28,8 +29,6 @@ use crate::startup::get_server;
 const LEASE_TIMEOUT: Duration = Duration::from_secs(10);
 /// Starts the query with which a gateway reads a session's state in order to move it away from a stale route.
 const SESSION_STATE_MARKER: &[u8] = b"/* branchline session state */";
-
-const REPLACEMENT_MESSAGE: &str = "the server has been replaced";
 
 static ENDPOINT: Mutex<String> = Mutex::new(String::new());
 static ROUTE_VERSION: AtomicU64 = AtomicU64::new(0);
@@ -181,7 +180,8 @@ fn prepare_spare_backend() {
     }
 }
 
-fn admit_statement() {
+/// `has_old_snapshot` tells whether the statement may continue a transaction on a released server.
+fn admit_statement(has_old_snapshot: impl FnOnce() -> bool) {
     // A transaction that an endpoint admitted may finish with its outbound connections.
     if !IS_ADMITTED.load(Relaxed) || ENDPOINT.lock().expect("a panic aborts").is_empty() {
         crate::outbound::shut_down_revoked_sockets();
@@ -194,7 +194,8 @@ fn admit_statement() {
         wait_for_lease();
     }
     // SAFETY: it only reads a variable. A failed transaction must be able to roll back.
-    if release::has_stale_input() && IS_ADMITTED.load(Relaxed) && !unsafe { sys::IsAbortedTransactionBlockState() } {
+    let has_failed = || unsafe { sys::IsAbortedTransactionBlockState() };
+    if release::has_stale_input() && IS_ADMITTED.load(Relaxed) && !has_failed() && !has_old_snapshot() {
         raise_error(sys::ERROR, SERIALIZATION_FAILURE, REPLACEMENT_MESSAGE.to_owned());
     }
     enforce_read_only();
@@ -229,7 +230,7 @@ pub fn enforce_read_only() {
 pub fn admit_function_call() {
     let is_request = read_global!(MyBackendType) == sys::B_BACKEND && !read_global!(proc_exit_inprogress);
     if is_request && read_global!(debug_query_string).is_null() {
-        admit_statement();
+        admit_statement(|| false);
     }
 }
 
@@ -260,6 +261,9 @@ pub fn is_session_read_only() -> bool {
 pub fn explain_read_only() -> Option<&'static str> {
     if IS_READ_ONLY.load(Relaxed) {
         return Some("the connection's endpoint is read-only");
+    }
+    if release::is_released_snapshot_reader() {
+        return Some(REPLACEMENT_MESSAGE);
     }
     IS_WRITE_FENCED.load(Relaxed).then_some("the branch is read-only, because the endpoint \"writes\" has left it")
 }
@@ -301,7 +305,8 @@ pub fn finish_transaction() {
 }
 
 unsafe extern "C" fn start_executor(query: *mut sys::QueryDesc, flags: c_int) {
-    admit_statement();
+    // SAFETY: the query is PostgreSQL's.
+    admit_statement(|| unsafe { crate::session_state::has_cursor_snapshot(query) });
     let next_hook = NEXT_HOOKS.get().and_then(|hooks| hooks.0).unwrap_or(sys::standard_ExecutorStart);
     // SAFETY: the arguments are PostgreSQL's.
     unsafe {
@@ -320,7 +325,8 @@ unsafe extern "C" fn process_utility(
     destination: *mut sys::DestReceiver,
     completion: *mut sys::QueryCompletion,
 ) {
-    admit_statement();
+    // SAFETY: the statement is PostgreSQL's.
+    admit_statement(|| unsafe { release::needs_no_new_snapshot(sys::PlannedStmt::utilityStmt.read_value(statement)) });
     let next_hook = NEXT_HOOKS.get().and_then(|hooks| hooks.1).unwrap_or(sys::standard_ProcessUtility);
     // SAFETY: the arguments are PostgreSQL's.
     unsafe {

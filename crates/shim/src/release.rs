@@ -1,7 +1,7 @@
 //! What a primary may still do once it has given its log to a successor, and how a standby reports its promotion.
 //!
-//! Only a backend of a read-only endpoint continues, and only with a snapshot that precedes the release or a request
-//! that arrived before it.
+//! Only a backend of a read-only endpoint or in a read-only transaction continues, and only with a snapshot that precedes
+//! the release or a request that arrived before it.
 
 #![allow(unsafe_code)]
 
@@ -13,7 +13,7 @@ use std::time::{Duration, Instant};
 use crate::admission::{is_read_only_endpoint, wait_for_lease};
 use crate::agent_slots::is_agent_session;
 use crate::errors::{ADMIN_SHUTDOWN, raise_error};
-use crate::postgres::{is_in_recovery, read_global, sys};
+use crate::postgres::{borrow_text, is_in_recovery, read_global, sys};
 use crate::session_state::has_fixed_snapshot;
 use crate::startup::{find_server, get_server};
 
@@ -37,8 +37,26 @@ enum InputState {
 
 thread_local! {
     static INPUT_STATE: Cell<InputState> = const { Cell::new(InputState::BeforeRelease) };
+    /// The last report before the release has shown a read-only transaction with a fixed snapshot, which was still open
+    /// at the release.
+    static IS_SNAPSHOT_READER: Cell<bool> = const { Cell::new(false) };
     /// Its last transaction ended before the release, so it has only earlier results and notifications to send.
     static HAS_ONLY_OLD_OUTPUT: Cell<bool> = const { Cell::new(false) };
+}
+
+pub fn record_report(is_snapshot_reader: bool) {
+    if find_server().is_some_and(|server| !server.is_released()) {
+        IS_SNAPSHOT_READER.set(is_snapshot_reader);
+    }
+}
+
+/// Such a backend has the restrictions of a read-only endpoint.
+pub fn is_released_snapshot_reader() -> bool {
+    IS_SNAPSHOT_READER.get() && get_server().is_released()
+}
+
+fn is_reader() -> bool {
+    is_read_only_endpoint() || IS_SNAPSHOT_READER.get()
 }
 
 /// Runs after input has arrived. Returns true if the server is released, and the input needs no lease.
@@ -46,14 +64,24 @@ pub fn accept_input() -> bool {
     if !get_server().is_released() {
         return false;
     }
-    if is_read_only_endpoint() && INPUT_STATE.get() == InputState::BeforeRelease {
+    if is_reader() && INPUT_STATE.get() == InputState::BeforeRelease {
         INPUT_STATE.set(if has_fixed_snapshot() { InputState::InOldSnapshot } else { InputState::Stale });
     }
-    is_read_only_endpoint() || is_agent_session()
+    is_reader() || is_agent_session()
 }
 
 pub fn has_stale_input() -> bool {
     INPUT_STATE.get() == InputState::Stale
+}
+
+/// Tells whether the utility `statement` reads only what the transaction's cursors have already fixed.
+///
+/// # Safety
+/// `statement` is a parse tree.
+pub unsafe fn needs_no_new_snapshot(statement: *mut sys::Node) -> bool {
+    // SAFETY: a command's name is static.
+    let command = unsafe { borrow_text(sys::GetCommandTagName(sys::CreateCommandTag(statement))) };
+    matches!(command, b"COMMIT" | b"FETCH" | b"MOVE" | b"RELEASE" | b"ROLLBACK") || command.starts_with(b"CLOSE")
 }
 
 pub fn begin_statement() {
@@ -64,6 +92,7 @@ pub fn finish_transaction() {
     // A procedure continues after its commit.
     if read_global!(ActivePortal).is_null() && !get_server().is_released() {
         HAS_ONLY_OLD_OUTPUT.set(true);
+        IS_SNAPSHOT_READER.set(false);
     }
     if INPUT_STATE.get() == InputState::InOldSnapshot {
         INPUT_STATE.set(InputState::Stale);
@@ -82,8 +111,7 @@ pub fn may_send(socket: c_int) -> bool {
         // SAFETY: it only reads a variable.
         return !unsafe { sys::IsLogicalWorker() };
     }
-    read_global!(MyBackendType) == sys::B_BACKEND
-        && (HAS_ONLY_OLD_OUTPUT.get() || is_read_only_endpoint() || is_agent_session())
+    read_global!(MyBackendType) == sys::B_BACKEND && (HAS_ONLY_OLD_OUTPUT.get() || is_reader() || is_agent_session())
 }
 
 pub fn wait_for_promotion() {

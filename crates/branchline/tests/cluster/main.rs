@@ -71,6 +71,7 @@ mod stored_formats;
 mod subtransactions;
 mod swap;
 mod swap_draining;
+mod swap_readers;
 mod swap_results;
 mod swap_slots;
 mod swap_steps;

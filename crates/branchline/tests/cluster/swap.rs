@@ -152,7 +152,7 @@ async fn standby_that_fetches_during_replay_has_the_primarys_pages() {
     let mut writers = Writers::start(&cluster, false).await;
     let (blocker, primary_uri) =
         (cluster.connect_to_branch("shop").await, cluster.get_compute("shop").await.unwrap().direct_uri);
-    blocker.batch_execute("BEGIN").await.unwrap();
+    blocker.batch_execute("BEGIN; SELECT pg_current_xact_id()").await.unwrap();
     let compare_pages = async {
         for _ in 0..10 {
             let standby = connect_to_standby(&cluster, &primary_uri).await;
@@ -184,7 +184,7 @@ async fn replacement_follows_a_bulk_update() {
     create_accounts(&cluster, "16MB").await;
     let (client, primary_uri) =
         (cluster.connect_to_branch("shop").await, cluster.get_compute("shop").await.unwrap().direct_uri);
-    client.batch_execute("BEGIN").await.unwrap();
+    client.batch_execute("BEGIN; SELECT pg_current_xact_id()").await.unwrap();
     let update_during_swap = async {
         connect_to_standby(&cluster, &primary_uri).await;
         let statements = "UPDATE accounts SET padding = repeat('y', 600); CREATE INDEX ON accounts (padding); COMMIT";
@@ -203,7 +203,7 @@ async fn replacement_that_falls_behind_restarts_at_the_head_of_the_log() {
     let writers = Writers::start(&cluster, false).await;
     let (blocker, primary_uri) =
         (cluster.connect_to_branch("shop").await, cluster.get_compute("shop").await.unwrap().direct_uri);
-    blocker.batch_execute("BEGIN").await.unwrap();
+    blocker.batch_execute("BEGIN; SELECT pg_current_xact_id()").await.unwrap();
     let pause_replay = async {
         let standby = connect_to_standby(&cluster, &primary_uri).await;
         standby.batch_execute("SELECT pg_wal_replay_pause()").await.unwrap();
@@ -368,7 +368,7 @@ async fn node_failure_during_a_swap_leaves_one_writer_and_every_commit() {
         let victim = [other_agent.unwrap(), primary.node, "controller-1".to_owned()][victim_index].clone();
         // The open transaction keeps the swap from finishing before the fault, and its end races with the fault.
         let blocker = cluster.connect_to_branch("shop").await;
-        blocker.batch_execute("BEGIN").await.unwrap();
+        blocker.batch_execute("BEGIN; SELECT pg_current_xact_id()").await.unwrap();
         let inject_fault = async {
             connect_to_standby(&cluster, &primary.direct_uri).await;
             blocker.batch_execute("COMMIT").await.unwrap();

@@ -35,6 +35,7 @@ impl Standby {
         // The request for the first lease travels during the promotion.
         let writer = writer.accept_handover(handover.log)?;
         let promote_postgres = async {
+            server.shared.get_lock_transfers().expect_transfers(call.report.lock_transfer_count);
             server.shared.inherit_route_state(handover.routes)?;
             end_recovery(&server, &feed, &writer, &session, end, &mut stopwatch).await
         };

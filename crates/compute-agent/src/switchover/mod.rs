@@ -6,6 +6,7 @@
 
 mod drain;
 mod gateways;
+mod reader_locks;
 mod readiness;
 
 use std::sync::Arc;
@@ -136,7 +137,7 @@ impl Attempt<'_> {
         let shared = &self.primary.server.shared;
         let drain_time = start_time.elapsed();
         commit_hold.confirm_release();
-        self.primary.reader_pids.get_or_init(|| report.reader_pids.clone());
+        let reader_pids = self.primary.reader_pids.get_or_init(|| report.reader_pids.clone());
         let routes = shared.begin_release()?;
         let release = self.compute.begin_release(server.compute)?;
         let release_log = async {
@@ -171,6 +172,14 @@ impl Attempt<'_> {
         }
         let pause = start_time.elapsed();
         tracing::info!(%branch, ?drain_time, ?release_time, ?promotion_time, ?pause, "swapped a server");
+        if !reader_pids.is_empty() {
+            let locks = reader_locks::list_reader_locks(&session, reader_pids).await.unwrap_or_else(|error| {
+                tracing::warn!(%error, "running readers will lock their tables again only after their statements");
+                Vec::new()
+            });
+            let transfer = TransferReaderLocks { branch, previous_compute: self.call.compute, locks };
+            self.gateways.send_notification(&transfer, CALL_TIMEOUT).await;
+        }
         Ok(SwitchOutcome::Switched { pause })
     }
 }

@@ -1,15 +1,20 @@
 //! Decides whether a request may be forwarded while a swap drains the connection's server.
 
 use std::task::Context;
+use std::time::Duration;
 
 use branchline_session_protocol::OpenTransaction;
 use tokio::time::{Instant, sleep_until};
 
 use super::{Relay, RelayMode};
+use crate::activity::{Continuation, MIN_READER_AGE};
 use crate::backend::Backend;
 use crate::peer::split_message;
 use crate::protocol::request;
 use crate::registry::SessionHandle;
+
+/// For a reader whose request cannot be sent again if the old server refuses it, or whose route would let it write.
+const MIN_LONG_READER_AGE: Duration = Duration::from_secs(1);
 
 impl Relay {
     /// Returns false if the unit of work that the next request may begin must wait. The activity stays locked from the
@@ -35,12 +40,12 @@ impl Relay {
                         hold.pacer.lock().reserve_start_time(now).map(|time| Box::pin(sleep_until(time)));
                 }
                 self.pacing_timer.as_mut().is_none_or(|timer| timer.as_mut().poll(context).is_ready())
-                    && hold.admit_transaction(activity.predict_duration(signature), now, context.waker())
+                    && hold.admit_transaction(activity.predict_blocking_time(signature), now, context.waker())
             }
+            RelayMode::RemoteCursor => return true,
             RelayMode::Drain => is_continuation,
             RelayMode::RollBack | RelayMode::Leave => false,
         };
-        activity.is_suspended = is_continuation && !is_admitted;
         if is_admitted {
             self.pacing_timer = None;
             activity.begin_unit(signature, now);
@@ -48,40 +53,59 @@ impl Relay {
         is_admitted
     }
 
-    /// Tells whether the open transaction can outlast a swap: it cannot write, and none of its statements would take a
-    /// snapshot on the old server for a request that the client sends after the switch.
-    pub(super) fn is_reader(&self, backend: &Backend) -> bool {
-        if !backend.target.endpoint.as_ref().is_some_and(|endpoint| endpoint.is_read_only) {
-            return false;
-        }
-        match backend.state.open_transaction {
-            Some(OpenTransaction::Restartable { .. }) if !self.tracker.has_pending_requests() => true,
-            Some(OpenTransaction::FixedSnapshot) => true,
-            _ if self.tracker.is_in_transaction() => false,
-            _ => self.tracker.is_between_batches() && !self.may_open_blocking_transaction(),
+    pub(super) fn publish_continuation(&self, backend: &Backend, handle: &SessionHandle) {
+        let continuation = self.find_continuation(backend);
+        if std::mem::replace(&mut handle.activity.lock().continuation, continuation) != continuation {
+            handle.progress_changed.notify_waiters();
         }
     }
 
-    /// Predicts whether the pending requests open a transaction without a fixed snapshot. If the result is wrongly false,
-    /// that transaction is rolled back after the switch.
-    fn may_open_blocking_transaction(&self) -> bool {
+    /// Returns `None` if the open transaction may write, or has state that neither moves nor stays correct on the old server.
+    fn find_continuation(&self, backend: &Backend) -> Option<Continuation> {
+        let is_read_only = backend.target.is_read_only();
+        match &backend.state.open_transaction {
+            _ if self.tracker.is_idle() || self.restoration_batch_count > 0 => None,
+            Some(OpenTransaction::Restartable(transaction)) if !self.tracker.has_pending_requests() => {
+                Some(Continuation {
+                    min_age: Duration::ZERO,
+                    needs_old_server: !transaction.cursors.is_empty() || !self.is_flushed(backend),
+                    needs_lock_transfer: !transaction.locks.is_empty(),
+                })
+            }
+            Some(OpenTransaction::FixedSnapshot | OpenTransaction::Failed) => {
+                let min_age = if is_read_only { MIN_READER_AGE } else { MIN_LONG_READER_AGE };
+                (is_read_only || !(backend.state.is_listening() || self.may_have_several_statements()))
+                    .then_some(Continuation { min_age, needs_old_server: true, needs_lock_transfer: false })
+            }
+            None if self.tracker.is_in_transaction() => None,
+            _ if is_read_only && (self.tracker.is_between_batches() || self.tracker.has_suspended_portal()) => {
+                let can_resend = backend.state.get_cursors().is_empty() && !self.may_have_several_statements();
+                let min_age = if can_resend { MIN_READER_AGE } else { MIN_LONG_READER_AGE };
+                Some(Continuation { min_age, needs_old_server: true, needs_lock_transfer: true })
+            }
+            _ => None,
+        }
+    }
+
+    /// Returns false only if the pending requests execute at most one statement.
+    fn may_have_several_statements(&self) -> bool {
         let Some(mut requests) = self.client.get_retained_bytes(self.tracker.get_answered_position()) else {
             return true;
         };
-        let mut may_be_in_transaction = false;
-        let mut has_fixed_snapshot = false;
-        let mut execute_count = 0;
+        let mut statement_count = 0;
         while let Ok(Some(message)) = split_message(requests) {
-            let has_keyword = |keywords: &[&[u8]]| {
-                let mut words = message.body.split(|&byte| !byte.is_ascii_alphanumeric() && byte != b'_');
-                matches!(message.tag, request::QUERY | request::PARSE)
-                    && words.any(|word| keywords.iter().any(|keyword| word.eq_ignore_ascii_case(keyword)))
+            statement_count += match message.tag {
+                request::EXECUTE => 1,
+                request::QUERY if !message.is_whole() => return true,
+                request::QUERY => message
+                    .body
+                    .split(|byte| b";\0".contains(byte))
+                    .filter(|text| !text.trim_ascii().is_empty())
+                    .count(),
+                _ => 0,
             };
-            execute_count += usize::from(message.tag == request::EXECUTE);
-            may_be_in_transaction |= execute_count > 1 || has_keyword(&[b"begin", b"start"]);
-            has_fixed_snapshot |= has_keyword(&[b"repeatable"]);
             requests = requests.get(message.size..).unwrap_or_default();
         }
-        may_be_in_transaction && !has_fixed_snapshot
+        statement_count > 1
     }
 }

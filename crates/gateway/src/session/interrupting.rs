@@ -6,7 +6,7 @@ use branchline_session_protocol::FAILED_TRANSACTION_QUERY;
 use tokio::time::timeout;
 
 use super::Session;
-use crate::backend::{Backend, INTERNAL_STATEMENT, InternalRequests, InternalResult};
+use crate::backend::{Backend, InternalRequests, InternalResult};
 use crate::protocol::{SqlError, SqlResult};
 
 /// A cancel request has no effect if it arrives between two statements, so it is repeated. This is also its timeout.
@@ -14,7 +14,7 @@ pub(super) const CANCEL_INTERVAL: Duration = Duration::from_millis(250);
 
 impl Session<'_> {
     /// The client must have no pending request.
-    async fn run_internal_requests(
+    pub(super) async fn run_internal_requests(
         &mut self,
         backend: &mut Backend,
         requests: &InternalRequests,
@@ -31,10 +31,7 @@ impl Session<'_> {
 
     /// Sends the `Sync` of [`crate::tracker::RequestTracker::needs_sync`].
     pub(super) async fn synchronize_backend(&mut self, backend: &mut Backend) -> SqlResult<()> {
-        let mut requests = InternalRequests::default();
-        requests.messages.put_close(INTERNAL_STATEMENT);
-        requests.end_batch();
-        self.run_internal_requests(backend, &requests).await?.check_success()?;
+        self.run_internal_requests(backend, &InternalRequests::create_noop()).await?.check_success()?;
         self.record_boundary();
         Ok(())
     }

@@ -1,6 +1,7 @@
 //! The life of an authenticated connection: it forwards, and between transactions it follows its route and its
 //! branch's swap.
 
+mod cursors;
 mod interrupting;
 mod moving;
 mod spare;
@@ -9,9 +10,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use branchline_session_protocol::{BlockingReason, OpenTransaction, SessionState};
+use branchline_session_protocol::{BlockingReason, SessionState};
 use tokio::time::{Instant, sleep, timeout_at};
 
+use self::cursors::CursorBackend;
 use self::interrupting::CANCEL_INTERVAL;
 use self::spare::SpareBackend;
 use crate::Gateway;
@@ -33,6 +35,8 @@ pub struct Session<'a> {
     login: Arc<Login>,
     relay: &'a mut Relay,
     spare: Option<SpareBackend>,
+    /// The oldest is first.
+    cursor_backends: Vec<CursorBackend>,
     /// The last departure, until the new backend has answered its pipelined restoration.
     unconfirmed_departure: Option<Departure>,
     /// Statements that refused requests will prepare again, so they must not move.
@@ -83,6 +87,7 @@ impl<'a> Session<'a> {
             login: Arc::new(login),
             relay,
             spare: None,
+            cursor_backends: Vec::new(),
             unconfirmed_departure: None,
             resent_statement_names: Vec::new(),
             replaced_deadline: None,
@@ -97,9 +102,10 @@ impl<'a> Session<'a> {
         loop {
             self.handle.publish_state(&backend.state);
             self.publish_backend(Some(&backend));
+            self.handle.activity.lock().is_on_read_only_endpoint = backend.target.is_read_only();
             let Some(departure) = self.use_backend(backend).await? else { return Ok(()) };
             self.publish_backend(None);
-            self.handle.activity.lock().record_departure();
+            self.handle.activity.lock().continuation = None;
             let Some(next_backend) = self.move_connection(departure).await? else { return Ok(()) };
             backend = next_backend;
         }
@@ -108,6 +114,7 @@ impl<'a> Session<'a> {
     fn publish_backend(&self, backend: Option<&Backend>) {
         self.gateway.registry.update_progress(self.handle, |progress| {
             progress.target = backend.map(|backend| backend.target.clone());
+            progress.reader_locks = None;
             progress.cancel_target = backend.map(|backend| backend.cancel_target.clone()).unwrap_or_default();
         });
     }
@@ -134,13 +141,12 @@ impl<'a> Session<'a> {
             let hold = swap.hold.as_ref().map(|(hold, _)| &**hold).filter(|_| !self.handle.is_replication);
             let (is_reader, can_outlast_swap) = {
                 let mut activity = self.handle.activity.lock();
-                activity.is_reader &= must_move || hold.is_some();
-                (activity.is_reader || activity.is_suspended, activity.can_outlast_swap(Instant::now()))
+                activity.continuation.take_if(|_| !must_move && hold.is_none());
+                (activity.continuation.is_some(), activity.find_continuation(Instant::now()).is_some())
             };
             let is_replaced = self.gateway.is_replaced(&backend.target);
-            let may_stay = is_reader && backend.state.open_transaction == Some(OpenTransaction::FixedSnapshot);
             let mode = match hold {
-                _ if is_replaced && is_reader && !may_stay => RelayMode::Leave,
+                _ if is_replaced && is_reader => RelayMode::Leave,
                 // The metadata can name the new compute before it has that server's address.
                 Some(hold) if target.is_none() && is_reader => RelayMode::Hold(hold),
                 _ if must_move || must_end => RelayMode::Drain,
@@ -152,12 +158,9 @@ impl<'a> Session<'a> {
             let tracker = &self.relay.tracker;
             let is_idle_in_transaction = tracker.is_in_transaction() && !tracker.has_pending_requests();
             let can_interrupt = self.relay.can_interrupt(&backend);
-            if matches!(mode, RelayMode::Leave) && is_idle_in_transaction && can_interrupt {
-                if backend.state.has_restartable_transaction() {
-                    return Ok(Some(Departure::from_live_backend(backend)));
-                }
-                self.roll_back_transaction(&mut backend).await?;
-                continue;
+            let can_restart = is_idle_in_transaction && can_interrupt && backend.state.has_restartable_transaction();
+            if matches!(mode, RelayMode::Leave) && can_restart {
+                return Ok(Some(Departure::from_live_backend(backend)));
             }
             if is_replaced && !is_reader {
                 if is_idle_in_transaction || (tracker.needs_sync() && can_interrupt) {
@@ -170,6 +173,9 @@ impl<'a> Session<'a> {
                 continue;
             }
             let is_idle = self.relay.is_idle(&backend);
+            if is_idle {
+                self.retain_cursors(&[]);
+            }
             if must_end && (is_idle || self.handle.is_replication) {
                 return Err(build_eviction_error());
             }
@@ -178,6 +184,10 @@ impl<'a> Session<'a> {
             }
             if !must_move {
                 self.follow_swap(&swap, &backend);
+            } else if let Some(target) = target.as_ref().filter(|target| target.branch == backend.target.branch)
+                && self.handle.activity.lock().continuation.is_some_and(|reader| reader.needs_lock_transfer)
+            {
+                self.transfer_locks(target);
             }
 
             // An idle connection waits only for its client to read responses that have all arrived.
@@ -216,7 +226,18 @@ impl<'a> Session<'a> {
                 }
                 RelayExit::ClientClosed => return Ok(None),
                 RelayExit::BackendClosed(None) if self.relay.is_terminated => return Ok(None),
+                RelayExit::StaleRoute if self.relay.tracker.is_in_transaction() => {
+                    // The refusal has aborted the transaction, which restarts with the state from before it.
+                    let state = backend.state.clone();
+                    self.take_back_requests(&mut backend).await?;
+                    return Ok(Some(Departure { state, ..Departure::from_lost_backend(backend, None) }));
+                }
                 RelayExit::StaleRoute => self.take_back_requests(&mut backend).await?,
+                RelayExit::UnroutedBatch => {
+                    if self.route_batch(&mut backend).await?.is_break() {
+                        return Ok(None);
+                    }
+                }
                 RelayExit::BackendClosed(error) => return self.leave_closed_backend(backend, error).map(Some),
             }
         }
@@ -251,7 +272,8 @@ impl<'a> Session<'a> {
         let tracker = &self.relay.tracker;
         let can_restart = backend.state.has_restartable_transaction()
             && !tracker.has_pending_requests()
-            && self.handle.activity.lock().can_outlast_swap(Instant::now());
+            && backend.state.get_cursors().is_empty()
+            && self.handle.activity.lock().continuation.is_some();
         if (tracker.is_idle() || can_restart) && self.relay.is_flushed(&backend) && is_server_ending {
             return Ok(Departure::from_lost_backend(backend, error));
         }
@@ -276,7 +298,7 @@ impl<'a> Session<'a> {
         Some(tracker.discard_pending())
     }
 
-    /// Makes the pending requests unsent again, after the server has refused the first for its route version.
+    /// Makes the pending requests unsent again, after the server has refused the first.
     async fn take_back_requests(&mut self, backend: &mut Backend) -> SqlResult<()> {
         let (Route::Endpoint(key), Some(endpoint)) = (&self.handle.route, backend.target.endpoint.clone()) else {
             return Err(build_stale_route_error());
@@ -299,8 +321,13 @@ impl<'a> Session<'a> {
             return Err(build_stale_route_error());
         }
         self.gateway.metrics.resent_batches.inc_by(sent.batch_count as u64);
-        let waited = self.gateway.directory.wait_for_route_version(key, endpoint.version + 1).await;
-        waited.map_err(|error| self.build_move_error(error))
+        let directory = &self.gateway.directory;
+        tokio::select! {
+            waited = directory.wait_for_route_version(key, endpoint.version + 1) => {
+                waited.map_err(|error| self.build_move_error(error))
+            }
+            () = directory.wait_for_other_target(&self.handle.route, Some(&backend.target)) => Ok(()),
+        }
     }
 }
 

@@ -123,6 +123,7 @@ impl Session<'_> {
         if matches!(next_request, Some((request::QUERY, _) | (request::PARSE, [0, ..]))) {
             unnamed.clear();
         }
+        let is_holding_locks = self.spare.as_ref().is_some_and(|spare| spare.is_holding_locks());
         let spare = match self.spare.take() {
             Some(spare) => spare.into_backend(target).await,
             None => None,
@@ -136,10 +137,13 @@ impl Session<'_> {
             Some(backend) => backend,
             None => Backend::open(target.clone(), &self.login).await?,
         };
-        let may_be_standby = self.gateway.directory.may_be_standby(target);
+        let mut requests = backend.build_restoration(state, self.gateway.directory.may_be_standby(target));
+        let is_awaited = std::mem::take(&mut self.handle.activity.lock().is_lock_transfer_awaited);
+        if target.branch == departure.target.branch && (is_awaited || is_holding_locks) {
+            requests = backend.append_lock_release(requests, is_awaited);
+        }
         if can_pipeline {
             // The client's requests follow at once, so the move adds no round trip to a swap's pause.
-            let mut requests = backend.build_restoration(state, may_be_standby);
             if !unnamed.definition.is_empty() {
                 requests.messages.put_message(request::PARSE, &[&unnamed.definition]);
                 requests.end_batch();
@@ -147,7 +151,7 @@ impl Session<'_> {
             backend.peer.send_messages(&requests.messages).await?;
             self.relay.restoration_batch_count = requests.batch_count;
         } else {
-            backend.run_requests(&backend.build_restoration(state, may_be_standby)).await?.check_success()?;
+            backend.run_requests(&requests).await?.check_success()?;
             unnamed.is_lost = !unnamed.definition.is_empty() && !backend.restore_unnamed_statement(unnamed).await?;
         }
         Ok(backend)
@@ -160,6 +164,9 @@ impl Session<'_> {
                 return Err(self.build_move_error("it could miss notifications"));
             }
             self.relay.client.send_messages(&previous.undelivered).await?;
+        }
+        if let Some(previous) = departure.backend.take_if(|previous| !previous.state.get_cursors().is_empty()) {
+            self.keep_cursor_backend(previous).await?;
         }
         if let Some(previous) =
             departure.backend.take().filter(|previous| previous.target.branch == backend.target.branch)

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use branchline_session_protocol::{BlockingReason, SessionState};
+use branchline_session_protocol::{BlockingReason, RelationLock, SessionState};
 use futures::FutureExt;
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
@@ -15,15 +15,26 @@ use crate::directory::{EndpointVersion, Target};
 use crate::protocol::{SqlResult, sqlstate};
 use crate::registry::SessionHandle;
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Purpose {
+    /// With the time from `find_next_target` at the last update.
+    Preparation(Instant),
+    /// It holds the table locks of a request that still runs on the replaced server.
+    LockTransfer,
+}
+
 /// It is prepared by its own task, so the client's requests do not wait for it.
 pub struct SpareBackend {
     target: Target,
-    /// From `find_next_target`, at the last update.
-    preparation_time: Instant,
+    purpose: Purpose,
     task: AbortOnDropHandle<SqlResult<Backend>>,
 }
 
 impl SpareBackend {
+    pub fn is_holding_locks(&self) -> bool {
+        self.purpose == Purpose::LockTransfer
+    }
+
     /// Returns `None` if the backend is for another target, could not be prepared, or has ended since.
     pub async fn into_backend(self, target: &Target) -> Option<Backend> {
         let spare = (self.target == *target).then_some(self)?;
@@ -95,6 +106,23 @@ fn find_next_target(swap: &SwapState, current: &Target) -> Option<(Target, Insta
     Some((Target { server: replacement.server.clone(), ..current.clone() }, replacement.preparation_time))
 }
 
+async fn open_lock_holder(
+    previous: Option<SpareBackend>,
+    target: Target,
+    login: Arc<Login>,
+    locks: Vec<RelationLock>,
+    is_awaited: bool,
+) -> SqlResult<Backend> {
+    let mut backend = if let Some(previous) = previous
+        && let Some(backend) = previous.into_backend(&target).await
+    {
+        backend
+    } else {
+        Backend::open(target, &login).await?
+    };
+    backend.hold_locks(locks, is_awaited).await.map(|()| backend)
+}
+
 impl Session<'_> {
     /// Starts giving the spare backend on the next target the state of `backend`, or closes it.
     pub(super) fn update_spare(&mut self, swap: &SwapState, backend: &Backend) {
@@ -104,7 +132,8 @@ impl Session<'_> {
             return;
         };
         let is_swap = target.branch == backend.target.branch;
-        if previous.as_ref().is_some_and(|spare| spare.target == target && spare.preparation_time == preparation_time) {
+        let purpose = Purpose::Preparation(preparation_time);
+        if previous.as_ref().is_some_and(|spare| spare.target == target && spare.purpose == purpose) {
             self.spare = previous;
             return;
         }
@@ -122,6 +151,22 @@ impl Session<'_> {
             state.sequences = Default::default();
         }
         let task = tokio::spawn(preparation.prepare_backend(previous, target.clone(), state));
-        self.spare = Some(SpareBackend { target, preparation_time, task: AbortOnDropHandle::new(task) });
+        self.spare = Some(SpareBackend { target, purpose, task: AbortOnDropHandle::new(task) });
+    }
+
+    /// Starts giving the spare backend on `target` the session's `reader_locks`, once the old server's agent has sent them.
+    pub(super) fn transfer_locks(&mut self, target: &Target) {
+        if self.spare.as_ref().is_some_and(|spare| spare.target == *target && spare.is_holding_locks()) {
+            return;
+        }
+        let Some(locks) = self.handle.progress.lock().reader_locks.clone() else { return };
+        let is_awaited = std::mem::take(&mut self.handle.activity.lock().is_lock_transfer_awaited);
+        let task =
+            tokio::spawn(open_lock_holder(self.spare.take(), target.clone(), self.login.clone(), locks, is_awaited));
+        self.spare = Some(SpareBackend {
+            target: target.clone(),
+            purpose: Purpose::LockTransfer,
+            task: AbortOnDropHandle::new(task),
+        });
     }
 }

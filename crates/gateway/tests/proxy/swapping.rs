@@ -226,7 +226,7 @@ async fn long_reads_with_a_fixed_snapshot_finish_on_the_old_server() {
     let locker = Connection::open(&setup.servers[0].get_uri().parse().unwrap()).await.unwrap();
     locker.run_sql("begin; insert into items values (1); lock items").await;
     repeatable.run_sql("begin isolation level repeatable read read only; select 1").await;
-    committed.run_sql("begin read only; declare rows cursor for select 1").await;
+    committed.run_sql("begin read only; select pg_advisory_xact_lock(1)").await;
     let swap_servers = async {
         setup.wait_for_sql(0, "exists (select from pg_locks where not granted)").await;
         let mut report = SwapReport::default();
@@ -251,7 +251,7 @@ async fn long_reads_with_a_fixed_snapshot_finish_on_the_old_server() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn read_committed_report_moves_only_without_table_locks() {
+async fn read_committed_report_moves_with_its_table_locks() {
     let setup = Setup::start().await;
     let config = setup.build_config("-c branchline.endpoint=shop/reads");
     let unlocked = Connection::open(&config).await.unwrap();
@@ -260,13 +260,15 @@ async fn read_committed_report_moves_only_without_table_locks() {
     let start_time =
         unlocked.query_text("begin read only; prepare start_time as select now(); execute start_time").await;
     let report = setup.send_call(build_hold(HoldLimits::default(), Duration::from_secs(2))).await;
-    assert_eq!((report.reader_pids.len(), report.blocker_count), (1, 1));
-    locking.run_sql("table items; commit").await;
-    assert!(setup.send_call(build_hold(HoldLimits::default(), TIMEOUT)).await.is_drained());
+    assert!(report.is_drained() && report.lock_transfer_count == 1, "{report:?}");
     let resume = setup.send_call(ResumeConnections { branch: MAIN, server: Some(setup.get_address(1)) });
     assert_eq!(tokio::join!(biased; setup.find_server(&unlocked), resume).0, 1);
     assert_eq!(unlocked.query_text("execute start_time").await, start_time);
     assert_ne!(unlocked.query_text("commit; execute start_time").await, start_time);
+    assert_eq!(setup.find_server(&locking).await, 1);
+    setup.servers[1].run_sql("begin; lock items nowait").unwrap_err();
+    locking.run_sql("commit").await;
+    setup.servers[1].run_sql("begin; lock items nowait").unwrap();
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -289,16 +291,18 @@ async fn transaction_continues_on_the_new_server_only_if_it_has_had_no_effect() 
     let setup = Setup::start().await;
     let mut blockers = Vec::new();
     for statement in [
-        "table items",
+        "select from items for share",
         "notify events",
         "select pg_notify('events', '')",
-        "lock items in access share mode",
+        "lock items in row share mode",
         "update items set id = 0 where false",
         "select pg_advisory_xact_lock(1)",
         "select set_config('app.tenant', 'a', true)",
         "set constraints all deferred",
-        "set transaction isolation level repeatable read",
-        "savepoint step",
+        "set transaction isolation level repeatable read; select 1",
+        "savepoint step; set jit = off",
+        "set jit = off; set local jit = default",
+        "declare rows cursor for select 1",
     ] {
         let connection = setup.connect().await;
         connection.run_sql(&format!("begin; {statement}")).await;
@@ -308,7 +312,7 @@ async fn transaction_continues_on_the_new_server_only_if_it_has_had_no_effect() 
     let start_time = connection.query_text("begin; select now()").await;
     setup.send_call(build_preparation(&setup)).await;
     let hold = build_hold(HoldLimits::default(), Duration::from_millis(100));
-    assert_eq!(setup.send_call(hold).await.blocker_count, blockers.len() + 1);
+    assert_eq!(setup.send_call(hold).await.blocker_count, blockers.len());
     for blocker in blockers {
         assert_eq!(setup.find_server(&blocker).await, 0);
         blocker.run_sql("commit").await;

@@ -6,6 +6,7 @@
 //! 2. [`HoldConnections`], repeatedly, until every report is drained. To give up, [`ResumeConnections`] without a server.
 //! 3. [`ResumeConnections`], before the promotion: the new server holds the requests until then. If any gateway reported
 //!    listeners, it follows the promotion and [`AttachListeners`] instead.
+//! 4. [`TransferReaderLocks`], if any gateway reported readers.
 //!
 //! Safety never depends on these calls: the log admits one writer. They only spare the clients errors and waits.
 
@@ -120,6 +121,23 @@ pub struct ResumeConnections {
 }
 define_call!(ResumeConnections => ());
 
+/// Makes each connection whose statement still runs on `previous_compute` hold that statement's table locks on the new server.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct TransferReaderLocks {
+    pub branch: BranchId,
+    pub previous_compute: ComputeId,
+    pub locks: Vec<ReaderLock>,
+}
+define_call!(TransferReaderLocks => ());
+
+/// A row of `pg_locks`.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ReaderLock {
+    pub pid: i32,
+    pub database: u32,
+    pub relation: u32,
+}
+
 /// Ends the hold and closes the prepared backends.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CancelSwap {
@@ -132,9 +150,10 @@ pub struct SwapReport {
     pub connection_count: usize,
     /// Connections with `LISTEN` registrations.
     pub listener_count: usize,
-    /// Long transactions on read-only endpoints that will outlast the switch.
-    /// The old server keeps these backends until they close.
+    /// The backends whose statements, snapshots or cursors will outlast the switch. The old server keeps them until they close.
     pub reader_pids: Vec<i32>,
+    /// The connections that will lock their transaction's tables again on the new server, which delays DDL until then.
+    pub lock_transfer_count: usize,
     /// Completed transactions per second, from the start of the hold until it was first paced.
     pub transaction_rate: f64,
     /// Transactions can still start.
@@ -176,6 +195,7 @@ impl SwapReport {
         self.connection_count += other.connection_count;
         self.listener_count += other.listener_count;
         self.reader_pids.extend(other.reader_pids);
+        self.lock_transfer_count += other.lock_transfer_count;
         self.transaction_rate += other.transaction_rate;
         self.is_admitting |= other.is_admitting;
         self.blocker_count += other.blocker_count;

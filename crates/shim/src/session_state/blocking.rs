@@ -8,12 +8,9 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use branchline_session_protocol::BlockingReason;
 
-use super::hash_table::HashTable;
 use super::sys::{self, config_generic};
+use super::{cursors, locks};
 
-/// Between transactions, these have only session-level advisory locks and held cursors.
-pub static LOCAL_LOCKS: HashTable = HashTable::new(c"LOCALLOCK hash");
-pub static PORTALS: HashTable = HashTable::new(c"Portal hash");
 static PERMANENT_REASON: OnceLock<BlockingReason> = OnceLock::new();
 static HAS_CHANGED_OBJECTS: AtomicBool = AtomicBool::new(false);
 static HAS_TEMPORARY_OBJECTS: AtomicBool = AtomicBool::new(false);
@@ -60,12 +57,12 @@ pub fn record_access(access: sys::ObjectAccessType, object: sys::Oid) {
 
 /// No transaction may be open.
 pub fn find_reason() -> Option<BlockingReason> {
-    // SAFETY: these read only this process's memory, and the tables live as long as it.
+    // SAFETY: these read only this process's memory.
     let conditions = unsafe {
         [
             (has_temporary_objects(), BlockingReason::TemporaryObjects),
-            (sys::hash_get_num_entries(LOCAL_LOCKS.get_table()) > 0, BlockingReason::AdvisoryLocks),
-            (sys::hash_get_num_entries(PORTALS.get_table()) > 0, BlockingReason::HeldCursors),
+            (locks::has_advisory_locks(), BlockingReason::AdvisoryLocks),
+            (cursors::has_held_cursors(), BlockingReason::HeldCursors),
             (sys::replorigin_session_origin != 0, BlockingReason::ReplicationOrigin),
             (HAS_CREATED_SLOT.load(Relaxed) && has_temporary_slot(), BlockingReason::TemporarySlot),
             (sys::get_backup_status() != 0, BlockingReason::RunningBackup),

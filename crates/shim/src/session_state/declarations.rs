@@ -4,10 +4,12 @@ declare_postgres_interface! {
     integers {
         ExprDoneCond = c_uint; FmgrHookEventType = c_uint; HASHACTION = c_uint; NodeTag = c_uint;
         RawParseMode = c_uint; RepOriginId = u16; SessionBackupState = c_uint; StrategyNumber = u16; TimeoutId = c_uint;
+        GucStackState = c_uint; LockAcquireResult = c_uint; TransactionStmtKind = c_uint;
         long = i64; short = i16; double = f64;
     }
 
     constants {
+        AccessExclusiveLock: c_int = 8;
         AccessShareLock: c_int = 1;
         Anum_pg_depend_refclassid: AttrNumber = 4;
         Anum_pg_depend_refobjid: AttrNumber = 5;
@@ -16,8 +18,10 @@ declare_postgres_interface! {
         Anum_pg_proc_prosrc: AttrNumber = 26;
         BTEqualStrategyNumber: StrategyNumber = 3;
         CMDTAG_UNKNOWN: CommandTag = 0;
+        CURSOR_OPT_HOLD: c_int = 32;
         CURSOR_OPT_PARALLEL_OK: c_int = 2048;
         ClanguageId: Oid = 13;
+        DEFAULT_LOCKMETHOD: u8 = 1;
         DependReferenceIndexId: Oid = 2674;
         DependRelationId: Oid = 2608;
         ExprEndResult: ExprDoneCond = 2;
@@ -31,12 +35,18 @@ declare_postgres_interface! {
         F_PG_EXPORT_SNAPSHOT: Oid = 3809;
         F_PG_LISTENING_CHANNELS: Oid = 3035;
         F_PG_NOTIFY: Oid = 3036;
+        GUC_ACTION_LOCAL: GucAction = 1;
         GUC_CUSTOM_PLACEHOLDER: c_int = 512;
+        GUC_LOCAL: GucStackState = 2;
+        GUC_SET: GucStackState = 1;
         HASH_BLOBS: c_int = 32;
         HASH_ELEM: c_int = 8;
         HASH_ENTER: HASHACTION = 1;
         HASH_REMOVE: HASHACTION = 2;
+        IDLE_IN_TRANSACTION_SESSION_TIMEOUT: TimeoutId = 7;
         LANGOID: c_int = 36;
+        LOCKACQUIRE_OK: LockAcquireResult = 1;
+        LOCKTAG_RELATION: u8 = 0;
         NAMEDATALEN: usize = 64;
         NamespaceRelationId: Oid = 2615;
         PGC_REAL: c_uint = 2;
@@ -45,7 +55,11 @@ declare_postgres_interface! {
         PGC_S_GLOBAL: GucSource = 5;
         RAW_PARSE_DEFAULT: RawParseMode = 0;
         STATEMENT_TIMEOUT: TimeoutId = 3;
+        TRANS_STMT_RELEASE: TransactionStmtKind = 5;
+        TRANS_STMT_ROLLBACK_TO: TransactionStmtKind = 6;
+        TRANS_STMT_SAVEPOINT: TransactionStmtKind = 4;
         T_ReturnSetInfo: NodeTag = 383;
+        XACT_FLAGS_ACQUIREDACCESSEXCLUSIVELOCK: c_int = 2;
         XACT_REPEATABLE_READ: c_int = 2;
     }
 
@@ -60,9 +74,14 @@ declare_postgres_interface! {
         HASH_SCAN_SIZE = 32 => "sizeof(HASH_SEQ_STATUS)";
         LOCAL_TRANSACTION_OFFSET = 72 => "offsetof(PGPROC, vxid.lxid)";
         PORTAL_AT_END_OFFSET = 193 => "offsetof(PortalData, atEnd)";
+        PORTAL_OPTIONS_OFFSET = 124 => "offsetof(PortalData, cursorOptions)";
+        PORTAL_QUERY_OFFSET = 136 => "offsetof(PortalData, queryDesc)";
         PROTOCOL_METHODS_SIZE = 48 => "sizeof(PQcommMethods)";
+        QUERY_SNAPSHOT_OFFSET = 24 => "offsetof(QueryDesc, snapshot)";
         RETURN_SET_INFO_SIZE = 56 => "sizeof(ReturnSetInfo)";
         SCAN_KEY_SIZE = 72 => "sizeof(ScanKeyData)";
+        SETTING_LEVEL_OFFSET = 8 => "offsetof(GucStack, nest_level)";
+        SETTING_STATE_OFFSET = 12 => "offsetof(GucStack, state)";
         SLOT_ACTIVE_PID_OFFSET = 4 => "offsetof(ReplicationSlotCtlData, replication_slots[0].active_pid)";
         SLOT_SIZE = 288 => "sizeof(ReplicationSlot)";
     }
@@ -85,6 +104,8 @@ declare_postgres_interface! {
         HASHCTL { keysize: usize = 32, entrysize: usize = 40 }
         HASH_SEQ_STATUS {}
         HTAB {}
+        LOCALLOCKTAG { mode: c_int = 16 }
+        LOCKTAG { locktag_field1: u32 = 0, locktag_field2: u32 = 4, locktag_type: u8 = 14, locktag_lockmethodid: u8 = 15 }
         List { length: c_int = 4, elements: *mut ListCell = 16 }
         ListCell {}
         MemoryContextData {
@@ -102,6 +123,7 @@ declare_postgres_interface! {
         SnapshotData {}
         StringInfoData { data: *mut c_char = 0, len: c_int = 8 }
         SysScanDescData {}
+        TransactionStmt { kind: TransactionStmtKind = 4, savepoint_name: *mut c_char = 16 }
         TupleDescData { natts: c_int = 0 }
         config_real { variable: *mut double = 144 }
     }
@@ -120,10 +142,12 @@ declare_postgres_interface! {
         IdleInTransactionSessionTimeout: c_int;
         InterruptHoldoffCount: u32;
         MyProcPid: c_int;
+        MyXactFlags: c_int;
         PqCommMethods: *const PQcommMethods;
         ReplicationSlotCtl: *mut ReplicationSlotCtlData;
         TopMemoryContext: *mut MemoryContextData;
         TransactionTimeout: c_int;
+        XactDeferrable: bool;
         XactIsoLevel: c_int;
         fmgr_hook: fmgr_hook_type;
         max_replication_slots: c_int;
@@ -151,6 +175,8 @@ declare_postgres_interface! {
         fn GetSysCacheOid(cache: c_int, column: AttrNumber, key1: Datum, key2: Datum, key3: Datum, key4: Datum) -> Oid;
         fn GetTempNamespaceState(schema: *mut Oid, toast_schema: *mut Oid);
         fn IsTransactionBlock() -> bool;
+        fn LockAcquire(tag: *const LOCKTAG, mode: c_int, is_for_session: bool, must_not_wait: bool) -> LockAcquireResult;
+        fn LockRelease(tag: *const LOCKTAG, mode: c_int, is_for_session: bool) -> bool;
         fn ReadBuffer(relation: *mut RelationData, block: BlockNumber) -> c_int;
         fn ResetSequenceCaches();
         fn ScanKeyInit(key: *mut ScanKeyData, column: AttrNumber, strategy: StrategyNumber, function: Oid, value: Datum);

@@ -8,8 +8,10 @@
 mod blocking;
 mod builtin;
 mod channels;
+mod cursors;
 pub mod hash_table;
 mod libraries;
+mod locks;
 mod output;
 mod sequences;
 mod settings;
@@ -27,6 +29,7 @@ use branchline_session_protocol::{
 };
 
 pub use self::builtin::BuiltinCall;
+pub use self::cursors::has_cursor_snapshot;
 pub use self::hash_table::HashTable;
 pub use self::sequences::flush_used_sequences;
 use crate::errors::{FEATURE_NOT_SUPPORTED, raise_error};
@@ -48,6 +51,7 @@ pub fn install_hooks() {
     define_setting(REPORT_TOKEN_SETTING, description, sys::PGC_BACKEND, sys::GUC_NO_SHOW_ALL, hooks);
     crate::client_address::define_address_setting();
     settings::initialize_postmaster();
+    locks::install_callback();
     NEXT_HOOKS.get_or_init(|| (read_global!(object_access_hook), read_global!(ProcessUtility_hook)));
     // SAFETY: the postmaster has one thread.
     unsafe {
@@ -94,12 +98,14 @@ fn collect_changes(status: &[u8]) -> Vec<StateChange> {
         Mutex::new(SessionState { blocking_reason, ..Default::default() })
     });
     let mut reported_state = REPORTED_STATE.lock().expect("a panic aborts");
-    let open_transaction = if status == b"T" { transaction::classify_transaction(&reported_state) } else { None };
-    let can_move = status == b"I" || matches!(open_transaction, Some(OpenTransaction::Restartable { .. }));
-    let mut changes = vec![StateChange::OpenTransaction(open_transaction)];
+    let open_transaction = transaction::classify_transaction(status, &reported_state);
+    crate::release::record_report(open_transaction == Some(OpenTransaction::FixedSnapshot));
+    let can_move = status == b"I" || matches!(open_transaction, Some(OpenTransaction::Restartable(_)));
+    let mut changes = vec![StateChange::OpenTransaction(open_transaction), cursors::read_remote_cursors()];
     if can_move {
         changes.extend(libraries::read_libraries());
-        changes.extend(settings::read_settings());
+        // An open transaction's description has its own settings, which a rollback must undo.
+        changes.extend(settings::read_settings(status == b"I"));
         changes.push(sequences::read_sequences());
     }
     if status == b"I" {
@@ -153,9 +159,11 @@ fn restore_state() {
             StateChange::Statement { name, statement } => statements::restore_statement(name, statement.as_deref()),
             StateChange::Sequences(sequences) => sequences::restore_sequences(sequences),
             StateChange::Channels(channels) => channels::restore_channels(channels),
-            StateChange::OpenTransaction(Some(OpenTransaction::Restartable { start_time, .. })) => {
-                transaction::restore_start_time(*start_time)
+            StateChange::OpenTransaction(Some(OpenTransaction::Restartable(transaction))) => {
+                transaction::restore_transaction(transaction)
             }
+            StateChange::RemoteCursors(names) => cursors::set_remote_cursors(names),
+            StateChange::TransferredLocks { locks, is_awaited } => locks::replace_transferred_locks(locks, *is_awaited),
             StateChange::CacheProfile(profile) => warming::request_warming(profile),
             StateChange::BlockingReason(_) | StateChange::OpenTransaction(_) => {}
         }
@@ -182,6 +190,7 @@ unsafe extern "C" fn process_utility(
     if matches!(command, b"DISCARD ALL" | b"DISCARD SEQUENCES") {
         sequences::forget_table();
     }
+    locks::wait_for_transfers(command);
     let command = if output::is_intercepted() { command } else { b"" };
     // SAFETY: it only reads a variable.
     if command == b"UNLISTEN" && is_running_query(RESTORE_QUERY) && unsafe { sys::IsTransactionBlock() } {
@@ -202,6 +211,10 @@ unsafe extern "C" fn process_utility(
     match command {
         b"UNLISTEN" if is_running_query(RESTORE_QUERY) => restore_state(),
         b"PREPARE" | b"DEALLOCATE" | b"DEALLOCATE ALL" | b"DISCARD ALL" => statements::record_changes(),
+        // SAFETY: only a `TransactionStmt` has these names.
+        b"SAVEPOINT" | b"RELEASE" | b"ROLLBACK" => unsafe {
+            transaction::record_savepoint_command(sys::PlannedStmt::utilityStmt.read_value(statement).cast())
+        },
         // PostgreSQL would end the failed transaction without an error.
         b"COMMIT" | b"PREPARE TRANSACTION" if output::has_unreported_rollback() => output::raise_forced_rollback(),
         _ => {}

@@ -1,13 +1,13 @@
 //! A session's settings: those that it has set, its role's and database's defaults, and its placeholders.
 
-use std::ffi::{CStr, CString};
+use std::ffi::{CStr, CString, c_int};
 use std::ops::RangeInclusive;
 use std::ptr;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicPtr, AtomicUsize};
 use std::sync::{Mutex, OnceLock};
 
-use branchline_session_protocol::{Setting, StateChange};
+use branchline_session_protocol::{Setting, StateChange, UncommittedSetting};
 
 use super::hash_table::HashTable;
 use super::sys::{self, GucSource, config_generic, dlist_node};
@@ -88,11 +88,13 @@ fn list_settings(sources: RangeInclusive<GucSource>) -> Vec<Setting> {
             .filter_map(|setting| read_setting(setting))
             .collect()
     };
-    // `session_authorization` resets `role`, and either can remove a privilege that another value needs.
-    let get_rank =
-        |setting: &Setting| [c"session_authorization", c"role"].iter().position(|name| **name == *setting.name);
-    settings.sort_unstable_by(|first, second| (get_rank(first), &first.name).cmp(&(get_rank(second), &second.name)));
+    settings.sort_unstable_by(|first, second| get_sort_key(first).cmp(&get_sort_key(second)));
     settings
+}
+
+/// `session_authorization` resets `role`, and either can remove a privilege that another value needs.
+fn get_sort_key(setting: &Setting) -> (Option<usize>, &CStr) {
+    ([c"session_authorization", c"role"].iter().position(|name| **name == *setting.name), &setting.name)
 }
 
 /// # Safety
@@ -122,20 +124,54 @@ pub fn list_session_settings() -> Vec<Setting> {
     list_settings(sys::PGC_S_SESSION..=sys::PGC_S_SESSION)
 }
 
+/// Returns `None` if the transaction has set the seed, has set a value after a savepoint, or has used both `SET` and
+/// `SET LOCAL` for one setting.
+pub fn list_uncommitted_settings() -> Option<Vec<UncommittedSetting>> {
+    let mut settings = Vec::new();
+    for setting in list_all_settings() {
+        // SAFETY: the setting is live, and has a stack only if the transaction has changed it.
+        unsafe {
+            let stack = config_generic::stack.read_value(setting);
+            if stack.is_null() {
+                continue;
+            }
+            if setting == find_setting(c"seed", false) {
+                return None;
+            }
+            let Some(setting) = read_setting(setting) else { continue };
+            let level = stack.byte_add(sys::SETTING_LEVEL_OFFSET).cast::<c_int>().read();
+            let state = stack.byte_add(sys::SETTING_STATE_OFFSET).cast::<sys::GucStackState>().read();
+            if level != 1 || !matches!(state, sys::GUC_SET | sys::GUC_LOCAL) {
+                return None;
+            }
+            settings.push(UncommittedSetting { setting, is_local: state == sys::GUC_LOCAL });
+        }
+    }
+    settings.sort_unstable_by(|first, second| get_sort_key(&first.setting).cmp(&get_sort_key(&second.setting)));
+    Some(settings)
+}
+
+pub fn restore_uncommitted_settings(settings: &[UncommittedSetting]) {
+    for UncommittedSetting { setting, is_local } in settings {
+        // Any other source results from `RESET`.
+        let value = (setting.source == sys::PGC_S_SESSION).then_some(&*setting.value);
+        let action = if *is_local { sys::GUC_ACTION_LOCAL } else { sys::GUC_ACTION_SET };
+        assign_value_with(setting, value, sys::PGC_S_SESSION, action);
+    }
+}
+
 pub fn record_server_settings() {
     SERVER_SETTINGS.get_or_init(|| list_settings(sys::PGC_S_DEFAULT..=sys::PGC_S_ARGV));
 }
 
-pub fn read_settings() -> impl Iterator<Item = StateChange> {
+pub fn read_settings(should_include_values: bool) -> impl Iterator<Item = StateChange> {
     // Only the first report precedes every `SET`, which would hide a default's value.
     let defaults = IS_FIRST_REPORT.swap(false, Relaxed).then(|| list_settings(DEFAULT_SOURCES));
     let defaults = defaults.or_else(|| RESTORED_DEFAULTS.lock().expect("a panic aborts").take());
     let setting_count = SETTINGS.count_entries();
     let placeholders = (LISTED_SETTING_COUNT.swap(setting_count, Relaxed) != setting_count).then(list_placeholders);
-    let settings = StateChange::Settings(list_session_settings());
-    [defaults.map(StateChange::Defaults), placeholders.map(StateChange::Placeholders), Some(settings)]
-        .into_iter()
-        .flatten()
+    let settings = should_include_values.then(|| StateChange::Settings(list_session_settings()));
+    [defaults.map(StateChange::Defaults), placeholders.map(StateChange::Placeholders), settings].into_iter().flatten()
 }
 
 fn list_placeholders() -> Vec<CString> {
@@ -148,25 +184,17 @@ fn list_placeholders() -> Vec<CString> {
     names
 }
 
-/// Sets `setting` to `value`, or resets it. The previous backend has checked the privilege, except for a placeholder.
 fn assign_value(setting: &Setting, value: Option<&CStr>, source: GucSource) {
+    assign_value_with(setting, value, source, sys::GUC_ACTION_SET);
+}
+
+/// Sets `setting` to `value`, or resets it. The previous backend has checked the privilege, except for a placeholder.
+fn assign_value_with(setting: &Setting, value: Option<&CStr>, source: GucSource, action: sys::GucAction) {
     let context = if is_placeholder(find_setting(&setting.name, false)) { setting.context } else { sys::PGC_SUSET };
     let name = setting.name.as_ptr();
     let value = value.map_or(ptr::null(), CStr::as_ptr);
     // SAFETY: a transaction is open, and the function copies the strings.
-    unsafe {
-        sys::set_config_option_ext(
-            name,
-            value,
-            context,
-            source,
-            setting.role,
-            sys::GUC_ACTION_SET,
-            true,
-            sys::ERROR,
-            false,
-        )
-    };
+    unsafe { sys::set_config_option_ext(name, value, context, source, setting.role, action, true, sys::ERROR, false) };
 }
 
 /// Replaces the defaults that this backend's login has applied. The session has set nothing yet.

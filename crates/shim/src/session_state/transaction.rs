@@ -1,95 +1,186 @@
-//! Classifies an open transaction by what a swap can do with it.
+//! Classifies an open transaction by what a swap can do with it, and restarts one that has moved here.
 
-use std::ffi::{c_char, c_int, c_void};
+use std::cell::RefCell;
+use std::ffi::{c_int, c_void};
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
-use branchline_session_protocol::{OpenTransaction, SessionState};
+use branchline_session_protocol::{OpenTransaction, RestartableTransaction, SessionState};
 
-use super::blocking::{LOCAL_LOCKS, PORTALS, has_permanent_reason};
-use super::{libraries, settings, sys};
+use super::blocking::has_permanent_reason;
+use super::sys::{self, TransactionStmt};
+use super::{cursors, libraries, locks, settings};
+use crate::admission::is_read_only_endpoint;
 use crate::errors::{ADMIN_SHUTDOWN, raise_error};
-use crate::postgres::has_transaction_id;
+use crate::postgres::{borrow_text, has_transaction_id};
 
-/// The utility commands that leave nothing in their transaction.
-const RESTARTABLE_COMMANDS: &[&[u8]] =
-    &[b"BEGIN", b"START TRANSACTION", b"COPY", b"DEALLOCATE", b"EXECUTE", b"EXPLAIN", b"PREPARE", b"SHOW"];
-/// A gateway can hold a restartable transaction's next request for as long as a drain takes.
+/// The utility commands that leave only state that `classify_transaction` sees.
+const RESTARTABLE_COMMANDS: &[&[u8]] = &[
+    b"BEGIN",
+    b"CLOSE CURSOR",
+    b"CLOSE CURSOR ALL",
+    b"COMMIT",
+    b"COPY",
+    b"DEALLOCATE",
+    b"DEALLOCATE ALL",
+    b"DECLARE CURSOR",
+    b"EXECUTE",
+    b"EXPLAIN",
+    b"FETCH",
+    b"LOCK TABLE",
+    b"MOVE",
+    b"PREPARE",
+    b"RELEASE",
+    b"RESET",
+    b"ROLLBACK",
+    b"SAVEPOINT",
+    b"SET",
+    b"SHOW",
+    b"START TRANSACTION",
+];
+/// A gateway can hold a request that may write for as long as a drain takes.
 const MIN_TIMEOUT_MS: c_int = 60_000;
 
 /// The transaction has run a command or a function whose effect `classify_transaction` cannot see, such as `NOTIFY`.
 static MAY_HAVE_EFFECTS: AtomicBool = AtomicBool::new(false);
+/// It has used a volatile function that is not built in. Each query of such a function takes a new snapshot.
+static HAS_VOLATILE_FUNCTION: AtomicBool = AtomicBool::new(false);
+static HAS_RUN_SET: AtomicBool = AtomicBool::new(false);
+thread_local!(static SAVEPOINTS: RefCell<Vec<Vec<u8>>> = const { RefCell::new(Vec::new()) });
 
 pub fn install_callback() {
-    extern "C" fn clear_effects(event: sys::XactEvent, _: *mut c_void) {
+    extern "C" fn clear_state(event: sys::XactEvent, _: *mut c_void) {
         if matches!(event, sys::XACT_EVENT_COMMIT | sys::XACT_EVENT_ABORT | sys::XACT_EVENT_PREPARE) {
-            MAY_HAVE_EFFECTS.store(false, Relaxed);
+            for flag in [&MAY_HAVE_EFFECTS, &HAS_VOLATILE_FUNCTION, &HAS_RUN_SET] {
+                flag.store(false, Relaxed);
+            }
+            SAVEPOINTS.take();
+            cursors::set_remote_cursors(&[]);
         }
     }
     // SAFETY: the callback ignores its argument.
-    unsafe { sys::RegisterXactCallback(Some(clear_effects), std::ptr::null_mut()) };
+    unsafe { sys::RegisterXactCallback(Some(clear_state), std::ptr::null_mut()) };
+}
+
+/// The statements inside `CALL` and `DO` are checked by themselves.
+pub fn may_have_effects(command: &[u8]) -> bool {
+    !RESTARTABLE_COMMANDS.contains(&command) && !matches!(command, b"CALL" | b"DO")
 }
 
 pub fn record_command(command: &[u8]) {
-    if !RESTARTABLE_COMMANDS.contains(&command) {
+    // SAFETY: it is a plain variable of this process.
+    if may_have_effects(command) || (matches!(command, b"CALL" | b"DO") && !unsafe { sys::XactReadOnly }) {
         MAY_HAVE_EFFECTS.store(true, Relaxed);
     }
+    HAS_RUN_SET.fetch_or(matches!(command, b"SET" | b"RESET"), Relaxed);
+}
+
+/// # Safety
+/// `statement` is a `TransactionStmt` that has succeeded.
+pub unsafe fn record_savepoint_command(statement: *mut TransactionStmt) {
+    // SAFETY: the name is null, or lives as long as the statement.
+    let (kind, name) = unsafe {
+        (
+            TransactionStmt::kind.read_value(statement),
+            borrow_text(TransactionStmt::savepoint_name.read_value(statement)),
+        )
+    };
+    SAVEPOINTS.with_borrow_mut(|names| match (kind, names.iter().rposition(|found| found == name)) {
+        (sys::TRANS_STMT_SAVEPOINT, _) => names.push(name.to_vec()),
+        (sys::TRANS_STMT_RELEASE, Some(index)) => names.truncate(index),
+        (sys::TRANS_STMT_ROLLBACK_TO, Some(index)) => names.truncate(index + 1),
+        _ => {}
+    });
+}
+
+/// Returns `None` if a name depends on the client's encoding.
+fn list_savepoints() -> Option<Vec<String>> {
+    let convert_name = |name: &Vec<u8>| String::from_utf8(name.clone()).ok().filter(|name| name.is_ascii());
+    SAVEPOINTS.with_borrow(|names| names.iter().map(convert_name).collect())
 }
 
 pub fn record_function_call(function: sys::Oid) {
     // SAFETY: PostgreSQL has just checked the function's privileges, so a transaction is open.
-    let may_write = || unsafe {
-        !sys::XactReadOnly
+    unsafe {
+        let is_relevant = !sys::XactReadOnly || function >= sys::FirstGenbkiObjectId;
+        if matches!(function, sys::F_LO_OPEN | sys::F_PG_EXPORT_SNAPSHOT | sys::F_PG_NOTIFY) {
+            MAY_HAVE_EFFECTS.store(true, Relaxed);
+        } else if is_relevant
             && sys::IsTransactionBlock()
             && !has_transaction_id()
             && sys::func_volatile(function) as u8 == b'v'
-    };
-    if matches!(function, sys::F_LO_OPEN | sys::F_PG_EXPORT_SNAPSHOT | sys::F_PG_NOTIFY) || may_write() {
-        MAY_HAVE_EFFECTS.store(true, Relaxed);
+        {
+            HAS_VOLATILE_FUNCTION.store(true, Relaxed);
+            MAY_HAVE_EFFECTS.fetch_or(!sys::XactReadOnly, Relaxed);
+        }
     }
 }
 
-/// An entry of `PORTALS`.
-#[repr(C)]
-struct PortalEntry {
-    name: [c_char; sys::NAMEDATALEN],
-    portal: *mut sys::PortalData,
+/// `status` is the body of `ReadyForQuery`. `last_state` has the settings from before the transaction.
+pub fn classify_transaction(status: &[u8], last_state: &SessionState) -> Option<OpenTransaction> {
+    match status {
+        b"I" => None,
+        b"E" => is_read_only_endpoint().then_some(OpenTransaction::Failed),
+        _ if has_transaction_id() => None,
+        _ if super::has_fixed_snapshot() => {
+            let has_no_effects = || !MAY_HAVE_EFFECTS.load(Relaxed) && locks::list_share_locks().is_some();
+            // SAFETY: it is a plain variable of this process.
+            (unsafe { sys::XactReadOnly } && (is_read_only_endpoint() || has_no_effects()))
+                .then_some(OpenTransaction::FixedSnapshot)
+        }
+        _ => describe_restart(last_state).map(OpenTransaction::Restartable),
+    }
 }
 
-/// The transaction has not failed. `last_state` has the settings from before it.
-pub fn classify_transaction(last_state: &SessionState) -> Option<OpenTransaction> {
-    // SAFETY: these read only this process's memory, and the entries are live.
-    unsafe {
-        if has_transaction_id() {
+fn describe_restart(last_state: &SessionState) -> Option<RestartableTransaction> {
+    // SAFETY: these are plain variables of this process.
+    let timeouts_ms = unsafe { [sys::IdleInTransactionSessionTimeout, sys::TransactionTimeout] };
+    let may_time_out =
+        !is_read_only_endpoint() && timeouts_ms.iter().any(|timeout_ms| (1..MIN_TIMEOUT_MS).contains(timeout_ms));
+    if MAY_HAVE_EFFECTS.load(Relaxed)
+        || may_time_out
+        || libraries::may_have_remote_transaction()
+        || has_permanent_reason()
+    {
+        return None;
+    }
+    let cursors = cursors::list_cursors()?;
+    if !cursors.is_empty() {
+        if !is_read_only_endpoint() || HAS_VOLATILE_FUNCTION.load(Relaxed) {
             return None;
         }
-        if sys::XactIsoLevel >= sys::XACT_REPEATABLE_READ {
-            return (sys::XactReadOnly && sys::FirstSnapshotSet).then_some(OpenTransaction::FixedSnapshot);
-        }
-        let is_finished_portal = |entry: *mut PortalEntry| {
-            (*entry).name[0] == 0 && (*entry).portal.byte_add(sys::PORTAL_AT_END_OFFSET).cast::<bool>().read()
-        };
-        let timeouts_ms = [sys::IdleInTransactionSessionTimeout, sys::TransactionTimeout];
-        let is_restartable = !MAY_HAVE_EFFECTS.load(Relaxed)
-            && !timeouts_ms.iter().any(|timeout_ms| (1..MIN_TIMEOUT_MS).contains(timeout_ms))
-            && !libraries::may_have_remote_transaction()
-            && !has_permanent_reason()
-            && PORTALS.list_entries().into_iter().all(is_finished_portal)
-            // On the new server, `TRUNCATE` could run before the transaction had locked its tables again.
-            && LOCAL_LOCKS.count_entries() == 0
-            && settings::list_session_settings() == last_state.settings;
-        is_restartable.then(|| OpenTransaction::Restartable {
-            start_time: sys::GetCurrentTransactionStartTimestamp(),
-            is_read_only: sys::XactReadOnly,
-        })
+        cursors::disable_idle_timeout_after_release();
     }
+    let has_changed_settings = HAS_RUN_SET.load(Relaxed) || settings::list_session_settings() != last_state.settings;
+    // SAFETY: these read only this process's variables.
+    Some(unsafe {
+        RestartableTransaction {
+            start_time: sys::GetCurrentTransactionStartTimestamp(),
+            isolation_level: sys::XactIsoLevel,
+            is_read_only: sys::XactReadOnly,
+            is_deferrable: sys::XactDeferrable,
+            locks: locks::list_share_locks()?,
+            settings: if has_changed_settings { settings::list_uncommitted_settings()? } else { Vec::new() },
+            savepoints: list_savepoints()?,
+            cursors,
+        }
+    })
 }
 
-pub fn restore_start_time(start_time: i64) {
-    // SAFETY: it only reads a variable.
-    if !unsafe { sys::IsTransactionBlock() } {
+/// The gateway has sent `BEGIN`, and sends the savepoints next.
+pub fn restore_transaction(transaction: &RestartableTransaction) {
+    // SAFETY: it only reads variables.
+    if unsafe { !sys::IsTransactionBlock() || sys::FirstSnapshotSet } {
         raise_error(sys::ERROR, ADMIN_SHUTDOWN, "the connection's transaction could not be restarted".to_owned());
     }
-    // SAFETY: it only sets two variables, which `now()` and `statement_timestamp()` read.
-    unsafe { sys::SetParallelStartTimestamps(start_time, start_time) };
+    // SAFETY: `SET TRANSACTION` assigns the same variables before the first snapshot. The function sets the two that `now()`
+    // and `statement_timestamp()` read.
+    unsafe {
+        sys::XactIsoLevel = transaction.isolation_level;
+        sys::XactReadOnly = transaction.is_read_only;
+        sys::XactDeferrable = transaction.is_deferrable;
+        sys::SetParallelStartTimestamps(transaction.start_time, transaction.start_time);
+    }
+    locks::restore_transaction_locks(&transaction.locks);
+    settings::restore_uncommitted_settings(&transaction.settings);
 }

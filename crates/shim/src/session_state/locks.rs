@@ -1,0 +1,106 @@
+//! The table locks of a transaction that continues on another server.
+//!
+//! Only DDL conflicts with them. So the new server delays DDL until the moved transactions have locked their tables
+//! again, and a transaction that arrives later fails if one of its tables has changed.
+
+use std::cell::RefCell;
+use std::ffi::{c_int, c_void};
+
+use branchline_session_protocol::RelationLock;
+
+use super::hash_table::HashTable;
+use super::sys::{self, LOCALLOCKTAG, LOCKTAG};
+use crate::errors::{SERIALIZATION_FAILURE, raise_error};
+use crate::startup::find_server;
+
+static LOCAL_LOCKS: HashTable = HashTable::new(c"LOCALLOCK hash");
+thread_local!(static TRANSFERRED_LOCKS: RefCell<Vec<RelationLock>> = const { RefCell::new(Vec::new()) });
+
+pub fn install_callback() {
+    // SAFETY: the callback ignores its argument.
+    unsafe { sys::RegisterXactCallback(Some(record_changed_relations), std::ptr::null_mut()) };
+}
+
+/// Returns this process's locks with their modes, and `None` for each lock that is not on a relation.
+fn iterate_locks() -> impl Iterator<Item = Option<(RelationLock, c_int)>> {
+    // SAFETY: each entry is live, and starts with a `LOCALLOCKTAG`, which starts with a `LOCKTAG`.
+    LOCAL_LOCKS.list_entries::<LOCALLOCKTAG>().into_iter().map(|entry| unsafe {
+        let database = LOCKTAG::locktag_field1.read_value(entry.cast());
+        let relation = LOCKTAG::locktag_field2.read_value(entry.cast());
+        (LOCKTAG::locktag_type.read_value(entry.cast()) == sys::LOCKTAG_RELATION)
+            .then(|| (RelationLock { database, relation }, LOCALLOCKTAG::mode.read_value(entry)))
+    })
+}
+
+/// Returns `None` if the process has a lock of any other kind.
+pub fn list_share_locks() -> Option<Vec<RelationLock>> {
+    iterate_locks().map(|lock| lock.filter(|(_, mode)| *mode == sys::AccessShareLock).map(|(lock, _)| lock)).collect()
+}
+
+/// No transaction may be open.
+pub fn has_advisory_locks() -> bool {
+    LOCAL_LOCKS.count_entries() > TRANSFERRED_LOCKS.with_borrow(Vec::len)
+}
+
+extern "C" fn record_changed_relations(event: sys::XactEvent, _: *mut c_void) {
+    // SAFETY: it is a plain variable of this process.
+    if unsafe { sys::MyXactFlags } & sys::XACT_FLAGS_ACQUIREDACCESSEXCLUSIVELOCK != 0
+        && matches!(event, sys::XACT_EVENT_PRE_COMMIT | sys::XACT_EVENT_PRE_PREPARE)
+        && let Some(server) = find_server()
+    {
+        for (lock, _) in iterate_locks().flatten().filter(|(_, mode)| *mode == sys::AccessExclusiveLock) {
+            server.get_lock_transfers().record_change(lock.relation);
+        }
+    }
+}
+
+/// Runs before each utility `command`, also one in a function.
+pub fn wait_for_transfers(command: &[u8]) {
+    if let Some(transfers) = find_server().map(|server| server.get_lock_transfers())
+        && transfers.has_pending_transfers()
+        && (command == b"LOCK TABLE" || super::transaction::may_have_effects(command))
+        && !matches!(command, b"DISCARD ALL" | b"LISTEN" | b"NOTIFY" | b"SET CONSTRAINTS" | b"UNLISTEN")
+    {
+        transfers.wait_for_transfers();
+    }
+}
+
+fn build_tag(lock: RelationLock) -> [u32; 4] {
+    let mut tag = [lock.database, lock.relation, 0, 0];
+    // SAFETY: the array has the size and the alignment of a `LOCKTAG`.
+    unsafe {
+        LOCKTAG::locktag_type.write_value(tag.as_mut_ptr().cast(), sys::LOCKTAG_RELATION);
+        LOCKTAG::locktag_lockmethodid.write_value(tag.as_mut_ptr().cast(), sys::DEFAULT_LOCKMETHOD);
+    }
+    tag
+}
+
+fn acquire_locks(locks: &[RelationLock], is_for_session: bool) {
+    for &lock in locks {
+        // SAFETY: a transaction is open, and the function copies the tag.
+        let result =
+            unsafe { sys::LockAcquire(build_tag(lock).as_ptr().cast(), sys::AccessShareLock, is_for_session, false) };
+        let was_held = result != sys::LOCKACQUIRE_OK;
+        if !was_held && find_server().is_some_and(|server| server.get_lock_transfers().may_have_changed(lock.relation))
+        {
+            let message =
+                format!("the relation with OID {} was changed after the open transaction read it", lock.relation);
+            raise_error(sys::ERROR, SERIALIZATION_FAILURE, message);
+        }
+    }
+}
+
+pub fn restore_transaction_locks(locks: &[RelationLock]) {
+    acquire_locks(locks, false);
+}
+
+pub fn replace_transferred_locks(locks: &[RelationLock], is_awaited: bool) {
+    acquire_locks(locks, true);
+    for lock in TRANSFERRED_LOCKS.replace(locks.to_vec()) {
+        // SAFETY: the previous call has acquired the lock.
+        unsafe { sys::LockRelease(build_tag(lock).as_ptr().cast(), sys::AccessShareLock, true) };
+    }
+    if let Some(server) = find_server().filter(|_| is_awaited) {
+        server.get_lock_transfers().complete_transfer();
+    }
+}
