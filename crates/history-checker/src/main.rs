@@ -58,6 +58,9 @@ enum Command {
         /// CA certificate of the controllers, which is passed to the branchline executable
         #[arg(long, value_name = "FILE")]
         ca_file: Option<PathBuf>,
+        /// Longest time from the end of one swap to the start of the next
+        #[arg(long, default_value = "15s", value_parser = parse_duration, value_name = "DURATION")]
+        max_swap_interval: Duration,
     },
     /// Check an existing record
     Check,
@@ -139,11 +142,11 @@ async fn main() -> Result<ExitCode> {
             )
             .await?;
         }
-        Command::External { run, api, token_file, ca_file } => {
+        Command::External { run, api, token_file, ca_file, max_swap_interval } => {
             let mut cluster_arguments = vec!["--api".into(), api.into(), "--token-file".into(), token_file.into()];
             cluster_arguments.extend(ca_file.into_iter().flat_map(|path| ["--ca-file".into(), path.into()]));
             let command_line = CommandLine { program: run.program.clone(), cluster_arguments };
-            record_history(build_options(run, command_line), Faults::External).await?;
+            record_history(build_options(run, command_line), Faults::External { max_swap_interval }).await?;
         }
         Command::Check => {}
     }

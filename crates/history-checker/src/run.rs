@@ -55,7 +55,7 @@ pub struct RunOptions {
 
 pub enum Faults {
     /// Something else injects faults, and ends them before the run's duration is over.
-    External,
+    External { max_swap_interval: Duration },
     /// Each kind is injected at least once, even if that takes longer than the run's duration.
     Injected { nodes: Box<Nodes>, kinds: Vec<FaultKind>, swap_steps: Vec<SwapStep> },
 }
@@ -108,7 +108,10 @@ pub async fn record_history(options: RunOptions, faults: Faults) -> Result<()> {
         let _stop_guard = clients.stop.drop_guard_ref();
         clients.wait_for_new_commit("before the first fault").await;
         match faults {
-            Faults::External => _ = tokio::time::timeout(options.duration, clients.run_swap_client(fault_random)).await,
+            Faults::External { max_swap_interval } => {
+                _ = tokio::time::timeout(options.duration, clients.run_swap_client(max_swap_interval, fault_random))
+                    .await
+            }
             Faults::Injected { ref nodes, ref kinds, ref swap_steps } => {
                 Injector {
                     clients: &clients,

@@ -70,8 +70,8 @@ impl Clients {
         result.map(drop)
     }
 
-    pub async fn run_swap_client(&self, mut random: StdRng) {
-        while self.sleep_randomly(&mut random, 0..15_000).await {
+    pub async fn run_swap_client(&self, max_interval: Duration, mut random: StdRng) {
+        while self.sleep_randomly(&mut random, 0..max_interval.as_millis().max(1) as u64).await {
             let _route_guard = if random.random_bool(0.5) { Some(self.move_readers_to_main().await) } else { None };
             self.attempt_swap(&[]).await;
         }
