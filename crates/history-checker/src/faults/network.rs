@@ -58,6 +58,8 @@ impl Network {
             "partitions change the routing rules: run the cluster and the checker in a new namespace (`unshare --net`)"
         );
         fs::write("/proc/sys/net/ipv4/ip_forward", "1")?;
+        // A new namespace inherits the host's value, and the nodes resolve addresses that are on `lo`.
+        fs::write("/proc/sys/net/ipv4/conf/all/arp_ignore", "0")?;
         // The rules of a partition must come before the one that delivers to local addresses.
         run_ip(None, "rule add priority 1000 table local").await?;
         run_ip(None, "rule delete priority 0").await?;
