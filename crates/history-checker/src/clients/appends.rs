@@ -18,7 +18,7 @@ const MOVE_TIMEOUT_MILLIS: u64 = 500;
 /// `serialization_failure` and `read_only_sql_transaction`: the transaction was rolled back.
 const ROLLBACK_CODES: [&str; 2] = ["40001", "25006"];
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Debug)]
 pub(crate) enum AppendStyle {
     Autocommit,
     /// BEGIN, INSERT and COMMIT in one query.

@@ -17,7 +17,7 @@ const READ_LAST_IDS: &str = "SELECT transaction_id FROM hot_rows ORDER BY id";
 const UNIQUE_VIOLATION_CODE: &str = "23505";
 const INVALID_TEXT_CODE: &str = "22P02";
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Debug)]
 pub(crate) enum UpdateStyle {
     Autocommit,
     /// BEGIN, the update and COMMIT are separate queries, sent without waiting for replies.

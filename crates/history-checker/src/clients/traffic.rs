@@ -17,7 +17,7 @@ use crate::history::{
 /// A connection ends after one in this many requests, so that new connections are checked along with old ones.
 const MEAN_REQUESTS_PER_CONNECTION: u32 = 2000;
 
-#[derive(Clone)]
+#[derive(Clone, Debug)]
 pub(crate) enum Workload {
     Writes,
     /// `synchronous_commit=off` must not weaken durability.
@@ -43,7 +43,7 @@ impl Clients {
     pub async fn run_gateway_client(&self, uri: &str, workload: Workload, mut random: StdRng) {
         while self.sleep_randomly(&mut random, 20..100).await {
             if let Err(error) = self.run_gateway_session(uri, &workload, &mut random).await {
-                self.recorder.record_failure("gateway session", error);
+                self.recorder.record_failure(&format!("gateway session of {workload:?}"), error);
             }
         }
     }
