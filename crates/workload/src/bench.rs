@@ -3,6 +3,7 @@
 use std::fmt::{self, Display};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
+use std::sync::OnceLock;
 use std::time::{Duration, Instant};
 
 use branchline_types::{Error, Result, ResultExt, Timestamp, parse_duration, parse_size};
@@ -10,7 +11,9 @@ use indicatif::ProgressBar;
 use serde::Serialize;
 use serde_json::json;
 
+use crate::correct_read::CorrectReadProbe;
 use crate::orders::Dataset;
+use crate::statistics::{format_full_speed, format_seconds, summarize_seconds};
 use crate::stock_peer::{StockArguments, StockPeer};
 use crate::timeline::{RepetitionReport, build_repetition_reports, format_timeline};
 use crate::{
@@ -68,10 +71,11 @@ pub enum BenchCommand {
     },
     /// Report the worst second and the longest pause of another load generator's run.
     Summarize {
-        /// Each line is the time of one completion, and optionally its scheduled start, in seconds.
+        /// Each line is the time of one completion, and optionally its scheduled and its actual start, in seconds.
         #[arg(long, value_name = "FILE")]
         times_file: PathBuf,
-        /// Each line is a window's name, start and end.
+        /// Each line is a window's name, start and end. If the end of an event follows, the window also gets its time to
+        /// full speed, with the previous line as the control.
         #[arg(long, value_name = "FILE")]
         windows_file: PathBuf,
         /// Offered transactions per second. With 0, each window is compared with its own mean.
@@ -105,12 +109,21 @@ pub struct RunArguments {
     /// Shell command that runs under load, such as a swap or a restore.
     #[arg(long, value_name = "COMMAND")]
     event: Option<String>,
+    /// Start the event at this time, in RFC 3339, to match a fault that another machine causes. It replaces --warmup.
+    #[arg(long, value_name = "TIME", requires = "event", conflicts_with_all = ["warmup", "repeat"])]
+    event_time: Option<Timestamp>,
     /// Run the event this many times, and report each of them too.
     #[arg(long, default_value_t = 1, requires = "event", value_parser = clap::value_parser!(u32).range(1..))]
     event_count: u32,
     /// Time between two events.
     #[arg(long, default_value = "10s", requires = "event", value_parser = parse_duration)]
     event_gap: Duration,
+    /// Time the first correct read: a query on --read-uri that returns false until the event has undone a mistake.
+    #[arg(long, value_name = "SQL", requires = "event", conflicts_with = "event_count")]
+    correct_read_query: Option<String>,
+    /// Also report the count and the p99 of each second from the event's start.
+    #[arg(long, requires = "event")]
+    each_second: bool,
     /// Number of runs on each server.
     #[arg(long, default_value_t = 1)]
     repeat: u32,
@@ -143,7 +156,10 @@ struct WindowReport {
 struct EventReport {
     started_at: Timestamp,
     duration_seconds: f64,
+    first_correct_read_seconds: Option<f64>,
     time_to_full_speed_seconds: Option<f64>,
+    /// Until the writes hold 90% of the control's rate, at any latency.
+    time_to_full_write_rate_seconds: Option<f64>,
     /// The first `FULL_SPEED_DURATION` at full speed.
     full_speed_reads: Option<Summary>,
     /// From the event's start to the end of the run.
@@ -153,6 +169,9 @@ struct EventReport {
     after: WindowReport,
     /// Empty unless the event ran several times.
     repetitions: Vec<RepetitionReport>,
+    /// Both are empty without `--each-second`.
+    write_seconds: Vec<Summary>,
+    read_seconds: Vec<Summary>,
 }
 
 #[derive(Serialize)]
@@ -192,14 +211,20 @@ impl Display for RunReport {
             for (number, repetition) in (1..).zip(&event.repetitions) {
                 writeln!(formatter, "  event {number:2}: {repetition}")?;
             }
-            match event.time_to_full_speed_seconds.zip(event.full_speed_reads) {
-                Some((seconds, reads)) => {
-                    writeln!(formatter, "  reads were at full speed {seconds:.2} s after its start: {reads}")?
+            for (name, seconds) in [("writes", &event.write_seconds), ("reads", &event.read_seconds)] {
+                if seconds.iter().any(|second| second.count > 0) {
+                    writeln!(formatter, "  {name} in {}", format_seconds(seconds))?;
                 }
-                None if event.window.reads.is_some() => {
-                    writeln!(formatter, "  reads did not hold full speed for {FULL_SPEED_DURATION:?}")?
-                }
-                None => {}
+            }
+            if let Some(seconds) = event.first_correct_read_seconds {
+                writeln!(formatter, "  the first correct read came {seconds:.2} s after its start")?;
+            }
+            if let Some(seconds) = event.time_to_full_write_rate_seconds {
+                writeln!(formatter, "  writes held 90% of their rate from {seconds:.2} s after its start")?;
+            }
+            if event.window.reads.is_some() {
+                let reads = event.full_speed_reads.map(|reads| format!(": {reads}")).unwrap_or_default();
+                writeln!(formatter, "  reads {}{reads}", format_full_speed(event.time_to_full_speed_seconds))?;
             }
         }
         self.first_failure.iter().try_for_each(|message| writeln!(formatter, "  first failure: {message}"))?;
@@ -319,18 +344,46 @@ async fn run_event(command: &str) -> Result<Range<Timestamp>> {
     status.success().then(|| started_at..Timestamp::now()).ok_or_else(build_error)
 }
 
+/// Returns the event's time, and that of the first correct read.
+async fn run_probed_event(
+    command: &str,
+    probe: Option<&CorrectReadProbe>,
+) -> Result<(Range<Timestamp>, Option<Timestamp>)> {
+    let event_end = OnceLock::new();
+    let run_command = async { run_event(command).await.inspect(|_| *event_end.get_or_init(|| ())) };
+    let wait_for_read = async {
+        let Some(probe) = probe else { return Ok(None) };
+        probe.wait_for_correct_read(|| event_end.get().is_some()).await.map(Some)
+    };
+    tokio::try_join!(run_command, wait_for_read)
+}
+
 async fn run_once(arguments: &RunArguments, baseline_uri: Option<&str>) -> Result<RunReport> {
     let write_uri = baseline_uri.unwrap_or(&arguments.server.uri);
     let read_uri = baseline_uri.or(arguments.read_uri.as_deref()).unwrap_or(write_uri);
+    let probe = match arguments.correct_read_query.as_deref().filter(|_| baseline_uri.is_none()) {
+        Some(query) => Some(CorrectReadProbe::connect(read_uri, query).await?),
+        None => None,
+    };
     let traffic = Traffic::start(write_uri, read_uri, &arguments.traffic).await?;
-    tokio::time::sleep(arguments.warmup).await;
+    let earliest_event_time = Timestamp::now() + arguments.duration;
+    let warmup = match arguments.event_time.filter(|_| baseline_uri.is_none()) {
+        Some(time) if time < earliest_event_time => {
+            return Err(Error::invalid_input(format!("--event-time {time} precedes the control's end")));
+        }
+        time => time.map_or(arguments.warmup, |time| time.get_duration_since(earliest_event_time)),
+    };
+    tokio::time::sleep(warmup).await;
     let control_start = Timestamp::now();
     tokio::time::sleep(arguments.duration).await;
     let control = control_start..Timestamp::now();
     let mut events = Vec::new();
+    let mut first_correct_read = None;
     if let Some(command) = arguments.event.as_deref().filter(|_| baseline_uri.is_none()) {
         for remaining_count in (0..arguments.event_count).rev() {
-            events.push(run_event(command).await?);
+            let (event, read_time) = run_probed_event(command, probe.as_ref()).await?;
+            first_correct_read = read_time.map(|time| time.get_duration_since(event.start));
+            events.push(event);
             tokio::time::sleep(if remaining_count > 0 { arguments.event_gap } else { arguments.duration }).await;
         }
     }
@@ -345,8 +398,14 @@ async fn run_once(arguments: &RunArguments, baseline_uri: Option<&str>) -> Resul
     history.check_answers()?;
     let build_event_report = |event: Range<Timestamp>| {
         let time_to_full_speed = history.measure_time_to_full_speed(control.clone(), event.clone());
+        let time_to_full_write_rate = history.measure_time_to_full_write_rate(control.clone(), event.clone());
+        let listed_seconds = event.start..if arguments.each_second { history.stopped_at } else { event.start };
         EventReport {
             started_at: event.start,
+            first_correct_read_seconds: first_correct_read.map(|time| time.as_secs_f64()),
+            time_to_full_write_rate_seconds: time_to_full_write_rate.map(|time| time.as_secs_f64()),
+            write_seconds: summarize_seconds(&history.list_commits(), listed_seconds.clone()),
+            read_seconds: summarize_seconds(&history.reads, listed_seconds),
             duration_seconds: event.end.get_duration_since(event.start).as_secs_f64(),
             window: WindowReport::new(&history, event.start..history.stopped_at),
             after: WindowReport::new(&history, event.end..history.stopped_at),

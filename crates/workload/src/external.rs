@@ -8,7 +8,10 @@ use std::time::Duration;
 use branchline_types::{Error, Result, ResultExt, Timestamp};
 use serde::Serialize;
 
-use crate::statistics::{find_indexes, list_sliding_seconds, summarize_samples};
+use crate::statistics::{
+    find_full_speed, find_indexes, format_full_speed, format_seconds, list_sliding_seconds, summarize_samples,
+    summarize_seconds,
+};
 use crate::{ReadRecord, Summary};
 
 /// Only differences between these times matter, so their epoch is arbitrary.
@@ -18,10 +21,31 @@ fn parse_seconds(text: &str) -> Result<Timestamp> {
     Ok(Timestamp((seconds * 1e6).round() as i64))
 }
 
-fn parse_lines<T>(path: &Path, parse_line: impl Fn(&str) -> Result<T>) -> Result<Vec<T>> {
+fn parse_lines<T>(path: &Path, parse_line: impl FnMut(&str) -> Result<T>) -> Result<Vec<T>> {
     let text = std::fs::read_to_string(path).add_context(|| path.display())?;
     let lines = text.lines().filter(|line| !line.trim().is_empty());
     lines.map(parse_line).collect::<Result<_>>().add_context(|| path.display())
+}
+
+#[derive(Serialize)]
+struct Recovery {
+    control_p99_ms: f64,
+    time_to_full_speed_seconds: Option<f64>,
+    seconds: Vec<Summary>,
+}
+
+impl Recovery {
+    fn measure(samples: &[ReadRecord], control: &Summary, window: Range<Timestamp>, event_end: Timestamp) -> Self {
+        // These limits bound the work for a window that is far longer than the run.
+        let first_time = samples.first().map_or(window.end, |sample| sample.finished_at);
+        let last_time = samples.last().map_or(window.start, |sample| sample.finished_at).min(window.end);
+        let full_speed_time = find_full_speed(samples, control, event_end.max(first_time)..last_time);
+        Self {
+            control_p99_ms: control.p99_ms,
+            time_to_full_speed_seconds: full_speed_time.map(|time| time.get_duration_since(window.start).as_secs_f64()),
+            seconds: summarize_seconds(samples, window.start.max(first_time)..last_time),
+        }
+    }
 }
 
 #[derive(Serialize)]
@@ -31,13 +55,20 @@ pub struct ExternalSummary {
     /// The worst second relative to the transactions that were due in it, if their scheduled times are known. With random
     /// arrivals, `worst_second_ratio` mostly measures the load generator: at 600 a second it is near 90% without any event.
     worst_arrival_ratio: Option<f64>,
+    /// Present if the window has the end of an event.
+    #[serde(flatten)]
+    recovery: Option<Recovery>,
 }
 
 impl Display for ExternalSummary {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(formatter, "{}", self.summary.format_throughput())?;
         let write_ratio = |ratio| write!(formatter, ", worst second {:.1}% of its arrivals", 100.0 * ratio);
-        self.worst_arrival_ratio.iter().try_for_each(write_ratio)
+        self.worst_arrival_ratio.iter().try_for_each(write_ratio)?;
+        self.recovery.iter().try_for_each(|Recovery { control_p99_ms, time_to_full_speed_seconds, seconds }| {
+            let (seconds, full_speed) = (format_seconds(seconds), format_full_speed(*time_to_full_speed_seconds));
+            write!(formatter, "\n  {seconds}\n  the clients {full_speed}; the control's p99 is {control_p99_ms:.2} ms")
+        })
     }
 }
 
@@ -62,28 +93,47 @@ pub fn summarize_windows(
     offered_rate: u32,
 ) -> Result<Vec<(String, ExternalSummary)>> {
     let times = parse_lines(times_file, |line| match line.split_whitespace().collect::<Vec<_>>()[..] {
-        [commit] => Ok((parse_seconds(commit)?, None)),
-        [commit, scheduled] => Ok((parse_seconds(commit)?, Some(parse_seconds(scheduled)?))),
-        _ => Err(Error::invalid_input(format!("{line:?} is not COMMIT_TIME [SCHEDULED_TIME]"))),
+        [commit] => Ok((parse_seconds(commit)?, None, None)),
+        [commit, scheduled] => Ok((parse_seconds(commit)?, Some(parse_seconds(scheduled)?), None)),
+        [commit, scheduled, sent] => {
+            Ok((parse_seconds(commit)?, Some(parse_seconds(scheduled)?), Some(parse_seconds(sent)?)))
+        }
+        _ => Err(Error::invalid_input(format!("{line:?} is not COMMIT_TIME [SCHEDULED_TIME [SEND_TIME]]"))),
     })?;
-    let build_sample = |&(time, _): &(_, _)| ReadRecord { scheduled_at: time, sent_at: time, finished_at: time };
+    let build_sample = |&(time, _, sent_at): &(_, _, Option<_>)| {
+        let sent_at = sent_at.unwrap_or(time);
+        ReadRecord { scheduled_at: sent_at, sent_at, finished_at: time }
+    };
     let mut samples: Vec<_> = times.iter().map(build_sample).collect();
     samples.sort_unstable_by_key(|sample| sample.finished_at);
     let (mut scheduled_times, mut latencies): (Vec<_>, Vec<_>) = times
         .iter()
-        .filter_map(|(commit, scheduled)| scheduled.map(|scheduled| (scheduled, commit.get_duration_since(scheduled))))
+        .filter_map(|(commit, scheduled, _)| {
+            scheduled.map(|scheduled| (scheduled, commit.get_duration_since(scheduled)))
+        })
         .unzip();
     scheduled_times.sort_unstable();
     latencies.sort_unstable();
     let median_latency = latencies.get(latencies.len() / 2).copied().unwrap_or_default();
-    parse_lines(windows_file, |line| match line.split_whitespace().collect::<Vec<_>>()[..] {
-        [name, start, end] => {
-            let window = parse_seconds(start)?..parse_seconds(end)?;
-            let summary = summarize_samples(&samples, window.clone(), offered_rate);
-            let worst_arrival_ratio = measure_worst_arrival_ratio(&samples, &scheduled_times, median_latency, window);
-            Ok((name.to_owned(), ExternalSummary { summary, worst_arrival_ratio }))
-        }
-        _ => Err(Error::invalid_input(format!("{line:?} is not NAME START END"))),
+    let mut previous_summary = None;
+    parse_lines(windows_file, |line| {
+        let (name, start, end, event) = match (&line.split_whitespace().collect::<Vec<_>>()[..], previous_summary) {
+            (&[name, start, end], _) => (name, start, end, None),
+            (&[name, start, end, event_end], Some(control)) => {
+                (name, start, end, Some((control, parse_seconds(event_end)?)))
+            }
+            _ => {
+                return Err(Error::invalid_input(format!(
+                    "{line:?} is neither NAME START END, nor NAME START END EVENT_END after another window"
+                )));
+            }
+        };
+        let window = parse_seconds(start)?..parse_seconds(end)?;
+        let summary = *previous_summary.insert(summarize_samples(&samples, window.clone(), offered_rate));
+        let recovery =
+            event.map(|(control, event_end)| Recovery::measure(&samples, &control, window.clone(), event_end));
+        let worst_arrival_ratio = measure_worst_arrival_ratio(&samples, &scheduled_times, median_latency, window);
+        Ok((name.to_owned(), ExternalSummary { summary, worst_arrival_ratio, recovery }))
     })
 }
 
@@ -118,5 +168,21 @@ mod tests {
         }));
         let ratios = summaries.map(|window| (window.summary.worst_second_ratio, window.worst_arrival_ratio));
         assert_eq!(ratios, [(0.9, Some(1.0)), (0.95, Some(0.95))]);
+    }
+
+    #[test]
+    fn send_times_give_the_time_to_full_speed_after_an_event() {
+        let directory = tempfile::tempdir().unwrap();
+        let [times_file, windows_file] = ["times", "windows"].map(|name| directory.path().join(name));
+        let format_line = |end: i32| {
+            let start = end - if (3000..6000).contains(&end) { 11 } else { 5 };
+            format!("{end}e-3 {start}e-3 {start}e-3\n")
+        };
+        std::fs::write(&times_file, (5..20_000).map(format_line).collect::<String>()).unwrap();
+        std::fs::write(&windows_file, "control 0 3\nevent 3 20 3.5\n").unwrap();
+        let (_, event) = summarize_windows(&times_file, &windows_file, 1000).unwrap().remove(1);
+        assert_eq!(event.recovery.unwrap().time_to_full_speed_seconds, Some(2.99));
+        std::fs::write(&windows_file, "event 3 20 3.5\n").unwrap();
+        assert!(summarize_windows(&times_file, &windows_file, 1000).is_err());
     }
 }

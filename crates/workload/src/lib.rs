@@ -19,6 +19,7 @@
 mod bench;
 mod clients;
 mod connection;
+mod correct_read;
 mod external;
 mod history;
 mod load;

@@ -151,16 +151,22 @@ impl Order {
 /// The size of a loaded database, which determines all of its keys.
 #[derive(Clone, Copy)]
 pub struct Dataset {
-    loaded_orders: SkewedKeys,
+    loaded_order_count: i64,
+    read_orders: SkewedKeys,
     items: SkewedKeys,
     customers: SkewedKeys,
 }
 
 impl Dataset {
     fn from_order_count(order_count: i64) -> Self {
-        let [loaded_orders, items, customers] =
+        let [read_orders, items, customers] =
             [1, ORDERS_PER_ITEM, ORDERS_PER_CUSTOMER].map(|divisor| SkewedKeys::new(order_count / divisor));
-        Self { loaded_orders, items, customers }
+        Self { loaded_order_count: order_count, read_orders, items, customers }
+    }
+
+    /// Restricts `select_loaded_order_id` to the orders of a database of `size_bytes`.
+    pub fn limit_reads(self, size_bytes: u64) -> Self {
+        Self { read_orders: Self::from_size(size_bytes.min(self.get_size_bytes())).read_orders, ..self }
     }
 
     pub fn from_size(size_bytes: u64) -> Self {
@@ -175,11 +181,11 @@ impl Dataset {
     }
 
     pub fn get_loaded_order_count(&self) -> i64 {
-        self.loaded_orders.count
+        self.loaded_order_count
     }
 
     pub fn get_size_bytes(&self) -> u64 {
-        self.loaded_orders.count as u64 * BYTES_PER_ORDER
+        self.loaded_order_count as u64 * BYTES_PER_ORDER
     }
 
     pub fn get_item_count(&self) -> i64 {
@@ -187,7 +193,7 @@ impl Dataset {
     }
 
     pub fn select_loaded_order_id(&self) -> i64 {
-        self.loaded_orders.select_key(rand::random())
+        self.read_orders.select_key(rand::random())
     }
 
     pub fn build_order(&self, id: i64) -> Order {

@@ -106,54 +106,98 @@ pub(crate) fn summarize_samples(samples: &[ReadRecord], window: Range<Timestamp>
     }
 }
 
+/// Summarizes each whole second of `window`.
+pub(crate) fn summarize_seconds(samples: &[ReadRecord], window: Range<Timestamp>) -> Vec<Summary> {
+    let starts = std::iter::successors(Some(window.start), |start| Some(*start + SECOND));
+    let seconds = starts.map(|start| start..start + SECOND).take_while(|second| second.end <= window.end);
+    seconds.map(|second| summarize_samples(samples, second, 0)).collect()
+}
+
+pub(crate) fn format_seconds(seconds: &[Summary]) -> String {
+    let cells: Vec<_> = seconds.iter().map(|second| format!("{}/{:.0}", second.count, second.p99_ms)).collect();
+    format!("each second, count/p99 in ms: {}", cells.join(" "))
+}
+
+pub(crate) fn format_full_speed(seconds: Option<f64>) -> String {
+    match seconds {
+        Some(seconds) => format!("were at full speed {seconds:.2} s after its start"),
+        None => format!("did not hold full speed for {FULL_SPEED_DURATION:?}"),
+    }
+}
+
+/// Returns the first instant of `window` from which `samples` hold full speed for `FULL_SPEED_DURATION` inside it. Every
+/// sliding second of that period has 90% of the rate of `baseline`. Both its first second and the whole period have at
+/// most twice the p99 of `baseline`.
+pub(crate) fn find_full_speed(
+    samples: &[ReadRecord],
+    baseline: &Summary,
+    window: Range<Timestamp>,
+) -> Option<Timestamp> {
+    let mut slow_counts = vec![0];
+    for sample in samples {
+        let is_slow =
+            measure_milliseconds(sample.sent_at, sample.finished_at) > FULL_SPEED_P99_FACTOR * baseline.p99_ms;
+        slow_counts.push(slow_counts[slow_counts.len() - 1] + usize::from(is_slow));
+    }
+    let has_low_latency = |window: Range<Timestamp>| {
+        let indexes = find_indexes(samples, &window);
+        (slow_counts[indexes.end] - slow_counts[indexes.start]) * 100 <= indexes.len()
+    };
+    let mut start = window.start;
+    // Every second that begins from `start` until before this time has the full rate.
+    let mut unchecked_time = start;
+    while baseline.count > 0 && start + FULL_SPEED_DURATION <= window.end {
+        if unchecked_time + SECOND <= start + FULL_SPEED_DURATION {
+            let count = find_indexes(samples, &(unchecked_time..unchecked_time + SECOND)).len();
+            unchecked_time = unchecked_time + FULL_SPEED_RESOLUTION;
+            if (count as f64) < FULL_SPEED_RATE_SHARE * baseline.rate {
+                start = unchecked_time;
+            }
+        } else if has_low_latency(start..start + SECOND) && has_low_latency(start..start + FULL_SPEED_DURATION) {
+            return Some(start);
+        } else {
+            start = start + FULL_SPEED_RESOLUTION;
+        }
+    }
+    None
+}
+
 impl History {
-    /// Summarizes the acknowledged commits. A window without an event is the control for one with it.
-    pub fn summarize_writes(&self, window: Range<Timestamp>) -> Summary {
+    pub(crate) fn list_commits(&self) -> Vec<ReadRecord> {
         let commits = self.writes.iter().filter(|write| write.outcome == Outcome::Committed);
         let samples = commits.map(|write| ReadRecord {
             scheduled_at: write.scheduled_at,
             sent_at: write.commit_sent_at,
             finished_at: write.finished_at,
         });
-        summarize_samples(&samples.collect::<Vec<_>>(), window, self.config.write_rate)
+        samples.collect()
+    }
+
+    /// Summarizes the acknowledged commits. A window without an event is the control for one with it.
+    pub fn summarize_writes(&self, window: Range<Timestamp>) -> Summary {
+        summarize_samples(&self.list_commits(), window, self.config.write_rate)
     }
 
     pub fn summarize_reads(&self, window: Range<Timestamp>) -> Summary {
         summarize_samples(&self.reads, window, self.config.read_rate)
     }
 
-    /// Returns the time from `event.start` to the first instant from `event.end` on from which reads hold full speed for
-    /// `FULL_SPEED_DURATION`, or `None` if they never do. Every sliding second of that period has 90% of the `baseline`
-    /// window's rate. Both its first second and the whole period have at most twice the baseline's p99.
+    /// Returns the time from `event.start` to the first instant from `event.end` on from which reads hold full speed, as
+    /// `find_full_speed` defines it, or `None` if they never do.
     pub fn measure_time_to_full_speed(&self, baseline: Range<Timestamp>, event: Range<Timestamp>) -> Option<Duration> {
-        let baseline = Some(self.summarize_reads(baseline)).filter(|baseline| baseline.count > 0)?;
-        let mut slow_counts = vec![0];
-        for read in &self.reads {
-            let is_slow =
-                measure_milliseconds(read.sent_at, read.finished_at) > FULL_SPEED_P99_FACTOR * baseline.p99_ms;
-            slow_counts.push(slow_counts[slow_counts.len() - 1] + usize::from(is_slow));
-        }
-        let has_low_latency = |window: Range<Timestamp>| {
-            let indexes = find_indexes(&self.reads, &window);
-            (slow_counts[indexes.end] - slow_counts[indexes.start]) * 100 <= indexes.len()
-        };
-        let mut start = event.end;
-        // Every second that begins from `start` until before this time has the full rate.
-        let mut unchecked_time = start;
-        while start + FULL_SPEED_DURATION <= self.stopped_at {
-            if unchecked_time + SECOND <= start + FULL_SPEED_DURATION {
-                let read_count = find_indexes(&self.reads, &(unchecked_time..unchecked_time + SECOND)).len();
-                unchecked_time = unchecked_time + FULL_SPEED_RESOLUTION;
-                if (read_count as f64) < FULL_SPEED_RATE_SHARE * baseline.rate {
-                    start = unchecked_time;
-                }
-            } else if has_low_latency(start..start + SECOND) && has_low_latency(start..start + FULL_SPEED_DURATION) {
-                return Some(start.get_duration_since(event.start));
-            } else {
-                start = start + FULL_SPEED_RESOLUTION;
-            }
-        }
-        None
+        let time = find_full_speed(&self.reads, &self.summarize_reads(baseline), event.end..self.stopped_at)?;
+        Some(time.get_duration_since(event.start))
+    }
+
+    /// Like `measure_time_to_full_speed`, for writes and without a limit on their latency.
+    pub(crate) fn measure_time_to_full_write_rate(
+        &self,
+        baseline: Range<Timestamp>,
+        event: Range<Timestamp>,
+    ) -> Option<Duration> {
+        let baseline = Summary { p99_ms: f64::INFINITY, ..self.summarize_writes(baseline) };
+        let time = find_full_speed(&self.list_commits(), &baseline, event.end..self.stopped_at)?;
+        Some(time.get_duration_since(event.start))
     }
 }
 

@@ -7,7 +7,7 @@ use std::sync::{Arc, OnceLock};
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
-use branchline_types::{Error, Result, Timestamp};
+use branchline_types::{Error, Result, Timestamp, parse_size};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
@@ -48,6 +48,10 @@ pub struct TrafficConfig {
     /// Connections that read.
     #[arg(long = "readers", default_value_t = 0)]
     pub reader_count: usize,
+    /// Read only the orders that a load of this size has, which bounds the hot set. The default is all loaded orders.
+    #[arg(long = "read-size", value_name = "SIZE", value_parser = parse_size)]
+    #[serde(skip)]
+    pub read_bytes: Option<u64>,
     /// Make every second read require the latest acknowledged order. Use it only while readers and writers are on one
     /// branch.
     #[arg(long)]
@@ -63,6 +67,7 @@ impl Default for TrafficConfig {
             long_writer_count: 0,
             read_rate: 0,
             reader_count: 0,
+            read_bytes: None,
             check_freshness: false,
         }
     }
@@ -146,7 +151,7 @@ impl Traffic {
         let client_count = all_writer_count + config.reader_count;
         let shared = Arc::new(SharedState {
             config: config.clone(),
-            dataset: Dataset::read_from(&client).await?,
+            dataset: Dataset::read_from(&client).await?.limit_reads(config.read_bytes.unwrap_or(u64::MAX)),
             write_schedule: Schedule { rate: config.write_rate, next_index: AtomicU64::new(0) },
             read_schedule: Schedule { rate: config.read_rate, next_index: AtomicU64::new(0) },
             counters: SharedCounters::default(),

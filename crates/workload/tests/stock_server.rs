@@ -23,8 +23,16 @@ fn parse_command(arguments: &[&str]) -> Result<BenchCommand, clap::Error> {
 async fn start_traffic(server: &StockServer, mode: ClientMode) -> Traffic {
     let (write_rate, read_rate, check_freshness) = (1000, 1000, true);
     let (writer_count, long_writer_count, reader_count) = (4, 1, 2);
-    let config =
-        TrafficConfig { write_rate, writer_count, mode, long_writer_count, read_rate, reader_count, check_freshness };
+    let config = TrafficConfig {
+        write_rate,
+        writer_count,
+        mode,
+        long_writer_count,
+        read_rate,
+        reader_count,
+        check_freshness,
+        read_bytes: None,
+    };
     Traffic::start(&server.get_uri(), &server.get_uri(), &config).await.unwrap()
 }
 
@@ -170,4 +178,21 @@ async fn stock_peer_has_two_quorum_standbys_and_reports_a_failed_command() {
     check_standbys("--stock-standbys=2").await.unwrap();
     let error = check_standbys("--stock-standbys=0").await.unwrap_err();
     assert!(error.message.contains("sh failed with exit status: 1"), "{error}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn correct_read_query_must_change_from_false_to_true_during_the_event() {
+    let server = start_loaded_server().await;
+    let directory = tempfile::tempdir().unwrap();
+    fs::set_permissions(directory.path(), Permissions::from_mode(0o755)).unwrap();
+    let (uri, marker) = (server.get_uri(), directory.path().join("marker").display().to_string());
+    let query = format!("--correct-read-query=SELECT pg_read_file('{marker}', true) IS NOT NULL");
+    let run_with_event = async |event: &str| {
+        let traffic = ["--writers=0", "--readers=1", "--read-size=1MB", "--warmup=0s", "--duration=50ms"];
+        let arguments = [&["run", "--uri", &uri, "--no-verify", &query, "--event", event][..], &traffic].concat();
+        run_bench(parse_command(&arguments).unwrap(), true).await.map_err(|error| error.kind)
+    };
+    assert_eq!(run_with_event("true").await, Err(ErrorKind::Corruption));
+    assert_eq!(run_with_event(&format!("touch {marker}")).await, Ok(()));
+    assert_eq!(run_with_event("true").await, Err(ErrorKind::InvalidInput));
 }
