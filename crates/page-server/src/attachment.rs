@@ -7,15 +7,17 @@ use std::time::Duration;
 use branchline_metadata::records::ShardMapRecord;
 use branchline_metadata::{Change, Revision, Versioned};
 use branchline_node::NodeContext;
-use branchline_types::{DatabaseId, Error, ErrorKind, Result};
+use branchline_types::{BranchId, DatabaseId, Error, ErrorKind, Lsn, Result};
 use futures::{StreamExt, TryStreamExt};
 use tokio::sync::watch;
 
 use crate::Node;
-use crate::shard::AttachedShard;
+use crate::shard::{AttachedShard, ShardRole};
 
 const MAX_CONCURRENT_MAP_UPDATES: usize = 32;
 const WATCH_TIMEOUT: Duration = Duration::from_secs(5);
+/// A replica that is current needs one round trip to a log server. After this time, the owner may be faster.
+const REPLICA_WAIT_TIMEOUT: Duration = Duration::from_millis(200);
 
 /// Fences this node's previous process, which may still have an upload or a deletion in progress.
 pub async fn take_new_generations(context: &NodeContext) -> Result<()> {
@@ -90,13 +92,38 @@ impl Attachments {
         })
     }
 
+    /// Like `find_shard`, but it prefers a replica in which `branch` promptly reaches `lsn`.
+    pub async fn find_readable_shard(
+        &self,
+        branch: BranchId,
+        lsn: Lsn,
+        is_selected: impl Fn(&AttachedShard) -> bool,
+    ) -> Result<Arc<AttachedShard>> {
+        let database = branch.get_database();
+        if let Some(replica) = self.node.replicas.list_shards(database).into_iter().find(|shard| is_selected(shard)) {
+            let wait_for_lsn = async { replica.wait_for_lsn(&*replica.follow_lineage(branch).await?, lsn).await };
+            if tokio::time::timeout(REPLICA_WAIT_TIMEOUT, replica.run_while_attached(wait_for_lsn)).await == Ok(Ok(()))
+            {
+                return Ok(replica);
+            }
+        }
+        self.find_shard(database, is_selected).await
+    }
+
+    fn list_shards_and_replicas(&self, database: DatabaseId) -> Vec<Arc<AttachedShard>> {
+        [&self.get_shards(database)[..], &self.node.replicas.list_shards(database)].concat()
+    }
+
     fn apply_map(&self, map: &Versioned<ShardMapRecord>) {
+        let is_current =
+            |replica: &AttachedShard| map.shards.contains(replica.get_record()) || replica.is_promoted_in(map);
+        self.node.replicas.retain_database_shards(map.database, is_current);
         let old_shards = self.get_shards(map.database);
         let own_shards = map.shards.iter().filter(|shard| shard.node == self.node.context.name);
         let shards: Arc<[_]> = own_shards
             .map(|shard| match old_shards.iter().find(|old| old.get_record() == shard) {
                 Some(old) => old.clone(),
-                None => AttachedShard::attach_shard(self.node.clone(), map, shard),
+                None => AttachedShard::attach_shard(self.node.clone(), map, shard, ShardRole::Owner),
             })
             .collect();
         let attached = AttachedDatabase { revision: map.revision, shards };
@@ -105,6 +132,7 @@ impl Attachments {
     }
 
     fn detach_database(&self, database: DatabaseId) {
+        self.node.replicas.retain_database_shards(database, |_| false);
         self.get_shards(database).iter().for_each(|shard| shard.detach_shard());
         self.databases.send_modify(|databases| drop(databases.remove(&database)));
     }
@@ -122,10 +150,12 @@ impl Attachments {
                     Change::Delete(map) => self.detach_database(map.database),
                 },
                 Some(change) = logs.recv() => if let Change::Put(log) = change {
-                    self.get_shards(log.branch.get_database()).iter().for_each(|shard| shard.ensure_ingest(&log));
+                    let shards = self.list_shards_and_replicas(log.branch.get_database());
+                    shards.iter().for_each(|shard| shard.ensure_ingest(&log));
                 },
                 Some(change) = branches.recv() => if let Change::Delete(branch) = change {
-                    self.get_shards(branch.id.get_database()).iter().for_each(|shard| shard.discard_branch(branch.id));
+                    let shards = self.list_shards_and_replicas(branch.id.get_database());
+                    shards.iter().for_each(|shard| shard.discard_branch(branch.id));
                 },
                 else => return,
             }
@@ -137,6 +167,7 @@ struct DetachOnDrop<'a>(&'a Attachments);
 
 impl Drop for DetachOnDrop<'_> {
     fn drop(&mut self) {
+        self.0.node.replicas.retain_shards(|_| false);
         let databases = self.0.databases.send_replace(HashMap::new());
         databases.values().flat_map(|attached| attached.shards.iter()).for_each(|shard| shard.detach_shard());
     }

@@ -9,9 +9,10 @@ use branchline_page_protocol::{DirectoryListing, ShardRoute, ShardRoutes, fetch_
 use branchline_page_store::CleanupEffort;
 use branchline_rpc::RpcRouter;
 use branchline_rpc::calls::page_server::{
-    CleanUpDatabase, EstimateLogicalSize, FlushDatabase, GetIngestStatus, GetLogicalSize, IngestStatus, PreloadShard,
+    CleanUpDatabase, EstimateLogicalSize, FlushDatabase, GetIngestStatus, GetLogicalSize, GetReplicaLsn, IngestStatus,
+    PreloadShard,
 };
-use branchline_types::{BranchId, DatabaseId, Error, ErrorKind, PAGE_SIZE, Result, ShardId};
+use branchline_types::{BranchId, DatabaseId, Error, ErrorKind, Lsn, PAGE_SIZE, Result, ShardId};
 use futures::future::try_join_all;
 
 use crate::attachment::Attachments;
@@ -30,6 +31,7 @@ pub fn build_routes(attachments: Arc<Attachments>) -> Router {
         .add_handler(|attachments, GetLogicalSize { branch }| get_logical_size(attachments, branch))
         .add_handler(|attachments, EstimateLogicalSize { branch }| estimate_logical_size(attachments, branch))
         .add_handler(|attachments, GetIngestStatus { branch }| get_ingest_status(attachments, branch))
+        .add_handler(|attachments, GetReplicaLsn { branch }| get_replica_lsn(attachments, branch))
         .add_handler(|attachments, PreloadShard { database, shard }| {
             preload_foreign_shard(attachments, database, shard)
         })
@@ -80,6 +82,12 @@ async fn get_ingest_status(attachments: Arc<Attachments>, id: BranchId) -> Resul
         })
     }))
     .await
+}
+
+async fn get_replica_lsn(attachments: Arc<Attachments>, id: BranchId) -> Result<Lsn> {
+    let replicas = attachments.node.replicas.list_shards(id.get_database());
+    let branches = replicas.iter().filter_map(|replica| replica.get_open_branch(id));
+    Ok(branches.map(|branch| branch.store.get_last_lsn()).max().unwrap_or_default())
 }
 
 async fn preload_foreign_shard(attachments: Arc<Attachments>, database: DatabaseId, id: ShardId) -> Result<()> {

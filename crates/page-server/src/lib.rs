@@ -21,6 +21,7 @@ mod partial;
 mod preload;
 mod registry;
 mod repair;
+mod replicas;
 mod secondary;
 mod serve;
 mod shard;
@@ -53,6 +54,7 @@ struct Node {
     shard_maps: TableCache<ShardMapRecord>,
     horizons: TableCache<HorizonRecord>,
     reader_pins: TableCache<ReaderPinRecord>,
+    replicas: replicas::Replicas,
     background_read_permits: Semaphore,
     threads: serve::ConnectionThreads,
     metrics: Metrics,
@@ -90,6 +92,7 @@ pub async fn run_service(context: NodeContext, listeners: Listeners, config: Con
         shard_maps,
         horizons,
         reader_pins,
+        replicas: Default::default(),
         background_read_permits: Semaphore::new(serve::MAX_DEFERRED_BACKGROUND_READS),
         threads,
         metrics,

@@ -7,6 +7,7 @@ use prometheus_client::registry::Registry;
 
 pub struct Metrics {
     pub attached_shards: Gauge,
+    pub replica_shards: Gauge,
     pub secondary_bytes: Gauge,
     pub connections: Gauge,
     pub pages_read: Counter,
@@ -33,6 +34,12 @@ impl Metrics {
         }
         Self {
             attached_shards: add_metric(registry, "attached_shards", "Shards that this node serves", Gauge::default()),
+            replica_shards: add_metric(
+                registry,
+                "replica_shards",
+                "Other nodes' shards that this node follows",
+                Gauge::default(),
+            ),
             secondary_bytes: add_metric(
                 registry,
                 "secondary_bytes",

@@ -14,8 +14,10 @@ use crate::shard::AttachedShard;
 
 /// A branch that is still behind after this long has a larger problem than the preload's traffic.
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(3);
+/// The shard's replica on this node answers the reads for at most this long.
+const MAX_REPLICA_OVERLAP: Duration = Duration::from_secs(60);
 
-/// Reads wait for ingest, so the WAL gets the link first.
+/// Reads wait for ingest, so the WAL gets the link first. The shard then takes over from its replica, if it has one.
 pub async fn preload_attached_shard(shard: Arc<AttachedShard>) {
     let (shard, node, database) = (&shard, &shard.node, shard.registry.database);
     let logs = node.log.get_logs().list_records(&database);
@@ -23,8 +25,12 @@ pub async fn preload_attached_shard(shard: Arc<AttachedShard>) {
         let (branch, head) = tokio::try_join!(shard.open_branch(log.branch), node.log.get_head(log.branch))?;
         shard.wait_for_lsn(&branch, head.lsn).await
     });
+    let is_predecessor = |replica: &AttachedShard| replica.get_record().id == shard.get_record().id;
+    let has_replica = node.replicas.list_shards(database).iter().any(|replica| is_predecessor(replica));
+    let timeout = if has_replica { MAX_REPLICA_OVERLAP } else { CATCH_UP_TIMEOUT };
     // Ingest reports its own failures.
-    drop(tokio::time::timeout(CATCH_UP_TIMEOUT, futures::future::join_all(catch_ups)).await);
+    drop(tokio::time::timeout(timeout, futures::future::join_all(catch_ups)).await);
+    node.replicas.retain_database_shards(database, |replica| !is_predecessor(replica));
     preload_shard(node, database, shard.get_record().clone()).await;
 }
 

@@ -15,7 +15,7 @@ use std::time::Duration;
 use branchline_metadata::records::{ArchiveRecord, LogRecord};
 use branchline_types::{BranchId, Error, ErrorKind, Lsn, Result, ResultExt};
 
-use crate::shard::AttachedShard;
+use crate::shard::{AttachedShard, ShardRole};
 
 /// A verification that repairs nothing is not repeated sooner, because it reads every layer. The error then has another
 /// cause, such as a record that redo rejects, or the WAL for a rebuild is gone.
@@ -27,6 +27,9 @@ impl AttachedShard {
     /// Call it with every error that an operation on `branch` returns. It never waits.
     pub fn inspect_error(self: &Arc<Self>, branch: BranchId, error: &Error) {
         let Some(branch) = self.get_open_branch(branch).filter(|_| error.kind == ErrorKind::Corruption) else { return };
+        if self.role == ShardRole::Replica {
+            return self.manifest_change.notify_one();
+        }
         for id in branch.ancestry.iter().map(|fork| fork.branch).chain([branch.id]) {
             if self.verified_branches.lock().insert(id) {
                 tokio::spawn(self.lifetime.clone().run_until_cancelled_owned(self.clone().run_verification(id)));

@@ -1,6 +1,6 @@
 //! Caches the layers of the shards that this node gets if their owners are lost (journal/secondary-locations.md).
 //!
-//! It only fills the disk cache, which is keyed by immutable object. So it needs no ownership, and changes no answer.
+//! The disk cache is keyed by immutable object, so filling it needs no ownership. Running branches also get a replica.
 
 use std::collections::{HashMap, HashSet};
 use std::convert::Infallible;
@@ -10,10 +10,13 @@ use std::time::Duration;
 use branchline_metadata::records::{NodeRole, Shard};
 use branchline_page_store::{LayerMirror, ManifestRegistry};
 use branchline_types::{BranchId, DatabaseId, ShardId};
+use tokio::sync::watch;
+use tokio::time::timeout;
 
 use crate::Node;
 use crate::preload::{count_own_shards, list_lineages};
 use crate::registry::EtcdRegistry;
+use crate::shard::AttachedShard;
 
 const REFRESH_INTERVAL: Duration = Duration::from_secs(5);
 
@@ -33,6 +36,29 @@ fn list_secondary_shards(node: &Node) -> Vec<(DatabaseId, Shard)> {
     shards
 }
 
+/// Returns the branches that endpoints point to and that have a writer.
+fn list_running_branches(node: &Node, database: DatabaseId) -> HashSet<BranchId> {
+    let has_writer =
+        |branch: &BranchId| node.log.get_logs().get_record(branch).is_some_and(|log| log.get_open_epoch().is_some());
+    node.endpoints.list_records(&database).iter().map(|endpoint| endpoint.branch).filter(has_writer).collect()
+}
+
+fn refresh_replicas(node: &Arc<Node>, shards: &[(DatabaseId, Shard)]) {
+    let shard_ids: HashSet<_> = shards.iter().map(|(database, shard)| (*database, shard.id)).collect();
+    node.replicas.retain_shards(|replica: &AttachedShard| {
+        let database = replica.registry.database;
+        shard_ids.contains(&(database, replica.get_record().id))
+            || node.shard_maps.get_record(&database).is_some_and(|map| replica.is_promoted_in(&map))
+    });
+    for (database, shard) in shards {
+        for branch in list_running_branches(node, *database) {
+            let Some(replica) = node.replicas.open_replica(node, *database, shard) else { continue };
+            // The next refresh repeats a failed attempt.
+            tokio::spawn(async move { timeout(REFRESH_INTERVAL, replica.follow_lineage(branch)).await.is_ok() });
+        }
+    }
+}
+
 /// Covers the branches that endpoints point to, and their ancestors, within each shard's share of the cache.
 async fn refresh_mirrors(node: &Node, shards: Vec<(DatabaseId, Shard)>, mut previous: Mirrors) -> Mirrors {
     let share_bytes = node.store.get_disk_cache_bytes() / (count_own_shards(node) + shards.len()).max(1) as u64;
@@ -45,6 +71,7 @@ async fn refresh_mirrors(node: &Node, shards: Vec<(DatabaseId, Shard)>, mut prev
         let mut remaining_bytes = share_bytes;
         for branch in list_lineages(node, endpoints.iter().map(|endpoint| endpoint.branch).collect()) {
             let mut mirror = previous.remove(&(branch, shard)).unwrap_or_default();
+            let previous_pointer = mirror.get_pointer().cloned();
             let mirror_branch = async {
                 match registry.load_manifest(branch).await? {
                     Some(pointer) => node.store.mirror_layers(&mut mirror, branch, pointer, remaining_bytes).await,
@@ -55,6 +82,11 @@ async fn refresh_mirrors(node: &Node, shards: Vec<(DatabaseId, Shard)>, mut prev
                 Ok(byte_count) => remaining_bytes = remaining_bytes.saturating_sub(byte_count),
                 Err(error) => tracing::debug!(%branch, %shard, %error, "a secondary's layers were not refreshed"),
             }
+            if mirror.get_pointer() != previous_pointer.as_ref() {
+                let replica =
+                    node.replicas.list_shards(database).into_iter().find(|replica| replica.get_record().id == shard);
+                replica.inspect(|replica| replica.manifest_change.notify_one());
+            }
             mirrors.insert((branch, shard), mirror);
         }
         total_bytes += share_bytes - remaining_bytes;
@@ -64,13 +96,29 @@ async fn refresh_mirrors(node: &Node, shards: Vec<(DatabaseId, Shard)>, mut prev
 }
 
 pub async fn follow_secondary_shards(node: Arc<Node>) -> Infallible {
-    let mut mirrors = Mirrors::new();
-    loop {
-        tokio::time::sleep(REFRESH_INTERVAL).await;
-        // It hashes every pair of a shard and a page server.
-        let task_node = node.clone();
-        if let Ok(shards) = tokio::task::spawn_blocking(move || list_secondary_shards(&task_node)).await {
+    let (sender, mut receiver) = watch::channel(Vec::new());
+    let list_shards = async {
+        loop {
+            tokio::time::sleep(REFRESH_INTERVAL).await;
+            // It hashes every pair of a shard and a page server.
+            let task_node = node.clone();
+            if let Ok(shards) = tokio::task::spawn_blocking(move || list_secondary_shards(&task_node)).await {
+                refresh_replicas(&node, &shards);
+                sender.send_replace(shards);
+            }
+        }
+    };
+    // A download can take hours, and the replicas must not wait for it.
+    let mirror_shards = async {
+        let mut mirrors = Mirrors::new();
+        loop {
+            receiver.changed().await.expect("this function owns the sender");
+            let shards = receiver.borrow_and_update().clone();
             mirrors = refresh_mirrors(&node, shards, mirrors).await;
         }
+    };
+    tokio::select! {
+        never = list_shards => never,
+        never = mirror_shards => never,
     }
 }

@@ -10,6 +10,8 @@ use branchline_metadata::records::{BranchRecord, Shard, ShardMapRecord};
 use branchline_page_store::Branch;
 use branchline_types::{BranchId, Error, ForkPoint, Lsn, Result, ShardFilter};
 use parking_lot::{Mutex, RwLock};
+use prometheus_client::metrics::gauge::Gauge;
+use tokio::sync::Notify;
 use tokio_util::sync::CancellationToken;
 
 use crate::ingest::task::IngestTasks;
@@ -38,8 +40,18 @@ impl OpenBranch {
     }
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ShardRole {
+    Owner,
+    /// See `replicas`.
+    Replica,
+}
+
 pub struct AttachedShard {
     pub node: Arc<Node>,
+    pub role: ShardRole,
+    /// Tells a replica that the owner may have published a manifest.
+    pub manifest_change: Notify,
     pub filter: ShardFilter,
     pub registry: Arc<EtcdRegistry>,
     pub ingest: IngestTasks,
@@ -52,26 +64,57 @@ pub struct AttachedShard {
 }
 
 impl AttachedShard {
-    pub fn attach_shard(node: Arc<Node>, map: &ShardMapRecord, shard: &Shard) -> Arc<Self> {
-        tracing::info!(database = %map.database, shard = %shard.id, generation = %shard.generation, "attaching a shard");
+    pub fn attach_shard(node: Arc<Node>, map: &ShardMapRecord, shard: &Shard, role: ShardRole) -> Arc<Self> {
         let (database, filter) = (map.database, map.get_filter(shard));
+        let Shard { id, generation, .. } = *shard;
+        tracing::info!(%database, shard = %id, %generation, ?role, "attaching a shard");
         let registry = Arc::new(EtcdRegistry::new(&node, database, shard.clone()));
-        let store =
-            node.store.open_shard(shard.id, shard.generation, registry.clone(), Arc::new(ShardMaterializer(filter)));
-        node.metrics.attached_shards.inc();
-        let (ingest, lifetime, verified_branches, branches) = Default::default();
-        let shard = Arc::new(Self { node, filter, registry, ingest, lifetime, verified_branches, store, branches });
-        shard.node.log.get_logs().list_records(&database).iter().for_each(|log| shard.ensure_ingest(log));
-        tokio::spawn(shard.lifetime.clone().run_until_cancelled_owned(maintenance::run_maintenance(shard.clone())));
-        let preload = preload::preload_attached_shard(shard.clone());
-        tokio::spawn(shard.lifetime.clone().run_until_cancelled_owned(preload));
+        let materializer = Arc::new(ShardMaterializer(filter));
+        let store = match role {
+            ShardRole::Owner => node.store.open_shard(id, generation, registry.clone(), materializer),
+            ShardRole::Replica => node.store.open_replica(id, generation, registry.clone(), materializer),
+        };
+        let (manifest_change, ingest, lifetime, verified_branches, branches) = Default::default();
+        let shard = Self {
+            node,
+            role,
+            manifest_change,
+            filter,
+            registry,
+            ingest,
+            lifetime,
+            verified_branches,
+            store,
+            branches,
+        };
+        let shard = Arc::new(shard);
+        shard.get_count_gauge().inc();
+        if role == ShardRole::Replica {
+            shard.spawn_task(shard.clone().adopt_manifests());
+        } else {
+            shard.node.log.get_logs().list_records(&database).iter().for_each(|log| shard.ensure_ingest(log));
+            shard.spawn_task(maintenance::run_maintenance(shard.clone()));
+            shard.spawn_task(preload::preload_attached_shard(shard.clone()));
+        }
         shard
+    }
+
+    fn spawn_task(&self, task: impl Future<Output = ()> + Send + 'static) {
+        tokio::spawn(self.lifetime.clone().run_until_cancelled_owned(task));
+    }
+
+    fn get_count_gauge(&self) -> &Gauge {
+        match self.role {
+            ShardRole::Owner => &self.node.metrics.attached_shards,
+            ShardRole::Replica => &self.node.metrics.replica_shards,
+        }
     }
 
     /// Unpublished changes are discarded. The next owner ingests them again.
     pub fn detach_shard(&self) {
-        tracing::info!(database = %self.registry.database, shard = %self.get_record().id, "detaching a shard");
-        self.node.metrics.attached_shards.dec();
+        let (database, role) = (self.registry.database, self.role);
+        tracing::info!(%database, shard = %self.get_record().id, ?role, "detaching a shard");
+        self.get_count_gauge().dec();
         self.lifetime.cancel();
     }
 
@@ -79,11 +122,17 @@ impl AttachedShard {
         &self.registry.shard
     }
 
-    /// Runs `operation`, or returns `Fenced` as soon as the shard is detached.
+    /// Runs `operation`, or returns `Fenced` as soon as the shard is detached. Every error of a replica becomes `Fenced`,
+    /// so that the client retries: the owner may have deleted a layer that the replica still names.
     pub async fn run_while_attached<T>(&self, operation: impl Future<Output = Result<T>>) -> Result<T> {
         let build_error =
             || Error::fenced(format!("shard {} has left {}", self.get_record().id, self.node.context.name));
-        self.lifetime.run_until_cancelled(operation).await.ok_or_else(build_error)?
+        let result = self.lifetime.run_until_cancelled(operation).await.ok_or_else(build_error)?;
+        result.map_err(|error| if self.role == ShardRole::Replica { Error::fenced(error) } else { error })
+    }
+
+    pub fn list_open_branches(&self) -> Vec<Arc<OpenBranch>> {
+        self.branches.read().values().cloned().collect()
     }
 
     pub fn get_open_branch(&self, id: BranchId) -> Option<Arc<OpenBranch>> {

@@ -11,7 +11,7 @@ pub(crate) const MEGABYTE: u64 = 1 << 20;
 #[serde(default, deny_unknown_fields)]
 #[group(id = "page-store")]
 pub struct Config {
-    /// Memory for changes that are not yet in the object store, in MB. Ingest waits above it.
+    /// Memory for changes that are not yet in the object store, in MB. Ingest waits above it. Replicas get as much again.
     #[arg(long, default_value_t = Self::default().memory_layer_limit_mb)]
     pub memory_layer_limit_mb: u64,
     /// Memory for cached indexes, blocks and pages, in MB.

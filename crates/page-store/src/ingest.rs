@@ -17,9 +17,11 @@ impl Branch {
     /// Applies backpressure: it waits only for this branch's own flushes. Call it before each `write_batch`.
     pub async fn wait_for_capacity(&self) -> Result<()> {
         let state = &self.state;
+        let is_within_budget = |view: &View| !state.shard.get_memory_budget().should_wait(view.get_memory_bytes());
         let has_capacity = |view: &View| match view.frozen_layers.len() {
+            _ if state.shard.is_replica => is_within_budget(view),
             0 => true,
-            count => count < MAX_FROZEN_LAYERS && !state.shard.node.memory_budget.should_wait(view.get_memory_bytes()),
+            count => count < MAX_FROZEN_LAYERS && is_within_budget(view),
         };
         if !has_capacity(&state.view.load()) {
             state.get_storage().metrics.backpressure_waits.inc();
@@ -55,9 +57,9 @@ impl Branch {
         state.get_storage().metrics.ingested_bytes.inc_by(byte_count);
 
         let layer_bytes = layer.get_byte_count();
-        if layer_bytes >= state.get_tuning().memory_layer_bytes
-            || state.shard.node.memory_budget.should_flush_early(layer_bytes)
-        {
+        let is_full = layer_bytes >= state.get_tuning().memory_layer_bytes
+            || state.shard.get_memory_budget().should_flush_early(layer_bytes);
+        if is_full && !state.shard.is_replica {
             state.freeze_active_layer();
         } else if last_lsn == layer.start_lsn {
             state.state_changed.notify_waiters();

@@ -22,6 +22,13 @@ pub struct LayerMirror {
     downloaded_layers: HashMap<u128, StoredObject>,
 }
 
+impl LayerMirror {
+    /// Returns the last manifest that was mirrored completely.
+    pub fn get_pointer(&self) -> Option<&ManifestPointer> {
+        self.manifest.as_ref().map(|(pointer, _)| pointer)
+    }
+}
+
 fn split_layer(branch: BranchId, layer: StoredObject) -> impl Iterator<Item = Extent> {
     (0..layer.cacheable_bytes).step_by(REQUEST_BYTES as usize).map(move |start| {
         let range = start..layer.cacheable_bytes.min(start.saturating_add(REQUEST_BYTES));

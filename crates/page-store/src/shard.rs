@@ -13,6 +13,7 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::format::manifest::Manifest;
 use crate::format::object_name::{ObjectKind, ObjectName};
+use crate::memory_budget::MemoryBudget;
 use crate::state::BranchState;
 use crate::store::Node;
 use crate::{Branch, ManifestPointer, ManifestRegistry, Materializer};
@@ -22,6 +23,8 @@ pub(crate) struct ShardContext {
     pub node: Arc<Node>,
     pub id: ShardId,
     pub generation: Generation,
+    /// It follows the manifests of the owner of `generation`.
+    pub is_replica: bool,
     pub registry: Arc<dyn ManifestRegistry>,
     pub materializer: Arc<dyn Materializer>,
     pub cancellation: CancellationToken,
@@ -30,7 +33,12 @@ pub(crate) struct ShardContext {
 }
 
 impl ShardContext {
+    pub fn get_memory_budget(&self) -> &Arc<MemoryBudget> {
+        if self.is_replica { &self.node.replica_memory_budget } else { &self.node.memory_budget }
+    }
+
     pub fn generate_object_name(&self, kind: ObjectKind) -> ObjectName {
+        assert!(!self.is_replica, "a replica of shard {} writes no object", self.id);
         ObjectName { id: rand::random(), shard: self.id, generation: self.generation, kind }
     }
 
@@ -86,6 +94,7 @@ impl Shard {
         node: Arc<Node>,
         id: ShardId,
         generation: Generation,
+        is_replica: bool,
         registry: Arc<dyn ManifestRegistry>,
         materializer: Arc<dyn Materializer>,
     ) -> Self {
@@ -96,6 +105,7 @@ impl Shard {
                 node,
                 id,
                 generation,
+                is_replica,
                 registry,
                 materializer,
                 cancellation,

@@ -59,7 +59,8 @@ impl BranchState {
         let view = View {
             runs: manifest.runs.into_iter().map(|descriptor| Run::new(id, descriptor, None)).collect(),
             frozen_layers: Vec::new(),
-            active_layer: Arc::new(MemoryLayer::new(manifest.durable_lsn, shard.node.memory_budget.clone())),
+            active_layer: Arc::new(MemoryLayer::new(manifest.durable_lsn, shard.get_memory_budget().clone())),
+            adopted_lsn: if shard.is_replica { manifest.durable_lsn } else { Lsn::ZERO },
             retention: Arc::new(manifest.retention),
             manifest_number: 0,
             cache_id: shard.node.allocate_cache_id(),
@@ -80,7 +81,9 @@ impl BranchState {
             failure: OnceLock::new(),
             tasks: TaskTracker::new(),
         });
-        maintenance::start_tasks(&state);
+        if !state.shard.is_replica {
+            maintenance::start_tasks(&state);
+        }
         state
     }
 
@@ -98,7 +101,7 @@ impl BranchState {
     }
 
     pub fn create_memory_layer(&self, start_lsn: Lsn) -> Arc<MemoryLayer> {
-        Arc::new(MemoryLayer::new(start_lsn, self.shard.node.memory_budget.clone()))
+        Arc::new(MemoryLayer::new(start_lsn, self.shard.get_memory_budget().clone()))
     }
 
     /// Changes the view and the ledger in one atomic step.

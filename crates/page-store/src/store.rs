@@ -31,6 +31,8 @@ pub(crate) struct Node {
     pub compaction_codec: Codec,
     pub storage: Arc<Storage>,
     pub memory_budget: Arc<MemoryBudget>,
+    /// Replicas cannot flush, so they must not use up the memory of the node's own shards.
+    pub replica_memory_budget: Arc<MemoryBudget>,
     pub cost_sketch: CostSketch,
     next_cache_id: AtomicU64,
     pub flush_permits: Semaphore,
@@ -87,6 +89,7 @@ impl PageStore {
             tuning: config.tuning,
             compaction_codec: if config.compact_with_zstd { Codec::Zstd } else { Codec::Lz4 },
             memory_budget: Arc::new(MemoryBudget::new(memory_limit_bytes)),
+            replica_memory_budget: Arc::new(MemoryBudget::new(memory_limit_bytes)),
             cost_sketch: CostSketch::new(memory_limit_bytes / MEMORY_BYTES_PER_SKETCH_SLOT),
             next_cache_id: AtomicU64::new(0),
             flush_permits: Semaphore::new(MAX_CONCURRENT_FLUSHES),
@@ -109,7 +112,19 @@ impl PageStore {
         registry: Arc<dyn ManifestRegistry>,
         materializer: Arc<dyn Materializer>,
     ) -> Shard {
-        Shard::new(self.node.clone(), id, generation, registry, materializer)
+        Shard::new(self.node.clone(), id, generation, false, registry, materializer)
+    }
+
+    /// Like `open_shard`, for a shard that another node owns. Its branches ingest and answer reads, but never flush:
+    /// only [`Branch::adopt_manifest`](crate::Branch::adopt_manifest) frees their memory.
+    pub fn open_replica(
+        &self,
+        id: ShardId,
+        generation: Generation,
+        registry: Arc<dyn ManifestRegistry>,
+        materializer: Arc<dyn Materializer>,
+    ) -> Shard {
+        Shard::new(self.node.clone(), id, generation, true, registry, materializer)
     }
 
     pub fn get_metrics(&self) -> &Metrics {

@@ -17,6 +17,9 @@ pub(crate) struct View {
     /// Memory layers that wait for their flush.
     pub frozen_layers: Vec<Arc<MemoryLayer>>,
     pub active_layer: Arc<MemoryLayer>,
+    /// The `durable_lsn` of a replica's manifest. Its memory layers can start before it, which is the one exception to
+    /// disjoint ranges. It is zero for an owner, whose rewind ingests earlier changes again.
+    pub adopted_lsn: Lsn,
     /// Its horizon is never above the flushed LSN, so that it also holds after a restart.
     pub retention: Arc<Retention>,
     /// Increases whenever a new manifest is needed.

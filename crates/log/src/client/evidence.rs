@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use branchline_metadata::records::*;
-use branchline_rpc::calls::page_server::GetIngestStatus;
+use branchline_rpc::calls::page_server::{GetIngestStatus, GetReplicaLsn};
 use branchline_types::{BranchId, Error, LogPosition, Lsn, Result, ResultExt};
 use futures::future::{join_all, try_join_all};
 use parking_lot::Mutex;
@@ -105,6 +105,17 @@ impl LogClient {
             let statuses = self.get_context().rpc.send_call(&node.control_address, request, PAGE_SERVER_TIMEOUT).await;
             let statuses = statuses.add_context(|| format!("asking {} for its last commit", node.name))?;
             let lsn = statuses.iter().map(|status| status.ingested_lsn).max().unwrap_or_default();
+            Ok(CommitEvidence { lsn, source: node.name.to_string() })
+        }))
+        .await
+    }
+
+    /// Any page server can have a replica, so it asks all that are reachable.
+    pub(super) async fn ask_shard_replicas(&self, branch: BranchId) -> Result<Vec<CommitEvidence>> {
+        let request = &GetReplicaLsn { branch };
+        try_join_all(self.list_reachable_nodes(NodeRole::PageServer).into_iter().map(|node| async move {
+            let lsn = self.get_context().rpc.send_call(&node.control_address, request, PAGE_SERVER_TIMEOUT).await;
+            let lsn = lsn.add_context(|| format!("asking {} for the last commit of its replicas", node.name))?;
             Ok(CommitEvidence { lsn, source: node.name.to_string() })
         }))
         .await

@@ -182,7 +182,10 @@ impl LogClient {
     /// generation of a shard starts from its manifest, which is never ahead of the archive.
     async fn discard_ingested_wal(&self, branch: BranchId, end_lsn: Lsn) -> Result<()> {
         let check_page_servers = || async {
-            find_later_commit(self.ask_page_servers(branch).await?, end_lsn).map_or(Ok(()), |commit| {
+            let (mut evidence, replica_evidence) =
+                tokio::try_join!(self.ask_page_servers(branch), self.ask_shard_replicas(branch))?;
+            evidence.extend(replica_evidence);
+            find_later_commit(evidence, end_lsn).map_or(Ok(()), |commit| {
                 Err(Error::unavailable(format!("{} still holds WAL after {end_lsn}", commit.source)))
             })
         };

@@ -121,6 +121,9 @@ impl Ingester {
                 .record_change(RelationChange::CreateDirectory { directory: target, copy_from: Some(source) });
             return Ok(());
         }
+        if self.branch.is_replica() {
+            return Err(Error::unavailable(format!("a replica gets the copy of {source} from the owner's manifest")));
+        }
         self.write_batch()?;
         let load = self.branch.begin_bulk_load(lsn);
         if self.relations.has_directory(target) {

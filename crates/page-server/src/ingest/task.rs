@@ -16,11 +16,12 @@ use tokio_util::sync::CancellationToken;
 
 use super::Ingester;
 use super::flush_trigger::FlushTrigger;
-use crate::shard::{AttachedShard, OpenBranch};
+use crate::shard::{AttachedShard, OpenBranch, ShardRole};
 
 /// A task outlives its log's last epoch by about this long, so that a restart or a swap finds it subscribed.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
 const RETRY_DELAY: Duration = Duration::from_millis(200);
+const REPLICA_RETRY_DELAY: Duration = Duration::from_secs(1);
 /// After an error that a retry is unlikely to fix.
 const FAILURE_RETRY_DELAY: Duration = Duration::from_secs(5);
 
@@ -79,9 +80,11 @@ fn is_log_consumed(log: &LogRecord, lsn: Lsn) -> bool {
 }
 
 impl AttachedShard {
-    /// Call it after every change of a `LogRecord`. A branch that never had a writer costs nothing.
+    /// Call it after every change of a `LogRecord`. A branch that never had a writer costs nothing. A replica
+    /// ingests only its open branches.
     pub fn ensure_ingest(self: &Arc<Self>, log: &LogRecord) {
-        if is_log_consumed(log, Lsn::ZERO) {
+        let is_followed = self.role == ShardRole::Owner || self.get_open_branch(log.branch).is_some();
+        if !is_followed || is_log_consumed(log, Lsn::ZERO) {
             return;
         }
         self.ingest.tasks.lock().entry(log.branch).or_insert_with(|| {
@@ -107,6 +110,12 @@ impl AttachedShard {
     async fn run_ingest(self: Arc<Self>, branch: BranchId, wal_segment_bytes: u32) {
         while let Err(error) = self.ingest_until_idle(branch, wal_segment_bytes).await {
             let shard = self.get_record().id;
+            // The owner reports a lasting failure. Its next manifest takes the replica past any other.
+            if self.role == ShardRole::Replica {
+                tracing::debug!(%branch, %shard, %error, "restarting the ingest of a replica");
+                tokio::time::sleep(REPLICA_RETRY_DELAY).await;
+                continue;
+            }
             if error.is_retryable() {
                 tracing::warn!(%branch, %shard, %error, "restarting ingest");
                 tokio::time::sleep(RETRY_DELAY).await;
@@ -149,10 +158,13 @@ impl AttachedShard {
         let branch = self.open_branch(id).await?;
         let _writer_guard = branch.writer_lock.lock().await;
         let pace = Some(branch.fetch_pace.clone());
-        let mut subscription =
-            self.node.log.subscribe_records_at_pace(id, branch.store.get_last_lsn(), self.filter, pace);
-        self.wait_for_lsn(&branch, branch.store.get_last_lsn()).await?;
+        let first_lsn = branch.store.get_last_lsn();
+        let mut subscription = self.node.log.subscribe_records_at_pace(id, first_lsn, self.filter, pace);
+        self.wait_for_lsn(&branch, first_lsn).await?;
         let mut ingester = Ingester::load_state(branch.store.clone(), self.filter).await?;
+        if ingester.get_last_lsn() != first_lsn {
+            return Err(Error::unavailable(format!("the branch left LSN {first_lsn} before its ingest started")));
+        }
         let mut is_first_batch = true;
         let mut flush_trigger = FlushTrigger::default();
         loop {
@@ -168,8 +180,10 @@ impl AttachedShard {
             capacity?;
             let records: Vec<_> = batch.iterate_records().collect();
             ingester = ingester.ingest_records(&records, batch.end_lsn, segment_size).await?;
-            flush_trigger.start_flush_if_due(&branch.store);
-            self.node.metrics.ingested_wal_bytes.inc_by(batch.end_lsn - start_lsn);
+            if self.role == ShardRole::Owner {
+                flush_trigger.start_flush_if_due(&branch.store);
+                self.node.metrics.ingested_wal_bytes.inc_by(batch.end_lsn - start_lsn);
+            }
             if std::mem::take(&mut is_first_batch) {
                 self.ingest.clear_failure(id);
             }

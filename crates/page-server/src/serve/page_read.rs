@@ -5,14 +5,14 @@ use std::time::Instant;
 
 use branchline_page_protocol::{MAX_BATCH_PAGES, Page, ReadRequest, encode_page_reply};
 use branchline_page_store::{CachedRead, ReadClass, Value};
-use branchline_types::{Error, Key, Lsn, PAGE_SIZE, Result};
+use branchline_types::{Error, HashRange, Key, Lsn, PAGE_SIZE, Result};
 use branchline_wire::Scope;
 use futures::future::try_join_all;
 use tokio::runtime::Handle;
 
 use crate::attachment::Attachments;
 use crate::keys::{build_length_error, is_key_in_shard, is_page_key};
-use crate::shard::{AttachedShard, OpenBranch};
+use crate::shard::{AttachedShard, OpenBranch, ShardRole};
 
 /// A larger request is part of a scan.
 const MAX_DEMAND_PAGES: usize = 7;
@@ -71,7 +71,16 @@ impl PageBatch {
     pub fn read_cached_pages(&mut self, attachments: &Attachments, request: &ReadRequest) -> bool {
         self.reset_for(request);
         let mut page_count = 0;
-        for shard in attachments.get_shards(request.branch.get_database()).iter() {
+        let database = request.branch.get_database();
+        let (shards, replicas) = (attachments.get_shards(database), attachments.node.replicas.list_shards(database));
+        // Each key must be counted once, so of overlapping shards only the first counts.
+        let mut ranges = Vec::<HashRange>::new();
+        for shard in replicas.iter().chain(shards.iter()) {
+            let range = shard.filter.range;
+            if ranges.iter().any(|earlier| earlier.first <= range.last && range.first <= earlier.last) {
+                continue;
+            }
+            ranges.extend((shard.role == ShardRole::Replica).then_some(range));
             let pages = self.versions.iter_mut().zip(&mut self.buffers);
             let mut pages = pages.filter(|((key, _), _)| is_key_in_shard(key, &shard.filter)).peekable();
             if pages.peek().is_none() {
@@ -142,7 +151,9 @@ pub async fn read_pages(attachments: &Attachments, request: ReadRequest) -> Resu
     let mut unassigned_indexes: Vec<_> = (0..request.keys.len()).collect();
     while let Some(&index) = unassigned_indexes.first() {
         let holds_page = |shard: &AttachedShard, index: usize| is_key_in_shard(&request.keys[index], &shard.filter);
-        let shard = attachments.find_shard(request.branch.get_database(), |shard| holds_page(shard, index)).await?;
+        let ReadRequest { branch, not_modified_since, .. } = request;
+        let shard =
+            attachments.find_readable_shard(branch, not_modified_since, |shard| holds_page(shard, index)).await?;
         let indexes: Vec<_> = unassigned_indexes.extract_if(.., |index| holds_page(&shard, *index)).collect();
         let keys: Vec<_> = indexes.iter().map(|&index| request.keys[index]).collect();
         groups.push((shard, indexes, keys));

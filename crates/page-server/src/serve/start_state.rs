@@ -18,7 +18,7 @@ use crate::state::transactions::{ORIGINS_PATH, Transactions, encode_origins};
 
 pub async fn read_start_state(attachments: &Attachments, target: ShardTarget) -> Result<ShardStartState> {
     let shard =
-        attachments.find_shard(target.branch.get_database(), |shard| shard.filter.range == target.range).await?;
+        attachments.find_readable_shard(target.branch, target.lsn, |shard| shard.filter.range == target.range).await?;
     shard
         .run_while_attached(async {
             let branch = shard.open_branch(target.branch).await?;

@@ -14,6 +14,7 @@ mod ledger;
 mod orphans;
 mod publish;
 mod repair;
+mod replica;
 
 use std::sync::Arc;
 use std::time::Duration;

@@ -45,7 +45,7 @@ pub(super) struct Attempt<'a> {
     /// Deltas that wait for their base, as ranges of `delta_bytes`, newest source first.
     pending_deltas: Vec<(Lsn, Range<usize>)>,
     delta_bytes: Vec<u8>,
-    /// Changes before this LSN are already in a cached value.
+    /// Changes before this LSN are already in a cached value, or in the runs that follow a memory layer.
     min_lsn: Lsn,
     /// The reading branch's `View::cache_id`, and its entry in the value cache.
     own_cache_id: Option<u64>,
@@ -166,6 +166,8 @@ impl<'a> Attempt<'a> {
     }
 
     fn visit_view(&mut self, branch: BranchId, view: &View, lsn: Lsn) -> Step {
+        let min_lsn = self.min_lsn;
+        self.min_lsn = min_lsn.max(view.adopted_lsn + 1);
         for layer in view.iterate_memory_layers().rev().filter(|layer| layer.start_lsn < lsn) {
             let deletion_lsn = self.find_deletion(&layer.lock_deletions(), lsn);
             let step =
@@ -174,7 +176,7 @@ impl<'a> Attempt<'a> {
                 return stop_if(true);
             }
         }
-        let min_lsn = self.min_lsn;
+        self.min_lsn = min_lsn;
         let runs = view.runs.iter().rev().take_while(|run| run.descriptor.end_lsn >= min_lsn);
         for run in runs.filter(|run| run.descriptor.start_lsn < lsn) {
             if self.visit_run(run, lsn)?.is_break() {

@@ -71,6 +71,8 @@ pub struct Node {
     pub link: Arc<Link>,
     pub store: PageStore,
     pub shard: Shard,
+    /// It shares the owner's caches and link.
+    pub replica: Shard,
     pub directory: TempDir,
 }
 
@@ -83,8 +85,9 @@ impl Cluster {
         let store = PageStore::open(config.clone(), directory.path(), objects).unwrap();
         let (generation, registry) = self.registry.assign_shard(id);
         let registry = Arc::new(LinkedRegistry(link.clone(), registry));
-        let shard = store.open_shard(id, generation, registry, Arc::new(HashingMaterializer(filter)));
-        Node { link, store, shard, directory }
+        let shard = store.open_shard(id, generation, registry.clone(), Arc::new(HashingMaterializer(filter)));
+        let replica = store.open_replica(id, generation, registry, Arc::new(HashingMaterializer(filter)));
+        Node { link, store, shard, replica, directory }
     }
 
     /// Starts a new owner of the only shard, and opens the root branch.

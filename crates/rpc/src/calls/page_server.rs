@@ -42,6 +42,13 @@ pub struct CleanUpDatabase {
 }
 define_call!(CleanUpDatabase => ());
 
+/// Returns the highest LSN of the branch in the server's replicas of other servers' shards, or zero.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct GetReplicaLsn {
+    pub branch: BranchId,
+}
+define_call!(GetReplicaLsn => Lsn);
+
 #[derive(Debug, Serialize, Deserialize)]
 pub struct GetIngestStatus {
     pub branch: BranchId,

@@ -16,9 +16,9 @@ use std::time::Duration;
 use branchline_metadata::pins::{CleanupLimit, build_horizon_advance, load_cleanup_limits, require_retained};
 use branchline_metadata::records::{BranchRecord, HorizonRecord};
 use branchline_metadata::{Metadata, Transaction};
-use branchline_page_store::{Branch, CleanupEffort, ReadClass};
+use branchline_page_store::{Branch, CleanupEffort, ReadClass, Value};
 use branchline_types::{
-    BranchId, Error, ErrorKind, ForkPoint, HashRange, Lsn, Result, ShardFilter, ShardId, StripeSize, Timestamp,
+    BranchId, Error, ErrorKind, ForkPoint, HashRange, Key, Lsn, Result, ShardFilter, ShardId, StripeSize, Timestamp,
 };
 use futures::{StreamExt, stream};
 use rand::rngs::SmallRng;
@@ -61,6 +61,7 @@ struct Model {
     stale_servers: Vec<Server>,
     next_shard_id: u32,
     background_calls: JoinSet<Result<()>>,
+    replica_read_count: usize,
 }
 
 fn build_branch_record(id: BranchId, ancestry: Vec<ForkPoint>) -> BranchRecord {
@@ -105,6 +106,7 @@ impl Model {
             stale_servers: Vec::new(),
             next_shard_id: 0,
             background_calls: JoinSet::new(),
+            replica_read_count: 0,
         };
         model.metadata.put_record(&build_branch_record(ROOT, Vec::new())).await?;
         let stripe_size = StripeSize(NonZeroU32::new(model.random.random_range(1..20)).unwrap());
@@ -169,6 +171,7 @@ impl Model {
             25..43 => {
                 let lsn = self.choose_retained_lsn(branch).await?;
                 self.verify_reads(server_index, branch, lsn).await?;
+                self.verify_replica_reads(server_index, branch, lsn).await?;
             }
             43..49 => self.prepare_branch(branch).await?,
             49..57 => {
@@ -242,6 +245,7 @@ impl Model {
                 self.metadata.commit_transaction(transaction.delete_record::<HorizonRecord>(&record.id)).await?;
                 for server in self.servers.iter().chain(&self.stale_servers) {
                     server.node.shard.close_branch(record.id).await;
+                    server.node.replica.close_branch(record.id).await;
                 }
             }
         }
@@ -325,16 +329,31 @@ impl Model {
                     result => break result?,
                 }
             };
-            for (key, value) in chunk.iter().zip(values) {
-                let expected = replay_value(&self.logs, branch, key, lsn);
-                if value != expected {
-                    return Err(Error::internal(format!(
-                        "{key:?} of {branch} at {lsn} is {value:?}, expected {expected:?}"
-                    )));
-                }
+            self.compare_values(branch, lsn, chunk, values)?;
+        }
+        Ok(())
+    }
+
+    fn compare_values(&self, branch: BranchId, lsn: Lsn, keys: &[Key], values: Vec<Option<Value>>) -> Result<()> {
+        for (key, value) in keys.iter().zip(values) {
+            let expected = replay_value(&self.logs, branch, key, lsn);
+            if value != expected {
+                return Err(Error::internal(format!(
+                    "{key:?} of {branch} at {lsn} is {value:?}, expected {expected:?}"
+                )));
             }
         }
         Ok(())
+    }
+
+    /// A replica may fail, because the owner deletes layers without regard to it. It must never return a wrong value.
+    async fn verify_replica_reads(&mut self, server_index: usize, branch: BranchId, lsn: Lsn) -> Result<()> {
+        let server = &self.servers[server_index];
+        let keys: Vec<_> = list_keys().into_iter().filter(|key| server.filter.contains_page(key)).collect();
+        let Ok(replica) = server.update_replica(&self.logs, branch).await else { return Ok(()) };
+        let Ok(values) = replica.read_values(&keys, lsn, ReadClass::Demand).await else { return Ok(()) };
+        self.replica_read_count += 1;
+        self.compare_values(branch, lsn, &keys, values).map_err(|error| error.add_context("the replica"))
     }
 
     fn crash_all_servers(&mut self) {
@@ -388,6 +407,7 @@ async fn run_model(seed: u64, defect: Option<Defect>) -> Result<()> {
         for step_index in 0..STEP_COUNT {
             model.run_step().await.map_err(|error| error.add_context(format_args!("step {step_index}")))?;
         }
+        assert!(model.replica_read_count > 0, "no replica answered a read with seed {seed}");
         model.verify_final_state().await
     };
     tokio::time::timeout(TIMEOUT, run).await.unwrap_or_else(|_| panic!("seed {seed} made no progress"))

@@ -42,13 +42,7 @@ impl Server {
                 self.load_record(&branch, lsn, record).await?;
                 continue;
             }
-            for (key, change) in record.changes.iter().filter(|(key, _)| self.filter.contains_page(key)) {
-                match change {
-                    Some((kind, bytes)) => batch.put_value(*key, lsn, *kind, bytes),
-                    None => batch.delete_key(*key, lsn),
-                }
-            }
-            record.deleted_range.iter().for_each(|range| batch.delete_range(range.clone(), lsn));
+            self.add_changes(&mut batch, lsn, record);
             if lsn.0.is_multiple_of(3) || records.peek().is_none_or(|(_, next)| next.is_bulk_load) {
                 branch.wait_for_capacity().await?;
                 branch.write_batch(&batch, lsn)?;
@@ -56,6 +50,32 @@ impl Server {
             }
         }
         Ok(branch)
+    }
+
+    fn add_changes(&self, batch: &mut WriteBatch, lsn: Lsn, record: &LogRecord) {
+        for (key, change) in record.changes.iter().filter(|(key, _)| self.filter.contains_page(key)) {
+            match change {
+                Some((kind, bytes)) => batch.put_value(*key, lsn, *kind, bytes),
+                None => batch.delete_key(*key, lsn),
+            }
+        }
+        record.deleted_range.iter().for_each(|range| batch.delete_range(range.clone(), lsn));
+    }
+
+    /// Ingests the branch and its ancestors into the replica, each up to its head or its next bulk load. Then it adopts
+    /// their manifests, which are therefore behind or ahead of it.
+    pub async fn update_replica(&self, logs: &BTreeMap<BranchId, BranchLog>, id: BranchId) -> Result<Branch> {
+        for id in logs[&id].ancestry.iter().map(|fork| fork.branch).chain([id]).collect::<Vec<_>>() {
+            let branch = self.node.replica.open_branch(id, &logs[&id].ancestry).await?;
+            let records = logs[&id].records.range(branch.get_last_lsn() + 1..);
+            for (&lsn, record) in records.take_while(|(_, record)| !record.is_bulk_load) {
+                let mut batch = WriteBatch::default();
+                self.add_changes(&mut batch, lsn, record);
+                branch.write_batch(&batch, lsn)?;
+            }
+            branch.adopt_manifest().await?;
+        }
+        self.node.replica.open_branch(id, &logs[&id].ancestry).await
     }
 
     async fn load_record(&self, branch: &Branch, lsn: Lsn, record: &LogRecord) -> Result<()> {
