@@ -3,12 +3,14 @@
 use std::time::Duration;
 
 use branchline_metadata::records::{
-    ComputeRecord, ComputeSpec, NodeRecord, ReaderPinRecord, Replacement, ShardMapRecord,
+    ComputeRecord, ComputeSpec, NodeRecord, NodeRole, ReaderPinRecord, Replacement, ShardMapRecord,
 };
 use branchline_metadata::{Metadata, Record, Transaction, pins};
 use branchline_page_protocol::{PageConnection, ReadRequest, ShardRoute, ShardRoutes};
 use branchline_postgres_format::Page;
-use branchline_types::{BranchId, ComputeId, DatabaseId, Error, ErrorKind, Lsn, PAGE_SIZE, Result, Secret, Timestamp};
+use branchline_types::{
+    BranchId, ComputeId, DatabaseId, Error, ErrorKind, HashRange, Lsn, PAGE_SIZE, Result, Secret, StripeSize, Timestamp,
+};
 use branchline_wire::{Credential, Scope};
 use tokio::time::sleep;
 
@@ -60,6 +62,20 @@ impl Clients {
     /// A wrong page is a violation, whether `lsn` is retained or not.
     pub(super) async fn check_page(&self, branch: BranchId, lsn: Lsn, block: u32) -> Result<()> {
         let routes = load_routes(&self.cluster.metadata, branch.get_database()).await?;
+        self.check_routed_page(routes, branch, lsn, block).await
+    }
+
+    /// Reads from every page server, which may have the page's shard, a replica of it, or neither. Any of them may fail.
+    async fn check_replica_pages(&self, branch: BranchId, lsn: Lsn, block: u32) {
+        let nodes = self.cluster.metadata.list_records::<NodeRecord>(&()).await.unwrap_or_default();
+        let reads = nodes.iter().filter(|node| node.role == NodeRole::PageServer).map(|node| {
+            let shards = vec![ShardRoute { range: HashRange::FULL, address: node.data_address.clone() }];
+            self.check_routed_page(ShardRoutes { stripe_size: StripeSize::DEFAULT, shards }, branch, lsn, block)
+        });
+        futures::future::join_all(reads).await;
+    }
+
+    async fn check_routed_page(&self, routes: ShardRoutes, branch: BranchId, lsn: Lsn, block: u32) -> Result<()> {
         let result = tokio::task::spawn_blocking(move || read_page(&routes, branch, lsn, block)).await;
         let result = result.expect("a panic ends the simulation");
         tracing::info!(%branch, %lsn, block, error = ?result.as_ref().err(), "page read");
@@ -100,7 +116,8 @@ impl Clients {
         let branch = self.choose_live_branch().id;
         if let lsns @ [oldest_lsn, ..] = &self.list_retained_lsns(branch)[..] {
             let lsn = if rand::random_bool(0.5) { *oldest_lsn } else { choose_value(lsns) };
-            self.check_retained_page(branch, lsn, rand::random_range(0..wal::BLOCK_COUNT)).await;
+            let block = rand::random_range(0..wal::BLOCK_COUNT);
+            tokio::join!(self.check_retained_page(branch, lsn, block), self.check_replica_pages(branch, lsn, block));
         }
     }
 
