@@ -26,7 +26,7 @@ pub struct ClusterClient {
 impl ClusterClient {
     pub async fn connect(context: NodeContext) -> Result<Self> {
         let log = LogClient::start(&context).await?;
-        let routes = RouteTable { shard_maps: context.metadata.watch_table().await?, nodes: log.get_nodes().clone() };
+        let routes = RouteTable::new(context.metadata.watch_table().await?, log.get_nodes().clone());
         let records = Records::watch_tables(&context.metadata, log.get_nodes().clone()).await?;
         Ok(Self { context, log, records, routes })
     }

@@ -47,7 +47,7 @@ pub async fn initialize_branch(
     let credential = cluster.context.issue_node_credential();
     let import =
         move |routes: &_| import_data_directory(routes, &credential, branch, position.lsn, &directory.get_data_path());
-    cluster.routes.call_page_servers(branch.get_database(), import).await?;
+    cluster.routes.exclude_replicas().call_page_servers(branch.get_database(), import).await?;
     Ok(position)
 }
 

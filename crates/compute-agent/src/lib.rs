@@ -49,6 +49,7 @@ mod metrics;
 mod monitor;
 mod owner_role;
 mod pacer;
+mod page_server_pings;
 mod postmaster;
 mod primary;
 mod records;
@@ -113,6 +114,7 @@ pub async fn run_service(context: NodeContext, listeners: Listeners, config: Con
         result = context.serve_control(control, calls::build_routes(&agent).merge(import::build_routes(&agent))) => result,
         Err(error) = import::follow_imports(&agent.cluster) => Err(error),
         never = agent.storage_probes.run_probes(|| agent.list_databases()) => match never {},
+        never = agent.cluster.routes.ping_owners(context.issue_node_credential(), || agent.list_databases()) => match never {},
         () = run_computes => Ok(()),
     }
 }

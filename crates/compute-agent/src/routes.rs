@@ -1,41 +1,92 @@
 //! Addresses of a database's shards.
 
+use std::collections::{BTreeSet, HashSet};
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use branchline_metadata::TableCache;
-use branchline_metadata::records::{NodeRecord, ShardMapRecord};
+use branchline_metadata::records::{NodeRecord, NodeRole, ShardMapRecord};
 use branchline_page_protocol::{ShardRoute, ShardRoutes};
 use branchline_types::{DatabaseId, Error, ErrorKind, Result};
+use branchline_wire::Credential;
 use tokio::time::timeout;
 
 use crate::blocking::run_blocking;
+use crate::page_server_pings::{SilentAddresses, ping_page_servers};
 
 const REQUEST_RETRY_TIMEOUT: Duration = Duration::from_secs(20);
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(2);
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(200);
 
+/// It routes the shards of a silent page server to their replicas.
 #[derive(Clone)]
 pub struct RouteTable {
     pub shard_maps: TableCache<ShardMapRecord>,
     pub nodes: TableCache<NodeRecord>,
+    silent_addresses: SilentAddresses,
 }
 
 impl RouteTable {
-    pub fn find_routes(&self, database: DatabaseId) -> Option<ShardRoutes> {
+    pub fn new(shard_maps: TableCache<ShardMapRecord>, nodes: TableCache<NodeRecord>) -> Self {
+        Self { shard_maps, nodes, silent_addresses: SilentAddresses::default() }
+    }
+
+    /// Returns a table that routes only to owners, for requests that write.
+    pub fn exclude_replicas(&self) -> Self {
+        Self::new(self.shard_maps.clone(), self.nodes.clone())
+    }
+
+    pub async fn ping_owners(
+        &self,
+        credential: Credential,
+        list_databases: impl Fn() -> HashSet<DatabaseId>,
+    ) -> Infallible {
+        let list_addresses = || {
+            let routes =
+                list_databases().into_iter().filter_map(|database| self.build_routes(database, &BTreeSet::new()));
+            routes.flat_map(|routes| routes.shards).map(|shard| shard.address).collect()
+        };
+        ping_page_servers(&self.silent_addresses, credential, list_addresses).await
+    }
+
+    fn build_routes(&self, database: DatabaseId, silent_addresses: &BTreeSet<String>) -> Option<ShardRoutes> {
         let map = self.shard_maps.get_record(&database)?;
-        let shards = map.shards.iter().map(|shard| {
-            Some(ShardRoute { range: shard.range, address: self.nodes.get_record(&shard.node)?.data_address.clone() })
-        });
-        Some(ShardRoutes { stripe_size: map.stripe_size, shards: shards.collect::<Option<_>>()? })
+        let find_address = |name| Some(self.nodes.get_record(name)?.data_address.clone());
+        let shards =
+            map.shards.iter().map(|shard| Some(ShardRoute { range: shard.range, address: find_address(&shard.node)? }));
+        let mut shards: Vec<_> = shards.collect::<Option<_>>()?;
+        let silent_shards =
+            map.shards.iter().zip(&shards).filter(|(_, route)| silent_addresses.contains(&route.address));
+        for owner in BTreeSet::from_iter(silent_shards.map(|(shard, _)| &shard.node)) {
+            let nodes = self.nodes.list_records(&());
+            let eligible_nodes = nodes.iter().filter(|node| node.is_eligible_for(NodeRole::PageServer));
+            let names: Vec<_> = eligible_nodes.map(|node| node.name.clone()).collect();
+            for (index, secondary) in map.list_secondaries(owner, &names) {
+                let secondary = self.nodes.get_record(secondary);
+                if let Some(secondary) = secondary.filter(|node| !silent_addresses.contains(&node.data_address)) {
+                    shards[index].address.clone_from(&secondary.data_address);
+                }
+            }
+        }
+        Some(ShardRoutes { stripe_size: map.stripe_size, shards })
+    }
+
+    pub fn find_routes(&self, database: DatabaseId) -> Option<ShardRoutes> {
+        let silent_addresses = self.silent_addresses.borrow().clone();
+        self.build_routes(database, &silent_addresses)
     }
 
     /// Returns the routes once every shard has an address and they differ from `previous`. It has no timeout.
     pub async fn wait_for_routes(&self, database: DatabaseId, previous: Option<&ShardRoutes>) -> ShardRoutes {
         let find_new_routes = || self.find_routes(database).filter(|routes| Some(routes) != previous);
-        tokio::select! {
-            routes = self.shard_maps.wait_until(|_| find_new_routes()) => routes,
-            routes = self.nodes.wait_until(|_| find_new_routes()) => routes,
+        let mut silent_addresses = self.silent_addresses.subscribe();
+        loop {
+            tokio::select! {
+                routes = self.shard_maps.wait_until(|_| find_new_routes()) => return routes,
+                routes = self.nodes.wait_until(|_| find_new_routes()) => return routes,
+                _ = silent_addresses.changed() => {}
+            }
         }
     }
 

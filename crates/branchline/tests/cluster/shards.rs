@@ -149,3 +149,27 @@ async fn lost_page_servers_shard_moves_to_a_server_that_has_its_layers() {
     let read_bytes = read_metric("branchline_page_store_object_read_bytes_total").await - earlier_bytes;
     assert!(read_bytes < layer_bytes / 10.0, "read_bytes={read_bytes}");
 }
+
+#[tokio::test]
+async fn replica_serves_the_latest_pages_of_a_shard_whose_owner_is_silent() {
+    let cluster = TestCluster::start_with_arguments(&["--set", "controller.failure_timeout_millis=600000"]).await;
+    cluster.create_database("shop", &[&SMALL_CACHE[..], &["--shards", "1"]].concat()).await;
+    let read_metric = async |name| cluster.read_metric(Role::PageServer, name).await;
+    wait_until("the shard has a replica", async || read_metric("branchline_page_server_replica_shards").await == 1.0)
+        .await;
+    // A replica cannot apply the copy of a database, and must get it from the owner's manifest.
+    let setup = "CREATE TABLE items AS SELECT generate_series(1, 100000) n; CREATE DATABASE copy STRATEGY file_copy";
+    cluster.run_sql("shop", setup).await;
+    cluster.run_json(&["gc", "shop"]).await;
+    let list_maps = async || cluster.open_metadata().list_records::<ShardMapRecord>(&()).await.unwrap();
+    let map = list_maps().await.remove(0).value;
+
+    cluster.signal_node(&map.shards[0].node.0, Signal::STOP);
+    let change = "CREATE EXTENSION pg_buffercache; UPDATE items SET n = 2 * n; SELECT FROM pg_buffercache_evict_all();
+        SET branchline.run_task = evict_pages; SELECT sum(n) FROM items";
+    assert_eq!(cluster.run_sql("shop", change).await, "10000100000");
+    cluster.run_json(&["branch", "create", "shop/later"]).await;
+    assert_eq!(cluster.run_sql("shop/later", "SELECT sum(n) FROM items").await, "10000100000");
+    assert_eq!(list_maps().await[0].value, map);
+    cluster.signal_node(&map.shards[0].node.0, Signal::CONT);
+}

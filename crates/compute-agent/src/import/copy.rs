@@ -48,7 +48,8 @@ pub async fn copy_base_backup(
     let start_lsn = if segment_size.skip_page_header(page_lsn) == redo_lsn { page_lsn } else { redo_lsn };
     let (credential, branch) = (import.cluster.context.issue_node_credential(), import.branch);
     let begin_import = move |routes: &_| Importer::begin_import(routes, &credential, branch, start_lsn);
-    let importer = import.cluster.routes.call_page_servers(branch.get_database(), begin_import).await?;
+    let importer =
+        import.cluster.routes.exclude_replicas().call_page_servers(branch.get_database(), begin_import).await?;
 
     let (sender, receiver) = mpsc::channel(MAX_QUEUED_CHUNKS);
     let extraction =

@@ -16,6 +16,8 @@ use crate::{Routing, SharedServer};
 
 /// Small enough that a server works on one request while the client consumes the previous reply.
 const MAX_DEMAND_REQUEST_PAGES: usize = 64;
+/// A read that waits for a silent page server notices this soon that its shard has another address.
+const ROUTE_POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// After this long without a reply, the connection may be half-open, and is replaced.
 const REPLY_TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -41,7 +43,7 @@ struct Link {
 
 impl Link {
     fn set_connection(&mut self, connection: PageConnection) -> Result<()> {
-        connection.get_socket().set_read_timeout(Some(POLL_INTERVAL))?;
+        connection.get_socket().set_read_timeout(Some(ROUTE_POLL_INTERVAL))?;
         connection.get_socket().set_write_timeout(Some(REPLY_TIMEOUT))?;
         self.connection = Some(connection);
         Ok(())
@@ -58,7 +60,7 @@ impl Link {
             let _permit = server.acquire_socket_permit();
             let check_wait = || check_wait(&self.address);
             let connection =
-                PageConnection::connect_while(&self.address, &routing.credential, POLL_INTERVAL, &check_wait)?;
+                PageConnection::connect_while(&self.address, &routing.credential, ROUTE_POLL_INTERVAL, &check_wait)?;
             self.set_connection(connection)?;
         }
         Ok(self.connection.as_mut().expect("it was just set"))
@@ -229,7 +231,7 @@ impl<'a> Fetcher<'a> {
     }
 
     /// Receives the next reply on the connection on which `key` is pending, or else on the fullest one. `check_wait`
-    /// is called about every `POLL_INTERVAL` while no reply arrives, and its error ends the wait.
+    /// is called about every `ROUTE_POLL_INTERVAL` while no reply arrives, and its error ends the wait.
     pub fn receive_reply(
         &mut self,
         key: &Key,
