@@ -34,7 +34,7 @@ pub struct NodeConfig {
     /// Port for control calls, health, metrics and a controller's API [default: 7400 to 7440, by role]
     #[arg(long, value_name = "PORT")]
     pub control_port: Option<u16>,
-    /// Port for WAL, pages or a gateway's clients [default: 6432 on a gateway, otherwise the control port plus 1]
+    /// Port for WAL, pages or a gateway's clients [default: 6432 on a gateway, otherwise 7401 to 7431, by role]
     #[arg(long, value_name = "PORT")]
     pub data_port: Option<u16>,
     /// Rack or zone; a log's replicas are spread over different ones [default: the node's name]
