@@ -6,7 +6,9 @@ use std::time::Duration;
 use branchline_session_protocol::{
     BlockingReason, REPORT_TAG, REPORT_TOKEN_SETTING, SessionKey, SessionState, StateChange, decode_message,
 };
+use branchline_socket_loan::{ANNOUNCEMENT_TAG, Announcement, Lender};
 use branchline_types::Secret;
+use socket2::SockRef;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
@@ -124,6 +126,8 @@ pub struct Backend {
     pub state: SessionState,
     /// The bodies of the report messages since then.
     pub partial_report: Vec<u8>,
+    /// Present if the backend can borrow its client's socket.
+    pub lender: Option<Lender>,
 }
 
 /// A backend that waits for the SCRAM proof. Opening it needs no secret.
@@ -148,6 +152,7 @@ impl ChallengedBackend {
             session_key,
             state: SessionState { blocking_reason: Some(BlockingReason::UnreportedState), ..Default::default() },
             partial_report: Vec::new(),
+            lender: None,
         };
         backend.peer.send_messages(&startup_packet).await?;
         backend.receive_authentication(authentication::SASL).await?;
@@ -177,6 +182,7 @@ impl ChallengedBackend {
             match backend.receive_login_message().await? {
                 (response::READY_FOR_QUERY, _) => return backend.apply_report().map(|_| backend),
                 (response::BACKEND_KEY_DATA, key) => backend.cancel_target.key = key,
+                (ANNOUNCEMENT_TAG, body) => backend.lender = backend.connect_lender(&body),
                 (response::NOTICE, body) => drop(backend.undelivered.put_message(response::NOTICE, &[&body])),
                 (tag, body) => backend.record_asynchronous_message(tag, &body)?,
             }
@@ -187,6 +193,14 @@ impl ChallengedBackend {
 impl Backend {
     pub async fn open(target: Target, login: &Login) -> SqlResult<Self> {
         ChallengedBackend::open(target, &login.parameters, &login.connector).await?.complete_login(&login.keys).await
+    }
+
+    /// Returns `None` unless the backend is on this host, with neither TLS nor a proxy in between.
+    fn connect_lender(&self, announcement: &[u8]) -> Option<Lender> {
+        let announcement: Announcement = decode_message(announcement).ok()?;
+        let own_address = SockRef::from(&self.peer.get_descriptor().ok()?).local_addr().ok()?.as_socket()?;
+        let is_adjacent = announcement.peer_address == own_address && !self.peer.is_encrypted();
+        is_adjacent.then(|| Lender::connect_to(&announcement).ok())?
     }
 
     async fn receive_login_message(&mut self) -> SqlResult<(u8, Vec<u8>)> {

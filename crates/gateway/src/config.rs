@@ -51,6 +51,11 @@ pub struct Config {
     // See journal/gateway-forwarding.md.
     #[arg(long)]
     pub pin_threads: bool,
+    /// After this many round trips, a client without TLS exchanges messages directly with a backend on this host, until
+    /// its connection must move. 0 forwards every message.
+    // See journal/socket-loans.md.
+    #[arg(long, default_value_t = Self::default().socket_loan_threshold)]
+    pub socket_loan_threshold: u32,
 }
 
 impl Default for Config {
@@ -68,6 +73,7 @@ impl Default for Config {
             forwarding_threads: core_count.div_ceil(CORES_PER_THREAD),
             max_thread_utilization_percent: 60,
             pin_threads: false,
+            socket_loan_threshold: 16,
         }
     }
 }

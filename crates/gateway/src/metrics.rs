@@ -24,6 +24,8 @@ pub struct Metrics {
     pub forced_rollbacks: Counter,
     pub expired_holds: Counter,
     pub thread_migrations: Counter,
+    pub socket_loans: Counter,
+    pub direct_transfers: Counter,
 }
 
 fn register_metric<M: Metric + Clone>(registry: &mut Registry, name: &str, help: &str, metric: M) -> M {
@@ -47,6 +49,8 @@ impl Metrics {
             forced_rollbacks: register_counter("forced_rollbacks", "Transactions that a forced swap rolled back"),
             expired_holds: register_counter("expired_holds", "Holds that ended without a call from their swap"),
             thread_migrations: register_counter("thread_migrations", "Changes of a connection's forwarding thread"),
+            socket_loans: register_counter("socket_loans", "Loans of a client's socket to its backend"),
+            direct_transfers: register_counter("direct_transfers", "Reads and writes of backends in ended loans"),
             open_connections: register_metric(registry, "open_connections", "Client connections", Gauge::default()),
             move_seconds: register_metric(
                 registry,

@@ -4,10 +4,12 @@
 
 use std::future::poll_fn;
 use std::io;
+use std::os::fd::BorrowedFd;
 use std::pin::Pin;
 use std::task::{Context, Poll, Waker, ready};
 use std::time::Duration;
 
+use branchline_session_protocol::parse_message_header;
 use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf};
 use tokio::net::TcpStream;
@@ -25,17 +27,27 @@ const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(5);
 
 pub trait Stream: AsyncRead + AsyncWrite + Unpin + Send + Sync {
     fn get_socket(&self) -> &Socket;
+    /// Returns `None` for an encrypted stream.
+    fn get_plain_socket(&mut self) -> Option<&mut Socket>;
 }
 
 impl Stream for Socket {
     fn get_socket(&self) -> &Socket {
         self
     }
+
+    fn get_plain_socket(&mut self) -> Option<&mut Socket> {
+        Some(self)
+    }
 }
 
 impl Stream for TlsStream<Socket> {
     fn get_socket(&self) -> &Socket {
         self.get_ref().0
+    }
+
+    fn get_plain_socket(&mut self) -> Option<&mut Socket> {
+        None
     }
 }
 
@@ -64,6 +76,7 @@ impl MessageView<'_> {
 /// Positions are offsets in the received stream, and `base <= forwarded <= min(accepted, received)`.
 pub struct Peer {
     stream: Box<dyn Stream>,
+    is_encrypted: bool,
     buffer: Vec<u8>,
     /// The position of `buffer[0]`.
     base: u64,
@@ -77,9 +90,23 @@ pub struct Peer {
 }
 
 impl Peer {
-    pub fn new(stream: Box<dyn Stream>) -> Self {
+    pub fn new(mut stream: Box<dyn Stream>) -> Self {
         let buffer = vec![0; INITIAL_BUFFER_BYTES];
-        Self { stream, buffer, base: 0, forwarded: 0, accepted: 0, received: 0, is_flush_pending: false }
+        let is_encrypted = stream.get_plain_socket().is_none();
+        Self { stream, is_encrypted, buffer, base: 0, forwarded: 0, accepted: 0, received: 0, is_flush_pending: false }
+    }
+
+    pub fn is_encrypted(&self) -> bool {
+        self.is_encrypted
+    }
+
+    pub fn get_descriptor(&self) -> io::Result<BorrowedFd<'_>> {
+        self.stream.get_socket().get_descriptor()
+    }
+
+    /// See [`Socket::detach_stream`]. The stream must not be encrypted.
+    pub fn detach_socket(&mut self) -> io::Result<BorrowedFd<'_>> {
+        self.stream.get_plain_socket().expect("the stream is not encrypted").detach_stream()
     }
 
     fn get_bytes(&self, start: u64, end: u64) -> &[u8] {
@@ -168,6 +195,27 @@ impl Peer {
         Poll::Ready(Ok(()))
     }
 
+    /// Like `poll_receive`, for bytes of the stream that did not arrive through its socket.
+    pub fn append_bytes(&mut self, mut bytes: &[u8], retained_position: u64) -> SqlResult<()> {
+        while !bytes.is_empty() {
+            self.reclaim_space(retained_position);
+            match io::Read::read(&mut bytes, &mut self.buffer[(self.received - self.base) as usize..])? {
+                0 => return Err(SqlError::create_protocol_violation("a transcript's entry exceeds the buffer")),
+                byte_count => self.received += byte_count as u64,
+            }
+        }
+        Ok(())
+    }
+
+    /// Like `poll_forward`, for accepted bytes that their destination has already received.
+    pub fn skip_bytes(&mut self, byte_count: usize) -> SqlResult<()> {
+        if self.forwarded + byte_count as u64 > self.accepted.min(self.received) {
+            return Err(SqlError::create_protocol_violation("a backend delivered a message that needs the gateway"));
+        }
+        self.forwarded += byte_count as u64;
+        Ok(())
+    }
+
     /// Writes the accepted bytes that have arrived to `destination`.
     #[inline]
     pub fn poll_forward(&mut self, context: &mut Context<'_>, destination: &mut Peer) -> Poll<io::Result<()>> {
@@ -222,7 +270,7 @@ impl Peer {
 
     /// Ends the sending direction without sending a byte, not even TLS's closing alert.
     pub fn shut_down_writes(&self) -> io::Result<()> {
-        SockRef::from(self.stream.get_socket().get_stream()?).shutdown(std::net::Shutdown::Write)
+        SockRef::from(&self.get_descriptor()?).shutdown(std::net::Shutdown::Write)
     }
 
     /// Reads until the peer closes, because closing a socket with unread input resets it, which can discard the error.
@@ -265,11 +313,8 @@ impl Drop for Peer {
 /// Returns a message's tag and size.
 #[inline]
 fn split_header(bytes: &[u8]) -> SqlResult<Option<(u8, usize)>> {
-    let Some(&[tag, length @ ..]) = bytes.first_chunk::<HEADER_BYTES>() else { return Ok(None) };
-    match i32::from_be_bytes(length) {
-        length @ 4.. => Ok(Some((tag, length as usize + 1))),
-        length => Err(SqlError::create_protocol_violation(format!("message length {length} is invalid"))),
-    }
+    let build_error = |length| SqlError::create_protocol_violation(format!("message length {length} is invalid"));
+    parse_message_header(bytes).map_err(build_error)
 }
 
 /// Returns the message at the start of `bytes`, if they hold its inspected part.

@@ -3,6 +3,7 @@
 //! One task serves both directions, so a request costs one read and one write each way, and no thread hand-off.
 
 mod admission;
+mod replay;
 
 use std::future::poll_fn;
 use std::pin::Pin;
@@ -36,6 +37,8 @@ pub enum RelayExit {
     StaleRoute,
     /// The session must choose the backend for the client's next batch.
     UnroutedBatch,
+    /// The client's socket can be lent to the backend.
+    Lendable,
 }
 
 #[derive(Clone, Copy)]
@@ -71,6 +74,10 @@ pub struct Relay {
     pub is_terminated: bool,
     /// Set while the transaction has cursors on other backends. Only a batch at this position in the client's stream may start.
     pub routed_position: Option<u64>,
+    /// The batches to forward before the client's socket is lent, or `None` if it must not be.
+    pub batches_until_loan: Option<u32>,
+    /// While a loan's transcript is replayed, the time of its current entry.
+    replayed_time: Option<Instant>,
     max_message_bytes: usize,
     /// Expires at the next transaction's reserved start time.
     pacing_timer: Option<Pin<Box<Sleep>>>,
@@ -92,6 +99,8 @@ impl Relay {
             is_mid_response: false,
             is_terminated: false,
             routed_position: None,
+            batches_until_loan: None,
+            replayed_time: None,
             max_message_bytes,
             pacing_timer: None,
             ready_position: 0,
@@ -175,6 +184,9 @@ impl Relay {
                     _ => {}
                 }
 
+                if self.can_lend_socket(backend) {
+                    return Poll::Ready(Ok(RelayExit::Lendable));
+                }
                 match self.client.poll_receive(context, self.tracker.get_answered_position()) {
                     Poll::Ready(Ok(())) => has_received = true,
                     Poll::Ready(Err(_)) => return Poll::Ready(Ok(RelayExit::ClientClosed)),
@@ -340,12 +352,13 @@ impl Relay {
             handle.publish_state(&backend.state);
         }
         let has_pending_requests = self.tracker.has_pending_requests();
+        self.batches_until_loan = self.batches_until_loan.map(|count| count.saturating_sub(1));
         self.is_cancelling &= has_pending_requests;
         if !self.tracker.is_in_transaction() || backend.state.has_restartable_transaction() {
             let has_transient_state = backend.state.blocking_reason.as_ref().is_some_and(BlockingReason::is_transient);
             let is_watched = !matches!(mode, RelayMode::Open);
             let is_busy = !self.tracker.is_idle() || (is_watched && self.tracker.needs_sync());
-            handle.activity.lock().end_unit(has_transient_state, is_busy, Instant::now());
+            handle.activity.lock().end_unit(has_transient_state, is_busy, self.get_message_time());
             if let RelayMode::Hold(hold) = mode
                 && !has_pending_requests
             {

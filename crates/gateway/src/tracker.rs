@@ -127,6 +127,10 @@ impl RequestTracker {
         is_waiting_for_client && if self.is_batch_open { !self.has_open_portal } else { self.may_answer_dropped_sync }
     }
 
+    pub fn may_answer_dropped_sync(&self) -> bool {
+        self.may_answer_dropped_sync
+    }
+
     /// Records that a batch of the gateway's own has followed the client's requests up to `position`.
     pub fn record_internal_batch(&mut self, position: u64, is_in_transaction: bool) {
         assert!(self.pending.is_empty(), "requests {:?} are pending", self.pending);

@@ -83,6 +83,17 @@ pub struct Restoration {
     pub changes: Vec<StateChange>,
 }
 
+/// Returns the tag and the size, with the header, of the protocol message at the start of `bytes`, once that header is
+/// complete. The error is an invalid value of its length field.
+#[inline]
+pub fn parse_message_header(bytes: &[u8]) -> Result<Option<(u8, usize)>, i32> {
+    let Some(&[tag, length @ ..]) = bytes.first_chunk::<5>() else { return Ok(None) };
+    match i32::from_be_bytes(length) {
+        length @ 4.. => Ok(Some((tag, length as usize + 1))),
+        length => Err(length),
+    }
+}
+
 pub fn encode_message(message: &impl Serialize) -> Vec<u8> {
     postcard::to_stdvec(message).expect("a message has only sequences of known length")
 }

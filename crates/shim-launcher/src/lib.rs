@@ -69,11 +69,10 @@ pub fn configure_command(command: &mut Command, server: &SharedServer) -> Result
 }
 
 /// Writes the shim to `directory`. Returns the environment in which `postgres` keeps its ordinary local files, and uses
-/// the shim only to report and restore session state. That tests a gateway without a cluster.
+/// the shim only for session state and socket loans. That tests a gateway without a cluster.
 pub fn prepare_standalone_environment(directory: &Path) -> Result<Vec<(&'static str, String)>> {
     let library_path = write_library(directory)?;
-    // The C library comes first, so the shim replaces none of its functions.
-    Ok(vec![("LD_PRELOAD", format!("libc.so.6 {}", library_path.display())), (DESCRIPTORS_VARIABLE, "none".to_owned())])
+    Ok(vec![("LD_PRELOAD", library_path.display().to_string()), (DESCRIPTORS_VARIABLE, "none".to_owned())])
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

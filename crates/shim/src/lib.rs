@@ -40,6 +40,7 @@ mod restrictions;
 mod session_state;
 mod setval;
 mod slots;
+mod socket_loan;
 mod startup;
 mod system_v_memory;
 mod tasks;

@@ -12,11 +12,13 @@ use branchline_compute_shared::Backend;
 use branchline_types::PAGE_SIZE;
 
 use crate::postgres::{CurrentProcess, is_in_recovery, read_global, sys};
+use crate::startup::find_server;
 
 /// Runs before any output to `socket`. In a WAL sender, it returns once the record at the flush position is committed.
 pub fn commit_partial_record(socket: c_int) {
     let port = read_global!(MyProcPort);
     if read_global!(MyBackendType) != sys::B_WAL_SENDER
+        || find_server().is_none()
         || read_global!(MyProc).is_null()
         || read_global!(CritSectionCount) > 0
     {

@@ -4,7 +4,7 @@ use std::task::Context;
 use std::time::Duration;
 
 use branchline_session_protocol::OpenTransaction;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::sleep_until;
 
 use super::{Relay, RelayMode};
 use crate::activity::{Continuation, MIN_READER_AGE};
@@ -30,7 +30,7 @@ impl Relay {
         let is_pipelined = self.tracker.has_pending_requests();
         let is_continuation = self.tracker.is_in_transaction() && !is_pipelined;
         let mut activity = handle.activity.lock();
-        let now = Instant::now();
+        let now = self.get_message_time();
         let is_admitted = match mode {
             RelayMode::Open => true,
             RelayMode::Hold(_) if activity.has_transient_state(now) => true,

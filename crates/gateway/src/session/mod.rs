@@ -3,6 +3,7 @@
 
 mod cursors;
 mod interrupting;
+mod lending;
 mod moving;
 mod spare;
 
@@ -128,6 +129,7 @@ impl<'a> Session<'a> {
     /// Returns when the connection must move, or `None` when the client has left.
     async fn use_backend(&mut self, mut backend: Backend) -> SqlResult<Option<Departure>> {
         self.replaced_deadline = None;
+        self.relay.batches_until_loan = None;
         loop {
             // `ResumeConnections` relies on this order of the two reads.
             let swap = self.gateway.swaps.get_state(backend.target.branch);
@@ -205,6 +207,7 @@ impl<'a> Session<'a> {
                 }
             }
 
+            self.schedule_loan(&backend);
             let forwarding = self.relay.forward_messages(&mut backend, self.handle, mode);
             let exit = match timeout_exit {
                 Some((deadline, exit)) => timeout_at(deadline, forwarding).await.unwrap_or(Ok(exit)),
@@ -213,6 +216,7 @@ impl<'a> Session<'a> {
             self.relay.is_mid_response = !backend.peer.is_forwarded();
             match exit? {
                 RelayExit::Signalled | RelayExit::Stopped => {}
+                RelayExit::Lendable => self.lend_socket(&mut backend).await?,
                 RelayExit::Restored => {
                     let departure = self.unconfirmed_departure.take().expect("a restoration follows a departure");
                     self.report_parameters(&departure, &mut backend).await?;

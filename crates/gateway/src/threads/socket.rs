@@ -1,6 +1,7 @@
 //! A TCP socket that follows its task from one runtime to another.
 
 use std::io::{self, IoSlice};
+use std::os::fd::{AsFd, BorrowedFd};
 use std::pin::Pin;
 use std::task::{Context, Poll};
 use std::thread::{self, ThreadId};
@@ -14,28 +15,50 @@ thread_local! {
 
 /// It is registered with the runtime of the thread that last polled it. Otherwise each of its events would wake two
 /// threads.
-pub struct Socket {
-    /// `None` after a registration has failed, which closes the socket.
-    stream: Option<TcpStream>,
-    thread_id: ThreadId,
+pub struct Socket(Registration);
+
+enum Registration {
+    Attached(TcpStream, ThreadId),
+    Detached(std::net::TcpStream),
+    /// A change of the registration has failed, which closes the socket.
+    Closed,
 }
 
 impl Socket {
     /// `stream` must be registered with this thread's runtime.
     pub fn new(stream: TcpStream) -> Self {
-        Self { stream: Some(stream), thread_id: THREAD_ID.with(|id| *id) }
+        Self(Registration::Attached(stream, THREAD_ID.with(|id| *id)))
     }
 
-    pub fn get_stream(&self) -> io::Result<&TcpStream> {
-        self.stream.as_ref().ok_or(io::ErrorKind::NotConnected.into())
+    pub fn get_descriptor(&self) -> io::Result<BorrowedFd<'_>> {
+        match &self.0 {
+            Registration::Attached(stream, _) => Ok(stream.as_fd()),
+            Registration::Detached(stream) => Ok(stream.as_fd()),
+            Registration::Closed => Err(io::ErrorKind::NotConnected.into()),
+        }
+    }
+
+    fn take_stream(&mut self) -> io::Result<std::net::TcpStream> {
+        match std::mem::replace(&mut self.0, Registration::Closed) {
+            Registration::Attached(stream, _) => stream.into_std(),
+            Registration::Detached(stream) => Ok(stream),
+            Registration::Closed => Err(io::ErrorKind::NotConnected.into()),
+        }
+    }
+
+    /// Until the socket is polled again, its events wake no thread of this process.
+    pub fn detach_stream(&mut self) -> io::Result<BorrowedFd<'_>> {
+        self.0 = Registration::Detached(self.take_stream()?);
+        self.get_descriptor()
     }
 
     #[inline]
     fn attach_stream(&mut self) -> io::Result<Pin<&mut TcpStream>> {
-        if let Some(stream) = self.stream.take_if(|_| THREAD_ID.with(|id| *id != self.thread_id)) {
-            *self = Self::new(TcpStream::from_std(stream.into_std()?)?);
+        if !matches!(self.0, Registration::Attached(_, thread_id) if THREAD_ID.with(|id| *id == thread_id)) {
+            *self = Self::new(TcpStream::from_std(self.take_stream()?)?);
         }
-        self.stream.as_mut().map(Pin::new).ok_or(io::ErrorKind::NotConnected.into())
+        let Registration::Attached(stream, _) = &mut self.0 else { unreachable!("the socket was just attached") };
+        Ok(Pin::new(stream))
     }
 }
 

@@ -115,6 +115,10 @@ impl Setup {
         Self::start_with(Config::default(), &[]).await
     }
 
+    pub async fn start_with_frequent_loans() -> Self {
+        Self::start_with(Config { socket_loan_threshold: 1, ..Config::default() }, &[]).await
+    }
+
     /// The second server is a base backup of the first, taken with `backup_arguments`.
     pub async fn start_with(config: Config, backup_arguments: &[&str]) -> Self {
         let library_directory = branchline_runtime::create_postgres_temp_directory().unwrap();

@@ -4,6 +4,7 @@
 mod connecting;
 mod draining;
 mod harness;
+mod lending;
 mod moving;
 mod random_requests;
 mod random_sessions;

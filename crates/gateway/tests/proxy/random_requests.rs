@@ -103,7 +103,15 @@ async fn run_requests(mut client: RawClient, mut requests: &[u8], random: &mut S
 
 #[tokio::test(flavor = "multi_thread")]
 async fn responses_equal_those_of_a_direct_connection() {
-    let setup = Setup::start().await;
+    compare_with_direct_connection(Setup::start().await).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn responses_equal_those_of_a_direct_connection_with_frequent_loans() {
+    compare_with_direct_connection(Setup::start_with_frequent_loans().await).await;
+}
+
+async fn compare_with_direct_connection(setup: Setup) {
     setup.servers.iter().for_each(|server| drop(server.run_sql(SCHEMA).unwrap()));
     let seed_count = get_seed_count();
     let compare_responses = async |seed| {

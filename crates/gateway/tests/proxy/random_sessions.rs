@@ -171,7 +171,15 @@ async fn try_swap(setup: &Setup, server: ServerAddress) -> bool {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn moved_connection_behaves_like_one_on_a_stock_server() {
-    let setup = Setup::start().await;
+    compare_random_sessions(Setup::start().await).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn moved_connection_behaves_like_one_on_a_stock_server_with_frequent_loans() {
+    compare_random_sessions(Setup::start_with_frequent_loans().await).await;
+}
+
+async fn compare_random_sessions(setup: Setup) {
     let stock_server = StockServer::start_new(SETTINGS).unwrap();
     stock_server.run_sql(SETUP_SQL).unwrap();
     let mut administrators = Vec::new();

@@ -19,6 +19,7 @@ use super::{CallResult, slot_files, wal, wal_directory};
 use crate::admission::check_lease;
 use crate::pipeline;
 use crate::postgres::{borrow_text, read_global};
+use crate::socket_loan::{observe_wait_set, use_borrower};
 use crate::startup::{find_server, get_server};
 
 /// Exports each body under each of its names. A body evaluates to a system call's result.
@@ -336,18 +337,31 @@ export_functions! {
         if pipeline::replace_standby_wait() { 0 } else { syscall(libc::SYS_epoll_pwait, descriptor, events, max_count, timeout, no_mask, 0) }
     }
 
+    fn [epoll_ctl] (epoll: c_int, operation: c_int, descriptor: c_int, event: *mut libc::epoll_event) -> c_int {
+        let is_modification = operation == libc::EPOLL_CTL_MOD && !event.is_null();
+        let observation = if is_modification { observe_wait_set(epoll, descriptor, (*event).u64) } else { Ok(()) };
+        continue_call(observation.map_err(Into::into), || syscall(libc::SYS_epoll_ctl, epoll, operation, descriptor, event))
+    }
+
     fn [send] (socket: c_int, buffer: *const c_void, count: usize, flags: c_int) -> isize {
         let permission = if crate::release::may_send(socket) { Ok(()) } else { Err(Errno::PIPE.into()) };
         continue_call(permission, || {
             crate::wal_sender::commit_partial_record(socket);
-            syscall(libc::SYS_sendto, socket, buffer, count, flags, ptr::null::<c_void>(), 0)
+            match use_borrower(socket, |borrower| borrower.send_responses(slice::from_raw_parts(buffer.cast(), count))) {
+                Some(result) => convert_result(result.map_err(Into::into)),
+                None => syscall(libc::SYS_sendto, socket, buffer, count, flags, ptr::null::<c_void>(), 0),
+            }
         })
     }
 
     fn [recv] (socket: c_int, buffer: *mut c_void, count: usize, flags: c_int) -> isize {
         let no_address = ptr::null_mut::<c_void>();
-        let result = syscall(libc::SYS_recvfrom, socket, buffer, count, flags, no_address, no_address);
-        if result > 0 {
+        let borrow_buffer = || slice::from_raw_parts_mut(buffer.cast(), count);
+        let result = match use_borrower(socket, |borrower| borrower.receive_requests(borrow_buffer())) {
+            Some(result) => convert_result(result.map_err(Into::into)),
+            None => syscall(libc::SYS_recvfrom, socket, buffer, count, flags, no_address, no_address),
+        };
+        if result > 0 && find_server().is_some() {
             check_lease(socket);
         }
         result

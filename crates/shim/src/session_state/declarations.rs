@@ -188,6 +188,8 @@ declare_postgres_interface! {
         fn fmgr_info(function: Oid, info: *mut FmgrInfo);
         fn func_volatile(function: Oid) -> c_char;
         fn get_backup_status() -> SessionBackupState;
+        fn AllocSetContextCreateInternal(parent: *mut MemoryContextData, name: *const c_char, min_bytes: usize, first_block_bytes: usize, max_block_bytes: usize) -> *mut MemoryContextData;
+        fn MemoryContextSetParent(context: *mut MemoryContextData, parent: *mut MemoryContextData);
         fn hash_create(name: *const c_char, capacity: long, control: *const HASHCTL, flags: c_int) -> *mut HTAB;
         fn hash_destroy(table: *mut HTAB);
         fn hash_get_num_entries(table: *mut HTAB) -> long;

@@ -12,6 +12,9 @@ use std::sync::atomic::Ordering::Relaxed;
 use super::sys::{self, HASHCTL, HTAB, MemoryContextData};
 use crate::postgres::borrow_text;
 
+/// A marker stays behind this many contexts, so that the markers of absent tables do not keep passing each other.
+const MAX_SEARCHED_CONTEXTS: usize = 2;
+
 /// `sizeof(HTAB)`, which no header shows. It is measured on a table of the shim's own.
 static NAME_OFFSET: LazyLock<usize> = LazyLock::new(|| {
     const NAME: &CStr = c"branchline probe";
@@ -21,7 +24,7 @@ static NAME_OFFSET: LazyLock<usize> = LazyLock::new(|| {
         HASHCTL::keysize.write_value(control, 8);
         HASHCTL::entrysize.write_value(control, 8);
         let table = sys::hash_create(NAME.as_ptr(), 1, control, sys::HASH_ELEM | sys::HASH_BLOBS);
-        let offset = find_name(sys::TopMemoryContext, NAME).map(|name| name.addr().wrapping_sub(table.addr()));
+        let offset = find_name(iterate_children(sys::TopMemoryContext), NAME).map(|name| name.addr().wrapping_sub(table.addr()));
         sys::hash_destroy(table);
         offset.filter(|&offset| offset < 256).expect("a hash table's name follows its structure")
     }
@@ -36,10 +39,10 @@ fn iterate_children(parent: *mut MemoryContextData) -> impl Iterator<Item = *mut
     }
 }
 
-fn find_name(parent: *mut MemoryContextData, name: &CStr) -> Option<*const c_char> {
+fn find_name(contexts: impl Iterator<Item = *mut MemoryContextData>, name: &CStr) -> Option<*const c_char> {
     // SAFETY: an identifier is null, or a string that lives as long as its context.
     unsafe {
-        let mut identifiers = iterate_children(parent).map(|child| MemoryContextData::ident.read_value(child));
+        let mut identifiers = contexts.map(|context| MemoryContextData::ident.read_value(context));
         identifiers.find(|&identifier| borrow_text(identifier) == name.to_bytes())
     }
 }
@@ -48,11 +51,13 @@ fn find_name(parent: *mut MemoryContextData, name: &CStr) -> Option<*const c_cha
 pub struct HashTable {
     name: &'static CStr,
     table: AtomicPtr<HTAB>,
+    /// Null, or an empty child of `TopMemoryContext`. The children after it are not the table's context.
+    search_marker: AtomicPtr<MemoryContextData>,
 }
 
 impl HashTable {
     pub const fn new(name: &'static CStr) -> Self {
-        Self { name, table: AtomicPtr::new(ptr::null_mut()) }
+        Self { name, table: AtomicPtr::new(ptr::null_mut()), search_marker: AtomicPtr::new(ptr::null_mut()) }
     }
 
     /// Must precede the table's destruction.
@@ -63,20 +68,37 @@ impl HashTable {
     /// Finds a table whose context is a grandchild of `TopMemoryContext`. The other methods search only its children.
     pub fn locate_nested_table(&self) {
         // SAFETY: the variable is set once, at the process's start.
-        let table = iterate_children(unsafe { sys::TopMemoryContext }).find_map(|parent| self.find_table_in(parent));
+        let table = self.find_table_in(iterate_children(unsafe { sys::TopMemoryContext }).flat_map(iterate_children));
         assert!(table.is_some(), "PostgreSQL has no hash table {:?}", self.name);
     }
 
-    fn find_table_in(&self, parent: *mut MemoryContextData) -> Option<*mut HTAB> {
-        if self.table.load(Relaxed).is_null() {
-            self.table.store(find_name(parent, self.name)?.wrapping_byte_sub(*NAME_OFFSET).cast_mut().cast(), Relaxed);
-        }
-        Some(self.table.load(Relaxed))
+    fn find_table_in(&self, contexts: impl Iterator<Item = *mut MemoryContextData>) -> Option<*mut HTAB> {
+        let table = find_name(contexts, self.name)?.wrapping_byte_sub(*NAME_OFFSET).cast_mut().cast();
+        self.table.store(table, Relaxed);
+        Some(table)
     }
 
+    /// Each transaction looks for tables that may never exist. PostgreSQL adds a context before its siblings, so only
+    /// those that precede `search_marker` are searched.
     fn find_table(&self) -> Option<*mut HTAB> {
-        // SAFETY: the variable is set once, at the process's start.
-        self.find_table_in(unsafe { sys::TopMemoryContext })
+        let known_table = self.table.load(Relaxed);
+        if !known_table.is_null() {
+            return Some(known_table);
+        }
+        // SAFETY: `TopMemoryContext` is set at the process's start, and the marker is never deleted.
+        unsafe {
+            let parent = sys::TopMemoryContext;
+            let marker = self.search_marker.load(Relaxed);
+            let table = self.find_table_in(iterate_children(parent).take_while(|&child| child != marker));
+            if marker.is_null() {
+                let marker = sys::AllocSetContextCreateInternal(parent, c"branchline marker".as_ptr(), 0, 1024, 1024);
+                self.search_marker.store(marker, Relaxed);
+            } else if iterate_children(parent).take_while(|&child| child != marker).count() > MAX_SEARCHED_CONTEXTS {
+                sys::MemoryContextSetParent(marker, ptr::null_mut());
+                sys::MemoryContextSetParent(marker, parent);
+            }
+            table
+        }
     }
 
     /// The table must exist.

@@ -101,6 +101,9 @@ fn send_report(status: &[u8]) {
         STATE.set(OutputState::Normal);
         crate::warming::run_requested_warming();
     }
+    if let Some(announcement) = crate::socket_loan::open_borrower() {
+        send_message(branchline_socket_loan::ANNOUNCEMENT_TAG, &encode_message(&announcement));
+    }
     statements::record_request_end();
     let changes = collect_changes(status);
     if !changes.is_empty() {
