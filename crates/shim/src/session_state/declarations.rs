@@ -189,6 +189,7 @@ declare_postgres_interface! {
         fn func_volatile(function: Oid) -> c_char;
         fn get_backup_status() -> SessionBackupState;
         fn AllocSetContextCreateInternal(parent: *mut MemoryContextData, name: *const c_char, min_bytes: usize, first_block_bytes: usize, max_block_bytes: usize) -> *mut MemoryContextData;
+        fn LockRelationOid(relation: Oid, mode: c_int);
         fn MemoryContextSetParent(context: *mut MemoryContextData, parent: *mut MemoryContextData);
         fn hash_create(name: *const c_char, capacity: long, control: *const HASHCTL, flags: c_int) -> *mut HTAB;
         fn hash_destroy(table: *mut HTAB);

@@ -24,7 +24,8 @@ static NAME_OFFSET: LazyLock<usize> = LazyLock::new(|| {
         HASHCTL::keysize.write_value(control, 8);
         HASHCTL::entrysize.write_value(control, 8);
         let table = sys::hash_create(NAME.as_ptr(), 1, control, sys::HASH_ELEM | sys::HASH_BLOBS);
-        let offset = find_name(iterate_children(sys::TopMemoryContext), NAME).map(|name| name.addr().wrapping_sub(table.addr()));
+        let offset =
+            find_name(iterate_children(sys::TopMemoryContext), NAME).map(|name| name.addr().wrapping_sub(table.addr()));
         sys::hash_destroy(table);
         offset.filter(|&offset| offset < 256).expect("a hash table's name follows its structure")
     }

@@ -123,12 +123,17 @@ pub fn restore_sequences(values: &SequenceValues) {
     unsafe {
         sys::ResetSequenceCaches();
         for &(sequence, value) in &values.current_values {
+            let is_last_sequence = values.last_sequence == Some(sequence);
+            let must_open = is_last_sequence || SEQUENCES.count_entries() == 0;
+            if must_open {
+                // Otherwise a concurrent `DROP` could commit between the check and the opening.
+                sys::LockRelationOid(sequence, sys::AccessShareLock);
+            }
             if sys::get_rel_relkind(sequence) as u8 != b'S' {
                 continue;
             }
-            let is_last_sequence = values.last_sequence == Some(sequence);
             let mut was_found = false;
-            if is_last_sequence || SEQUENCES.count_entries() == 0 {
+            if must_open {
                 // This creates the table and an entry with the file number. It needs no privilege.
                 BuiltinCall::new(sys::F_PG_SEQUENCE_LAST_VALUE, Some(sequence as sys::Datum)).invoke_function();
             }
