@@ -5,8 +5,17 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 
 /// The shim and the workspace packages that it depends on.
-const SOURCE_PACKAGES: [&str; 8] =
-    ["shim", "session-protocol", "socket-loan", "compute-shared", "page-protocol", "postgres-format", "wire", "types"];
+const SOURCE_PACKAGES: [&str; 9] = [
+    "shim",
+    "session-protocol",
+    "socket-loan",
+    "compute-shared",
+    "page-protocol",
+    "postgres-format",
+    "redo",
+    "wire",
+    "types",
+];
 
 fn main() {
     let get_variable = |name| env::var(name).unwrap_or_else(|error| panic!("Cargo sets {name}: {error}"));

@@ -51,7 +51,10 @@ mod testing;
 pub use duties::Duty;
 pub use huge_pages::{HUGE_PAGE_BYTES, collapse_huge_page, map_aligned};
 pub use local_files::{FileError, LocalFile, compute_page_checksum};
-pub use pages::{Access, Backend, BufferedPage, HotPage, PageLoader, PageReader, ReadClass, Readahead, Statistics};
+pub use pages::{
+    Access, Backend, BufferedPage, HotPage, IndexPrefetcher, IndexScan, PageLoader, PageReader, ReadClass, Readahead,
+    ScanPage, ScanStep, Statistics,
+};
 pub use placeholder::{
     FileClass, classify_new_file, list_logged_forks, load_slru_file, mark_relation_logged, resolve_file_class,
 };

@@ -51,6 +51,7 @@ mod split;
 mod tests;
 mod visibility_map;
 
+pub use btree::links::{BtreePage, BtreeTuple};
 pub use check::{ConsistencyChecker, RelationSet, SELF_TEST_SQL, check_self_test_wal, compare_pages};
 pub use delta::apply_delta;
 pub use route::{Route, route_record};

@@ -28,6 +28,7 @@ mod explicit_flush;
 mod files;
 mod history;
 mod huge_pages;
+mod index_prefetch;
 mod interception;
 mod library_loading;
 mod outbound;

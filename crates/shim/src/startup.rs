@@ -50,6 +50,7 @@ extern "C" fn attach_postmaster() {
         .and_then(|()| crate::read_only::install_hooks())
         .and_then(|()| crate::commit_exposure::install_hooks())
         .and_then(|()| crate::explicit_flush::install_hooks())
+        .and_then(|()| crate::index_prefetch::install_hooks())
         .and_then(|()| crate::setval::install_hooks());
     if let Err(error) = attachment {
         raise_error(sys::FATAL, FEATURE_NOT_SUPPORTED, format!("Branchline cannot run this server: {error}"));

@@ -104,6 +104,12 @@ mod session_state {
     include!("../src/session_state/declarations.rs");
 }
 
+mod index_prefetch {
+    use super::*;
+
+    include!("../src/index_prefetch/declarations.rs");
+}
+
 mod warming {
     use super::*;
 
@@ -123,7 +129,13 @@ fn declarations_match_the_server_headers() {
             "extern void fail_{index}(void) __attribute__((error({condition:?})));\nif (!({condition})) fail_{index}();\n"
         )
     };
-    let conditions = [list_conditions(), session_state::list_conditions(), warming::list_conditions()].concat();
+    let conditions = [
+        list_conditions(),
+        session_state::list_conditions(),
+        warming::list_conditions(),
+        index_prefetch::list_conditions(),
+    ]
+    .concat();
     let checks: Vec<_> = conditions.iter().enumerate().map(format_check).collect();
     let functions = checks.iter().enumerate().map(|(index, check)| format!("void check_{index}(void) {{\n{check}}}\n"));
     fs::write(directory.path().join("check.c"), includes + &functions.collect::<String>()).unwrap();

@@ -37,6 +37,7 @@ mod hot_sets;
 mod hung_backends;
 mod import;
 mod incident;
+mod index_prefetch;
 mod large_relations;
 mod link_emulation;
 mod link_faults;

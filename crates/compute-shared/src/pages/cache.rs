@@ -203,6 +203,11 @@ impl LockedSlot<'_> {
         read_count.fetch_add(1, Relaxed);
     }
 
+    /// Returns whether the page is cached. It then survives the next sweep.
+    pub fn retain_page(&self) -> bool {
+        self.way.inspect(|way| _ = self.set.usages[*way].fetch_max(1, Relaxed)).is_some()
+    }
+
     pub fn record_use(&self) {
         if let Some(usage) = self.way.map(|way| &self.set.usages[way]) {
             usage.store(MAX_USAGE.min(usage.load(Relaxed) + 1), Relaxed);

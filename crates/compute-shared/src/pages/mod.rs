@@ -12,6 +12,7 @@
 mod cache;
 mod fetcher;
 mod hot_set;
+mod index_prefetch;
 mod last_written;
 mod loader;
 mod local_source;
@@ -37,6 +38,7 @@ use self::cache::{LockedSlot, hash_words};
 use self::fetcher::FetchedPage;
 pub use self::fetcher::ReadClass;
 pub use self::hot_set::{BufferedPage, HotPage};
+pub use self::index_prefetch::{IndexPrefetcher, IndexScan, ScanPage, ScanStep};
 pub(crate) use self::last_written::WriteRecord;
 pub use self::loader::PageLoader;
 use self::local_state::{LocalState, extract_local_state};

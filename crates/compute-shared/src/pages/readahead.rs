@@ -2,6 +2,8 @@
 
 use std::ops::Range;
 
+use branchline_postgres_format::BLOCKS_PER_SEGMENT_FILE;
+
 use super::Access;
 
 /// A scan does not read the pages that are in `shared_buffers`, so it leaves gaps.
@@ -18,6 +20,33 @@ const MAX_CONSECUTIVE_CHUNKS: u32 = 4;
 /// The state of one descriptor. Blocks count from the start of its segment file.
 #[derive(Clone, Copy, Default)]
 pub struct Readahead {
+    ascending: RunDetector,
+    /// It sees blocks counted from the end of the segment.
+    descending: RunDetector,
+}
+
+fn mirror_blocks(blocks: &Range<u32>) -> Range<u32> {
+    BLOCKS_PER_SEGMENT_FILE.saturating_sub(blocks.end)..BLOCKS_PER_SEGMENT_FILE.saturating_sub(blocks.start)
+}
+
+impl Readahead {
+    pub fn classify_access(&self) -> Access {
+        if self.ascending.is_scan() || self.descending.is_scan() { Access::Scan } else { Access::Random }
+    }
+
+    /// Records a read, and returns the blocks to prefetch. `max_cached_distance` applies until the reads are a scan,
+    /// whose readahead bypasses the cache.
+    pub fn advance_past(&mut self, blocks: Range<u32>, max_cached_distance: u32) -> Range<u32> {
+        // No parallel scan descends.
+        let preceding = self.descending.advance_past(mirror_blocks(&blocks), max_cached_distance, false);
+        let following = self.ascending.advance_past(blocks, max_cached_distance, true);
+        if following.is_empty() { mirror_blocks(&preceding) } else { following }
+    }
+}
+
+/// Follows reads of increasing blocks.
+#[derive(Clone, Copy, Default)]
+struct RunDetector {
     /// The blocks that the current sequential run has passed.
     run_start: u32,
     run_end: u32,
@@ -28,31 +57,30 @@ pub struct Readahead {
     prefetched_end: u32,
 }
 
-impl Readahead {
-    pub fn classify_access(&self) -> Access {
-        if self.read_count >= MIN_SCAN_BLOCKS { Access::Scan } else { Access::Random }
+impl RunDetector {
+    fn is_scan(&self) -> bool {
+        self.read_count >= MIN_SCAN_BLOCKS
     }
 
-    fn start_run(&mut self, block: u32) {
+    fn start_run(&mut self, block: u32, may_have_chunks: bool) {
         let last_length = self.run_end - self.run_start;
         let previous = std::mem::replace(self, Self { run_start: block, run_end: block, ..Self::default() });
-        if block > previous.run_end && last_length >= MIN_CHUNK_BLOCKS {
+        if may_have_chunks && block > previous.run_end && last_length >= MIN_CHUNK_BLOCKS {
             self.chunk_blocks = Some(last_length.next_power_of_two().min(previous.chunk_blocks.unwrap_or(u32::MAX)));
             self.read_count = previous.read_count;
         }
     }
 
     /// Records a read, and returns the blocks to prefetch: the rest of the chunk, or else as many as were read before.
-    /// `max_cached_distance` applies until the reads are a scan, whose readahead bypasses the cache.
-    pub fn advance_past(&mut self, blocks: Range<u32>, max_cached_distance: u32) -> Range<u32> {
+    fn advance_past(&mut self, blocks: Range<u32>, max_cached_distance: u32, may_have_chunks: bool) -> Range<u32> {
         if !(self.run_end..=self.run_end + MAX_SEQUENTIAL_GAP).contains(&blocks.start) {
-            self.start_run(blocks.start);
+            self.start_run(blocks.start, may_have_chunks);
         }
         let earlier_count = self.read_count;
         (self.run_end, self.read_count) = (blocks.end, earlier_count + blocks.len() as u32);
         let run_length = self.run_end - self.run_start;
         self.chunk_blocks.take_if(|chunk_blocks| run_length > *chunk_blocks * MAX_CONSECUTIVE_CHUNKS);
-        let max_distance = if self.classify_access() == Access::Scan { MAX_SCAN_DISTANCE } else { max_cached_distance };
+        let max_distance = if self.is_scan() { MAX_SCAN_DISTANCE } else { max_cached_distance };
         let rest_of_chunk =
             self.chunk_blocks.map(|chunk_blocks| run_length.next_multiple_of(chunk_blocks) - run_length);
         let distance = rest_of_chunk.unwrap_or(earlier_count).min(max_distance);
@@ -90,6 +118,12 @@ mod tests {
     fn serial_scan_stays_ahead_also_after_a_cached_range() {
         let (miss_count, waste) = count_misses_and_waste([0..64, 200..100_008]);
         assert!(miss_count <= 8 && waste <= 64 + MAX_SCAN_DISTANCE as usize, "miss_count={miss_count}, waste={waste}");
+    }
+
+    #[test]
+    fn descending_scan_stays_ahead_down_to_the_first_block() {
+        let (miss_count, waste) = count_misses_and_waste((0..5000).rev().map(|index| index * 16..(index + 1) * 16));
+        assert_eq!((miss_count, waste), (2, 0));
     }
 
     #[test]

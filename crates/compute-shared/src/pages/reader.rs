@@ -10,7 +10,7 @@ use branchline_types::{Key, Lsn, PAGE_SIZE, Result};
 use super::fetcher::{FetchedPage, Fetcher, ReadClass};
 use super::readahead::MAX_SCAN_DISTANCE;
 use super::retry::{PageRequest, build_wait_check, cache_prefetched_page, fetch_requested_pages};
-use super::staging::StagedPages;
+use super::staging::{MAX_STAGED_PAGES, StagedPages};
 use super::{Access, Backend, Lookup};
 use crate::SharedServer;
 
@@ -94,11 +94,19 @@ impl PageRequest for UncachedRead<'_> {
 pub struct PageReader<'a> {
     fetcher: Fetcher<'a>,
     staged_pages: StagedPages,
+    /// The pages for the next `request_predicted_pages`.
+    predicted_keys: Vec<Key>,
+    unpredicted_miss_count: u64,
 }
 
 impl<'a> PageReader<'a> {
     pub fn new(server: &'a SharedServer) -> Self {
-        Self { fetcher: Fetcher::new(server, ReadClass::Demand), staged_pages: StagedPages::default() }
+        Self {
+            fetcher: Fetcher::new(server, ReadClass::Demand),
+            staged_pages: StagedPages::default(),
+            predicted_keys: Vec::new(),
+            unpredicted_miss_count: 0,
+        }
     }
 
     /// Spares the first reads their handshakes. After a failure they connect by themselves.
@@ -117,6 +125,8 @@ impl<'a> PageReader<'a> {
         let server = self.fetcher.get_server();
         let page_count = pages.len();
         self.staged_pages.record_read(&first_key, access);
+        let predicted_access = self.staged_pages.take_prediction(&first_key);
+        let access = if predicted_access == Some(Access::Scan) { Access::Scan } else { access };
         let mut read = DemandRead {
             server,
             backend,
@@ -131,6 +141,7 @@ impl<'a> PageReader<'a> {
         counters.hit_count.fetch_add((page_count - miss_count) as u64, Relaxed);
         if miss_count > 0 {
             counters.miss_count.fetch_add(miss_count as u64, Relaxed);
+            self.unpredicted_miss_count += u64::from(predicted_access.is_none());
             fetch_requested_pages(&mut self.fetcher, &mut read, || backend.is_cancelled())?;
         }
         // A scan reads ahead, so it gains little from warming.
@@ -171,6 +182,40 @@ impl<'a> PageReader<'a> {
     /// Requests the pages that are not cached. It waits only to keep the pending pages within the prefetch limit.
     pub fn prefetch_pages(&mut self, keys: impl Iterator<Item = Key>, backend: &impl Backend) {
         self.request_early(keys, self.get_prefetch_limit() as usize, backend);
+    }
+
+    /// Counts the reads that have waited for a page server without a call of `predict_page`.
+    pub fn get_unpredicted_miss_count(&self) -> u64 {
+        self.unpredicted_miss_count
+    }
+
+    /// Returns how many pages may be predicted ahead of their use. It is less than one clock sweep of the cache or of
+    /// shared buffers evicts, so a page that is local at its prediction is normally still local at its use.
+    pub fn get_prediction_limit(&self) -> usize {
+        let capacity_pages = self.fetcher.get_server().get_statistics().capacity_pages;
+        (capacity_pages / PREFETCH_CACHE_DIVISOR).min(MAX_SCAN_DISTANCE.into()) as usize
+    }
+
+    /// Announces a single-page read. Returns false if the page is cached or already requested. Otherwise the page
+    /// enters the cache only at that read, and the caller must call `cancel_prediction` unless the read happens.
+    pub fn predict_page(&mut self, key: Key, access: Access) -> bool {
+        let is_missing = self.fetcher.get_server().lock_slot(&key).is_ok_and(|slot| !slot.retain_page());
+        let is_new = is_missing && self.staged_pages.add_prediction(key, access, self.fetcher.is_pending(&key));
+        self.predicted_keys.extend(is_new.then_some(key));
+        is_new
+    }
+
+    pub fn request_predicted_pages(&mut self, backend: &impl Backend) {
+        if self.fetcher.get_pending_page_count() == 0 {
+            self.staged_pages.remove_cancelled_predictions();
+        }
+        let keys = std::mem::take(&mut self.predicted_keys);
+        self.request_early(keys.into_iter(), MAX_STAGED_PAGES, backend);
+    }
+
+    /// Does nothing if the page has been read.
+    pub fn cancel_prediction(&mut self, key: &Key) {
+        self.staged_pages.cancel_prediction(key, || self.fetcher.is_pending(key));
     }
 
     fn request_early(&mut self, keys: impl Iterator<Item = Key>, max_pending_pages: usize, backend: &impl Backend) {

@@ -1,7 +1,7 @@
-//! Readahead that has arrived during a scan.
+//! Pages that have arrived ahead of their use by a sequential scan or an index scan.
 //!
-//! It is private to the process, so that it need not pass through the cache, and is validated like any other fetched
-//! page when it is read.
+//! They are private to the process, so that they need not pass through the cache, and are validated like any other
+//! fetched page when they are read.
 
 use branchline_postgres_format::Page;
 use branchline_types::{Key, Lsn, RelationFork};
@@ -13,10 +13,19 @@ use super::readahead::MAX_SCAN_DISTANCE;
 
 /// A scan consumes each reply before it receives the next from that server, unless another read needs a later reply.
 /// More pages than this are left over from scans that ended early.
-const MAX_STAGED_PAGES: usize = MAX_SCAN_DISTANCE as usize + 256;
+pub(super) const MAX_STAGED_PAGES: usize = MAX_SCAN_DISTANCE as usize + 512;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Prediction {
+    /// An index scan will read the page with this access.
+    Active(Access),
+    /// The scan has ended while the request was pending, so the reply is discarded.
+    Cancelled,
+}
 
 #[derive(Default)]
 pub(super) struct StagedPages {
+    predictions: HashMap<Key, Prediction>,
     /// The file of the last scan, until it is read in another way.
     scanned_file: Option<RelationFork>,
     /// Each page's `valid_lsn` and its index in `buffers`.
@@ -40,10 +49,45 @@ impl StagedPages {
         self.entries.contains_key(key)
     }
 
-    /// Returns false if the page is absent, or is not of the scanned file.
+    /// Returns false if the page is already expected, by readahead or by a prediction.
+    pub fn add_prediction(&mut self, key: Key, access: Access, is_pending: bool) -> bool {
+        let is_new = match self.predictions.get(&key) {
+            Some(prediction) => *prediction == Prediction::Cancelled,
+            None => !is_pending && !self.has_page(&key),
+        };
+        if is_new {
+            self.predictions.insert(key, Prediction::Active(access));
+        }
+        is_new
+    }
+
+    pub fn take_prediction(&mut self, key: &Key) -> Option<Access> {
+        match self.predictions.remove(key)? {
+            Prediction::Active(access) => Some(access),
+            Prediction::Cancelled => None,
+        }
+    }
+
+    pub fn cancel_prediction(&mut self, key: &Key, is_pending: impl FnOnce() -> bool) {
+        if self.predictions.remove(key).is_some() && self.take_page(key).is_none() && is_pending() {
+            self.predictions.insert(*key, Prediction::Cancelled);
+        }
+    }
+
+    /// Call it when no request is pending. The replies on a failed connection never arrive.
+    pub fn remove_cancelled_predictions(&mut self) {
+        self.predictions.retain(|_, prediction| *prediction != Prediction::Cancelled);
+    }
+
+    /// Returns false if the page is absent, or is neither predicted nor of the scanned file.
     pub fn offer_page(&mut self, page: &FetchedPage<'_>) -> bool {
+        let prediction = self.predictions.get(page.key).copied();
+        if prediction == Some(Prediction::Cancelled) {
+            self.predictions.remove(page.key);
+            return true;
+        }
         let is_scanned = self.scanned_file.is_some() && self.scanned_file == page.key.get_relation_fork();
-        let Some(contents) = page.contents.filter(|_| is_scanned) else { return false };
+        let Some(contents) = page.contents.filter(|_| is_scanned || prediction.is_some()) else { return false };
         if self.entries.len() == MAX_STAGED_PAGES {
             self.free_indexes.extend(self.entries.drain().map(|(_, (_, index))| index));
         }

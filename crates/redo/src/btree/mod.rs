@@ -3,6 +3,7 @@
 //! Every page except the rightmost of its level has a high key as its first item.
 
 mod insert;
+pub mod links;
 mod posting;
 mod unlink;
 

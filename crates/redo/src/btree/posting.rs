@@ -39,7 +39,7 @@ define_layout!(DeletionCounts, size = 4, { deleted_tuple_count @ 0, shortened_tu
 const DELETE_COUNTS_OFFSET: usize = 4;
 
 /// Returns the length of a leaf tuple's header and key, and the byte range of its heap pointers.
-fn locate_heap_pointers(tuple: &[u8]) -> Result<(usize, Range<usize>)> {
+pub fn locate_heap_pointers(tuple: &[u8]) -> Result<(usize, Range<usize>)> {
     let IndexTupleHeader { pointer, info } = read_at(tuple, 0)?;
     if info & HAS_REPURPOSED_POINTER == 0 || pointer.offset_number & IS_POSTING_TUPLE == 0 {
         return Ok((tuple.len(), 0..ItemPointer::SIZE));

@@ -5,6 +5,7 @@
 
 mod descriptors;
 mod exports;
+pub mod misses;
 mod paths;
 mod relation;
 mod slot_files;
@@ -20,6 +21,7 @@ use branchline_compute_shared::{FileError, LocalFile, PageReader};
 use rustix::io::Errno;
 use rustix::process::{Pid, Signal, kill_process};
 
+pub use self::relation::ignore_advice_during;
 use crate::errors::record_io_error;
 use crate::postgres::read_global;
 use crate::startup::get_server;

@@ -3,19 +3,32 @@
 use std::io::{IoSlice, IoSliceMut};
 use std::ops::Range;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 
-use branchline_compute_shared::{FileClass, LocalFile, Readahead, resolve_file_class};
+use branchline_compute_shared::{Access, FileClass, LocalFile, Readahead, resolve_file_class};
 use branchline_postgres_format::{BLOCKS_PER_SEGMENT_FILE, Page, PageHeader, RelationPath};
 use branchline_types::{Error, Fork, Key, PAGE_SIZE};
 use rustix::fs::{self, FallocateFlags, Mode, OFlags, Stat};
 
 use super::descriptors::{Descriptor, set_descriptor};
-use super::{CallResult, use_page_reader};
+use super::{CallResult, misses, use_page_reader};
 use crate::postgres::{CurrentProcess, log_page_image, request_background_flush};
 use crate::startup::get_server;
 
 const PAGE_BYTES: u64 = PAGE_SIZE as u64;
 const SEGMENT_BYTES: u64 = BLOCKS_PER_SEGMENT_FILE as u64 * PAGE_BYTES;
+
+/// If a PostgreSQL error leaves it set, one hint is lost.
+static IGNORES_NEXT_ADVICE: AtomicBool = AtomicBool::new(false);
+
+/// `operation` calls `posix_fadvise` at most once.
+pub fn ignore_advice_during<T>(operation: impl FnOnce() -> T) -> T {
+    IGNORES_NEXT_ADVICE.store(true, Relaxed);
+    let result = operation();
+    IGNORES_NEXT_ADVICE.store(false, Relaxed);
+    result
+}
 
 #[derive(Clone, Copy)]
 pub struct RelationFile {
@@ -95,13 +108,25 @@ impl RelationFile {
             let next_blocks = self.readahead.advance_past(blocks, reader.get_prefetch_limit());
             let access = self.readahead.classify_access();
             let next_keys = (next_blocks.start..next_blocks.end.min(block_count)).map(|block| self.get_key(block));
-            reader.read_ahead(self.get_key(first_block), &mut pages, next_keys, access, &CurrentProcess)?;
+            let first_key = self.get_key(first_block);
+            let earlier_miss_count = reader.get_unpredicted_miss_count();
+            reader.read_ahead(first_key, &mut pages, next_keys, access, &CurrentProcess)?;
+            // Readahead serves a sequential run at a lower cost than a lookahead in the index.
+            if reader.get_unpredicted_miss_count() > earlier_miss_count
+                && access == Access::Random
+                && self.path.file.fork == Fork::Main
+            {
+                misses::record_miss(&first_key);
+            }
             set_descriptor(file.as_raw_fd(), Descriptor::Relation(self));
             Ok(pages.len() * PAGE_SIZE)
         })
     }
 
     pub fn prefetch_pages(self, file: BorrowedFd, offset: u64, byte_count: u64) -> CallResult<()> {
+        if IGNORES_NEXT_ADVICE.swap(false, Relaxed) {
+            return Ok(());
+        }
         let blocks = convert_to_blocks(offset, byte_count)?;
         if let Some(block_count) = self.inspect_file(file, |_| false)? {
             let keys = (blocks.start..blocks.end.min(block_count)).map(|block| self.get_key(block));

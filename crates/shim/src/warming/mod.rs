@@ -13,7 +13,7 @@ mod plans;
 mod relations;
 mod status_files;
 mod steps;
-mod sys;
+pub mod sys;
 mod types;
 
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash};

@@ -1,0 +1,71 @@
+#!/usr/bin/env bash
+# Reports the mean latency of index scans at random keys, with a cache of CACHE_MB for 400 MB of data. Each query runs in
+# turns on a direct connection, on one without index prefetch, and on stock PostgreSQL, whose misses the operating
+# system's cache serves. Arguments are those of `cluster up`, such as `--link-delay 4ms`. QUERIES is a pattern of labels.
+set -euo pipefail
+cache_mb=${CACHE_MB:-50}
+[[ -v BRANCHLINE_BENCH_BASELINE_URI ]] ||
+  exec "${BRANCHLINE:-target/release/branchline}" bench with-stock --stock-set "shared_buffers=${cache_mb}MB" -- bash "$0" "$@"
+# shellcheck source=benchmarks/common.sh
+source "$(dirname "$0")/common.sh"
+# shellcheck source=benchmarks/stock.sh
+source "$(dirname "$0")/stock.sh"
+
+start_cluster "$@"
+"$BRANCHLINE" database create shop --cache-size "${cache_mb}MB" &>/dev/null
+add_clients_to_path shop
+declare -A uris=([prefetch]=$(get_compute shop direct_uri) [stock]=$BRANCHLINE_BENCH_BASELINE_URI)
+uris[no_prefetch]=${uris[prefetch]}
+export PGOPTIONS="-c enable_seqscan=off -c enable_bitmapscan=off -c enable_sort=off -c jit=off -c max_parallel_workers_per_gather=0"
+
+# The index of `token` grows by splits, so its leaves are scattered. `time` nearly follows the heap's order. Customers
+# with low numbers have the most rows.
+load_table() {
+  psql -Xq --set=ON_ERROR_STOP=1 "$1" <<'SQL'
+CREATE TABLE events (id int, token uuid UNIQUE, time int, customer int, amount numeric, note text);
+INSERT INTO events SELECT id, md5(id::text)::uuid, id + hashint4(id) % 2000, 100000 * (hashint4(-id) / 2.0 ^ 31) ^ 2,
+  abs(hashint4(3 * id)) % 1000000, repeat(md5((-id)::text), 8) FROM generate_series(1, 1000000) id;
+CREATE INDEX ON events (id);
+CREATE INDEX ON events (time);
+CREATE INDEX ON events (customer);
+CREATE INDEX ON events (amount);
+VACUUM (FREEZE, ANALYZE) events;
+SQL
+}
+
+# Arguments are a label and a query, in which :key is below 800,000.
+report_query() {
+  [[ $1 =~ ${QUERIES:-.} ]] || return 0
+  local server query=${2//:token/md5(:key || \'\')::uuid}
+  local -A figures=() options=([no_prefetch]="-c effective_io_concurrency=0")
+  for _ in $(seq "${ROUNDS:-3}"); do
+    for server in ${SERVERS:-prefetch no_prefetch stock}; do
+      figures[$server]+=${figures[$server]:+, }$(printf '\\set key random(0, 799999)\n%s' "$query" |
+        PGOPTIONS="$PGOPTIONS ${options[$server]:-}" pgbench -n -T "${SECONDS_PER_RUN:-1}" -f - "${uris[$server]}" |
+        awk '/^latency average/ { printf($4 < 100 ? "%.3g" : "%d", $4) }')
+    done
+  done
+  cmp <(psql -XAt "${uris[prefetch]}" -c "${query//:key/400000}") <(psql -XAt "${uris[stock]}" -c "${query//:key/400000}")
+  echo "|$1|${figures[prefetch]:-}|${figures[no_prefetch]:-}|${figures[stock]:-}|"
+}
+
+# Arguments are a label and the clauses after FROM.
+report_scan() {
+  report_query "$1" "SELECT sum(hashtext(note)) FROM (SELECT note FROM events $2)"
+}
+
+load_table "${uris[stock]}" &
+load_table "${uris[prefetch]}"
+wait $!
+printf '|Query, ms|Branchline|Without index prefetch|Stock|\n|---|---|---|---|\n'
+report_scan "Point read" "WHERE id = :key"
+for limit in 1 3 10 100 1000; do
+  report_scan "Random order, LIMIT $limit" "WHERE token > :token ORDER BY token LIMIT $limit"
+done
+report_scan "Descending, LIMIT 100" "WHERE id < :key ORDER BY id DESC LIMIT 100"
+report_scan "Ascending, 20,000 rows" "WHERE id BETWEEN :key AND :key + 19999 ORDER BY id"
+report_scan "Descending, 20,000 rows" "WHERE id BETWEEN :key AND :key + 19999 ORDER BY id DESC"
+report_scan "Nearly ascending, 20,000 rows" "WHERE time BETWEEN :key AND :key + 19999 ORDER BY time"
+report_scan "Range of a numeric column, 1,000 rows" "WHERE amount BETWEEN :key AND :key + 999"
+report_scan "Nested loop over 50 customers" "JOIN generate_series(0, 49) number ON customer = (:key + number * 1999) % 100000"
+report_query "Index-only, 100,000 rows" "SELECT count(*) FROM (SELECT FROM events WHERE token > :token ORDER BY token LIMIT 100000)"
