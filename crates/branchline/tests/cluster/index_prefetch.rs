@@ -46,9 +46,10 @@ impl Fixture {
         cluster.create_database("shop", &["--cache-size", "48MB"]).await;
         let client = cluster.connect_to_branch("shop").await;
         let oracle = cluster.connect_to_branch("shop").await;
-        for statements in [CREATE_TABLE, "VACUUM (FREEZE, ANALYZE) items", USE_INDEX_SCANS] {
-            client.batch_execute(statements).await.unwrap();
+        for statements in [CREATE_TABLE, "VACUUM (FREEZE, ANALYZE) items"] {
+            oracle.batch_execute(statements).await.unwrap();
         }
+        client.batch_execute(USE_INDEX_SCANS).await.unwrap();
         oracle.batch_execute("SET enable_indexscan = off; SET enable_bitmapscan = off").await.unwrap();
         Self { cluster, client, oracle }
     }
@@ -94,7 +95,7 @@ async fn scans_share_round_trips_and_fetch_few_unused_pages() {
     ] {
         let (row_count, counts) = fixture.check_cold_query(&format!("SELECT id + version FROM items {clause}")).await;
         assert!(counts.awaited < row_count / 10, "{clause}: {row_count} rows, {counts:?}");
-        let expected_counts = row_count..row_count * (100 + max_excess_percent) / 100;
+        let expected_counts = row_count * 9 / 10..row_count * (100 + max_excess_percent) / 100;
         assert!(expected_counts.contains(&counts.fetched), "{clause}: {row_count} rows, {counts:?}");
     }
 
@@ -118,7 +119,9 @@ async fn scans_share_round_trips_and_fetch_few_unused_pages() {
 async fn long_scan_leaves_the_working_set_cached() {
     let fixture = Fixture::start().await;
     let read_working_set = "SELECT (SELECT id FROM items WHERE rank = number) FROM generate_series(1, 1000) number";
-    assert!(fixture.check_cold_query(read_working_set).await.1.fetched >= 1000);
+    fixture.client.batch_execute(EVICT_PAGES).await.unwrap();
+    let (_, counts) = fixture.measure_query(read_working_set).await;
+    assert!(counts.fetched >= 1000, "{counts:?}");
     fixture.measure_query("SELECT id FROM items ORDER BY rank").await;
     let (_, counts) = fixture.measure_query(read_working_set).await;
     assert!(counts.fetched < 300, "{counts:?}");

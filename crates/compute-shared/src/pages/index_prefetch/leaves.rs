@@ -21,14 +21,13 @@ impl LeafPrefetcher {
         self.miss_count += usize::from(scan.take_miss(ScanPage::Leaf(leaf)));
         // The scan returns no entry from a leaf without a match, so it can have passed several.
         let window_index = self.window.iter().position(|(block, _)| *block == leaf);
+        let is_predicted =
+            window_index.is_some() || std::iter::from_fn(|| self.later_leaves.pop_front()).any(|block| block == leaf);
         for _ in 0..window_index.map_or(self.window.len(), |index| index + 1) {
             if let Some((block, true)) = self.window.pop_front() {
-                self.miss_count += 1;
+                self.miss_count = if is_predicted { self.miss_count + 1 } else { self.miss_count.saturating_sub(1) };
                 scan.release_page(ScanPage::Leaf(block));
             }
-        }
-        if window_index.is_none() {
-            while self.later_leaves.pop_front().is_some_and(|block| block != leaf) {}
         }
         if !has_next_leaf {
             self.miss_count = 0;
