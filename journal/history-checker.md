@@ -326,4 +326,5 @@ Two slow recoveries were no violations, and are not fixed:
 
 The count of long reads across a swap is an upper bound, because the first read need only precede the swap's end. The
 exception for consumers on a corrupted host matches a time interval and any error code, which is broader than necessary.
-A fenced server can answer 58030, "Input/output error", which wrongly suggests a failed disk.
+A fenced server answered 58030, "Input/output error", which wrongly suggested a failed disk. It now names the cause, with
+57P01 for a read and 08007 for a commit.

@@ -6,7 +6,7 @@ use std::ffi::c_int;
 use std::panic::Location;
 use std::sync::{Mutex, OnceLock};
 
-use branchline_types::Error;
+use branchline_types::{Error, ErrorKind};
 
 use crate::admission;
 use crate::postgres::sys::{self, ErrorData};
@@ -31,17 +31,18 @@ pub const ADMIN_SHUTDOWN: SqlState = SqlState::new(b"57P01");
 pub const CANT_CHANGE_RUNTIME_PARAM: SqlState = SqlState::new(b"55P02");
 pub const UNABLE_TO_CONNECT: SqlState = SqlState::new(b"08001");
 pub const FEATURE_NOT_SUPPORTED: SqlState = SqlState::new(b"0A000");
-pub const IO_ERROR: SqlState = SqlState::new(b"58030");
+const IO_ERROR: SqlState = SqlState::new(b"58030");
 const OBJECT_NOT_IN_PREREQUISITE_STATE: SqlState = SqlState::new(b"55000");
 pub const QUERY_CANCELED: SqlState = SqlState::new(b"57014");
 pub const SERIALIZATION_FAILURE: SqlState = SqlState::new(b"40001");
 pub const READ_ONLY_SQL_TRANSACTION: SqlState = SqlState::new(b"25006");
+const TRANSACTION_RESOLUTION_UNKNOWN: SqlState = SqlState::new(b"08007");
 /// Branchline's own code. A gateway that receives it sends the request to the endpoint's new server.
 pub const STALE_ROUTE: SqlState = SqlState::new(b"BL001");
 
 /// Why the last intercepted call failed. PostgreSQL itself sees only an `errno`.
 pub struct IoErrorCause {
-    message: String,
+    error: Error,
     was_cancelled: bool,
 }
 
@@ -69,11 +70,32 @@ pub fn raise_error(level: c_int, state: SqlState, message: String) -> ! {
     unreachable!("PostgreSQL returned from a report with level={level}")
 }
 
+/// Returns the code and the message for a report of `level`. `Fenced` means that the agent has closed the server, and
+/// not that a device has failed.
+fn describe_storage_error(level: c_int, error: &Error) -> (SqlState, String) {
+    match error.kind {
+        // Only WAL I/O panics, and the quorum may already have the commit record.
+        ErrorKind::Fenced if level == sys::PANIC => {
+            (TRANSACTION_RESOLUTION_UNKNOWN, format!("{error}, and the outcome of the last request is unknown"))
+        }
+        ErrorKind::Fenced => (ADMIN_SHUTDOWN, error.message.clone()),
+        _ => (IO_ERROR, error.message.clone()),
+    }
+}
+
+/// `level` is `FATAL` or `PANIC`, so the caller need not free `error`.
+#[track_caller]
+pub fn raise_storage_error(level: c_int, error: &Error) -> ! {
+    let (state, message) = describe_storage_error(level, error);
+    raise_error(level, state, message)
+}
+
 /// Logs `error`, and keeps it as the detail of the error that PostgreSQL is about to raise.
 pub fn record_io_error(error: &Error) {
-    report_message(sys::LOG_SERVER_ONLY, IO_ERROR, format!("storage error: {error}"));
+    let (state, message) = describe_storage_error(sys::LOG_SERVER_ONLY, error);
+    report_message(sys::LOG_SERVER_ONLY, state, format!("storage error: {message}"));
     *IO_ERROR_CAUSE.lock().expect("a panic aborts") =
-        Some(IoErrorCause { message: error.message.clone(), was_cancelled: read_global!(QueryCancelPending) != 0 });
+        Some(IoErrorCause { error: error.clone(), was_cancelled: read_global!(QueryCancelPending) != 0 });
 }
 
 pub fn take_io_error() -> Option<IoErrorCause> {
@@ -94,12 +116,18 @@ unsafe extern "C" fn amend_report(report: *mut ErrorData) {
         if level >= sys::ERROR
             && let Some(cause) = take_io_error()
         {
-            ErrorData::detail.write_value(report, allocate_text(&cause.message));
+            ErrorData::detail.write_value(report, allocate_text(&cause.error.message));
             let message = borrow_text(ErrorData::message.read_value(report));
             if let Some(message) = crate::relation_names::add_relation_name(message) {
                 ErrorData::message.write_value(report, sys::pnstrdup(message.as_ptr().cast(), message.len()));
             }
-            if cause.message == crate::read_only::SLOT_REFUSAL {
+            if cause.error.kind == ErrorKind::Fenced {
+                let (state, message) = describe_storage_error(level, &cause.error);
+                ErrorData::sqlerrcode.write_value(report, state.0);
+                ErrorData::message.write_value(report, allocate_text(&message));
+                ErrorData::detail.write_value(report, std::ptr::null_mut());
+            }
+            if cause.error.message == crate::read_only::SLOT_REFUSAL {
                 ErrorData::sqlerrcode.write_value(report, READ_ONLY_SQL_TRANSACTION.0);
             }
             if level == sys::ERROR && cause.was_cancelled {

@@ -24,7 +24,7 @@ use std::{mem, ptr};
 use branchline_compute_shared::{Backend, PIPELINED_COMMIT_SETTING};
 use branchline_types::{Lsn, Result};
 
-use crate::errors::{IO_ERROR, raise_error};
+use crate::errors::raise_storage_error;
 use crate::postgres::{CurrentProcess, get_setting, read_global, sys};
 use crate::startup::get_server;
 
@@ -90,7 +90,7 @@ pub fn suspend_for_process() {
         get_server().suspend_pipelining();
         // This covers the flushes that did not see the suspension.
         if let Err(error) = get_server().wait_for_quorum() {
-            raise_error(sys::FATAL, IO_ERROR, error.message);
+            raise_storage_error(sys::FATAL, &error);
         }
     }
 }

@@ -1,8 +1,14 @@
 //! A replaced writer can neither commit nor answer a read.
 
-use futures::FutureExt;
+use std::fs::File;
+use std::path::Path;
 
-use crate::harness::{Signal, TestCluster, connect_to_uri, signal_process_tree};
+use branchline_compute_shared::{DESCRIPTORS_VARIABLE, SHARED_DIRECTORY_NAME, SharedServer};
+use futures::FutureExt;
+use tokio_postgres::Client;
+use tokio_postgres::error::{DbError, SqlState};
+
+use crate::harness::{Signal, TestCluster, connect_to_uri, signal_process_tree, wait_until};
 
 /// Pauses the server and its agent, replaces the server, and resumes it with or without its agent.
 async fn check_replaced_writer(resumes_agent: bool) {
@@ -53,4 +59,72 @@ async fn resumed_host_neither_commits_nor_reads() {
 #[tokio::test]
 async fn resumed_server_without_its_agent_neither_commits_nor_reads() {
     check_replaced_writer(false).await;
+}
+
+/// Maps the shared memory of the postmaster `pid`.
+async fn open_shared_server(client: &Client, pid: u32) -> SharedServer {
+    // PostgreSQL overwrites the memory that /proc shows as its environment.
+    let copy_variable =
+        format!("CREATE TABLE numbers (list text); COPY numbers FROM PROGRAM 'echo ${DESCRIPTORS_VARIABLE}'");
+    client.batch_execute(&copy_variable).await.unwrap();
+    let numbers: String = client.query_one("TABLE numbers", &[]).await.unwrap().get(0);
+    // The WAL event cannot be reopened, and only the agent waits for it.
+    let reopen_descriptor = |number| {
+        let file = File::options().read(true).write(true).open(format!("/proc/{pid}/fd/{number}"));
+        file.or_else(|_| tempfile::tempfile()).unwrap().into()
+    };
+    let directory = Path::new(&format!("/proc/{pid}/cwd/..")).join(SHARED_DIRECTORY_NAME);
+    SharedServer::open(&directory, numbers.split(',').map(reopen_descriptor).collect()).unwrap()
+}
+
+/// An agent closes a fenced server just before it ends its processes. This runs `statement` in between, on a new branch.
+/// It returns `None` if a background process fails first, which ends the connection without an error message.
+async fn run_on_closed_server(cluster: &TestCluster, branch: &str, statement: &str, is_read: bool) -> Option<DbError> {
+    cluster.run_json(&["branch", "create", branch]).await;
+    cluster.run_sql(branch, "SELECT").await;
+    let compute = cluster.get_compute(branch).await.unwrap();
+    let client = connect_to_uri(&compute.direct_uri).await.unwrap();
+    let lock_holder = connect_to_uri(&compute.direct_uri).await.unwrap();
+    let server = open_shared_server(&client, compute.pid).await;
+    lock_holder.batch_execute("SELECT pg_advisory_lock(1)").await.unwrap();
+    let request = format!("SELECT pg_advisory_lock(1); {statement}");
+    let result = tokio::spawn(async move { client.batch_execute(&request).await });
+    let list_waiters = "SELECT FROM pg_locks WHERE NOT granted";
+    wait_until("the client waits", async || !lock_holder.query(list_waiters, &[]).await.unwrap().is_empty()).await;
+    lock_holder.batch_execute("CHECKPOINT").await.unwrap();
+    // A read fails only if it has to wait.
+    if is_read {
+        cluster.signal_node("page-server-1", Signal::STOP);
+    }
+    server.close();
+    drop(lock_holder);
+    let error = result.await.unwrap().unwrap_err();
+    cluster.signal_node("page-server-1", Signal::CONT);
+    error.as_db_error().cloned()
+}
+
+#[tokio::test]
+async fn fenced_server_names_the_cause_of_failed_reads_and_commits() {
+    const MAX_ATTEMPT_COUNT: usize = 5;
+    let cluster = TestCluster::start_with_arguments(&["--page-servers", "1"]).await;
+    cluster.create_database("shop", &[]).await;
+    cluster.run_sql("shop", "CREATE TABLE items AS SELECT 1 AS id").await;
+    let mut branches = (0..).map(|number| format!("shop/attempt-{number}"));
+    for (statement, code) in [
+        ("TABLE items", SqlState::ADMIN_SHUTDOWN),
+        ("INSERT INTO items VALUES (2)", SqlState::TRANSACTION_RESOLUTION_UNKNOWN),
+        ("BEGIN; INSERT INTO items VALUES (2); PREPARE TRANSACTION 'order'", SqlState::TRANSACTION_RESOLUTION_UNKNOWN),
+    ] {
+        let mut error = None;
+        for branch in branches.by_ref().take(MAX_ATTEMPT_COUNT) {
+            error = run_on_closed_server(&cluster, &branch, statement, code == SqlState::ADMIN_SHUTDOWN).await;
+            if error.is_some() {
+                break;
+            }
+        }
+        let error = error.unwrap_or_else(|| panic!("{statement} got no error message"));
+        assert_eq!(error.code(), &code, "{error}");
+        assert!(error.message().starts_with("this server was stopped or replaced"), "{error}");
+        assert!(!error.to_string().contains("Input/output"), "{error}");
+    }
 }

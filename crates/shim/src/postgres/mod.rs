@@ -12,7 +12,7 @@ use branchline_compute_shared::Backend;
 use branchline_postgres_format::{Page, Xid};
 use branchline_types::{Key, Lsn};
 
-use crate::errors::{IO_ERROR, raise_error};
+use crate::errors::raise_storage_error;
 use crate::startup::get_server;
 
 /// Reads a PostgreSQL global variable, which a signal handler may change.
@@ -151,7 +151,7 @@ pub fn get_wait_event() -> u32 {
 /// Returns once the quorum has the WAL up to `lsn`, which PostgreSQL has written. No signal interrupts it.
 pub fn wait_for_commit(lsn: Lsn) {
     if let Err(error) = get_server().wait_for_commit(lsn) {
-        raise_error(sys::PANIC, IO_ERROR, format!("the log did not commit {lsn}: {error}"));
+        raise_storage_error(sys::PANIC, &error);
     }
 }
 
