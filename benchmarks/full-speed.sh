@@ -1,21 +1,39 @@
 #!/usr/bin/env bash
-# Reports steady-state speed through a gateway, on direct connections, and on a peer with the same durability: stock
-# PostgreSQL with two standbys, one of which must flush each commit. The three alternate for ROUNDS rounds.
+# Reports steady-state speed on each path to a server, and on a peer with the same durability: stock PostgreSQL with two
+# standbys, one of which must flush each commit. The PATHS alternate for ROUNDS rounds:
 #
-# MEASURES selects from the measure_* functions below. Each gets a new cluster and a new peer. `sysbench` needs that
-# program, and confines servers and clients to SYSBENCH_CPUS.
+#   gateway    a cluster gateway
+#   forwarded  a local gateway that lends no socket, and so forwards every message
+#   direct     no gateway; the order clients use no TLS here, because they cannot verify the server's certificate
+#   peer       the stock server, also without a gateway
+#
+# MEASURES selects from the measure_* functions below. Each gets a new cluster and a new peer, with TLS on both if TLS=1.
+# `sysbench` needs that program, and confines servers and clients to SYSBENCH_CPUS.
+#
+# For separate machines, run it on the clients' host with URIS="direct=URI peer=URI NAME=URI...". Those are then the
+# paths. Both servers must be empty, and all URIs but the peer's must lead to the same branch.
 set -euo pipefail
 seconds=${SECONDS_PER_RUN:-5}
 size_mb=${SIZE_MB:-300}
+declare -A uris=()
+read -ra paths <<<"${PATHS:-gateway forwarded direct peer}"
+if [[ ${URIS:-} ]]; then
+  read -ra entries <<<"$URIS"
+  paths=("${entries[@]%%=*}")
+  for entry in "${entries[@]}"; do uris[${entry%%=*}]=${entry#*=}; done
+  : "${uris[direct]:?URIS needs direct=URI}" "${uris[peer]:?URIS needs peer=URI}"
+fi
 
 if (($# == 0)); then
-  printf '|Measure|Gateway|Direct|Peer|\n|---|---|---|---|\n'
+  echo "|Measure$(printf '|%s' "${paths[@]}")|"
+  echo "|---$(printf '|---%.0s' "${paths[@]}")|"
   for measure in ${MEASURES:-orders hot_row sysbench index_scans}; do
+    [[ -z ${URIS:-} ]] || { bash "$0" "$measure" && continue; } || exit
     launcher=()
     [[ $measure == sysbench ]] && launcher=(taskset --cpu-list "${SYSBENCH_CPUS:-0-4}")
     cache_mb=${CACHE_MB:-8000}
     [[ $measure == index_scans ]] && cache_mb=$((size_mb / 8))
-    "${launcher[@]}" "${BRANCHLINE:-target/release/branchline}" bench with-stock --stock-standbys 2 \
+    "${launcher[@]}" "${BRANCHLINE:-target/release/branchline}" bench with-stock --stock-standbys 2 ${TLS:+--tls} \
       --stock-set "shared_buffers=${cache_mb}MB" -- bash "$0" "$measure" "$cache_mb"
   done
   exit
@@ -38,12 +56,12 @@ report_row() {
   local path
   local -A figures=()
   for _ in $(seq "${ROUNDS:-3}"); do
-    for path in gateway direct peer; do
+    for path in "${paths[@]}"; do
       wait_for_replay
       figures[$path]+="${figures[$path]:+, }$(WRITE_URI=${uris[$path]} "${@:2}")"
     done
   done
-  echo "|$1|${figures[gateway]}|${figures[direct]}|${figures[peer]}|"
+  echo "|$1$(for path in "${paths[@]}"; do echo -n "|${figures[$path]}"; done)|"
 }
 
 # The arguments are a command that loads the server at WRITE_URI.
@@ -67,8 +85,8 @@ select_order_figure() {
 measure_orders() {
   local mode
   load_both_servers run_bench load --size "${size_mb}MB"
-  report_row "8 readers beside 12,000 TPS, reads/s (p99, ms)" \
-    select_order_figure '.reads | "\(.rate | round) (\(.p99_ms | round_ms))"' --readers 8
+  report_row "8 readers beside ${WRITE_RATE:-12000} TPS, reads/s (p99, ms)" \
+    select_order_figure '.reads | "\(.rate | round) (\(.p99_ms | round_ms))"' --readers 8 --write-rate "${WRITE_RATE:-12000}"
   report_row "Transaction p50 at 4,000 TPS, ms" select_order_figure '.writes.p50_ms | round_ms' --write-rate 4000
   for mode in pipelined statement; do
     report_row "128 clients in $mode mode, TPS" \
@@ -115,16 +133,35 @@ measure_index_scans() {
     FROM generate_series(1, $row_count) id" "CREATE INDEX ON scanned (id)" "CREATE INDEX ON scanned (random_key)" \
     "VACUUM (FREEZE, ANALYZE) scanned"
   for order in id "id DESC" random_key; do
-    report_row "Index scan by $order, cache of 1/8, ms" time_index_scan "$order" "$row_count"
+    report_row "Index scan by $order, ms" time_index_scan "$order" "$row_count"
   done
 }
 
-start_cluster --object-latency s3
-"$BRANCHLINE" database create shop --cache-size "$2MB" >/dev/null
-declare -A uris=(
-  [gateway]=$("$BRANCHLINE" uri shop --endpoint writes)
-  [direct]=$("$BRANCHLINE" --json branch show shop | jq -r .compute.direct_uri)
-  [peer]=$BRANCHLINE_BENCH_BASELINE_URI
-)
-unset BRANCHLINE_BENCH_BASELINE_URI
+# Adds the path `forwarded`.
+start_forwarding_gateway() {
+  local address port=${FORWARDED_PORT:-26434}
+  address=$(grep -oP '@\K[^/]*' <<<"${uris[gateway]}")
+  BRANCHLINE_TOKEN=$("$BRANCHLINE" --json token create benchmark --scope gateway | jq -r .token) BRANCHLINE_LOG=error \
+    "$BRANCHLINE" serve local-gateway --gateways "$address" --port "$port" --socket-loan-threshold 0 \
+    ${TLS:+--ca-file "$ca_file"} &
+  # shellcheck disable=SC2064
+  trap "kill $!; \"\$BRANCHLINE\" cluster down --destroy &>/dev/null" EXIT
+  until pg_isready -q -h 127.0.0.1 -p "$port"; do kill -0 $! && sleep 0.1 || exit; done
+  uris[forwarded]=${uris[gateway]/$address/127.0.0.1:$port}
+}
+
+# The argument is the cache size in MB.
+start_local_paths() {
+  ca_file=$BRANCHLINE_CLUSTER_DIR/tls/ca.crt
+  start_cluster --object-latency s3 ${TLS:+--tls}
+  "$BRANCHLINE" database create shop --cache-size "$1MB" >/dev/null
+  uris[gateway]=$("$BRANCHLINE" uri shop --endpoint writes)
+  uris[direct]=$("$BRANCHLINE" --json branch show shop | jq -r .compute.direct_uri)
+  uris[peer]=$BRANCHLINE_BENCH_BASELINE_URI
+  unset BRANCHLINE_BENCH_BASELINE_URI
+  [[ ${paths[*]} != *forwarded* ]] || start_forwarding_gateway
+  uris[gateway]+=${TLS:+&sslmode=verify-full&sslrootcert=$ca_file}
+}
+
+[[ ${URIS:-} ]] || start_local_paths "$2"
 "measure_$1"

@@ -58,26 +58,27 @@ impl ClusterLocation {
         self.ca_file.clone().or_else(|| read_variable("BRANCHLINE_CA_FILE").map(PathBuf::from))
     }
 
+    fn read_token_file(&self) -> Result<Option<Secret>> {
+        let Some(path) = &self.token_file else { return Ok(None) };
+        let build_error = |error| Error::invalid_input(format!("cannot read --token-file {}: {error}", path.display()));
+        Ok(Some(Secret::new(std::fs::read_to_string(path).map_err(build_error)?.trim())))
+    }
+
+    pub fn read_remote_token(&self) -> Result<Secret> {
+        (self.read_token_file()?)
+            .or_else(|| read_variable("BRANCHLINE_TOKEN").map(|token| Secret::new(token.trim())))
+            .ok_or_else(|| Error::invalid_input("a remote cluster needs --token-file or BRANCHLINE_TOKEN"))
+    }
+
     /// A flag takes precedence over any variable, and `BRANCHLINE_API` over `BRANCHLINE_CLUSTER_DIR`.
     pub fn create_api_client(&self) -> Result<ApiClient> {
-        let file_token = self.token_file.as_ref().map(|path| {
-            std::fs::read_to_string(path)
-                .map_err(|error| Error::invalid_input(format!("cannot read --token-file {}: {error}", path.display())))
-        });
-        let file_token = file_token.transpose()?;
         let api = self.api.clone().or_else(|| read_variable("BRANCHLINE_API").filter(|_| self.cluster_dir.is_none()));
         let Some(api) = api else {
             let client =
                 ApiClient::connect_to_local_cluster(&LocalCluster::open_directory(&self.get_cluster_directory()?)?)?;
-            return Ok(ApiClient {
-                token: file_token.map_or(client.token, |token| Secret::new(token.trim())),
-                ..client
-            });
+            return Ok(ApiClient { token: self.read_token_file()?.unwrap_or(client.token), ..client });
         };
-        let token = file_token
-            .or_else(|| read_variable("BRANCHLINE_TOKEN"))
-            .ok_or_else(|| Error::invalid_input("a remote cluster needs --token-file or BRANCHLINE_TOKEN"))?;
-        ApiClient::new(Client::builder(), api.split(',').map(str::trim), Secret::new(token.trim()), self.get_ca_file())
+        ApiClient::new(Client::builder(), api.split(',').map(str::trim), self.read_remote_token()?, self.get_ca_file())
     }
 }
 

@@ -1,7 +1,7 @@
 //! Tells a server which route versions it serves, whether it accepts writes, and which duties it has.
 
 use branchline_compute_shared::{Duty, SharedServer, WriteFence};
-use branchline_metadata::records::EndpointRecord;
+use branchline_metadata::records::{DatabaseRecord, EndpointRecord};
 use branchline_metadata::{Metadata, TableCache};
 use branchline_types::{BranchId, Error, Result};
 
@@ -65,4 +65,18 @@ pub async fn follow_endpoints(
             return error;
         }
     }
+}
+
+/// Tells `server` whether its database has access rules.
+pub async fn follow_access_rules(
+    databases: &TableCache<DatabaseRecord>,
+    branch: BranchId,
+    server: &SharedServer,
+) -> Error {
+    let mut applied = None;
+    let apply_change = |cache: &TableCache<DatabaseRecord>| {
+        let has_rules = cache.get_record(&branch.get_database())?.access_rules.is_some();
+        (applied.replace(has_rules) != Some(has_rules)).then(|| server.set_has_access_rules(has_rules).err())?
+    };
+    databases.wait_until(apply_change).await
 }

@@ -51,6 +51,7 @@ pub async fn monitor_primary(
         error = primary.wait_for_failure() => error,
         error = wait_for_hang(server) => error,
         error = wait_for_stop_signal(server) => error,
+        error = duties::follow_access_rules(&records.databases, branch, &server.shared) => error,
         error = duties::follow_endpoints(&records.endpoints, branch, &server.shared) => error,
         error = wait_for_hung_process(primary, &context.health, status) => error,
         error = run_tasks => error,

@@ -123,6 +123,7 @@ impl ServerFactory {
         };
         let directory = Arc::new(self.directories.create_directory()?.assign_user(self.directories.allocate_user_id()));
         let shared = Arc::new(SharedServer::create(&directory.get_shared_path(), config)?);
+        shared.set_has_access_rules(database.access_rules.is_some())?;
         if branch_record.allows_outbound {
             shared.allow_outbound()?;
         }

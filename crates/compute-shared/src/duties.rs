@@ -47,6 +47,10 @@ impl SharedServer {
         })
     }
 
+    pub fn set_has_access_rules(&self, has_access_rules: bool) -> Result<()> {
+        self.update_routing(|routing| routing.has_access_rules = has_access_rules)
+    }
+
     pub fn allow_outbound(&self) -> Result<()> {
         self.update_routing(|routing| routing.duties.allows_outbound = true)
     }

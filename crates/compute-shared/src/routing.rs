@@ -29,6 +29,8 @@ pub struct Routing {
     /// The latest decision of the read-write endpoint about this branch, with its route version.
     pub(crate) write_fence: (u64, WriteFence),
     pub(crate) duties: Duties,
+    /// Only gateways evaluate the rules, so other hosts must not connect directly.
+    pub has_access_rules: bool,
 }
 
 /// What a branch refuses after the read-write endpoint has left it. One route version passes through these in order.

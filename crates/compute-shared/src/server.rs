@@ -139,6 +139,7 @@ impl SharedServer {
             min_versions: Default::default(),
             write_fence: Default::default(),
             duties: Default::default(),
+            has_access_rules: false,
         };
         header.routing.store_routing(&routing)?;
         DirBuilder::new()

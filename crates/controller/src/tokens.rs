@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use branchline_metadata::records::{BranchRecord, DatabaseRecord, TokenGrantRecord};
+use branchline_metadata::records::{BranchRecord, DatabaseRecord, GatewayTokenRecord, TokenGrantRecord};
 use branchline_metadata::{Transaction, define_record};
 use branchline_rpc::calls::agent::{BRANCH_OWNER_ROLE, CreateOwnerRole, RevokeStaleLogin};
 use branchline_types::{BranchId, Error, Result, Secret};
@@ -152,7 +152,18 @@ pub async fn create_token(controller: &Controller, request: &RequestId, options:
         };
         let grant = TokenGrantRecord { id: derive_grant_id(&token), expires_at };
         let record = TokenRecord { token, hash: blake3::hash(format_token(&seed).as_bytes()).to_string() };
-        Ok((Transaction::new().require_absent::<TokenRecord>(name).put_record(&record).put_record(&grant), seed))
+        let mut transaction =
+            Transaction::new().require_absent::<TokenRecord>(name).put_record(&record).put_record(&grant);
+        if *scope == TokenScope::Gateway {
+            let databases = databases.clone();
+            transaction = transaction.put_record(&GatewayTokenRecord {
+                name: name.clone(),
+                hash: record.hash,
+                databases,
+                expires_at,
+            });
+        }
+        Ok((transaction, seed))
     };
     let seed: String = request.commit_once(controller, "create", build_transaction).await?;
     Ok(NewToken { name: name.clone(), token: Secret::new(format_token(&seed)) })
@@ -165,6 +176,7 @@ pub async fn delete_token(controller: &Controller, request: &RequestId, name: &S
         let build_error = || Error::not_found(format!("token {name} does not exist; see `branchline token list`"));
         let record = record.ok_or_else(build_error)?;
         let transaction = Transaction::new().require_unchanged(&record).delete_record::<TokenRecord>(name);
+        let transaction = transaction.delete_record::<GatewayTokenRecord>(&record.hash);
         Ok((transaction.delete_record::<TokenGrantRecord>(&derive_grant_id(&record.token).to_string()), ()))
     };
     request.commit_once::<(), _>(controller, "delete", build_transaction).await?;

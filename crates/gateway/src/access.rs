@@ -12,21 +12,34 @@ use branchline_types::{DatabaseId, Error, Result};
 
 use crate::Gateway;
 use crate::access_rules::{AccessRules, LoginAttempt};
+use crate::cluster::Cluster;
 use crate::directory::{Route, Target};
 use crate::login::{find_parameter, is_replication};
 use crate::protocol::{SqlError, SqlResult, sqlstate};
 use crate::route::StartupParameters;
 
+/// PostgreSQL truncates the names in a startup packet to this length.
+const MAX_NAME_BYTES: usize = 63;
 const CACHE_TIMEOUT: Duration = Duration::from_secs(5);
 
-pub fn build_router(gateway: Arc<Gateway>) -> RpcRouter<Arc<Gateway>> {
-    RpcRouter::new(gateway).add_handler(|gateway, WaitForAccessRules { database, revision }| async move {
-        gateway.wait_for_database(database, revision).await.map(drop)
+pub fn build_router(cluster: Arc<Cluster>) -> RpcRouter<Arc<Cluster>> {
+    RpcRouter::new(cluster).add_handler(|cluster, WaitForAccessRules { database, revision }| async move {
+        cluster.wait_for_database(database, revision).await.map(drop)
     })
 }
 
-impl Gateway {
-    async fn wait_for_database(
+/// Returns the role, and the database inside PostgreSQL. Physical replication has none.
+pub fn get_login_names(parameters: &StartupParameters) -> (&[u8], Option<&[u8]>) {
+    let role = find_parameter(parameters, "user").unwrap_or_default();
+    let is_physical_replication =
+        is_replication(parameters) && find_parameter(parameters, "replication") != Some(b"database");
+    let database = find_parameter(parameters, "database").filter(|name| !name.is_empty()).unwrap_or(role);
+    let [role, database] = [role, database].map(|name| &name[..name.len().min(MAX_NAME_BYTES)]);
+    (role, (!is_physical_replication).then_some(database))
+}
+
+impl Cluster {
+    pub async fn wait_for_database(
         &self,
         database: DatabaseId,
         min_revision: Revision,
@@ -37,28 +50,27 @@ impl Gateway {
         let build_error = |_| Error::unavailable("the gateway has not received the database's access rules from etcd");
         tokio::time::timeout(CACHE_TIMEOUT, record).await.map_err(build_error)
     }
+}
 
+impl Gateway {
     /// Call it before authentication, so that a rejected client cannot test passwords.
     pub(crate) async fn check_access(
         &self,
+        cluster: &Cluster,
         route: &Route,
         parameters: &StartupParameters,
         address: IpAddr,
         is_encrypted: bool,
     ) -> SqlResult<()> {
-        let record = self.wait_for_database(route.get_database(), Revision::default()).await?;
+        let record = cluster.wait_for_database(route.get_database(), Revision::default()).await?;
         let Some(text) = &record.access_rules else { return Ok(()) };
         let rules: AccessRules = text.parse()?;
-        let role = find_parameter(parameters, "user").unwrap_or_default();
+        let (role, database) = get_login_names(parameters);
         let role_name = &*String::from_utf8_lossy(role);
-        let is_physical_replication =
-            is_replication(parameters) && find_parameter(parameters, "replication") != Some(b"database");
-        let database = find_parameter(parameters, "database").filter(|name| !name.is_empty()).unwrap_or(role);
-        let database = (!is_physical_replication).then_some(database);
         let mut memberships = Vec::new();
         if rules.uses_memberships() {
             let fetch_memberships = |Target { branch, .. }| async move {
-                Ok(self.directory.call_agent(branch, &ListRoleMemberships { branch, role: role_name.into() }).await?)
+                Ok(cluster.call_agent(branch, &ListRoleMemberships { branch, role: role_name.into() }).await?)
             };
             memberships = self.run_with_retries(route, fetch_memberships).await?;
         }

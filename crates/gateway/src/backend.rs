@@ -7,7 +7,6 @@ use branchline_session_protocol::{
     BlockingReason, REPORT_TAG, REPORT_TOKEN_SETTING, SessionKey, SessionState, StateChange, decode_message,
 };
 use branchline_socket_loan::{ANNOUNCEMENT_TAG, Announcement, Lender};
-use branchline_types::Secret;
 use socket2::SockRef;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -19,9 +18,10 @@ use crate::protocol::{
     CANCEL_REQUEST_CODE, Fields, Messages, PROTOCOL_MAJOR_VERSION, SqlError, SqlResult, authentication, is_fatal_error,
     request, response, sqlstate,
 };
-use crate::route::{ENDPOINT_SETTING, StartupParameters};
+use crate::route::StartupParameters;
 use crate::scram::{ClientExchange, RoleKeys};
 use crate::tls::BackendTls;
+use crate::upstream::{BackendGrant, Upstream};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 /// Bounds the responses of one internal exchange, which can repeat a connection's whole state.
@@ -32,7 +32,7 @@ pub const INTERNAL_STATEMENT: &[u8] = b"branchline.internal";
 #[derive(Clone)]
 pub struct BackendConnector {
     pub tls: BackendTls,
-    pub cluster_secret: Secret,
+    pub upstream: Upstream,
 }
 
 /// What opens a backend for one client.
@@ -62,7 +62,7 @@ impl CancelTarget {
     }
 }
 
-async fn connect_socket(address: &str) -> SqlResult<TcpStream> {
+pub async fn connect_socket(address: &str) -> SqlResult<TcpStream> {
     let socket = timeout(CONNECT_TIMEOUT, TcpStream::connect(address)).await.unwrap_or_else(|error| Err(error.into()));
     let build_error = |error| format!("the connection to the server at {address} failed: {error}");
     let socket = socket.map_err(|error| SqlError::create_fatal(sqlstate::CONNECTION_FAILURE, build_error(error)))?;
@@ -121,7 +121,7 @@ pub struct Backend {
     pub parameters: BTreeMap<Vec<u8>, Vec<u8>>,
     /// Messages, such as notifications, that arrived while the gateway was reading, and that the client must get.
     pub undelivered: Messages,
-    pub session_key: SessionKey,
+    pub session_key: Option<SessionKey>,
     /// The backend's state at its last `ReadyForQuery`.
     pub state: SessionState,
     /// The bodies of the report messages since then.
@@ -140,8 +140,8 @@ pub struct ChallengedBackend {
 impl ChallengedBackend {
     pub async fn open(target: Target, parameters: &StartupParameters, connector: &BackendConnector) -> SqlResult<Self> {
         let address = target.server.address.clone();
-        let session_key = SessionKey::derive_for_branch(&connector.cluster_secret, target.branch);
-        let startup_packet = encode_startup_packet(&target, parameters, session_key);
+        let grant = connector.upstream.authorize_backend(&target, parameters).await?;
+        let startup_packet = encode_startup_packet(parameters, &grant);
         let (stream, channel_binding) = connector.tls.negotiate_stream(connect_socket(&address).await?).await?;
         let mut backend = Backend {
             peer: Peer::new(stream),
@@ -149,7 +149,7 @@ impl ChallengedBackend {
             cancel_target: CancelTarget { address, key: Vec::new() },
             parameters: BTreeMap::new(),
             undelivered: Messages::default(),
-            session_key,
+            session_key: grant.session_key,
             state: SessionState { blocking_reason: Some(BlockingReason::UnreportedState), ..Default::default() },
             partial_report: Vec::new(),
             lender: None,
@@ -296,19 +296,10 @@ impl Backend {
 }
 
 /// PostgreSQL applies `options` first and then the parameters in order, so the route's settings come last.
-fn encode_startup_packet(target: &Target, parameters: &StartupParameters, session_key: SessionKey) -> Messages {
-    let mut settings = vec![("branchline.branch_id", target.branch.to_string())];
-    settings.push((
-        REPORT_TOKEN_SETTING.to_str().expect("the name is ASCII"),
-        session_key.derive_report_token().format_hex(),
-    ));
-    if let Some(endpoint) = &target.endpoint {
-        settings.push((ENDPOINT_SETTING, endpoint.name.clone()));
-        settings.push(("branchline.route_version", endpoint.version.to_string()));
-        settings.push(("branchline.read_only", if endpoint.is_read_only { "on" } else { "off" }.to_owned()));
-    }
-    let client_pairs = parameters.iter().map(|(name, value)| (&name[..], &value[..]));
-    let pairs = client_pairs.chain(settings.iter().map(|(name, value)| (name.as_bytes(), value.as_bytes())));
+fn encode_startup_packet(parameters: &StartupParameters, grant: &BackendGrant) -> Messages {
+    let pairs = (parameters.iter().map(|(name, value)| (&name[..], &value[..])))
+        .chain(grant.settings.iter().map(|(name, value)| (name.as_bytes(), value.as_bytes())))
+        .chain([(REPORT_TOKEN_SETTING.to_bytes(), grant.proof.as_bytes())]);
     let fields = pairs.flat_map(|(name, value)| [name, b"\0", value, b"\0"]).collect::<Vec<_>>().concat();
     let mut packet = Messages::default();
     packet.put_packet(&[&(PROTOCOL_MAJOR_VERSION << 16).to_be_bytes(), &fields, b"\0"]);

@@ -19,11 +19,12 @@ use tokio::time::{Instant, sleep_until};
 use crate::Gateway;
 use crate::directory::Route;
 use crate::hold::Hold;
+use crate::local::forward_call;
 use crate::registry::{Progress, SessionHandle};
 
 /// How long a route change waits for open transactions. Requests behind a longer one are sent again if refused.
-const ROUTE_DRAIN_TIMEOUT: Duration = Duration::from_millis(250);
-const ATTACH_TIMEOUT: Duration = Duration::from_secs(2);
+pub const ROUTE_DRAIN_TIMEOUT: Duration = Duration::from_millis(250);
+pub const ATTACH_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// A branch's hot standby.
 #[derive(Clone)]
@@ -61,16 +62,16 @@ impl SwapTable {
 
 pub fn build_router(gateway: Arc<Gateway>) -> RpcRouter<Arc<Gateway>> {
     RpcRouter::new(gateway)
-        .add_handler(Gateway::prepare_route)
-        .add_handler(Gateway::sync_route)
+        .add_handler(|gateway, call| forward_call(gateway, call, Gateway::prepare_route))
+        .add_handler(|gateway, call| forward_call(gateway, call, Gateway::sync_route))
         .add_handler(Gateway::sync_drain)
         .add_handler(Gateway::list_draining_connections)
-        .add_handler(Gateway::prepare_swap)
-        .add_handler(Gateway::hold_connections)
-        .add_handler(Gateway::attach_listeners)
-        .add_handler(Gateway::resume_connections)
-        .add_handler(Gateway::transfer_reader_locks)
-        .add_handler(Gateway::cancel_swap)
+        .add_handler(|gateway, call| forward_call(gateway, call, Gateway::prepare_swap))
+        .add_handler(|gateway, call| forward_call(gateway, call, Gateway::hold_connections))
+        .add_handler(|gateway, call| forward_call(gateway, call, Gateway::attach_listeners))
+        .add_handler(|gateway, call| forward_call(gateway, call, Gateway::resume_connections))
+        .add_handler(|gateway, call| forward_call(gateway, call, Gateway::transfer_reader_locks))
+        .add_handler(|gateway, call| forward_call(gateway, call, Gateway::cancel_swap))
         .add_handler(|gateway, CancelQuery { key }| async move { Ok(gateway.cancel_query(&key).await) })
 }
 

@@ -6,30 +6,18 @@
 use std::collections::HashMap;
 use std::time::Duration;
 
-use branchline_metadata::records::{
-    BranchNameRecord, ComputeRecord, ComputeState, ComputeStatusRecord, DatabaseNameRecord, EndpointRecord, NodeRecord,
-    NodeRole,
-};
-use branchline_metadata::{Change, Metadata, Record, TableCache};
-use branchline_node::NodeContext;
-use branchline_rpc::calls::agent::GetRoleVerifier;
-use branchline_rpc::calls::controller::EnsureCompute;
 use branchline_rpc::calls::gateway::ServerAddress;
-use branchline_rpc::{Call, RpcClient};
-use branchline_types::{BranchId, ComputeId, DatabaseId, Error, NodeName, Result, Secret};
-use futures::StreamExt;
-use futures::stream::FuturesUnordered;
+use branchline_types::{BranchId, ComputeId, DatabaseId, Error, Result};
 use parking_lot::Mutex;
-use rand::seq::SliceRandom;
+use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 use tokio::time::timeout;
 
-use crate::route::RouteName;
+use crate::upstream::Upstream;
 
-const LOOKUP_TIMEOUT: Duration = Duration::from_secs(5);
-const ENSURE_COMPUTE_TIMEOUT: Duration = Duration::from_secs(30);
+pub const LOOKUP_TIMEOUT: Duration = Duration::from_secs(5);
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Route {
     Branch(BranchId),
     Endpoint((DatabaseId, String)),
@@ -44,7 +32,7 @@ impl Route {
     }
 }
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct EndpointVersion {
     pub name: String,
     pub version: u64,
@@ -52,7 +40,7 @@ pub struct EndpointVersion {
 }
 
 /// Where a backend runs, and what it was told at its start. A connection moves whenever its route's target changes.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Target {
     pub branch: BranchId,
     pub endpoint: Option<EndpointVersion>,
@@ -76,81 +64,30 @@ struct Promotion {
 }
 
 pub struct Directory {
-    own_name: NodeName,
-    metadata: Metadata,
-    rpc: RpcClient,
-    database_names: TableCache<DatabaseNameRecord>,
-    branch_names: TableCache<BranchNameRecord>,
-    endpoints: TableCache<EndpointRecord>,
-    computes: TableCache<ComputeRecord>,
-    statuses: TableCache<ComputeStatusRecord>,
-    nodes: TableCache<NodeRecord>,
+    upstream: Upstream,
     promotions: Mutex<HashMap<BranchId, Promotion>>,
     changed: Notify,
 }
 
 impl Directory {
-    pub async fn load(context: &NodeContext) -> Result<Self> {
-        let metadata = &context.metadata;
-        Ok(Self {
-            database_names: metadata.watch_table().await?,
-            branch_names: metadata.watch_table().await?,
-            endpoints: metadata.watch_table().await?,
-            computes: metadata.watch_table().await?,
-            statuses: metadata.watch_table().await?,
-            nodes: metadata.watch_table().await?,
-            own_name: context.name.clone(),
-            metadata: metadata.clone(),
-            rpc: context.rpc.clone(),
-            promotions: Mutex::default(),
-            changed: Notify::new(),
-        })
+    pub fn new(upstream: Upstream) -> Self {
+        Self { upstream, promotions: Mutex::default(), changed: Notify::new() }
     }
 
-    /// Calls `notify` after each change that can alter a target of the database. It never returns.
-    pub async fn follow_changes(&self, notify: impl Fn(DatabaseId)) {
-        fn get_changed_key<R: Record>(change: Option<Change<R>>) -> R::Key {
-            let (Change::Put(record) | Change::Delete(record)) = change.expect("the directory owns the cache");
-            record.get_key()
-        }
-        let mut endpoints = self.endpoints.subscribe_changes();
-        let mut computes = self.computes.subscribe_changes();
-        let mut statuses = self.statuses.subscribe_changes();
+    /// Must follow each change of the upstream's endpoints or servers.
+    pub fn record_change(&self) {
+        self.promotions.lock().retain(|&branch, promotion| self.is_ahead_of_caches(branch, promotion));
+        self.changed.notify_waiters();
+    }
+
+    async fn wait_until(&self, is_done: impl Fn() -> bool) {
         loop {
-            let database = tokio::select! {
-                change = endpoints.recv() => get_changed_key(change).0,
-                change = computes.recv() => get_changed_key(change).get_database(),
-                change = statuses.recv() => get_changed_key(change).0.get_database(),
-            };
-            self.promotions.lock().retain(|&branch, promotion| self.is_ahead_of_caches(branch, promotion));
-            self.changed.notify_waiters();
-            notify(database);
+            let changed = self.changed.notified();
+            if is_done() {
+                return;
+            }
+            changed.await;
         }
-    }
-
-    /// A record that the cache lacks may have just been created, so etcd decides whether it exists.
-    async fn find_record<R: Record>(&self, cache: &TableCache<R>, key: R::Key, name: &RouteName) -> Result<R> {
-        let lookup = async {
-            if cache.get_record(&key).is_none() && self.metadata.get_record::<R>(&key).await?.is_none() {
-                return Err(Error::not_found(format!("{name} does not exist")));
-            }
-            Ok(cache.wait_until(|cache| cache.get_record(&key)).await.value.clone())
-        };
-        let build_error = |_| Error::unavailable(format!("{name} is not cached, and etcd does not answer"));
-        timeout(LOOKUP_TIMEOUT, lookup).await.map_err(build_error)?
-    }
-
-    pub async fn resolve_name(&self, name: &RouteName) -> Result<Route> {
-        let (RouteName::Branch { database, .. } | RouteName::Endpoint { database, .. }) = name;
-        let database = self.find_record(&self.database_names, database.clone(), name).await?.id;
-        Ok(match name {
-            RouteName::Branch { branch, .. } => {
-                Route::Branch(self.find_record(&self.branch_names, (database, branch.clone()), name).await?.id)
-            }
-            RouteName::Endpoint { endpoint, .. } => {
-                Route::Endpoint(self.find_record(&self.endpoints, (database, endpoint.clone()), name).await?.get_key())
-            }
-        })
     }
 
     /// Returns `None` while the endpoint's new branch is getting its logins and sequences.
@@ -158,11 +95,11 @@ impl Directory {
         match route {
             Route::Branch(branch) => Ok(Some((*branch, None))),
             Route::Endpoint(key) => {
-                let record = self.endpoints.get_record(key);
+                let record = self.upstream.find_endpoint(key);
                 let record = record.ok_or_else(|| Error::not_found(format!("endpoint {:?} was deleted", key.1)))?;
                 let endpoint =
                     EndpointVersion { name: key.1.clone(), version: record.version, is_read_only: record.is_read_only };
-                Ok(record.get_pending_transfer().is_none().then_some((record.branch, Some(endpoint))))
+                Ok((!record.has_pending_transfer).then_some((record.branch, Some(endpoint))))
             }
         }
     }
@@ -179,24 +116,16 @@ impl Directory {
     }
 
     fn get_primary(&self, branch: BranchId) -> Option<ComputeId> {
-        self.computes.get_record(&branch).map(|compute| compute.primary.id)
-    }
-
-    fn get_state(&self, branch: BranchId) -> Option<(ComputeId, ComputeState)> {
-        self.statuses.get_record(&(branch, self.get_primary(branch)?)).map(|status| (status.id, status.state.clone()))
+        self.upstream.find_servers(branch).map(|servers| servers.primary)
     }
 
     pub fn is_start_queued(&self, route: &Route) -> bool {
         let Ok(Some((branch, _))) = self.resolve_route(route) else { return false };
-        let status = self.get_primary(branch).and_then(|compute| self.statuses.get_record(&(branch, compute)));
-        status.is_some_and(|status| status.is_queued)
+        self.upstream.find_servers(branch).is_some_and(|servers| servers.is_queued)
     }
 
     fn find_cached_server(&self, branch: BranchId) -> Option<ServerAddress> {
-        match self.get_state(branch)? {
-            (compute, ComputeState::Running { address, pid, .. }) => Some(ServerAddress { compute, address, pid }),
-            _ => None,
-        }
+        self.upstream.find_servers(branch)?.running_server
     }
 
     fn is_ahead_of_caches(&self, branch: BranchId, promotion: &Promotion) -> bool {
@@ -215,10 +144,8 @@ impl Directory {
 
     /// It is also true once the record names `server` as the primary, which can happen between two reads of the cache.
     fn is_replacement(&self, branch: BranchId, server: &ServerAddress) -> bool {
-        self.computes.get_record(&branch).is_some_and(|record| {
-            record.primary.id == server.compute
-                || record.replacement.as_ref().is_some_and(|replacement| replacement.spec.id == server.compute)
-        })
+        let servers = self.upstream.find_servers(branch);
+        servers.is_some_and(|servers| servers.primary == server.compute || servers.replacement == Some(server.compute))
     }
 
     /// Returns false only if the metadata names the target's server as the primary. A promotion can be dropped at any time,
@@ -243,64 +170,25 @@ impl Directory {
     }
 
     pub async fn wait_for_route_version(&self, key: &(DatabaseId, String), min_version: u64) -> Result<()> {
-        let version = self.endpoints.wait_until(|cache| cache.get_record(key).filter(|e| e.version >= min_version));
+        let version = self
+            .wait_until(|| self.upstream.find_endpoint(key).is_some_and(|endpoint| endpoint.version >= min_version));
         let build_error =
             |_| Error::unavailable(format!("version {min_version} of endpoint {:?} is not cached", key.1));
-        timeout(LOOKUP_TIMEOUT, version).await.map(drop).map_err(build_error)
+        timeout(LOOKUP_TIMEOUT, version).await.map_err(build_error)
     }
 
     /// Returns when the route's target is not `target`, or the route is gone.
     pub async fn wait_for_other_target(&self, route: &Route, target: Option<&Target>) {
-        loop {
-            let changed = self.changed.notified();
-            if !self.find_target(route).is_ok_and(|current| current.as_ref() == target) {
-                return;
-            }
-            changed.await;
-        }
+        self.wait_until(|| !self.find_target(route).is_ok_and(|current| current.as_ref() == target)).await
     }
 
     /// Asks a controller for a server if the route's branch has none assigned.
     pub async fn request_server(&self, route: &Route) -> Result<()> {
         let (branch, _) = self.resolve_route(route)?.ok_or_else(|| Error::unavailable("the endpoint is moving"))?;
-        if let Some(message) = self.get_state(branch).as_ref().and_then(|(_, state)| state.get_failure()) {
-            return Err(Error::unavailable(format!("the branch's server failed to start: {message}")));
+        match self.upstream.find_servers(branch).map(|servers| servers.failure) {
+            None => self.upstream.start_server(branch).await,
+            Some(None) => Ok(()),
+            Some(Some(message)) => Err(Error::unavailable(format!("the branch's server failed to start: {message}"))),
         }
-        if self.get_primary(branch).is_none() {
-            let mut controllers = self.nodes.list_records(&());
-            controllers.retain(|node| node.role == NodeRole::Controller);
-            controllers.shuffle(&mut rand::rng());
-            let controller = controllers.iter().max_by_key(|node| node.is_reachable);
-            let controller = controller.ok_or_else(|| Error::unavailable("the cluster has no controller"))?;
-            self.rpc.send_call(&controller.control_address, &EnsureCompute { branch }, ENSURE_COMPUTE_TIMEOUT).await?;
-        }
-        Ok(())
-    }
-
-    pub fn is_draining(&self) -> bool {
-        self.nodes.get_record(&self.own_name).is_some_and(|node| node.is_draining)
-    }
-
-    pub async fn wait_for_drain_state(&self, is_draining: bool) {
-        self.nodes.wait_until(|_| (self.is_draining() == is_draining).then_some(())).await;
-    }
-
-    /// Returns once one gateway has answered true, or all have answered.
-    pub async fn call_other_gateways(&self, call: &impl Call<Response = bool>, timeout: Duration) {
-        let mut gateways = self.nodes.list_records(&());
-        gateways.retain(|node| node.role == NodeRole::Gateway && node.name != self.own_name);
-        let calls = gateways.iter().map(|node| self.rpc.send_call(&node.control_address, call, timeout));
-        calls.collect::<FuturesUnordered<_>>().any(async |answer| answer == Ok(true)).await;
-    }
-
-    pub async fn fetch_verifier(&self, branch: BranchId, role: &str) -> Result<Option<Secret>> {
-        self.call_agent(branch, &GetRoleVerifier { branch, role: role.to_owned() }).await
-    }
-
-    /// Calls the compute agent of the branch's primary server.
-    pub async fn call_agent<C: Call>(&self, branch: BranchId, call: &C) -> Result<C::Response> {
-        let agent = self.computes.get_record(&branch).and_then(|compute| self.nodes.get_record(&compute.primary.node));
-        let agent = agent.ok_or_else(|| Error::unavailable("the branch has no compute agent"))?;
-        self.rpc.send_call(&agent.control_address, call, LOOKUP_TIMEOUT).await
     }
 }

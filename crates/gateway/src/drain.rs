@@ -43,7 +43,7 @@ impl Gateway {
         // `sync_drain` reads in the opposite order, so it counts every client that this check admits.
         self.client_count.0.fetch_add(1, Ordering::SeqCst);
         let client = AdmittedClient(&self.client_count);
-        if self.directory.is_draining() {
+        if self.upstream.is_draining() {
             let message = "the gateway is draining; connect to another gateway";
             return Err(SqlError::create_fatal(sqlstate::CANNOT_CONNECT_NOW, message));
         }
@@ -52,7 +52,7 @@ impl Gateway {
 
     pub(crate) async fn sync_drain(self: Arc<Self>, SyncDrain { is_draining }: SyncDrain) -> Result<usize> {
         let build_error = |_| Error::unavailable(format!("the gateway has not cached is_draining={is_draining}"));
-        timeout(SYNC_TIMEOUT, self.directory.wait_for_drain_state(is_draining)).await.map_err(build_error)?;
+        timeout(SYNC_TIMEOUT, self.upstream.wait_for_drain_state(is_draining)).await.map_err(build_error)?;
         Ok(self.client_count.0.load(Ordering::SeqCst))
     }
 
@@ -72,16 +72,16 @@ impl Gateway {
 
     /// The session must end at its next transaction boundary. An undrain takes effect before the marks are cleared.
     pub(crate) fn must_evict(&self, handle: &SessionHandle) -> bool {
-        handle.is_evicted() && self.directory.is_draining()
+        handle.is_evicted() && self.upstream.is_draining()
     }
 
     /// It never returns.
     pub(crate) async fn follow_drain_state(&self) {
         loop {
-            self.directory.wait_for_drain_state(true).await;
+            self.upstream.wait_for_drain_state(true).await;
             tokio::select! {
                 () = self.evict_sessions() => {}
-                () = self.directory.wait_for_drain_state(false) => {}
+                () = self.upstream.wait_for_drain_state(false) => {}
             }
             self.registry.list_all_sessions().iter().for_each(|handle| handle.set_evicted(false));
         }

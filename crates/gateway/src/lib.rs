@@ -10,6 +10,7 @@
 //!
 //! A connection passes through `listener`, `startup`, `login` and `session`, which alternates between `relay` and
 //! moving. `directory` finds servers, `state` restores a session's state, and `control` and `hold` serve a swap's calls.
+//! `local` runs the same code on an application's host, with a cluster gateway as its `upstream`.
 //!
 //! ```
 //! use branchline_gateway::RouteName;
@@ -23,7 +24,9 @@ mod access;
 mod access_rules;
 mod activity;
 mod attempts;
+mod authentication;
 mod backend;
+mod cluster;
 mod config;
 mod control;
 mod directory;
@@ -31,6 +34,7 @@ mod drain;
 mod early_backend;
 mod hold;
 mod listener;
+mod local;
 mod login;
 mod metrics;
 mod pacing;
@@ -46,18 +50,20 @@ mod state;
 mod threads;
 mod tls;
 mod tracker;
+mod upstream;
 
 use std::sync::Arc;
 
 pub use access_rules::AccessRules;
-use branchline_metadata::TableCache;
-use branchline_metadata::records::DatabaseRecord;
 use branchline_node::{Listeners, NodeContext};
-use branchline_types::{Error, Result};
+use branchline_types::{DatabaseId, Error, Result};
 pub use config::Config;
+use futures::StreamExt;
+pub use local::{LocalConfig, run_local_gateway};
 pub use route::{RouteName, WRITES_ENDPOINT};
 use tokio::sync::Semaphore;
 use tokio_util::task::AbortOnDropHandle;
+use upstream::Upstream;
 
 /// Opening every spare backend at once would take CPU from the server that still carries the traffic.
 const MAX_CONCURRENT_PREPARATIONS: usize = 4;
@@ -67,10 +73,9 @@ struct Gateway {
     config: Config,
     client_certificate: Option<Arc<tls::ClientCertificate>>,
     backend_connector: backend::BackendConnector,
-    /// Derives the SCRAM salts of absent roles, which are then the same on every gateway.
-    salt_key: [u8; 32],
+    upstream: Upstream,
     directory: directory::Directory,
-    databases: TableCache<DatabaseRecord>,
+    attachments: local::Attachments,
     registry: registry::Registry,
     swaps: control::SwapTable,
     client_count: drain::ClientCount,
@@ -78,6 +83,38 @@ struct Gateway {
     early_backend_permits: early_backend::EarlyBackendPermits,
     preparation_permits: Semaphore,
     metrics: metrics::Metrics,
+}
+
+impl Gateway {
+    fn create(
+        config: Config,
+        upstream: Upstream,
+        client_certificate: Option<Arc<tls::ClientCertificate>>,
+        metrics: metrics::Metrics,
+    ) -> Arc<Self> {
+        let tls = tls::BackendTls::new(config.allow_plaintext);
+        Arc::new(Self {
+            client_certificate,
+            backend_connector: backend::BackendConnector { tls, upstream: upstream.clone() },
+            directory: directory::Directory::new(upstream.clone()),
+            upstream,
+            attachments: Default::default(),
+            registry: Default::default(),
+            swaps: Default::default(),
+            client_count: Default::default(),
+            connection_permits: Semaphore::new(config.max_connections as usize),
+            early_backend_permits: Default::default(),
+            preparation_permits: Semaphore::new(MAX_CONCURRENT_PREPARATIONS),
+            metrics,
+            config,
+        })
+    }
+
+    /// Must follow each change of the upstream that can alter a target of `database`.
+    fn record_route_change(&self, database: DatabaseId) {
+        self.directory.record_change();
+        self.registry.signal_sessions(database);
+    }
 }
 
 pub async fn run_service(context: NodeContext, listeners: Listeners, config: Config) -> Result<()> {
@@ -93,35 +130,22 @@ pub async fn run_service(context: NodeContext, listeners: Listeners, config: Con
         }
     };
     let _reloading = client_certificate.clone().map(|files| AbortOnDropHandle::new(tokio::spawn(files.reload_files())));
-    let directory = directory::Directory::load(&context).await?;
-    let gateway = Arc::new(Gateway {
-        client_certificate,
-        backend_connector: backend::BackendConnector {
-            tls: tls::BackendTls::new(config.allow_plaintext),
-            cluster_secret: context.cluster_secret.clone(),
-        },
-        salt_key: blake3::derive_key(
-            "branchline absent role salt v1",
-            context.cluster_secret.expose_value().as_bytes(),
-        ),
-        directory,
-        databases: context.metadata.watch_table().await?,
-        registry: Default::default(),
-        swaps: Default::default(),
-        client_count: Default::default(),
-        connection_permits: Semaphore::new(config.max_connections as usize),
-        early_backend_permits: Default::default(),
-        preparation_permits: Semaphore::new(MAX_CONCURRENT_PREPARATIONS),
-        metrics: metrics::Metrics::register_in(&mut context.metrics.lock()),
-        config,
-    });
-    metrics::register_route_metrics(&context, &gateway);
+    let cluster = Arc::new(cluster::Cluster::load(&context).await?);
+    let metrics = metrics::Metrics::register_in(&mut context.metrics.lock());
+    let gateway = Gateway::create(config, Upstream::Cluster(cluster.clone()), client_certificate, metrics);
+    metrics::register_route_metrics(&context, &gateway, cluster.databases.clone());
     let routes = control::build_router(gateway.clone()).into_routes(&context.cluster_secret);
-    let routes = routes.merge(access::build_router(gateway.clone()).into_routes(&context.cluster_secret));
+    let routes = routes.merge(access::build_router(cluster.clone()).into_routes(&context.cluster_secret));
+    let follow_changes = async {
+        let mut changes = cluster.subscribe_changes();
+        while let Some(route) = changes.next().await {
+            gateway.record_route_change(route.get_database());
+        }
+    };
     tokio::select! {
         result = context.serve_control(listeners.control, routes) => result,
-        result = gateway.accept_clients(listeners.data) => result,
+        result = gateway.accept_clients(listeners.data, None) => result,
         () = gateway.follow_drain_state() => Ok(()),
-        () = gateway.directory.follow_changes(|database| gateway.registry.signal_sessions(database)) => Ok(()),
+        () = follow_changes => Ok(()),
     }
 }

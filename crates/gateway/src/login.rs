@@ -13,16 +13,14 @@ use tokio::time::timeout;
 use crate::Gateway;
 use crate::backend::{Backend, Login};
 use crate::directory::{Route, Target};
-use crate::peer::{Peer, configure_socket};
-use crate::protocol::{Fields, Messages, SqlError, SqlResult, authentication, request, response, sqlstate};
+use crate::peer::Peer;
+use crate::protocol::{SqlError, SqlResult, response, sqlstate};
 use crate::registry::SessionHandle;
 use crate::relay::Relay;
 use crate::route::{RouteName, StartupParameters};
-use crate::scram::{self, RoleKeys, ServerExchange, Verifier};
 use crate::session::Session;
 use crate::startup::{FirstRequest, Negotiated, Startup, negotiate_stream};
 
-const MAX_AUTHENTICATION_BYTES: usize = 2048;
 const CANCEL_TIMEOUT: Duration = Duration::from_secs(5);
 const ERROR_DELIVERY_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -39,39 +37,28 @@ pub fn is_replication(parameters: &StartupParameters) -> bool {
     get_parameter(parameters, "replication").is_some_and(|value| !is_off(value.to_lowercase()))
 }
 
-async fn receive_sasl_response(client: &mut Peer) -> SqlResult<Vec<u8>> {
-    match client.receive_message(MAX_AUTHENTICATION_BYTES).await? {
-        (request::SASL_RESPONSE, body) => Ok(body),
-        _ => Err(SqlError::create_protocol_violation("expected a SASL response")),
-    }
-}
-
 impl Gateway {
-    fn get_login_timeout(&self) -> Duration {
+    pub(crate) fn get_login_timeout(&self) -> Duration {
         Duration::from_secs(self.config.login_timeout_seconds.into())
     }
 
     pub(crate) async fn serve_socket(self: &Arc<Self>, socket: TcpStream, address: SocketAddr) {
         let tls = self.client_certificate.as_ref().map(|certificate| certificate.get_tls());
-        let negotiation = async {
-            configure_socket(&socket)?;
-            negotiate_stream(socket, tls.as_deref()).await
-        };
+        let negotiation = negotiate_stream(socket, tls.as_deref());
         let Ok(Ok(Negotiated { stream, is_encrypted, request })) = timeout(self.get_login_timeout(), negotiation).await
         else {
             return;
         };
-        let mut relay = Relay::new(Peer::new(stream), self.config.max_message_bytes);
         let is_private = is_encrypted || address.ip().to_canonical().is_loopback() || self.config.allow_plaintext;
+        if is_private && let Ok(FirstRequest::Attach(request)) = &request {
+            return self.serve_local_gateway(stream, address.ip(), is_encrypted, request).await;
+        }
+        let mut relay = Relay::new(Peer::new(stream), self.config.max_message_bytes);
         // It is dropped after the client has its error, because the process may be stopped once the count is zero.
         let admission;
         let error = match request {
             Ok(FirstRequest::Cancel { key }) => return self.forward_cancel(key).await,
-            Ok(FirstRequest::Startup(_)) if !is_private => SqlError::create_fatal(
-                sqlstate::INVALID_AUTHORIZATION,
-                "TLS is required: connect with sslmode=verify-full",
-            ),
-            Ok(FirstRequest::Startup(startup)) => {
+            Ok(FirstRequest::Startup(startup)) if is_private => {
                 let binding = tls.as_ref().filter(|_| is_encrypted).and_then(|tls| tls.channel_binding.as_deref());
                 admission = self.admit_client();
                 let result = match &admission {
@@ -81,6 +68,10 @@ impl Gateway {
                 let Err(error) = result else { return };
                 error
             }
+            Ok(_) => SqlError::create_fatal(
+                sqlstate::INVALID_AUTHORIZATION,
+                "TLS is required: connect with sslmode=verify-full",
+            ),
             Err(error) => error,
         };
         tracing::debug!(client = %address, %error, "ending a connection");
@@ -100,8 +91,10 @@ impl Gateway {
 
     /// A cancel request is a connection of its own, so a load balancer can send it to any gateway.
     async fn forward_cancel(&self, key: Vec<u8>) {
-        if !self.cancel_query(&key).await {
-            self.directory.call_other_gateways(&CancelQuery { key }, CANCEL_TIMEOUT).await;
+        if !self.cancel_query(&key).await
+            && let Some(cluster) = self.upstream.find_cluster()
+        {
+            cluster.call_other_gateways(&CancelQuery { key }, CANCEL_TIMEOUT).await;
         }
     }
 
@@ -125,28 +118,23 @@ impl Gateway {
         parameters.push((CLIENT_ADDRESS_SETTING.to_bytes().into(), client_address.to_string().into()));
         let role = get_parameter(&parameters, "user").filter(|role| !role.is_empty());
         let role = role.ok_or_else(|| Error::invalid_input("the startup packet names no user"))?;
-        let route = self.directory.resolve_name(&route_name).await?;
-        self.check_access(&route, &parameters, client_address.ip(), is_encrypted).await?;
+        let route = self.upstream.resolve_name(&route_name).await?;
+        if let Some(cluster) = self.upstream.find_cluster() {
+            self.check_access(cluster, &route, &parameters, client_address.ip(), is_encrypted).await?;
+        }
 
         let early_backend = self.start_early_backend(&route, &parameters);
-        let verifier = self.fetch_verifier(&route, &role).await?;
-        let authentication =
-            timeout(self.get_login_timeout(), authenticate_client(&mut relay.client, verifier, binding));
-        let timeout_error = |_| SqlError::create_protocol_violation("authentication timed out");
-        let Some((keys, server_final)) = authentication.await.map_err(timeout_error)?? else {
+        let Some(keys) = self.authenticate_client(&mut relay.client, &route, &parameters, binding).await? else {
             self.metrics.authentication_failures.inc();
             tracing::info!(client = %client_address, role, route = %route_name, "authentication failed");
             let message = format!("password authentication failed for user {role:?}");
-            let (RouteName::Branch { database, .. } | RouteName::Endpoint { database, .. }) = &route_name;
             // Every role gets the hint, so it does not tell which one is the superuser.
             let hint = format!(
-                "If the password that `branchline uri` now prints fails, run `branchline database rotate-password {database}`."
+                "If the password that `branchline uri` now prints fails, run `branchline database rotate-password {}`.",
+                route_name.get_database()
             );
             return Err(SqlError::create_fatal(sqlstate::INVALID_PASSWORD, message).add_hint(&hint));
         };
-        let mut messages = Messages::default();
-        messages.put_authentication(authentication::SASL_FINAL, server_final.as_bytes());
-        relay.client.send_messages(messages.put_authentication(authentication::OK, &[])).await?;
 
         let login = Login { parameters, keys, connector: self.backend_connector.clone() };
         let target = self.directory.find_target(&route)?;
@@ -206,32 +194,4 @@ impl Gateway {
             }
         }
     }
-
-    async fn fetch_verifier(&self, route: &Route, role: &str) -> SqlResult<Verifier> {
-        let fetch = |target: Target| async move { Ok(self.directory.fetch_verifier(target.branch, role).await?) };
-        let verifier = self.run_with_retries(route, fetch).await?;
-        Ok(verifier.and_then(|text| Verifier::parse_text(text.expose_value())).unwrap_or_else(|| {
-            let salt = blake3::keyed_hash(&self.salt_key, format!("{}/{role}", route.get_database()).as_bytes());
-            Verifier::create_unmatchable(&salt.as_bytes()[..16])
-        }))
-    }
-}
-
-/// Returns the keys and the last SCRAM message, or `None` for a wrong password.
-async fn authenticate_client(
-    client: &mut Peer,
-    verifier: Verifier,
-    binding: Option<&[u8]>,
-) -> SqlResult<Option<(RoleKeys, String)>> {
-    let mechanisms = binding.map(|_| scram::MECHANISM_WITH_BINDING).into_iter().chain([scram::MECHANISM, ""]);
-    let mechanisms: String = mechanisms.flat_map(|name| [name, "\0"]).collect();
-    client.send_messages(Messages::default().put_authentication(authentication::SASL, mechanisms.as_bytes())).await?;
-    let initial_response = receive_sasl_response(client).await?;
-    let mut fields = Fields(&initial_response);
-    let (mechanism, length) = (fields.take_string()?, fields.take_u32()?);
-    let (exchange, first) = ServerExchange::start(verifier, binding, mechanism, fields.take_bytes(length as usize)?)?;
-    client
-        .send_messages(Messages::default().put_authentication(authentication::SASL_CONTINUE, first.as_bytes()))
-        .await?;
-    exchange.verify_proof(&receive_sasl_response(client).await?)
 }

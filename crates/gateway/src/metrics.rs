@@ -3,6 +3,8 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use branchline_metadata::TableCache;
+use branchline_metadata::records::DatabaseRecord;
 use branchline_node::{NodeContext, SampledMetric};
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::gauge::Gauge;
@@ -14,6 +16,7 @@ use crate::directory::Route;
 
 pub struct Metrics {
     pub open_connections: Gauge,
+    pub local_gateways: Gauge,
     pub accepted_connections: Counter,
     pub refused_connections: Counter,
     pub evicted_connections: Counter,
@@ -51,6 +54,7 @@ impl Metrics {
             thread_migrations: register_counter("thread_migrations", "Changes of a connection's forwarding thread"),
             socket_loans: register_counter("socket_loans", "Loans of a client's socket to its backend"),
             direct_transfers: register_counter("direct_transfers", "Reads and writes of backends in ended loans"),
+            local_gateways: register_metric(registry, "local_gateways", "Attached local gateways", Gauge::default()),
             open_connections: register_metric(registry, "open_connections", "Client connections", Gauge::default()),
             move_seconds: register_metric(
                 registry,
@@ -63,12 +67,12 @@ impl Metrics {
 }
 
 /// Connections that name a branch share an empty `endpoint` label, so short-lived branches add no series.
-pub fn register_route_metrics(context: &NodeContext, gateway: &Arc<Gateway>) {
+pub fn register_route_metrics(context: &NodeContext, gateway: &Arc<Gateway>, databases: TableCache<DatabaseRecord>) {
     let metric = SampledMetric::create_gauge("gateway_route_connections", "Authenticated client connections");
-    metric.register_sampler(context, gateway, |gateway| {
+    metric.register_sampler(context, gateway, move |gateway| {
         let mut counts = BTreeMap::new();
         for session in gateway.registry.list_all_sessions() {
-            let Some(database) = gateway.databases.get_record(&session.route.get_database()) else { continue };
+            let Some(database) = databases.get_record(&session.route.get_database()) else { continue };
             let endpoint = match &session.route {
                 Route::Endpoint((_, name)) => name.clone(),
                 Route::Branch(_) => String::new(),

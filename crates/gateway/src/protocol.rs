@@ -5,6 +5,7 @@
 use std::fmt::{self, Display};
 
 use branchline_types::{Error, ErrorKind};
+use serde::{Deserialize, Serialize};
 
 /// A tag byte and a big-endian `u32` length that counts itself.
 pub const HEADER_BYTES: usize = 5;
@@ -92,7 +93,7 @@ pub mod sqlstate {
 pub type SqlResult<T> = Result<T, SqlError>;
 
 /// The body of an `ErrorResponse` or a `NoticeResponse`.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SqlError(pub Vec<u8>);
 
 impl SqlError {

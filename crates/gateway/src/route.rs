@@ -3,6 +3,7 @@
 use std::fmt::{self, Display};
 
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
+use serde::{Deserialize, Serialize};
 
 use crate::protocol::{SqlError, SqlResult, sqlstate};
 
@@ -16,13 +17,18 @@ const URI_ESCAPED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'.').remov
 /// Name and value pairs of a startup packet.
 pub type StartupParameters = Vec<(Vec<u8>, Vec<u8>)>;
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum RouteName {
     Branch { database: String, branch: String },
     Endpoint { database: String, endpoint: String },
 }
 
 impl RouteName {
+    pub(crate) fn get_database(&self) -> &String {
+        let (Self::Branch { database, .. } | Self::Endpoint { database, .. }) = self;
+        database
+    }
+
     /// Returns the query string that selects this route in a libpq URI, without the `?`.
     pub fn format_uri_query(&self) -> String {
         let option = match self {

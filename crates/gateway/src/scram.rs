@@ -6,6 +6,7 @@
 use aws_lc_rs::{digest, hmac};
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
+use serde::{Deserialize, Serialize};
 use subtle::ConstantTimeEq;
 
 use crate::protocol::{SqlError, SqlResult, sqlstate};
@@ -50,6 +51,7 @@ fn decode_text(message: &[u8]) -> SqlResult<&str> {
     str::from_utf8(message).map_err(|_| build_malformed_error())
 }
 
+#[derive(Serialize, Deserialize)]
 pub struct Verifier {
     iteration_count: u32,
     /// In base64.
@@ -133,6 +135,8 @@ fn format_server_final(verifier: &Verifier, transcript: &str) -> String {
 }
 
 /// What the gateway needs to log in as an authenticated client's role.
+/// All of it can be derived from the password.
+#[derive(Serialize, Deserialize)]
 pub struct RoleKeys {
     client_key: Key,
     verifier: Verifier,

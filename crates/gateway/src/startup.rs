@@ -1,9 +1,11 @@
 //! A client's first packets: the negotiation of TLS, then a cancel request or a startup packet.
 
+use branchline_session_protocol::decode_message;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio_rustls::TlsStream;
 
+use crate::local::calls::{ATTACH_REQUEST_CODE, AttachRequest};
 use crate::peer::Stream;
 use crate::protocol::{
     CANCEL_REQUEST_CODE, Fields, Messages, PROTOCOL_MAJOR_VERSION, SSL_REQUEST_CODE, SqlError, SqlResult, response,
@@ -21,8 +23,12 @@ const TLS_HANDSHAKE_RECORD: u8 = 0x16;
 const MAX_MINOR_VERSION: u32 = 2;
 
 pub enum FirstRequest {
-    Cancel { key: Vec<u8> },
+    Cancel {
+        key: Vec<u8>,
+    },
     Startup(Startup),
+    /// From a local gateway.
+    Attach(AttachRequest),
 }
 
 pub struct Startup {
@@ -82,6 +88,9 @@ pub async fn negotiate_stream(socket: TcpStream, tls: Option<&ClientTls>) -> std
 fn parse_request((code, body): (u32, Vec<u8>), server_name: Option<String>) -> SqlResult<FirstRequest> {
     if code == CANCEL_REQUEST_CODE {
         return Ok(FirstRequest::Cancel { key: body });
+    }
+    if code == ATTACH_REQUEST_CODE {
+        return Ok(FirstRequest::Attach(decode_message(&body).map_err(SqlError::create_protocol_violation)?));
     }
     let (major, minor) = (code >> 16, code & 0xffff);
     if major != PROTOCOL_MAJOR_VERSION {

@@ -14,11 +14,13 @@
 
 pub mod calls;
 mod client;
+mod link;
 mod server;
 
 use std::time::Duration;
 
 pub use client::{RpcClient, configure_http_client};
+pub use link::{Link, LinkDriver};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 pub use server::{RpcRouter, UncertifiedClient};

@@ -1,5 +1,7 @@
 //! The serving side.
 
+use std::collections::HashMap;
+
 use axum::extract::{Request, State};
 use axum::http::header::AUTHORIZATION;
 use axum::middleware::{self, Next};
@@ -8,6 +10,8 @@ use axum::routing::post;
 use axum::{Json, Router};
 use branchline_types::{Error, Result, Secret};
 use branchline_wire::Scope;
+use futures::future::BoxFuture;
+use serde_json::Value;
 
 use crate::Call;
 
@@ -15,23 +19,35 @@ use crate::Call;
 #[derive(Clone)]
 pub struct UncertifiedClient;
 
+pub(crate) type JsonHandler = Box<dyn Fn(Value) -> BoxFuture<'static, Result<Value>> + Send + Sync>;
+
 /// Maps calls to handlers that each receive a clone of the state.
 pub struct RpcRouter<S> {
     state: S,
     router: Router,
+    /// The same handlers by method, for a [`Link`](crate::Link).
+    pub(crate) json_handlers: HashMap<&'static str, JsonHandler>,
 }
 
 impl<S: Clone + Send + Sync + 'static> RpcRouter<S> {
     pub fn new(state: S) -> Self {
-        Self { state, router: Router::new() }
+        Self { state, router: Router::new(), json_handlers: HashMap::new() }
     }
 
-    pub fn add_handler<C, H, F>(self, handler: H) -> Self
+    pub fn add_handler<C, H, F>(mut self, handler: H) -> Self
     where
         C: Call,
         H: Fn(S, C) -> F + Clone + Send + Sync + 'static,
         F: Future<Output = Result<C::Response>> + Send + 'static,
     {
+        let (state, link_handler) = (self.state.clone(), handler.clone());
+        let handle_json = move |request| -> BoxFuture<'static, _> {
+            let response = serde_json::from_value(request).map(|request| link_handler(state.clone(), request));
+            Box::pin(async {
+                serde_json::to_value(response.map_err(Error::invalid_input)?.await?).map_err(Error::internal)
+            })
+        };
+        self.json_handlers.insert(C::METHOD, Box::new(handle_json));
         let state = self.state.clone();
         let handle_request = move |Json(request): Json<C>| async move {
             let result = tokio::spawn(handler(state, request)).await;

@@ -14,7 +14,9 @@
 //! ```
 
 mod profile;
+mod sealing;
 mod state;
+mod ticket;
 
 use branchline_types::{BranchId, Error, Result, Secret};
 pub use profile::{CacheProfile, CatalogEntry, CatalogKey, FunctionProfile, FunctionQuery, PlanHistory};
@@ -24,11 +26,12 @@ pub use state::{
     BlockingReason, OpenTransaction, PreparedStatement, RelationLock, RestartableTransaction, SequenceValues,
     SessionState, Setting, StateChange, UncommittedSetting,
 };
+pub use ticket::Ticket;
 
 /// The bodies of the messages with this tag that precede a `ReadyForQuery` form one encoded `Vec<StateChange>`.
 pub const REPORT_TAG: u8 = b'~';
 pub const MAX_REPORT_MESSAGE_BYTES: usize = 32 << 10;
-/// The startup parameter for [`SessionKey::derive_report_token`].
+/// The startup parameter for [`SessionKey::derive_report_token`], or for a [`Ticket`].
 pub const REPORT_TOKEN_SETTING: &std::ffi::CStr = c"branchline.report_token";
 /// The startup parameter for the client's `IP:PORT`. It takes effect only if a valid report token follows it.
 pub const CLIENT_ADDRESS_SETTING: &std::ffi::CStr = c"branchline.client_address";
@@ -76,7 +79,8 @@ impl PartialEq for SessionKey {
 
 #[derive(Serialize, Deserialize)]
 pub struct Restoration {
-    pub key: SessionKey,
+    /// A local gateway has none, and sends the changes as [`StateChange::seal_values`] left them.
+    pub key: Option<SessionKey>,
     /// On a standby, the restoration first waits for the promotion. Then no request behind it runs in recovery.
     pub must_wait_for_promotion: bool,
     /// From [`SessionState::list_changes_since`].

@@ -37,6 +37,8 @@ pub struct SequenceValues {
     pub current_values: Vec<(u32, i64)>,
     /// The sequence that `lastval` reads.
     pub last_sequence: Option<u32>,
+    /// For a local gateway it replaces the other fields.
+    pub sealed_values: Vec<u8>,
 }
 
 /// A transaction that has had no effect so far.

@@ -240,7 +240,8 @@ fn get_write_fence() -> WriteFence {
         return WriteFence::None;
     }
     let is_writing_route = !IS_READ_ONLY.load(Relaxed) && !ENDPOINT.lock().expect("a panic aborts").is_empty();
-    let route_version = is_writing_route.then(|| ROUTE_VERSION.load(Relaxed));
+    let route_version =
+        (is_writing_route && !crate::login_origin::is_direct_client()).then(|| ROUTE_VERSION.load(Relaxed));
     get_server().get_routing().map_or(WriteFence::AllTransactions, |routing| routing.get_write_fence(route_version))
 }
 

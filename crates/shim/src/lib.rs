@@ -31,6 +31,7 @@ mod huge_pages;
 mod index_prefetch;
 mod interception;
 mod library_loading;
+mod login_origin;
 mod outbound;
 mod pipeline;
 mod postgres;

@@ -27,4 +27,4 @@ mod tls;
 
 pub use frame::{MAX_FRAME_BYTES, decode_message};
 pub use handshake::{Credential, Scope};
-pub use tls::{NodeTls, TlsFiles, load_client_config, read_certificates, read_private_key};
+pub use tls::{NodeTls, TlsFiles, load_client_config, parse_server_name, read_certificates, read_private_key};

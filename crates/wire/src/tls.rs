@@ -58,7 +58,7 @@ pub fn read_private_key(path: &Path) -> Result<PrivateKeyDer<'static>> {
 }
 
 /// `host` is a DNS name or an IP address, with or without brackets.
-pub(crate) fn parse_server_name(host: &str) -> Result<ServerName<'static>> {
+pub fn parse_server_name(host: &str) -> Result<ServerName<'static>> {
     ServerName::try_from(host.trim_matches(['[', ']']).to_owned())
         .map_err(|_| Error::invalid_input(format!("host {host:?} is neither a DNS name nor an IP address")))
 }

@@ -41,6 +41,9 @@ pub enum BenchCommand {
     WithStock {
         #[command(flatten)]
         stock_arguments: StockArguments,
+        /// Give the server a certificate, which the URI then verifies.
+        #[arg(long)]
+        tls: bool,
         /// The program and its arguments.
         #[arg(last = true, required = true)]
         command: Vec<String>,
@@ -245,8 +248,8 @@ pub async fn run_bench(command: BenchCommand, is_json: bool) -> Result<()> {
             (json!({"order_count": order_count, "duration_seconds": seconds}), Some(text))
         }
         BenchCommand::Run(arguments) => (json!({"runs": run_alternately(&arguments, is_json).await?}), None),
-        BenchCommand::WithStock { stock_arguments, command } => {
-            return run_with_stock(&stock_arguments, &command).await;
+        BenchCommand::WithStock { stock_arguments, tls, command } => {
+            return run_with_stock(&stock_arguments, tls, &command).await;
         }
         BenchCommand::Verify { server, history_file, at, clock_skew } => {
             let history = read_history(&history_file)?.allow_clock_skew(clock_skew);
@@ -299,8 +302,8 @@ fn read_history(path: &Path) -> Result<History> {
     history.ok_or_else(|| Error::invalid_input(format!("{} is not a history file of this release", path.display())))
 }
 
-async fn run_with_stock(stock_arguments: &StockArguments, command: &[String]) -> Result<()> {
-    let peer = StockPeer::start(stock_arguments, false)?;
+async fn run_with_stock(stock_arguments: &StockArguments, uses_tls: bool, command: &[String]) -> Result<()> {
+    let peer = StockPeer::start(stock_arguments, uses_tls)?;
     peer.wait_for_replay().await?;
     let (program, arguments) = command.split_first().expect("the command is a required argument");
     let status = tokio::process::Command::new(program).args(arguments).env(BASELINE_URI_VARIABLE, &peer.uri).status();

@@ -110,7 +110,7 @@ impl Command {
         match self {
             Self::Demo(arguments) => arguments.run_command(session).await,
             Self::Cluster(command) => command.run_command(session).await,
-            Self::Serve(command) => command.run_command().await,
+            Self::Serve(command) => command.run_command(&session.location).await,
             Self::Node(command) => command.run_command(session).await,
             Self::Metadata(command) => command.run_command(session).await,
             Self::Database(DatabaseGroup::Manage(command)) => command.run_command(session).await,

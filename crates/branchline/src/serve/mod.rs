@@ -24,6 +24,7 @@ use tokio::net::TcpSocket;
 use tracing_subscriber::EnvFilter;
 
 use self::config::{NodeConfig, Overrides};
+use crate::api_client::ClusterLocation;
 use crate::values::parse_name;
 
 pub const DEFAULT_CONFIG_PATH: &str = "/etc/branchline/branchline.toml";
@@ -37,6 +38,8 @@ pub enum ServeCommand {
     LogServer(ServeArguments<branchline_log::Config>),
     /// Accept PostgreSQL clients and route them to servers
     Gateway(ServeArguments<branchline_gateway::Config>),
+    /// Serve this host's clients without the hop through a gateway; it needs only --token-file and --ca-file
+    LocalGateway(branchline_gateway::LocalConfig),
     /// Serve the HTTP API, place work on nodes and heal failures
     Controller(ServeArguments<branchline_controller::Config>),
     /// Turn the logs into page versions, and serve them
@@ -46,13 +49,18 @@ pub enum ServeCommand {
 }
 
 impl ServeCommand {
-    pub async fn run_command(self) -> Result<()> {
+    pub async fn run_command(self, location: &ClusterLocation) -> Result<()> {
         match self {
             Self::LogServer(arguments) => {
                 arguments.run_node(NodeRole::LogServer, |file| file.log_server, branchline_log::run_service).await
             }
             Self::Gateway(arguments) => {
                 arguments.run_node(NodeRole::Gateway, |file| file.gateway, branchline_gateway::run_service).await
+            }
+            Self::LocalGateway(config) => {
+                let token = location.read_remote_token()?;
+                configure_process(false)?;
+                branchline_gateway::run_local_gateway(config, token, location.get_ca_file()).await
             }
             Self::Controller(arguments) => {
                 arguments

@@ -7,7 +7,7 @@ use tokio::net::TcpSocket;
 use tokio_postgres::error::SqlState;
 use tokio_postgres::{Config, NoTls};
 
-use crate::harness::{TestCluster, get_text};
+use crate::harness::{TestCluster, get_text, wait_until};
 
 const CREATE_ROLES: &str = "
     CREATE ROLE \"all staff\"; CREATE ROLE team IN ROLE \"all staff\"; CREATE DATABASE orders;
@@ -59,6 +59,11 @@ async fn rules_apply_by_role_database_and_client_address_on_every_branch() {
     assert!(cluster.expect_failure(2, &set_rules).await.contains("trust"));
     assert_eq!(cluster.run_json(&set_rules[..3]).await["rules"], RULES);
     check_rules_are_enforced(&cluster).await;
+
+    let direct_uri = cluster.get_compute("shop").await.unwrap().direct_uri;
+    let is_refused = async || !is_login_allowed(&direct_uri, "blocked", "orders", "127.0.0.2").await;
+    wait_until("the server refuses direct logins from other hosts", is_refused).await;
+    assert!(is_login_allowed(&direct_uri, "app", "orders", "127.0.0.1").await);
 
     let uri = cluster.get_uri("shop").await;
     cluster.run_sql("shop", "REVOKE team FROM member").await;

@@ -43,6 +43,7 @@ mod link_emulation;
 mod link_faults;
 mod listeners;
 mod local_cluster;
+mod local_gateway;
 mod log_faults;
 mod logical_replication;
 mod metadata_backup;

@@ -4,10 +4,12 @@ use branchline_types::{Secret, Timestamp};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
-/// Each scope includes the previous ones.
+/// From `read` on, each scope includes the previous ones.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema, clap::ValueEnum)]
 #[serde(rename_all = "snake_case")]
 pub enum TokenScope {
+    /// Only run `serve local-gateway`, which accepts no other scope
+    Gateway,
     /// Inspect databases, branches, endpoints and nodes, without any credentials
     Read,
     /// Also create branches, and connect to and delete those that this token created

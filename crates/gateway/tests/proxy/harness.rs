@@ -5,10 +5,10 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use branchline_gateway::{Config, run_service};
+use branchline_gateway::{Config, LocalConfig, run_local_gateway, run_service};
 use branchline_metadata::records::{
     BranchNameRecord, ComputeRecord, ComputeSpec, ComputeState, ComputeStatusRecord, DatabaseNameRecord,
-    DatabaseRecord, EndpointRecord, NodeRecord, NodeRole,
+    DatabaseRecord, EndpointRecord, GatewayTokenRecord, NodeRecord, NodeRole,
 };
 use branchline_metadata::{Metadata, Transaction};
 use branchline_node::{Listeners, NodeContext};
@@ -36,6 +36,7 @@ pub const SETUP_SQL: &str = "create role reader; create table items (id int prim
     create role app login in role reader;
     update pg_authid set rolpassword = (select rolpassword from pg_authid where oid = 10) where rolname = 'app'";
 pub const IS_SLEEPING: &str = "exists (select from pg_stat_activity where wait_event = 'PgSleep')";
+pub const GATEWAY_TOKEN: &str = "web:secret";
 const CLUSTER_SECRET: &str = "test secret";
 const DEFAULT_SEED_COUNT: u64 = 12;
 
@@ -161,6 +162,19 @@ impl Setup {
         setup
     }
 
+    /// Makes all later clients connect through a local gateway, while calls still go to the cluster's.
+    pub async fn add_local_gateway(mut self) -> Self {
+        let port = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().port();
+        let gateways = vec![std::mem::replace(&mut self.gateway.data_address, format!("127.0.0.1:{port}"))];
+        let config = LocalConfig { gateways, port, socket_directory: None, gateway: Config::default() };
+        self.services.spawn(run_local_gateway(config, Secret::new(GATEWAY_TOKEN), None));
+        while tokio::net::TcpStream::connect(&self.gateway.data_address).await.is_err() {
+            assert!(self.services.try_join_next().is_none(), "a service has ended");
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+        self
+    }
+
     /// Returns the address for its clients.
     pub fn start_second_gateway(&mut self) -> String {
         let (context, listeners) = create_node("second-gateway", NodeRole::Gateway, &self.metadata);
@@ -190,6 +204,12 @@ impl Setup {
             .put_record(&DatabaseNameRecord { name: "shop".into(), id: DATABASE })
             .put_record(&BranchNameRecord { name: "main".into(), id: MAIN })
             .put_record(&BranchNameRecord { name: "copy".into(), id: COPY })
+            .put_record(&GatewayTokenRecord {
+                name: "web".into(),
+                hash: blake3::hash(GATEWAY_TOKEN.as_bytes()).to_string(),
+                databases: vec!["shop".into()],
+                expires_at: None,
+            })
             .put_record(&endpoint)
             .put_record(&EndpointRecord { name: "reads".into(), is_read_only: true, ..endpoint });
         self.metadata.commit_transaction(transaction).await.unwrap();

@@ -5,6 +5,7 @@ mod connecting;
 mod draining;
 mod harness;
 mod lending;
+mod local_gateway;
 mod moving;
 mod random_requests;
 mod random_sessions;

@@ -179,6 +179,11 @@ async fn moved_connection_behaves_like_one_on_a_stock_server_with_frequent_loans
     compare_random_sessions(Setup::start_with_frequent_loans().await).await;
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn moved_connection_behaves_like_one_on_a_stock_server_through_a_local_gateway() {
+    compare_random_sessions(Setup::start().await.add_local_gateway().await).await;
+}
+
 async fn compare_random_sessions(setup: Setup) {
     let stock_server = StockServer::start_new(SETTINGS).unwrap();
     stock_server.run_sql(SETUP_SQL).unwrap();

@@ -124,7 +124,8 @@ async fn restoration_with_a_wrong_key_is_refused() {
     let setup = Setup::start().await;
     let mut client = crate::raw_client::RawClient::connect(&setup).await;
     let key = SessionKey::derive_for_branch(&setup.gateway.cluster_secret, MAIN).derive_report_token();
-    let restoration = encode_message(&Restoration { key, must_wait_for_promotion: false, changes: Vec::new() });
+    let restoration =
+        encode_message(&Restoration { key: Some(key), must_wait_for_promotion: false, changes: Vec::new() });
     assert_eq!(
         client.exchange_batch(&[(b'Q', &[RESTORE_QUERY, b"\0"].concat()), (b'd', &restoration)]).await,
         "E0A000"

@@ -1,4 +1,4 @@
-//! What compute agents know of API tokens.
+//! What compute agents and gateways know of API tokens.
 
 use branchline_types::Timestamp;
 use serde::{Deserialize, Serialize};
@@ -14,3 +14,15 @@ pub struct TokenGrantRecord {
     pub expires_at: Option<Timestamp>,
 }
 define_record!(TokenGrantRecord, "token-grants", String, |grant| grant.id.to_string());
+
+/// Exists exactly as long as an API token with the scope `gateway`. Controllers write it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GatewayTokenRecord {
+    pub name: String,
+    /// BLAKE3 of the whole token, in hexadecimal.
+    pub hash: String,
+    /// Names of the databases that the token reaches. Empty means all.
+    pub databases: Vec<String>,
+    pub expires_at: Option<Timestamp>,
+}
+define_record!(GatewayTokenRecord, "gateway-tokens", String, |token| token.hash.clone());

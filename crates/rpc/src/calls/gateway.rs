@@ -19,7 +19,7 @@ use serde::{Deserialize, Serialize};
 use crate::define_call;
 
 /// Returns once the gateway starts every new transaction of the endpoint with at least this route version.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SyncRoute {
     pub database: DatabaseId,
     pub endpoint: String,
@@ -28,7 +28,7 @@ pub struct SyncRoute {
 define_call!(SyncRoute => ());
 
 /// Opens a backend on `server` for each connection of an endpoint that is about to move. Returns once they are ready.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct PrepareRoute {
     pub endpoint: String,
     pub current_branch: BranchId,
@@ -206,7 +206,7 @@ impl SwapReport {
     }
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct ConnectionReport {
     pub client_address: String,
     pub role: String,

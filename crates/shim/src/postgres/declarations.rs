@@ -138,7 +138,10 @@ declare_postgres_interface! {
             next: *mut PgStat_TableXactStatus = 80
         }
         PlannedStmt { jitFlags: c_int = 32, utilityStmt: *mut Node = 144 }
-        Port { sock: c_int = 0, remote_host: *mut c_char = 288, remote_port: *mut c_char = 312, application_name: *mut c_char = 416 }
+        Port { sock: c_int = 0, remote_host: *mut c_char = 288, remote_port: *mut c_char = 312, database_name: *mut c_char = 384, user_name: *mut c_char = 392, guc_options: *mut List = 408, application_name: *mut c_char = 416, hba: *mut HbaLine = 424 }
+        HbaLine {}
+        List { length: c_int = 4, elements: *mut ListCell = 16 }
+        ListCell {}
         PortalData {}
         QueryCompletion {}
         QueryDesc { plannedstmt: *mut PlannedStmt = 8 }

@@ -106,8 +106,6 @@ declare_postgres_interface! {
         HTAB {}
         LOCALLOCKTAG { mode: c_int = 16 }
         LOCKTAG { locktag_field1: u32 = 0, locktag_field2: u32 = 4, locktag_type: u8 = 14, locktag_lockmethodid: u8 = 15 }
-        List { length: c_int = 4, elements: *mut ListCell = 16 }
-        ListCell {}
         MemoryContextData {
             firstchild: *mut MemoryContextData = 32, nextchild: *mut MemoryContextData = 48, ident: *const c_char = 64
         }

@@ -33,6 +33,7 @@ pub use self::cursors::has_cursor_snapshot;
 pub use self::hash_table::HashTable;
 pub use self::sequences::flush_used_sequences;
 use crate::errors::{FEATURE_NOT_SUPPORTED, raise_error};
+use crate::login_origin::find_state_key;
 use crate::postgres::{borrow_text, define_setting, read_global};
 use crate::startup::find_server;
 use crate::warming;
@@ -61,6 +62,15 @@ pub fn install_hooks() {
     }
 }
 
+pub fn get_session_keys() -> &'static [SessionKey] {
+    SESSION_KEYS.wait()
+}
+
+pub fn is_report_token(text: &[u8]) -> bool {
+    let token = SessionKey::parse_hex(&String::from_utf8_lossy(text));
+    get_session_keys().iter().any(|key| token == Some(key.derive_report_token()))
+}
+
 extern "C" fn hide_token() -> *const c_char {
     c"".as_ptr()
 }
@@ -68,8 +78,7 @@ extern "C" fn hide_token() -> *const c_char {
 /// Runs during the login, before the settings of `ALTER ROLE` and `ALTER DATABASE` are applied.
 unsafe extern "C" fn start_reports(value: *const c_char, _: *mut c_void) {
     // SAFETY: PostgreSQL passes the new value.
-    let token = SessionKey::parse_hex(&String::from_utf8_lossy(unsafe { borrow_text(value) }));
-    let is_authentic = SESSION_KEYS.wait().iter().any(|key| token == Some(key.derive_report_token()));
+    let is_authentic = is_report_token(unsafe { borrow_text(value) }) || find_state_key().is_some();
     if is_authentic {
         crate::client_address::apply_address_setting();
     }
@@ -113,12 +122,16 @@ fn collect_changes(status: &[u8]) -> Vec<StateChange> {
         changes.extend(channels::read_channels());
         changes.extend(warming::read_profile());
     }
-    changes.retain(|change| !reported_state.contains_change(change));
+    // A local gateway needs a seal also for empty defaults.
+    changes.retain(|change| !reported_state.contains_change(change) || matches!(change, StateChange::Defaults(_)));
     changes.iter().for_each(|change| reported_state.apply_change(change.clone()));
     if can_move {
         changes.extend(statements::take_changes());
     }
-    changes
+    match find_state_key() {
+        Some(key) => changes.into_iter().map(|change| change.seal_values(key)).collect(),
+        None => changes,
+    }
 }
 
 fn is_running_query(query: &[u8]) -> bool {
@@ -140,11 +153,19 @@ fn receive_restoration() -> Option<Restoration> {
     }
 }
 
+fn authenticate_restoration(restoration: Restoration) -> Option<Restoration> {
+    let Some(state_key) = find_state_key() else {
+        return get_session_keys().contains(&restoration.key?).then_some(restoration);
+    };
+    let changes = restoration.changes.into_iter().map(|change| change.unseal_values(state_key));
+    Some(Restoration { changes: changes.collect::<Option<_>>()?, ..restoration })
+}
+
 /// After an error `output` ends the process, so a skipped destructor or a partial state has no effect.
 fn restore_state() {
     // SAFETY: the timeout is the session's own, and applies to the client's statements only.
     unsafe { sys::disable_timeout(sys::STATEMENT_TIMEOUT, false) };
-    let Some(restoration) = receive_restoration().filter(|found| SESSION_KEYS.wait().contains(&found.key)) else {
+    let Some(restoration) = receive_restoration().and_then(authenticate_restoration) else {
         raise_error(sys::FATAL, FEATURE_NOT_SUPPORTED, "only a gateway can restore a session's state".to_owned())
     };
     if restoration.must_wait_for_promotion && find_server().is_some() {

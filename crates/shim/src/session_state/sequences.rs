@@ -83,6 +83,7 @@ pub fn read_sequences() -> StateChange {
         StateChange::Sequences(SequenceValues {
             current_values: entries.iter().map(|&entry| ((*entry).sequence, (*entry).current_value)).collect(),
             last_sequence: find_last_entry(&entries).map(|entry| (*entry).sequence),
+            sealed_values: Vec::new(),
         })
     }
 }

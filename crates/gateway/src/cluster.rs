@@ -1,0 +1,166 @@
+//! What only a gateway that is a node has: etcd's records, calls to other nodes, and the cluster's secret.
+
+use std::fmt::Display;
+use std::time::Duration;
+
+use branchline_metadata::records::{
+    BranchNameRecord, ComputeRecord, ComputeState, ComputeStatusRecord, DatabaseNameRecord, DatabaseRecord,
+    EndpointRecord, GatewayTokenRecord, NodeRecord, NodeRole,
+};
+use branchline_metadata::{Change, Metadata, Record, TableCache};
+use branchline_node::NodeContext;
+use branchline_rpc::calls::controller::EnsureCompute;
+use branchline_rpc::calls::gateway::ServerAddress;
+use branchline_rpc::{Call, RpcClient};
+use branchline_types::{BranchId, DatabaseId, Error, NodeName, Result, Secret};
+use futures::stream::{self, FuturesUnordered};
+use futures::{Stream, StreamExt};
+use rand::seq::SliceRandom;
+use tokio::time::timeout;
+
+use crate::directory::{LOOKUP_TIMEOUT, Route};
+use crate::route::RouteName;
+use crate::upstream::{BranchServers, EndpointState};
+
+const ENSURE_COMPUTE_TIMEOUT: Duration = Duration::from_secs(30);
+
+pub struct Cluster {
+    pub secret: Secret,
+    pub databases: TableCache<DatabaseRecord>,
+    pub endpoints: TableCache<EndpointRecord>,
+    pub gateway_tokens: TableCache<GatewayTokenRecord>,
+    own_name: NodeName,
+    metadata: Metadata,
+    rpc: RpcClient,
+    database_names: TableCache<DatabaseNameRecord>,
+    branch_names: TableCache<BranchNameRecord>,
+    computes: TableCache<ComputeRecord>,
+    statuses: TableCache<ComputeStatusRecord>,
+    nodes: TableCache<NodeRecord>,
+}
+
+fn subscribe_keys<R: Record>(cache: &TableCache<R>) -> impl Stream<Item = R::Key> + use<R> {
+    let mut changes = cache.subscribe_changes();
+    stream::poll_fn(move |context| changes.poll_recv(context))
+        .map(|(Change::Put(record) | Change::Delete(record))| record.get_key())
+}
+
+impl Cluster {
+    pub async fn load(context: &NodeContext) -> Result<Self> {
+        let metadata = &context.metadata;
+        Ok(Self {
+            secret: context.cluster_secret.clone(),
+            databases: metadata.watch_table().await?,
+            endpoints: metadata.watch_table().await?,
+            gateway_tokens: metadata.watch_table().await?,
+            own_name: context.name.clone(),
+            metadata: metadata.clone(),
+            rpc: context.rpc.clone(),
+            database_names: metadata.watch_table().await?,
+            branch_names: metadata.watch_table().await?,
+            computes: metadata.watch_table().await?,
+            statuses: metadata.watch_table().await?,
+            nodes: metadata.watch_table().await?,
+        })
+    }
+
+    /// Yields an endpoint or a branch after each change of `find_endpoint` or `find_servers` for it. It never ends.
+    pub fn subscribe_changes(&self) -> impl Stream<Item = Route> + Unpin + use<> {
+        let branches = stream::select(subscribe_keys(&self.computes), subscribe_keys(&self.statuses).map(|key| key.0));
+        stream::select(subscribe_keys(&self.endpoints).map(Route::Endpoint), branches.map(Route::Branch))
+    }
+
+    /// Returns the database's endpoints, and its branches that have a server assigned.
+    pub fn list_routes(&self, database: DatabaseId) -> Vec<Route> {
+        let endpoints =
+            self.endpoints.list_records(&database).into_iter().map(|record| Route::Endpoint(record.get_key()));
+        endpoints
+            .chain(self.computes.list_records(&database).iter().map(|record| Route::Branch(record.branch)))
+            .collect()
+    }
+
+    pub fn find_endpoint(&self, key: &(DatabaseId, String)) -> Option<EndpointState> {
+        self.endpoints.get_record(key).map(|record| EndpointState {
+            branch: record.branch,
+            version: record.version,
+            is_read_only: record.is_read_only,
+            has_pending_transfer: record.get_pending_transfer().is_some(),
+        })
+    }
+
+    pub fn find_servers(&self, branch: BranchId) -> Option<BranchServers> {
+        let record = self.computes.get_record(&branch)?;
+        let compute = record.primary.id;
+        let status = self.statuses.get_record(&(branch, compute));
+        let state = status.as_ref().map(|status| &status.state);
+        Some(BranchServers {
+            primary: compute,
+            replacement: record.replacement.as_ref().map(|replacement| replacement.spec.id),
+            running_server: match state {
+                Some(ComputeState::Running { address, pid, .. }) => {
+                    Some(ServerAddress { compute, address: address.clone(), pid: *pid })
+                }
+                _ => None,
+            },
+            is_queued: status.as_ref().is_some_and(|status| status.is_queued),
+            failure: state.and_then(ComputeState::get_failure).map(ToString::to_string),
+        })
+    }
+
+    pub async fn start_server(&self, branch: BranchId) -> Result<()> {
+        let mut controllers = self.nodes.list_records(&());
+        controllers.retain(|node| node.role == NodeRole::Controller);
+        controllers.shuffle(&mut rand::rng());
+        let controller = controllers.iter().max_by_key(|node| node.is_reachable);
+        let controller = controller.ok_or_else(|| Error::unavailable("the cluster has no controller"))?;
+        self.rpc.send_call(&controller.control_address, &EnsureCompute { branch }, ENSURE_COMPUTE_TIMEOUT).await?;
+        Ok(())
+    }
+
+    /// A record that the cache lacks may have just been created, so etcd decides whether it exists.
+    pub async fn find_record<R: Record>(&self, cache: &TableCache<R>, key: R::Key, name: impl Display) -> Result<R> {
+        let lookup = async {
+            if cache.get_record(&key).is_none() && self.metadata.get_record::<R>(&key).await?.is_none() {
+                return Err(Error::not_found(format!("{name} does not exist")));
+            }
+            Ok(cache.wait_until(|cache| cache.get_record(&key)).await.value.clone())
+        };
+        let build_error = |_| Error::unavailable(format!("{name} is not cached, and etcd does not answer"));
+        timeout(LOOKUP_TIMEOUT, lookup).await.map_err(build_error)?
+    }
+
+    pub async fn resolve_name(&self, name: &RouteName) -> Result<Route> {
+        let database = self.find_record(&self.database_names, name.get_database().clone(), name).await?.id;
+        Ok(match name {
+            RouteName::Branch { branch, .. } => {
+                Route::Branch(self.find_record(&self.branch_names, (database, branch.clone()), name).await?.id)
+            }
+            RouteName::Endpoint { endpoint, .. } => {
+                Route::Endpoint(self.find_record(&self.endpoints, (database, endpoint.clone()), name).await?.get_key())
+            }
+        })
+    }
+
+    pub fn is_draining(&self) -> bool {
+        self.nodes.get_record(&self.own_name).is_some_and(|node| node.is_draining)
+    }
+
+    pub async fn wait_for_drain_state(&self, is_draining: bool) {
+        self.nodes.wait_until(|_| (self.is_draining() == is_draining).then_some(())).await;
+    }
+
+    /// Returns once one gateway has answered true, or all have answered.
+    pub async fn call_other_gateways(&self, call: &impl Call<Response = bool>, timeout: Duration) {
+        let mut gateways = self.nodes.list_records(&());
+        gateways.retain(|node| node.role == NodeRole::Gateway && node.name != self.own_name);
+        let calls = gateways.iter().map(|node| self.rpc.send_call(&node.control_address, call, timeout));
+        calls.collect::<FuturesUnordered<_>>().any(async |answer| answer == Ok(true)).await;
+    }
+
+    /// Calls the compute agent of the branch's primary server.
+    pub async fn call_agent<C: Call>(&self, branch: BranchId, call: &C) -> Result<C::Response> {
+        let agent = self.computes.get_record(&branch).and_then(|compute| self.nodes.get_record(&compute.primary.node));
+        let agent = agent.ok_or_else(|| Error::unavailable("the branch has no compute agent"))?;
+        self.rpc.send_call(&agent.control_address, call, LOOKUP_TIMEOUT).await
+    }
+}

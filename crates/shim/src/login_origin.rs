@@ -1,0 +1,108 @@
+//! Finds out who opened a connection, before its password is checked: a gateway, a local gateway or a direct client.
+//!
+//! A gateway's token or a local gateway's ticket is the last parameter of the startup packet.
+
+#![allow(unsafe_code)]
+
+use std::ffi::{c_char, c_int};
+use std::net::SocketAddr;
+use std::os::fd::BorrowedFd;
+use std::sync::OnceLock;
+
+use branchline_session_protocol::{REPORT_TOKEN_SETTING, SessionKey, Ticket};
+use branchline_types::Timestamp;
+use rustix::net::{getpeername, getsockname};
+
+use crate::errors::{INVALID_AUTHORIZATION, raise_error};
+use crate::postgres::{borrow_text, read_global};
+use crate::session_state::sys::{self, Port};
+use crate::session_state::{get_session_keys, is_report_token};
+use crate::startup::find_server;
+
+enum LoginOrigin {
+    /// A gateway or the agent.
+    Node,
+    /// With the key that seals its session's state.
+    LocalGateway(SessionKey),
+    DirectClient,
+}
+
+/// Unset in a process without a connection.
+static ORIGIN: OnceLock<LoginOrigin> = OnceLock::new();
+
+/// A direct client can claim any route in its startup packet.
+pub fn is_direct_client() -> bool {
+    matches!(ORIGIN.get(), Some(LoginOrigin::DirectClient))
+}
+
+pub fn find_state_key() -> Option<&'static SessionKey> {
+    match ORIGIN.get()? {
+        LoginOrigin::LocalGateway(key) => Some(key),
+        _ => None,
+    }
+}
+
+/// Runs after bytes were received on `socket`. It decides at the first SASL message, so a refused client cannot test
+/// passwords.
+pub fn check_login(socket: c_int) {
+    let port = read_global!(MyProcPort);
+    // SAFETY: the port lives as long as the process. It gets its `hba` line when the authentication begins.
+    let is_authenticating =
+        || unsafe { Port::sock.read_value(port) == socket && !Port::hba.read_value(port).is_null() };
+    if ORIGIN.get().is_some() || port.is_null() || !is_authenticating() {
+        return;
+    }
+    match identify_origin(port, socket) {
+        Ok(origin) => drop(ORIGIN.set(origin)),
+        Err(message) => raise_error(sys::FATAL, INVALID_AUTHORIZATION, message.to_owned()),
+    }
+}
+
+fn identify_origin(port: *mut Port, socket: c_int) -> Result<LoginOrigin, &'static str> {
+    // SAFETY: PostgreSQL never closes the socket.
+    let socket = unsafe { BorrowedFd::borrow_raw(socket) };
+    let own_address = getsockname(socket).map_err(|_| "the connection's socket has no address")?;
+    // Only the agent can reach the Unix socket.
+    let Ok(own_address) = SocketAddr::try_from(own_address) else { return Ok(LoginOrigin::Node) };
+    if let [settings @ .., name, proof] = &list_startup_fields(port)[..]
+        && *name == REPORT_TOKEN_SETTING.to_bytes()
+    {
+        return if is_report_token(proof) { Ok(LoginOrigin::Node) } else { check_ticket(port, settings, proof) };
+    }
+    let peer_address = getpeername(socket).ok().flatten().and_then(|address| SocketAddr::try_from(address).ok());
+    let has_access_rules =
+        find_server().is_some_and(|server| server.get_routing().ok().is_none_or(|routing| routing.has_access_rules));
+    if has_access_rules && peer_address.is_none_or(|address| address.ip() != own_address.ip()) {
+        return Err("the database has access rules, so clients on other hosts must connect through a gateway");
+    }
+    Ok(LoginOrigin::DirectClient)
+}
+
+/// Returns the names and values, alternately, of the startup parameters that are settings.
+fn list_startup_fields(port: *mut Port) -> Vec<&'static [u8]> {
+    // SAFETY: the list is null, or has pointers to strings that live as long as the process.
+    unsafe {
+        let list = Port::guc_options.read_value(port);
+        let length = if list.is_null() { 0 } else { sys::List::length.read_value(list) as usize };
+        let read_field = |index| *sys::List::elements.read_value(list).cast::<*const c_char>().add(index);
+        (0..length).map(|index| borrow_text(read_field(index))).collect()
+    }
+}
+
+fn check_ticket(port: *mut Port, settings: &[&[u8]], text: &[u8]) -> Result<LoginOrigin, &'static str> {
+    let ticket = get_session_keys().iter().find_map(|key| Ticket::parse_sealed(text, key));
+    let ticket = ticket.ok_or("the gateway's token or ticket is not for this branch")?;
+    if ticket.expires_at <= Timestamp::now() {
+        return Err("the local gateway's ticket has expired");
+    }
+    let expected_settings: Vec<_> =
+        ticket.settings.iter().flat_map(|(name, value)| [name.as_bytes(), value.as_bytes()]).collect();
+    // SAFETY: the startup packet has been parsed, and the names live as long as the process.
+    let names = unsafe {
+        [Port::user_name.read_value(port), Port::database_name.read_value(port)].map(|name| borrow_text(name))
+    };
+    if names != [&ticket.role[..], &ticket.database] || !settings.ends_with(&expected_settings) {
+        return Err("the local gateway's ticket is for another role, database or route");
+    }
+    Ok(LoginOrigin::LocalGateway(ticket.state_key))
+}
