@@ -72,7 +72,10 @@ pub async fn set_endpoint(
         Some(Transfer::Forced { warning }) if current.version == endpoint.version => Some(warning),
         _ => None,
     };
-    Ok(Some(DivergedCommits { warning, ..describe_left_behind(controller, previous_branch, endpoint.branch).await? }))
+    Ok(Some(DivergedCommits {
+        warning,
+        ..describe_diverged_commits(controller, previous_branch, endpoint.branch).await?
+    }))
 }
 
 /// Prepares the new branch. The outcome is the endpoint's previous branch and its new record.
@@ -128,6 +131,8 @@ async fn build_route_change(
             tracing::info!(%error, endpoint = name, "moving an endpoint before all of its backends are ready");
         }
     }
+    // Servers fence the old branch by the version alone.
+    assert_eq!(endpoint.version > current.version, endpoint.branch != current.branch, "version={}", endpoint.version);
     let transaction = Transaction::new().require_unchanged(&current).put_record(&endpoint);
     // A branch with production's commits must not expire once the endpoint has left it.
     let expires_at = branch.expires_at.filter(|_| endpoint.is_read_only);
@@ -152,7 +157,7 @@ fn set_branch(endpoint: &mut EndpointRecord, branch: BranchId) {
     }
 }
 
-async fn describe_left_behind(
+async fn describe_diverged_commits(
     controller: &Controller,
     previous: BranchId,
     current: BranchId,

@@ -43,6 +43,7 @@ pub async fn add_splits(
         let index = find_widest_shard(&map);
         map.split_shard(index, candidates.choose_page_server(&map.shards)?);
     }
+    assert_eq!(map.shards.iter().map(count_hashes).sum::<u64>(), 1 << u32::BITS, "{:?} is no partition", map.shards);
     prepare_handover(controller, &current, &map).await;
     Ok(transaction.require_unchanged(&current).put_record(&map))
 }

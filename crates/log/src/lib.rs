@@ -45,6 +45,7 @@ pub use batch::{RecordBatch, ShardRecord, WalBatch};
 use branchline_types::{Error, Result};
 pub use client::{FetchPace, GetWriterCommit, LogClient, Subscription};
 pub use protocol::{LEASE_DURATION, MAX_CLOCK_SKEW};
+pub use request::IDLE_TIMEOUT;
 pub use scan::CommitLocation;
 pub use server::{Config, run_service};
 pub use writer::{Handover, LogWriter, SourceEvent, Successor, WalSource, WriterObserver};

@@ -4,6 +4,7 @@
 //! a server that took over another's address from counting as that server too.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use branchline_metadata::records::LogCursor;
 use branchline_postgres_format::{SegmentSize, Xid};
@@ -14,6 +15,11 @@ use crate::batch::RecordBatch;
 use crate::payload::Payload;
 use crate::protocol::messages::{Chunk, ReplicaAddress};
 use crate::scan::Target;
+
+/// How long a request waits for WAL before it returns none.
+pub const POLL_TIMEOUT: Duration = Duration::from_secs(2);
+/// A server closes a connection that has carried no request or heartbeat for this long.
+pub const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Request {

@@ -28,7 +28,10 @@ mod summary;
 
 pub use connection::PageConnection;
 pub use import::{Importer, import_data_directory};
-pub use messages::{ByteString, ImportItem, MAX_BATCH_PAGES, MAX_PENDING_REQUESTS, ReadRequest, Request, ShardTarget};
+pub use messages::{
+    ByteString, INGEST_WAIT_TIMEOUT, ImportItem, MAX_BATCH_PAGES, MAX_PENDING_REQUESTS, READ_TIMEOUT, ReadRequest,
+    Request, ShardTarget,
+};
 pub use page_reply::{Page, encode_page_reply};
 pub use routes::{ShardRoute, ShardRoutes};
 pub use slru::{SLRU_KEY_KIND, SLRU_SEGMENT_PAGES, SlruSegment, get_slru_key, parse_slru_path};

@@ -1,5 +1,7 @@
 //! Requests. Each gets one reply frame, in request order.
 
+use std::time::Duration;
+
 use branchline_postgres_format::Slru;
 use branchline_types::{BranchId, HashRange, Key, Lsn, RelationFork};
 use serde::{Deserialize, Serialize};
@@ -7,6 +9,10 @@ use serde::{Deserialize, Serialize};
 pub const MAX_BATCH_PAGES: usize = 256;
 /// A server stops reading a connection that has this many unanswered requests.
 pub const MAX_PENDING_REQUESTS: usize = 64;
+/// How long a request waits for ingest. The client retries afterwards, and may by then have newer routes.
+pub const INGEST_WAIT_TIMEOUT: Duration = Duration::from_secs(10);
+/// A server that has not replied to a read in this time hangs.
+pub const READ_TIMEOUT: Duration = INGEST_WAIT_TIMEOUT.saturating_add(Duration::from_secs(5));
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReadRequest {

@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::thread;
-use std::time::Duration;
 
 use branchline_postgres_format::{ControlFile, DatabaseDirectory, RunningXid, StandbyLock, Xid};
 use branchline_types::{BranchId, Error, Fork, HashRange, Lsn, Result, ResultExt};
@@ -11,10 +10,8 @@ use branchline_wire::Credential;
 use branchline_wire::blocking::Connection;
 use serde::{Deserialize, Serialize};
 
-use crate::{MAX_PENDING_REQUESTS, Request, ShardRoutes, ShardTarget, SlruSegment, SmallFile};
+use crate::{MAX_PENDING_REQUESTS, READ_TIMEOUT, Request, ShardRoutes, ShardTarget, SlruSegment, SmallFile};
 
-/// Longer than a server waits for ingest, so it expires only for a server that hangs.
-const REPLY_TIMEOUT: Duration = Duration::from_secs(15);
 const MAX_LISTED_XIDS: u64 = 1 << 24;
 /// A range takes at most 14 bytes, so these leave 30% of a reply for the rest of the state.
 const MAX_XID_RANGES: usize = branchline_wire::MAX_FRAME_BYTES / 20;
@@ -121,7 +118,7 @@ pub fn fetch_start_state(
     routes.shards.iter().for_each(|shard| ranges_by_address.entry(&shard.address).or_default().push(shard.range));
     let fetch_parts = |address: &str, ranges: &[HashRange]| -> Result<Vec<ShardStartState>> {
         let mut connection = Connection::connect(address, credential)?;
-        connection.get_socket().set_read_timeout(Some(REPLY_TIMEOUT))?;
+        connection.get_socket().set_read_timeout(Some(READ_TIMEOUT))?;
         let mut parts = Vec::new();
         for ranges in ranges.chunks(MAX_PENDING_REQUESTS) {
             for &range in ranges {
@@ -154,7 +151,7 @@ pub fn fetch_start_state(
 fn receive_part(connection: &mut Connection) -> Result<ShardStartState> {
     if !connection.reader.wait_for_frame()? {
         return Err(Error::unavailable(format!(
-            "no reply within {REPLY_TIMEOUT:?}; the page server may be waiting for the object store or the log"
+            "no reply within {READ_TIMEOUT:?}; the page server may be waiting for the object store or the log"
         )));
     }
     connection.reader.receive_message::<Result<ShardStartState>>()?

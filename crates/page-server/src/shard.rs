@@ -3,10 +3,10 @@
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
-use std::time::Duration;
 
 use branchline_log::FetchPace;
 use branchline_metadata::records::{BranchRecord, Shard, ShardMapRecord};
+use branchline_page_protocol::INGEST_WAIT_TIMEOUT;
 use branchline_page_store::Branch;
 use branchline_types::{BranchId, Error, ForkPoint, Lsn, Result, ShardFilter};
 use parking_lot::{Mutex, RwLock};
@@ -18,9 +18,6 @@ use crate::ingest::task::IngestTasks;
 use crate::keys::ShardMaterializer;
 use crate::registry::EtcdRegistry;
 use crate::{Node, maintenance, preload};
-
-/// A client retries afterwards, and may by then have newer routes.
-const INGEST_WAIT_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub struct OpenBranch {
     pub id: BranchId,

@@ -47,7 +47,11 @@ pub struct TransferArguments {
 }
 
 /// Returns a sentence on a new line, or nothing.
-pub async fn describe_left_behind(client: &ApiClient, database: &str, left_behind: &Option<DivergedCommits>) -> String {
+pub async fn describe_diverged_commits(
+    client: &ApiClient,
+    database: &str,
+    left_behind: &Option<DivergedCommits>,
+) -> String {
     let Some(DivergedCommits { warning, branch, commit_count, disabled_subscriptions }) = left_behind else {
         return String::new();
     };
@@ -102,7 +106,7 @@ impl EndpointCommand {
                 let path = ["databases", &database, "endpoints", &name];
                 let endpoint: Endpoint =
                     show_spinner(format!("Moving {name}"), client.send_body(Method::PUT, &path, &request)).await?;
-                let left_behind = describe_left_behind(&client, &database, &endpoint.left_behind).await;
+                let left_behind = describe_diverged_commits(&client, &database, &endpoint.left_behind).await;
                 session.output.print_result(&endpoint, |endpoint| {
                     format!("{name} points to {database}/{}.{left_behind}", endpoint.branch)
                 })

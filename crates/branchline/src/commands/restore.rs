@@ -8,7 +8,7 @@ use reqwest::Method;
 
 use super::Session;
 use super::branch::{TargetArguments, format_branch, format_target};
-use super::endpoint::{TransferArguments, describe_left_behind};
+use super::endpoint::{TransferArguments, describe_diverged_commits};
 use crate::output::show_spinner;
 use crate::values::{BranchName, parse_duration, parse_name, strip_database};
 
@@ -52,7 +52,7 @@ impl RestoreArguments {
         let (path, start_time) = (self.branch.build_path(&["restore"]), Instant::now());
         let branch: Branch =
             show_spinner(format!("Restoring {origin}"), client.send_body(Method::POST, &path, &request)).await?;
-        let left_behind = describe_left_behind(&client, &branch.database, &branch.left_behind).await;
+        let left_behind = describe_diverged_commits(&client, &branch.database, &branch.left_behind).await;
         session.output.print_result(&branch, |branch| {
             format!(
                 "Restored {origin} in {:.2} s.{left_behind}\n\n{}",

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, HashMap};
 use std::time::{Duration, Instant};
 
-use branchline_page_protocol::{PageConnection, ReadRequest};
+use branchline_page_protocol::{PageConnection, READ_TIMEOUT, ReadRequest};
 use branchline_postgres_format::Page;
 use branchline_types::{Error, Lsn, Result};
 use branchline_wire::Credential;
@@ -12,8 +12,6 @@ use parking_lot::Mutex;
 use crate::routes::RouteTable;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
-/// Longer than a page server waits for ingest.
-const READ_TIMEOUT: Duration = Duration::from_secs(15);
 
 /// A page and the LSN of its last change, or `None` if the page does not exist.
 pub type PageImage = Option<(Lsn, Box<Page>)>;

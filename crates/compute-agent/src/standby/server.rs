@@ -22,8 +22,7 @@ use crate::writer::PreparedWalWriter;
 const CATCH_UP_TIMEOUT: Duration = Duration::from_millis(200);
 /// A standby that lags by less than this is never restarted.
 const MIN_RESTART_LAG: Duration = Duration::from_secs(10);
-/// Log servers close a connection that stays idle for a minute.
-const LOG_CONNECTION_LIFETIME: Duration = Duration::from_secs(20);
+const LOG_CONNECTION_LIFETIME: Duration = Duration::from_secs(branchline_log::IDLE_TIMEOUT.as_secs() / 3);
 
 const STANDBY_SETTINGS: [(&str, &str); 9] = [
     ("hot_standby", "on"),

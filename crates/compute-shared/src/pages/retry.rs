@@ -58,15 +58,15 @@ pub(super) fn fetch_requested_pages(
         let mut pages = request.list_missing_pages()?;
         let Some(&(awaited_key, _)) = pages.first() else { return Ok(()) };
         pages.retain(|(key, _)| !fetcher.is_pending(key));
-        let mut goal_result = Ok(());
+        let mut accept_result = Ok(());
         let fetch_result = fetcher.request_pages(&pages, request.get_max_request_pages(), &check_wait).and_then(|()| {
             fetcher.receive_reply(&awaited_key, &check_wait, |page| match request.accept_page(page) {
                 Ok(true) => {}
                 Ok(false) => cache_prefetched_page(server, page),
-                Err(error) => goal_result = Err(error),
+                Err(error) => accept_result = Err(error),
             })
         });
-        goal_result?;
+        accept_result?;
         let Err(error) = fetch_result else { continue };
         check_wait().map_err(|reason| Error { message: format!("{reason} ({error})"), ..reason })?;
         if matches!(error.kind, ErrorKind::Unavailable | ErrorKind::Fenced) {

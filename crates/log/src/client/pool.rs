@@ -16,12 +16,10 @@ use tokio::time::Instant;
 use crate::clock::BootTime;
 use crate::protocol::messages::{Chunk, ReplicaAddress, ReplicaStatus};
 use crate::protocol::recoverer::Network;
-use crate::request::{ReplicaRequest, Request};
+use crate::request::{IDLE_TIMEOUT, POLL_TIMEOUT, ReplicaRequest, Request};
 
-/// It exceeds the time for which a server holds a request for new WAL.
-const CALL_TIMEOUT: Duration = Duration::from_secs(5);
-/// Servers close connections after a longer time.
-const MAX_IDLE_TIME: Duration = Duration::from_secs(30);
+const CALL_TIMEOUT: Duration = POLL_TIMEOUT.saturating_add(Duration::from_secs(3));
+const MAX_IDLE_TIME: Duration = Duration::from_secs(IDLE_TIMEOUT.as_secs() / 2);
 /// How long a server that failed or stalled is asked last.
 const DEMOTION_DURATION: Duration = Duration::from_secs(10);
 

@@ -18,12 +18,10 @@ use crate::clock::BootTime;
 use crate::payload::Encoding;
 use crate::protocol::messages::{Append, Chunk, LeaseRequest};
 use crate::protocol::writer::MAX_CHUNK_BYTES;
-use crate::request::Request;
+use crate::request::{IDLE_TIMEOUT, Request};
 use crate::scheduling::request_short_time_slice;
 
 const MAX_CONNECTIONS: usize = 8192;
-/// Writers send heartbeats and clients drop idle connections well within this time.
-const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// Bounds the WAL that one connection puts into one fsync, for which other branches' commits wait.
 const MAX_BATCH_BYTES: usize = 2 << 20;

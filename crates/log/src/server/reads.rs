@@ -1,7 +1,7 @@
 //! Requests of readers and recoverers.
 
 use std::ops::Range;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use branchline_metadata::records::LogCursor;
 use branchline_postgres_format::Xid;
@@ -16,15 +16,13 @@ use crate::batch::RecordBatch;
 use crate::clock::BootTime;
 use crate::payload::{Encoding, Payload};
 use crate::protocol::messages::{Chunk, ReplicaAddress, ReplicaStatus};
-use crate::request::{Fetch, Fetched, ReplicaRequest, Scan};
+use crate::request::{Fetch, Fetched, POLL_TIMEOUT, ReplicaRequest, Scan};
 use crate::scan::{CommitLocation, Target, WalScanner, find_commits};
 
 /// A reply covers about this much WAL.
 pub const TARGET_REPLY_BYTES: u64 = 2 << 20;
 /// A record that would make a reply longer than this is sent in parts.
 const MAX_REPLY_BYTES: u64 = 8 << 20;
-/// How long a request waits for WAL before it returns none.
-const POLL_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Queues the reply to `request`.
 pub fn serve_replica_request(

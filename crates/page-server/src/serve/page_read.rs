@@ -171,6 +171,12 @@ pub async fn read_pages(attachments: &Attachments, request: ReadRequest) -> Resu
             (batch.versions[index].1, batch.buffers[index]) = (Some(version.lsn), bytes);
         }
     }
+    let ReadRequest { not_modified_since, lsn, .. } = request;
+    assert!(
+        (not_modified_since..=lsn).contains(&batch.lsn),
+        "read at {}, outside {not_modified_since}..={lsn}",
+        batch.lsn
+    );
     attachments.node.metrics.pages_read.inc_by(request.keys.len() as u64);
     attachments.node.metrics.deferred_read_seconds.observe(start_time.elapsed().as_secs_f64());
     Ok(batch)

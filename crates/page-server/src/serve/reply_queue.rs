@@ -57,7 +57,8 @@ struct Shared {
 impl Shared {
     /// Fills a slot, and queues every reply that no longer has a predecessor.
     fn queue_reply(&self, output: &mut Output, sequence: usize, frame: Vec<u8>) {
-        output.slots[sequence - output.first_sequence] = Some(frame);
+        let previous_frame = output.slots[sequence - output.first_sequence].replace(frame);
+        assert!(previous_frame.is_none(), "the request with sequence={sequence} has two replies");
         while let Some(Some(frame)) = output.slots.pop_front_if(|slot| slot.is_some()) {
             output.first_sequence += 1;
             output.writer.queue_frame(|buffer| buffer.extend_from_slice(&frame));
