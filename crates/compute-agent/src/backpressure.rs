@@ -85,7 +85,8 @@ async fn poll_shards(rpc: &RpcClient, routes: &RouteTable, branch: BranchId) -> 
     let poll_node = |name: &NodeName| {
         let node = routes.nodes.get_record(name);
         async move {
-            let (node, request) = (node?, GetIngestStatus { branch });
+            let node = node?;
+            let request = GetIngestStatus { branch };
             let statuses = rpc.send_call(&node.control_address, &request, POLL_TIMEOUT).await.ok()?;
             Some(statuses.into_iter().map(move |status| (node.name.clone(), status)))
         }
@@ -121,7 +122,8 @@ pub async fn regulate_writer(
             continue;
         }
         let shards = poll_shards(&cluster.context.rpc, &cluster.routes, branch).await;
-        let (time, committed_lsn) = (Instant::now(), writer.get_committed_position().lsn);
+        let time = Instant::now();
+        let committed_lsn = writer.get_committed_position().lsn;
         histories.retain(|id, _| shards.iter().any(|(_, shard)| shard.shard == *id));
         min_ingested_lsn = shards.iter().map(|(_, shard)| shard.ingested_lsn).min().unwrap_or(min_ingested_lsn);
         let limits = shards.iter().filter_map(|(node, shard)| {

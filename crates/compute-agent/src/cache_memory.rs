@@ -75,7 +75,8 @@ mod tests {
     fn replacement_shares_its_predecessors_reservation() {
         let memory = CacheMemory::new(Some(100));
         let reserve = |number| memory.reserve_bytes(BranchId::new(DatabaseId(1), number), 60 * MEGABYTE);
-        let (predecessor, replacement) = (reserve(1).unwrap(), reserve(1).unwrap());
+        let predecessor = reserve(1).unwrap();
+        let replacement = reserve(1).unwrap();
         drop(predecessor);
         assert!(reserve(2).is_none());
         drop(replacement);

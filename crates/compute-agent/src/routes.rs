@@ -96,12 +96,14 @@ impl RouteTable {
         database: DatabaseId,
         send_request: impl Fn(&ShardRoutes) -> Result<T> + Send + Sync + 'static,
     ) -> Result<T> {
-        let (send_request, deadline) = (Arc::new(send_request), Instant::now() + REQUEST_RETRY_TIMEOUT);
+        let send_request = Arc::new(send_request);
+        let deadline = Instant::now() + REQUEST_RETRY_TIMEOUT;
         let mut retry_delay = MIN_RETRY_DELAY;
         loop {
             let routes = timeout(REQUEST_RETRY_TIMEOUT, self.wait_for_routes(database, None)).await;
             let routes = routes.map_err(|_| Error::unavailable(format!("database {database} has no page servers")))?;
-            let (send_request, request_routes) = (send_request.clone(), routes.clone());
+            let send_request = send_request.clone();
+            let request_routes = routes.clone();
             // A hung page server keeps the blocking call waiting, so a change of routes abandons it.
             let result = tokio::select! {
                 result = run_blocking(move || send_request(&request_routes)) => result,

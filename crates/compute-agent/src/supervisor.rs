@@ -145,7 +145,8 @@ impl Supervisor<'_> {
             // A compute was assigned before it had a status, and is never assigned again once a record omits it.
             let record = metadata.get_record::<ComputeRecord>(&self.spec.branch).await?;
             if Assignment::from_record(record.as_deref(), status.id) == Assignment::Superseded {
-                let (rpc, request) = (&self.cluster.context.rpc, StopCompute { compute: status.id });
+                let rpc = &self.cluster.context.rpc;
+                let request = StopCompute { compute: status.id };
                 // A server that is cut off from storage may be unable to close its epoch.
                 while rpc.send_call(&node.control_address, &request, STOP_POLL_INTERVAL * 2).await == Ok(false)
                     && status.storage_fault.is_none()

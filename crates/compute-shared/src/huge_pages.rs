@@ -20,7 +20,8 @@ fn convert_to_pointer(address: usize) -> *mut c_void {
 
 /// Maps `file`, or anonymous shared memory, for reading and writing at a multiple of `HUGE_PAGE_BYTES`.
 pub fn map_aligned(byte_count: usize, file: Option<BorrowedFd>) -> io::Result<usize> {
-    let (protection, flags) = (ProtFlags::READ | ProtFlags::WRITE, MapFlags::SHARED | MapFlags::FIXED);
+    let protection = ProtFlags::READ | ProtFlags::WRITE;
+    let flags = MapFlags::SHARED | MapFlags::FIXED;
     let reserved_bytes = byte_count.next_multiple_of(SMALL_PAGE_BYTES) + HUGE_PAGE_BYTES;
     // SAFETY: the kernel chooses an unused range, and the other calls affect only that range.
     unsafe {

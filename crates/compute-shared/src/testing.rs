@@ -80,7 +80,8 @@ impl MockPageServer {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let address = listener.local_addr().unwrap().to_string();
         let server = Self { storage: Arc::default(), address, is_stopped: Arc::default() };
-        let (storage, is_stopped) = (server.storage.clone(), server.is_stopped.clone());
+        let storage = server.storage.clone();
+        let is_stopped = server.is_stopped.clone();
         std::thread::spawn(move || {
             for socket in listener.incoming().take_while(|_| !is_stopped.load(SeqCst)) {
                 let storage = storage.clone();
@@ -116,7 +117,8 @@ pub struct TestServer {
 
 impl TestServer {
     pub fn start() -> Self {
-        let (page_server, directory) = (MockPageServer::start(), TempDir::new().unwrap());
+        let page_server = MockPageServer::start();
+        let directory = TempDir::new().unwrap();
         let config = ServerConfig {
             is_cache_in_memory: false,
             branch: BRANCH,

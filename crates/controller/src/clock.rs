@@ -60,7 +60,8 @@ impl ClusterClock {
     ///
     /// Most of `nodes` must have answered recently, or else nodes in three failure domains.
     pub fn get_slowest_time<'a>(&self, nodes: impl Iterator<Item = &'a NodeRecord>) -> Result<Timestamp> {
-        let (samples, now) = (self.samples.lock(), Instant::now());
+        let samples = self.samples.lock();
+        let now = Instant::now();
         let (answering_nodes, silent_nodes): (Vec<_>, Vec<_>) =
             nodes.partition(|node| samples.get(&node.name).is_some_and(|sample| sample.is_recent(now)));
         let domains: HashSet<_> = answering_nodes.iter().map(|node| &node.failure_domain).collect();

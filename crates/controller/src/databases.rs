@@ -129,7 +129,8 @@ impl PendingDatabase {
 
     /// Returns the transaction that makes the database visible, with `start` as its first restorable state.
     pub async fn build_publication(&self, controller: &Controller, start: LogPosition) -> Result<Transaction> {
-        let (id, name) = (self.database.id, &self.database.name);
+        let id = self.database.id;
+        let name = &self.database.name;
         check_name_is_free(controller, name).await?;
         let creation = controller.metadata.get_record::<CreationRecord>(&id).await?;
         let creation =

@@ -33,7 +33,8 @@ pub async fn search_history(
         return Err(Error::invalid_input(format!("since={since} is after until={until}")));
     }
     let now = controller.clock.get_time();
-    let (oldest_time, latest_time) = (targets::get_oldest_restorable_time(database, now), now + MAX_CLOCK_SKEW);
+    let oldest_time = targets::get_oldest_restorable_time(database, now);
+    let latest_time = now + MAX_CLOCK_SKEW;
     let commit_times = query.since.map_or(oldest_time, |since| since.clamp(oldest_time, latest_time.max(oldest_time)))
         ..=query.until.map_or(latest_time, |until| until.min(latest_time));
     let logged_xid = query.xid.map(|xid| xid as u32);
@@ -130,7 +131,8 @@ pub async fn count_missing_commits(
     let head_lsn = controller.log.get_head(branch.id).await?.lsn;
     let (shared_log, shared_lsn) = find_shared_end(branch, head_lsn, other)?;
     let shared_end = CountCommits { branch: shared_log, lsn: shared_lsn };
-    let (database, head) = (branch.id.get_database(), CountCommits { branch: branch.id, lsn: head_lsn });
+    let database = branch.id.get_database();
+    let head = CountCommits { branch: branch.id, lsn: head_lsn };
     let (count, shared_count) = tokio::try_join!(
         call_first_shard(controller, database, &head),
         call_first_shard(controller, database, &shared_end)

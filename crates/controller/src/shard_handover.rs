@@ -23,7 +23,8 @@ pub fn list_changed_shards<'a>(current: &'a ShardMapRecord, next: &'a ShardMapRe
 
 /// A step that fails only makes the reads after the change slower.
 pub async fn prepare_handover(controller: &Controller, current: &ShardMapRecord, next: &ShardMapRecord) {
-    let (database, changes) = (current.database, list_changed_shards(current, next));
+    let database = current.database;
+    let changes = list_changed_shards(current, next);
     let moves = changes.iter().filter(|(source, shard)| source.node != shard.node);
     let preloads: BTreeSet<_> = moves.map(|(source, shard)| (&shard.node, source.id)).collect();
     let preload_layers = || {

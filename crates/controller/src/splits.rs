@@ -51,7 +51,8 @@ pub async fn add_splits(
 /// Splits one shard if its part of `branch` exceeds the limit. One at a time keeps most caches warm.
 pub async fn split_large_shard(controller: &Controller, branch: BranchId) -> Result<()> {
     let Some(map) = controller.shard_maps.get_record(&branch.get_database()) else { return Ok(()) };
-    let (shard, shard_count) = (&map.shards[find_widest_shard(&map)], map.shards.len() as u32);
+    let shard = &map.shards[find_widest_shard(&map)];
+    let shard_count = map.shards.len() as u32;
     let logical_bytes = controller.call_node(&shard.node, &EstimateLogicalSize { branch }, CALL_TIMEOUT).await?;
     // Stripes are spread evenly over the 2^32 hashes.
     let shard_megabytes = (u128::from(logical_bytes >> 20) * u128::from(count_hashes(shard))) >> u32::BITS;

@@ -41,7 +41,8 @@ pub async fn resolve_target(
     };
     let start_time = Instant::now();
     let ancestry = retry_until_timeout(LOG_TIMEOUT, resolve).await?;
-    let (lsn, resolution_ms) = (ancestry[0].position.lsn, start_time.elapsed().as_micros() as f64 / 1e3);
+    let lsn = ancestry[0].position.lsn;
+    let resolution_ms = start_time.elapsed().as_micros() as f64 / 1e3;
     tracing::info!(source = %source.id, ?target, %lsn, resolution_ms, "resolved a target");
     Ok(ancestry)
 }

@@ -69,7 +69,8 @@ impl Attempts<'_> {
 
     /// Returns the target to try next. If the branch has no server, it starts one.
     pub async fn wait_for_target(&mut self) -> SqlResult<Target> {
-        let (gateway, route) = (self.gateway, self.route);
+        let gateway = self.gateway;
+        let route = self.route;
         let mut deadline = self.deadline;
         tokio::select! {
             biased;

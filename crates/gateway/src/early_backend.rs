@@ -37,7 +37,8 @@ impl Gateway {
     pub(crate) fn start_early_backend(&self, route: &Route, parameters: &StartupParameters) -> Option<EarlyBackend> {
         let target = self.directory.find_target(route).ok()??;
         let permit = self.early_backend_permits.0.clone().try_acquire_owned().ok()?;
-        let (parameters, connector) = (parameters.clone(), self.backend_connector.clone());
+        let parameters = parameters.clone();
+        let connector = self.backend_connector.clone();
         let ((claim_sender, claim_receiver), (backend_sender, backend_receiver)) =
             (oneshot::channel(), oneshot::channel());
         tokio::spawn(async move {

@@ -246,7 +246,9 @@ async fn spawn_workloads(
         let uri = clients.retry_until_success("uri", || clients.command_line.fetch_uri(arguments)).await;
         let uri = uri.context("fetching a URI")?;
         for workload in workloads.iter().cloned() {
-            let (clients, uri, random) = (clients.clone(), uri.clone(), StdRng::from_rng(random));
+            let clients = clients.clone();
+            let uri = uri.clone();
+            let random = StdRng::from_rng(random);
             tasks.spawn(async move { clients.run_gateway_client(&uri, workload, random).await });
         }
     }

@@ -129,7 +129,8 @@ impl LocalCluster {
             match process.get_state() {
                 ProcessState::Running => return Ok(process),
                 ProcessState::Paused => {
-                    let (name, pid) = (&node.name, process.pid);
+                    let name = &node.name;
+                    let pid = process.pid;
                     return Err(Error::refused(format!(
                         "{name} is paused; resume it with `kill -CONT {pid}`, or stop it"
                     )));

@@ -221,7 +221,8 @@ impl ClusterSpec {
 
     /// Returns the addresses that `node` listens on and advertises, if its connections pass through the relay.
     pub fn get_relayed_addresses(&self, node: &NodeSpec) -> Option<(String, String)> {
-        let (network, index) = (self.network?, self.nodes.iter().position(|other| other.name == node.name)?);
+        let network = self.network?;
+        let index = self.nodes.iter().position(|other| other.name == node.name)?;
         Some((network.get_listen_address(index).to_string(), network.get_advertised_address(index).to_string()))
     }
 

@@ -57,7 +57,8 @@ struct Writer {
 
 impl Writer {
     async fn create(context: &NodeContext, client: &LogClient) -> Result<Self> {
-        let (branch, observer) = (BranchId::new(DatabaseId(1), rand::random()), Arc::new(Observer::default()));
+        let branch = BranchId::new(DatabaseId(1), rand::random());
+        let observer = Arc::new(Observer::default());
         context.metadata.put_record(&LogRecord::new(branch, START, 1 << 20, Timestamp(0))).await?;
         let log = LogWriter::open_with_authority(
             client,
@@ -104,7 +105,8 @@ fn read_cpu_time() -> Duration {
 
 fn print_latencies(name: &str, mut samples: Vec<Duration>) {
     samples.sort_unstable();
-    let (median, tail) = (samples[samples.len() / 2], samples[samples.len() * 99 / 100]);
+    let median = samples[samples.len() / 2];
+    let tail = samples[samples.len() * 99 / 100];
     println!("{name}: p50 {median:.2?}, p99 {tail:.2?}");
 }
 
@@ -129,7 +131,9 @@ fn measure_fdatasync(directory: &Path, thread_count: usize) {
 }
 
 fn measure_commits(writers: &mut [Writer]) {
-    let (writer_count, started_at, cpu_time) = (writers.len(), Instant::now(), read_cpu_time());
+    let writer_count = writers.len();
+    let started_at = Instant::now();
+    let cpu_time = read_cpu_time();
     let commit_count = SAMPLE_COUNT.div_ceil(writer_count).max(200);
     let samples: Vec<_> = std::thread::scope(|scope| {
         let commit_repeatedly =
@@ -143,8 +147,8 @@ fn measure_commits(writers: &mut [Writer]) {
 }
 
 async fn measure_subscription(name: &str, client: &LogClient, branch: BranchId, end_lsn: Lsn) -> Result<()> {
-    let (started_at, mut subscription) =
-        (Instant::now(), client.subscribe_records(branch, START.lsn, ShardFilter::ALL));
+    let started_at = Instant::now();
+    let mut subscription = client.subscribe_records(branch, START.lsn, ShardFilter::ALL);
     while subscription.receive_batch().await?.end_lsn < end_lsn {}
     println!("{name}: {:.0} MB/s", (end_lsn - START.lsn) as f64 / started_at.elapsed().as_micros() as f64);
     Ok(())
@@ -152,9 +156,11 @@ async fn measure_subscription(name: &str, client: &LogClient, branch: BranchId, 
 
 async fn measure_history(context: &NodeContext, client: &LogClient) -> Result<()> {
     let mut writer = Writer::create(context, client).await?;
-    let (branch, first_time) = (writer.branch, Timestamp::now());
+    let branch = writer.branch;
+    let first_time = Timestamp::now();
     let parts: Vec<_> = (0..BULK_BYTES >> 20).map(|_| writer.encode_transactions(780)).collect();
-    let (end, started_at) = (writer.encoder.get_position(), Instant::now());
+    let end = writer.encoder.get_position();
+    let started_at = Instant::now();
     let subscriber = client.clone();
     let subscription =
         tokio::spawn(async move { measure_subscription("subscription during it", &subscriber, branch, end.lsn).await });
@@ -183,7 +189,8 @@ async fn measure_history(context: &NodeContext, client: &LogClient) -> Result<()
             client.resolve_time(branch, time).await?.expect("the time is closed");
             samples.push(started_at.elapsed());
         }
-        let (client, started_at) = (LogClient::start(context).await?, Instant::now());
+        let client = LogClient::start(context).await?;
+        let started_at = Instant::now();
         client.find_commits(branch, (rand::random_range(START.lsn.0..end.lsn.0) >> 10) as u32).await?;
         samples[2].push(started_at.elapsed());
     }
@@ -248,10 +255,8 @@ async fn main() -> Result<()> {
 
     let mut samples = Vec::new();
     for _ in 0..100 {
-        let (time, started_at) = (
-            writers[0].encoder.get_position().commit_time - Duration::from_millis(rand::random_range(1..500)),
-            Instant::now(),
-        );
+        let time = writers[0].encoder.get_position().commit_time - Duration::from_millis(rand::random_range(1..500));
+        let started_at = Instant::now();
         client.resolve_time(writers[0].branch, time).await?;
         samples.push(started_at.elapsed());
     }

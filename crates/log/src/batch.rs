@@ -66,7 +66,8 @@ impl RecordBatch {
         while let Some(Record { start_lsn, end_lsn, bytes, .. }) = decoder.decode_record(&mut input)? {
             ShardRecord { start_lsn, end_lsn, bytes, is_header_only: false }.encode_entry(&mut entries);
         }
-        let (decoded_lsn, end_lsn) = (decoder.get_position().lsn, wal.get_end_lsn());
+        let decoded_lsn = decoder.get_position().lsn;
+        let end_lsn = wal.get_end_lsn();
         if decoded_lsn != end_lsn {
             return Err(Error::corruption(format!("the last record ends at {decoded_lsn}, expected {end_lsn}")));
         }
@@ -106,8 +107,10 @@ impl RecordBatch {
         let mut rest = &self.entries[..];
         std::iter::from_fn(move || {
             (!rest.is_empty()).then(|| {
-                let (start_lsn, end_lsn) = (Lsn(rest.get_u64_le()), Lsn(rest.get_u64_le()));
-                let (length, is_header_only) = (rest.get_u32_le() as usize, rest.get_u8() != 0);
+                let start_lsn = Lsn(rest.get_u64_le());
+                let end_lsn = Lsn(rest.get_u64_le());
+                let length = rest.get_u32_le() as usize;
+                let is_header_only = rest.get_u8() != 0;
                 let bytes;
                 (bytes, rest) = rest.split_at(length);
                 ShardRecord { start_lsn, end_lsn, bytes, is_header_only }

@@ -108,7 +108,8 @@ impl Mirror {
                 self.entries.iter().map(|(key, value)| (key.clone(), Some(value.clone()))).collect()
             }
         };
-        let (restore_count, base) = (self.sequence.restore_count, base.map(Path::to_string));
+        let restore_count = self.sequence.restore_count;
+        let base = base.map(Path::to_string);
         Backup { format_version: FORMAT_VERSION, restore_count, created_at: Timestamp::now(), base, entries }
     }
 }

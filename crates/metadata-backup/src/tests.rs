@@ -14,7 +14,8 @@ use crate::format::list_backups;
 use crate::{UploadTrigger, back_up_metadata, claim_metadata, restore_metadata};
 
 async fn start_uploader(tasks: &mut JoinSet<()>, metadata: &Metadata, objects: &Arc<InMemory>) {
-    let (metadata, objects) = (metadata.clone(), objects.clone());
+    let metadata = metadata.clone();
+    let objects = objects.clone();
     claim_metadata(&metadata, &objects).await.unwrap();
     tasks.spawn(async move { match back_up_metadata(&metadata, &objects, UploadTrigger::EachChange).await {} });
 }
@@ -42,7 +43,8 @@ async fn wait_for_backup(metadata: &Metadata, objects: &InMemory) -> Metadata {
 
 #[tokio::test]
 async fn the_backup_follows_puts_and_deletions_across_restores() {
-    let (mut metadata, objects) = (Metadata::create_in_memory(), Arc::new(InMemory::new()));
+    let mut metadata = Metadata::create_in_memory();
+    let objects = Arc::new(InMemory::new());
     for record_count in [1500, 10] {
         let mut tasks = JoinSet::new();
         start_uploader(&mut tasks, &metadata, &objects).await;
@@ -66,7 +68,9 @@ async fn the_backup_follows_puts_and_deletions_across_restores() {
 
 #[tokio::test]
 async fn only_a_restore_fills_an_etcd_that_lost_its_contents() {
-    let (metadata, objects, mut tasks) = (Metadata::create_in_memory(), Arc::new(InMemory::new()), JoinSet::new());
+    let metadata = Metadata::create_in_memory();
+    let objects = Arc::new(InMemory::new());
+    let mut tasks = JoinSet::new();
     assert_eq!(restore_metadata(&metadata, &objects).await.unwrap_err().kind, ErrorKind::Refused);
     start_uploader(&mut tasks, &metadata, &objects).await;
     wait_for_backup(&metadata, &objects).await;
@@ -82,7 +86,8 @@ async fn only_a_restore_fills_an_etcd_that_lost_its_contents() {
 
 #[tokio::test]
 async fn a_wait_for_the_backup_ends_only_after_an_upload_also_without_a_controller() {
-    let (metadata, objects) = (Metadata::create_in_memory(), InMemory::new());
+    let metadata = Metadata::create_in_memory();
+    let objects = InMemory::new();
     assert!(metadata.wait_for_backup().await.unwrap_err().is_retryable(), "an erased etcd permits no deletion");
     claim_metadata(&metadata, &objects).await.unwrap();
     for (id, trigger) in [(DatabaseId(1), UploadTrigger::EachChange), (DatabaseId(2), UploadTrigger::Fallback)] {

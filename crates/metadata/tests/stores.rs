@@ -48,7 +48,8 @@ async fn check_store_semantics(metadata: &Metadata) {
 }
 
 async fn start_etcd(directory: &Path, ports: &[u16], config: &EtcdConfig, token_type: &str) -> Child {
-    let (client_url, peer_url) = (&config.endpoints[0], format!("http://127.0.0.1:{}", ports[1]));
+    let client_url = &config.endpoints[0];
+    let peer_url = format!("http://127.0.0.1:{}", ports[1]);
     let child = Command::new(branchline_runtime::install_services().unwrap().etcd)
         .args(["--listen-client-urls", client_url, "--advertise-client-urls", client_url])
         .args(["--listen-peer-urls", &peer_url, "--initial-advertise-peer-urls", &peer_url])

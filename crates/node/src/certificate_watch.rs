@@ -26,7 +26,8 @@ pub async fn watch_certificate(context: &NodeContext) -> Infallible {
     loop {
         expiry.set(find_expiry(tls).unwrap_or(0));
         tokio::time::sleep(CERTIFICATE_RELOAD_INTERVAL).await;
-        let (tls, host) = (tls.clone(), context.get_host().to_owned());
+        let tls = tls.clone();
+        let host = context.get_host().to_owned();
         let Ok(result) = tokio::task::spawn_blocking(move || tls.reload_certificate(&host)).await else { continue };
         if let (Err(error), true) = (&result, was_valid) {
             tracing::error!(%error, "the certificate on disk is unusable, so the node keeps the one that it has");

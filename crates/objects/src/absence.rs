@@ -51,7 +51,8 @@ mod tests {
 
     #[tokio::test]
     async fn only_a_store_that_serves_other_objects_proves_a_loss() {
-        let (objects, path) = (InMemory::new(), Path::from("branch/layers/1"));
+        let objects = InMemory::new();
+        let path = Path::from("branch/layers/1");
         assert_eq!(classify_not_found(&objects, &path).await.kind, ErrorKind::Unavailable);
         objects.put(&"metadata/1".into(), "backup".into()).await.unwrap();
         assert_eq!(classify_not_found(&objects, &path).await.kind, ErrorKind::Corruption);

@@ -50,8 +50,8 @@ impl PageConnection {
     }
 
     fn wrap_connection(connection: Connection) -> Result<Self> {
-        let (local_ip, peer_ip) =
-            (connection.get_socket().local_addr()?.ip(), connection.get_socket().peer_addr()?.ip());
+        let local_ip = connection.get_socket().local_addr()?.ip();
+        let peer_ip = connection.get_socket().peer_addr()?.ip();
         Ok(Self {
             connection,
             pending_keys: VecDeque::new(),

@@ -45,12 +45,14 @@ fn measure_ingest(storage: &Storage, server: &mut Server, name: &str, pgbench_ar
     let start_lsn = server.writer.position.lsn;
     run_command(server.postgres.build_client_command("pgbench").args(pgbench_arguments)).unwrap();
     let record_count = server.log_sql("").len();
-    let (end_lsn, start_time) = (server.writer.position.lsn, Instant::now());
+    let end_lsn = server.writer.position.lsn;
+    let start_time = Instant::now();
     storage.start_page_server(PAGE_SERVER);
     storage.fetch_state(ROOT, end_lsn).unwrap();
     let readable_seconds = start_time.elapsed().as_secs_f64();
     storage.broadcast_call(&FlushDatabase { database: DATABASE });
-    let (durable_seconds, megabytes) = (start_time.elapsed().as_secs_f64(), (end_lsn - start_lsn) as f64 / 1e6);
+    let durable_seconds = start_time.elapsed().as_secs_f64();
+    let megabytes = (end_lsn - start_lsn) as f64 / 1e6;
     println!(
         "ingest {name}: {megabytes:.0} MB, {record_count} records; readable at {:.0} MB/s, flushed at {:.0} MB/s; {:.2} s of CPU",
         megabytes / readable_seconds,
@@ -89,10 +91,13 @@ fn measure_reads(
         connection.receive_pages(|_| ()).unwrap();
     };
     keys.chunks(MAX_BATCH_PAGES).for_each(&mut read_batch);
-    let (start_cpu_time, start_time, mut latencies) = (get_cpu_time("page-reads"), Instant::now(), Vec::new());
+    let start_cpu_time = get_cpu_time("page-reads");
+    let start_time = Instant::now();
+    let mut latencies = Vec::new();
     while start_time.elapsed() < READ_DURATION {
         // A large prime stride visits the keys in a cache-unfriendly order.
-        let (first_index, request_time) = (latencies.len() * 7919 % (keys.len() - batch_size + 1), Instant::now());
+        let first_index = latencies.len() * 7919 % (keys.len() - batch_size + 1);
+        let request_time = Instant::now();
         read_batch(&keys[first_index..first_index + batch_size]);
         latencies.push(request_time.elapsed());
     }
@@ -116,7 +121,10 @@ fn measure_first_reads(storage: &Storage, key: Key, lsns: RangeInclusive<Lsn>) {
         storage.fetch_state(branch, lsn).unwrap();
         let address = &storage.get_routes().shards[0].address;
         let mut connection = PageConnection::connect(address, &storage.issue_credential(branch)).unwrap();
-        let (keys, is_compressed, is_background, start_time) = (vec![key], false, false, Instant::now());
+        let keys = vec![key];
+        let is_compressed = false;
+        let is_background = false;
+        let start_time = Instant::now();
         connection
             .send_read(ReadRequest { branch, lsn, not_modified_since: lsn, keys, is_compressed, is_background })
             .unwrap();
@@ -171,7 +179,8 @@ fn main() {
             let path = server.run_sql(&format!("SELECT pg_relation_filepath('{table}')"));
             &files.iter().find(|(file_path, _)| *file_path == path).unwrap().1
         };
-        let (accounts, end_lsn) = (list_keys("pgbench_accounts"), server.writer.position.lsn);
+        let accounts = list_keys("pgbench_accounts");
+        let end_lsn = server.writer.position.lsn;
         for (batch_size, is_compressed) in [(1, false), (1, true), (MAX_BATCH_PAGES, false), (MAX_BATCH_PAGES, true)] {
             measure_reads(&storage, "latest", accounts, end_lsn..=end_lsn, batch_size, is_compressed);
         }

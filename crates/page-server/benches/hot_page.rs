@@ -29,8 +29,8 @@ fn main() {
         server.log_sql(&format!(
             "DO $$ BEGIN FOR i IN 1..{count} LOOP UPDATE t{count} SET n = i; COMMIT; END LOOP; END $$"
         ));
-        let (last_lsn, path) =
-            (server.writer.position.lsn, server.run_sql(&format!("SELECT pg_relation_filepath('t{count}')")));
+        let last_lsn = server.writer.position.lsn;
+        let path = server.run_sql(&format!("SELECT pg_relation_filepath('t{count}')"));
         let files = list_paged_files(&storage.fetch_state(ROOT, last_lsn).unwrap());
         (files.iter().find(|(file_path, _)| *file_path == path).unwrap().1[0], first_lsn, last_lsn)
     });

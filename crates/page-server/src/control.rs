@@ -48,7 +48,8 @@ async fn get_logical_size(attachments: Arc<Attachments>, branch: BranchId) -> Re
         None => Err(Error::unavailable(format!("page server {} is not registered", shard.node))),
     });
     let routes = ShardRoutes { stripe_size: map.stripe_size, shards: routes.collect::<Result<_>>()? };
-    let (credential, lsn) = (node.context.issue_node_credential(), node.log.get_head(branch).await?.lsn);
+    let credential = node.context.issue_node_credential();
+    let lsn = node.log.get_head(branch).await?.lsn;
     let state = tokio::task::spawn_blocking(move || fetch_start_state(&routes, &credential, branch, lsn));
     match state.await.map_err(Error::internal)? {
         Ok(state) => Ok(sum_fork_bytes(&state.directories)),
@@ -99,7 +100,8 @@ async fn preload_foreign_shard(attachments: Arc<Attachments>, database: Database
 }
 
 async fn flush_database(attachments: Arc<Attachments>, database: DatabaseId) -> Result<()> {
-    let (node, shards) = (&attachments.node, &attachments.load_shards(database).await?);
+    let node = &attachments.node;
+    let shards = &attachments.load_shards(database).await?;
     let logs = node.context.metadata.list_records::<LogRecord>(&database).await?;
     let written_logs =
         logs.iter().filter(|log| log.get_open_epoch().is_some() || log.get_closed_end().lsn > log.start.lsn);

@@ -28,7 +28,8 @@ pub async fn run_maintenance(shard: Arc<AttachedShard>) {
     let mut cleaned_limits = None;
     loop {
         tokio::time::sleep(CHECK_INTERVAL).await;
-        let (limits, is_scan_due) = (Some(shard.summarize_cleanup_limits()), next_orphan_scan <= Instant::now());
+        let limits = Some(shard.summarize_cleanup_limits());
+        let is_scan_due = next_orphan_scan <= Instant::now();
         if limits == cleaned_limits && !is_scan_due {
             continue;
         }
@@ -76,7 +77,8 @@ impl AttachedShard {
 
     /// Returns the usable horizons and the fork points below them, from caches. It only decides when to clean up.
     fn summarize_cleanup_limits(&self) -> BTreeSet<(BranchId, Lsn)> {
-        let (node, database) = (&self.node, self.registry.database);
+        let node = &self.node;
+        let database = self.registry.database;
         let mut limits = BTreeSet::new();
         for horizon in node.horizons.list_records(&database) {
             let durable_lsn = self.get_open_branch(horizon.branch).map(|branch| branch.store.get_durable_lsn());
@@ -124,7 +126,8 @@ impl AttachedShard {
 
     pub async fn remove_orphans(&self) -> Result<()> {
         visit_branches(&self.node, self.list_stored_branches().await?, |id| async move {
-            let (branch, mut attempt_count) = (self.open_branch(id).await?, 1);
+            let branch = self.open_branch(id).await?;
+            let mut attempt_count = 1;
             loop {
                 match branch.store.remove_orphans().await {
                     Err(error) if error.is_retryable() && attempt_count < MAX_ORPHAN_SCAN_ATTEMPTS => {

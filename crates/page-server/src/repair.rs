@@ -64,7 +64,8 @@ impl AttachedShard {
 
     /// Returns true if the branch was rewound.
     async fn repair_branch(self: &Arc<Self>, id: BranchId) -> Result<bool> {
-        let (branch, metadata) = (self.open_branch(id).await?, &self.node.context.metadata);
+        let branch = self.open_branch(id).await?;
+        let metadata = &self.node.context.metadata;
         while let Some(damage) = branch.store.find_damage().await? {
             let log = metadata.get_required::<LogRecord>(&id).await?;
             let archive = metadata.get_record::<ArchiveRecord>(&id).await?;

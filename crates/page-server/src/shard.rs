@@ -62,7 +62,8 @@ pub struct AttachedShard {
 
 impl AttachedShard {
     pub fn attach_shard(node: Arc<Node>, map: &ShardMapRecord, shard: &Shard, role: ShardRole) -> Arc<Self> {
-        let (database, filter) = (map.database, map.get_filter(shard));
+        let database = map.database;
+        let filter = map.get_filter(shard);
         let Shard { id, generation, .. } = *shard;
         tracing::info!(%database, shard = %id, %generation, ?role, "attaching a shard");
         let registry = Arc::new(EtcdRegistry::new(&node, database, shard.clone()));
@@ -109,7 +110,8 @@ impl AttachedShard {
 
     /// Unpublished changes are discarded. The next owner ingests them again.
     pub fn detach_shard(&self) {
-        let (database, role) = (self.registry.database, self.role);
+        let database = self.registry.database;
+        let role = self.role;
         tracing::info!(%database, shard = %self.get_record().id, ?role, "detaching a shard");
         self.get_count_gauge().dec();
         self.lifetime.cancel();

@@ -81,7 +81,8 @@ fn build_directory(template: ObjectName, first_lsn: Lsn, layer_count: u32, layer
         directory.layers.push(Layer { name, byte_count, superseded_bytes: rand::random_range(0..byte_count) });
         let block = layer_index * 8192 + rand::random_range(0..4096);
         let first_key = Key { kind: KeyKind::RELATION_PAGE, tablespace: 1, database: 1, relation: 1, fork: 0, block };
-        let (last_key, index_range) = (Key { block: block + 4095, ..first_key }, layer_bytes - 8192..byte_count);
+        let last_key = Key { block: block + 4095, ..first_key };
+        let index_range = layer_bytes - 8192..byte_count;
         directory.partitions.push(Partition { first_key, first_lsn, last_key, layer_index, offset: 0, index_range });
     }
     directory
@@ -110,7 +111,8 @@ async fn extend_manifest(
     runs: &[(u8, u64)],
     layer_bytes: u32,
 ) -> Result<[usize; 4]> {
-    let (branch, name) = (record.branch, ObjectName::parse_path(&record.object).context("not a manifest's path")?);
+    let branch = record.branch;
+    let name = ObjectName::parse_path(&record.object).context("not a manifest's path")?;
     let bytes = objects.get(&name.get_path(branch)).await?.bytes().await?;
     let mut manifest: Manifest =
         decode_record(&decode_section(SectionAddress { object_id: name.id, offset: 0 }, &bytes)?)?;
@@ -118,13 +120,15 @@ async fn extend_manifest(
     let mut layer_total = 0;
     let mut directory_bytes = 0;
     for (index, &(tier, byte_count)) in runs.iter().enumerate() {
-        let (start_lsn, end_lsn) = (Lsn(index as u64), Lsn(index as u64 + 1));
+        let start_lsn = Lsn(index as u64);
+        let end_lsn = Lsn(index as u64 + 1);
         let layer_count = byte_count.div_ceil(layer_bytes.into()) as u32;
         let directory = ObjectName { id: rand::random(), kind: ObjectKind::Directory, ..name };
         let contents = build_directory(name, end_lsn, layer_count, layer_bytes);
         directory_bytes += write_record(objects, branch, &[directory], &contents).await?;
         layer_total += layer_count as usize;
-        let (superseded_bytes, cleaned_pin_count) = (byte_count / 4, None);
+        let superseded_bytes = byte_count / 4;
+        let cleaned_pin_count = None;
         let run =
             RunDescriptor { directory, start_lsn, end_lsn, tier, byte_count, superseded_bytes, cleaned_pin_count };
         manifest.runs.insert(index, run);

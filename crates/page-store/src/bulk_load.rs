@@ -115,7 +115,8 @@ impl BulkLoad {
 
     /// Makes the load visible and durable. It is refused unless every writer's `finish_writing` has succeeded.
     pub async fn commit_load(self) -> Result<()> {
-        let (state, branch) = (&self.state, &self.state.objects.branch);
+        let state = &self.state;
+        let branch = &self.state.objects.branch;
         let RunPlan { start_lsn, end_lsn, .. } = state.plan;
         let writer_count = state.unfinished_writer_count.load(Ordering::SeqCst);
         if writer_count > 0 || end_lsn <= start_lsn {
@@ -155,7 +156,8 @@ impl BulkWriter {
         self.buffer.put_value(key, self.state.plan.end_lsn, ValueKind::Image, bytes);
         if self.state.is_full(&self.buffer) {
             self.wait_for_runs(MAX_PENDING_RUNS - 1).await?;
-            let (state, buffer) = (self.state.clone(), std::mem::take(&mut self.buffer));
+            let state = self.state.clone();
+            let buffer = std::mem::take(&mut self.buffer);
             self.pending_runs.spawn(async move { state.write_run(buffer).await });
         }
         Ok(())

@@ -29,7 +29,8 @@ impl DeletionSet {
         if deletion.first > deletion.last {
             return;
         }
-        let (start, end) = ((deletion.first, false), (deletion.last, true));
+        let start = (deletion.first, false);
+        let end = (deletion.last, true);
         for boundary in [start, end] {
             self.fragments.insert(boundary, self.get_fragment(boundary).to_vec());
         }

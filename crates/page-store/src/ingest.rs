@@ -84,7 +84,9 @@ fn build_image(state: &Arc<BranchState>, key: &Key, delta: Change<'_>, image: &m
         }
         Ok(CachedRead::NotCached) => {
             if let Ok(permit) = state.shard.node.prefetch_permits.clone().try_acquire_owned() {
-                let (reader, key, lsn) = (state.clone(), *key, state.view.load().get_last_lsn());
+                let reader = state.clone();
+                let key = *key;
+                let lsn = state.view.load().get_last_lsn();
                 state.spawn_task(async move {
                     drop((reader.read_values(&[key], lsn, Access::Client, ReadClass::Demand).await, permit))
                 });

@@ -98,7 +98,8 @@ impl Shard {
         registry: Arc<dyn ManifestRegistry>,
         materializer: Arc<dyn Materializer>,
     ) -> Self {
-        let (cancellation, rewind_count) = (CancellationToken::new(), AtomicU64::new(0));
+        let cancellation = CancellationToken::new();
+        let rewind_count = AtomicU64::new(0);
         Self {
             _cancel_on_drop: Arc::new(cancellation.clone().drop_guard()),
             context: Arc::new(ShardContext {

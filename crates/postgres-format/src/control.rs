@@ -140,7 +140,8 @@ impl ControlFile {
             ))),
         };
         require_value(("version", VERSION_OFFSET, CONTROL_VERSION))?;
-        let (crc, expected_crc) = (read_u32(CRC_OFFSET), compute_crc32c(&bytes[..CRC_OFFSET]));
+        let crc = read_u32(CRC_OFFSET);
+        let expected_crc = compute_crc32c(&bytes[..CRC_OFFSET]);
         ensure_valid!(crc == expected_crc, "control file has crc={crc:#X}, expected {expected_crc:#X}");
         BUILD_CONSTANTS.into_iter().try_for_each(require_value)?;
         let state = read_u32(STATE_OFFSET) as usize;

@@ -171,7 +171,8 @@ impl PageHeader for Page {
     #[inline]
     fn get_item_range(&self, offset_number: u16) -> Result<Range<usize>> {
         let line_pointer = self.get_line_pointer(offset_number)?;
-        let (start, length) = (usize::from(line_pointer.offset), usize::from(line_pointer.length));
+        let start = usize::from(line_pointer.offset);
+        let length = usize::from(line_pointer.length);
         ensure_valid!(
             length > 0
                 && start >= self.get_upper().max(PAGE_HEADER_SIZE)

@@ -140,7 +140,8 @@ fn validate_position(position: LogPosition, segment_size: SegmentSize) -> Result
 /// Returns the record bytes that fit on a segment's first page, on another page, and in a segment.
 fn get_capacities(segment_size: SegmentSize) -> (u64, u64, u64) {
     let get_capacity = |page_lsn| (PAGE_SIZE - segment_size.get_page_header_size(Lsn(page_lsn))) as u64;
-    let (first_page, other_page) = (get_capacity(0), get_capacity(PAGE_SIZE as u64));
+    let first_page = get_capacity(0);
+    let other_page = get_capacity(PAGE_SIZE as u64);
     (first_page, other_page, first_page + other_page * (segment_size.get_byte_count() / PAGE_SIZE as u64 - 1))
 }
 

@@ -22,7 +22,8 @@ fn measure_step(name: &str, item_count: usize, byte_count: usize, mut run: impl 
         run().map(|()| start.elapsed())
     };
     let durations = (0..REPEAT_COUNT).map(&mut time_run).collect::<Result<Vec<_>>>()?;
-    let (best, worst) = (durations.iter().min().unwrap(), durations.iter().max().unwrap());
+    let best = durations.iter().min().unwrap();
+    let worst = durations.iter().max().unwrap();
     let get_nanos = |duration: &Duration| duration.as_nanos() as f64 / item_count as f64;
     let megabytes_per_second = byte_count as f64 / best.as_secs_f64() / 1e6;
     println!("  {name:<22}{:7.1} ns (worst {:7.1}) {megabytes_per_second:7.0} MB/s", get_nanos(best), get_nanos(worst));
@@ -66,7 +67,8 @@ fn collect_histories(recording: &Recording) -> Result<BTreeMap<Key, PageHistory>
 fn measure_workload(name: &str, run: impl FnOnce(&StockServer) -> Result<()>) -> Result<()> {
     let recording =
         Recording::create(install_postgres()?, &["--no-data-checksums"], &[("full_page_writes", "off")], run)?;
-    let (start_lsn, segment_size) = (recording.initial_control.checkpoint_lsn, recording.initial_control.segment_size);
+    let start_lsn = recording.initial_control.checkpoint_lsn;
+    let segment_size = recording.initial_control.segment_size;
     let wal: Vec<u8> =
         recording.iterate_wal().flatten().take((recording.checkpoint_lsn - start_lsn) as usize).collect();
     let mut packed_records = Vec::new();

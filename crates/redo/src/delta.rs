@@ -87,7 +87,8 @@ pub fn encode_delta(
     reference: &BlockReference,
     output: &mut Vec<u8>,
 ) -> Result<()> {
-    let (manager, xid) = (record.header.resource_manager, record.header.xid);
+    let manager = record.header.resource_manager;
+    let xid = record.header.xid;
     let main_data = &record.main_data[..record.main_data.len().min(record_type.max_main_length)];
     ensure_valid!(main_data.len() <= u16::MAX.into(), "main data has {} bytes", main_data.len());
     let has_xid = xid != 0 && matches!(manager, ResourceManager::HEAP | ResourceManager::HEAP2);

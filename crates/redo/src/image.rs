@@ -6,7 +6,8 @@ use branchline_types::{Error, Lsn, PAGE_SIZE, Result};
 /// Overwrites `page` with the image of a record that ends at `end_lsn`. The image of an uninitialized page keeps its
 /// zero LSN.
 pub fn restore_image(page: &mut Page, image: &BlockImage, end_lsn: Lsn) -> Result<()> {
-    let (hole_start, hole_length) = (usize::from(image.hole_offset), usize::from(image.hole_length));
+    let hole_start = usize::from(image.hole_offset);
+    let hole_length = usize::from(image.hole_length);
     let hole_end = hole_start + hole_length;
     ensure_valid!(hole_end <= PAGE_SIZE, "image has invalid hole {hole_start}..{hole_end}");
     // Decompressing next to the page's end leaves only the short part before the hole to move.

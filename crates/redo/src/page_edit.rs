@@ -35,9 +35,15 @@ fn locate_line_pointer(offset_number: u16) -> usize {
 /// Returns `lower`, `upper` and `special`, after checking that they are ordered, aligned and inside the page.
 #[inline]
 pub fn get_boundaries(page: &Page) -> Result<(usize, usize, usize)> {
-    let (lower, upper, special) = (page.get_lower(), page.get_upper(), page.get_special());
+    let lower = page.get_lower();
+    let upper = page.get_upper();
+    let special = page.get_special();
     ensure_valid!(
-        PAGE_HEADER_SIZE <= lower && lower <= upper && upper <= special && special <= PAGE_SIZE && special % 8 == 0,
+        PAGE_HEADER_SIZE <= lower
+            && lower <= upper
+            && upper <= special
+            && special <= PAGE_SIZE
+            && special.is_multiple_of(8),
         "page has invalid lower={lower}, upper={upper}, special={special}"
     );
     Ok((lower, upper, special))
@@ -117,7 +123,8 @@ pub fn append_item(page: &mut Page, item: &[u8]) -> Result<()> {
 fn resize_item(page: &mut Page, offset_number: u16, new_length: usize) -> Result<usize> {
     let (lower, upper, _) = get_boundaries(page)?;
     let range = page.get_item_range(offset_number)?;
-    let (old_size, new_size) = (align_to_eight(range.len()), align_to_eight(new_length));
+    let old_size = align_to_eight(range.len());
+    let new_size = align_to_eight(new_length);
     ensure_valid!(
         range.start % 8 == 0 && lower + new_size <= upper + old_size,
         "cannot resize item at {range:?} to new_length={new_length} with lower={lower} and upper={upper}"
@@ -160,7 +167,8 @@ pub fn truncate_line_pointers(page: &mut Page, item_count: u16) {
 /// Removes an item. The following items move down by one offset number.
 pub fn delete_item(page: &mut Page, offset_number: u16) -> Result<()> {
     resize_item(page, offset_number, 0)?;
-    let (position, item_count) = (locate_line_pointer(offset_number), page.get_item_count());
+    let position = locate_line_pointer(offset_number);
+    let item_count = page.get_item_count();
     page.copy_within(position + LINE_POINTER_SIZE..locate_line_pointer(item_count + 1), position);
     truncate_line_pointers(page, item_count - 1);
     Ok(())
@@ -217,7 +225,8 @@ pub fn compact_items(page: &mut Page) -> Result<()> {
         if line_pointer.length == 0 {
             continue;
         }
-        let (offset, size) = (usize::from(line_pointer.offset), align_to_eight(line_pointer.length.into()));
+        let offset = usize::from(line_pointer.offset);
+        let size = align_to_eight(line_pointer.length.into());
         ensure_valid!(
             upper <= offset && offset + size <= special && upper + size <= new_upper,
             "item at offset={offset} of size={size} has no valid storage between upper={upper} and special={special}"

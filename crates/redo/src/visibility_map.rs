@@ -86,7 +86,8 @@ pub fn apply_map_delta(page: &mut Page, end_lsn: Lsn, delta: &[u8]) -> Result<()
     while !reader.is_empty() {
         let index: u16 = reader.read_value()?;
         ensure_valid!(u32::from(index) < HEAP_BLOCKS_PER_MAP_PAGE, "heap block index={index} is outside the map page");
-        let (position, shift) = (PAGE_HEADER_SIZE + usize::from(index / 4), index % 4 * 2);
+        let position = PAGE_HEADER_SIZE + usize::from(index / 4);
+        let shift = index % 4 * 2;
         let old_bits = page[position] >> shift & ALL_BITS;
         let advances_lsn = match tag {
             SET_BITS => {

@@ -152,7 +152,9 @@ impl Cluster {
 
     fn build_context(&self, host: Host) -> NodeContext {
         let ((role, port), network, cluster_secret) = (find_node(host), self.network.clone(), Secret::new(SECRET));
-        let (store, defect, previous_lists) = (self.store.clone(), self.defect, Mutex::default());
+        let store = self.store.clone();
+        let defect = self.defect;
+        let previous_lists = Mutex::default();
         NodeContext {
             name: host.into(),
             role,

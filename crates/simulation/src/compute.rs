@@ -119,7 +119,8 @@ impl Agent {
             let record = record.filter(|record| record.primary.id == compute);
             Ok(Transaction::new().require_unchanged(&record.ok_or_else(|| Error::fenced("the compute was replaced"))?))
         };
-        let (id, observer) = (ComputeId(rand::random()), Arc::new(Observer::default()));
+        let id = ComputeId(rand::random());
+        let observer = Arc::new(Observer::default());
         let log_writer =
             LogWriter::open_with_authority(&self.log, branch, id, load_authority, observer.clone()).await?;
         let encoder = Mutex::new(wal::create_encoder(log_writer.get_start()));
@@ -130,7 +131,9 @@ impl Agent {
     async fn write_transactions(&self, record: &ComputeRecord, status: &StatusPublisher) -> Result<()> {
         let writer = self.open_writer(record.branch, record.primary.id).await?;
         self.writers.lock().insert(record.branch, writer.clone());
-        let (address, postgres_version, started_at) = (String::new(), String::new(), Timestamp::now());
+        let address = String::new();
+        let postgres_version = String::new();
+        let started_at = Timestamp::now();
         status.set_state(ComputeState::Running { address, pid: 0, is_warm: true, started_at, postgres_version });
         let idle_time = Instant::now() + MAX_ACTIVE_DURATION.mul_f64(rand::random());
         while self.oracle.lock().is_root(record.branch) || Instant::now() < idle_time {
@@ -143,8 +146,13 @@ impl Agent {
     }
 
     async fn run_compute(&self, record: &ComputeRecord) {
-        let (branch, id, node) = (record.branch, record.primary.id, self.context.name.clone());
-        let (state, idle_since, backpressure, storage_fault) = (ComputeState::Starting, None, None, None);
+        let branch = record.branch;
+        let id = record.primary.id;
+        let node = self.context.name.clone();
+        let state = ComputeState::Starting;
+        let idle_since = None;
+        let backpressure = None;
+        let storage_fault = None;
         let status = ComputeStatusRecord {
             branch,
             id,
@@ -186,7 +194,8 @@ impl Agent {
             };
             let find_new =
                 |computes: &TableCache<_>| computes.list_records(&()).into_iter().find(|record| is_new(record));
-            let (record, agent) = (self.computes.wait_until(find_new).await, self.clone());
+            let record = self.computes.wait_until(find_new).await;
+            let agent = self.clone();
             started_ids.push(record.primary.id);
             tokio::spawn(async move { agent.run_compute(&record).await });
         }

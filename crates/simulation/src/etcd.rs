@@ -58,7 +58,8 @@ fn rewrite_records<R: Record>(entries: &mut [Entry], rewrite: impl Fn(&mut R)) {
 
 impl EtcdConnection {
     fn apply_defect_to_list(&self, prefix: &str, entries: &mut Vec<Entry>) {
-        let (is_page_server, is_controller) = (self.host.starts_with("page"), self.host.starts_with("controller"));
+        let is_page_server = self.host.starts_with("page");
+        let is_controller = self.host.starts_with("controller");
         match self.defect {
             Some(Defect::ReadPinsBeforeHorizons) if is_page_server && is_in_table::<BranchRecord>(prefix) => {
                 let previous = self.previous_lists.lock().insert(prefix.to_owned(), entries.clone());
@@ -139,7 +140,8 @@ impl Store for EtcdConnection {
             self.restore_stored_ancestry(&mut operations).await?;
         }
         conditions.retain(|condition| !self.is_condition_dropped(condition, &list_keys(&operations)));
-        let (store, host) = (self.store.clone(), self.host);
+        let store = self.store.clone();
+        let host = self.host;
         let keys = list_keys(&operations).join(" ");
         let target = keys.clone();
         let commit = async move {
@@ -152,8 +154,9 @@ impl Store for EtcdConnection {
 
     async fn watch_entries(&self, prefix: &str, first_revision: Revision) -> Result<EventStream> {
         let watch = self.store.watch_entries(prefix, first_revision);
-        let (events, network, host) =
-            (self.network.send_read(self.host, ETCD_HOST, watch).await??, self.network.clone(), self.host);
+        let events = self.network.send_read(self.host, ETCD_HOST, watch).await??;
+        let network = self.network.clone();
+        let host = self.host;
         let deliver_events = move |events| {
             let network = network.clone();
             async move {

@@ -136,7 +136,8 @@ async fn inject_fault(cluster: &Arc<Cluster>, database: DatabaseId, fault: Fault
 /// The guarantees assume that at most one clock at a time is outside the skew bound.
 async fn step_clocks(cluster: &Cluster, deadline: Instant) {
     while Instant::now() < deadline {
-        let (host, offset_micros) = (choose_host(), choose_value(&CLOCK_STEP_MICROS));
+        let host = choose_host();
+        let offset_micros = choose_value(&CLOCK_STEP_MICROS);
         tracing::info!(host, offset_micros, "stepping a clock");
         cluster.set_clock_offset(host, offset_micros);
         wait_up_to(MAX_FAULT_DURATION).await;

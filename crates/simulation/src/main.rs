@@ -87,7 +87,8 @@ fn parse_seeds(text: &str) -> Result<Range<u64>> {
 async fn simulate_cluster(seed: u64, arguments: &Arguments) -> Result<String> {
     let cluster = Cluster::start(arguments.defect).await?;
     let clients = Clients::new(cluster.clone());
-    let (database, deadline) = (clients.create_database().await?, Instant::now() + FAULT_DURATION);
+    let database = clients.create_database().await?;
+    let deadline = Instant::now() + FAULT_DURATION;
     let summary = match arguments.partition {
         Some(partition) => check_partition(&cluster, database, partition).await?,
         None if arguments.interrupt_deletions => format!("crashes={}", clients.interrupt_deletions().await?),

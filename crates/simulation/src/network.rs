@@ -83,7 +83,8 @@ impl Network {
             listeners,
         });
         network.register_process(system::get_process(), CLIENT_HOST);
-        let (mut connections, forwarder) = (system::receive_connections(), network.clone());
+        let mut connections = system::receive_connections();
+        let forwarder = network.clone();
         tokio::spawn(async move {
             while let Some(connection) = connections.recv().await {
                 tokio::spawn(forwarder.clone().forward_connection(connection));

@@ -113,7 +113,8 @@ impl ObjectStore for ObjectsConnection {
     }
 
     fn list(&self, prefix: Option<&Path>) -> BoxStream<'static, Result<ObjectMeta>> {
-        let (connection, prefix) = (self.clone(), prefix.cloned());
+        let connection = self.clone();
+        let prefix = prefix.cloned();
         let list = async move {
             let listing = connection.send_read(async { Ok(connection.objects.list(prefix.as_ref())) }).await?;
             connection.apply_fault(Access::List, &prefix.unwrap_or_default())?;

@@ -56,7 +56,8 @@ async fn follow_table<R: Record>(
     metadata: &Metadata,
     apply_change: fn(&mut Oracle, Change<R>),
 ) -> Result<()> {
-    let (oracle, table) = (oracle.clone(), metadata.watch_table::<R>().await?);
+    let oracle = oracle.clone();
+    let table = metadata.watch_table::<R>().await?;
     tokio::spawn(async move {
         let mut changes = table.subscribe_changes();
         while let Some(change) = changes.recv().await {
@@ -86,7 +87,9 @@ impl Oracle {
 
     fn apply_branch(&mut self, change: Change<BranchRecord>) {
         let (Change::Put(branch) | Change::Delete(branch)) = &change;
-        let (id, name, latest_time) = (branch.id, &branch.name, Timestamp::now() + MAX_CLOCK_SKEW);
+        let id = branch.id;
+        let name = &branch.name;
+        let latest_time = Timestamp::now() + MAX_CLOCK_SKEW;
         let may_be_deleted_at = |time| self.earliest_deletions.get(name).is_some_and(|earliest| *earliest <= time);
         if matches!(change, Change::Delete(_)) {
             require!(may_be_deleted_at(latest_time - MIN_RETENTION), "branch {name} was purged in its undelete window");
@@ -191,7 +194,8 @@ impl Oracle {
 
     /// Returns the oldest LSN that retention promises, in the branch or an ancestor.
     pub fn find_oldest_retained_lsn(&self, branch: BranchId) -> Lsn {
-        let (completions, time) = (self.list_completions(branch, Lsn::MAX), self.get_oldest_restorable_time());
+        let completions = self.list_completions(branch, Lsn::MAX);
+        let time = self.get_oldest_restorable_time();
         let expired_completions = completions.iter().filter(|end| end.commit_time <= time).map(|end| end.lsn);
         let expired_forks = self.branches[&branch].ancestry.iter().filter(|fork| fork.position.commit_time <= time);
         expired_completions.chain(expired_forks.map(|fork| fork.position.lsn)).fold(wal::FIRST_LSN, Lsn::max)

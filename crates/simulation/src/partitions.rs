@@ -38,7 +38,8 @@ pub async fn check_partition(cluster: &Cluster, database: DatabaseId, partition:
     sleep(SETTLING_DURATION.mul_f64(rand::random())).await;
     let computes = cluster.metadata.watch_table::<ComputeRecord>().await?;
     let get_primary = || computes.list_records(&database)[0].primary.clone();
-    let (mut primary, start) = (get_primary(), Instant::now());
+    let mut primary = get_primary();
+    let start = Instant::now();
     let mut hosts = list_hosts(NodeRole::ComputeAgent);
     hosts.retain(|host| !is_one_host || primary.node.0 == *host);
     for (host, peer) in

@@ -43,7 +43,8 @@ fn run_client() -> Result<()> {
 }
 
 fn run_server(tls: Option<&NodeTls>) -> Result<()> {
-    let (listener, secret) = (TcpListener::bind("127.0.0.1:0")?, Secret::new("example"));
+    let listener = TcpListener::bind("127.0.0.1:0")?;
+    let secret = Secret::new("example");
     let credential = Credential::issue(&secret, Scope::Branch(BranchId::new(DatabaseId(1), 1))).add_tls(tls);
     let input = postcard::to_stdvec(&(listener.local_addr()?.to_string(), credential)).expect("it serializes");
     let mut client = Command::new(std::env::current_exe()?).stdin(Stdio::piped()).spawn()?;

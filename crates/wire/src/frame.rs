@@ -110,7 +110,8 @@ impl ReceiveBuffer {
     pub fn get_free_space(&mut self) -> Result<&mut [u8]> {
         let required_length = self.get_required_length();
         if required_length - HEADER_BYTES > self.max_frame_bytes {
-            let (length, limit) = (required_length - HEADER_BYTES, self.max_frame_bytes);
+            let length = required_length - HEADER_BYTES;
+            let limit = self.max_frame_bytes;
             return Err(match self.bytes[self.unread.clone()] {
                 // The start of a TLS alert or handshake record.
                 [0x15 | 0x16, 0x03, ..] if limit == MAX_HELLO_BYTES => {

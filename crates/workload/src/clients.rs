@@ -118,7 +118,8 @@ impl Client {
         };
         counter.fetch_add(1, Ordering::Relaxed);
         if self.records.failures.len() < MAX_FAILURES_PER_CLIENT {
-            let (time, is_write) = (Timestamp::now(), self.role != ClientRole::Reader);
+            let time = Timestamp::now();
+            let is_write = self.role != ClientRole::Reader;
             self.records.failures.push(Failure { time, kind, is_write, message: message.to_string() });
         }
         self.shared.sleep_until(Instant::now() + RETRY_DELAY);
@@ -147,7 +148,8 @@ impl Client {
     fn write_order(&mut self, connection: &mut Connection, scheduled_at: Timestamp) -> io::Result<()> {
         let order_id = self.unused_order_ids.next().expect("a writer has 2^28 order IDs");
         let order = self.shared.dataset.build_order(order_id);
-        let (commit_sent_at, finished_at) = (scheduled_at, scheduled_at);
+        let commit_sent_at = scheduled_at;
+        let finished_at = scheduled_at;
         let mut record =
             WriteRecord { order_id, xid: None, scheduled_at, commit_sent_at, finished_at, outcome: Outcome::Aborted };
         let sent = self.send_transaction(connection, &order, &mut record);
@@ -193,8 +195,9 @@ impl Client {
         order: &Order,
         record: &mut WriteRecord,
     ) -> io::Result<()> {
-        let (order_row, line_rows, shipment_row) =
-            (order.get_order_row(), order.get_line_rows(), order.get_shipment_row());
+        let order_row = order.get_order_row();
+        let line_rows = order.get_line_rows();
+        let shipment_row = order.get_shipment_row();
         let stock_row = [order.item_id, order.quantity].map(Value::Integer);
         let parameter_lists = [&[], &order_row[..], line_rows.as_flattened(), &shipment_row, &stock_row, &[]];
         let is_pipelined = self.role == ClientRole::Writer && self.shared.config.mode == ClientMode::Pipelined;

@@ -66,7 +66,8 @@ impl Display for ExternalSummary {
         let write_ratio = |ratio| write!(formatter, ", worst second {:.1}% of its arrivals", 100.0 * ratio);
         self.worst_arrival_ratio.iter().try_for_each(write_ratio)?;
         self.recovery.iter().try_for_each(|Recovery { control_p99_ms, time_to_full_speed_seconds, seconds }| {
-            let (seconds, full_speed) = (format_seconds(seconds), format_full_speed(*time_to_full_speed_seconds));
+            let seconds = format_seconds(seconds);
+            let full_speed = format_full_speed(*time_to_full_speed_seconds);
             write!(formatter, "\n  {seconds}\n  the clients {full_speed}; the control's p99 is {control_p99_ms:.2} ms")
         })
     }

@@ -69,7 +69,8 @@ pub async fn load_orders(
     size_bytes: u64,
     report_progress: impl Fn(f64) + Send + Sync + 'static,
 ) -> Result<()> {
-    let (client, dataset) = (connect_client(uri).await?, Dataset::from_size(size_bytes));
+    let client = connect_client(uri).await?;
+    let dataset = Dataset::from_size(size_bytes);
     client.batch_execute(include_str!("schema.sql")).await.map_err(|error| match error.code() {
         Some(&SqlState::DUPLICATE_TABLE) => Error::refused(convert_error(error)),
         _ => convert_error(error),
@@ -83,7 +84,8 @@ pub async fn load_orders(
     let mut tasks = JoinSet::new();
     for table in Table::LOAD_ORDER {
         copy_table(uri, dataset, table, &add_progress).await?;
-        let (client, add_progress) = (connect_client(uri).await?, add_progress.clone());
+        let client = connect_client(uri).await?;
+        let add_progress = add_progress.clone();
         tasks.spawn(async move {
             let statements = table.get_finishing_statements();
             for statement in statements {
@@ -106,11 +108,14 @@ async fn join_tasks(mut tasks: JoinSet<Result<(), tokio_postgres::Error>>) -> Re
 }
 
 async fn copy_table(uri: &str, dataset: Dataset, table: Table, add_progress: &ProgressCallback) -> Result<()> {
-    let (order_count, next_id) = (dataset.get_loaded_order_count(), Arc::new(AtomicI64::new(0)));
+    let order_count = dataset.get_loaded_order_count();
+    let next_id = Arc::new(AtomicI64::new(0));
     let connection_count = std::thread::available_parallelism()?.get().min(MAX_CONNECTION_COUNT);
     let mut tasks = JoinSet::new();
     for _ in 0..connection_count.min((order_count / ORDERS_PER_COPY) as usize + 1) {
-        let (client, next_id, add_progress) = (connect_client(uri).await?, next_id.clone(), add_progress.clone());
+        let client = connect_client(uri).await?;
+        let next_id = next_id.clone();
+        let add_progress = add_progress.clone();
         tasks.spawn(async move {
             loop {
                 let start = next_id.fetch_add(ORDERS_PER_COPY, Ordering::Relaxed);

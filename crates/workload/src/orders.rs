@@ -71,7 +71,8 @@ impl SkewedKeys {
 
     /// Inverts the distribution function. It uses `libm`, whose results are the same on every platform.
     fn select_key(self, random: u64) -> i64 {
-        let (uniform, offset) = ((random >> 11) as f64 / (1u64 << 53) as f64, self.offset as f64);
+        let uniform = (random >> 11) as f64 / (1u64 << 53) as f64;
+        let offset = self.offset as f64;
         let rank = offset * (libm::pow(1.0 + self.count as f64 / offset, uniform) - 1.0);
         (rank as u128 * SCATTER_PRIME % self.count as u128) as i64
     }
@@ -220,7 +221,8 @@ mod tests {
     #[test]
     fn hottest_item_gets_half_a_percent_of_orders_at_any_size() {
         for size_bytes in [1 << 20, 1 << 30, 40 << 40] {
-            let (dataset, mut counts) = (Dataset::from_size(size_bytes), HashMap::new());
+            let dataset = Dataset::from_size(size_bytes);
+            let mut counts = HashMap::new();
             (0..200_000).for_each(|id| *counts.entry(dataset.build_order(id).item_id).or_insert(0) += 1);
             let hottest_count = counts.values().max().unwrap();
             assert!((850..1150).contains(hottest_count), "{hottest_count} at {size_bytes} bytes");

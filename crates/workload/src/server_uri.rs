@@ -40,7 +40,8 @@ pub struct ServerUri {
 impl ServerUri {
     pub fn parse(uri: &str) -> Result<Self> {
         let (address, query) = uri.split_once('?').unwrap_or((uri, ""));
-        let (mut root_file, mut parameters) = (std::env::var_os("PGSSLROOTCERT").map(PathBuf::from), Vec::new());
+        let mut root_file = std::env::var_os("PGSSLROOTCERT").map(PathBuf::from);
+        let mut parameters = Vec::new();
         // The driver's parser knows neither `sslrootcert` nor `verify-full`.
         for parameter in query.split_terminator('&') {
             match parameter.split_once('=') {

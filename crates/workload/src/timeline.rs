@@ -63,8 +63,10 @@ pub fn format_timeline(history: &History) -> String {
     let mut text = String::from("time,commit_count,mean_latency_micros,max_latency_micros\n");
     for group in commits.chunk_by(|left, right| left.finished_at.0 / 1000 == right.finished_at.0 / 1000) {
         let latencies = group.iter().map(|write| write.finished_at.0 - write.commit_sent_at.0);
-        let (time, count) = (Timestamp(group[0].finished_at.0 / 1000 * 1000), group.len() as i64);
-        let (mean, max) = (latencies.clone().sum::<i64>() / count, latencies.max().expect("a chunk is not empty"));
+        let time = Timestamp(group[0].finished_at.0 / 1000 * 1000);
+        let count = group.len() as i64;
+        let mean = latencies.clone().sum::<i64>() / count;
+        let max = latencies.max().expect("a chunk is not empty");
         writeln!(text, "{time},{count},{mean},{max}").expect("a string accepts any text");
     }
     text

@@ -146,7 +146,8 @@ impl Traffic {
                 "{all_writer_count} writers exceed the limit of {MAX_WRITER_COUNT}"
             )));
         }
-        let (write_uri, read_uri) = (&ServerUri::parse(write_uri)?, &ServerUri::parse(read_uri)?);
+        let write_uri = &ServerUri::parse(write_uri)?;
+        let read_uri = &ServerUri::parse(read_uri)?;
         let client = if all_writer_count > 0 { write_uri } else { read_uri }.connect_client().await?;
         let client_count = all_writer_count + config.reader_count;
         let shared = Arc::new(SharedState {
@@ -162,7 +163,8 @@ impl Traffic {
         });
         let (records_sender, finished_clients) = mpsc::unbounded_channel();
         let (connected_sender, mut connected_clients) = mpsc::unbounded_channel();
-        let (order_ids, started_at) = (generate_run_ids(), Timestamp::now());
+        let order_ids = generate_run_ids();
+        let started_at = Timestamp::now();
         let mut traffic = Self { shared, threads: Vec::new(), finished_clients, order_ids, started_at };
         for index in 0..client_count {
             let order_ids = get_writer_ids(&traffic.order_ids, index);
@@ -172,7 +174,8 @@ impl Traffic {
                 _ => (ClientRole::Reader, read_uri),
             };
             let client = Client::new(traffic.shared.clone(), index, role, uri.clone(), order_ids);
-            let (records_sender, connected_sender) = (records_sender.clone(), connected_sender.clone());
+            let records_sender = records_sender.clone();
+            let connected_sender = connected_sender.clone();
             let run_client = move || {
                 let connection = client.open_connection();
                 drop(connected_sender.send(connection.as_ref().map(drop).map_err(Error::unavailable)));
@@ -231,7 +234,9 @@ impl Traffic {
         writes.sort_by_key(|write| write.finished_at);
         reads.sort_by_key(|read| read.finished_at);
         failures.sort_by_key(|failure| failure.time);
-        let (config, order_ids, counters) = (self.shared.config.clone(), self.order_ids.clone(), self.get_counters());
+        let config = self.shared.config.clone();
+        let order_ids = self.order_ids.clone();
+        let counters = self.get_counters();
         History { config, order_ids, started_at: self.started_at, stopped_at, writes, reads, failures, counters }
     }
 }

@@ -101,7 +101,8 @@ pub async fn verify_orders(uri: &str, history: &History, time: Option<Timestamp>
     for table in
         [(Order::ORDER_COLUMNS, "id"), (Order::LINE_COLUMNS, "order_id"), (Order::SHIPMENT_COLUMNS, "order_id")]
     {
-        let (client, snapshot) = (connect_client(uri).await?, escape_literal(&snapshot));
+        let client = connect_client(uri).await?;
+        let snapshot = escape_literal(&snapshot);
         let begin_sql = format!("{BEGIN_SQL}; SET TRANSACTION SNAPSHOT {snapshot}; {PLANNER_SETTINGS_SQL}");
         client.batch_execute(&begin_sql).await.map_err(convert_error)?;
         tasks.spawn(read_rows(client, dataset, history.order_ids.clone(), table));

@@ -21,8 +21,12 @@ fn parse_command(arguments: &[&str]) -> Result<BenchCommand, clap::Error> {
 }
 
 async fn start_traffic(server: &StockServer, mode: ClientMode) -> Traffic {
-    let (write_rate, read_rate, check_freshness) = (1000, 1000, true);
-    let (writer_count, long_writer_count, reader_count) = (4, 1, 2);
+    let write_rate = 1000;
+    let read_rate = 1000;
+    let check_freshness = true;
+    let writer_count = 4;
+    let long_writer_count = 1;
+    let reader_count = 2;
     let config = TrafficConfig {
         write_rate,
         writer_count,
@@ -185,7 +189,8 @@ async fn correct_read_query_must_change_from_false_to_true_during_the_event() {
     let server = start_loaded_server().await;
     let directory = tempfile::tempdir().unwrap();
     fs::set_permissions(directory.path(), Permissions::from_mode(0o755)).unwrap();
-    let (uri, marker) = (server.get_uri(), directory.path().join("marker").display().to_string());
+    let uri = server.get_uri();
+    let marker = directory.path().join("marker").display().to_string();
     let query = format!("--correct-read-query=SELECT pg_read_file('{marker}', true) IS NOT NULL");
     let run_with_event = async |event: &str| {
         let traffic = ["--writers=0", "--readers=1", "--read-size=1MB", "--warmup=0s", "--duration=50ms"];

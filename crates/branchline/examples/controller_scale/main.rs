@@ -72,13 +72,15 @@ impl Benchmark {
     async fn send_request(&self, method: Method, path: String, body: Value) -> Result<()> {
         let request = self.http.request(method, format!("{}/v1/{path}", self.leader.url));
         let response = request.bearer_auth(self.token.expose_value()).json(&body).send().await?;
-        let (status, text) = (response.status(), response.text().await?);
+        let status = response.status();
+        let text = response.text().await?;
         ensure!(status.is_success(), "{path}: {text}");
         Ok(())
     }
 
     async fn create_databases(&self, indexes: std::ops::Range<usize>, branch_count: usize) -> Result<()> {
-        let (start, database_count) = (Instant::now(), indexes.len());
+        let start = Instant::now();
+        let database_count = indexes.len();
         let cpu_seconds = [read_usage(&self.leader)?.0, read_usage(&self.etcd)?.0];
         let create_database = async |index| {
             self.send_request(Method::POST, "databases".into(), json!({ "name": format!("db{index}") })).await?;
@@ -179,7 +181,8 @@ async fn time_failover<R: Record>(
     let is_moved = |record: &R| list_nodes(record).iter().all(|node| !lost_nodes.contains(node));
     let time = wait_until(|| table.list_records(&()).iter().all(|record| is_moved(&record.value))).await?;
     let loads: Vec<_> = count_assignments().into_values().collect();
-    let (least, most) = (loads.iter().min().unwrap_or(&0), loads.iter().max().unwrap_or(&0));
+    let least = loads.iter().min().unwrap_or(&0);
+    let most = loads.iter().max().unwrap_or(&0);
     println!("lost {count} {description}: {lost_count} moved in {time:.2?}; then {least} to {most} on each node");
     Ok(())
 }

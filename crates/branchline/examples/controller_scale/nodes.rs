@@ -85,7 +85,9 @@ pub fn start_nodes(
 ) -> BTreeMap<NodeName, SimulatedNode> {
     let start_node = |number| {
         let (name, (lifetime, ended)) = (NodeName(format!("simulated-{role}-{number}")), oneshot::channel());
-        let (node_name, connect_to_etcd, secret) = (name.clone(), connect_to_etcd.clone(), secret.clone());
+        let node_name = name.clone();
+        let connect_to_etcd = connect_to_etcd.clone();
+        let secret = secret.clone();
         let run_node = async move {
             tokio::select! {
                 result = serve_node(node_name, role, connect_to_etcd()?, secret) => result,
@@ -105,7 +107,9 @@ pub async fn report_statuses(metadata: Metadata) -> Result<()> {
     let mut changes = computes.subscribe_changes();
     while let Some(change) = changes.recv().await {
         let (Change::Put(compute) | Change::Delete(compute)) = &change;
-        let (address, postgres_version, started_at) = (String::new(), String::new(), Timestamp::now());
+        let address = String::new();
+        let postgres_version = String::new();
+        let started_at = Timestamp::now();
         let status = ComputeStatusRecord {
             branch: compute.branch,
             id: compute.primary.id,

@@ -93,8 +93,8 @@ pub struct AuditArguments {
 
 impl AuditArguments {
     pub async fn run_command(self, session: &Session) -> Result<()> {
-        let (client, query) =
-            (session.location.create_api_client()?, AuditQuery { since: self.since, limit: self.limit });
+        let client = session.location.create_api_client()?;
+        let query = AuditQuery { since: self.since, limit: self.limit };
         let entries: Vec<AuditEntry> =
             client.send_request(Method::GET, &["audit"], |request| request.query(&query)).await?;
         if entries.len() == self.limit {

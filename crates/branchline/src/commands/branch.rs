@@ -98,7 +98,8 @@ fn parse_qualified_branch(text: &str) -> Result<BranchName> {
 
 impl BranchCommand {
     pub async fn run_command(self, session: &Session) -> Result<()> {
-        let (client, output) = (session.location.create_api_client()?, session.output);
+        let client = session.location.create_api_client()?;
+        let output = session.output;
         let apply_action = async |branch: BranchName, action: &str| {
             output.print_result(&client.run_action(&branch.build_path(&[action])).await?, format_branch)
         };
@@ -138,7 +139,8 @@ impl BranchCommand {
             Self::Protect { branch } => apply_action(branch, "protect").await,
             Self::Unprotect { branch } => apply_action(branch, "unprotect").await,
             Self::Recover { branch, accept_data_loss } => {
-                let (path, request) = (branch.build_path(&["recover"]), RecoverBranch { accept_data_loss });
+                let path = branch.build_path(&["recover"]);
+                let request = RecoverBranch { accept_data_loss };
                 output.print_result(&client.send_body(Method::POST, &path, &request).await?, format_branch)
             }
         }

@@ -132,7 +132,8 @@ impl UpArguments {
 
 pub fn install_runtime(session: &Session) -> Result<()> {
     let spinner = start_spinner("Installing PostgreSQL, etcd and MinIO");
-    let (postgres, services) = (install_postgres()?, install_services()?);
+    let postgres = install_postgres()?;
+    let services = install_services()?;
     drop(spinner);
     let paths =
         BTreeMap::from([("postgres", postgres.get_prefix()), ("etcd", &services.etcd), ("minio", &services.minio)]);

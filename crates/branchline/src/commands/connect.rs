@@ -100,7 +100,8 @@ pub fn set_connection_variables(command: &mut Command, uri: &str) -> Result<()> 
         .collect::<Result<_, _>>()
         .map_err(|error| Error::invalid_input(format!("malformed connection URI: {error}")))?;
     let join_values = |get_value: fn(&Url) -> String| urls.iter().map(get_value).collect::<Vec<_>>().join(",");
-    let (url, decode) = (&urls[0], |text| percent_decode_str(text).decode_utf8_lossy().into_owned());
+    let url = &urls[0];
+    let decode = |text| percent_decode_str(text).decode_utf8_lossy().into_owned();
     // These would take precedence over the host.
     command.env_remove("PGSERVICE").env_remove("PGHOSTADDR").envs([
         ("PGHOST", join_values(|url| url.host_str().unwrap_or_default().trim_matches(['[', ']']).to_owned())),

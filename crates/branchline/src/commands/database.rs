@@ -104,7 +104,8 @@ impl CreateArguments {
 
 impl DatabaseCommand {
     pub async fn run_command(self, session: &Session) -> Result<()> {
-        let (client, output) = (session.location.create_api_client()?, session.output);
+        let client = session.location.create_api_client()?;
+        let output = session.output;
         match self {
             Self::Create(arguments) => {
                 let request = arguments.build_request();
@@ -145,7 +146,8 @@ impl DatabaseCommand {
                 })
             }
             Self::Undelete { name, new_name } => {
-                let (path, request) = (["databases", &name, "undelete"], UndeleteDatabase { name: new_name });
+                let path = ["databases", &name, "undelete"];
+                let request = UndeleteDatabase { name: new_name };
                 output.print_result(&client.send_body(Method::POST, &path, &request).await?, format_database)
             }
             Self::RotatePassword { name } => {

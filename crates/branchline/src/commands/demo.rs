@@ -80,7 +80,8 @@ struct Demo {
 
 impl DemoArguments {
     pub async fn run_command(self, session: &Session) -> Result<()> {
-        let (output, start_time) = (session.output, Instant::now());
+        let output = session.output;
+        let start_time = Instant::now();
         let directory = tempfile::Builder::new().prefix("branchline-demo-").tempdir()?;
         let program = std::env::current_exe()?;
         let destroy_arguments = ["cluster", "down", "--destroy", "--cluster-dir"].map(OsStr::new);
@@ -92,7 +93,8 @@ impl DemoArguments {
         let report_step = |step: &str| spinner.set_message(step.to_owned());
         let cluster = LocalCluster::start_cluster(directory.path(), &ClusterOptions::default(), &report_step).await?;
         drop(spinner);
-        let (node_count, seconds) = (cluster.list_node_statuses().len(), start_time.elapsed().as_secs_f64());
+        let node_count = cluster.list_node_statuses().len();
+        let seconds = start_time.elapsed().as_secs_f64();
         output.print_note(&format!("   Started {node_count} processes in {seconds:.1} s, with S3 latency added."));
 
         let demo = Demo::create_database(output, &cluster, self.build_traffic_config()).await?;
@@ -129,12 +131,14 @@ impl Demo {
                 .await?;
         let fetch_uri =
             async |endpoint| client.get_resource::<Uri>(&["databases", DATABASE, "endpoints", endpoint, "uri"]).await;
-        let (write_uri, read_uri) = (fetch_uri("writes").await?.uri, fetch_uri("reads").await?.uri);
+        let write_uri = fetch_uri("writes").await?.uri;
+        let read_uri = fetch_uri("reads").await?.uri;
         Ok(Self { output, client, write_uri, read_uri, traffic })
     }
 
     async fn load_database(&self, size_bytes: u64) -> Result<()> {
-        let (progress, start_time) = (start_progress_bar("Loading orders", PROGRESS_STEPS), Instant::now());
+        let progress = start_progress_bar("Loading orders", PROGRESS_STEPS);
+        let start_time = Instant::now();
         load_orders(&self.write_uri, size_bytes, move |fraction| {
             progress.set_position((fraction * PROGRESS_STEPS as f64) as u64)
         })
@@ -174,7 +178,8 @@ impl Demo {
             endpoints: vec!["reads".to_owned()],
             ..Default::default()
         };
-        let (path, started_at) = (["databases", DATABASE, "branches", "main", "restore"], Timestamp::now());
+        let path = ["databases", DATABASE, "branches", "main", "restore"];
+        let started_at = Timestamp::now();
         let _: Branch =
             show_spinner("Restoring".to_owned(), self.client.send_body(Method::POST, &path, &request)).await?;
         let event = started_at..Timestamp::now();
@@ -187,8 +192,8 @@ impl Demo {
         }
         let seconds_to_full_speed =
             history.measure_time_to_full_speed(baseline.clone(), event).map(|time| time.as_secs_f64());
-        let (writes_before, reads_before) =
-            (history.summarize_writes(baseline.clone()), history.summarize_reads(baseline));
+        let writes_before = history.summarize_writes(baseline.clone());
+        let reads_before = history.summarize_reads(baseline);
         self.print_detail(&format!(
             "Before the mistake: {}, and {:.0} reads/s.",
             format_writes(&writes_before),
@@ -229,7 +234,8 @@ impl Demo {
         let control = watch_traffic(&traffic, WINDOW_DURATION).await;
 
         self.print_detail(&format!("$ branchline swap {DATABASE}/{RESTORED_BRANCH}"));
-        let (path, request) = (["databases", DATABASE, "branches", RESTORED_BRANCH, "swap"], SwapCompute::default());
+        let path = ["databases", DATABASE, "branches", RESTORED_BRANCH, "swap"];
+        let request = SwapCompute::default();
         let _: Branch =
             show_spinner("Swapping".to_owned(), self.client.send_body(Method::POST, &path, &request)).await?;
         let recovery = watch_traffic(&traffic, WINDOW_DURATION).await;
@@ -279,7 +285,8 @@ impl Demo {
 /// Shows the traffic's progress for `duration`, and returns that period.
 async fn watch_traffic(traffic: &Traffic, duration: Duration) -> std::ops::Range<Timestamp> {
     const STEP_COUNT: u32 = 30;
-    let (progress, started_at) = (start_progress_bar("", STEP_COUNT.into()), Timestamp::now());
+    let progress = start_progress_bar("", STEP_COUNT.into());
+    let started_at = Timestamp::now();
     for _ in 0..STEP_COUNT {
         let counters = traffic.get_counters();
         progress.set_message(format!("{} commits, {} reads", counters.commit_count, counters.read_count));

@@ -159,7 +159,8 @@ impl CreateArguments {
 
     fn write_files(&self) -> Result<CreatedDeployment> {
         let shared_directory = self.directory.join("shared");
-        let (config_file, token_file) = (shared_directory.join("branchline.toml"), shared_directory.join("api-token"));
+        let config_file = shared_directory.join("branchline.toml");
+        let token_file = shared_directory.join("api-token");
         if config_file.exists() {
             return Err(Error::refused(format!(
                 "{} already exists; add a host with `branchline certificates create`, or choose another directory",

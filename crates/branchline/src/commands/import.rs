@@ -54,7 +54,8 @@ pub enum ImportCommand {
 
 impl ImportCommand {
     pub async fn run_command(self, session: &Session) -> Result<()> {
-        let (client, output) = (session.location.create_api_client()?, session.output);
+        let client = session.location.create_api_client()?;
+        let output = session.output;
         match self {
             Self::Import { database, from, access_rules, cutover } => {
                 let access_rules = access_rules.as_deref().map(read_rules_file).transpose()?;

@@ -49,7 +49,8 @@ impl RestoreArguments {
             force,
         };
         let origin = format!("{} {}", self.branch, format_target(request.target));
-        let (path, start_time) = (self.branch.build_path(&["restore"]), Instant::now());
+        let path = self.branch.build_path(&["restore"]);
+        let start_time = Instant::now();
         let branch: Branch =
             show_spinner(format!("Restoring {origin}"), client.send_body(Method::POST, &path, &request)).await?;
         let left_behind = describe_diverged_commits(&client, &branch.database, &branch.left_behind).await;

@@ -66,7 +66,8 @@ impl SwapArguments {
             never = show_swap_progress(&client, name) => match never {},
         };
         session.output.print_result(&branch, |branch| {
-            let (seconds, summary) = (start_time.elapsed().as_secs_f64(), branch.swap.as_ref().map(format_summary));
+            let seconds = start_time.elapsed().as_secs_f64();
+            let summary = branch.swap.as_ref().map(format_summary);
             format!(
                 "Swapped the server of {name} in {seconds:.2} s.{}\n\n{}",
                 summary.unwrap_or_default(),
@@ -76,12 +77,14 @@ impl SwapArguments {
     }
 
     async fn swap_all_servers(&self, session: &Session, client: &ApiClient, request: &SwapCompute) -> Result<()> {
-        let (started_before, start_time) = (self.started_before.unwrap_or_else(Timestamp::now), Instant::now());
+        let started_before = self.started_before.unwrap_or_else(Timestamp::now);
+        let start_time = Instant::now();
         let names = list_running_branches(client, started_before).await?;
         let resume_hint = format!("To resume, repeat the command with --started-before {started_before}");
         session.output.print_note(&format!("Swapping {} servers. {resume_hint}", names.len()));
         let progress = start_progress_bar("", names.len() as u64);
-        let (swapped_branches, first_error) = (RefCell::new(Vec::new()), RefCell::new(None::<Error>));
+        let swapped_branches = RefCell::new(Vec::new());
+        let first_error = RefCell::new(None::<Error>);
         // After a failure no further swap begins, and those in progress finish.
         let swap_unless_failed = async |name: &BranchName| {
             if first_error.borrow().is_none() {
@@ -162,7 +165,8 @@ fn format_summary(summary: &SwapSummary) -> String {
             "\nIt restarted as after a crash, which ends open transactions and empties unlogged tables: {reason}"
         );
     }
-    let (connection_count, pause_millis) = (summary.connection_count, summary.pause_micros as f64 / 1000.0);
+    let connection_count = summary.connection_count;
+    let pause_millis = summary.pause_micros as f64 / 1000.0;
     let ended = summary.ended_connections.iter().map(|connection| format!("\nEnded the connection of {connection}"));
     let losses: String = ended.collect();
     format!(" The switch held {connection_count} connections for {pause_millis:.1} ms.{losses}")

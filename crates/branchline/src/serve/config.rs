@@ -83,7 +83,8 @@ impl ConfigFile {
                 "cluster_secret needs at least {MIN_CLUSTER_SECRET_LENGTH} characters"
             )));
         }
-        let (etcd, object_store) = (take_entry(&mut table, "etcd")?, take_entry(&mut table, "object_store")?);
+        let etcd = take_entry(&mut table, "etcd")?;
+        let object_store = take_entry(&mut table, "object_store")?;
         let tls = table.remove("tls").map(|files| NodeTls::load_files(&parse_value(files)?)).transpose();
         let tls = tls.add_context(|| "tls")?;
         let config = Self { cluster_secret, etcd, object_store, tls, sections: parse_value(table.into())? };

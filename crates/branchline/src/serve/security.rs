@@ -19,7 +19,8 @@ fn find_exposed_url(urls: &[String]) -> Option<&String> {
 
 /// Refuses missing credentials, and URLs that would send them or data over a network in plaintext.
 pub fn check_services(config: &ConfigFile) -> Result<()> {
-    let (etcd, objects) = (&config.etcd, &config.object_store);
+    let etcd = &config.etcd;
+    let objects = &config.object_store;
     for (key, value) in [
         ("etcd.user", Some(etcd.user.as_str())),
         ("etcd.password", Some(etcd.password.expose_value())),

@@ -110,8 +110,8 @@ async fn branch_login_ends_with_its_token_and_is_not_inherited() {
         bot.run_json(&format!("branch create {branch}")).await;
         get_text(&bot.run_json(&format!("uri {branch}")).await["uri"])
     };
-    let (running_uri, deleted_uri) =
-        (create_login(&bot, "shop/running").await, create_login(&bot, "shop/deleted").await);
+    let running_uri = create_login(&bot, "shop/running").await;
+    let deleted_uri = create_login(&bot, "shop/deleted").await;
     // Returns the URI with which the login of `uri` bypasses the gateway.
     let build_direct_uri = async |uri: &str, branch: &str| {
         cluster.run_sql(branch, "SELECT").await;

@@ -79,8 +79,8 @@ async fn stale_route_starts_no_transaction() {
     let endpoints = cluster.open_metadata().list_records::<EndpointRecord>(&()).await.unwrap();
     let version = endpoints.iter().find(|endpoint| endpoint.name == "reads").unwrap().version;
     let route = ["endpoint=reads", &format!("route_version={version}")];
-    let (idle, busy) =
-        (connect_with_route(&cluster, &route).await.unwrap(), connect_with_route(&cluster, &route).await.unwrap());
+    let idle = connect_with_route(&cluster, &route).await.unwrap();
+    let busy = connect_with_route(&cluster, &route).await.unwrap();
     idle.batch_execute("SELECT 1").await.unwrap();
     busy.batch_execute("BEGIN").await.unwrap();
     cluster.run_json(&["branch", "create", "shop/other"]).await;
@@ -131,7 +131,9 @@ async fn fast_path_call_obeys_the_route() {
     let cluster = start_with_table().await;
     let oids = "SELECT 'pg_sequence_last_value'::regproc::oid, 'nextval'::regproc::oid, 'orders_id_seq'::regclass::oid";
     let row = cluster.connect_to_branch("shop").await.query_one(oids, &[]).await.unwrap();
-    let (read_value, advance_value, sequence) = (row.get(0), row.get(1), row.get(2));
+    let read_value = row.get(0);
+    let advance_value = row.get(1);
+    let sequence = row.get(2);
     let mut socket = open_socket_with_route(&cluster, &["endpoint=reads", "route_version=1", "read_only=on"]).await;
     assert_eq!(call_function(&mut socket, read_value, sequence).await, None);
     assert_eq!(call_function(&mut socket, advance_value, sequence).await.as_deref(), Some("25006"));

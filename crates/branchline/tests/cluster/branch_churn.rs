@@ -41,7 +41,8 @@ async fn erase_caches(cluster: &TestCluster) {
 
 /// Runs `gc` until a horizon has passed the current time.
 async fn expire_history(cluster: &TestCluster) {
-    let (now, metadata) = (Timestamp::now(), cluster.open_metadata());
+    let now = Timestamp::now();
+    let metadata = cluster.open_metadata();
     let has_passed = async || {
         // A horizon advances only with its log.
         cluster.run_sql("shop", "SELECT pg_current_xact_id()").await;
@@ -152,8 +153,8 @@ async fn check_churn(is_long: bool) {
     assert_eq!(records.len(), 1);
     let expected_prefixes = BTreeSet::from([records[0].id.get_object_prefix()]);
     wait_until("only main has objects", async || cluster.list_stored_branches().await == expected_prefixes).await;
-    let (storage_bytes, logical_bytes) =
-        (get_size(&cluster, "storage_bytes").await, get_size(&cluster, "logical_bytes").await);
+    let storage_bytes = get_size(&cluster, "storage_bytes").await;
+    let logical_bytes = get_size(&cluster, "logical_bytes").await;
     println!(
         "storage_bytes={storage_bytes} logical_bytes={logical_bytes} objects={}",
         cluster.list_objects().await.len()
@@ -188,8 +189,8 @@ async fn target_at_the_retention_edge_is_refused_or_stays_readable() {
         let mut margin = Duration::ZERO;
         while accepted.len() < 8 {
             let oldest = get_text(&cluster.run_json(&["database", "list"]).await[0]["oldest_restorable_time"]);
-            let (name, target) =
-                (format!("shop/edge-{}", accepted.len()), oldest.parse::<Timestamp>().unwrap() + margin);
+            let name = format!("shop/edge-{}", accepted.len());
+            let target = oldest.parse::<Timestamp>().unwrap() + margin;
             if target > first_time {
                 match cluster.run_command(&["branch", "create", &name, "--at", &target.to_string()]).await.exit_code {
                     Some(0) => {

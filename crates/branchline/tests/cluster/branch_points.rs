@@ -46,7 +46,8 @@ async fn databases_are_whole_before_a_drop_commits_and_absent_before_a_creation_
     let expected = cluster.run_sql("shop", CHECK_ORDERS).await;
     let client = cluster.connect_to_branch("shop").await;
     for strategy in ["wal_log", "file_copy"] {
-        let (creation_branch, drop_branch) = (format!("shop/create-{strategy}"), format!("shop/drop-{strategy}"));
+        let creation_branch = format!("shop/create-{strategy}");
+        let drop_branch = format!("shop/drop-{strategy}");
         let create = format!("CREATE DATABASE copy TEMPLATE postgres STRATEGY {strategy}");
         branch_before_commit(&cluster, &client, &create, &creation_branch).await;
         let check_copy = format!("\\c copy\n{CHECK_ORDERS}");
@@ -73,7 +74,8 @@ async fn uncommitted_rewrites_and_locks_leave_the_table_whole() {
         SAVEPOINT undone; UPDATE orders SET note = 'undone'; ROLLBACK TO undone; COMMIT",
     ];
     for (index, step) in steps.into_iter().enumerate() {
-        let (expected, branch) = (cluster.run_sql("shop", CHECK_ORDERS).await, format!("shop/step-{index}"));
+        let expected = cluster.run_sql("shop", CHECK_ORDERS).await;
+        let branch = format!("shop/step-{index}");
         branch_before_commit(&cluster, &client, step, &branch).await;
         assert_eq!(cluster.run_sql(&branch, CHECK_ORDERS).await, expected, "{step}");
     }

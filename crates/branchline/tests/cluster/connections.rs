@@ -105,7 +105,8 @@ async fn committed_sequence_value_is_not_issued_again_after_a_crash() {
 async fn requests_pipelined_behind_a_long_transaction_run_once_on_the_new_branch() {
     let (cluster, uri) = start_with_copy("CREATE TABLE items (id int)").await;
     cluster.run_sql("shop/copy", "CREATE TABLE only_on_copy AS SELECT 'found' AS name").await;
-    let (client, locker) = (connect_to_uri(&uri).await.unwrap(), cluster.connect_to_branch("shop").await);
+    let client = connect_to_uri(&uri).await.unwrap();
+    let locker = cluster.connect_to_branch("shop").await;
     locker.batch_execute("BEGIN; LOCK items").await.unwrap();
     let change_route = async {
         let is_waiting = "SELECT count(*) FROM pg_locks WHERE NOT granted";
@@ -251,7 +252,8 @@ async fn parallel_dump_and_restore_copy_a_database() {
     cluster.run_sql("shop", "SELECT lo_from_bytea(0, repeat('x', 300000)::bytea)").await;
     cluster.create_database("copy", &[]).await;
     let history = traffic.stop().await;
-    let (source, destination) = (cluster.get_endpoint_uri("shop", "reads").await, cluster.get_uri("copy").await);
+    let source = cluster.get_endpoint_uri("shop", "reads").await;
+    let destination = cluster.get_uri("copy").await;
     let directory = tempfile::tempdir().unwrap();
     let path = directory.path().to_str().unwrap();
     run_client_program("pg_dump", &["--format=directory", "--jobs=3", "--no-sync", "--file", path, &source]).await;
@@ -264,7 +266,8 @@ async fn parallel_dump_and_restore_copy_a_database() {
 async fn base_backup_under_load_starts_on_stock_postgres() {
     let cluster = TestCluster::start().await;
     let traffic = start_orders(&cluster, "shop", &["--cache-size", "32MB"]).await;
-    let (uri, stock) = (cluster.get_uri("shop").await, StockServer::create(install_postgres().unwrap()).unwrap());
+    let uri = cluster.get_uri("shop").await;
+    let stock = StockServer::create(install_postgres().unwrap()).unwrap();
     let data_directory = stock.get_data_directory();
     let path = data_directory.to_str().unwrap();
     run_client_program("pg_basebackup", &["--checkpoint=fast", "--no-sync", "--pgdata", path, "--dbname", &uri]).await;

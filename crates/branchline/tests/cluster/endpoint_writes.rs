@@ -64,7 +64,8 @@ async fn no_id_is_issued_twice_while_transactions_finish_and_the_controller_rest
     };
     let has_moved = Cell::new(false);
     let run_writer = async |_| {
-        let (client, mut ids) = (connect_to_writes(&cluster).await, Vec::new());
+        let client = connect_to_writes(&cluster).await;
+        let mut ids = Vec::new();
         while !has_moved.get() {
             ids.extend(insert_rows(&client, 1).await);
         }

@@ -85,7 +85,8 @@ fn mount_disk(data_directory: &Path, image_path: &Path) -> CleanupGuard {
 #[ignore = "needs root and a loop device; .ci/run runs it"]
 async fn server_leaves_a_host_whose_disk_has_stopped() {
     let cluster = TestCluster::start().await;
-    let (node, other_node) = ("compute-agent-1", "compute-agent-2");
+    let node = "compute-agent-1";
+    let other_node = "compute-agent-2";
     let data_directory = cluster.get_node(node).data_directory;
     cluster.kill_nodes(&[node, other_node]).await;
     let _mount = mount_disk(&data_directory, &cluster.get_directory().join("disk.img"));

@@ -128,7 +128,8 @@ async fn files_that_change_during_the_copy_end_as_on_the_source() {
     // The changes repeat until this is dropped, also by a panic.
     let copy_in_progress = Arc::new(());
     let start_changes = |script: &'static &str| {
-        let (source, copy_in_progress) = (source.clone(), Arc::downgrade(&copy_in_progress));
+        let source = source.clone();
+        let copy_in_progress = Arc::downgrade(&copy_in_progress);
         tokio::task::spawn_blocking(move || {
             loop {
                 source.run_sql(script).unwrap();

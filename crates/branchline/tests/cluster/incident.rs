@@ -191,7 +191,8 @@ async fn each_ending_repairs_a_partitioned_table_with_foreign_keys_in_consecutiv
     for moves_writes in [false, true, false] {
         for [mistake, action, repair_heading] in [DROP, UPDATE] {
             writer.batch_execute("INSERT INTO orders (customer, total) VALUES (1, 7)").await.unwrap();
-            let (expected, row_count) = (describe_orders(&writer).await, count_rows(&writer, "orders").await);
+            let expected = describe_orders(&writer).await;
+            let row_count = count_rows(&writer, "orders").await;
             writer.batch_execute(mistake).await.unwrap();
             let xid = restore_reads(&cluster, action, row_count).await;
             assert_eq!(describe_orders(&reader).await, expected);

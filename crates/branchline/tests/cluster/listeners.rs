@@ -47,7 +47,8 @@ async fn malformed_and_oversized_requests_are_refused_with_a_reason() {
     cluster.create_database("shop", &[]).await;
     let secret: Secret = cluster.read_config_section("cluster_secret");
     for node in list_node_records(&cluster).await {
-        let (control, data) = (&node.control_address, &node.data_address);
+        let control = &node.control_address;
+        let data = &node.data_address;
         assert_response(control, b"\xff\xff\xff\xff\r\n\r\n", "400 Bad Request").await;
         let long_header = format!("GET /metrics HTTP/1.1\r\nx: {}\r\n\r\n", "x".repeat(1 << 17));
         assert_response(control, long_header.as_bytes(), "431 Request Header Fields Too Large").await;
@@ -70,7 +71,8 @@ async fn malformed_and_oversized_requests_are_refused_with_a_reason() {
             }
             NodeRole::Controller => {
                 let body = "x".repeat((2 << 20) + 1);
-                let (token, length) = (cluster.read_api_token(), body.len());
+                let token = cluster.read_api_token();
+                let length = body.len();
                 let headers = format!("authorization: Bearer {token}\r\nconnection: close\r\ncontent-length: {length}");
                 let request = format!("POST /v1/databases HTTP/1.1\r\n{headers}\r\n\r\n{body}");
                 assert_response(control, request.as_bytes(), "length limit exceeded").await;

@@ -19,7 +19,8 @@ fn start_remote_server() -> StockServer {
 async fn outbound_connections_need_an_endpoint_or_an_administrators_option() {
     let cluster = TestCluster::start().await;
     let remote = start_remote_server();
-    let (uri, port) = (remote.get_uri(), remote.get_port());
+    let uri = remote.get_uri();
+    let port = remote.get_port();
     let password = uri.split([':', '@']).nth(2).unwrap();
     cluster.create_database("shop", &[]).await;
     let schema = format!(
@@ -121,7 +122,8 @@ async fn subscription_runs_only_on_the_writes_branch_and_never_skips_changes() {
 async fn open_outbound_connections_end_when_the_endpoint_leaves() {
     let cluster = TestCluster::start().await;
     let remote = start_remote_server();
-    let (uri, port) = (remote.get_uri(), remote.get_port());
+    let uri = remote.get_uri();
+    let port = remote.get_port();
     let password = uri.split([':', '@']).nth(2).unwrap();
     cluster.create_database("shop", &[]).await;
     let schema = format!(

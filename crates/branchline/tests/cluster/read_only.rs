@@ -130,7 +130,8 @@ async fn read_only_endpoint_matches_a_hot_standby() {
         if INCOMPARABLE_FUNCTIONS.contains(&name) {
             continue;
         }
-        let (expected, actual) = (run_statement(&oracle, sql).await, run_statement(&client, sql).await);
+        let expected = run_statement(&oracle, sql).await;
+        let actual = run_statement(&client, sql).await;
         let is_refused = actual == Err("25006".into());
         // A standby changes its own statistics and slots, which leaves the primary's unchanged too.
         let changes_server_state = name.starts_with("pg_stat_reset") || name.ends_with("_replication_slot");

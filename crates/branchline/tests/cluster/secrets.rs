@@ -76,7 +76,8 @@ async fn secrets_stay_out_of_logs_and_process_arguments() {
 async fn server_has_no_node_secret_and_no_access_to_other_servers() {
     let cluster = TestCluster::start_with_arguments(&["--tls", "--compute-agents=1"]).await;
     tokio::join!(cluster.create_database("shop", &[]), cluster.create_database("payroll", &[]));
-    let (client, secrets) = (cluster.connect_to_branch("shop").await, list_node_secrets(&cluster));
+    let client = cluster.connect_to_branch("shop").await;
+    let secrets = list_node_secrets(&cluster);
     let read_file = async |path: &str| {
         let row = client.query_one("SELECT pg_read_binary_file($1)", &[&path]).await;
         row.map(|row| row.get::<_, Vec<u8>>(0))
@@ -118,7 +119,8 @@ async fn server_has_no_node_secret_and_no_access_to_other_servers() {
         let statuses = cluster.open_metadata().list_records::<ComputeStatusRecord>(&()).await.unwrap();
         let is_own = |state: &ComputeState| matches!(state, ComputeState::Running { pid, .. } if *pid == own_pid);
         let compute = statuses.iter().find(|status| is_own(&status.state)).unwrap().id;
-        let (rpc, address) = (cluster.open_rpc_client(), agent.url.trim_start_matches("https://"));
+        let rpc = cluster.open_rpc_client();
+        let address = agent.url.trim_start_matches("https://");
         assert_eq!(rpc.send_call(address, &ProbePrimary { compute }, TIMEOUT).await, Ok(false));
     }
 }
@@ -146,7 +148,8 @@ async fn names_and_settings_stay_text() {
             }
             let request = http.post(format!("{}/v1/{path}", cluster.get_node("controller-1").url)).json(&body);
             let response = request.bearer_auth(cluster.read_api_token()).send().await.unwrap();
-            let (status, text) = (response.status(), response.text().await.unwrap());
+            let status = response.status();
+            let text = response.text().await.unwrap();
             assert!(status == 400 && text.contains("name"), "{path} {body}: {status} {text}");
         }
     }

@@ -64,7 +64,8 @@ async fn wait_for_primary_pid(cluster: &TestCluster, pid: Option<u32>) {
 /// Compares a restore with a test branch, which reads only from the page servers. Returns the restore's host, and the
 /// percentage of the compared pages that it read locally.
 async fn compare_restore(cluster: &TestCluster, name: &str, time: &str) -> (String, u64) {
-    let (restored, expected) = (format!("shop/{name}"), format!("shop/{name}-expected"));
+    let restored = format!("shop/{name}");
+    let expected = format!("shop/{name}-expected");
     let restore = cluster.run_json(&["restore", "shop", "--at", time, "--name", name, "--max-warming-wait=60s"]).await;
     cluster.run_sql(&restored, "SET branchline.run_task = evict_pages").await;
     let earlier_count = count_local_reads(cluster).await;

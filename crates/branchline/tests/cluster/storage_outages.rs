@@ -25,7 +25,8 @@ fn signal_role(cluster: &TestCluster, role: Role, signal: Signal) {
 #[tokio::test]
 async fn server_keeps_its_connections_while_no_host_reaches_storage() {
     let cluster = start_with_items().await;
-    let (client, metadata) = (cluster.connect_to_branch("shop").await, cluster.open_metadata());
+    let client = cluster.connect_to_branch("shop").await;
+    let metadata = cluster.open_metadata();
     let get_fault = async || metadata.list_records::<ComputeStatusRecord>(&()).await.unwrap()[0].storage_fault.clone();
     let count_comparisons = || {
         let log = std::fs::read_to_string(cluster.get_node("controller-1").log_file).unwrap();

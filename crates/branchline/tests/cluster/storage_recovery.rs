@@ -88,10 +88,12 @@ async fn not_found_answers_for_longer_than_the_retention_lose_nothing() {
     let cold_table = "CREATE TABLE cold AS SELECT id, repeat('x', 500) FROM generate_series(1, 60000) AS id";
     cluster.run_sql("shop", &format!("CREATE TABLE items (id int); {cold_table}")).await;
     cluster.run_json(&["gc", "shop"]).await;
-    let (writer, reader) = (cluster.connect_to_branch("shop").await, cluster.connect_to_branch("shop").await);
+    let writer = cluster.connect_to_branch("shop").await;
+    let reader = cluster.connect_to_branch("shop").await;
     writer.batch_execute(INSERT).await.unwrap();
 
-    let (bucket_directory, saved_directory) = (find_bucket_directory(&cluster), cluster.get_directory().join("bucket"));
+    let bucket_directory = find_bucket_directory(&cluster);
+    let saved_directory = cluster.get_directory().join("bucket");
     // A dangling link takes the bucket's path, because an upload in progress would create a missing directory again.
     std::os::unix::fs::symlink(cluster.get_directory().join("absent"), &saved_directory).unwrap();
     let exchange_paths =

@@ -40,8 +40,9 @@ impl Writers {
         let mut writers = Self { tasks: JoinSet::new(), commit_count: Arc::default(), is_stopping: Arc::default() };
         let uri = cluster.get_endpoint_uri("shop", "writes").await;
         for writer in 0..WRITER_COUNT {
-            let (uri, commit_count, is_stopping) =
-                (uri.clone(), writers.commit_count.clone(), writers.is_stopping.clone());
+            let uri = uri.clone();
+            let commit_count = writers.commit_count.clone();
+            let is_stopping = writers.is_stopping.clone();
             writers.tasks.spawn(async move {
                 let mut acknowledged = Vec::new();
                 let mut number = 0i64;
@@ -150,8 +151,8 @@ async fn standby_that_fetches_during_replay_has_the_primarys_pages() {
         .run_sql("shop", "CREATE EXTENSION pageinspect; ALTER SYSTEM SET autovacuum = off; SELECT pg_reload_conf()")
         .await;
     let mut writers = Writers::start(&cluster, false).await;
-    let (blocker, primary_uri) =
-        (cluster.connect_to_branch("shop").await, cluster.get_compute("shop").await.unwrap().direct_uri);
+    let blocker = cluster.connect_to_branch("shop").await;
+    let primary_uri = cluster.get_compute("shop").await.unwrap().direct_uri;
     blocker.batch_execute("BEGIN; SELECT pg_current_xact_id()").await.unwrap();
     let compare_pages = async {
         for _ in 0..10 {
@@ -161,8 +162,8 @@ async fn standby_that_fetches_during_replay_has_the_primarys_pages() {
             let _ = tokio::join!(scan, writers.wait_for_commits());
         }
         writers.stop_and_verify(&cluster).await;
-        let (primary, standby) =
-            (connect_to_uri(&primary_uri).await.unwrap(), connect_to_standby(&cluster, &primary_uri).await);
+        let primary = connect_to_uri(&primary_uri).await.unwrap();
+        let standby = connect_to_standby(&cluster, &primary_uri).await;
         // This commit follows every change of the compared pages, including the pruning by the reads above.
         primary.batch_execute("CREATE TABLE items AS SELECT 1").await.unwrap();
         wait_until("the standby has replayed it", async || standby.batch_execute("TABLE items").await.is_ok()).await;
@@ -182,8 +183,8 @@ async fn standby_that_fetches_during_replay_has_the_primarys_pages() {
 async fn replacement_follows_a_bulk_update() {
     let cluster = TestCluster::start().await;
     create_accounts(&cluster, "16MB").await;
-    let (client, primary_uri) =
-        (cluster.connect_to_branch("shop").await, cluster.get_compute("shop").await.unwrap().direct_uri);
+    let client = cluster.connect_to_branch("shop").await;
+    let primary_uri = cluster.get_compute("shop").await.unwrap().direct_uri;
     client.batch_execute("BEGIN; SELECT pg_current_xact_id()").await.unwrap();
     let update_during_swap = async {
         connect_to_standby(&cluster, &primary_uri).await;
@@ -201,8 +202,8 @@ async fn replacement_that_falls_behind_restarts_at_the_head_of_the_log() {
     let cluster = TestCluster::start().await;
     create_accounts(&cluster, "64MB").await;
     let writers = Writers::start(&cluster, false).await;
-    let (blocker, primary_uri) =
-        (cluster.connect_to_branch("shop").await, cluster.get_compute("shop").await.unwrap().direct_uri);
+    let blocker = cluster.connect_to_branch("shop").await;
+    let primary_uri = cluster.get_compute("shop").await.unwrap().direct_uri;
     blocker.batch_execute("BEGIN; SELECT pg_current_xact_id()").await.unwrap();
     let pause_replay = async {
         let standby = connect_to_standby(&cluster, &primary_uri).await;
@@ -281,7 +282,8 @@ async fn open_transaction_blocks_a_swap_unless_forced() {
     cluster.create_database("shop", &[]).await;
     cluster.run_sql("shop", "CREATE TABLE items (id int)").await;
     let blocker_uri = cluster.get_uri("shop").await + "&application_name=report";
-    let (blocker, other) = (connect_to_uri(&blocker_uri).await.unwrap(), cluster.connect_to_branch("shop").await);
+    let blocker = connect_to_uri(&blocker_uri).await.unwrap();
+    let other = cluster.connect_to_branch("shop").await;
     blocker.batch_execute("BEGIN; INSERT INTO items VALUES (1)").await.unwrap();
     let pid = cluster.get_compute("shop").await.unwrap().pid;
 

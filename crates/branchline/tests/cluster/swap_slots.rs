@@ -24,7 +24,8 @@ async fn lagging_slot_returns_each_change_once_after_two_swaps() {
         SELECT pg_create_physical_replication_slot('archive', true), pg_create_physical_replication_slot('unused');
         SELECT pg_create_logical_replication_slot('changes', 'test_decoding')";
     cluster.run_sql("shop", setup).await;
-    let (client, other) = (cluster.connect_to_branch("shop").await, cluster.connect_to_branch("shop").await);
+    let client = cluster.connect_to_branch("shop").await;
+    let other = cluster.connect_to_branch("shop").await;
     // The slot then restarts where a transaction is running, so it depends on a saved snapshot.
     other.batch_execute("BEGIN; INSERT INTO filler VALUES ('')").await.unwrap();
     client.batch_execute("CHECKPOINT").await.unwrap();
@@ -71,7 +72,8 @@ async fn subscriptions_continue_in_both_directions() {
     stock.run_sql(&create_subscription(cluster.get_uri("shop").await)).unwrap();
     cluster.run_sql("shop", &create_subscription(stock.get_uri())).await;
 
-    let (client, mut row_count) = (cluster.connect_to_branch("shop").await, 0);
+    let client = cluster.connect_to_branch("shop").await;
+    let mut row_count = 0;
     for _ in 0..2 {
         let insert_rows = async {
             loop {

@@ -72,7 +72,8 @@ async fn cluster_with_tls_serves_and_recovers_and_loads_renewed_certificates() {
 async fn nodes_require_a_certificate_of_their_authority_and_the_secret() {
     let cluster = TestCluster::start_with_arguments(&["--tls"]).await;
     let secret: Secret = cluster.read_config_section("cluster_secret");
-    let (own_tls, foreign_files) = (cluster.load_tls().unwrap(), create_foreign_certificate(&cluster).await);
+    let own_tls = cluster.load_tls().unwrap();
+    let foreign_files = create_foreign_certificate(&cluster).await;
     let foreign_tls = NodeTls::load_files(&foreign_files).unwrap();
     let ca_file = own_tls.get_files().ca_file.clone();
     let trusting_foreign_tls = NodeTls::load_files(&TlsFiles { ca_file, ..foreign_files.clone() }).unwrap();
@@ -128,7 +129,8 @@ fn frames_survive_a_full_socket_with_and_without_tls() {
     let directory = tempfile::tempdir().unwrap();
     let authority = Authority::open_or_create(directory.path()).unwrap();
     let files = authority.create_certificate(&"127.0.0.1".parse().unwrap(), DEFAULT_VALIDITY).unwrap();
-    let (tls, secret) = (NodeTls::load_files(&files).unwrap(), Secret::new("test"));
+    let tls = NodeTls::load_files(&files).unwrap();
+    let secret = Secret::new("test");
     let build_payload = |index: usize| vec![index as u8; index * 7919 % 100_000];
     for tls in [None, Some(&tls)] {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();

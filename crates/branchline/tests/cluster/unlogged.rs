@@ -84,7 +84,8 @@ async fn shortened_snapshot_is_reported_and_never_read() {
         paths.find(|path| path.as_ref().ends_with(&file_path))
     };
     wait_until("the table is uploaded", async || find_object().await.is_some()).await;
-    let (objects, object_path) = (cluster.open_object_store(), find_object().await.unwrap());
+    let objects = cluster.open_object_store();
+    let object_path = find_object().await.unwrap();
     let contents = objects.get(&object_path).await.unwrap().bytes().await.unwrap();
     objects.put(&object_path, contents.slice(..50 * 8192).into()).await.unwrap();
 

@@ -65,7 +65,8 @@ pub fn load_pages(
 ) -> Result<u64> {
     let groups = server.group_by_page_server(keys)?;
     let next_indexes: Vec<_> = groups.iter().map(|_| AtomicUsize::new(0)).collect();
-    let (start_time, requested_page_count) = (Instant::now(), AtomicUsize::new(0));
+    let start_time = Instant::now();
+    let requested_page_count = AtomicUsize::new(0);
     let wait_for_rate_limit = |page_count| {
         let Some(rate) = options.max_pages_per_second else { return };
         let due_time = Duration::from_secs(requested_page_count.fetch_add(page_count, Relaxed) as u64) / rate;
@@ -76,7 +77,8 @@ pub fn load_pages(
             // On Linux this affects only the calling thread.
             rustix::process::nice(BULK_NICENESS).map_err(std::io::Error::from)?;
         }
-        let (keys, next_index) = (&groups[group_index], &next_indexes[group_index]);
+        let keys = &groups[group_index];
+        let next_index = &next_indexes[group_index];
         let mut limit = StreamLimit { server, windows, first_key: keys[0], window: None, last_pending_count: 0 };
         let take_batch = |pending_count: usize| {
             let max_pending_count = limit.update_limit(pending_count)?;

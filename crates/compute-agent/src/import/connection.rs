@@ -220,7 +220,8 @@ fn convert_server_error(body: &ErrorResponseBody) -> Error {
         let field = body.fields().find(|field| Ok(field.type_() == tag)).ok().flatten();
         field.map(|field| String::from_utf8_lossy(field.value_bytes()).into_owned()).unwrap_or_default()
     };
-    let (code, message) = (find_field(b'C'), format!("the source reported: {}", find_field(b'M')));
+    let code = find_field(b'C');
+    let message = format!("the source reported: {}", find_field(b'M'));
     match code.get(..2) {
         Some("08" | "53" | "57") => Error::unavailable(message),
         _ => Error::internal(message),

@@ -42,11 +42,13 @@ pub async fn copy_base_backup(
     if rows.len() > 2 {
         return Err(Error::refused("the source has a tablespace, which cannot be imported"));
     }
-    let (redo_lsn, total_bytes) = (parse_column::<Lsn>(rows.first(), 0)?, parse_column::<u64>(rows.get(1), 2)? << 10);
+    let redo_lsn = parse_column::<Lsn>(rows.first(), 0)?;
+    let total_bytes = parse_column::<u64>(rows.get(1), 2)? << 10;
     // The record boundary precedes the page header if the record is the first on its page.
     let page_lsn = Lsn(redo_lsn.0 - redo_lsn.0 % PAGE_SIZE as u64);
     let start_lsn = if segment_size.skip_page_header(page_lsn) == redo_lsn { page_lsn } else { redo_lsn };
-    let (credential, branch) = (import.cluster.context.issue_node_credential(), import.branch);
+    let credential = import.cluster.context.issue_node_credential();
+    let branch = import.branch;
     let begin_import = move |routes: &_| Importer::begin_import(routes, &credential, branch, start_lsn);
     let importer =
         import.cluster.routes.exclude_replicas().call_page_servers(branch.get_database(), begin_import).await?;
@@ -98,7 +100,8 @@ async fn find_previous_record(
     let mut decoder = WalDecoder::new(lsn, segment_size);
     loop {
         let lsn = decoder.get_input_lsn();
-        let (name, offset) = (segment_size.format_file_name(timeline, lsn), lsn - segment_size.get_segment_start(lsn));
+        let name = segment_size.format_file_name(timeline, lsn);
+        let offset = lsn - segment_size.get_segment_start(lsn);
         let query = format!("SELECT encode(pg_read_binary_file('pg_wal/{name}', {offset}, {PAGE_SIZE}), 'hex')");
         let [text] = connection.query_row(&query).await?;
         let bytes =

@@ -85,7 +85,8 @@ struct Follower<'a> {
 
 impl Follower<'_> {
     async fn stream_wal(&mut self, connection: &mut SourceConnection, slot: &str) -> Result<()> {
-        let (start_lsn, timeline) = (self.start_lsn, self.state.timeline);
+        let start_lsn = self.start_lsn;
+        let timeline = self.state.timeline;
         connection
             .run_command(&format!("START_REPLICATION SLOT {slot} PHYSICAL {start_lsn} TIMELINE {timeline}"))
             .await?;

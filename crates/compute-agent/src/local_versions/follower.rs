@@ -147,7 +147,8 @@ impl Follower<'_> {
     /// page servers' links.
     async fn seed_pages(&mut self, mut seeding: Seeding<'_>) -> Result<Option<RecordBatch>> {
         let start_time = Instant::now();
-        let (branch, lsn) = (self.branch, seeding.get_lsn());
+        let branch = self.branch;
+        let lsn = seeding.get_lsn();
         let mut waiting_batch = None;
         // Ingest is several times faster than a primary, so it catches up in this time.
         let mut delay = MAX_SEEDING_TIME / 2;

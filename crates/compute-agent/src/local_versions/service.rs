@@ -102,7 +102,8 @@ impl LocalPageService {
     async fn accept_connections(&self) -> Result<()> {
         loop {
             let socket = self.listener.accept().await?.0.into_std()?;
-            let (handler, runtime) = (self.handler.clone(), Handle::current());
+            let handler = self.handler.clone();
+            let runtime = Handle::current();
             std::thread::Builder::new().name("local-pages".into()).spawn(move || {
                 let _runtime_guard = runtime.enter();
                 if let Err(error) = handler.serve_connection(socket) {

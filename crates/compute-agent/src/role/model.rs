@@ -138,7 +138,8 @@ impl SwitchModel {
                 state.apply_event(index, RoleEvent::Assigned(Assignment::from_ids(primary, replacement, standby, id)));
             }
             Action::EndServer(index) => {
-                let (server, role) = (state.servers[index]?, state.roles[index]);
+                let server = state.servers[index]?;
+                let role = state.roles[index];
                 let has_failed =
                     if server.is_released { role == Role::Primary } else { server.epoch < state.open_epoch };
                 require(has_failed || role.is_final())?;

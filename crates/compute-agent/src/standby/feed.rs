@@ -84,7 +84,9 @@ impl WalFeed {
     /// The feed serves one connection.
     pub fn start(listener: UnixListener, source: FeedSource) -> Result<Self> {
         let progress = watch::Sender::new(FeedProgress { replay_lsn: source.start.lsn, ..Default::default() });
-        let (stop, runtime, feed_progress) = (CancellationToken::new(), Handle::current(), progress.clone());
+        let stop = CancellationToken::new();
+        let runtime = Handle::current();
+        let feed_progress = progress.clone();
         let stop_guard = stop.clone().drop_guard();
         let (tail, tail_receiver) = watch::channel(None);
         // Page loads block, so the feed has its own thread.
@@ -132,7 +134,8 @@ async fn run_feed(
     mut tail: watch::Receiver<Option<WalTail>>,
     progress: &watch::Sender<FeedProgress>,
 ) -> Result<()> {
-    let (system_identifier, timeline) = (source.control.system_identifier, source.control.checkpoint.timeline);
+    let system_identifier = source.control.system_identifier;
+    let timeline = source.control.checkpoint.timeline;
     let system = SystemDescription { system_identifier, timeline, head_lsn: source.start.lsn };
     let (requested_lsn, mut sender, mut replies) = accept_walreceiver(listener.accept().await?.0, &system).await?;
     let reply_progress = progress.clone();
@@ -207,7 +210,8 @@ async fn receive_wal(subscription: &mut Subscription<WalBatch>) -> Result<Bytes>
 
 /// A walreceiver starts at the beginning of a segment. It gets its own bytes back, up to the standby's start.
 async fn send_segment_prefix(source: &FeedSource, requested_lsn: Lsn, sender: &mut WalSender) -> Result<()> {
-    let (segment_size, start_lsn) = (source.control.segment_size, source.start.lsn);
+    let segment_size = source.control.segment_size;
+    let start_lsn = source.start.lsn;
     if requested_lsn != segment_size.get_segment_start(start_lsn) {
         return Err(Error::internal(format!("the standby started at {start_lsn} but requested {requested_lsn}")));
     }

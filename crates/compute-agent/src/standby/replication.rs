@@ -68,7 +68,8 @@ pub async fn accept_walreceiver(
     loop {
         append_message(&mut output, b'Z', &[b"I"]);
         writer.write_all(&std::mem::take(&mut output)).await?;
-        let (tag, body) = (reader.read_u8().await?, read_message_body(&mut reader).await?);
+        let tag = reader.read_u8().await?;
+        let body = read_message_body(&mut reader).await?;
         let command = String::from_utf8_lossy(&body);
         match command.split([' ', '\0']).collect::<Vec<_>>()[..] {
             ["IDENTIFY_SYSTEM", ..] if tag == b'Q' => {
@@ -99,7 +100,8 @@ impl WalSender {
     /// `bytes` end at a record boundary. Every other message ends at a page boundary, because replay assumes that a page
     /// holds all of its part of a record once it holds any.
     pub async fn send_wal(&mut self, mut lsn: Lsn, mut bytes: &[u8]) -> Result<()> {
-        let (end, now) = ((lsn + bytes.len() as u64).0.to_be_bytes(), Timestamp::now().0.to_be_bytes());
+        let end = (lsn + bytes.len() as u64).0.to_be_bytes();
+        let now = Timestamp::now().0.to_be_bytes();
         self.output.clear();
         while !bytes.is_empty() {
             let limit = Lsn((lsn.0 + 1).next_multiple_of(MAX_WAL_MESSAGE_BYTES));
@@ -118,7 +120,8 @@ impl ReplyReader {
     /// Returns the next reported replay LSN. A standby reports after each flush, and whenever replay runs out of WAL.
     pub async fn receive_replay_lsn(&mut self) -> Result<Lsn> {
         loop {
-            let (tag, body) = (self.0.read_u8().await?, read_message_body(&mut self.0).await?);
+            let tag = self.0.read_u8().await?;
+            let body = read_message_body(&mut self.0).await?;
             // The written and flushed LSNs come first.
             if let (b'd', [b'r', positions @ ..]) = (tag, &body[..])
                 && let Some(mut replayed) = positions.get(16..24)

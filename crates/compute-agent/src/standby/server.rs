@@ -113,7 +113,8 @@ impl Standby {
         // Replay would end a starting session that conflicts with it, so the feed starts last.
         let session = server.admin.open_session().await?;
         let writer = PreparedWalWriter::connect(&cluster.log, spec.branch).await?;
-        let (shared, directory) = (server.shared.clone(), server.directory.clone());
+        let shared = server.shared.clone();
+        let directory = server.directory.clone();
         let subscription = cluster.log.subscribe_wal(spec.branch, start.lsn);
         let feed = WalFeed::start(
             listener,

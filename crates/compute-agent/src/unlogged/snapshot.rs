@@ -131,7 +131,8 @@ impl Snapshot {
         let blocks: Vec<_> = (0..files.count_blocks(path).map_err(Error::internal)?.unwrap_or(0)).collect();
         let mut digest = FileDigest::default();
         for blocks in blocks.chunks(CHUNK_PAGE_COUNT) {
-            let (files, blocks) = (files.clone(), blocks.to_vec());
+            let files = files.clone();
+            let blocks = blocks.to_vec();
             let pages = run_blocking(move || files.read_pages(path, &blocks)).await.map_err(Error::internal)?;
             digest = digest.add_pages(&pages);
             object.write_all(pages.as_flattened()).await.map_err(Error::unavailable)?;
@@ -191,7 +192,8 @@ impl Snapshot {
             buffer.extend_from_slice(&chunk);
             let partial_page = buffer.split_off(buffer.len() - buffer.len() % PAGE_SIZE);
             let pages = std::mem::replace(&mut buffer, partial_page);
-            let (shared, output) = (files.shared.clone(), output.clone());
+            let shared = files.shared.clone();
+            let output = output.clone();
             digest = run_blocking(move || {
                 let offset = u64::from(digest.block_count) * PAGE_SIZE as u64;
                 let local_file = LocalFile::for_unlogged_relation(path);

@@ -104,7 +104,8 @@ impl Staging {
     fn resize_file(&self, path: RelationPath, block_count: u32) -> Result<std::fs::File> {
         let file =
             self.files.directory.open_for_update(&format!("{STAGING_DIRECTORY}/{}", format_staged_name(path)))?;
-        let (old_size, new_size) = (file.metadata()?.len(), u64::from(block_count) * PAGE_SIZE as u64);
+        let old_size = file.metadata()?.len();
+        let new_size = u64::from(block_count) * PAGE_SIZE as u64;
         if new_size != old_size {
             let set_size = || rustix::fs::ftruncate(&file, new_size);
             self.files.shared.shrink_local_file(

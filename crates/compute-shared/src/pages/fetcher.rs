@@ -215,8 +215,9 @@ impl<'a> Fetcher<'a> {
         // A standby has committed nothing, so it reads at a position that it has replayed. The bound also keeps a
         // deposed primary from reading its successor's changes.
         let lsn = self.server.get_committed_lsn().max(not_modified_since);
-        let (branch, is_compressed, is_background) =
-            (routing.branch, connection.is_remote(), self.class == ReadClass::Bulk);
+        let branch = routing.branch;
+        let is_compressed = connection.is_remote();
+        let is_background = self.class == ReadClass::Bulk;
         connection.send_read(ReadRequest {
             branch,
             lsn,

@@ -64,7 +64,8 @@ impl SharedServer {
 
     /// Splits `keys` by their current page server, and keeps their order.
     pub fn group_by_page_server(&self, keys: &[Key]) -> Result<Vec<Vec<Key>>> {
-        let (routing, mut groups) = (self.get_routing()?, BTreeMap::<_, Vec<_>>::new());
+        let routing = self.get_routing()?;
+        let mut groups = BTreeMap::<_, Vec<_>>::new();
         keys.iter().for_each(|key| groups.entry(routing.routes.get_address(key)).or_default().push(*key));
         Ok(groups.into_values().collect())
     }

@@ -137,7 +137,8 @@ pub(super) fn extract_local_state(key: &Key, page: &Page, is_xid_running: impl F
         return LocalState::WholePage;
     }
     let trailer = u32::unpack(&page[TRAILER_OFFSET..]);
-    let (flags, last_word) = (trailer as u16, (trailer >> 16) as u16);
+    let flags = trailer as u16;
+    let last_word = (trailer >> 16) as u16;
     match page.get_special() {
         PAGE_SIZE => extract_heap_state(page, is_xid_running),
         BTREE_SPECIAL_OFFSET if (1..=MAX_BTREE_CYCLE_ID).contains(&last_word) => LocalState::Trailer(trailer),

@@ -127,7 +127,8 @@ fn segment_switch_includes_its_padding() {
 
 #[test]
 fn record_that_changes_after_its_crc_check_is_read_again() {
-    let (first_wal, final_wal) = (build_wal(&build_noops([100])), build_wal(&build_noops([200])));
+    let first_wal = build_wal(&build_noops([100]));
+    let final_wal = build_wal(&build_noops([200]));
     let server = TestServer::start();
     let read_count = Cell::new(0);
     let read_source = |range, output: &mut Vec<u8>| {

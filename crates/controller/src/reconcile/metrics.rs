@@ -107,7 +107,8 @@ impl HealthGauges {
 
     pub fn update_values(&self, controller: &Controller) {
         let is_running = |branch| check_primary_status(controller, branch, is_running);
-        let (nodes, endpoints) = (controller.nodes.list_records(&()), controller.endpoints.list_records(&()));
+        let nodes = controller.nodes.list_records(&());
+        let endpoints = controller.endpoints.list_records(&());
         let statuses = controller.compute_statuses.list_records(&());
         let failed_statuses = statuses.iter().filter(|status| status.state.get_failure().is_some());
         self.unreachable_nodes.set(nodes.iter().filter(|node| !node.is_reachable).count() as i64);

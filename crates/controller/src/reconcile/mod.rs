@@ -98,7 +98,8 @@ impl PassSchedule {
     }
 
     fn start_pass_if_due(&mut self, controller: &Controller, now: Instant) -> bool {
-        let (nodes, statuses) = (controller.nodes.list_records(&()), controller.compute_statuses.list_records(&()));
+        let nodes = controller.nodes.list_records(&());
+        let statuses = controller.compute_statuses.list_records(&());
         let fault_revisions = statuses.iter().filter(|status| status.is_faulty()).map(|status| status.revision);
         let revision = nodes.iter().map(|node| node.revision).chain(fault_revisions).max().unwrap_or(0);
         if std::mem::replace(&mut self.latest_revision, revision) != revision {
@@ -144,7 +145,9 @@ impl<K: Clone + Debug + Eq + Hash + Send + 'static> StepRunner<K> {
             return;
         }
         let step = build_step(self.controller.clone());
-        let (description, active_keys, permits) = (self.description, self.active_keys.clone(), self.permits.clone());
+        let description = self.description;
+        let active_keys = self.active_keys.clone();
+        let permits = self.permits.clone();
         tokio::spawn(async move {
             let permit = permits.acquire().await;
             let result = step.await;

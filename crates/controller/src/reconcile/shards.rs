@@ -58,7 +58,8 @@ impl ShardReconciler {
             node.is_some_and(|node| node.is_reachable && !node.faults.contains(&NodeFault::ObjectStoreLinkDown))
         };
         let is_planned = list_changed_shards(current, &map).iter().all(|(source, _)| can_flush(&source.node));
-        let (runner, current) = (if is_planned { &self.moves } else { &self.failovers }, current.value.clone());
+        let runner = if is_planned { &self.moves } else { &self.failovers };
+        let current = current.value.clone();
         runner.start_step(map.database, |controller| async move {
             if is_planned {
                 prepare_handover(&controller, &current, &map).await;

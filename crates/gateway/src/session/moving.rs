@@ -22,7 +22,8 @@ impl Session<'_> {
             self.check_movable(&departure, None)?;
         }
         // A branch without a server is started only for a connection that needs it.
-        let (directory, route) = (&self.gateway.directory, &self.handle.route);
+        let directory = &self.gateway.directory;
+        let route = &self.handle.route;
         let mut unreachable_target = None;
         loop {
             let must_end = || self.gateway.must_evict(self.handle);
@@ -91,7 +92,8 @@ impl Session<'_> {
         }
         self.check_movable(departure, Some(target))?;
         let started_at = Instant::now();
-        let (gateway, handle) = (self.gateway, self.handle);
+        let gateway = self.gateway;
+        let handle = self.handle;
         let arrival = gateway.run_attempt(&handle.route, target, self.open_restored_backend(departure, target)).await;
         let arrival = match arrival {
             Ok(arrival) => arrival,

@@ -60,7 +60,8 @@ impl ThreadPool {
     pub fn start(config: &Config, migration_count: Counter, stop_token: &CancellationToken) -> Result<Arc<Self>> {
         let start_thread = |index| {
             let runtime = Builder::new_current_thread().enable_all().build()?;
-            let (handle, stopped) = (runtime.handle().clone(), stop_token.clone().cancelled_owned());
+            let handle = runtime.handle().clone();
+            let stopped = stop_token.clone().cancelled_owned();
             std::thread::Builder::new().name(format!("forwarding-{index}")).spawn(move || runtime.block_on(stopped))?;
             if config.pin_threads {
                 handle.spawn(async move {

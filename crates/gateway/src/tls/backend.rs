@@ -37,7 +37,8 @@ impl BackendTls {
 
     /// Returns the stream, and for TLS the channel binding that the login must use. Only loopback may lack TLS.
     pub async fn negotiate_stream(&self, socket: TcpStream) -> SqlResult<(Box<dyn Stream>, Option<Vec<u8>>)> {
-        let (address, mut socket) = (socket.peer_addr()?, Socket::new(socket));
+        let address = socket.peer_addr()?;
+        let mut socket = Socket::new(socket);
         let Some(connector) = &self.0 else { return Ok((Box::new(socket), None)) };
         let build_error = |code, problem| SqlError::create_fatal(code, format!("the server at {address} {problem}"));
         socket.write_all(&Messages::default().put_packet(&[&SSL_REQUEST_CODE.to_be_bytes()]).0).await?;

@@ -63,7 +63,8 @@ pub struct ClientTls {
 
 impl ClientTls {
     fn load(certificate_file: &Path, key_file: &Path) -> Result<Self> {
-        let (chain, key) = (read_certificates(certificate_file)?, read_private_key(key_file)?);
+        let chain = read_certificates(certificate_file)?;
+        let key = read_private_key(key_file)?;
         let channel_binding = chain.first().and_then(|certificate| hash_certificate(certificate));
         let mut config = ServerConfig::builder_with_provider(Arc::new(default_provider()))
             .with_safe_default_protocol_versions()

@@ -105,7 +105,8 @@ async fn libpq_connects_with_tls_and_channel_binding() {
     let [certificate_file, key_file] = ["certificate.pem", "key.pem"].map(|name| directory.path().join(name));
     std::fs::write(&certificate_file, certified.cert.pem()).unwrap();
     std::fs::write(&key_file, certified.signing_key.serialize_pem()).unwrap();
-    let (client_tls_certificate_file, client_tls_key_file) = (Some(certificate_file.clone()), Some(key_file));
+    let client_tls_certificate_file = Some(certificate_file.clone());
+    let client_tls_key_file = Some(key_file);
     let config = Config { client_tls_certificate_file, client_tls_key_file, ..Config::default() };
     let setup = Setup::start_with(config, &[]).await;
 

@@ -60,7 +60,8 @@ async fn drain_lets_a_transaction_commit_and_starts_no_other() {
 #[tokio::test(flavor = "multi_thread")]
 async fn undrain_keeps_the_connections_that_remain() {
     let setup = Setup::start().await;
-    let (mut idle, busy) = (setup.connect().await, setup.connect().await);
+    let mut idle = setup.connect().await;
+    let busy = setup.connect().await;
     busy.run_sql("begin").await;
     set_draining(&setup, true).await;
     idle.assert_ended("draining").await;

@@ -46,7 +46,8 @@ fn generate_requests(random: &mut StdRng) -> Vec<u8> {
         requests.extend(encode_message(tag, body.as_bytes()));
     };
     for _ in 0..STEP_COUNT {
-        let (name, text) = (["", "", "a", "b"].choose(random).unwrap(), STATEMENTS.choose(random).unwrap());
+        let name = ["", "", "a", "b"].choose(random).unwrap();
+        let text = STATEMENTS.choose(random).unwrap();
         let bind = |name: &str| format!("\0{name}\0\0\0\0\0\0\0");
         match random.random_range(0..17) {
             0..3 => put_message(b'Q', &format!("{text}\0")),

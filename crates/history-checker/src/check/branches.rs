@@ -44,7 +44,8 @@ impl<'a> Branches<'a> {
         }
         for snapshot in self.snapshots.values().flatten() {
             if let Err((guarantee, problem)) = self.check_snapshot(snapshot) {
-                let (branch, time) = (self.describe_branch(&snapshot.branch), format_time(snapshot.interval.start));
+                let branch = self.describe_branch(&snapshot.branch);
+                let time = format_time(snapshot.interval.start);
                 report.add_violation(guarantee, format!("{branch}, read at {time}: {problem}"));
             }
         }
@@ -100,7 +101,8 @@ impl<'a> Branches<'a> {
             Target::BeforeCommit(commit) | Target::LsnOfCommit { commit, .. } => commit.interval,
             Target::LsnOfUpdate(commit) => Interval { start: commit.update_time, end: commit.interval.end },
         };
-        let (start, end) = (request.interval.start - self.clock_skew, request.interval.end + self.clock_skew);
+        let start = request.interval.start - self.clock_skew;
+        let end = request.interval.end + self.clock_skew;
         match request.outcome {
             Outcome::Refused if target.start >= end - self.retention && target.end <= start => {
                 Err("it was refused inside the retention window")
@@ -112,7 +114,8 @@ impl<'a> Branches<'a> {
     }
 
     fn check_snapshot(&self, snapshot: &Snapshot) -> Result<(), (Guarantee, String)> {
-        let (name, counters) = (snapshot.branch.as_str(), &snapshot.counters);
+        let name = snapshot.branch.as_str();
+        let counters = &snapshot.counters;
         self.order.check_snapshot(snapshot)?;
         let has_marker = |marker: &str| snapshot.markers.iter().any(|other| other == marker);
         let was_written_before = |marker: &str, time| self.marker_times.get(marker).is_some_and(|&other| other < time);

@@ -73,7 +73,8 @@ impl CommitOrder {
 
     fn check_final_presence(&self, commit: &Commit, report: &mut Report) {
         let is_present = commit.updates.map(|(index, value)| self.get_transaction(index, value) == Some(commit.id));
-        let (id, time) = (commit.id, format_time(commit.interval.end));
+        let id = commit.id;
+        let time = format_time(commit.interval.end);
         if is_present[0] != is_present[1] {
             report.add_violation(Guarantee::Atomicity, format!("main has half of transaction {id}, ended at {time}"));
         } else if commit.is_acknowledged && !is_present[0] {
@@ -149,7 +150,8 @@ fn check_unique_values(commits: &[&Commit], report: &mut Report) {
     for commit in commits.iter().filter(|commit| commit.is_acknowledged) {
         for (index, value) in commit.updates {
             if let Some(other_id) = owners.insert((index, value), commit.id) {
-                let (id, time) = (commit.id, format_time(commit.interval.end));
+                let id = commit.id;
+                let time = format_time(commit.interval.end);
                 let message = format!("transactions {other_id} and {id} (at {time}) set counter {index} to {value}");
                 report.add_violation(Guarantee::OneWriter, message);
             }

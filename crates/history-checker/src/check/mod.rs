@@ -42,7 +42,9 @@ pub fn check_history(events: &[Event], clock_skew: Duration) -> Report {
                 report.add_violation(Guarantee::Sessions, message);
             }
             Event::SessionCheck(check) if check.actual != check.expected => {
-                let (time, actual, expected) = (format_time(check.time), check.actual, check.expected);
+                let time = format_time(check.time);
+                let actual = check.actual;
+                let expected = check.expected;
                 report.add_violation(Guarantee::Sessions, format!("at {time}: {actual:?}, expected {expected:?}"));
             }
             Event::QuorumOutage(outage) => check_quorum_outage(events, *outage, &mut report),

@@ -11,7 +11,8 @@ const RETENTION: Micros = 1000;
 
 /// Transaction N sets the counters 0 and 1 to N. Its COMMIT is sent at 100 N, and acknowledged at 100 N + 10.
 fn build_commit(id: TransactionId) -> Commit {
-    let (updates, interval) = ([(0, id as usize), (1, id as usize)], build_interval(100 * id));
+    let updates = [(0, id as usize), (1, id as usize)];
+    let interval = build_interval(100 * id);
     Commit {
         id,
         xid: id,
@@ -45,7 +46,8 @@ fn build_read(path: ConnectionPath, start: Micros, last_id: TransactionId) -> Ev
 }
 
 fn build_request(name: &str, parent: &str, target: Target, start: Micros, outcome: Outcome) -> Event {
-    let (name, parent) = (name.to_owned(), parent.to_owned());
+    let name = name.to_owned();
+    let parent = parent.to_owned();
     Event::BranchRequest(BranchRequest {
         name,
         parent,
@@ -59,7 +61,8 @@ fn build_request(name: &str, parent: &str, target: Target, start: Micros, outcom
 fn build_snapshot(branch: &str, last_id: TransactionId) -> Snapshot {
     let mut entry_digests = vec![(0, 0); COUNTERS_PER_GROUP];
     entry_digests[..2].fill((last_id as usize, (1..=last_id).fold(0, |checksum, id| checksum ^ (id * id))));
-    let (branch, counters) = (branch.to_owned(), build_counters(last_id));
+    let branch = branch.to_owned();
+    let counters = build_counters(last_id);
     Snapshot {
         branch,
         interval: build_interval(900),

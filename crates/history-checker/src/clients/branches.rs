@@ -106,7 +106,8 @@ impl Clients {
         target: &Target,
     ) -> Result<Option<String>, ClientError> {
         let name = self.generate_branch_name();
-        let (qualified_name, qualified_parent) = (self.qualify_branch(&name), self.qualify_branch(parent));
+        let qualified_name = self.qualify_branch(&name);
+        let qualified_parent = self.qualify_branch(parent);
         let mut arguments = match command {
             BranchCommand::Create => vec!["branch", "create", &qualified_name, "--from", parent],
             BranchCommand::RestoreWithRoute => vec!["restore", &qualified_parent, "--name", &name, "--route", "reads"],

@@ -170,7 +170,8 @@ impl Connection {
         };
         let [custom_setting, work_mem, prepared_value, pid] =
             [custom_setting, work_mem, prepared_value, pid].map(|text| text.parse().unwrap_or(-1));
-        let (has_role, has_lock) = (has_role == "t", has_lock == "t");
+        let has_role = has_role == "t";
+        let has_lock = has_lock == "t";
         Ok((SessionState { custom_setting, work_mem, prepared_value, has_role, has_lock }, pid))
     }
 

@@ -134,7 +134,8 @@ impl Injector<'_> {
     }
 
     async fn corrupt_files(&mut self, node: &Node) -> Result<()> {
-        let (pid, directory) = (self.nodes.list_processes(node).await?[0].pid, node.data_directory.canonicalize()?);
+        let pid = self.nodes.list_processes(node).await?[0].pid;
+        let directory = node.data_directory.canonicalize()?;
         let mut random = StdRng::from_rng(&mut self.random);
         let byte_count = tokio::task::spawn_blocking(move || {
             corrupt_open_files(pid, |path| path.starts_with(&directory), &mut random)

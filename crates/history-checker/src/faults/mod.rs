@@ -183,7 +183,8 @@ impl Injector<'_> {
     /// A running server must keep committing. One that was being replaced when etcd went down cannot, and it shows in
     /// two ways: nothing commits after the fault, and `main` has another server after the repair.
     async fn kill_control_plane(&mut self, server: &Server, unreliable_log_server: &Node) -> Result<()> {
-        let (clients, kind) = (self.clients, FaultKind::KillControlPlane);
+        let clients = self.clients;
+        let kind = FaultKind::KillControlPlane;
         let repairs = self.inject_fault(kind, server, unreliable_log_server).await?;
         if clients.receive_new_commit().await {
             return self.hold_fault(kind, repairs).await;

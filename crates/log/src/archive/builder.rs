@@ -70,7 +70,8 @@ impl ObjectBuilder {
 
     /// Checks every record, so that the archive never replaces a good replica with bad bytes.
     pub fn add_block(&mut self, Block { wal, frame }: Block) -> Result<()> {
-        let (start, mut xids) = (self.scanner.get_cursor(), None);
+        let start = self.scanner.get_cursor();
+        let mut xids = None;
         let reference_xid = &mut self.root.reference_xid;
         self.scanner.scan_bytes(&wal, |record, _, _| {
             visit_committed_xids(record, |xid| {
@@ -95,7 +96,9 @@ impl ObjectBuilder {
         while let Some([first, .., last]) = self.root.entries.last_chunk::<INDEX_FANOUT>()
             && first.level == last.level
         {
-            let (level, start, end) = (first.level + 1, first.start, last.end);
+            let level = first.level + 1;
+            let start = first.start;
+            let end = last.end;
             let children = self.root.entries.split_off(self.root.entries.len() - INDEX_FANOUT);
             let extent = self.write_frame(&postcard::to_stdvec(&children).map_err(Error::internal)?)?;
             let xids = children.into_iter().filter_map(|child| child.xids).fold(None, merge_ranges);

@@ -129,7 +129,8 @@ impl Archive {
 
     /// Reads and decompresses one frame or several adjacent ones.
     async fn read_frames(&self, extent: &ArchiveExtent) -> Result<Bytes> {
-        let (path, range) = (self.get_path(extent), extent.byte_range.clone());
+        let path = self.get_path(extent);
+        let range = extent.byte_range.clone();
         let compressed = match self.objects.get_range(&path, range.clone()).await {
             Err(object_store::Error::NotFound { .. }) => return Err(self.explain_missing_object(extent).await),
             result => result.map_err(Error::unavailable)?,
@@ -193,10 +194,12 @@ impl Archive {
                 && left.extent.byte_range.end == right.extent.byte_range.start
         };
         let read_run = async |run: &[IndexEntry]| {
-            let (first, last) = (&run[0], &run[run.len() - 1]);
+            let first = &run[0];
+            let last = &run[run.len() - 1];
             let byte_range = first.extent.byte_range.start..last.extent.byte_range.end;
             let bytes = self.read_frames(&ArchiveExtent { byte_range, ..first.extent }).await?;
-            let (block_lsn, start_lsn) = (first.start.get_lsn(), first.start.get_lsn().max(from));
+            let block_lsn = first.start.get_lsn();
+            let start_lsn = first.start.get_lsn().max(from);
             if block_lsn + bytes.len() as u64 != last.end.lsn {
                 return Err(Error::corruption(format!(
                     "archived blocks at {block_lsn} do not end at {}",

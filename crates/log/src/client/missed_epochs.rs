@@ -133,7 +133,9 @@ impl LogClient {
                 continue;
             };
             let has_rival = proposals.iter().any(|other| is_new_writer(other) && other.get_tag() != stored.get_tag());
-            let (number, start_lsn, end_lsn) = (stored.key.number, stored.range.start, log.get_closed_end().lsn);
+            let number = stored.key.number;
+            let start_lsn = stored.range.start;
+            let end_lsn = log.get_closed_end().lsn;
             match mode {
                 RecoveryMode::Safe if has_rival => {
                     return Err(build_recovery_error(branch, format!("two writers have an epoch {number}")));

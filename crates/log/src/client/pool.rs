@@ -99,7 +99,8 @@ impl ServerPool {
     where
         T: DeserializeOwned + Send + 'static,
     {
-        let (pool, node) = (self.clone(), node.clone());
+        let pool = self.clone();
+        let node = node.clone();
         let task = tokio::spawn(async move { pool.send_call(&node, request).await });
         async { task.await.map_err(Error::unavailable).flatten() }
     }

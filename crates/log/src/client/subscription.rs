@@ -74,7 +74,8 @@ impl Follower {
 
     /// Returns the next batches, or none if the caller should just call again.
     async fn fetch_batches(&mut self) -> Result<Vec<Batch>> {
-        let (client, branch) = (self.client.clone(), self.branch);
+        let client = self.client.clone();
+        let branch = self.branch;
         let Some(log) = client.get_logs().get_record(&branch) else {
             client.get_metadata().get_required::<LogRecord>(&branch).await?;
             return Err(Error::unavailable("the cache has not seen the branch yet"));
@@ -139,12 +140,14 @@ impl Follower {
     }
 
     async fn fetch_from_replicas(&mut self, epoch: &Epoch, fetch: Fetch) -> Result<Fetched> {
-        let (pool, branch) = (&self.client.0.pool, self.branch);
+        let pool = &self.client.0.pool;
+        let branch = self.branch;
         let build_request = |index, request| Request::Replica(ReplicaAddress::new(branch, epoch, index), request);
         let ranking = pool.rank_replicas(epoch);
         let mut errors = Vec::new();
         for (rank, &index) in ranking.iter().enumerate() {
-            let (node, stall_timeout) = (&epoch.replicas[index].node, self.stall_timeout);
+            let node = &epoch.replicas[index].node;
+            let stall_timeout = self.stall_timeout;
             let detect_stall = async {
                 let witness = ranking[(rank + 1) % ranking.len()];
                 tokio::time::sleep(stall_timeout).await;
@@ -184,7 +187,8 @@ impl Follower {
     {
         let mut backoff = None;
         loop {
-            let (started_at, start_lsn) = (Instant::now(), self.lsn);
+            let started_at = Instant::now();
+            let start_lsn = self.lsn;
             match self.fetch_batches().await {
                 Ok(batches) => {
                     if self.lsn - start_lsn >= BACKLOG_BYTES {

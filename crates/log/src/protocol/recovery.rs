@@ -28,7 +28,8 @@ pub enum RecoveryStep {
 
 impl Survey {
     pub fn new(epoch: &Epoch, archived: LogCursor) -> Self {
-        let (replicas, base) = (epoch.replicas.clone(), epoch.start.select_later(archived));
+        let replicas = epoch.replicas.clone();
+        let base = epoch.start.select_later(archived);
         Self { statuses: vec![None; replicas.len()], replicas, base, lease_expiry: BootTime::ZERO }
     }
 

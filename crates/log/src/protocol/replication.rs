@@ -140,7 +140,8 @@ impl Progress {
         now: BootTime,
         send: &mut impl FnMut(&NodeName, Append),
     ) {
-        let (commit_lsn, renewal) = (outbox.commit_lsn, LeaseRequest::Renew(now));
+        let commit_lsn = outbox.commit_lsn;
+        let renewal = LeaseRequest::Renew(now);
         let first_index = outbox.chunks.partition_point(|chunk| chunk.get_end_lsn() <= self.sent_lsn);
         self.deferred_until = Some(send_time).filter(|time| now < *time);
         for chunk in

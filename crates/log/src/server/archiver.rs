@@ -38,7 +38,8 @@ fn build_object(
     segment_size: SegmentSize,
 ) -> Result<ArchiveObject> {
     let mut lsn = start.get_lsn();
-    let (end_lsn, mut ranges) = (reader.find_boundary(lsn, MAX_OBJECT_BYTES, limit), Vec::new());
+    let end_lsn = reader.find_boundary(lsn, MAX_OBJECT_BYTES, limit);
+    let mut ranges = Vec::new();
     while lsn < end_lsn {
         let block_end = reader.find_boundary(lsn, BLOCK_BYTES, end_lsn);
         ranges.push(std::mem::replace(&mut lsn, block_end)..block_end);
@@ -105,7 +106,8 @@ pub async fn archive_wal(
     address: ReplicaAddress,
     range: Range<Lsn>,
 ) -> Result<()> {
-    let (metadata, archive) = (client.get_metadata(), client.open_archive(log.branch));
+    let metadata = client.get_metadata();
+    let archive = client.open_archive(log.branch);
     let previous = metadata.get_record::<ArchiveRecord>(&log.branch).await?;
     if get_archived_lsn(log, &previous) != range.start {
         return Ok(());
@@ -131,7 +133,9 @@ pub async fn archive_wal(
                 archive.delete_object(&upload.root_extent).await?;
             }
         } else if may_build {
-            let (branch, archive, start_lsn) = (branch.clone(), archive.clone(), end.get_lsn());
+            let branch = branch.clone();
+            let archive = archive.clone();
+            let start_lsn = end.get_lsn();
             let build = move || {
                 build_object(&ReplicaReader { branch: &branch, address: &address }, root, end, range.end, segment_size)
             };

@@ -54,7 +54,8 @@ pub async fn accept_connections(listener: TcpListener, store: Arc<Store>, contex
                 return Err(Error::unavailable(format!("the limit of {MAX_CONNECTIONS} connections is reached")));
             }
             sockets.push(Arc::downgrade(&handle));
-            let (store, context) = (store.clone(), context.clone());
+            let store = store.clone();
+            let context = context.clone();
             Ok(std::thread::Builder::new().name("log-connection".into()).spawn(move || {
                 if let Err(error) = serve_connection(socket, &store, &context) {
                     tracing::debug!(peer = ?handle.peer_addr().ok(), %error, "a connection ended");
@@ -107,7 +108,8 @@ fn serve_connection(socket: TcpStream, store: &Store, context: &NodeContext) -> 
 }
 
 pub fn check_chunk(chunk: &Chunk) -> Result<()> {
-    let (start_lsn, length) = (chunk.start_lsn, chunk.bytes.len());
+    let start_lsn = chunk.start_lsn;
+    let length = chunk.bytes.len();
     let end_lsn = start_lsn.0.checked_add(length as u64).filter(|_| (1..=MAX_CHUNK_BYTES).contains(&length));
     if end_lsn.is_none_or(|end_lsn| chunk.cursor.get_lsn().0 > end_lsn) {
         return Err(Error::invalid_input(format!("malformed chunk: start_lsn={start_lsn}, length={length}")));
@@ -140,7 +142,8 @@ fn serve_appends(mut connection: Connection, store: &Store) -> Result<()> {
         for appends in appends.chunk_by(|left, right| left.address.epoch.branch == right.address.epoch.branch) {
             let id = appends[0].address.epoch.branch;
             let branch = store.open_branch(id);
-            let (now, mut replicas) = (BootTime::now(), branch.replicas.lock());
+            let now = BootTime::now();
+            let mut replicas = branch.replicas.lock();
             let admitted = appends.iter().filter(|append| replicas.admit_append(append, now));
             let chunks: Vec<_> =
                 admitted.filter_map(|append| Some((append.address.epoch, append.chunk.as_ref()?))).collect();

@@ -69,7 +69,8 @@ fn load_disk_identity(directory: &Path) -> Result<u64> {
             .and_then(|number| u64::from_str_radix(number.trim_end(), 16).ok())
             .ok_or_else(|| Error::corruption(format!("{} is not \"{IDENTITY_PREFIX}NUMBER\"", path.display()))),
         Err(error) if error.kind() == ErrorKind::NotFound => {
-            let (identity, temporary_path) = (rand::random::<u64>(), path.with_extension("new"));
+            let identity = rand::random::<u64>();
+            let temporary_path = path.with_extension("new");
             fs::write(&temporary_path, format!("{IDENTITY_PREFIX}{identity:016x}\n"))?;
             File::open(&temporary_path)?.sync_all()?;
             fs::rename(&temporary_path, &path)?;
@@ -167,7 +168,8 @@ impl Journal {
     }
 
     fn flush_pending(&self, state: &mut MutexGuard<State>) {
-        let (writes, result) = (std::mem::take(&mut state.pending), std::mem::take(&mut state.pending_result));
+        let writes = std::mem::take(&mut state.pending);
+        let result = std::mem::take(&mut state.pending_result);
         state.is_flushing = true;
         MutexGuard::unlocked(state, || {
             let started_at = Instant::now();

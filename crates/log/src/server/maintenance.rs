@@ -67,7 +67,8 @@ pub async fn maintain_branches(client: &LogClient, store: &Store, config: Config
     let archive_permits = Arc::new(Semaphore::new(MAX_ARCHIVE_JOBS));
     let mut maintainers: HashMap<BranchId, Maintainer> = HashMap::new();
     loop {
-        let (now, journal_bytes) = (BootTime::now(), store.journal.get_used_bytes());
+        let now = BootTime::now();
+        let journal_bytes = store.journal.get_used_bytes();
         let divisor = if journal_bytes > config.max_journal_bytes / PRESSURE_DIVISOR { PRESSURE_DIVISOR } else { 1 };
         let archive_interval = Duration::from_millis(config.archive_interval_millis / divisor);
         let tick_branch = |(id, branch): (BranchId, Arc<Branch>)| {
@@ -194,7 +195,9 @@ impl Maintainer {
             || now >= *self.waiting_since.get_or_insert(now) + interval
             || self.unarchived_bytes >= self.config.archive_object_bytes;
         if is_due && now >= *self.due_since.get_or_insert(now) + BACKUP_ARCHIVER_DELAY * rank {
-            let (client, branch, log) = (self.client.clone(), self.branch.clone(), log.clone());
+            let client = self.client.clone();
+            let branch = self.branch.clone();
+            let log = log.clone();
             let permits = self.archive_permits.clone();
             self.start_job("archiving", async move {
                 let _permit = permits.acquire().await;
@@ -210,7 +213,8 @@ impl Maintainer {
         let lease_expiry = self.branch.lock_replica(&address).get_lease_expiry().max(self.checked_at);
         if now >= lease_expiry + ABANDONED_EPOCH_TIMEOUT + BACKUP_ARCHIVER_DELAY * rank {
             self.checked_at = now;
-            let (client, log) = (self.client.clone(), log.clone());
+            let client = self.client.clone();
+            let log = log.clone();
             self.start_job("closing an abandoned epoch", async move { client.close_abandoned_epoch(&log).await });
         }
     }

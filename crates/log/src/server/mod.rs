@@ -49,7 +49,8 @@ impl Default for Config {
 /// Returns only on failure. Dropping the future stops the server.
 pub async fn run_service(context: NodeContext, listeners: Listeners, config: Config) -> Result<()> {
     let client = LogClient::start(&context).await?;
-    let (directory, max_bytes) = (context.data_directory.join("journal"), config.max_journal_bytes);
+    let directory = context.data_directory.join("journal");
+    let max_bytes = config.max_journal_bytes;
     let archives = client.get_archives().clone();
     let metrics = Arc::new(metrics::Metrics::register_in(&mut context.metrics.lock()));
     let store = Arc::new(run_blocking(move || store::Store::open(directory, max_bytes, archives, metrics)).await?);

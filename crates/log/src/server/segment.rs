@@ -163,7 +163,8 @@ impl Segment {
     /// Removes the first entry from `input`, if it is valid.
     fn decode_entry(&self, input: &mut Bytes) -> Option<(EpochKey, Chunk)> {
         let mut header = input.get(..ENTRY_HEADER_BYTES)?;
-        let (length, checksum) = (header.get_u32_le() as usize, header.get_u32_le());
+        let length = header.get_u32_le() as usize;
+        let checksum = header.get_u32_le();
         let payload = input.get(ENTRY_HEADER_BYTES..ENTRY_HEADER_BYTES + length)?;
         if compute_crc32c(payload) ^ self.salt != checksum {
             return None;

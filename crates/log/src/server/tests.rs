@@ -31,7 +31,8 @@ fn try_open_journal(directory: &Path) -> Result<Journal> {
 }
 
 fn open_journal(directory: &Path) -> (Journal, Vec<Chunk>) {
-    let (journal, mut chunks) = (try_open_journal(directory).unwrap(), Vec::new());
+    let journal = try_open_journal(directory).unwrap();
+    let mut chunks = Vec::new();
     journal.replay_segments(|_, stored| read_chunks(&[stored.location], &mut chunks).unwrap()).unwrap();
     chunks.sort_by_key(|chunk| chunk.start_lsn);
     (journal, chunks)

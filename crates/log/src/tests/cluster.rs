@@ -113,11 +113,10 @@ impl Cluster {
     }
 
     pub async fn start_with(server_count: usize, config: Config) -> Self {
-        let (etcd, objects) = (
-            Arc::new(FaultyStore::default()),
-            Arc::new(ThrottledStore::new(InMemory::new(), ThrottleConfig::default())),
-        );
-        let (directory, cluster_secret) = (TempDir::new().unwrap(), Secret::new(rand::random::<u64>().to_string()));
+        let etcd = Arc::new(FaultyStore::default());
+        let objects = Arc::new(ThrottledStore::new(InMemory::new(), ThrottleConfig::default()));
+        let directory = TempDir::new().unwrap();
+        let cluster_secret = Secret::new(rand::random::<u64>().to_string());
         let context = NodeContext {
             name: "client".into(),
             role: NodeRole::LogServer,
@@ -176,8 +175,8 @@ impl Cluster {
         loop {
             let proxy = tokio::net::TcpListener::bind((host, 0)).await.unwrap();
             let listeners = Listeners { control: bind_listener(), data: bind_listener() };
-            let (address, target) =
-                (proxy.local_addr().unwrap().to_string(), listeners.data.local_addr().unwrap().to_string());
+            let address = proxy.local_addr().unwrap().to_string();
+            let target = listeners.data.local_addr().unwrap().to_string();
             let context = NodeContext {
                 name: name.clone(),
                 failure_domain: name.0.clone(),
@@ -261,7 +260,8 @@ impl Cluster {
 
     /// Asks one server about its replica of the open epoch.
     pub async fn get_status(&self, branch: BranchId, index: usize, should_seal: bool) -> ReplicaStatus {
-        let (epoch, name) = (self.get_open_epoch(branch).await, format_server_name(index));
+        let epoch = self.get_open_epoch(branch).await;
+        let name = format_server_name(index);
         let replica_index = epoch.replicas.iter().position(|replica| replica.node == name).unwrap();
         let request = ReplicaRequest::GetStatus { should_seal };
         let mut connection = self.connect_to_server(index, &self.context.issue_node_credential()).await;
@@ -298,7 +298,8 @@ impl Cluster {
     }
 
     pub async fn try_open_writer(&self, branch: BranchId) -> Result<TestWriter> {
-        let (compute, observer) = (self.assign_compute(branch).await, Arc::new(Observer::default()));
+        let compute = self.assign_compute(branch).await;
+        let observer = Arc::new(Observer::default());
         let writer = LogWriter::open(&self.client, branch, compute, observer.clone()).await?;
         Ok(TestWriter::new(writer, observer))
     }

@@ -187,7 +187,8 @@ async fn a_corrupt_journal_block_is_never_served() {
     let branch = cluster.create_branch().await;
     let mut writer = cluster.open_writer(branch).await;
     let end = writer.commit_transactions(10, 10_000).await;
-    let (epoch, index) = (cluster.get_open_epoch(branch).await, cluster.list_members(branch).await[0]);
+    let epoch = cluster.get_open_epoch(branch).await;
+    let index = cluster.list_members(branch).await[0];
     wait_until(async || cluster.get_status(branch, index, false).await.commit_lsn == end.lsn).await;
     for path in cluster.list_segments(index) {
         std::fs::File::options().write(true).open(path).unwrap().write_all_at(&[0xFF; 512], 5_000).unwrap();
@@ -207,7 +208,8 @@ async fn a_corrupt_journal_block_is_never_served() {
 /// Makes the server's open segments refer to `device`.
 #[allow(unsafe_code)]
 fn redirect_segments(cluster: &Cluster, index: usize, device: &str) {
-    let (segments, device) = (cluster.list_segments(index), std::fs::File::options().write(true).open(device).unwrap());
+    let segments = cluster.list_segments(index);
+    let device = std::fs::File::options().write(true).open(device).unwrap();
     for entry in std::fs::read_dir("/proc/self/fd").unwrap().flatten() {
         if std::fs::read_link(entry.path()).is_ok_and(|path| segments.contains(&path)) {
             let number = entry.file_name().to_str().unwrap().parse().unwrap();
@@ -364,7 +366,8 @@ async fn a_missing_archive_object_is_corruption_unless_cleanup_deleted_it() {
     let end = writer.commit_transactions(1, 100).await;
     writer.writer.close().await.unwrap();
     wait_until(async || cluster.client.get_archived_cursor(branch).get_lsn() == end.lsn).await;
-    let (metadata, archive) = (&cluster.context.metadata, cluster.client.open_archive(branch));
+    let metadata = &cluster.context.metadata;
+    let archive = cluster.client.open_archive(branch);
     let record = metadata.get_required::<ArchiveRecord>(&branch).await.unwrap();
     archive.delete_object(&record.root).await.unwrap();
     assert_eq!(archive.load_root(&record).await.unwrap_err().kind, ErrorKind::Corruption);

@@ -23,7 +23,8 @@ async fn a_log_of_format_1_can_be_recovered_searched_and_read() {
     let fixture = Path::new(env!("CARGO_MANIFEST_DIR")).join("fixtures/format-1");
     let log: LogRecord = serde_json::from_slice(&fs::read(fixture.join("log.json")).unwrap()).unwrap();
     let archive: ArchiveRecord = serde_json::from_slice(&fs::read(fixture.join("archive.json")).unwrap()).unwrap();
-    let (mut cluster, branch) = (Cluster::start(3).await, log.branch);
+    let mut cluster = Cluster::start(3).await;
+    let branch = log.branch;
     for (name, path) in list_files(&fixture.join("wal")) {
         let key = format!("{}/wal/{name}", branch.get_object_prefix());
         cluster.context.objects.put(&key.into(), fs::read(path).unwrap().into()).await.unwrap();

@@ -134,8 +134,8 @@ impl State {
 
     /// True if every record that is committed or recorded is on two disks, or on one after a disk was lost.
     fn is_durable(&self) -> bool {
-        let (length, count) =
-            (self.recorded_end.unwrap_or(self.committed_length), if self.has_lost_disk { 1 } else { 2 });
+        let length = self.recorded_end.unwrap_or(self.committed_length);
+        let count = if self.has_lost_disk { 1 } else { 2 };
         let get_stored =
             |epoch| self.get_reached_value(epoch, count, |replica| replica.length).max(self.get_start(epoch));
         get_stored(self.recorded_epoch) >= length && get_stored(0) >= self.get_start(self.recorded_epoch)
@@ -301,7 +301,8 @@ impl LogModel {
                 state.servers.iter_mut().for_each(|server| server.answer = None);
             }
             Action::Seal { server } => {
-                let (epoch, server) = (state.recovered_epoch, &mut state.servers[server]);
+                let epoch = state.recovered_epoch;
+                let server = &mut state.servers[server];
                 require(server.answer.is_none() && state.recorded_end.is_none())?;
                 server.replicas[..=epoch]
                     .iter_mut()

@@ -110,7 +110,8 @@ impl WrittenLog {
                 let index = history.completions.len() as u32;
                 history.boundaries.push(append_filler(&mut writer.encoder, index as usize * 7919 % 150_000));
                 let stamp = Timestamp(1000 + i64::from(index * 10 + index * 37 % 40));
-                let (xid, is_commit) = ((index << 26) + 3, index % 7 != 3);
+                let xid = (index << 26) + 3;
+                let is_commit = index % 7 != 3;
                 let end = writer.encoder.append_completion(xid, is_commit, stamp);
                 history.boundaries.push(end);
                 history.completions.push((xid, is_commit, end));
@@ -126,7 +127,8 @@ impl WrittenLog {
     }
 
     async fn verify_searches(&self, cluster: &Cluster) {
-        let (client, branch) = (&cluster.client, self.branch);
+        let client = &cluster.client;
+        let branch = self.branch;
         let last_time = self.boundaries.last().unwrap().commit_time;
         for time in self
             .completions
@@ -171,7 +173,8 @@ async fn searches_are_exact_in_the_journal_and_in_the_archive() {
 async fn deleting_archived_wal_keeps_every_later_target() {
     let mut cluster = Cluster::start_with(3, build_eager_config()).await;
     let history = WrittenLog::write_log(&cluster).await;
-    let (branch, end) = (history.branch, *history.boundaries.last().unwrap());
+    let branch = history.branch;
+    let end = *history.boundaries.last().unwrap();
     leave_only_the_archive(&mut cluster, branch, end.lsn).await;
     let count_objects = async || {
         cluster
@@ -183,7 +186,8 @@ async fn deleting_archived_wal_keeps_every_later_target() {
             .unwrap()
             .len()
     };
-    let (client, object_count) = (&cluster.client, count_objects().await);
+    let client = &cluster.client;
+    let object_count = count_objects().await;
     let (_, _, limit) = history.completions[130];
     client.delete_wal_below(branch, limit.lsn).await.unwrap();
     assert!(count_objects().await < object_count);
@@ -201,7 +205,8 @@ async fn deleting_archived_wal_keeps_every_later_target() {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_time_resolves_only_once_it_is_closed() {
     let cluster = Cluster::start(3).await;
-    let (client, branch) = (&cluster.client, cluster.create_branch().await);
+    let client = &cluster.client;
+    let branch = cluster.create_branch().await;
     let mut writer = cluster.open_writer(branch).await;
     let first = writer.commit_transactions(1, 100).await;
     assert_eq!(client.resolve_time(branch, first.commit_time).await.unwrap(), None);

@@ -26,7 +26,8 @@ struct Writer {
 
 impl Writer {
     fn new() -> Self {
-        let (start, now) = (LogCursor { position: START, last_completion: START }, BootTime(1_000_000_000));
+        let start = LogCursor { position: START, last_completion: START };
+        let now = BootTime(1_000_000_000);
         let identity = LogServerIdentity { disk: 1, process: 1 };
         let replicas = (0..3).map(|index| EpochReplica { node: format_server_name(index), identity }).collect();
         let epoch = Epoch { number: EpochNumber(1), nonce: 1, writer: ComputeId(1), replicas, start, end: None };

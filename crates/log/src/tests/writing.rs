@@ -66,7 +66,8 @@ async fn a_paused_replica_blocks_neither_commits_nor_readers() {
     let cluster = Cluster::start(3).await;
     let branch = cluster.create_branch().await;
     let mut writer = cluster.open_writer(branch).await;
-    let (epoch, members) = (cluster.get_open_epoch(branch).await, cluster.list_members(branch).await);
+    let epoch = cluster.get_open_epoch(branch).await;
+    let members = cluster.list_members(branch).await;
     cluster.set_paused(members[0], true);
     // This exceeds the socket buffers and what the writer keeps for a lagging replica.
     let end = writer.commit_transactions(80, 1 << 20).await;

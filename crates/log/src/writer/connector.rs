@@ -34,7 +34,9 @@ impl Connector {
 
     fn start_attempt(&mut self, server: &NodeRecord) -> Result<()> {
         if !self.pending_nodes.contains(&server.name) {
-            let (name, node, address) = (server.name.clone(), server.name.clone(), server.data_address.clone());
+            let name = server.name.clone();
+            let node = server.name.clone();
+            let address = server.data_address.clone();
             let credential = self.client.get_context().issue_node_credential();
             let (sender, receiver) = oneshot::channel();
             std::thread::Builder::new().spawn(move || sender.send(Link::connect(&node, &address, &credential)).ok())?;

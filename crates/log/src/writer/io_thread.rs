@@ -72,13 +72,15 @@ impl IoThread {
 
     /// Sends what is due, and matches `readers` to the links. Returns the next deadline.
     fn prepare_poll(&mut self) -> BootTime {
-        let (now, mut state) = (BootTime::now(), self.transport.state.lock());
+        let now = BootTime::now();
+        let mut state = self.transport.state.lock();
         state.send_due_messages(now);
         self.readers.retain(|reader| {
             state.links.get(&reader.node).is_some_and(|link| Arc::ptr_eq(&link.socket, &reader.socket))
         });
         for (node, link) in &mut state.links {
-            let (socket, events) = (&link.socket, PollFlags::empty());
+            let socket = &link.socket;
+            let events = PollFlags::empty();
             self.readers.extend(link.reader.take().map(|frames| Reader {
                 node: node.clone(),
                 socket: socket.clone(),
@@ -125,7 +127,8 @@ impl IoThread {
                 Ok::<_, Error>(())
             };
             let mut result = read_frames();
-            let (now, mut state) = (BootTime::now(), self.transport.state.lock());
+            let now = BootTime::now();
+            let mut state = self.transport.state.lock();
             let Some(link) = state.links.get_mut(&reader.node).filter(|link| Arc::ptr_eq(&link.socket, &reader.socket))
             else {
                 continue;
@@ -157,8 +160,9 @@ impl IoThread {
     /// Returns true once the writer has ended.
     fn report_commit_state(&self) -> bool {
         let state = self.transport.state.lock();
-        let (commit_state, reported, is_stopped) =
-            (state.protocol.get_commit_state(), state.reported, state.is_stopped);
+        let commit_state = state.protocol.get_commit_state();
+        let reported = state.reported;
+        let is_stopped = state.is_stopped;
         let failure = state.protocol.get_failure().cloned();
         drop(state);
         if commit_state == reported && failure.is_none() {

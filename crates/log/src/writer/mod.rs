@@ -96,7 +96,8 @@ impl PreparedWriter {
         let ranked = rank_servers(branch, records.iter().map(|record| &record.value), &[]);
         let (replicas, _) = select_replicas(&ranked, |node| links.get(node));
         if replicas.len() < QUORUM_SIZE {
-            let (count, total) = (replicas.len(), ranked.len());
+            let count = replicas.len();
+            let total = ranked.len();
             return Err(Error::unavailable(format!(
                 "{count} of {total} log servers are reachable; {QUORUM_SIZE} are needed"
             )));

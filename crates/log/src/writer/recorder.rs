@@ -26,7 +26,8 @@ pub struct Recorder {
 impl Recorder {
     /// Adds an epoch to `closed`, which is `self.log` with no epoch open, and starts to replicate to it.
     pub fn propose_epoch(&self, state: &mut State, mut closed: LogRecord, replicas: Vec<EpochReplica>) -> LogRecord {
-        let (number, start) = (closed.get_next_number(), closed.get_next_start());
+        let number = closed.get_next_number();
+        let start = closed.get_next_start();
         let nonce = self.tag.build_nonce(rand::random());
         let epoch = Epoch { number, nonce, writer: self.compute, replicas, start, end: None };
         state.protocol.propose_epoch(&epoch, BootTime::now());
@@ -49,7 +50,8 @@ impl Recorder {
     /// Replaces `self.log` with `new` if `conditions` hold, and returns `Fenced` if they never will. After
     /// `Unavailable`, the outcome is unknown.
     pub async fn record_log(&mut self, new: &LogRecord, conditions: Transaction) -> Result<()> {
-        let (transaction, mut backoff) = (conditions.require_unchanged(&self.log).put_record(new), Backoff::new());
+        let transaction = conditions.require_unchanged(&self.log).put_record(new);
+        let mut backoff = Backoff::new();
         loop {
             match self.try_transaction(transaction.clone(), new).await {
                 Ok(revision) => {

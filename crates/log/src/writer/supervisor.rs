@@ -72,10 +72,12 @@ impl Supervisor {
 
     /// Also notes the replicas that failed, and closes the links that are of no use.
     fn classify_members(&mut self) -> Members {
-        let (now, mut state) = (BootTime::now(), self.transport.state.lock());
+        let now = BootTime::now();
+        let mut state = self.transport.state.lock();
         let mut members = Members::default();
         for replica in state.protocol.get_replicas() {
-            let (node, epoch) = (replica.node.clone(), replica.address.epoch);
+            let node = replica.node.clone();
+            let epoch = replica.address.epoch;
             match replica.state {
                 ReplicaState::Connected if replica.is_healthy(now) => {
                     members.healthy.push(node.clone());
@@ -106,7 +108,8 @@ impl Supervisor {
     /// Reconnects lost replicas, and moves to a new epoch if a better set of servers is available.
     async fn repair_epoch(&mut self) -> Result<()> {
         let members = self.classify_members();
-        let (nodes, transport) = (self.client.get_nodes(), &self.transport);
+        let nodes = self.client.get_nodes();
+        let transport = &self.transport;
         let healthy: Vec<_> = members.healthy.iter().filter_map(|node| nodes.get_record(node)).collect();
         if Score::new(&healthy.iter().map(|record| &record.value).collect::<Vec<_>>()) == Score::BEST {
             return Ok(());

@@ -183,7 +183,8 @@ impl EtcdStore {
         if member.get_token(&self.config).await.is_ok() {
             return Ok(());
         }
-        let (user, password) = (self.config.user.as_str(), self.config.password.expose_value());
+        let user = self.config.user.as_str();
+        let password = self.config.password.expose_value();
         for (method, name, argument) in [
             ("/etcdserverpb.Auth/RoleAdd", "root", ""),
             ("/etcdserverpb.Auth/UserAdd", user, password),

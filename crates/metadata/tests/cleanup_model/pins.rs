@@ -196,7 +196,8 @@ impl PinModel {
     }
 
     fn add_branch_steps(&self, state: State, index: usize, steps: &mut Steps<State>) {
-        let (branch, is_written) = (state.branches[index], index + 1 < self.branch_count);
+        let branch = state.branches[index];
+        let is_written = index + 1 < self.branch_count;
         match branch.status {
             Status::Absent => self.add_creator_steps(state, index, steps),
             Status::Live => add_step(steps, "delete a branch", state, |state| state.set_status(index, Status::Deleted)),

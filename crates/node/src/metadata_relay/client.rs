@@ -96,7 +96,8 @@ impl RelayedStore {
         let request = OpenMetadataWatch { prefix: prefix.into(), first_revision };
         let first_cursor = rpc.send_call(&address, &request, CALL_TIMEOUT).await?;
         let poll_watch = move |cursor| {
-            let (rpc, address) = (rpc.clone(), address.clone());
+            let rpc = rpc.clone();
+            let address = address.clone();
             async move { rpc.send_call(&address, &PollMetadataWatch { cursor }, CALL_TIMEOUT).await.map(Some) }
         };
         Ok(stream::try_unfold(first_cursor, poll_watch).boxed())

@@ -41,7 +41,8 @@ impl MockServer {
         let listening_server = server.clone();
         tokio::spawn(async move {
             while let Ok((socket, _)) = listener.accept().await {
-                let (server, acceptor) = (listening_server.clone(), acceptor.clone());
+                let server = listening_server.clone();
+                let acceptor = acceptor.clone();
                 tokio::spawn(async move {
                     match scheme {
                         "https" => server.serve_requests(acceptor.accept(socket).await?).await,

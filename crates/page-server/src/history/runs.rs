@@ -37,7 +37,8 @@ fn is_same_target(left: &TableChange, right: &TableChange) -> bool {
 
 /// Cascades and triggers change other tables in some batches only, so only the batch's largest change must be in the run.
 fn is_continuation(run: &BatchRun, commit: &NotableCommit) -> bool {
-    let (total, batch) = (&run.first_commit.summary, &commit.summary);
+    let total = &run.first_commit.summary;
+    let batch = &commit.summary;
     let largest_change = batch.changes.iter().max_by_key(|change| change.row_count);
     commit.commit_time <= run.last_commit_time + MAX_BATCH_INTERVAL
         && (&total.database, &total.role, &total.application_name)

@@ -72,8 +72,8 @@ impl Index {
 
     /// Returns the sequence numbers of the stored commits up to `time`.
     async fn find_range_until(&self, time: Timestamp) -> Result<Range<u64>> {
-        let (first_number, count) =
-            (self.counters.notable_count.saturating_sub(COMMIT_CAPACITY), self.counters.notable_count);
+        let first_number = self.counters.notable_count.saturating_sub(COMMIT_CAPACITY);
+        let count = self.counters.notable_count;
         // Every commit before `unknown` is at or before `time`, and every one after it is later.
         let mut unknown = if time >= self.counters.commit_time { count..count } else { first_number..count };
         while !unknown.is_empty() {

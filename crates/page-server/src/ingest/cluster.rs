@@ -227,7 +227,8 @@ impl ClusterIngester {
     }
 
     fn prepare_transaction(&mut self, record: &Record, prepare: &Prepare) {
-        let (xid, subtransactions) = (prepare.xid, prepare.subtransactions.iter().collect::<Vec<_>>());
+        let xid = prepare.xid;
+        let subtransactions = prepare.subtransactions.iter().collect::<Vec<_>>();
         subtransactions.iter().chain([&xid]).for_each(|&xid| self.observe_xid(xid));
         self.transactions.record_change(TransactionChange::Prepare { xid, subtransactions });
         self.write_file(format_two_phase_path(self.transactions.widen_xid(xid)), encode_two_phase_file(prepare.state));

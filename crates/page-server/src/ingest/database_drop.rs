@@ -52,7 +52,8 @@ impl Ingester {
         else {
             return Err(Error::corruption("an in-place update has no block or offset number"));
         };
-        let (key, offset_number) = (Key::for_page(block.file, block.block), u16::from_le_bytes(offset_bytes));
+        let key = Key::for_page(block.file, block.block);
+        let offset_number = u16::from_le_bytes(offset_bytes);
         if !self.filter.contains_page(&key) || self.coverage.is_some() {
             return Ok(());
         }

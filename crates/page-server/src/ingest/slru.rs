@@ -64,7 +64,8 @@ impl SlruWriter<'_> {
     /// Live members can span more than half of the offsets, so the record names both ends of the deleted range.
     pub fn truncate_members(&mut self, start_offset: u32, end_offset: u32) {
         let segment_entries = get_entries_per_page(Slru::MultixactMembers) * SLRU_SEGMENT_PAGES;
-        let (start, end) = (start_offset / segment_entries, end_offset / segment_entries);
+        let start = start_offset / segment_entries;
+        let end = end_offset / segment_entries;
         self.delete_segments(Slru::MultixactMembers, |segment| segment.wrapping_sub(start) < end.wrapping_sub(start));
     }
 

@@ -60,7 +60,8 @@ fn create_documents(branch: &Branch) {
     transactions.has_commit_timestamps = true;
     let mut files = Files::default();
     files.contents.insert("PG_VERSION".to_owned(), b"18\n".to_vec());
-    let (mut batch, lsn) = (WriteBatch::default(), Lsn(1 << 20));
+    let mut batch = WriteBatch::default();
+    let lsn = Lsn(1 << 20);
     batch.put_value(Relations::KEY, lsn, ValueKind::Image, &Relations::default().encode_snapshot());
     batch.put_value(Transactions::KEY, lsn, ValueKind::Image, &transactions.encode_snapshot());
     batch.put_value(Files::KEY, lsn, ValueKind::Image, &files.encode_snapshot());
@@ -92,12 +93,14 @@ async fn arbitrary_records_never_panic_and_stored_documents_equal_those_in_memor
         let mut random = StdRng::seed_from_u64(seed);
         let mut accepted_count = 0;
         for _ in 0..RECORDS_PER_SEED {
-            let (bytes, documents) = (generate_record(&mut random), encode_documents(&ingester));
+            let bytes = generate_record(&mut random);
+            let documents = encode_documents(&ingester);
             // A copy takes time in proportion to the fork sizes, and random ones reach terabytes.
             if is_directory_copy(&bytes) {
                 continue;
             }
-            let (start_lsn, end_lsn) = (ingester.last_lsn, ingester.last_lsn + 256);
+            let start_lsn = ingester.last_lsn;
+            let end_lsn = ingester.last_lsn + 256;
             let record = ShardRecord { start_lsn, end_lsn, bytes: &bytes, is_header_only: false };
             let result = ingester.ingest_records(&[record], end_lsn, SegmentSize::DEFAULT).await;
             accepted_count += usize::from(result.is_ok());
@@ -132,7 +135,8 @@ async fn million_subtransactions_block_no_other_task_and_leave_a_small_document(
     let branch = shard.open_branch(BranchId::new(DatabaseId(1), 1), &[]).await.unwrap();
     create_documents(&branch);
     let ingest = async move {
-        let (first_lsn, encoded_records) = (branch.get_last_lsn(), build_alternating_subtransactions(750, 1_000_000));
+        let first_lsn = branch.get_last_lsn();
+        let encoded_records = build_alternating_subtransactions(750, 1_000_000);
         let records = encoded_records.iter().zip(0..).map(|(bytes, index)| {
             let start_lsn = first_lsn + index * 8;
             ShardRecord { start_lsn, end_lsn: start_lsn + 8, bytes, is_header_only: false }

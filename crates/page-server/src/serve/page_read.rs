@@ -72,7 +72,8 @@ impl PageBatch {
         self.reset_for(request);
         let mut page_count = 0;
         let database = request.branch.get_database();
-        let (shards, replicas) = (attachments.get_shards(database), attachments.node.replicas.list_shards(database));
+        let shards = attachments.get_shards(database);
+        let replicas = attachments.node.replicas.list_shards(database);
         // Each key must be counted once, so of overlapping shards only the first counts.
         let mut ranges = Vec::<HashRange>::new();
         for shard in replicas.iter().chain(shards.iter()) {
@@ -134,7 +135,8 @@ async fn read_shard_pages(
         // Redo and reads of the disk cache do not yield. On the runtime's threads, a warming's batches would delay
         // ingest, new connections and every demand read that waits for an LSN or the object store.
         ReadClass::Background => {
-            let (branch, keys) = (branch.clone(), keys.to_vec());
+            let branch = branch.clone();
+            let keys = keys.to_vec();
             let read_values =
                 move || Handle::current().block_on(branch.store.read_values(&keys, lsn, ReadClass::Background));
             tokio::task::spawn_blocking(read_values).await.map_err(Error::unavailable)?

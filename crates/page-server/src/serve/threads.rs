@@ -40,7 +40,8 @@ impl ConnectionThreads {
 
 pub(super) async fn serve_connection(attachments: &Arc<Attachments>, socket: TcpStream) -> Result<Infallible> {
     let threads = &attachments.node.threads;
-    let (attachments, permits) = (attachments.clone(), threads.dedicated_permits.clone());
+    let attachments = attachments.clone();
+    let permits = threads.dedicated_permits.clone();
     // The handshake waits for a client that is not yet authenticated, so it must not occupy the pool.
     let run_handshake = move || {
         let connection = DataConnection::accept(attachments, socket)?;

@@ -76,7 +76,8 @@ impl Storage {
     }
 
     pub fn start_with_config(shard_count: u32, config: Config) -> Self {
-        let (runtime, directory) = (create_runtime("client"), tempfile::tempdir().unwrap());
+        let runtime = create_runtime("client");
+        let directory = tempfile::tempdir().unwrap();
         let cluster_secret = Secret::new("test");
         let context = NodeContext {
             name: "client".into(),
@@ -133,8 +134,9 @@ impl Storage {
             ..self.context.clone()
         };
         std::fs::create_dir(&context.data_directory).unwrap();
-        let (address, listeners, runtime) =
-            (context.data_address.clone(), Listeners { control, data }, create_runtime(name));
+        let address = context.data_address.clone();
+        let listeners = Listeners { control, data };
+        let runtime = create_runtime(name);
         let config = self.config.clone();
         let returned_context = context.clone();
         runtime.spawn(async move {
@@ -240,7 +242,8 @@ impl Storage {
     /// An absent page is zeros.
     pub fn read_pages(&self, branch: BranchId, lsn: Lsn, keys: &[Key]) -> Result<BTreeMap<Key, Vec<u8>>> {
         retry_operation(|| {
-            let (routes, mut pages) = (self.get_routes(), BTreeMap::new());
+            let routes = self.get_routes();
+            let mut pages = BTreeMap::new();
             for (index, shard) in routes.shards.iter().enumerate() {
                 let mut connection = PageConnection::connect(&shard.address, &self.issue_credential(branch))?;
                 let keys: Vec<_> = keys.iter().copied().filter(|key| routes.find_shard(key) == index).collect();

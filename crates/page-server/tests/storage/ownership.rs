@@ -47,7 +47,8 @@ fn count_layer_bytes(storage: &Storage) -> u64 {
 
 #[test]
 fn restarted_server_ingests_a_chain_of_stopped_ancestors() {
-    let (storage, mut history) = (Storage::start(2), WrittenVersions::default());
+    let storage = Storage::start(2);
+    let mut history = WrittenVersions::default();
     let mut writer = ImageWriter::start_root(&storage);
     let mut branch = ROOT;
     for _ in 0..3 {
@@ -76,7 +77,8 @@ fn shard_flushes_after_much_wal_although_its_own_changes_are_few() {
 
 #[test]
 fn moved_and_split_shards_keep_history_and_branches() {
-    let (storage, mut history) = (Storage::start(1), WrittenVersions::default());
+    let storage = Storage::start(1);
+    let mut history = WrittenVersions::default();
     let mut parent = ImageWriter::start_root(&storage);
     let child = storage.create_branch(ROOT, history.write_version(&mut parent, ROOT));
     let mut child_writer = ImageWriter::open_branch(&storage, child);
@@ -101,7 +103,8 @@ fn moved_and_split_shards_keep_history_and_branches() {
 
 #[test]
 fn preloaded_server_reads_no_layer_from_the_object_store_after_a_move() {
-    let (storage, mut history) = (Storage::start(1), WrittenVersions::default());
+    let storage = Storage::start(1);
+    let mut history = WrittenVersions::default();
     let mut writer = ImageWriter::start_root(&storage);
     history.write_version(&mut writer, ROOT);
     storage.broadcast_call(&FlushDatabase { database: DATABASE });
@@ -117,7 +120,8 @@ fn preloaded_server_reads_no_layer_from_the_object_store_after_a_move() {
 
 #[test]
 fn cleanup_keeps_the_horizon_and_fork_points_and_refuses_other_reads() {
-    let (storage, mut history) = (Storage::start(2), WrittenVersions::default());
+    let storage = Storage::start(2);
+    let mut history = WrittenVersions::default();
     let mut writer = ImageWriter::start_root(&storage);
     let positions: Vec<_> = (0..30).map(|_| history.write_version(&mut writer, ROOT)).collect();
     let child = storage.create_branch(ROOT, positions[3]);
@@ -136,7 +140,8 @@ fn cleanup_keeps_the_horizon_and_fork_points_and_refuses_other_reads() {
 
 #[test]
 fn cleanup_runs_by_itself_when_the_horizon_advances() {
-    let (storage, mut history) = (Storage::start(1), WrittenVersions::default());
+    let storage = Storage::start(1);
+    let mut history = WrittenVersions::default();
     let mut writer = ImageWriter::start_root(&storage);
     let positions: Vec<_> = (0..3).map(|_| history.write_version(&mut writer, ROOT)).collect();
     storage.broadcast_call(&FlushDatabase { database: DATABASE });
@@ -174,7 +179,8 @@ fn purge_of_a_branch_does_not_fail_a_concurrent_cleanup() {
 #[test]
 fn damaged_layers_are_never_served_and_are_rebuilt_from_the_log() {
     for is_deleted in [true, false] {
-        let (storage, mut history) = (Storage::start(1), WrittenVersions::default());
+        let storage = Storage::start(1);
+        let mut history = WrittenVersions::default();
         let mut writer = ImageWriter::start_root(&storage);
         let imported_objects = list_layer_objects(&storage);
         history.write_version(&mut writer, ROOT);
@@ -210,14 +216,16 @@ fn damaged_layers_are_never_served_and_are_rebuilt_from_the_log() {
 
 #[test]
 fn repair_discards_nothing_while_the_wal_that_it_needs_is_missing() {
-    let (storage, mut history) = (Storage::start(1), WrittenVersions::default());
+    let storage = Storage::start(1);
+    let mut history = WrittenVersions::default();
     let mut writer = ImageWriter::start_root(&storage);
     let imported_objects = list_layer_objects(&storage);
     let position = history.write_version(&mut writer, ROOT);
     writer.writer.close_log();
     storage.broadcast_call(&FlushDatabase { database: DATABASE });
 
-    let (runtime, store) = (&storage.runtime, &storage.context.objects);
+    let runtime = &storage.runtime;
+    let store = &storage.context.objects;
     // A restarted log server serves no WAL that is archived.
     for index in 0..3 {
         storage.start_node(&format!("log-{index}"), NodeRole::LogServer, store.clone());

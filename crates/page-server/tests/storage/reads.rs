@@ -103,7 +103,9 @@ fn pipelined_reads_wait_for_ingest_and_stay_in_order() {
 fn invalid_request_gets_an_error_and_the_connection_survives() {
     let storage = Storage::start(2);
     let position = ImageWriter::start_root(&storage).commit_images(0..20, 1);
-    let (lsn, child, routes) = (position.lsn, storage.create_branch(ROOT, position), storage.get_routes());
+    let lsn = position.lsn;
+    let child = storage.create_branch(ROOT, position);
+    let routes = storage.get_routes();
     let find_block = |shard| (0..).find(|&block| routes.find_shard(&Key::for_page(TABLE, block)) == shard).unwrap();
     let valid_request = build_request(ROOT, lsn, lsn, find_block(0));
     let document_key = Key { kind: KeyKind(4), ..valid_request.keys[0] };
@@ -123,7 +125,8 @@ fn invalid_request_gets_an_error_and_the_connection_survives() {
 
 #[test]
 fn import_needs_a_node_credential_an_empty_branch_and_a_control_file() {
-    let (storage, empty_directory) = (Storage::start(1), tempfile::tempdir().unwrap());
+    let storage = Storage::start(1);
+    let empty_directory = tempfile::tempdir().unwrap();
     let import = |credential| {
         import_data_directory(&storage.get_routes(), &credential, ROOT, Lsn(1 << 30), empty_directory.path())
             .unwrap_err()

@@ -45,7 +45,8 @@ pub fn initialize_postgres() -> StockServer {
 }
 
 fn read_wal(postgres: &StockServer, timeline: u32, start_lsn: Lsn, end_lsn: Lsn) -> Vec<u8> {
-    let (mut wal, segment_size) = (Vec::new(), SegmentSize::DEFAULT);
+    let mut wal = Vec::new();
+    let segment_size = SegmentSize::DEFAULT;
     let first_lsn = segment_size.get_segment_start(start_lsn);
     while first_lsn + (wal.len() as u64) < end_lsn {
         let name = segment_size.format_file_name(timeline, first_lsn + wal.len() as u64);
@@ -61,7 +62,8 @@ pub fn import_postgres(storage: &Storage, postgres: &StockServer) -> LogPosition
     let mut decoder = WalDecoder::new(control.checkpoint_lsn, control.segment_size);
     let wal = read_wal(postgres, 1, control.checkpoint_lsn, control.checkpoint_lsn + 200);
     decoder.decode_record(&mut &wal[..]).unwrap().unwrap();
-    let (position, credential) = (decoder.get_position(), storage.context.issue_node_credential());
+    let position = decoder.get_position();
+    let credential = storage.context.issue_node_credential();
     import_data_directory(&storage.get_routes(), &credential, ROOT, position.lsn, &directory).unwrap();
     storage.create_log(ROOT, position);
     position

@@ -14,7 +14,8 @@ use crate::wraparound_fixture::{CREATE_COUNTERS, FREEZE_ALL, build_increments, r
 /// Requires that storage has the same segments as the server's data directory, byte for byte, and returns their paths.
 fn compare_slrus(storage: &Storage, server: &mut Server) -> Vec<String> {
     server.log_sql("CHECKPOINT");
-    let (lsn, directory) = (server.writer.position.lsn, server.postgres.get_data_directory());
+    let lsn = server.writer.position.lsn;
+    let directory = server.postgres.get_data_directory();
     let segments = storage.fetch_state(server.branch, lsn).unwrap().cluster.slru_segments;
     let file_count: usize =
         Slru::ALL.iter().map(|slru| fs::read_dir(directory.join(slru.get_directory())).unwrap().count()).sum();

@@ -106,7 +106,8 @@ fn get_process_cpu_time() -> Duration {
 
 /// Returns the mean time per read.
 async fn time_reads(branch: &Branch, requests: &[(Key, Lsn)]) -> Result<Duration> {
-    let (mut value, start) = (Vec::new(), Instant::now());
+    let mut value = Vec::new();
+    let start = Instant::now();
     for (key, lsn) in requests {
         if branch.create_cached_reader(ReadClass::Demand).read_value(key, *lsn, &mut value)? == CachedRead::NotCached {
             branch.read_value(key, *lsn).await?;
@@ -128,7 +129,8 @@ impl Measurement {
     /// Returns a report of the rate until the changes are durable.
     async fn ingest_until(&mut self, end_lsn: Lsn) -> Result<String> {
         let wal_bytes = end_lsn - self.root.get_last_lsn().max(self.recording.start_lsn);
-        let (start, start_cpu) = (Instant::now(), get_process_cpu_time());
+        let start = Instant::now();
+        let start_cpu = get_process_cpu_time();
         (self.replay.change_count, self.replay.write_duration, self.replay.samples) = Default::default();
         self.replay.ingest_until(&self.root, end_lsn).await?;
         self.root.flush_changes().await?;
@@ -149,8 +151,10 @@ impl Measurement {
     async fn measure_speed(&mut self) -> Result<()> {
         println!("traffic: {}", self.ingest_until(self.recording.traffic_end_lsn).await?);
         wait_for_merges(&self.root).await;
-        let (statistics, last_lsn) = (self.root.get_statistics(), self.root.get_last_lsn());
-        let (historical, mut latest) = (self.choose_changes(), self.choose_changes());
+        let statistics = self.root.get_statistics();
+        let last_lsn = self.root.get_last_lsn();
+        let historical = self.choose_changes();
+        let mut latest = self.choose_changes();
         latest.iter_mut().for_each(|(_, lsn)| *lsn = last_lsn);
         println!(
             "{} runs, {} MB; read at any LSN {:.1?}, at the head {:.1?}, repeated {:.1?}",
@@ -190,7 +194,8 @@ impl Measurement {
         }
         let mut durations = [Duration::ZERO; 2];
         for round_index in 0..100 {
-            let (branch, mut requests) = (&branches[[1, 100][round_index % 2]], self.choose_changes());
+            let branch = &branches[[1, 100][round_index % 2]];
+            let mut requests = self.choose_changes();
             requests.truncate(READ_COUNT / 50);
             requests.iter_mut().for_each(|(_, lsn)| *lsn = branch.get_last_lsn());
             durations[round_index % 2] += time_reads(branch, &requests).await? / 50;
@@ -202,11 +207,14 @@ impl Measurement {
     async fn measure_amplification(&mut self, retained_bytes: u64) -> Result<()> {
         const STEP_BYTES: u64 = 8 << 20;
         let Recording { load_end_lsn, traffic_end_lsn, .. } = self.recording;
-        let (root, written_bytes) = (&self.root, &self.store.get_metrics().object_written_bytes);
-        let (base_bytes, first_lsn) = (root.get_statistics().stored_bytes, load_end_lsn + retained_bytes);
+        let root = &self.root;
+        let written_bytes = &self.store.get_metrics().object_written_bytes;
+        let base_bytes = root.get_statistics().stored_bytes;
+        let first_lsn = load_end_lsn + retained_bytes;
         self.replay.ingest_until(root, first_lsn).await?;
         wait_for_merges(root).await;
-        let (earlier_bytes, mut max_run_count) = (written_bytes.get(), 0);
+        let earlier_bytes = written_bytes.get();
+        let mut max_run_count = 0;
         for lsn in (first_lsn.0..traffic_end_lsn.0).step_by(STEP_BYTES as usize) {
             self.replay.ingest_until(root, Lsn(lsn)).await?;
             wait_for_merges(root).await;
@@ -214,8 +222,8 @@ impl Measurement {
             max_run_count = max_run_count.max(root.get_statistics().run_count);
         }
         let amplification = (written_bytes.get() - earlier_bytes) as f64 / (traffic_end_lsn - first_lsn) as f64;
-        let (stored_mb, reused_mb) =
-            (root.get_statistics().stored_bytes >> 20, self.store.get_metrics().reused_layer_bytes.get() >> 20);
+        let stored_mb = root.get_statistics().stored_bytes >> 20;
+        let reused_mb = self.store.get_metrics().reused_layer_bytes.get() >> 20;
         root.clean_history(root.get_last_lsn(), &[], CleanupEffort::Full).await?;
         println!(
             "{amplification:.2} bytes written per WAL byte, at most {max_run_count} runs; MB stored: {} at first, \

@@ -35,7 +35,8 @@ pub async fn record_workload(directory: &Path, database_bytes: u64, wal_bytes: u
     let server = StockServer::create(branchline_runtime::install_postgres()?)?;
     server.run_initdb(&["--no-data-checksums"])?;
     server.start_server(&settings)?;
-    let (uri, get_lsn) = (server.get_uri(), || server.run_sql("SELECT pg_current_wal_lsn()")?.parse::<Lsn>());
+    let uri = server.get_uri();
+    let get_lsn = || server.run_sql("SELECT pg_current_wal_lsn()")?.parse::<Lsn>();
     let start_lsn = get_lsn()?;
     load_orders(&uri, database_bytes, |_| {}).await?;
     let load_end_lsn = get_lsn()?;

@@ -54,7 +54,8 @@ impl ReservedMerge {
 
     /// Does nothing if a repair has discarded an input.
     pub async fn execute_merge(&self) -> Result<()> {
-        let (branch, node) = (&self.branch, &self.branch.shard.node);
+        let branch = &self.branch;
+        let node = &self.branch.shard.node;
         let is_short = self.output_tier <= MAX_SHORT_MERGE_TIER;
         let _permit = if is_short { &node.short_merge_permits } else { &node.long_merge_permits }.acquire().await;
         let last_input = &self.inputs[self.inputs.len() - 1];
@@ -63,7 +64,9 @@ impl ReservedMerge {
         }
 
         let new_objects = NewObjects::new(branch);
-        let (inputs, tier, retention) = (self.inputs.clone(), self.output_tier, branch.view.load().retention.clone());
+        let inputs = self.inputs.clone();
+        let tier = self.output_tier;
+        let retention = branch.view.load().retention.clone();
         let result = run_job(JobKind::Merge, &new_objects, move |job| merge_runs(job, &inputs, tier, &retention)).await;
         let output = branch.shard.confirm_corruption(branch.id, result).await?;
         let output_objects = output.list_objects(&node.storage).await?;

@@ -19,7 +19,8 @@ use crate::state::BranchState;
 impl Branch {
     /// Lists all of the branch's objects, so call it rarely. Returns the number of objects that it deleted.
     pub async fn remove_orphans(&self) -> Result<usize> {
-        let (branch, shard) = (&self.state, &self.state.shard);
+        let branch = &self.state;
+        let shard = &self.state.shard;
         // The other shards of a large database have millions of objects, which must not be collected in memory.
         let shard_ids = shard.list_manifests(branch.id).await?.into_iter().map(|(id, _)| id);
         let other_shards = shard_ids.filter(|&id| id != shard.id).collect();

@@ -20,7 +20,8 @@ pub(super) async fn run_publications(branch: Arc<BranchState>) -> Result<()> {
     loop {
         branch.wait_for_view(|view| view.manifest_number > branch.ledger.lock().published_manifest_number).await?;
         let view = branch.view.load_full();
-        let (manifest, manifest_number) = (view.build_manifest(), view.manifest_number);
+        let manifest = view.build_manifest();
+        let manifest_number = view.manifest_number;
         drop(view);
         let name = branch.shard.generate_object_name(ObjectKind::Manifest);
         let names = name.list_manifest_objects();

@@ -25,7 +25,8 @@ impl Damage {
 
 impl Branch {
     async fn find_run_damage(&self, run: Arc<Run>) -> Result<Option<Damage>> {
-        let (branch, input) = (&self.state, run.clone());
+        let branch = &self.state;
+        let input = run.clone();
         let result = run_job(JobKind::Foreground, &NewObjects::new(branch), move |job| verify_run(job, &input)).await;
         match branch.shard.confirm_corruption(branch.id, result).await {
             Err(error) if error.kind == ErrorKind::Corruption => Ok(Some(Damage { run, error })),

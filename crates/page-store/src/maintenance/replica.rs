@@ -22,7 +22,8 @@ impl Branch {
     /// If that manifest is ahead, the last LSN advances to it, and `write_batch` refuses the changes that were skipped.
     /// `Fenced` means that the owner has rewound the branch, and the replica must be opened again.
     pub async fn adopt_manifest(&self) -> Result<()> {
-        let (branch, shard) = (&self.state, &self.state.shard);
+        let branch = &self.state;
+        let shard = &self.state.shard;
         assert!(shard.is_replica, "the owner of shard {} adopts no manifest", shard.id);
         let pointer = shard.registry.load_manifest(branch.id).await?;
         let Some(pointer) = pointer.filter(|pointer| branch.ledger.lock().get_pointer() != Some(pointer)) else {
@@ -31,7 +32,8 @@ impl Branch {
         let Manifest { durable_lsn, retention, runs } = shard.read_manifest(branch.id, &pointer).await?;
         let old_view = branch.view.load_full();
         if durable_lsn < old_view.adopted_lsn {
-            let (id, adopted_lsn) = (branch.id, old_view.adopted_lsn);
+            let id = branch.id;
+            let adopted_lsn = old_view.adopted_lsn;
             return Err(Error::fenced(format!("branch {id} was rewound from LSN {adopted_lsn} to {durable_lsn}")));
         }
         let open_run = |descriptor: RunDescriptor| {

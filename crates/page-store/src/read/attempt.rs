@@ -252,7 +252,8 @@ impl<'a> Attempt<'a> {
 }
 
 pub(super) fn check_lsn(branch: BranchId, view: &View, lsn: Lsn) -> Result<()> {
-    let (last_lsn, horizon) = (view.get_last_lsn(), view.retention.horizon);
+    let last_lsn = view.get_last_lsn();
+    let horizon = view.retention.horizon;
     if lsn > last_lsn {
         Err(Error::unavailable(format!("branch {branch} is ingested up to LSN {last_lsn}, before {lsn}")))
     } else if !view.retention.is_retained(lsn) {

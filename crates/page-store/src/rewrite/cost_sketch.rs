@@ -33,7 +33,8 @@ impl CostSketch {
     /// Colliding keys cancel each other's costs, so rarely changed keys do not evict frequently changed ones.
     pub fn set_cost(&self, branch: BranchId, key: &Key, cost: usize) {
         let (slot, tag) = self.find_slot(branch, key);
-        let (entry, cost) = (slot.load(Relaxed), cost.min(0xFFFF) as u32);
+        let entry = slot.load(Relaxed);
+        let cost = cost.min(0xFFFF) as u32;
         let is_kept = entry & 0xFFFF_0000 != tag && entry & 0xFFFF > cost;
         slot.store(if is_kept { entry - cost } else { tag | cost }, Relaxed);
     }

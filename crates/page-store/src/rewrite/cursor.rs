@@ -28,7 +28,8 @@ pub(crate) enum Source {
 impl Source {
     /// The read is a task of its own, so that it progresses while the job computes.
     fn spawn_read(self, storage: &Arc<Storage>, extent: &Extent) -> impl Future<Output = Result<Bytes>> + use<> {
-        let (reader, extent) = (storage.clone(), extent.clone());
+        let reader = storage.clone();
+        let extent = extent.clone();
         let task = storage.runtime.spawn(async move {
             match self {
                 Self::Nearest => retry_request(|| reader.read_transient_extent(&extent)).await,
@@ -81,9 +82,11 @@ pub(crate) struct RunCursor<'a> {
 impl<'a> RunCursor<'a> {
     /// Covers the partitions with the given indexes. Call `advance_cursor` to reach the first entry.
     pub fn new(job: &'a Job, index_extents: Vec<Extent>, source: Source) -> Self {
-        let (index_storage, block_storage) = (job.branch.get_storage().clone(), job.branch.get_storage().clone());
+        let index_storage = job.branch.get_storage().clone();
+        let block_storage = job.branch.get_storage().clone();
         let read_index = move |extent: Extent| {
-            let (read, storage) = (source.spawn_read(&index_storage, &extent), index_storage.clone());
+            let read = source.spawn_read(&index_storage, &extent);
+            let storage = index_storage.clone();
             async move {
                 let index = match storage.decode_extent(&extent, &read.await?) {
                     Ok(index) => index,

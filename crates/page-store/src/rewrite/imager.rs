@@ -169,7 +169,8 @@ impl<'a> Imager<'a> {
             self.origin = if value.is_some() { Origin::Value } else { Origin::Unknown };
             self.value = value.unwrap_or_default();
         }
-        let (changes, materializer) = (self.unapplied_changes.get_history(), &*self.job.branch.shard.materializer);
+        let changes = self.unapplied_changes.get_history();
+        let materializer = &*self.job.branch.shard.materializer;
         if self.origin == Origin::Value
             && let Err(error) = changes.apply_changes(materializer, key, &mut self.value)
         {

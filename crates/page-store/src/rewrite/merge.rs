@@ -30,7 +30,8 @@ pub(crate) fn merge_runs(job: &Job, runs: &[Arc<Run>], tier: u8, retention: &Ret
     let deletions = directories.iter().flat_map(|directory| directory.deletions.get_deletions()).copied().collect();
     let merge = Merge { job, inputs: runs.iter().map(|run| &**run).zip(directories).collect(), deletions, retention };
 
-    let (start_lsn, end_lsn) = (runs[0].descriptor.start_lsn, runs[runs.len() - 1].descriptor.end_lsn);
+    let start_lsn = runs[0].descriptor.start_lsn;
+    let end_lsn = runs[runs.len() - 1].descriptor.end_lsn;
     let input_bytes = runs.iter().map(|run| run.descriptor.byte_count).sum();
     let cleaned_pin_count = (end_lsn <= retention.horizon).then(|| retention.count_pins_between(start_lsn, end_lsn));
     let mut writer = RunWriter::new(job, RunPlan { start_lsn, end_lsn, tier, input_bytes, cleaned_pin_count });

@@ -106,9 +106,13 @@ impl<'a> Rewriter<'a> {
 }
 
 pub(crate) fn write_memory_layer(job: &Job, layer: &MemoryLayer) -> Result<Arc<Run>> {
-    let (start_lsn, end_lsn, input_bytes) = (layer.start_lsn, layer.get_end_lsn(), layer.get_byte_count() as u64);
+    let start_lsn = layer.start_lsn;
+    let end_lsn = layer.get_end_lsn();
+    let input_bytes = layer.get_byte_count() as u64;
     let writer = RunWriter::new(job, RunPlan { start_lsn, end_lsn, tier: 0, input_bytes, cleaned_pin_count: None });
-    let (stripes, deletions, retention) = (layer.lock_stripes(), layer.lock_deletions(), Retention::default());
+    let stripes = layer.lock_stripes();
+    let deletions = layer.lock_deletions();
+    let retention = Retention::default();
     let mut histories: Vec<_> =
         stripes.iter().flat_map(|stripe| stripe.iter()).map(|(key, history)| (*key, history)).collect();
     histories.sort_unstable_by_key(|(key, _)| *key);

@@ -30,7 +30,8 @@ impl Pacer {
         let Some(time_per_megabyte) = self.time_per_megabyte else { return };
         while !is_urgent() {
             let delay = {
-                let (mut next_start_time, now) = (self.next_start_time.lock(), Instant::now());
+                let mut next_start_time = self.next_start_time.lock();
+                let now = Instant::now();
                 if *next_start_time <= now {
                     *next_start_time = now + time_per_megabyte.mul_f64(byte_count as f64 / MEGABYTE as f64);
                     return;
@@ -60,7 +61,8 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn uploads_keep_to_the_rate_unless_they_are_urgent() {
         for (rate, is_urgent, expected_seconds) in [(4, false, 9), (4, true, 0), (0, false, 0)] {
-            let (pacer, start_time) = (Pacer::new(rate), Instant::now());
+            let pacer = Pacer::new(rate);
+            let start_time = Instant::now();
             futures::future::join_all((0..10).map(|_| pacer.wait_for_turn(4 << 20, || is_urgent))).await;
             assert_eq!(start_time.elapsed().as_secs(), expected_seconds, "rate={rate}, is_urgent={is_urgent}");
         }

@@ -202,8 +202,9 @@ impl<'a> RunWriter<'a> {
     fn close_partition(&mut self) -> Result<()> {
         self.close_block()?;
         let Some(partition) = self.partition.take() else { return Ok(()) };
-        let (index, object_id, offset) =
-            (std::mem::take(&mut self.index), self.layer.name.id, self.layer.bytes.len() as u32);
+        let index = std::mem::take(&mut self.index);
+        let object_id = self.layer.name.id;
+        let offset = self.layer.bytes.len() as u32;
         append_record(&mut self.layer.bytes, object_id, &index)?;
         self.directory.partitions.push(Partition { index_range: offset..self.layer.bytes.len() as u32, ..partition });
         let index = Arc::new(index.build_index(offset)?);

@@ -130,7 +130,8 @@ impl Storage {
                 return drop(sender.send(result));
             };
             drop(sender.send(result));
-            let (writer, object_id) = (storage.clone(), extent.object.id);
+            let writer = storage.clone();
+            let object_id = extent.object.id;
             drop(
                 storage.runtime.spawn_blocking(move || writer.cache_chunks(object_id, first_chunk_index, &bytes)).await,
             );

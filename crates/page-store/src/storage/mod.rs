@@ -159,7 +159,9 @@ impl Storage {
 
     /// Reads an extent that is needed once: it uses the disk cache, but does not fill it.
     pub async fn read_transient_extent(self: &Arc<Self>, extent: &Extent) -> Result<Bytes> {
-        let (storage, object_id, range) = (self.clone(), extent.object.id, extent.range.clone());
+        let storage = self.clone();
+        let object_id = extent.object.id;
+        let range = extent.range.clone();
         match self.runtime.spawn_blocking(move || storage.disk_cache.read_range(object_id, &range)).await {
             Ok(Some(bytes)) => Ok(bytes.into()),
             _ => self.read_stored_extent(extent).await,

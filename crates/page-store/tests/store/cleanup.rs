@@ -10,7 +10,8 @@ use crate::support::*;
 
 #[tokio::test]
 async fn a_horizon_between_two_images_keeps_every_later_version() {
-    let (cluster, config) = (Cluster::default(), Config::default());
+    let cluster = Cluster::default();
+    let config = Config::default();
     let (_node, root) = cluster.start_root(&config).await;
     let mut expected = Vec::new();
     for kind in [Image, Delta, Delta, Delta, Delta, Image, Delta] {
@@ -30,9 +31,11 @@ async fn a_horizon_between_two_images_keeps_every_later_version() {
 
 #[tokio::test]
 async fn a_pin_holds_while_its_branch_is_closed_and_its_release_reclaims_space() {
-    let (cluster, config) = (Cluster::default(), Config::default());
+    let cluster = Cluster::default();
+    let config = Config::default();
     let (node, root) = cluster.start_root(&config).await;
-    let (child_id, grandchild_id) = (BranchId::new(DATABASE, 1), BranchId::new(DATABASE, 2));
+    let child_id = BranchId::new(DATABASE, 1);
+    let grandchild_id = BranchId::new(DATABASE, 2);
     let pin = write_blocks(&root, 0..100, Image, 2000);
     let child = node.shard.open_branch(child_id, &[build_fork_point(ROOT, pin)]).await.unwrap();
     let lsn = flush_blocks(&child, 0..50, Delta, 10).await;
@@ -82,11 +85,13 @@ async fn a_dropped_relation_is_reclaimed_without_further_writes() {
 
 #[tokio::test]
 async fn a_replaced_layer_is_deleted_only_after_its_last_reader() {
-    let (cluster, config) = (Cluster::default(), Config::default());
+    let cluster = Cluster::default();
+    let config = Config::default();
     let (_node, root) = cluster.start_root(&config).await;
     flush_blocks(&root, 0..10, Image, 100).await;
     let lsn = flush_blocks(&root, 0..10, Delta, 10).await;
-    let (old_bytes, expected) = (cluster.count_layer_bytes(ROOT).await, read_blocks(&root, 0..10, lsn).await);
+    let old_bytes = cluster.count_layer_bytes(ROOT).await;
+    let expected = read_blocks(&root, 0..10, lsn).await;
 
     let (node, root) = cluster.start_root(&config).await;
     root.remove_orphans().await.unwrap();

@@ -40,7 +40,8 @@ async fn a_damaged_run_is_never_served_and_is_rebuilt_from_the_last_good_state()
     for (extension, damage) in
         ["layer", "run"].into_iter().flat_map(|extension| DAMAGES.map(|damage| (extension, damage)))
     {
-        let (cluster, config) = (Cluster::default(), Config::default());
+        let cluster = Cluster::default();
+        let config = Config::default();
         let (_node, root) = cluster.start_root(&config).await;
         let good_lsn = flush_blocks(&root, 0..200, Image, 1000).await;
         let good_object = cluster.list_objects(ROOT, extension).await.remove(0);
@@ -93,7 +94,8 @@ async fn a_malformed_delta_fails_only_the_reads_that_need_it() {
 
 #[tokio::test]
 async fn values_that_were_cached_before_a_rebuild_do_not_affect_it() {
-    let (cluster, mut config) = (Cluster::default(), Config::default());
+    let cluster = Cluster::default();
+    let mut config = Config::default();
     config.tuning.image_threshold_bytes = 3000;
     let (_node, root) = cluster.start_root(&config).await;
     let good_lsn = flush_blocks(&root, 0..1, Image, 10).await;
@@ -115,7 +117,8 @@ async fn values_that_were_cached_before_a_rebuild_do_not_affect_it() {
 #[tokio::test]
 async fn a_damaged_manifest_is_replaced_by_its_copy() {
     for damage in DAMAGES {
-        let (cluster, config) = (Cluster::default(), Config::default());
+        let cluster = Cluster::default();
+        let config = Config::default();
         let (_node, root) = cluster.start_root(&config).await;
         let lsn = flush_blocks(&root, 0..10, Image, 100).await;
         root.remove_orphans().await.unwrap();

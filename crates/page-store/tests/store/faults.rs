@@ -11,7 +11,8 @@ use crate::support::*;
 #[tokio::test]
 async fn a_failed_flush_does_not_advance_the_durable_lsn() {
     for operation in [Operation::Write, Operation::Publish] {
-        let (cluster, config) = (Cluster::default(), Config::default());
+        let cluster = Cluster::default();
+        let config = Config::default();
         let (node, root) = cluster.start_root(&config).await;
         let durable_lsn = flush_blocks(&root, 0..10, Image, 100).await;
         node.link.update_faults(|faults| faults.failing_operations = vec![operation]);
@@ -33,7 +34,8 @@ async fn a_failed_flush_does_not_advance_the_durable_lsn() {
 
 #[tokio::test]
 async fn a_stale_owner_deletes_nothing_that_its_successor_needs() {
-    let (cluster, config) = (Cluster::default(), Config::default());
+    let cluster = Cluster::default();
+    let config = Config::default();
     let (stale_node, stale_root) = cluster.start_root(&config).await;
     flush_blocks(&stale_root, 0..10, Image, 100).await;
     let lsn = flush_blocks(&stale_root, 0..10, Delta, 10).await;
@@ -80,7 +82,8 @@ async fn ingest_and_compaction_continue_while_the_registry_is_down() {
 
 #[tokio::test]
 async fn a_failing_object_store_fails_only_uncached_reads_and_only_while_it_lasts() {
-    let (cluster, config) = (Cluster::default(), Config::default());
+    let cluster = Cluster::default();
+    let config = Config::default();
     let (_node, root) = cluster.start_root(&config).await;
     let lsn = flush_blocks(&root, 0..100, Image, PAGE_SIZE).await;
     let expected = read_blocks(&root, 0..100, lsn).await.unwrap();
@@ -113,11 +116,12 @@ async fn an_object_store_outage_throttles_only_the_branch_that_fills_memory() {
 
 #[tokio::test]
 async fn layers_from_before_a_split_are_deleted_once_both_halves_have_replaced_them() {
-    let (cluster, config) = (Cluster::default(), Config { disk_cache_mb: 0, ..Config::default() });
+    let cluster = Cluster::default();
+    let config = Config { disk_cache_mb: 0, ..Config::default() };
     let (_node, root) = cluster.start_root(&config).await;
     let lsn = flush_blocks(&root, 0..2000, Image, 100).await;
-    let (unsplit_bytes, expected) =
-        (cluster.count_layer_bytes(ROOT).await, read_blocks(&root, 0..2000, lsn).await.unwrap());
+    let unsplit_bytes = cluster.count_layer_bytes(ROOT).await;
+    let expected = read_blocks(&root, 0..2000, lsn).await.unwrap();
     let ids = [ShardId(1), ShardId(2)];
     cluster.registry.split_shard(ShardId(0), ids);
     let mut stored_bytes = 0;

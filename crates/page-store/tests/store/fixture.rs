@@ -20,7 +20,9 @@ async fn write_history(cluster: &Cluster) -> (Node, Branch) {
     config.tuning.block_bytes = 40;
     let (node, root) = cluster.start_root(&config).await;
     for step in 1..=30_u8 {
-        let (mut batch, lsn, key) = (WriteBatch::default(), Lsn(step.into()), build_key(1, u32::from(step % 4)));
+        let mut batch = WriteBatch::default();
+        let lsn = Lsn(step.into());
+        let key = build_key(1, u32::from(step % 4));
         match step {
             11 => batch.delete_range(build_key(1, 2)..=build_key(1, 3), lsn),
             26 => batch.delete_key(key, lsn),

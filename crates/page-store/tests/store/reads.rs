@@ -20,7 +20,8 @@ async fn assert_short_chains(branch: &Branch, block: u32) {
 
 #[tokio::test]
 async fn a_page_with_100000_updates_has_short_chains_at_every_lsn() {
-    let (cluster, config) = (Cluster::default(), Config::default());
+    let cluster = Cluster::default();
+    let config = Config::default();
     let (_node, root) = cluster.start_root(&config).await;
     flush_blocks(&root, 0..1, Image, PAGE_SIZE).await;
     for update_index in 0..100_000 {
@@ -63,7 +64,8 @@ async fn an_image_after_a_range_deletion_holds_nothing_from_before_it() {
 
 #[tokio::test]
 async fn cold_reads_take_one_round_once_indexes_are_cached() {
-    let (cluster, config) = (Cluster::default(), Config { disk_cache_mb: 0, ..Config::default() });
+    let cluster = Cluster::default();
+    let config = Config { disk_cache_mb: 0, ..Config::default() };
     let (_node, root) = cluster.start_root(&config).await;
     flush_blocks(&root, 0..400, Image, PAGE_SIZE).await;
     flush_blocks(&root, 0..400, Image, PAGE_SIZE).await;
@@ -92,8 +94,8 @@ async fn bulk_reads_decode_each_block_once_and_leave_the_memory_caches_alone() {
     let (node, root) = Cluster::default().start_root(&Config::default()).await;
     flush_blocks(&root, 0..100, Image, PAGE_SIZE).await;
     let lsn = flush_blocks(&root, 0..100, Delta, 10).await;
-    let (keys, disk_reads) =
-        (Vec::from_iter((0..100).map(|block| build_key(1, block))), &node.store.get_metrics().disk_cache_reads);
+    let keys = Vec::from_iter((0..100).map(|block| build_key(1, block)));
+    let disk_reads = &node.store.get_metrics().disk_cache_reads;
     let mut results = Vec::new();
     for class in [ReadClass::Background, ReadClass::Scan, ReadClass::Demand] {
         let read_count = disk_reads.get();
@@ -105,7 +107,8 @@ async fn bulk_reads_decode_each_block_once_and_leave_the_memory_caches_alone() {
 
 #[tokio::test]
 async fn a_demand_read_does_not_queue_behind_background_reads() {
-    let (cluster, config) = (Cluster::default(), Config::default());
+    let cluster = Cluster::default();
+    let config = Config::default();
     let lsn = flush_blocks(&cluster.start_root(&config).await.1, 0..6000, Image, PAGE_SIZE).await;
     let (node, root) = cluster.start_root(&config).await;
     let keys = Vec::from_iter((0..6000).map(|block| build_key(1, block)));

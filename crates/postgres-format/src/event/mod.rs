@@ -201,7 +201,8 @@ pub enum Event<'a> {
 impl<'a> Record<'a> {
     /// Returns an error for an unknown resource manager, and for an unknown opcode of one that does not change pages.
     pub fn decode_event(&self) -> Result<Event<'a>> {
-        let (manager, opcode) = (self.header.resource_manager, self.header.get_opcode());
+        let manager = self.header.resource_manager;
+        let opcode = self.header.get_opcode();
         let reader = ByteReader::new(self.main_data);
         let event = match manager {
             Manager::XACT => transaction::decode_transaction_event(self),
@@ -285,7 +286,8 @@ fn decode_slru_event(manager: Manager, opcode: u8, mut reader: ByteReader) -> Re
 fn decode_file_event(manager: Manager, opcode: u8, mut reader: ByteReader) -> Result<Option<Event>> {
     Ok(Some(match (manager, opcode) {
         (Manager::STORAGE, STORAGE_CREATE) => {
-            let (relation, fork_number) = (reader.read_value()?, reader.read_value::<u32>()? as usize);
+            let relation = reader.read_value()?;
+            let fork_number = reader.read_value::<u32>()? as usize;
             ensure_valid!(fork_number < Fork::ALL.len(), "invalid fork_number={fork_number}");
             Event::CreateFork(RelationFork { relation, fork: Fork::ALL[fork_number] })
         }
@@ -304,7 +306,8 @@ fn decode_file_event(manager: Manager, opcode: u8, mut reader: ByteReader) -> Re
         }
         (Manager::TABLESPACE, TABLESPACE_DROP) => Event::DropTablespace(reader.read_value()?),
         (Manager::RELATION_MAP, RELATION_MAP_UPDATE) => {
-            let (directory, length) = (reader.read_value()?, reader.read_value::<u32>()?);
+            let directory = reader.read_value()?;
+            let length = reader.read_value::<u32>()?;
             Event::UpdateRelationMap { directory, contents: reader.read_bytes(length as usize)? }
         }
         _ => return Ok(None),
@@ -333,7 +336,8 @@ fn decode_replication_event(manager: Manager, opcode: u8, mut reader: ByteReader
         },
         (Manager::REPLICATION_ORIGIN, ORIGIN_DROP) => Event::DropReplicationOrigin(reader.read_value()?),
         (Manager::LOGICAL_MESSAGE, LOGICAL_MESSAGE) => {
-            let (database, is_transactional) = (reader.read_value()?, reader.read_value()?);
+            let database = reader.read_value()?;
+            let is_transactional = reader.read_value()?;
             reader.skip_bytes(3)?;
             let (prefix_length, content_length): (u64, u64) = (reader.read_value()?, reader.read_value()?);
             let prefix = ByteReader::new(reader.read_bytes(prefix_length as usize)?).read_c_string()?;

@@ -44,7 +44,8 @@ impl RecordBuilder {
         if flags & HAS_IMAGE == 0 {
             payload_length.append_to(&mut self.sections);
         } else {
-            let (data_length, hole_offset) = (0, 0);
+            let data_length = 0;
+            let hole_offset = 0;
             [data_length, payload_length, hole_offset].iter().for_each(|field| field.append_to(&mut self.sections));
             self.sections.push(IMAGE_IS_FOR_REDO);
         }
@@ -121,7 +122,8 @@ impl WalEncoder {
         header.crc = compute_record_crc(&record);
         header.pack(&mut record);
 
-        let (boundary, boundary_index) = (self.position.lsn, self.output.len());
+        let boundary = self.position.lsn;
+        let boundary_index = self.output.len();
         let get_end_lsn = |output: &[u8]| boundary + (output.len() - boundary_index) as u64;
         let mut remaining = record.as_slice();
         while !remaining.is_empty() {

@@ -143,7 +143,8 @@ impl<'a> Record<'a> {
             "{} payload bytes, expected {block_payload_length} for blocks and {main_length} for main data",
             payload.len()
         );
-        let (main_data, payload_offset) = (&payload[block_payload_length..], (total_length - payload.len()) as u32);
+        let main_data = &payload[block_payload_length..];
+        let payload_offset = (total_length - payload.len()) as u32;
         Ok(Self { header, start_lsn, end_lsn, bytes, main_data, origin, top_level_xid, block_count, payload_offset })
     }
 

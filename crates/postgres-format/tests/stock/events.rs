@@ -198,7 +198,8 @@ fn records_and_events_agree_with_pg_waldump() -> Result<()> {
     for line in dump.lines() {
         let record = decoder.decode_record(&mut input)?.expect("the WAL has every record that pg_waldump prints");
         let RecordHeader { resource_manager, total_length, xid, .. } = record.header;
-        let (high_lsn, low_lsn) = (record.start_lsn.0 >> 32, record.start_lsn.0 as u32);
+        let high_lsn = record.start_lsn.0 >> 32;
+        let low_lsn = record.start_lsn.0 as u32;
         let mut expected_texts = describe_event(&record)?;
         expected_texts.push(format!("rmgr: {resource_manager} "));
         expected_texts.push(format!("/{total_length:6}, tx: {xid:10}, lsn: {high_lsn:X}/{low_lsn:08X}"));

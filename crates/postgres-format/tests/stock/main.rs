@@ -19,8 +19,10 @@ fn read_control_file(server: &StockServer) -> Result<ControlFile> {
 
 /// Returns the WAL from `start_lsn` to the end of the last consecutive segment file of `timeline`.
 fn read_wal(server: &StockServer, timeline: u32, start_lsn: Lsn) -> Vec<u8> {
-    let (segment_size, directory) = (SegmentSize::DEFAULT, server.get_data_directory().join("pg_wal"));
-    let (first_lsn, mut wal) = (segment_size.get_segment_start(start_lsn), Vec::new());
+    let segment_size = SegmentSize::DEFAULT;
+    let directory = server.get_data_directory().join("pg_wal");
+    let first_lsn = segment_size.get_segment_start(start_lsn);
+    let mut wal = Vec::new();
     while let Ok(segment) =
         fs::read(directory.join(segment_size.format_file_name(timeline, first_lsn + wal.len() as u64)))
     {

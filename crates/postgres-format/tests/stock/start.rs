@@ -31,7 +31,8 @@ fn install_files(server: &StockServer, files: &[SparseFile]) -> Result<()> {
 /// Returns the position after the last record that the server has written.
 fn find_wal_end(server: &StockServer) -> Result<LogPosition> {
     let start_lsn = read_control_file(server)?.checkpoint_lsn;
-    let (mut decoder, wal) = (WalDecoder::new(start_lsn, SEGMENT_SIZE), read_wal(server, 1, start_lsn));
+    let mut decoder = WalDecoder::new(start_lsn, SEGMENT_SIZE);
+    let wal = read_wal(server, 1, start_lsn);
     let mut input = wal.as_slice();
     while let Ok(Some(_)) = decoder.decode_record(&mut input) {}
     Ok(decoder.get_position())
@@ -139,7 +140,8 @@ fn standby_sees_open_transactions_commit_and_promotes() -> Result<()> {
         wait_until_true(&standby, "SELECT NOT pg_is_in_recovery()")?;
         standby.run_sql("INSERT INTO items VALUES (2)")?;
 
-        let (mut decoder, wal) = (WalDecoder::resume_at(position, SEGMENT_SIZE), read_wal(&standby, 2, position.lsn));
+        let mut decoder = WalDecoder::resume_at(position, SEGMENT_SIZE);
+        let wal = read_wal(&standby, 2, position.lsn);
         let mut input = wal.as_slice();
         while let Some(record) = decoder.decode_record(&mut input)? {
             if let Event::EndOfRecovery { timeline, previous_timeline } = record.decode_event()? {

@@ -76,7 +76,8 @@ fn mask_page_fields(manager: Manager, page: &mut Page) -> Result<()> {
 fn mask_item_padding(page: &mut Page) -> Result<()> {
     for offset_number in 1..=page.get_item_count() {
         let LinePointer { offset, length, .. } = page.get_line_pointer(offset_number)?;
-        let (offset, length) = (usize::from(offset), usize::from(length));
+        let offset = usize::from(offset);
+        let length = usize::from(length);
         get_bytes_at_mut(page, offset + length, align_to_eight(length) - length)?.fill(0);
     }
     Ok(())

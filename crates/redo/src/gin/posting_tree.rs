@@ -148,7 +148,8 @@ pub fn edit_leaf_segments(page: &mut Page, delta: &Delta) -> Result<()> {
     let mut contents = Vec::with_capacity(page.len());
     let mut next_index = 0;
     for _ in 0..edits.read_value::<u16>()? {
-        let (index, action) = (usize::from(edits.read_value::<u8>()?), edits.read_value()?);
+        let index = usize::from(edits.read_value::<u8>()?);
+        let action = edits.read_value()?;
         ensure_valid!(next_index <= index, "edit of segment index={index} follows that of a later segment");
         for _ in next_index..index {
             contents.extend_from_slice(read_segment(&mut old_segments)?);

@@ -85,7 +85,8 @@ pub fn update_tuple(page: &mut Page, delta: &Delta) -> Result<()> {
     prepare_page(page, delta, flags & CLEARS_NEW_PAGE_MAP_BITS != 0);
     let mut reader = ByteReader::new(delta.block_data);
     let mut read_length = |flag| if flags & flag != 0 { reader.read_value::<u16>().map(usize::from) } else { Ok(0) };
-    let (prefix_length, suffix_length) = (read_length(UPDATE_HAS_PREFIX)?, read_length(UPDATE_HAS_SUFFIX)?);
+    let prefix_length = read_length(UPDATE_HAS_PREFIX)?;
+    let suffix_length = read_length(UPDATE_HAS_SUFFIX)?;
     let mut tuple = NewTuple::new(new_offset_number, reader.read_value()?, reader.get_remaining());
     tuple.xmax = new_xmax;
     if prefix_length + suffix_length > 0 {

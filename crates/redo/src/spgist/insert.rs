@@ -121,7 +121,8 @@ define_layout!(SplitTuple, size = 6, { upper_offset_number @ 0, lower_offset_num
 pub fn split_inner_tuple(page: &mut Page, delta: &Delta) -> Result<()> {
     let mut reader = ByteReader::new(delta.main_data);
     let SplitTuple { upper_offset_number, lower_offset_number, is_same_page } = reader.read_value()?;
-    let (upper_tuple, lower_tuple) = (read_inner_tuple(&mut reader)?, read_inner_tuple(&mut reader)?);
+    let upper_tuple = read_inner_tuple(&mut reader)?;
+    let lower_tuple = read_inner_tuple(&mut reader)?;
     prepare_page(page, delta, false, false);
     if delta.block_id == 0 {
         replace_tuple(page, upper_offset_number, upper_tuple)?;

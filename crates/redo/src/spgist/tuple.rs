@@ -71,7 +71,8 @@ impl Downlink {
         let tuple = page.get_item_mut(self.offset_number)?;
         let mut reader = ByteReader::new(tuple);
         let header: InnerHeader = reader.read_value()?;
-        let (node_index, node_count) = (self.node_index, header.state_and_node_count >> (STATE_BITS + 1));
+        let node_index = self.node_index;
+        let node_count = header.state_and_node_count >> (STATE_BITS + 1);
         ensure_valid!(node_index < node_count, "no node_index={node_index} in node_count={node_count}");
         reader.skip_bytes(header.prefix_size.into())?;
         for _ in 0..node_index {

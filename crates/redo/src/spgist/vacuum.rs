@@ -34,7 +34,8 @@ pub fn vacuum_leaf_page(page: &mut Page, delta: &Delta) -> Result<()> {
     let mut read_offset_numbers = |count: u16| reader.read_array::<u16>(count.into());
     replace_with_stubs(page, read_offset_numbers(vacuum.dead_count)?, Stub::Dead, Stub::Dead)?;
     replace_with_stubs(page, read_offset_numbers(vacuum.placeholder_count)?, Stub::Placeholder, Stub::Placeholder)?;
-    let (sources, destinations) = (read_offset_numbers(vacuum.moved_count)?, read_offset_numbers(vacuum.moved_count)?);
+    let sources = read_offset_numbers(vacuum.moved_count)?;
+    let destinations = read_offset_numbers(vacuum.moved_count)?;
     for (source, destination) in sources.iter().zip(destinations) {
         let removed_head = page.get_line_pointer(destination)?;
         page.set_line_pointer(destination, page.get_line_pointer(source)?)?;

@@ -55,7 +55,9 @@ fn mask_page(page: &Page, fork: Fork, has_checksums: bool) -> Page {
             page.set_lsn(Lsn::ZERO);
         }
     }
-    let (lower, upper, is_heap) = (page.get_lower(), page.get_upper(), page.get_special() == PAGE_SIZE);
+    let lower = page.get_lower();
+    let upper = page.get_upper();
+    let is_heap = page.get_special() == PAGE_SIZE;
     if fork == Fork::VisibilityMap || !is_heap && page.ends_with(&BRIN_RANGE_MAP_PAGE_ID) {
         return page;
     }
@@ -73,7 +75,8 @@ fn mask_page(page: &Page, fork: Fork, has_checksums: bool) -> Page {
 
 /// Returns the number of compared pages.
 fn compare_relations(actual: &RelationSet, expected: &RelationSet, has_checksums: bool) -> Result<u32> {
-    let (actual_forks, expected_forks) = (list_logged_forks(actual), list_logged_forks(expected));
+    let actual_forks = list_logged_forks(actual);
+    let expected_forks = list_logged_forks(expected);
     for file in actual_forks.keys().chain(expected_forks.keys()) {
         assert_eq!(actual_forks.get(file), expected_forks.get(file), "block count of {file:?}");
     }

@@ -25,7 +25,8 @@ pub unsafe fn write_pages(
 ) -> CallResult<()> {
     let start_lsn = segment_lsn + offset;
     let read_source = |range: Range<Lsn>, output: &mut Vec<u8>| {
-        let (offset, length) = ((range.start - start_lsn) as usize, (range.end - range.start) as usize);
+        let offset = (range.start - start_lsn) as usize;
+        let length = (range.end - range.start) as usize;
         assert!(offset + length <= byte_count, "{range:?} exceeds byte_count={byte_count} at {start_lsn}");
         output.reserve(length);
         // The compiler must not answer a second read from the first.

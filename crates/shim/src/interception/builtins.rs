@@ -66,8 +66,10 @@ pub fn disable_jit_if_intercepted(function: sys::Oid) {
         sys::fmgr_symbol(function, &mut library, &mut symbol);
         let symbol = borrow_text(symbol);
         if INTERCEPTED_SYMBOLS.lock().expect("a panic aborts").iter().any(|known| known.to_bytes() == symbol) {
-            let (name, value) = (c"jit".as_ptr(), c"off".as_ptr());
-            let (context, source) = (sys::PGC_SUSET, sys::PGC_S_SESSION);
+            let name = c"jit".as_ptr();
+            let value = c"off".as_ptr();
+            let context = sys::PGC_SUSET;
+            let source = sys::PGC_S_SESSION;
             // Unlike SET LOCAL, this action is allowed in a parallel worker. It also ends with the transaction.
             sys::set_config_option(name, value, context, source, sys::GUC_ACTION_SAVE, true, sys::ERROR, false);
         }

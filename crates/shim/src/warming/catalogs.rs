@@ -67,14 +67,16 @@ pub fn list_entries() -> Vec<CatalogEntry> {
     while !cache.is_null() {
         // SAFETY: the caches live as long as the process, and nothing here changes them.
         unsafe {
-            let (buckets, count) = (CatCache::cc_bucket.read_value(cache), CatCache::cc_nbuckets.read_value(cache));
+            let buckets = CatCache::cc_bucket.read_value(cache);
+            let count = CatCache::cc_nbuckets.read_value(cache);
             let rows = iterate_buckets::<CatCTup>(buckets, count, sys::CACHE_ROW_LINK_OFFSET);
             // Loading a list also loads its members.
             let rows = rows.filter(|&row| CatCTup::c_list.read_value(row).is_null()).map(|row| {
                 let keys: &[Datum; MAX_KEY_COUNT] = borrow_field(row, sys::CACHE_ROW_KEYS_OFFSET);
                 read_entry(cache, &keys[..CatCache::cc_nkeys.read_value(cache) as usize], false)
             });
-            let (buckets, count) = (CatCache::cc_lbucket.read_value(cache), CatCache::cc_nlbuckets.read_value(cache));
+            let buckets = CatCache::cc_lbucket.read_value(cache);
+            let count = CatCache::cc_nlbuckets.read_value(cache);
             let lists = iterate_buckets::<CatCList>(buckets, count, sys::CACHE_LIST_LINK_OFFSET).map(|list| {
                 let keys: &[Datum; MAX_KEY_COUNT] = borrow_field(list, sys::CACHE_LIST_KEYS_OFFSET);
                 read_entry(cache, &keys[..CatCList::nkeys.read_value(list) as usize], true)

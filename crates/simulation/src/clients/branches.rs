@@ -62,7 +62,8 @@ impl Creation {
 
 /// Favors the edges: the start of retention, the present, and the microseconds around a commit.
 fn generate_target(oracle: &Oracle, source: BranchId) -> Target {
-    let (oldest_time, now) = (oracle.get_oldest_restorable_time(), Timestamp::now());
+    let oldest_time = oracle.get_oldest_restorable_time();
+    let now = Timestamp::now();
     let mut commits = oracle.list_completions(source, oracle.get_acknowledged_lsn(source));
     commits.retain(|end| end.commit_time >= oldest_time);
     match rand::random_range(0..10) {
@@ -79,7 +80,9 @@ fn generate_target(oracle: &Oracle, source: BranchId) -> Target {
 
 impl Clients {
     pub(super) async fn create_branch(&self) {
-        let (source, oracle, request_time) = (self.choose_live_branch(), &self.cluster.oracle, Timestamp::now());
+        let source = self.choose_live_branch();
+        let oracle = &self.cluster.oracle;
+        let request_time = Timestamp::now();
         if oracle.lock().list_live_branches().len() >= MAX_LIVE_BRANCHES {
             return;
         }

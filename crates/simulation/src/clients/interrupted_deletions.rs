@@ -29,7 +29,8 @@ impl Clients {
 
     /// Returns false if the deletion has fewer than `step_count` steps. A step is a write of a controller.
     async fn crash_after_steps(&self, branch: BranchId, step_count: usize) -> bool {
-        let (mut writes, number) = (self.cluster.network.writes.subscribe(), format!("{:016x}", branch.get_number()));
+        let mut writes = self.cluster.network.writes.subscribe();
+        let number = format!("{:016x}", branch.get_number());
         for _ in 0..step_count {
             let wait_for_step = async {
                 let is_step =

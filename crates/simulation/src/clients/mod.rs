@@ -67,7 +67,8 @@ impl Clients {
 
     /// Like the command line, it repeats a request whose outcome is unknown, on any controller.
     async fn send_request(&self, method: Method, path: &str, body: &impl Serialize) -> Result<()> {
-        let (key, mut attempt_count) = (rand::random::<u64>().to_string(), 1);
+        let key = rand::random::<u64>().to_string();
+        let mut attempt_count = 1;
         loop {
             let address = get_control_address(choose_value(&list_hosts(NodeRole::Controller)));
             let request = self.http.request(method.clone(), format!("http://{address}/v1/databases{path}"));

@@ -36,7 +36,8 @@ pub async fn load_routes(metadata: &Metadata, database: DatabaseId) -> Result<Sh
 }
 
 fn read_page(routes: &ShardRoutes, branch: BranchId, lsn: Lsn, block: u32) -> Result<Box<Page>> {
-    let (key, credential) = (wal::get_page_key(block), Credential::issue(&Secret::new(SECRET), Scope::Node));
+    let key = wal::get_page_key(block);
+    let credential = Credential::issue(&Secret::new(SECRET), Scope::Node);
     let mut connection = PageConnection::connect(routes.get_address(&key), &credential)?;
     connection.get_socket().set_read_timeout(Some(READ_TIMEOUT))?;
     connection.send_read(ReadRequest {
@@ -79,7 +80,8 @@ impl Clients {
         let result = tokio::task::spawn_blocking(move || read_page(&routes, branch, lsn, block)).await;
         let result = result.expect("a panic ends the simulation");
         tracing::info!(%branch, %lsn, block, error = ?result.as_ref().err(), "page read");
-        let (page, oracle) = (result?, self.cluster.oracle.lock());
+        let page = result?;
+        let oracle = self.cluster.oracle.lock();
         let is_missing = |record: &WalRecord| matches!(record, WalRecord::Change(_, change) if change.block == block && !change.is_visible_in(&page));
         require!(
             wal::have_equal_slots(&page, &oracle.build_page(branch, lsn, block)),
@@ -123,7 +125,8 @@ impl Clients {
 
     /// Does what a swap and its standby do: records a replacement, and pins the LSN that it starts at.
     async fn pin_lsn(&self, branch: BranchId) -> Result<ReaderPinRecord> {
-        let (metadata, holder) = (&self.cluster.metadata, ComputeId(rand::random()));
+        let metadata = &self.cluster.metadata;
+        let holder = ComputeId(rand::random());
         let add_replacement = |compute: &mut ComputeRecord| {
             let spec = ComputeSpec { id: holder, ..compute.primary.clone() };
             let expires_at = Timestamp::now() + PIN_DURATION;

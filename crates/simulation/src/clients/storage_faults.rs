@@ -63,7 +63,8 @@ impl Clients {
 
     /// Replaces etcd's contents in one transaction, so that the oracle sees no deletion of a restored record.
     async fn restore_backup(&self) -> Result<()> {
-        let (cluster, restored) = (&self.cluster, Metadata::create_in_memory());
+        let cluster = &self.cluster;
+        let restored = Metadata::create_in_memory();
         restore_metadata(&restored, &cluster.objects).await?;
         let damage = find_damaged_branches(&restored, &cluster.objects).await?;
         require!(damage.is_empty(), "the backup refers to deleted objects: {damage:?}");

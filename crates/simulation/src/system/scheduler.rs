@@ -187,7 +187,8 @@ pub fn leave_thread() {
 
 /// Runs other threads until `wait` ends. Returns true if its deadline has passed.
 pub fn block_thread(wait: Wait) -> bool {
-    let (handle, deadline) = (get_current_thread(), wait.deadline);
+    let handle = get_current_thread();
+    let deadline = wait.deadline;
     let next_turn = use_scheduler(|scheduler| {
         let index = scheduler.find_thread(handle);
         scheduler.threads[index].wait = Some(wait);

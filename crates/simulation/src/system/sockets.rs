@@ -98,7 +98,8 @@ replace_functions! {
         let (near_end, far_end) = UnixStream::pair().expect("descriptors are available");
         near_end.set_nonblocking(is_nonblocking(socket)).expect("the socket is open");
         libc::dup2(near_end.as_raw_fd(), socket);
-        let (source, port) = (scheduler::get_process(), u16::from_be((*address).sin_port));
+let source = scheduler::get_process();
+let port = u16::from_be((*address).sin_port);
         let sender = CONNECTIONS.get().expect("the network was started");
         sender.send(OutgoingConnection { source, port, socket: far_end }).map_or(-1, |()| 0)
     };

@@ -100,7 +100,8 @@ impl Comparison {
 
     /// A server may be restarting after a fault.
     async fn connect_to_branch(&self) -> Client {
-        let (uri, mut session) = (self.cluster.get_uri(&self.format_branch_path()).await, None);
+        let uri = self.cluster.get_uri(&self.format_branch_path()).await;
+        let mut session = None;
         let is_connected = async || {
             session = connect_to_uri(&uri).await.ok();
             session.is_some()
@@ -238,7 +239,8 @@ impl Comparison {
 
     async fn inject_fault(&mut self) {
         self.sessions = None;
-        let (path, fault_number) = (self.format_branch_path(), self.get_random().random_range(0..7));
+        let path = self.format_branch_path();
+        let fault_number = self.get_random().random_range(0..7);
         let role = *[Role::PageServer, Role::PageServer, Role::LogServer].choose(self.get_random()).unwrap();
         let node = self.cluster.list_node_names(role).choose(self.get_random()).unwrap().clone();
         println!("{} {path}: fault {fault_number}, {node}", self.step_number);

@@ -47,7 +47,8 @@ pub fn list_initial_indexes() -> impl Iterator<Item = String> {
 }
 
 fn format_row_query(first_id: u32, last_id: u32, salt: u32) -> String {
-    let (label, body) = (format_label(salt), format_body(salt));
+    let label = format_label(salt);
+    let body = format_body(salt);
     format!(
         "SELECT id, (id + {salt}) % 50, {label}, ARRAY[id % 50, id + {salt}], int4range(id, id + {salt} % 9), {body} \
          FROM generate_series({first_id}, {last_id}) id"
@@ -103,9 +104,13 @@ impl Generator {
     }
 
     pub fn generate_data_change(&mut self) -> String {
-        let (table, condition, salt) = (self.choose_table(), self.generate_condition(), self.0.random_range(0..1000));
+        let table = self.choose_table();
+        let condition = self.generate_condition();
+        let salt = self.0.random_range(0..1000);
         let (first_id, last_id) = self.generate_id_range();
-        let (rows, label, body) = (format_row_query(first_id, last_id, salt), format_label(salt), format_body(salt));
+        let rows = format_row_query(first_id, last_id, salt);
+        let label = format_label(salt);
+        let body = format_body(salt);
         match self.0.random_range(0..12) {
             0..=2 => format!("INSERT INTO {table} {rows} ON CONFLICT DO NOTHING"),
             3 => format!("INSERT INTO {table} {rows} ON CONFLICT (id) DO UPDATE SET body = excluded.body"),
@@ -161,7 +166,8 @@ impl Generator {
 
     /// Reads through an index where one exists.
     pub fn generate_query(&mut self) -> String {
-        let (table, condition) = (self.choose_table(), self.generate_condition());
+        let table = self.choose_table();
+        let condition = self.generate_condition();
         let query = match self.0.random_range(0..3) {
             0 => format!("SELECT count(*) FROM {table} WHERE {condition}"),
             _ => format_checksum_query(&table, &condition),

@@ -248,7 +248,8 @@ impl WriterState {
         if self.failure.is_some() {
             return;
         }
-        let (sendable_lsn, durable_lsn) = (self.clock_guard.get_sendable_lsn(), self.commit_state.durable_lsn);
+        let sendable_lsn = self.clock_guard.get_sendable_lsn();
+        let durable_lsn = self.commit_state.durable_lsn;
         self.send_times.drain(..self.send_times.partition_point(|(lsn, _)| *lsn <= durable_lsn));
         if sendable_lsn > self.send_times.back().map_or(durable_lsn, |(lsn, _)| *lsn) {
             self.send_times.push_back((sendable_lsn, now));

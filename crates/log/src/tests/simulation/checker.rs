@@ -87,8 +87,8 @@ impl Checker {
             let is_late = |commit: &LogPosition| commit.lsn > head_lsn && commit.commit_time <= time;
             self.require(!self.commits.iter().any(is_late), || format!("a commit arrived before resolved time {time}"));
         }
-        let (commit_count, wal_checksum) =
-            (self.commits.len(), compute_crc32c(&self.wal.iter().flatten().copied().collect::<Vec<_>>()));
+        let commit_count = self.commits.len();
+        let wal_checksum = compute_crc32c(&self.wal.iter().flatten().copied().collect::<Vec<_>>());
         self.violation.take().map_or(Ok(Summary { commit_count, epoch_count: self.epoch_count, wal_checksum }), Err)
     }
 }

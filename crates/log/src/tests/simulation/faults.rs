@@ -10,7 +10,8 @@ use super::world::{Simulation, World};
 use crate::clock::BootTime;
 
 fn restart_server(simulation: &Simulation, world: &mut World, index: usize) {
-    let (archived, now) = (world.archived, world.get_time());
+    let archived = world.archived;
+    let now = world.get_time();
     let process = if simulation.has_defect(Defect::KeepIdentityAfterRestart) { 0 } else { world.random.random() };
     world.servers[index].restart_process(process, archived, now);
 }
@@ -31,7 +32,8 @@ fn select_faulty_disk(world: &mut World, candidate: usize) -> usize {
 
 fn damage_disk(simulation: &Simulation, world: &mut World, candidate: usize) {
     let index = select_faulty_disk(world, candidate);
-    let (kind, server) = (world.random.random_range(0..3), &mut world.servers[index]);
+    let kind = world.random.random_range(0..3);
+    let server = &mut world.servers[index];
     let entry_index = world.random.random_range(0..=server.disk.len());
     match kind {
         0 => server.disk.truncate(entry_index),

@@ -17,7 +17,8 @@ use crate::tests::workload::{SEGMENT_SIZE, START};
 async fn read_wal(simulation: &Simulation, log: &LogRecord, from: LogCursor) -> Result<LogCursor> {
     let epoch = log.find_epoch(from.get_lsn().max(START.lsn)).ok_or_else(|| Error::unavailable("no epoch"))?;
     let index = simulation.lock_world().random.random_range(0..epoch.replicas.len());
-    let (address, start) = (ReplicaAddress::new(BRANCH, epoch, index), epoch.start.select_later(from));
+    let address = ReplicaAddress::new(BRANCH, epoch, index);
+    let start = epoch.start.select_later(from);
     let assumed_end = simulation.has_defect(Defect::ReadUncommittedWal).then_some(Lsn::MAX);
     let read_bytes = |server: &mut Server, _| {
         let replica = server.replicas.open_replica(address.epoch, address.base_lsn);

@@ -153,7 +153,8 @@ impl Simulation {
                 return Err(Error::fenced("the log has changed"));
             }
             let get_writer = |log: &LogRecord| log.get_open_epoch().map(|epoch| epoch.writer);
-            let (end_lsn, committed_lsn) = (new.get_closed_end().lsn, world.checker.get_committed_lsn());
+            let end_lsn = new.get_closed_end().lsn;
+            let committed_lsn = world.checker.get_committed_lsn();
             let is_safe =
                 end_lsn >= committed_lsn || get_writer(&new).is_some_and(|writer| get_writer(current) == Some(writer));
             world.checker.require(is_safe, || format!("the log was cut at {end_lsn}, below committed {committed_lsn}"));

@@ -62,10 +62,12 @@ impl Writer {
         while self.simulation.get_time() < self.process.lock().paused_until {
             self.simulation.sleep_up_to(100).await;
         }
-        let (now, process) = (self.simulation.get_time(), &mut *self.process.lock());
+        let now = self.simulation.get_time();
+        let process = &mut *self.process.lock();
         let result = apply(process, now);
         process.protocol.emit_messages(now, |node, append| self.send_append(node, append));
-        let (commit_state, world) = (process.protocol.get_commit_state(), &mut *self.simulation.lock_world());
+        let commit_state = process.protocol.get_commit_state();
+        let world = &mut *self.simulation.lock_world();
         world.checker.observe_lease((self.id, self.handover_count), commit_state.lease_expiry, now);
         if commit_state.commit.get_lsn() > process.committed_lsn {
             let committed: Vec<_> =
@@ -106,7 +108,8 @@ impl Writer {
         let simulation = &self.simulation;
         simulation.transmit_message(node).await?;
         let (should_store, boot_count, fsync_millis) = {
-            let (now, mut world) = (simulation.get_time(), simulation.lock_world());
+            let now = simulation.get_time();
+            let mut world = simulation.lock_world();
             let server = world.find_server(node);
             (server.replicas.admit_append(&append, now), server.boot_count, server.fsync_millis)
         };
@@ -117,7 +120,8 @@ impl Writer {
                 true => world.writer_clock_offset_micros,
                 false => world.find_server(node).clock_offset_micros,
             };
-            let (time, has_write_failed) = (world.read_wall_clock(offset_micros), world.draw_fault(0.001));
+            let time = world.read_wall_clock(offset_micros);
+            let has_write_failed = world.draw_fault(0.001);
             let server = world.find_server(node);
             if server.boot_count != boot_count {
                 return Err(Error::unavailable("the server lost power"));
@@ -145,7 +149,8 @@ impl Writer {
         if world.draw_fault(0.005) {
             process.paused_until = now + Duration::from_millis(world.random.random_range(0..6000));
         }
-        let (stamp, true_time) = (world.read_wall_clock(world.writer_clock_offset_micros), world.read_wall_clock(0));
+        let stamp = world.read_wall_clock(world.writer_clock_offset_micros);
+        let true_time = world.read_wall_clock(0);
         append_filler(&mut process.encoder, world.random.random_range(0..300));
         process
             .pending_commits
@@ -172,7 +177,8 @@ impl Writer {
     /// Returns a random set of reachable servers, and tells the protocol that they are connected.
     async fn connect_servers(&self) -> Vec<EpochReplica> {
         let mut replicas: Vec<_> = {
-            let (now, world) = (self.simulation.get_time(), &mut *self.simulation.lock_world());
+            let now = self.simulation.get_time();
+            let world = &mut *self.simulation.lock_world();
             let reachable = world.servers.iter().filter(|server| now >= server.unreachable_until);
             let mut replicas: Vec<_> =
                 reachable.map(|server| EpochReplica { node: server.name.clone(), identity: server.identity }).collect();
@@ -192,14 +198,16 @@ impl Writer {
         log: &mut Versioned<LogRecord>,
         close_log: impl FnOnce(&Process) -> LogRecord,
     ) -> Result<()> {
-        let (simulation, replicas) = (&self.simulation, self.connect_servers().await);
+        let simulation = &self.simulation;
+        let replicas = self.connect_servers().await;
         if replicas.len() < QUORUM_SIZE {
             return Err(Error::unavailable("too few servers"));
         }
         let propose_epoch = |process: &mut Process, now| {
             let mut new = close_log(process);
             let mut world = simulation.lock_world();
-            let (number, start) = (new.get_next_number(), new.get_next_start());
+            let number = new.get_next_number();
+            let start = new.get_next_start();
             let epoch = Epoch { number, nonce: world.random.random(), writer: self.id, replicas, start, end: None };
             process.protocol.propose_epoch(&epoch, now);
             new.open_epoch(epoch, world.archived.get_lsn());

@@ -143,7 +143,8 @@ impl Model {
     }
 
     async fn get_retained_range(&self, branch: BranchId) -> Result<(Lsn, Lsn)> {
-        let (log, horizon) = (&self.logs[&branch], self.metadata.get_record::<HorizonRecord>(&branch).await?);
+        let log = &self.logs[&branch];
+        let horizon = self.metadata.get_record::<HorizonRecord>(&branch).await?;
         Ok((horizon.map_or(log.get_start_lsn(), |horizon| horizon.lsn), log.get_head_lsn()))
     }
 
@@ -185,7 +186,8 @@ impl Model {
             71..75 => self.cleanup_limits.push(load_cleanup_limits(&self.metadata, DATABASE).await?),
             75..91 => self.start_maintenance(server_index, branch).await?,
             91..94 => {
-                let (step_count, is_flaky) = (self.random.random_range(1..200), self.random.random_bool(0.3));
+                let step_count = self.random.random_range(1..200);
+                let is_flaky = self.random.random_bool(0.3);
                 self.servers[server_index].node.link.update_faults(|faults| match is_flaky {
                     true => faults.failure_probability = 0.005,
                     false => faults.steps_until_crash = Some(step_count),
@@ -209,7 +211,8 @@ impl Model {
     }
 
     async fn prepare_branch(&mut self, parent: BranchId) -> Result<()> {
-        let (id, lsn) = (BranchId::new(DATABASE, self.logs.len() as u64), self.choose_retained_lsn(parent).await?);
+        let id = BranchId::new(DATABASE, self.logs.len() as u64);
+        let lsn = self.choose_retained_lsn(parent).await?;
         let mut ancestry = self.logs[&parent].ancestry.clone();
         if lsn > self.logs[&parent].get_start_lsn() {
             ancestry.insert(0, build_fork_point(parent, lsn));

@@ -60,7 +60,8 @@ pub fn generate_record(random: &mut SmallRng, is_bulk_load: bool) -> LogRecord {
     }
     if is_bulk_load {
         let mut keys = list_keys();
-        let (first_index, shuffled_count) = (random.random_range(0..keys.len()), random.random_range(0..keys.len()));
+        let first_index = random.random_range(0..keys.len());
+        let shuffled_count = random.random_range(0..keys.len());
         keys[..shuffled_count].shuffle(random);
         let images =
             keys[first_index..].iter().map(|&key| (key, Some((ValueKind::Image, generate_bytes(random, 200)))));
