@@ -4,7 +4,7 @@
 #
 # PATHS lists what to compare, in each of ROUNDS rounds:
 #   stock, direct, gateway
-#   gateway,THREADS,UTILIZATION_PERCENT[,pin]
+#   gateway,THREADS,UTILIZATION_PERCENT[,pin], which lends no socket
 #   pgbouncer,PROCESSES
 #   relay,PROCESSES,epoll|io_uring,tcp|unix
 # shellcheck source=benchmarks/common.sh
@@ -66,7 +66,7 @@ start_gateway() {
   uris[$path]=${uri/@*\//@127.0.0.1:$port/}
   "$BRANCHLINE" serve gateway --name "gateway-$port" --config "$BRANCHLINE_CLUSTER_DIR/branchline.toml" \
     --data-directory "$BRANCHLINE_CLUSTER_DIR/gateway-$port" --data-port "$port" --control-port $((port + 1)) \
-    ${1:+--forwarding-threads "$1" --max-thread-utilization-percent "$2"} ${3:+--pin-threads} &>/dev/null &
+    ${1:+--forwarding-threads "$1" --max-thread-utilization-percent "$2" --socket-loan-threshold 0} ${3:+--pin-threads} &>/dev/null &
   pids[$path]=$!
 }
 
