@@ -52,8 +52,8 @@ pub use duties::Duty;
 pub use huge_pages::{HUGE_PAGE_BYTES, collapse_huge_page, map_aligned};
 pub use local_files::{FileError, LocalFile, compute_page_checksum};
 pub use pages::{
-    Access, Backend, BufferedPage, HotPage, IndexPrefetcher, IndexScan, PageLoader, PageReader, ReadClass, Readahead,
-    ScanPage, ScanStep, Statistics,
+    Access, Backend, BufferedPage, HotPage, IndexPrefetcher, IndexScan, PageLoader, PageRanking, PageReader, ReadClass,
+    Readahead, ScanPage, ScanStep, Statistics,
 };
 pub use placeholder::{
     FileClass, classify_new_file, list_logged_forks, load_slru_file, mark_relation_logged, resolve_file_class,
@@ -78,7 +78,7 @@ pub const FLUSH_WAL_SQL: &str = "SET branchline.run_task = flush_wal";
 pub const LOG_FREE_SPACE_SQL: &str = "SET branchline.run_task = log_free_space";
 /// Makes a primary write and log `pg_stat/pgstat.stat`. It requires a superuser.
 pub const WRITE_STATISTICS_SQL: &str = "SET branchline.run_task = write_statistics";
-/// Records the contents of `shared_buffers` for [`SharedServer::list_hot_pages`]. It requires a superuser.
+/// Records the contents of `shared_buffers` for [`SharedServer::rank_pages`]. It requires a superuser.
 pub const LIST_BUFFERS_SQL: &str = "SET branchline.run_task = list_buffers";
 /// Allocates all of the server's shared memory as huge pages. It requires a superuser.
 pub const USE_HUGE_PAGES_SQL: &str = "SET branchline.run_task = use_huge_pages";

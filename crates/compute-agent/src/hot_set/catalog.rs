@@ -14,7 +14,7 @@ use futures::TryStreamExt;
 use object_store::ObjectStoreExt;
 use object_store::path::Path;
 
-use super::encoding::{PageOrder, decode_hot_set, encode_hot_set};
+use super::encoding::{PageOrder, decode_hot_set};
 use crate::blocking::run_blocking;
 
 /// Retained hot sets per doubling of age.
@@ -77,8 +77,7 @@ pub async fn load_hot_set(context: &NodeContext, branch: BranchId, lsn: Lsn, ord
     run_blocking(move || decode_hot_set(&object, order)).await
 }
 
-pub async fn store_hot_set(context: &NodeContext, branch: BranchId, lsn: Lsn, pages: Vec<HotPage>) -> Result<()> {
-    let object = run_blocking(move || encode_hot_set(pages)).await?;
+pub async fn store_hot_set(context: &NodeContext, branch: BranchId, lsn: Lsn, object: Vec<u8>) -> Result<()> {
     context.objects.put(&get_object_path(branch, lsn), object.into()).await.map(drop).map_err(Error::unavailable)
 }
 

@@ -27,10 +27,11 @@ pub enum PageOrder {
 }
 
 /// `pages` are relation pages, hottest first.
-pub fn encode_hot_set(mut pages: Vec<HotPage>) -> Result<Vec<u8>> {
+pub fn encode_hot_set(mut pages: impl Iterator<Item = HotPage>) -> Result<Vec<u8>> {
     let mut runs = Vec::<Run>::new();
     let get_run_id = |page: &HotPage| (page.read_level, page.key.get_relation_fork());
-    for tier in pages.chunks_mut(TIER_PAGE_COUNT) {
+    let tiers = std::iter::repeat_with(|| pages.by_ref().take(TIER_PAGE_COUNT).collect::<Vec<_>>());
+    for mut tier in tiers.take_while(|tier| !tier.is_empty()) {
         tier.sort_unstable_by_key(|page| (page.read_level, page.key));
         for run in tier.chunk_by(|left, right| get_run_id(left) == get_run_id(right)) {
             let blocks = run.iter().map(|page| page.key.block);
@@ -81,7 +82,7 @@ mod tests {
     #[test]
     fn every_page_stays_in_its_tier() {
         let mut expected: Vec<_> = (0..40_000).map(|rank| build_page(rank, 0)).collect();
-        let mut object = encode_hot_set(expected.clone()).unwrap();
+        let mut object = encode_hot_set(expected.iter().copied()).unwrap();
         expected.chunks_mut(TIER_PAGE_COUNT).for_each(|tier| tier.sort_by_key(|page| page.key));
         for order in [PageOrder::AllTraffic, PageOrder::ReadOnlyEndpoints] {
             assert!(decode_hot_set(&object, order).unwrap() == expected);
@@ -95,7 +96,8 @@ mod tests {
         let mut pages: Vec<_> = (0..40_000).map(|rank| build_page(rank, 0)).collect();
         pages[5].read_level = 1;
         pages[39_000].read_level = 3;
-        let decoded = decode_hot_set(&encode_hot_set(pages.clone()).unwrap(), PageOrder::ReadOnlyEndpoints).unwrap();
+        let decoded =
+            decode_hot_set(&encode_hot_set(pages.iter().copied()).unwrap(), PageOrder::ReadOnlyEndpoints).unwrap();
         assert_eq!((&decoded[..2], decoded.len()), (&[pages[39_000], pages[5]][..], pages.len()));
     }
 

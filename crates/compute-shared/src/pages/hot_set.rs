@@ -4,13 +4,13 @@
 //! therefore lists the buffers in a file on request: for each, the five words of its key and its usage count. A CRC
 //! of the list follows.
 
-use std::cmp::Reverse;
+use std::collections::BTreeMap;
 use std::io::Read;
 use std::path::Path;
 use std::{fs, io};
 
 use branchline_postgres_format::compute_crc32c;
-use branchline_types::{Key, Result, ResultExt};
+use branchline_types::{Key, RelationFork, Result, ResultExt};
 use rustix::fs::{CWD, Mode, OFlags, ResolveFlags, openat2};
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
@@ -41,8 +41,9 @@ impl BufferedPage {
     }
 
     /// A buffer that was used once ranks with a page that the cache served once, and any other above all cached pages.
-    fn compute_score(&self) -> u32 {
-        if self.usage_count > 1 { self.usage_count.saturating_add(MAX_USAGE.into()) } else { self.usage_count + 1 }
+    fn compute_score(&self) -> u8 {
+        let usage_count = u8::try_from(self.usage_count).unwrap_or(u8::MAX);
+        if usage_count > 1 { usage_count.saturating_add(MAX_USAGE) } else { usage_count + 1 }
     }
 }
 
@@ -54,30 +55,90 @@ pub struct HotPage {
 }
 
 struct PageUsage {
-    key: Key,
-    score: u32,
+    block: u32,
+    score: u8,
     read_count: u8,
+    read_level: u8,
 }
 
 impl PageUsage {
     /// Zero unless the page was used repeatedly in `shared_buffers`.
     fn get_buffer_usage(&self) -> u32 {
-        self.score.saturating_sub(MAX_USAGE.into())
+        self.score.saturating_sub(MAX_USAGE).into()
     }
 }
 
-/// Returns each page of one relation fork with its score.
+/// Sorts the pages of one relation fork by block, merges their duplicates and sets their `read_level`.
 ///
 /// Most pages have too few reads to predict the next one, so a fork that read-only endpoints use ranks as a whole above
 /// those that they do not. Hits in `shared_buffers` have no known endpoint, so a fork that stays there counts as used.
-fn rank_fork(pages: &[PageUsage]) -> impl Iterator<Item = (u32, HotPage)> {
+fn rank_fork(pages: &mut Vec<PageUsage>) {
+    pages.sort_unstable_by_key(|page| page.block);
+    pages.dedup_by(|next, kept| {
+        if next.block == kept.block {
+            kept.score = kept.score.max(next.score);
+            kept.read_count = kept.read_count.max(next.read_count);
+        }
+        next.block == kept.block
+    });
     let unbuffered_count = pages.iter().filter(|page| page.get_buffer_usage() == 0).count();
-    let is_read = pages.iter().any(|page| page.read_count > 0) || unbuffered_count <= pages.len() / UNBUFFERED_DIVISOR;
-    pages.iter().map(move |page| {
-        let use_count = page.get_buffer_usage().saturating_add(page.read_count.into());
-        let read_level = if is_read { 1 + (u32::BITS - use_count.leading_zeros()) as u8 } else { 0 };
-        (page.score, HotPage { key: page.key, read_level })
-    })
+    if pages.iter().any(|page| page.read_count > 0) || unbuffered_count <= pages.len() / UNBUFFERED_DIVISOR {
+        for page in pages {
+            let use_count = page.get_buffer_usage() + u32::from(page.read_count);
+            page.read_level = 1 + (u32::BITS - use_count.leading_zeros()) as u8;
+        }
+    }
+}
+
+/// A server's pages with their use. A serving primary builds one every few seconds, so it takes only 8 bytes for each
+/// page: on a virtual machine, freeing 100 MB can stop the network for 30 ms (journal/swap-stalls.md).
+#[derive(Default)]
+pub struct PageRanking {
+    /// Each list is sorted by block.
+    forks: BTreeMap<RelationFork, Vec<PageUsage>>,
+}
+
+impl PageRanking {
+    fn add_page(&mut self, key: Key, score: u8, read_count: u8) {
+        if let Some(fork) = key.get_relation_fork() {
+            self.forks.entry(fork).or_default().push(PageUsage { block: key.block, score, read_count, read_level: 0 });
+        }
+    }
+
+    pub fn get_page_count(&self) -> usize {
+        self.forks.values().map(Vec::len).sum()
+    }
+
+    pub fn has_page(&self, key: &Key) -> bool {
+        let pages = key.get_relation_fork().and_then(|fork| self.forks.get(&fork));
+        pages.is_some_and(|pages| pages.binary_search_by_key(&key.block, |page| page.block).is_ok())
+    }
+
+    /// Counts the pages that `previous` lacks, or that read-only endpoints have begun or ceased to use since.
+    pub fn count_new_pages(&self, previous: &Self) -> usize {
+        let count_in_fork = |(fork, pages): (_, &Vec<PageUsage>)| {
+            let mut previous_pages = previous.forks.get(fork).into_iter().flatten().peekable();
+            let is_new = |page: &&PageUsage| {
+                while previous_pages.next_if(|old| old.block < page.block).is_some() {}
+                previous_pages
+                    .peek()
+                    .is_none_or(|old| (old.block, old.read_level > 1) != (page.block, page.read_level > 1))
+            };
+            pages.iter().filter(is_new).count()
+        };
+        self.forks.iter().map(count_in_fork).sum()
+    }
+
+    /// Yields the pages hottest first, and in key order within one score. There are about a dozen scores.
+    pub fn iterate_pages(&self) -> impl Iterator<Item = HotPage> {
+        let max_score = self.forks.values().flatten().map(|page| page.score).max().unwrap_or(0);
+        (0..=max_score).rev().flat_map(|score| {
+            self.forks.iter().flat_map(move |(fork, pages)| {
+                let pages = pages.iter().filter(move |page| page.score == score);
+                pages.map(|page| HotPage { key: Key::for_page(*fork, page.block), read_level: page.read_level })
+            })
+        })
+    }
 }
 
 impl SharedServer {
@@ -89,9 +150,8 @@ impl SharedServer {
             .add_context(|| "saving the list of buffers")
     }
 
-    /// Returns pages hottest first, and in key order within one rank. It includes `shared_buffers` as of the last
-    /// [`LIST_BUFFERS_SQL`](crate::LIST_BUFFERS_SQL).
-    pub fn list_hot_pages(&self, max_page_count: usize) -> Result<Vec<HotPage>> {
+    /// The result includes `shared_buffers` as of the last [`LIST_BUFFERS_SQL`](crate::LIST_BUFFERS_SQL).
+    pub fn rank_pages(&self) -> Result<PageRanking> {
         let buffer_list = match read_without_symlinks(&self.directory.join(BUFFER_LIST_NAME)) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
             result => result.add_context(|| "reading the list of buffers")?,
@@ -101,21 +161,13 @@ impl SharedServer {
             Some((list, crc)) if compute_crc32c(list) == u32::from_ne_bytes(*crc) => list,
             _ => &[],
         };
-        let mut pages: Vec<_> = (buffer_list.chunks_exact(size_of::<BufferedPage>()))
-            .map(|bytes| BufferedPage::read_from_bytes(bytes).expect("the chunk has the size of the type"))
-            .map(|buffer| PageUsage { key: decode_key(buffer.key), score: buffer.compute_score(), read_count: 0 })
-            .collect();
-        self.visit_usages(|key, usage, read_count| pages.push(PageUsage { key, score: usage.into(), read_count }))?;
-        pages.sort_unstable_by_key(|page| (page.key, Reverse(page.score)));
-        pages.dedup_by(|next, kept| {
-            if next.key == kept.key {
-                kept.read_count = kept.read_count.max(next.read_count);
-            }
-            next.key == kept.key
-        });
-        let forks = pages.chunk_by(|left, right| left.key.get_relation_fork() == right.key.get_relation_fork());
-        let mut pages: Vec<_> = forks.flat_map(rank_fork).collect();
-        pages.sort_by_key(|(score, _)| Reverse(*score));
-        Ok(pages.into_iter().map(|(_, page)| page).take(max_page_count).collect())
+        let mut ranking = PageRanking::default();
+        for bytes in buffer_list.chunks_exact(size_of::<BufferedPage>()) {
+            let buffer = BufferedPage::read_from_bytes(bytes).expect("the chunk has the size of the type");
+            ranking.add_page(decode_key(buffer.key), buffer.compute_score(), 0);
+        }
+        self.visit_usages(|key, usage, read_count| ranking.add_page(key, usage, read_count))?;
+        ranking.forks.values_mut().for_each(rank_fork);
+        Ok(ranking)
     }
 }

@@ -37,7 +37,7 @@ pub(crate) use self::cache::{CacheFiles, CacheSet};
 use self::cache::{LockedSlot, hash_words};
 use self::fetcher::FetchedPage;
 pub use self::fetcher::ReadClass;
-pub use self::hot_set::{BufferedPage, HotPage};
+pub use self::hot_set::{BufferedPage, HotPage, PageRanking};
 pub use self::index_prefetch::{IndexPrefetcher, IndexScan, ScanPage, ScanStep};
 pub(crate) use self::last_written::WriteRecord;
 pub use self::loader::PageLoader;

@@ -325,7 +325,7 @@ fn loader_fills_the_cache() {
 }
 
 fn list_hot_keys(server: &TestServer, max_page_count: usize) -> Vec<Key> {
-    server.list_hot_pages(max_page_count).unwrap().iter().map(|page| page.key).collect()
+    server.rank_pages().unwrap().iterate_pages().take(max_page_count).map(|page| page.key).collect()
 }
 
 #[test]
@@ -341,7 +341,7 @@ fn read_levels_count_only_the_reads_of_read_only_endpoints() {
     }
     let unread_key = Key { relation: get_key(3).relation + 1, ..get_key(3) };
     server.write_page(&unread_key, &build_page(START_LSN, 3), &MockBackend::new(&server)).unwrap();
-    let pages = server.list_hot_pages(4).unwrap();
+    let pages: Vec<_> = server.rank_pages().unwrap().iterate_pages().take(4).collect();
     let levels: Vec<_> = pages.iter().map(|page| (page.key.block, page.read_level)).collect();
     assert_eq!(levels, [(0, 1), (1, 9), (2, 2), (3, 0)]);
 }
