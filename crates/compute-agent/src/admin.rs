@@ -49,7 +49,7 @@ pub struct AdminSessions {
     port: u16,
     superuser: String,
     shared_session: Mutex<Weak<Client>>,
-    /// A gateway has authenticated a client since the last `has_been_idle`.
+    /// A gateway has authenticated a client since the last `take_new_client_flag`.
     has_new_client: AtomicBool,
     server_version: OnceLock<String>,
 }
@@ -176,13 +176,14 @@ impl AdminSessions {
         self.server_version.get().cloned().unwrap_or_default()
     }
 
-    /// Tells whether no client is connected, and none has connected through a gateway since the last call.
-    pub async fn has_been_idle(&self) -> Result<bool> {
-        if self.has_new_client.swap(false, Ordering::Relaxed) {
-            return Ok(false);
-        }
+    /// Tells whether a client has connected through a gateway since the last call.
+    pub fn take_new_client_flag(&self) -> bool {
+        self.has_new_client.swap(false, Ordering::Relaxed)
+    }
+
+    pub async fn has_clients(&self) -> Result<bool> {
         let query = "SELECT FROM pg_stat_get_activity(NULL) WHERE client_addr IS NOT NULL LIMIT 1";
-        Ok(self.get_shared_session().await?.query_typed(query, &[]).await.map_err(convert_sql_error)?.is_empty())
+        Ok(!self.get_shared_session().await?.query_typed(query, &[]).await.map_err(convert_sql_error)?.is_empty())
     }
 
     /// Returns once the clients' transactions that are open now have ended. It has no timeout.

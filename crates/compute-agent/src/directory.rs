@@ -119,6 +119,10 @@ impl ServerDirectory {
         Ok(directory)
     }
 
+    pub fn get_parent_path(&self) -> &Path {
+        self.path.parent().expect("the directory was created under a parent")
+    }
+
     pub fn get_data_path(&self) -> PathBuf {
         self.path.join("data")
     }

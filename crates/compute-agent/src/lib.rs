@@ -39,6 +39,7 @@ mod handover;
 mod hot_set;
 mod huge_pages;
 mod hung_processes;
+mod idleness;
 mod ignored_settings;
 mod import;
 mod initialize;

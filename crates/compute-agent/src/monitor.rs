@@ -10,6 +10,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::cluster_client::ClusterClient;
 use crate::hung_processes::wait_for_hung_process;
+use crate::idleness::{IDLE_POLLS_PER_PROBE, report_idleness};
 use crate::metrics::Metrics;
 use crate::primary::Primary;
 use crate::server::Server;
@@ -49,7 +50,7 @@ pub async fn monitor_primary(
     };
     tokio::select! {
         error = primary.wait_for_failure() => error,
-        error = wait_for_hang(server) => error,
+        error = wait_for_hang(server, status) => error,
         error = wait_for_stop_signal(server) => error,
         error = duties::follow_access_rules(&records.databases, branch, &server.shared) => error,
         error = duties::follow_endpoints(&records.endpoints, branch, &server.shared) => error,
@@ -84,18 +85,6 @@ async fn report_state(server: &Server, status: &StatusPublisher) {
     }
 }
 
-async fn report_idleness(server: &Server, status: &StatusPublisher) {
-    let mut idle_since = None;
-    loop {
-        sleep(PROBE_INTERVAL).await;
-        // A stopped branch archives nothing.
-        let is_idle = !server.wal_service.get_archive_queue().has_backlog()
-            && server.admin.has_been_idle().await.unwrap_or(false);
-        idle_since = is_idle.then(|| idle_since.unwrap_or_else(Timestamp::now));
-        status.set_idle_since(idle_since);
-    }
-}
-
 /// The kernel reports a stopped process as such, so unlike a hang it cannot be confused with a loaded host.
 async fn wait_for_stop_signal(server: &Server) -> Error {
     let mut stopped_count = 0;
@@ -106,9 +95,14 @@ async fn wait_for_stop_signal(server: &Server) -> Error {
     Error::unavailable("the postmaster was stopped by a signal")
 }
 
-async fn wait_for_hang(server: &Server) -> Error {
+async fn wait_for_hang(server: &Server, status: &StatusPublisher) -> Error {
     loop {
-        sleep(PROBE_INTERVAL).await;
+        for _ in 0..IDLE_POLLS_PER_PROBE {
+            sleep(PROBE_INTERVAL).await;
+            if !status.is_idle() {
+                break;
+            }
+        }
         if timeout(HANG_TIMEOUT, server.admin.probe_postmaster()).await.is_err() {
             return Error::unavailable(format!("the postmaster did not answer a connection in {HANG_TIMEOUT:?}"));
         }

@@ -33,6 +33,12 @@ const RETAINED_LOG_LINE_COUNT: usize = 5;
 const DIAGNOSIS_MARKERS: [&str; 9] =
     ["FATAL:", "PANIC:", "DETAIL:", "HINT:", "parameter", "could not", "terminated by", "exited with", "postgres: "];
 
+/// The list is empty if the kernel does not provide it.
+pub fn list_child_pids(postmaster_pid: u32) -> Vec<u32> {
+    let children = std::fs::read_to_string(format!("/proc/{postmaster_pid}/task/{postmaster_pid}/children"));
+    children.unwrap_or_default().split_whitespace().filter_map(|pid| pid.parse().ok()).collect()
+}
+
 /// Dropping it starts an immediate shutdown.
 pub struct Postmaster {
     pid: Pid,

@@ -9,7 +9,7 @@ use branchline_page_protocol::StartState;
 use branchline_postgres_format::SparseFile;
 use branchline_runtime::PostgresInstallation;
 use branchline_session_protocol::{SESSION_KEY_VARIABLE, SessionKey};
-use branchline_shim_launcher::{CacheSizes, configure_command, split_cache_bytes};
+use branchline_shim_launcher::{CacheSizes, configure_command, link_library, split_cache_bytes};
 use branchline_types::{BranchId, Error, Lsn, Result};
 use branchline_wire::Scope;
 
@@ -209,8 +209,11 @@ impl PreparedServer<'_> {
         let wal_service = wal_setup.start_service(&factory.cluster.log, &context.metadata, &shared, &directory).await?;
         let (server_directory, shared_server) = (directory.clone(), shared.clone());
         let command = run_blocking(move || {
-            configure_command(&mut command, &shared_server)?;
             server_directory.transfer_ownership()?;
+            if let Err(error) = link_library(server_directory.get_parent_path(), &shared_server) {
+                tracing::debug!(%error, "the server gets its own copy of the shim");
+            }
+            configure_command(&mut command, &shared_server)?;
             Ok(command)
         })
         .await?;

@@ -50,6 +50,10 @@ impl StatusPublisher {
         self.status.send_if_modified(|status| std::mem::replace(&mut status.is_queued, is_queued) != is_queued);
     }
 
+    pub fn is_idle(&self) -> bool {
+        self.status.borrow().idle_since.is_some()
+    }
+
     pub fn set_idle_since(&self, idle_since: Option<Timestamp>) {
         self.status.send_if_modified(|status| std::mem::replace(&mut status.idle_since, idle_since) != idle_since);
     }

@@ -16,11 +16,13 @@
 
 mod imports;
 
+use std::io::Read;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::PermissionsExt;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::sync::Mutex;
 use std::{fs, io};
 
 pub use branchline_compute_shared::ENFORCED_SETTINGS;
@@ -41,6 +43,30 @@ fn write_library(directory: &Path) -> Result<PathBuf> {
             .add_context(|| format!("writing {}", library_path.display()))?;
     }
     Ok(library_path)
+}
+
+fn has_library_contents(path: &Path) -> bool {
+    let Ok(mut file) = fs::File::open(path) else { return false };
+    let mut buffer = [0; 64 << 10];
+    LIBRARY.chunks(buffer.len()).all(|expected| {
+        let actual = &mut buffer[..expected.len()];
+        file.read_exact(actual).is_ok() && actual == expected
+    })
+}
+
+/// Gives `server` a hard link to one copy of the shim in `host_directory`, so that servers share its pages. The link must
+/// not be transferred to the server's user. Without it, [`configure_command`] writes a copy.
+pub fn link_library(host_directory: &Path, server: &SharedServer) -> Result<()> {
+    static HOST_COPY_LOCK: Mutex<()> = Mutex::new(());
+    let _guard = HOST_COPY_LOCK.lock();
+    let host_path = host_directory.join(LIBRARY_NAME);
+    if !has_library_contents(&host_path) {
+        if host_path.exists() {
+            fs::remove_file(&host_path)?;
+        }
+        write_library(host_directory)?;
+    }
+    Ok(fs::hard_link(host_path, server.get_directory().join(LIBRARY_NAME))?)
 }
 
 /// Makes `command` load the shim, and appends the enforced settings to its arguments.

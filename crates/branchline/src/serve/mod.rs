@@ -119,6 +119,10 @@ impl<C: clap::Args> ServeArguments<C> {
         }
         let service_config = self.service.apply_to(select_section(sections))?;
         configure_process(node.json_logs)?;
+        if role == NodeRole::LogServer {
+            // With huge pages, the heap of each connection's thread occupies 3 MB (journal/start-queue.md).
+            rustix::thread::disable_transparent_huge_pages(true).ok();
+        }
 
         let data_directory = node.data_directory.unwrap_or_else(|| Path::new("/var/lib/branchline").join(&name));
         let _lock = lock_data_directory(&data_directory)?;

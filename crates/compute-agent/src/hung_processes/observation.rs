@@ -6,6 +6,8 @@ use std::time::Duration;
 
 use rand::seq::IndexedRandom;
 
+use crate::postmaster::list_child_pids;
+
 /// Bounds the cost for a healthy server. All processes are read only while one is stopped or waits for a lock.
 const SAMPLE_SIZE: usize = 32;
 
@@ -87,8 +89,7 @@ fn observe_process(pid: u32, previous: Option<&Observation>) -> Option<Observati
 
 /// Returns no observation while no process is suspect, unless `reads_all` is set.
 pub fn observe_children(postmaster_pid: u32, previous: &Observations, reads_all: bool) -> Observations {
-    let children = read_process_file(postmaster_pid, &format!("task/{postmaster_pid}/children"));
-    let pids: Vec<u32> = children.split_whitespace().filter_map(|pid| pid.parse().ok()).collect();
+    let pids = list_child_pids(postmaster_pid);
     let is_suspect = |state| matches!(state, ProcessState::Stopped | ProcessState::WaitingForLock);
     let has_suspect = reads_all
         || previous.values().any(|observation| is_suspect(observation.state))
