@@ -11,7 +11,6 @@ use std::fs::{DirBuilder, File};
 use std::io::{ErrorKind, Read, Write};
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::{DirBuilderExt, FileExt};
-use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
@@ -141,10 +140,8 @@ impl ServerDirectory {
         self
     }
 
-    pub fn set_command_user(&self, command: &mut Command) {
-        if let Some((user_id, group_id)) = self.owner {
-            command.uid(user_id).gid(group_id);
-        }
+    pub fn get_owner(&self) -> Option<(u32, u32)> {
+        self.owner
     }
 
     /// Follows no symbolic link: the agent may be root, and the PostgreSQL user can replace any file here.

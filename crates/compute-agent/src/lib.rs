@@ -64,6 +64,7 @@ mod server_logs;
 mod settings;
 mod slots;
 mod socket_filter;
+mod spawn;
 mod standby;
 mod start_queue;
 mod status;

@@ -2,9 +2,9 @@
 
 use std::collections::VecDeque;
 use std::os::fd::OwnedFd;
-use std::path::{Path, PathBuf};
-use std::process::{Command, ExitStatus, Stdio};
-use std::sync::{Arc, Weak};
+use std::path::PathBuf;
+use std::process::{Command, ExitStatus};
+use std::sync::Arc;
 use std::time::Duration;
 
 use branchline_compute_shared::SharedServer;
@@ -18,9 +18,10 @@ use tokio::sync::{oneshot, watch};
 use tokio::time::{sleep, timeout};
 use tracing::Instrument;
 
-use crate::confinement::confine_command;
+use crate::directory::ServerDirectory;
 use crate::server_logs::BranchLog;
 use crate::socket_filter::filter_sockets;
+use crate::spawn::{ProcessSetup, spawn_process, wait_for_process};
 
 const READINESS_POLL_INTERVAL: Duration = Duration::from_millis(1);
 /// Zero-based index of the status line in `postmaster.pid`.
@@ -51,36 +52,42 @@ pub struct Postmaster {
 }
 
 impl Postmaster {
-    /// Runs `command` in `data_directory`, and copies its standard error to the agent's log and to `log`. `server`
-    /// decides which sockets the processes may create.
+    /// Runs `command` in the data directory as its owner, and copies its standard error to the agent's log and to `log`.
+    /// It inherits the descriptors of `server`, which also decides which sockets the processes may create.
     pub async fn spawn(
-        mut command: Command,
-        data_directory: &Path,
-        server: Option<Weak<SharedServer>>,
+        command: Command,
+        directory: &ServerDirectory,
+        server: Option<Arc<SharedServer>>,
         log: Option<BranchLog>,
     ) -> Result<Self> {
-        confine_command(&mut command, data_directory)?;
+        let data_directory = directory.get_data_path();
+        let directory_handle = directory.open_file(".")?;
+        let owner = directory.get_owner();
         let (log_reader, log_writer) = std::io::pipe()?;
-        command.stdin(Stdio::null()).stdout(Stdio::null()).stderr(log_writer);
+        let start_process = move || {
+            server.as_ref().map(Arc::downgrade).map_or(Ok(()), filter_sockets)?;
+            let setup = ProcessSetup {
+                directory: &directory_handle,
+                owner,
+                standard_error: log_writer.as_fd(),
+                inherited_descriptors: server.iter().flat_map(|server| server.iterate_descriptors()).collect(),
+            };
+            let pid = spawn_process(&command, &setup)?;
+            drop((log_writer, server));
+            Ok::<_, std::io::Error>((pid, pidfd_open(pid, PidfdFlags::empty())?))
+        };
 
         let (spawn_sender, spawn_receiver) = oneshot::channel();
         let (exit_sender, exit_status) = watch::channel(None);
         // The parent-death signal follows the spawning thread, so that thread lives as long as the process.
-        std::thread::Builder::new().name("postmaster".into()).spawn(move || {
-            let spawned = server.map_or(Ok(()), filter_sockets).and_then(|()| command.spawn()).and_then(|child| {
-                let process = pidfd_open(Pid::from_child(&child), PidfdFlags::empty())?;
-                Ok((child, process))
-            });
-            drop(command);
-            match spawned {
-                Ok((mut child, process)) => {
-                    if let Err(Ok((_, process))) = spawn_sender.send(Ok((Pid::from_child(&child), process))) {
-                        pidfd_send_signal(process, Signal::QUIT).ok();
-                    }
-                    exit_sender.send_replace(Some(child.wait().expect("only this thread waits for the child")));
+        std::thread::Builder::new().name("postmaster".into()).spawn(move || match start_process() {
+            Ok((pid, process)) => {
+                if let Err(Ok((_, process))) = spawn_sender.send(Ok((pid, process))) {
+                    pidfd_send_signal(process, Signal::QUIT).ok();
                 }
-                Err(error) => drop(spawn_sender.send(Err(error))),
+                exit_sender.send_replace(Some(wait_for_process(pid).expect("only this thread waits for the child")));
             }
+            Err(error) => drop(spawn_sender.send(Err(error))),
         })?;
         let spawned = spawn_receiver.await.expect("the thread always replies");
         let (pid, process) = spawned.add_context(|| "starting postgres")?;
@@ -91,7 +98,7 @@ impl Postmaster {
         let forwarder =
             forward_log(pipe::Receiver::from_owned_fd(log_reader.into())?, Arc::clone(&recent_log_lines), log);
         tokio::spawn(async move { closed_sender.send_replace(forwarder.await.is_ok()) }.instrument(span));
-        Ok(Self { pid, process, data_directory: data_directory.into(), exit_status, recent_log_lines, is_log_closed })
+        Ok(Self { pid, process, data_directory, exit_status, recent_log_lines, is_log_closed })
     }
 
     pub fn get_pid(&self) -> u32 {

@@ -198,7 +198,6 @@ impl PreparedServer<'_> {
         let port = port_reservation.port;
         let shared_buffer_bytes = self.shared_buffer_bytes;
         let mut command = installation.build_command("postgres");
-        directory.set_command_user(&mut command);
         command.args(["-D", DATA_DIRECTORY_ALIAS]);
         let session_key = SessionKey::derive_for_branch(&context.cluster_secret, shared.get_routing()?.branch);
         command.env(SESSION_KEY_VARIABLE, session_key.format_hex());
@@ -217,9 +216,7 @@ impl PreparedServer<'_> {
             Ok(command)
         })
         .await?;
-        let postmaster =
-            Postmaster::spawn(command, &directory.get_data_path(), Some(Arc::downgrade(&shared)), Some(self.log))
-                .await?;
+        let postmaster = Postmaster::spawn(command, &directory, Some(shared.clone()), Some(self.log)).await?;
         let admin = Arc::new(AdminSessions::new(directory.open_socket_directory()?, port, database.superuser));
         let readiness = postmaster.wait_until_ready().await;
         let assignments = list_user_assignments(&directory)?;

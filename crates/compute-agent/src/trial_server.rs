@@ -60,13 +60,12 @@ impl TrialServer {
     pub async fn check_configuration(&self, configuration: &[u8]) -> Result<()> {
         self.directory.write_file(CONFIGURATION_PATH, configuration)?;
         let mut command = self.installation.build_command("postgres");
-        self.directory.set_command_user(&mut command);
         command.args(["-D", DATA_DIRECTORY_ALIAS]);
         let overrides = [ENFORCED_SETTINGS, TRIAL_SETTINGS].concat();
         let address = Ipv4Addr::LOCALHOST.into();
         settings::add_managed_settings(&mut command, address, PORT, self.shared_buffer_bytes, &overrides);
         let admin = AdminSessions::new(self.directory.open_socket_directory()?, PORT, SUPERUSER.into());
-        let postmaster = Postmaster::spawn(command, &self.directory.get_data_path(), None, None).await?;
+        let postmaster = Postmaster::spawn(command, &self.directory, None, None).await?;
         let check_server = async {
             postmaster.wait_until_ready().await?;
             admin.check_client_login().await?;

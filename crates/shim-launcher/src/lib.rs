@@ -10,26 +10,23 @@
 //! let mut command = std::process::Command::new(program);
 //! command.current_dir("server/data").args(["-D", "."]);
 //! branchline_shim_launcher::configure_command(&mut command, server)?;
-//! command.spawn()?;
 //! # Ok(()) }
 //! ```
 
 mod imports;
 
+use std::fs;
 use std::io::Read;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::PermissionsExt;
-use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::Mutex;
-use std::{fs, io};
 
 pub use branchline_compute_shared::ENFORCED_SETTINGS;
 use branchline_compute_shared::{DESCRIPTORS_VARIABLE, SHARED_DIRECTORY_NAME, SharedServer};
 use branchline_types::{Result, ResultExt};
 pub use imports::check_imports;
-use rustix::io::{FdFlags, fcntl_setfd};
 
 static LIBRARY: &[u8] = include_bytes!(env!("SHIM_LIBRARY_PATH"));
 const LIBRARY_NAME: &str = "libbranchline_shim.so";
@@ -72,7 +69,7 @@ pub fn link_library(host_directory: &Path, server: &SharedServer) -> Result<()> 
 /// Makes `command` load the shim, and appends the enforced settings to its arguments.
 ///
 /// `command` must execute `postgres` itself, because no other program can load the shim. Its working directory must be
-/// the data directory, whose sibling is the server's shared directory.
+/// the data directory, whose sibling is the server's shared directory. It must inherit the descriptors of `server`.
 pub fn configure_command(command: &mut Command, server: &SharedServer) -> Result<()> {
     write_library(server.get_directory())?;
     // A relative path needs no access to the ancestors, and has none of the spaces and colons that split `LD_PRELOAD`.
@@ -80,17 +77,8 @@ pub fn configure_command(command: &mut Command, server: &SharedServer) -> Result
     for (name, value) in ENFORCED_SETTINGS {
         command.arg("-c").arg(format!("{name}={value}"));
     }
-    let descriptors: io::Result<Vec<_>> =
-        server.iterate_descriptors().map(|shared| shared.try_clone_to_owned()).collect();
-    let descriptors = descriptors.add_context(|| "duplicating the shared descriptors")?;
-    let numbers: Vec<_> = descriptors.iter().map(|descriptor| descriptor.as_raw_fd().to_string()).collect();
+    let numbers: Vec<_> = server.iterate_descriptors().map(|descriptor| descriptor.as_raw_fd().to_string()).collect();
     command.env(DESCRIPTORS_VARIABLE, numbers.join(","));
-    #[allow(unsafe_code)]
-    // SAFETY: the closure only makes system calls, and does not allocate.
-    unsafe {
-        command
-            .pre_exec(move || Ok(descriptors.iter().try_for_each(|shared| fcntl_setfd(shared, FdFlags::empty()))?));
-    }
     Ok(())
 }
 

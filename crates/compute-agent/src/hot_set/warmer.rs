@@ -47,7 +47,7 @@ pub struct WarmingLimits {
 }
 
 impl WarmingLimits {
-    /// If `is_start_burst`, a test branch loads no hot set, which would cost more than its start.
+    /// If `is_start_burst`, a test branch reads all pages on demand, because warming would cost more than its start.
     pub fn choose(spec: &ComputeSpec, is_standby: bool, is_start_burst: bool) -> Self {
         let core_count = std::thread::available_parallelism().map_or(1, usize::from);
         let (min_stream_count, max_pages_per_second, max_page_count) = match (spec.is_test_branch, is_standby) {
@@ -103,7 +103,8 @@ impl Warmer {
         limits: WarmingLimits,
     ) -> Self {
         let capacity_pages = server.get_statistics().capacity_pages as usize;
-        let (catalog_server, catalog_keys) = (server.clone(), list_catalog_pages(state, capacity_pages / 4));
+        let (catalog_server, catalog_keys) =
+            (server.clone(), list_catalog_pages(state, limits.max_page_count.min(capacity_pages / 4)));
         let options = StreamOptions { class: ReadClass::Demand, min_stream_count: 1, max_pages_per_second: None };
         tokio::task::spawn_blocking(move || load_pages(&catalog_server, &catalog_keys, options, None, drop));
 
@@ -122,6 +123,9 @@ impl Warmer {
         let task = async move {
             let mut stopwatch = Stopwatch::start();
             let warm_cache = async {
+                if limits.max_page_count == 0 {
+                    return Ok(0);
+                }
                 let mut keys: Vec<_> =
                     load_hot_set(&context, branch, lsn, order).await?.into_iter().map(|page| page.key).collect();
                 let is_within_limit = keys.len() <= limits.max_page_count;
