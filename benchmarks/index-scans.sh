@@ -67,5 +67,6 @@ report_scan "Ascending, 20,000 rows" "WHERE id BETWEEN :key AND :key + 19999 ORD
 report_scan "Descending, 20,000 rows" "WHERE id BETWEEN :key AND :key + 19999 ORDER BY id DESC"
 report_scan "Nearly ascending, 20,000 rows" "WHERE time BETWEEN :key AND :key + 19999 ORDER BY time"
 report_scan "Range of a numeric column, 1,000 rows" "WHERE amount BETWEEN :key AND :key + 999"
+report_scan "List of 100 keys" "WHERE token = ANY (ARRAY(SELECT md5(id::text)::uuid FROM generate_series(:key + 1, :key + 100) id))"
 report_scan "Nested loop over 50 customers" "JOIN generate_series(0, 49) number ON customer = (:key + number * 1999) % 100000"
 report_query "Index-only, 100,000 rows" "SELECT count(*) FROM (SELECT FROM events WHERE token > :token ORDER BY token LIMIT 100000)"

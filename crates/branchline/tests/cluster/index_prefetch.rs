@@ -8,7 +8,8 @@ use crate::harness::*;
 const ROW_COUNT: u64 = 14_000;
 /// One row on each page, so the table has 110 MB. The indexes grow by splits, which scatters their leaves.
 const CREATE_TABLE: &str = "CREATE EXTENSION pg_buffercache;
-    CREATE TABLE items (id int PRIMARY KEY, rank int, category int, name text, price numeric, version int, padding text)
+    CREATE TABLE items (id int PRIMARY KEY WITH (fillfactor = 10),
+        rank int, category int, name text, price numeric, version int, padding text)
         WITH (fillfactor = 10, autovacuum_enabled = off);
     CREATE INDEX ON items (rank); CREATE INDEX ON items (category); CREATE INDEX ON items (name); CREATE INDEX ON items (price);
     INSERT INTO items SELECT id, rank, rank / 20, repeat(md5(id::text), 6), rank, 0, repeat('x', 300)
@@ -28,6 +29,7 @@ struct Fixture {
 
 #[derive(Debug)]
 struct PageCounts {
+    /// Without prefetch it equals `fetched`. With it, one page of each reply counts.
     awaited: u64,
     fetched: u64,
 }
@@ -105,6 +107,18 @@ async fn scans_share_round_trips_and_fetch_few_unused_pages() {
     let nested_loop = "SELECT (SELECT sum(id) FROM items WHERE category = number) FROM generate_series(1, 50) number";
     let (_, counts) = fixture.check_cold_query(nested_loop).await;
     assert!(counts.fetched < 1050 && counts.awaited < 200, "nested loop: {counts:?}");
+
+    for (column, key) in [("name", "repeat(md5(number::text), 6)"), ("id", "number * 230::bigint")] {
+        for direction in ["ASC", "DESC"] {
+            let keys = format!("ARRAY(SELECT {key} FROM generate_series(-3, 60) number UNION SELECT NULL)");
+            let sql = format!("SELECT rank FROM items WHERE {column} = ANY ({keys}) ORDER BY {column} {direction}");
+            let (row_count, counts) = fixture.check_cold_query(&sql).await;
+            assert!(
+                counts.fetched < 3 * row_count && counts.awaited < counts.fetched * 2 / 3,
+                "{sql}: {row_count} rows, {counts:?}"
+            );
+        }
+    }
 
     // Planning and the descent read this many pages.
     const MAX_OVERHEAD: u64 = 12;

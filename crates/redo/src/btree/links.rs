@@ -1,5 +1,7 @@
 //! Read access to the block numbers in a B-tree page, for prefetching.
 
+use std::ops::Range;
+
 use branchline_postgres_format::{LinePointerState, Packed, Page, PageHeader};
 
 use super::posting::locate_heap_pointers;
@@ -38,11 +40,31 @@ impl<'a> BtreePage<'a> {
     pub fn iterate_tuples(self, is_forward: bool) -> impl Iterator<Item = BtreeTuple<'a>> {
         let mut offset_numbers = self.special.get_first_data_offset_number()..=self.page.get_item_count();
         let take_next = move || if is_forward { offset_numbers.next() } else { offset_numbers.next_back() };
-        std::iter::from_fn(take_next).filter_map(move |offset_number| {
-            let is_dead = self.page.get_line_pointer(offset_number).ok()?.state == LinePointerState::Dead;
-            let bytes = self.page.get_item(offset_number).ok().filter(|bytes| bytes.len() >= IndexTupleHeader::SIZE)?;
-            Some(BtreeTuple { bytes, is_dead })
-        })
+        std::iter::from_fn(take_next).filter_map(move |offset_number| self.get_tuple(offset_number))
+    }
+
+    pub fn get_tuple(self, offset_number: u16) -> Option<BtreeTuple<'a>> {
+        let is_dead = self.page.get_line_pointer(offset_number).ok()?.state == LinePointerState::Dead;
+        let bytes = self.page.get_item(offset_number).ok().filter(|bytes| bytes.len() >= IndexTupleHeader::SIZE)?;
+        Some(BtreeTuple { bytes, is_dead })
+    }
+
+    pub fn get_contents(self) -> &'a Page {
+        self.page
+    }
+
+    /// Returns the offset numbers of the tuples that equal a key. `compare_key` is positive for a lesser tuple.
+    pub fn find_equal_range(self, compare_key: impl Fn(u16) -> i32) -> Range<u16> {
+        let find_boundary = |mut start: u16, min_result: i32| {
+            let mut end = self.page.get_item_count() + 1;
+            while start < end {
+                let middle = start.midpoint(end);
+                if compare_key(middle) >= min_result { start = middle + 1 } else { end = middle }
+            }
+            start
+        };
+        let start = find_boundary(self.special.get_first_data_offset_number(), 1);
+        start..find_boundary(start, 0)
     }
 }
 

@@ -32,6 +32,12 @@ unsafe fn get_main_fork(relation: *mut RelationData) -> RelationFork {
     RelationFork { relation, fork: Fork::Main }
 }
 
+/// The scan may never reach the entries that the lookahead compares, so `function` must not fail or have a side effect.
+pub fn is_safe_comparison(function: sys::Oid) -> bool {
+    // SAFETY: a scan runs in a transaction, and a built-in function exists.
+    (1..sys::FirstGenbkiObjectId).contains(&function) && unsafe { sys::get_func_leakproof(function) }
+}
+
 impl ScanDescriptor {
     /// # Safety
     /// Methods are called only while PostgreSQL is in `amgettuple` of the B-tree scan `pointer`.

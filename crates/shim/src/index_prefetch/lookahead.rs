@@ -1,15 +1,18 @@
 //! Reads the index ahead of a scan, on copies of its pages. It takes no predicate lock, and marks no entry dead.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 
 use branchline_compute_shared::{Access, IndexScan, ScanPage};
 use branchline_redo::{BtreePage, BtreeTuple};
 use branchline_types::{Key, RelationFork};
 
 use super::buffers::{copy_page, is_all_visible, retain_buffer};
-use super::descriptor::ScanDescriptor;
+use super::descriptor::{ScanDescriptor, is_safe_comparison};
+use super::key_list::KeyList;
 use super::sys::{self, BTScanOpaqueData, FormData_pg_index, IndexScanDescData};
 use crate::files::{misses, use_page_reader};
+use crate::postgres::CurrentProcess;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub struct ScanFiles {
@@ -21,7 +24,7 @@ impl ScanFiles {
     pub fn get_key(self, page: ScanPage) -> Key {
         match page {
             ScanPage::Heap(block) => Key::for_page(self.table, block),
-            ScanPage::Leaf(block) => Key::for_page(self.index, block),
+            ScanPage::Index(block) => Key::for_page(self.index, block),
         }
     }
 }
@@ -37,15 +40,15 @@ pub struct ScanLookahead<'a> {
 }
 
 impl ScanLookahead<'_> {
-    /// The scan may never reach the entries that the lookahead compares, so a comparison must not fail or have a side
-    /// effect. Array keys, which include skip scans, have a state that comparisons advance.
+    /// Array keys, which include skip scans, have a state that comparisons advance.
     fn can_check_keys(&mut self) -> bool {
         let scan = self.scan;
         // SAFETY: the scan has `numberOfKeys` preprocessed keys.
         let is_safe = |index: usize| unsafe {
             let key = scan.read_btree_field(BTScanOpaqueData::keyData).byte_add(index * sys::SCAN_KEY_SIZE);
-            let function: sys::Oid = *sys::borrow_field(key, sys::SCAN_KEY_FUNCTION_OFFSET);
-            (1..sys::FirstGenbkiObjectId).contains(&function) && sys::get_func_leakproof(function)
+            is_safe_comparison(
+                sys::FmgrInfo::fn_oid.read_value(key.byte_add(sys::SCAN_KEY_FUNCTION_INFO_OFFSET).cast()),
+            )
         };
         *self.can_check_keys.get_or_insert_with(|| {
             scan.read_btree_field(BTScanOpaqueData::numArrayKeys) == 0
@@ -148,6 +151,44 @@ impl IndexScan for ScanLookahead<'_> {
         }
     }
 
+    fn find_remaining_keys(&mut self) -> Option<Range<usize>> {
+        KeyList::find(self.scan).map(KeyList::get_remaining_keys)
+    }
+
+    fn find_root(&mut self) -> Option<(u32, u32)> {
+        let index = self.scan.get_index();
+        // SAFETY: the function returns a locked buffer, or zero for an empty index.
+        unsafe {
+            let buffer =
+                Some(sys::_bt_getroot(index, std::ptr::null_mut(), sys::BT_READ)).filter(|buffer| *buffer != 0)?;
+            let block = sys::BufferGetBlockNumber(buffer);
+            sys::UnlockReleaseBuffer(buffer);
+            Some((block, sys::_bt_getrootheight(index) as u32))
+        }
+    }
+
+    fn find_child(&mut self, key_index: usize, parent: u32, parent_level: u32) -> Option<u32> {
+        let keys = KeyList::find(self.scan)?;
+        self.visit_index_page(parent, parent_level, |page| Some(keys.search_page(key_index, page).0?.get_child_block()))
+    }
+
+    fn list_key_blocks(&mut self, key_index: usize, leaf: u32, blocks: &mut VecDeque<u32>) {
+        // A further condition could reject most entries of the key.
+        if self.scan.read_btree_field(BTScanOpaqueData::numberOfKeys) == 1 {
+            self.visit_index_page(leaf, 0, |page| {
+                let (_, tuples) = KeyList::find(self.scan)?.search_page(key_index, page);
+                tuples.filter(|tuple| !tuple.is_dead).for_each(|tuple| blocks.extend(tuple.iterate_heap_blocks()));
+                Some(())
+            });
+        }
+    }
+
+    fn send_requests(&mut self) {
+        if std::mem::take(&mut self.has_predicted_pages) {
+            use_page_reader(|reader| reader.request_predicted_pages(&CurrentProcess));
+        }
+    }
+
     fn take_miss(&mut self, page: ScanPage) -> bool {
         misses::take_miss(&self.files.get_key(page))
     }
@@ -161,7 +202,7 @@ impl IndexScan for ScanLookahead<'_> {
                 ScanPage::Heap(block) => {
                     ((is_index_only && is_all_visible(table, block)) || retain_buffer(table, block), self.heap_access)
                 }
-                ScanPage::Leaf(block) => (retain_buffer(self.scan.get_index(), block), Access::Random),
+                ScanPage::Index(block) => (retain_buffer(self.scan.get_index(), block), Access::Random),
             }
         };
         let is_predicted =

@@ -6,6 +6,7 @@
 
 mod buffers;
 mod descriptor;
+mod key_list;
 mod lookahead;
 mod sys;
 
@@ -22,7 +23,6 @@ use self::sys::{IndexAmRoutine, IndexScanDescData, ScanDirection};
 use crate::files::{misses, use_page_reader};
 use crate::interception::builtins::intercept_builtins;
 use crate::interception::{Call, Interception, define_interceptions};
-use crate::postgres::CurrentProcess;
 use crate::startup::get_server;
 
 /// Further concurrent scans of one process do not prefetch.
@@ -85,9 +85,6 @@ impl ScanState {
             has_predicted_pages: false,
         };
         self.prefetcher.advance_to(&mut lookahead, scan.get_step(), self.max_distance / (other_scan_count + 1));
-        if lookahead.has_predicted_pages {
-            use_page_reader(|reader| reader.request_predicted_pages(&CurrentProcess));
-        }
     }
 }
 
@@ -145,7 +142,7 @@ unsafe extern "C" fn get_next_tuple(pointer: *mut IndexScanDescData, direction: 
     use_scans(|scans| {
         // A cursor that turns around inside a leaf has no usable sibling link until it leaves that leaf.
         let can_prefetch = is_found && direction == scan.get_direction() && is_enabled();
-        let has_miss = || has_heap_miss || misses::has_miss(&files.get_key(ScanPage::Leaf(scan.get_step().leaf)));
+        let has_miss = || has_heap_miss || misses::has_miss(&files.get_key(ScanPage::Index(scan.get_step().leaf)));
         let index = scans.iter().position(|state| state.address == pointer && state.files == files);
         if index.is_none() {
             if is_first_entry || !can_prefetch || !has_miss() || scans.len() == MAX_SCAN_COUNT {

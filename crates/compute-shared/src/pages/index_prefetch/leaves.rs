@@ -18,7 +18,7 @@ impl LeafPrefetcher {
     /// Call it after the first read of `leaf`. `has_next_leaf` tells whether the scan continues with its sibling.
     pub fn advance_past(&mut self, scan: &mut impl IndexScan, leaf: u32, has_next_leaf: bool, max_distance: usize) {
         let earlier_miss_count = self.miss_count;
-        self.miss_count += usize::from(scan.take_miss(ScanPage::Leaf(leaf)));
+        self.miss_count += usize::from(scan.take_miss(ScanPage::Index(leaf)));
         // The scan returns no entry from a leaf without a match, so it can have passed several.
         let window_index = self.window.iter().position(|(block, _)| *block == leaf);
         let is_predicted =
@@ -26,7 +26,7 @@ impl LeafPrefetcher {
         for _ in 0..window_index.map_or(self.window.len(), |index| index + 1) {
             if let Some((block, true)) = self.window.pop_front() {
                 self.miss_count = if is_predicted { self.miss_count + 1 } else { self.miss_count.saturating_sub(1) };
-                scan.release_page(ScanPage::Leaf(block));
+                scan.release_page(ScanPage::Index(block));
             }
         }
         if !has_next_leaf {
@@ -42,12 +42,12 @@ impl LeafPrefetcher {
         while self.window.len() < distance
             && let Some(block) = self.later_leaves.pop_front()
         {
-            let is_requested = scan.request_page(ScanPage::Leaf(block));
+            let is_requested = scan.request_page(ScanPage::Index(block));
             self.window.push_back((block, is_requested));
         }
     }
 
     pub fn iterate_requests(&self) -> impl Iterator<Item = ScanPage> {
-        self.window.iter().filter(|(_, is_requested)| *is_requested).map(|(block, _)| ScanPage::Leaf(*block))
+        self.window.iter().filter(|(_, is_requested)| *is_requested).map(|(block, _)| ScanPage::Index(*block))
     }
 }

@@ -4,6 +4,7 @@
 //! issues hints: a wrong prediction costs a page read, and changes no result. A *position* counts the matching entries
 //! before an entry. Concurrent changes of a leaf shift positions only within that leaf.
 
+mod key_list;
 mod leaves;
 mod scan;
 #[cfg(test)]
@@ -11,6 +12,7 @@ mod tests;
 
 use std::collections::VecDeque;
 
+use self::key_list::KeyListPrefetcher;
 use self::leaves::LeafPrefetcher;
 pub use self::scan::{IndexScan, ScanPage, ScanStep};
 use self::scan::{compute_distance, needs_refill};
@@ -54,6 +56,7 @@ pub struct IndexPrefetcher {
     /// Requested blocks before `position`. They are released at the next leaf, where positions are exact again.
     passed_blocks: Vec<u32>,
     leaves: LeafPrefetcher,
+    key_list: KeyListPrefetcher,
 }
 
 impl IndexPrefetcher {
@@ -74,7 +77,11 @@ impl IndexPrefetcher {
     /// Yields the pages to release when the scan ends.
     pub fn iterate_requests(&self) -> impl Iterator<Item = ScanPage> {
         let blocks = self.requests.iter().map(|(_, block)| block).chain(&self.passed_blocks);
-        blocks.copied().map(ScanPage::Heap).chain(self.leaves.iterate_requests())
+        blocks
+            .copied()
+            .map(ScanPage::Heap)
+            .chain(self.leaves.iterate_requests())
+            .chain(self.key_list.iterate_requests())
     }
 
     /// Records that the heap page of the previous entry came from a page server without a prefetch.
@@ -101,6 +108,7 @@ impl IndexPrefetcher {
         if distance > 0 && is_active && needs_refill(self.requests.len(), distance) {
             self.request_heap_pages(scan, step, distance, max_distance);
         }
+        scan.send_requests();
     }
 
     fn enter_leaf(&mut self, scan: &mut impl IndexScan, step: ScanStep, max_distance: usize) {
@@ -119,6 +127,9 @@ impl IndexPrefetcher {
                     true => self.record_miss(),
                     false => self.miss_count = self.miss_count.saturating_sub(1),
                 }
+            }
+            if let Some(keys) = scan.find_remaining_keys() {
+                self.key_list.advance_to(scan, step.leaf, keys, self.miss_count, max_distance);
             }
             self.leaves.advance_past(scan, step.leaf, step.next_leaf.is_some(), max_distance / LEAF_DISTANCE_DIVISOR);
         }

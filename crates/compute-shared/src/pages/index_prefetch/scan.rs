@@ -1,11 +1,12 @@
 //! The prefetcher's view of a PostgreSQL index scan.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum ScanPage {
     Heap(u32),
-    Leaf(u32),
+    Index(u32),
 }
 
 /// The index entry that the scan has just returned. Its heap page is not read yet.
@@ -28,10 +29,18 @@ pub trait IndexScan {
     fn can_read_leaves(&mut self) -> bool;
     /// Appends the leaves that follow `leaf` under the same parent.
     fn list_following_leaves(&mut self, leaf: u32, leaves: &mut VecDeque<u32>);
+    /// Returns the indexes of the keys that are left in an `= ANY` list, if the scan will descend for the first of them.
+    fn find_remaining_keys(&mut self) -> Option<Range<usize>>;
+    /// Returns the root's block and level. Leaves have level 0.
+    fn find_root(&mut self) -> Option<(u32, u32)>;
+    fn find_child(&mut self, key_index: usize, parent: u32, parent_level: u32) -> Option<u32>;
+    /// Appends the heap block of each match of the key in `leaf`.
+    fn list_key_blocks(&mut self, key_index: usize, leaf: u32, blocks: &mut VecDeque<u32>);
     /// Returns whether a read of `page` has just waited for a page server without a prefetch.
     fn take_miss(&mut self, page: ScanPage) -> bool;
     /// Adds `page` to the next batch. Returns false if it is local or already requested.
     fn request_page(&mut self, page: ScanPage) -> bool;
+    fn send_requests(&mut self);
     /// Discards a requested page, unless it was read.
     fn release_page(&mut self, page: ScanPage);
 }

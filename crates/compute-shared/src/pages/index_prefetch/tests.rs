@@ -1,6 +1,7 @@
 //! The prefetcher against a model in which only round trips take time.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use super::*;
 
@@ -12,6 +13,8 @@ const MAX_DISTANCE: usize = 1024;
 struct ModelScan {
     /// The heap blocks of each leaf.
     leaves: Vec<Vec<u32>>,
+    /// The entry that each key of an `= ANY` list matches.
+    key_positions: Vec<usize>,
     current_leaf: u32,
     local_pages: BTreeSet<ScanPage>,
     /// The value of `round_trip_count` at which each requested page arrives.
@@ -43,9 +46,13 @@ impl ModelScan {
     fn run_scan(&mut self, prefetcher: &mut IndexPrefetcher, positions: impl Iterator<Item = usize>) {
         for position in positions {
             let leaf = (position / LEAF_ENTRY_COUNT) as u32;
-            let step = ScanStep { leaf, entry_index: position % LEAF_ENTRY_COUNT, next_leaf: self.get_next_leaf(leaf) };
+            let step = ScanStep {
+                leaf,
+                entry_index: position % LEAF_ENTRY_COUNT,
+                next_leaf: self.get_next_leaf(leaf).filter(|_| self.key_positions.is_empty()),
+            };
             self.current_leaf = leaf;
-            self.read_page(ScanPage::Leaf(leaf));
+            self.read_page(ScanPage::Index(leaf));
             prefetcher.advance_to(self, step, MAX_DISTANCE);
             assert!(self.requests.len() <= MAX_DISTANCE + MAX_DISTANCE / LEAF_DISTANCE_DIVISOR);
             let page = ScanPage::Heap(self.leaves[leaf as usize][step.entry_index]);
@@ -65,7 +72,7 @@ impl IndexScan for ModelScan {
     }
 
     fn read_leaf(&mut self, leaf: u32, blocks: &mut VecDeque<u32>) -> Option<u32> {
-        self.read_page(ScanPage::Leaf(leaf));
+        self.read_page(ScanPage::Index(leaf));
         blocks.extend(&self.leaves[leaf as usize]);
         self.get_next_leaf(leaf)
     }
@@ -77,6 +84,27 @@ impl IndexScan for ModelScan {
     fn list_following_leaves(&mut self, leaf: u32, leaves: &mut VecDeque<u32>) {
         leaves.extend(leaf + 1..(leaf + 1).next_multiple_of(PARENT_LEAF_COUNT).min(self.leaves.len() as u32));
     }
+
+    fn find_remaining_keys(&mut self) -> Option<Range<usize>> {
+        let next_index =
+            self.key_positions.partition_point(|position| position / LEAF_ENTRY_COUNT <= self.current_leaf as usize);
+        Some(next_index..self.key_positions.len()).filter(|keys| !keys.is_empty())
+    }
+
+    fn find_root(&mut self) -> Option<(u32, u32)> {
+        Some((u32::MAX, 1))
+    }
+
+    fn find_child(&mut self, key_index: usize, _: u32, _: u32) -> Option<u32> {
+        Some((self.key_positions[key_index] / LEAF_ENTRY_COUNT) as u32)
+    }
+
+    fn list_key_blocks(&mut self, key_index: usize, leaf: u32, blocks: &mut VecDeque<u32>) {
+        self.read_page(ScanPage::Index(leaf));
+        blocks.push_back(self.leaves[leaf as usize][self.key_positions[key_index] % LEAF_ENTRY_COUNT]);
+    }
+
+    fn send_requests(&mut self) {}
 
     fn take_miss(&mut self, page: ScanPage) -> bool {
         self.misses.remove(&page)
@@ -148,4 +176,15 @@ fn unpredicted_jumps_waste_in_proportion() {
     let positions = (0..100).rev().flat_map(|run| run * 2000..run * 2000 + 50);
     scan.run_scan(&mut IndexPrefetcher::default(), positions);
     assert!(scan.wasted_count <= 3 * 100 * 50, "wasted_count={}", scan.wasted_count);
+}
+
+#[test]
+fn keys_of_a_list_descend_in_growing_batches() {
+    for (row_count, max_round_trip_count) in [(1, 2), (2, 4), (100, 14), (1000, 20)] {
+        let key_positions = (0..200_000).step_by(LEAF_ENTRY_COUNT);
+        let mut scan = ModelScan { key_positions: key_positions.clone().collect(), ..ModelScan::new(0..200_000) };
+        scan.run_scan(&mut IndexPrefetcher::default(), key_positions.take(row_count));
+        assert!(scan.round_trip_count <= max_round_trip_count, "row_count={row_count}: {}", scan.round_trip_count);
+        assert!(scan.local_pages.len() + scan.wasted_count <= 3 * 2 * row_count, "row_count={row_count}");
+    }
 }
