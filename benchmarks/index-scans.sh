@@ -26,6 +26,7 @@ CREATE TABLE events (id int, token uuid UNIQUE, time int, customer int, amount n
 INSERT INTO events SELECT id, md5(id::text)::uuid, id + hashint4(id) % 2000, 100000 * (hashint4(-id) / 2.0 ^ 31) ^ 2,
   abs(hashint4(3 * id)) % 1000000, repeat(md5((-id)::text), 8) FROM generate_series(1, 1000000) id;
 CREATE INDEX ON events (id);
+CREATE INDEX ON events (id) WHERE id % 230 = 0;
 CREATE INDEX ON events (time);
 CREATE INDEX ON events (customer);
 CREATE INDEX ON events (amount);
@@ -57,12 +58,16 @@ report_scan() {
 load_table "${uris[stock]}" &
 load_table "${uris[prefetch]}"
 wait $!
+# Page servers flush and merge the load meanwhile.
+sleep 20
 printf '|Query, ms|Branchline|Without index prefetch|Stock|\n|---|---|---|---|\n'
+report_scan "Cached range, 10,000 rows" "WHERE id <= 10000"
 report_scan "Point read" "WHERE id = :key"
 for limit in 1 3 10 100 1000; do
   report_scan "Random order, LIMIT $limit" "WHERE token > :token ORDER BY token LIMIT $limit"
 done
 report_scan "Descending, LIMIT 100" "WHERE id < :key ORDER BY id DESC LIMIT 100"
+report_scan "Descending over every tenth page, LIMIT 100" "WHERE id < :key AND id % 230 = 0 ORDER BY id DESC LIMIT 100"
 report_scan "Ascending, 20,000 rows" "WHERE id BETWEEN :key AND :key + 19999 ORDER BY id"
 report_scan "Descending, 20,000 rows" "WHERE id BETWEEN :key AND :key + 19999 ORDER BY id DESC"
 report_scan "Nearly ascending, 20,000 rows" "WHERE time BETWEEN :key AND :key + 19999 ORDER BY time"

@@ -34,6 +34,13 @@ impl Readahead {
         if self.ascending.is_scan() || self.descending.is_scan() { Access::Scan } else { Access::Random }
     }
 
+    /// Call it before a read that an index scan has predicted. Such a scan skips blocks because it does not need them.
+    pub fn end_run_at_gap(&mut self, blocks: &Range<u32>) {
+        if blocks.start != self.ascending.run_end && mirror_blocks(blocks).start != self.descending.run_end {
+            *self = Self::default();
+        }
+    }
+
     /// Records a read, and returns the blocks to prefetch. `max_cached_distance` applies until the reads are a scan,
     /// whose readahead bypasses the cache.
     pub fn advance_past(&mut self, blocks: Range<u32>, max_cached_distance: u32) -> Range<u32> {

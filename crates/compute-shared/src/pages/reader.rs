@@ -205,6 +205,10 @@ impl<'a> PageReader<'a> {
         is_new
     }
 
+    pub fn is_predicted(&self, key: &Key) -> bool {
+        self.staged_pages.is_predicted(key)
+    }
+
     pub fn request_predicted_pages(&mut self, backend: &impl Backend) {
         if self.fetcher.get_pending_page_count() == 0 {
             self.staged_pages.remove_cancelled_predictions();

@@ -61,6 +61,10 @@ impl StagedPages {
         is_new
     }
 
+    pub fn is_predicted(&self, key: &Key) -> bool {
+        matches!(self.predictions.get(key), Some(Prediction::Active(_)))
+    }
+
     pub fn take_prediction(&mut self, key: &Key) -> Option<Access> {
         match self.predictions.remove(key)? {
             Prediction::Active(access) => Some(access),

@@ -105,10 +105,13 @@ impl RelationFile {
         }
         let blocks = first_block..first_block + pages.len() as u32;
         use_page_reader(|reader| {
+            let first_key = self.get_key(first_block);
+            if reader.is_predicted(&first_key) {
+                self.readahead.end_run_at_gap(&blocks);
+            }
             let next_blocks = self.readahead.advance_past(blocks, reader.get_prefetch_limit());
             let access = self.readahead.classify_access();
             let next_keys = (next_blocks.start..next_blocks.end.min(block_count)).map(|block| self.get_key(block));
-            let first_key = self.get_key(first_block);
             let earlier_miss_count = reader.get_unpredicted_miss_count();
             reader.read_ahead(first_key, &mut pages, next_keys, access, &CurrentProcess)?;
             // Readahead serves a sequential run at a lower cost than a lookahead in the index.
