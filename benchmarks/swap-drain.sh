@@ -11,6 +11,7 @@
 #
 # In the last two, all transactions begin with the same statements, and only the short clients' commits are counted.
 # Each swap is reported beside a control window of the same length that follows it. OUTPUT_DIRECTORY keeps the logs.
+# AGENT_CPUS, such as "0-3 4-7", gives each compute agent its own CPUs, so that the replacement takes none from the old server.
 # shellcheck source=benchmarks/common.sh
 source "$(dirname "$0")/common.sh"
 
@@ -36,6 +37,8 @@ start_timed_clients() {
 
 for workload in ${WORKLOADS:-hot1 hot10 saturated mixed prefix long pool}; do
   start_cluster ${LINK_DELAY:+--link-delay=0s} "$@"
+  index=0
+  for cpus in ${AGENT_CPUS:-}; do taskset -apc "$cpus" "$(get_node_pid "compute-agent-$((++index))")" >/dev/null; done
   "$BRANCHLINE" database create "$workload" --cache-size 1GB &>/dev/null
   uri=$("$BRANCHLINE" uri "$workload" --endpoint writes)
   "$pgbench" "$uri" -qi "--scale=$([[ $workload == @(hot10|saturated) ]] && echo 10 || echo 1)" 2>/dev/null

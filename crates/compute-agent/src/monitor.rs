@@ -22,9 +22,6 @@ const LEASE_POLL_INTERVAL: Duration = Duration::from_millis(500);
 const LEASE_LOSS_TIMEOUT: Duration = Duration::from_secs(2);
 /// A postmaster only forks, so a loaded host or slow storage does not delay it this long.
 const HANG_TIMEOUT: Duration = Duration::from_secs(10);
-const STOP_POLL_INTERVAL: Duration = Duration::from_millis(500);
-/// A server that is stopped for under a second keeps its connections.
-const MAX_STOPPED_POLLS: u32 = 3;
 
 /// Publishes the server's state and hot sets, and applies setting changes. It returns when the server fails.
 pub async fn monitor_primary(
@@ -51,7 +48,7 @@ pub async fn monitor_primary(
     tokio::select! {
         error = primary.wait_for_failure() => error,
         error = wait_for_hang(server, status) => error,
-        error = wait_for_stop_signal(server) => error,
+        error = server.postmaster.wait_for_stop_signal() => error,
         error = duties::follow_access_rules(&records.databases, branch, &server.shared) => error,
         error = duties::follow_endpoints(&records.endpoints, branch, &server.shared) => error,
         error = wait_for_hung_process(primary, &context.health, status) => error,
@@ -83,16 +80,6 @@ async fn report_state(server: &Server, status: &StatusPublisher) {
             () = sleep(LEASE_POLL_INTERVAL) => {}
         }
     }
-}
-
-/// The kernel reports a stopped process as such, so unlike a hang it cannot be confused with a loaded host.
-async fn wait_for_stop_signal(server: &Server) -> Error {
-    let mut stopped_count = 0;
-    while stopped_count < MAX_STOPPED_POLLS {
-        sleep(STOP_POLL_INTERVAL).await;
-        stopped_count = if server.postmaster.is_stopped() { stopped_count + 1 } else { 0 };
-    }
-    Error::unavailable("the postmaster was stopped by a signal")
 }
 
 async fn wait_for_hang(server: &Server, status: &StatusPublisher) -> Error {

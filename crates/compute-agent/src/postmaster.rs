@@ -23,6 +23,9 @@ use crate::server_logs::BranchLog;
 use crate::socket_filter::filter_sockets;
 use crate::spawn::{ProcessSetup, spawn_process, wait_for_process};
 
+const STOP_POLL_INTERVAL: Duration = Duration::from_millis(500);
+/// A server that is stopped for under a second keeps its connections.
+const MAX_STOPPED_POLLS: u32 = 3;
 const READINESS_POLL_INTERVAL: Duration = Duration::from_millis(1);
 /// Zero-based index of the status line in `postmaster.pid`.
 const STATUS_LINE_INDEX: usize = 7;
@@ -143,6 +146,16 @@ impl Postmaster {
         timeout(LOG_DRAIN_TIMEOUT, self.is_log_closed.clone().changed()).await.ok();
         let log = Vec::from(self.recent_log_lines.lock().clone()).join("\n");
         Error::unavailable(format!("PostgreSQL exited ({status}):\n{log}"))
+    }
+
+    /// The kernel reports a stopped process as such, so unlike a hang it cannot be confused with a loaded host.
+    pub async fn wait_for_stop_signal(&self) -> Error {
+        let mut stopped_count = 0;
+        while stopped_count < MAX_STOPPED_POLLS {
+            sleep(STOP_POLL_INTERVAL).await;
+            stopped_count = if self.is_stopped() { stopped_count + 1 } else { 0 };
+        }
+        Error::unavailable("the postmaster was stopped by a signal")
     }
 
     /// Ends every process of the server without a checkpoint, including stopped ones.

@@ -13,6 +13,7 @@ use std::time::Duration;
 use branchline_rpc::calls::gateway::MAX_PREDICTABLE_DURATION;
 use tokio::time::Instant;
 
+use crate::overruns::UnitClass;
 use crate::peer::MessageView;
 use crate::protocol::request;
 
@@ -81,6 +82,12 @@ pub struct Activity {
     /// The last report has counted the connection in `lock_transfer_count`.
     pub is_lock_transfer_awaited: bool,
     pub is_on_read_only_endpoint: bool,
+    /// The open unit counts against its hold's concurrency limit.
+    pub is_limited: bool,
+    /// The backend has the client's socket, so the other fields are out of date.
+    pub is_lent: bool,
+    /// The units since the last one that outlasted `MAX_PREDICTABLE_DURATION`.
+    short_unit_count: u64,
     is_between_units: bool,
 }
 
@@ -100,8 +107,15 @@ impl Activity {
             continuation: None,
             is_lock_transfer_awaited: false,
             is_on_read_only_endpoint: false,
+            is_limited: false,
+            is_lent: false,
+            short_unit_count: 0,
             is_between_units: true,
         }
+    }
+
+    pub fn is_in_transaction(&self) -> bool {
+        self.is_in_transaction
     }
 
     /// While this is true, the connection's transactions must not be held, because one of them releases the state.
@@ -155,6 +169,7 @@ impl Activity {
         if self.iterate_samples(self.signature).next().is_none() {
             self.get_shared_slot(self.signature).store(microseconds, Ordering::Relaxed);
         }
+        self.short_unit_count = if duration > MAX_PREDICTABLE_DURATION { 0 } else { self.short_unit_count + 1 };
         self.history.truncate(HISTORY_LENGTH - 1);
         self.history.push_front((self.signature, microseconds));
     }
@@ -174,7 +189,7 @@ impl Activity {
     pub fn find_open_work(&self, must_wait_for_state: bool, now: Instant) -> Option<OpenWork> {
         let has_transient_state = must_wait_for_state && self.has_transient_state(now);
         let age = now - self.start_time;
-        if !has_transient_state && !self.is_in_transaction {
+        if self.is_lent || (!has_transient_state && !self.is_in_transaction) {
             return None;
         }
         let predicted_duration = self.predict_duration(self.signature);
@@ -185,6 +200,14 @@ impl Activity {
             }
             None => OpenWork::Blocker { age, predicted_duration },
         })
+    }
+
+    pub fn classify_unit(&self, signature: u32) -> UnitClass {
+        UnitClass { signature, is_read_only: self.is_on_read_only_endpoint, short_unit_count: self.short_unit_count }
+    }
+
+    pub fn classify_open_unit(&self) -> UnitClass {
+        self.classify_unit(self.signature)
     }
 
     /// Predicts for how long a swap would have to wait for a new unit with `signature`.

@@ -6,11 +6,11 @@ mod admission;
 mod replay;
 
 use std::future::poll_fn;
-use std::pin::Pin;
 use std::task::{Context, Poll};
 
 use branchline_session_protocol::{BlockingReason, REPLACEMENT_MESSAGE, REPORT_TAG, encode_forced_rollback_error};
-use tokio::time::{Instant, Sleep};
+use tokio::sync::oneshot;
+use tokio::time::Instant;
 
 use crate::activity::compute_signature;
 use crate::backend::Backend;
@@ -79,8 +79,8 @@ pub struct Relay {
     /// While a loan's transcript is replayed, the time of its current entry.
     replayed_time: Option<Instant>,
     max_message_bytes: usize,
-    /// Expires at the next transaction's reserved start time.
-    pacing_timer: Option<Pin<Box<Sleep>>>,
+    /// For the next unit of work, from a hold's concurrency limit.
+    permit: Option<oneshot::Receiver<()>>,
     /// Where the responses to the oldest pending batch start in the backend's stream.
     ready_position: u64,
     /// Takes effect once the client has received the responses that precede it.
@@ -102,7 +102,7 @@ impl Relay {
             batches_until_loan: None,
             replayed_time: None,
             max_message_bytes,
-            pacing_timer: None,
+            permit: None,
             ready_position: 0,
             exit: None,
         }
@@ -359,10 +359,8 @@ impl Relay {
             let is_watched = !matches!(mode, RelayMode::Open);
             let is_busy = !self.tracker.is_idle() || (is_watched && self.tracker.needs_sync());
             handle.activity.lock().end_unit(has_transient_state, is_busy, self.get_message_time());
-            if let RelayMode::Hold(hold) = mode
-                && !has_pending_requests
-            {
-                hold.pacer.lock().record_completion();
+            if let RelayMode::Hold(hold) = mode {
+                hold.end_unit(&mut handle.activity.lock(), !self.tracker.is_in_transaction());
             }
             if is_watched {
                 handle.progress_changed.notify_waiters();

@@ -120,6 +120,15 @@ async fn swap_finishes_under_long_and_medium_transactions() {
 }
 
 #[tokio::test]
+async fn swap_finishes_under_pools_with_unpredictable_transactions() {
+    let duration = "\\set duration CASE WHEN random(1, 30) = 1 THEN random(600, 1500) ELSE 5 END";
+    let same_start = format!("{duration}\nBEGIN;\n{SHORT_SCRIPT}\n\\sleep :duration ms\nCOMMIT;");
+    let one_statement = format!("{duration}\nINSERT INTO events SELECT FROM pg_sleep(:duration / 1000.0);");
+    let workloads = [(30, &*same_start), (30, &one_statement), (4, &build_long_script(5, 5))];
+    swap_under_load(&start_cluster().await, &workloads).await;
+}
+
+#[tokio::test]
 async fn swap_waits_for_short_lived_session_objects() {
     let scripts = [
         ("SELECT pg_advisory_lock(:client_id)", "SELECT 1 / pg_advisory_unlock(:client_id)::int"),

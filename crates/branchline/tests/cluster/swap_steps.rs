@@ -40,7 +40,7 @@ impl ManualSwap {
         let node = cluster.list_node_names(Role::ComputeAgent).into_iter().find(|name| *name != old.node.0).unwrap();
         let new = ComputeSpec { id: ComputeId(1), node: NodeName(node), ..old.clone() };
         let add_replacement = |record: &mut ComputeRecord| {
-            let expires_at = Timestamp::now() + TIMEOUT;
+            let expires_at = Timestamp::now() + TIMEOUT * 10;
             record.replacement = Some(Replacement { spec: new.clone(), expires_at, progress: String::new() });
             Ok(())
         };
@@ -70,21 +70,27 @@ impl ManualSwap {
         wait_until("an attempt has switched", has_switched).await;
     }
 
-    /// Runs the swap, without holding the gateways, until the old server has released the log. Returns the call that
-    /// the replacement has not received.
-    async fn release_writer(&self) -> PromoteStandby {
-        let (sender, mut promotions) = mpsc::unbounded_channel();
+    /// Returns the proxy's address, and the promotions that it withholds. It answers them only with `should_confirm`.
+    async fn start_proxy(&self, should_confirm: bool) -> (String, mpsc::UnboundedReceiver<PromoteStandby>) {
+        let (sender, promotions) = mpsc::unbounded_channel();
         let target = (self.cluster.open_rpc_client(), self.get_control_address(&self.new.node.0).await);
         let proxy = RpcRouter::new(target)
             .add_handler(async |(rpc, address), call: GetStandbyStatus| rpc.send_call(&address, &call, TIMEOUT).await)
             .add_handler(move |_, call: PromoteStandby| {
                 sender.send(call).unwrap();
-                std::future::pending()
+                async move { if should_confirm { Ok(()) } else { std::future::pending().await } }
             })
             .into_routes(&self.cluster.read_config_section("cluster_secret"));
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let address = listener.local_addr().unwrap().to_string();
         tokio::spawn(axum::serve(listener, proxy).into_future());
+        (address, promotions)
+    }
+
+    /// Runs the swap, without holding the gateways, until the old server has released the log. Returns the call that
+    /// the replacement has not received.
+    async fn release_writer(&self) -> PromoteStandby {
+        let (address, mut promotions) = self.start_proxy(false).await;
         tokio::select! {
             promotion = promotions.recv() => promotion.unwrap(),
             () = self.repeat_attempts(address, Vec::new()) => panic!("the switch needed no promotion"),
@@ -138,6 +144,16 @@ async fn promotion_needs_neither_the_old_host_nor_a_call_to_the_gateways() {
 async fn loss_of_the_new_host_after_the_release_restarts_the_old_server() {
     let swap = ManualSwap::start(true).await;
     swap.release_writer().await;
+    swap.cluster.kill_nodes(&[&swap.new.node.0]).await;
+    let old_id = swap.record.primary.id;
+    swap.verify_outcome(old_id).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn loss_of_the_new_host_between_its_reply_and_its_record_restarts_the_old_server() {
+    let swap = ManualSwap::start(true).await;
+    let (address, _promotions) = swap.start_proxy(true).await;
+    swap.repeat_attempts(address, Vec::new()).await;
     swap.cluster.kill_nodes(&[&swap.new.node.0]).await;
     let old_id = swap.record.primary.id;
     swap.verify_outcome(old_id).await;

@@ -43,6 +43,7 @@ impl Standby {
         let result = tokio::select! {
             result = timeout(PROMOTION_TIMEOUT, promote_postgres) => result.map_err(build_error).flatten(),
             error = server.postmaster.wait_for_failure() => Err(error),
+            error = server.postmaster.wait_for_stop_signal() => Err(error),
             error = writer.wait_for_failure() => Err(error),
         };
         if let Err(error) = result {

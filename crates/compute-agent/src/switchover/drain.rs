@@ -2,7 +2,9 @@
 //!
 //! `policy` decides, and this file makes its calls. journal/swap-drain.md compares the designs.
 
+mod generations;
 mod policy;
+mod queues;
 #[cfg(test)]
 mod tests;
 
@@ -14,6 +16,7 @@ use tokio::time::Instant;
 
 use self::policy::{Action, DrainPolicy};
 use super::gateways::Gateways;
+use super::readiness::Readiness;
 
 pub struct DrainOptions {
     pub branch: BranchId,
@@ -24,26 +27,26 @@ pub struct DrainOptions {
     pub hold_lifetime: Duration,
 }
 
-pub enum DrainOutcome<T> {
+pub enum DrainOutcome<'a> {
     /// After a forced drain, `report.blockers` has the connections whose transactions could not be rolled back.
-    Drained { report: SwapReport, readiness: T, pause_start_time: Instant },
+    Drained { report: SwapReport, readiness: Box<Readiness<'a>>, pause_start_time: Instant },
     /// It names the blockers.
     TimedOut(String),
 }
 
 /// The hold continues after every result. `check_readiness` runs repeatedly, and last shortly before the pause. Its
 /// error, or a gateway's, ends the drain.
-pub async fn drain_transactions<T, F: Future<Output = Result<T>>>(
+pub async fn drain_transactions<'a, F: Future<Output = Result<Readiness<'a>>>>(
     gateways: &Gateways<'_>,
     options: DrainOptions,
     check_readiness: impl Fn() -> F,
-) -> Result<DrainOutcome<T>> {
+) -> Result<DrainOutcome<'a>> {
     let branch = options.branch;
     let mut readiness = check_readiness().await?;
     let start_time = Instant::now();
     let mut pause_start_time = start_time;
     let mut report = SwapReport::default();
-    let (mut policy, mut action) = DrainPolicy::start(options.timeout, options.is_forced);
+    let (mut policy, mut action) = DrainPolicy::start(options.timeout, options.is_forced, readiness.lock_waits);
     loop {
         action = match action {
             Action::Hold { limits, timeout } => {
@@ -57,17 +60,17 @@ pub async fn drain_transactions<T, F: Future<Output = Result<T>>>(
                 let expires_after = call_timeout + options.hold_lifetime;
                 let request = HoldConnections { branch, limits, timeout, expires_after };
                 report = gateways.collect_reports(&request, call_timeout).await?;
-                tracing::trace!(%branch, ?limits, report.blocker_count, ?report.remaining_time, "held connections");
+                tracing::trace!(%branch, ?limits, report.blocker_count, report.completed_count, ?report.oldest_age, ?report.remaining_time, "held connections");
                 policy.handle_report(&report, start_time.elapsed())
             }
             Action::CheckReadiness => {
                 readiness = check_readiness().await?;
-                policy.handle_readiness(start_time.elapsed())
+                policy.handle_readiness(readiness.lock_waits, start_time.elapsed())
             }
             Action::Switch => {
                 let abandoned_pause_count = policy.get_abandoned_pause_count();
                 tracing::info!(%branch, duration = ?start_time.elapsed(), abandoned_pause_count, "drained a server");
-                return Ok(DrainOutcome::Drained { report, readiness, pause_start_time });
+                return Ok(DrainOutcome::Drained { report, readiness: Box::new(readiness), pause_start_time });
             }
             Action::GiveUp => {
                 let names: Vec<_> = report.blockers.iter().map(ToString::to_string).collect();

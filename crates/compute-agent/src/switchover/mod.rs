@@ -6,7 +6,7 @@
 
 mod drain;
 mod gateways;
-mod reader_locks;
+mod locks;
 mod readiness;
 
 use std::sync::Arc;
@@ -28,7 +28,7 @@ use crate::admin::convert_sql_error;
 use crate::compute::Compute;
 use crate::handover::ServerHandover;
 use crate::primary::Primary;
-use crate::role::Assignment;
+use crate::role::{Assignment, Role};
 use crate::unlogged::CommitHold;
 
 struct Attempt<'a> {
@@ -107,7 +107,7 @@ impl Attempt<'_> {
                 DrainOutcome::Drained { report, readiness, pause_start_time } => (report, readiness, pause_start_time),
                 DrainOutcome::TimedOut(description) => return Err(Error::unavailable(description)),
             };
-        let Readiness { has_slots, writer_id, session, unlogged_copy } = readiness;
+        let Readiness { has_slots, writer_id, session, unlogged_copy, .. } = *readiness;
         let blocker_pids: Vec<_> = report.blockers.iter().map(|blocker| blocker.backend_pid).collect();
         if !blocker_pids.is_empty() {
             // Otherwise their gateways end these connections with an unknown outcome.
@@ -128,6 +128,24 @@ impl Attempt<'_> {
             return Err(Error::unavailable("the old server has restarted"));
         }
         Ok(Pause { start_time, report, writer_id, session, commit_hold: commit_hold? })
+    }
+
+    /// Also returns when etcd shows the outcome, because the branch's next server waits for this attempt to end.
+    async fn send_promotion(&self, promotion: &PromoteStandby) -> Result<()> {
+        let wait_for_record = async {
+            if self.compute.wait_for_role(|role| !matches!(role, Role::Releasing { .. })).await != Role::Superseded {
+                return Err(Error::unavailable("the swap was abandoned"));
+            }
+            match self.assignments.get_record(&self.compute.branch) {
+                Some(record) if record.primary.id == promotion.compute => Ok(()),
+                _ => Err(Error::unavailable("a third server has become the primary")),
+            }
+        };
+        tokio::select! {
+            biased;
+            result = self.rpc.send_call(&self.call.replacement_address, promotion, PROMOTION_CALL_TIMEOUT) => result,
+            result = wait_for_record => result,
+        }
     }
 
     /// Ends the primary's writing for good. After an error, the primary that etcd names restarts.
@@ -152,7 +170,7 @@ impl Attempt<'_> {
             let release_time = start_time.elapsed();
             let handover = ServerHandover { log, wal_tail, routes }.encode_message();
             let promotion = PromoteStandby { compute: server.compute, handover, report };
-            self.rpc.send_call(&self.call.replacement_address, &promotion, PROMOTION_CALL_TIMEOUT).await?;
+            self.send_promotion(&promotion).await?;
             release.confirm_promotion();
             Ok::<_, Error>((release_time, start_time.elapsed()))
         };
@@ -173,7 +191,7 @@ impl Attempt<'_> {
         let pause = start_time.elapsed();
         tracing::info!(%branch, ?drain_time, ?release_time, ?promotion_time, ?pause, "swapped a server");
         if !reader_pids.is_empty() {
-            let locks = reader_locks::list_reader_locks(&session, reader_pids).await.unwrap_or_else(|error| {
+            let locks = locks::list_reader_locks(&session, reader_pids).await.unwrap_or_else(|error| {
                 tracing::warn!(%error, "running readers will lock their tables again only after their statements");
                 Vec::new()
             });

@@ -9,6 +9,7 @@ use branchline_rpc::calls::swap_timeouts::{CALL_TIMEOUT, HOLD_LIFETIME};
 use branchline_types::{Error, Result};
 use tokio::time::{Instant, sleep};
 
+use super::locks::{LockWaits, sample_lock_waits};
 use crate::primary::Primary;
 use crate::slots;
 use crate::unlogged::{Destination, UnloggedCopy};
@@ -30,6 +31,8 @@ pub struct Replacement<'a> {
 pub struct Readiness<'a> {
     pub has_slots: bool,
     pub writer_id: u64,
+    /// On the primary.
+    pub lock_waits: LockWaits,
     /// On the primary, for its last flush.
     pub session: tokio_postgres::Client,
     pub unlogged_copy: UnloggedCopy<'a>,
@@ -67,7 +70,8 @@ impl<'a> Replacement<'a> {
             return Err(Error::unavailable("the replacement has restarted"));
         }
         let unlogged_copy = self.copy_unlogged_relations(server).await?;
-        Ok(Readiness { has_slots, writer_id: status.writer_id, session, unlogged_copy })
+        let lock_waits = sample_lock_waits(&session).await?;
+        Ok(Readiness { has_slots, writer_id: status.writer_id, lock_waits, session, unlogged_copy })
     }
 
     /// Returns once the replacement is warm and current.

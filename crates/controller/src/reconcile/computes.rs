@@ -9,7 +9,7 @@ use branchline_metadata::{Transaction, Versioned};
 use branchline_types::{BranchId, DatabaseId, Result, Timestamp};
 
 use super::StepRunner;
-use super::replacements::{Fault, ServerFailures, replace_compute};
+use super::replacements::{Fault, ServerFailures, abandon_lost_successor, replace_compute};
 use crate::api::SwapCompute;
 use crate::controller::Controller;
 use crate::placement::Priority;
@@ -118,6 +118,9 @@ impl ComputeReconciler {
                 _ => &self.comparisons,
             };
             runner.start_step(branch, |controller| async move { replace_compute(&controller, &compute, fault).await });
+        } else if compute.replacement.as_ref().is_some_and(|new| !self.controller.is_reachable(&new.spec.node)) {
+            self.failovers
+                .start_step(branch, |controller| async move { abandon_lost_successor(&controller, &compute).await });
         } else if needs_larger_cache || (node.is_some_and(|node| node.is_draining) && has_other_agent) {
             self.swaps.start_step(branch, |controller| async move { move_compute(&controller, &compute).await });
         }

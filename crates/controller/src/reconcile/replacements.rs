@@ -14,6 +14,7 @@ use crate::controller::Controller;
 use crate::placement::{self, Priority};
 use crate::resources::CacheDemand;
 use crate::standbys::find_usable_standby;
+use crate::swap::build_abandonment;
 
 /// A server that cannot start for this long moves, because its host's disk may be full or faulty.
 const START_FAILURE_TIMEOUT: Duration = Duration::from_secs(1);
@@ -136,6 +137,17 @@ async fn confirm_lost_host(controller: &Controller, current: &ComputeRecord) -> 
     };
     timeout(grace_period, wait_for_last_renewal).await.ok();
     is_lost()
+}
+
+/// Abandons a swap whose replacement's host is unreachable, if no server renews the lease. The old server has then handed
+/// over its log, and restarts when it sees the new record.
+pub async fn abandon_lost_successor(controller: &Controller, current: &Versioned<ComputeRecord>) -> Result<()> {
+    let log = controller.metadata.get_required::<LogRecord>(&current.branch).await?;
+    if controller.log.get_remaining_lease(&log).await? <= MIN_RENEWED_LEASE {
+        tracing::warn!(branch = %current.branch, "abandoning a swap whose new host is lost");
+        controller.metadata.commit_transaction(build_abandonment(current)).await?;
+    }
+    Ok(())
 }
 
 /// The new server fences the old one when it starts.

@@ -179,7 +179,7 @@ async fn prepare_primary(controller: &Controller, current: &ComputeRecord) -> Re
 }
 
 /// Returns the transaction that abandons the swap in `current`. It conflicts with the replacement's promotion.
-fn build_abandonment(current: &Versioned<ComputeRecord>) -> Transaction {
+pub fn build_abandonment(current: &Versioned<ComputeRecord>) -> Transaction {
     let record = ComputeRecord { replacement: None, ..current.value.clone() };
     Transaction::new().require_unchanged(current).put_record(&record)
 }

@@ -77,6 +77,9 @@ impl Switchover<'_> {
                 ));
             };
             if !is_responsive(self.controller, &record.primary).await {
+                if !self.controller.is_reachable(&spec.node) {
+                    return Err(Error::internal(format!("the swap failed, because node {} is unreachable", spec.node)));
+                }
                 let promotion = spec.build_promotion(metadata, self.branch).await?;
                 metadata.commit_transaction(promotion.require_unchanged(record)).await?;
                 continue;

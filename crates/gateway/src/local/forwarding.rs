@@ -20,7 +20,7 @@ const TRANSIT_TIMEOUT: Duration = Duration::from_millis(100);
 const MAX_REPORTED_COUNT: usize = 10_000;
 const MAX_NAMED_CONNECTIONS: usize = 20;
 const MAX_REPORTED_TEXT_BYTES: usize = 200;
-const MAX_REPORTED_RATE: f64 = 1e7;
+const MAX_COMPLETED_COUNT: u64 = 1 << 40;
 const MAX_REPORTED_DURATION: Duration = Duration::from_hours(24);
 
 pub trait ForwardedCall: Call + Clone + Sync {
@@ -69,12 +69,14 @@ impl Attachment {
             listener_count: report.listener_count.min(MAX_REPORTED_COUNT),
             reader_pids: report.reader_pids.into_iter().take(MAX_REPORTED_COUNT).collect(),
             lock_transfer_count: report.lock_transfer_count.min(MAX_REPORTED_COUNT),
-            transaction_rate: report.transaction_rate.clamp(0.0, MAX_REPORTED_RATE),
+            completed_count: report.completed_count.min(MAX_COMPLETED_COUNT),
             // It follows from the call, so this gateway's own report has it.
             is_admitting: false,
             blocker_count: report.blocker_count.min(MAX_REPORTED_COUNT),
+            suspect_count: report.suspect_count.min(report.blocker_count).min(MAX_REPORTED_COUNT),
             blockers: limit_connections(report.blockers),
             oldest_age: report.oldest_age.min(MAX_REPORTED_DURATION),
+            upper_quartile_age: report.upper_quartile_age.min(MAX_REPORTED_DURATION),
             remaining_time: report.remaining_time.min(MAX_REPORTED_DURATION),
             unmovable: limit_connections(report.unmovable),
         }
@@ -105,8 +107,14 @@ impl ForwardedCall for HoldConnections {
         // The agent terminates the backends that the last report names, which can be those of any other client.
         if self.limits.must_roll_back || report.blocker_count == 0 {
             report.unmovable.append(&mut report.blockers);
-            report =
-                SwapReport { blocker_count: 0, oldest_age: Duration::ZERO, remaining_time: Duration::ZERO, ..report };
+            report = SwapReport {
+                blocker_count: 0,
+                suspect_count: 0,
+                upper_quartile_age: Duration::ZERO,
+                oldest_age: Duration::ZERO,
+                remaining_time: Duration::ZERO,
+                ..report
+            };
         }
         total.add_report(report);
     }

@@ -4,7 +4,6 @@ use std::task::Context;
 use std::time::Duration;
 
 use branchline_session_protocol::OpenTransaction;
-use tokio::time::sleep_until;
 
 use super::{Relay, RelayMode};
 use crate::activity::{Continuation, MIN_READER_AGE};
@@ -34,20 +33,13 @@ impl Relay {
         let is_admitted = match mode {
             RelayMode::Open => true,
             RelayMode::Hold(_) if activity.has_transient_state(now) => true,
-            RelayMode::Hold(hold) => {
-                if self.pacing_timer.is_none() && !is_pipelined {
-                    self.pacing_timer =
-                        hold.pacer.lock().reserve_start_time(now).map(|time| Box::pin(sleep_until(time)));
-                }
-                self.pacing_timer.as_mut().is_none_or(|timer| timer.as_mut().poll(context).is_ready())
-                    && hold.admit_transaction(activity.predict_blocking_time(signature), now, context.waker())
-            }
+            RelayMode::Hold(hold) => hold.admit_unit(&mut activity, signature, &mut self.permit, context),
             RelayMode::RemoteCursor => return true,
             RelayMode::Drain => is_continuation,
             RelayMode::RollBack | RelayMode::Leave => false,
         };
         if is_admitted {
-            self.pacing_timer = None;
+            self.permit = None;
             activity.begin_unit(signature, now);
         }
         is_admitted

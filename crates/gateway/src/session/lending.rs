@@ -20,7 +20,7 @@ const MIN_PROFITABLE_ENTRY_COUNT: usize = 16;
 const TRANSFER_POLL_INTERVAL: Duration = Duration::from_millis(1);
 
 impl Session<'_> {
-    /// Every change of the result raises the session's signal.
+    /// Every change of the result that a loan must not outlast raises the session's signal.
     fn may_lend_socket(&self, backend: &Backend) -> bool {
         let gateway = self.gateway;
         backend.lender.is_some()
@@ -28,8 +28,16 @@ impl Session<'_> {
             && gateway.config.socket_loan_threshold > 0
             && gateway.config.max_message_bytes >= MAX_DIRECT_REQUEST_BYTES
             && !self.handle.is_evicted()
-            && gateway.swaps.get_state(backend.target.branch).generation == 0
+            && self.is_loan_allowed_by_swap(backend)
             && matches!(gateway.directory.find_target(&self.handle.route), Ok(Some(target)) if target == backend.target)
+    }
+
+    /// A session confirms a generation only while it has the socket, and a drain waits for that confirmation.
+    fn is_loan_allowed_by_swap(&self, backend: &Backend) -> bool {
+        let swap = self.gateway.swaps.get_state(backend.target.branch);
+        let is_confirmed = swap.generation == self.handle.progress.lock().completed_generation;
+        swap.generation == 0
+            || (is_confirmed && swap.hold.is_none_or(|(hold, _)| hold.allows_loan(&self.handle.activity.lock())))
     }
 
     /// Starts, continues or cancels the relay's countdown to the next loan.
@@ -51,6 +59,7 @@ impl Session<'_> {
             }
         };
         self.gateway.metrics.socket_loans.inc();
+        self.handle.activity.lock().is_lent = true;
         #[allow(unsafe_code)]
         // SAFETY: the registration borrows the descriptor, and is dropped at the end of the block.
         if let Ok(events) = unsafe { AsyncFd::register_with_interest(loan.as_fd(), Interest::READABLE) } {
@@ -63,6 +72,9 @@ impl Session<'_> {
         let entries = transcript.list_entries()?;
         self.gateway.metrics.direct_transfers.inc_by(entries.len() as u64);
         let result = self.relay.replay_entries(&entries, loan_time, backend, self.handle);
+        let mut activity = self.handle.activity.lock();
+        activity.is_lent = false;
+        activity.continuation = None;
         self.relay.is_mid_response = !backend.peer.is_forwarded();
         self.relay.batches_until_loan = (entries.len() >= MIN_PROFITABLE_ENTRY_COUNT).then_some(0);
         result

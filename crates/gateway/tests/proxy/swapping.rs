@@ -14,7 +14,9 @@ use crate::raw_client::{RawClient, encode_message, receive_message};
 const LONG_TRANSACTION_LIMITS: HoldLimits = HoldLimits {
     switch_delay: Duration::ZERO,
     min_held_duration: Duration::from_millis(20),
-    is_paced: false,
+    open_fraction: None,
+    is_switch_distant: false,
+    must_hold_suspects: false,
     must_roll_back: false,
 };
 const GATEWAY_BACKENDS: &str = "pg_stat_activity where client_addr is not null";

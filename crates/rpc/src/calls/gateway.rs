@@ -79,15 +79,19 @@ define_call!(PrepareSwap => SwapReport);
 pub const PREPARE_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Which transactions may start. The default admits none.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct HoldLimits {
     /// The switch time is this long after the call arrives. A transaction starts if it is predicted to end before it.
     pub switch_delay: Duration,
     /// A transaction that is predicted to be shorter starts in any case.
     pub min_held_duration: Duration,
-    /// Starts transactions at slightly less than [`SwapReport::transaction_rate`], so that the queues of a saturated
-    /// server move into the gateway.
-    pub is_paced: bool,
+    /// Limits the open transactions to this fraction of their number when the limit began, so that the server's lock queues
+    /// move into the gateway.
+    pub open_fraction: Option<f64>,
+    /// Takes a transaction to be long if it cannot be told from one that was long during this hold.
+    pub must_hold_suspects: bool,
+    /// The drain waits for long transactions, so connections with only short ones need not be observed.
+    pub is_switch_distant: bool,
     /// Admits nothing, and rolls back the open transactions. Their clients get SQLSTATE 40001 and stay connected.
     pub must_roll_back: bool,
 }
@@ -154,16 +158,20 @@ pub struct SwapReport {
     pub reader_pids: Vec<i32>,
     /// The connections that will lock their transaction's tables again on the new server, which delays DDL until then.
     pub lock_transfer_count: usize,
-    /// Completed transactions per second, from the start of the hold until it was first paced.
-    pub transaction_rate: f64,
+    /// The transactions that have ended since the hold began, other than those of read-only endpoints.
+    pub completed_count: u64,
     /// Transactions can still start.
     pub is_admitting: bool,
     /// Connections with an open transaction, or with state that cannot move and will probably be released soon.
     pub blocker_count: usize,
-    /// The oldest of those, or all of them after `must_roll_back`.
+    /// The blockers that `must_hold_suspects` would have held.
+    pub suspect_count: usize,
+    /// The oldest blockers, or all of them after `must_roll_back`.
     pub blockers: Vec<ConnectionReport>,
     /// The age of the oldest blocker's transaction.
     pub oldest_age: Duration,
+    /// The age that a quarter of one gateway's blockers exceed.
+    pub upper_quartile_age: Duration,
     /// The predicted time until the current blockers have ended.
     pub remaining_time: Duration,
     /// Connections that the swap will end, because their state cannot move.
@@ -196,11 +204,13 @@ impl SwapReport {
         self.listener_count += other.listener_count;
         self.reader_pids.extend(other.reader_pids);
         self.lock_transfer_count += other.lock_transfer_count;
-        self.transaction_rate += other.transaction_rate;
+        self.completed_count += other.completed_count;
+        self.suspect_count += other.suspect_count;
         self.is_admitting |= other.is_admitting;
         self.blocker_count += other.blocker_count;
         self.blockers.extend(other.blockers);
         self.oldest_age = self.oldest_age.max(other.oldest_age);
+        self.upper_quartile_age = self.upper_quartile_age.max(other.upper_quartile_age);
         self.remaining_time = self.remaining_time.max(other.remaining_time);
         self.unmovable.extend(other.unmovable);
     }

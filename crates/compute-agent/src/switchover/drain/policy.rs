@@ -1,7 +1,8 @@
 //! Chooses the switch time of a drain. It performs no I/O, and its times count from the drain's start.
 //!
 //! The switch time is the predicted end of the open transactions, and gateways admit only transactions that are predicted
-//! to end before it. So the time approaches, while shorter and shorter transactions keep running until it.
+//! to end before it. So the time approaches, while shorter and shorter transactions keep running until it. `queues`
+//! and `generations` handle the two cases in which predictions fail.
 //!
 //! ```text
 //! Waiting --> Switching --> Action::Switch
@@ -13,23 +14,20 @@ use std::time::Duration;
 
 use branchline_rpc::calls::gateway::{HoldLimits, SwapReport};
 
+use super::generations::Generations;
+use super::queues::{MIN_OPEN_COUNT, QueueControl};
+use crate::switchover::locks::LockWaits;
+
 const ROLLBACK_TIMEOUT: Duration = Duration::from_secs(2);
 /// Separates abandoned pauses, so that no second contains two.
 const PAUSE_INTERVAL: Duration = Duration::from_secs(1);
 const READINESS_INTERVAL: Duration = Duration::from_millis(500);
 /// After this many abandoned pauses the predictions count as useless, and a pause's switch time no longer moves.
 const MAX_PREDICTED_PAUSE_COUNT: u32 = 2;
-/// Limits the one hold of all transactions that long, unpredictable ones make necessary.
-const MAX_LONG_PAUSE: Duration = Duration::from_secs(20);
-/// That hold follows after this time, after half the timeout, or after ten generations, whichever is first.
-const MAX_LONG_PAUSE_DELAY: Duration = Duration::from_secs(30);
-const MIN_GENERATION_COUNT: u32 = 2;
-/// Most drains end sooner, and gateways need this time to measure the rate.
-const PACING_DELAY: Duration = Duration::from_secs(2);
-/// In a queue, the longest wait is a small multiple of the mean. A transaction that is longer still is long by itself.
-const MAX_QUEUE_WAIT_RATIO: f64 = 20.0;
+/// The server has lock queues if at least one in this many open transactions waits for a lock.
+const MAX_BLOCKERS_PER_WAITER: usize = 3;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Action {
     /// Call `HoldConnections`, and then `handle_report`.
     Hold {
@@ -51,42 +49,9 @@ enum Phase {
     Switching {
         deadline: Duration,
         fixed_switch_time: Option<Duration>,
+        has_held_all: bool,
     },
     RollingBack,
-}
-
-/// Detects long transactions that keep starting because nothing distinguishes them from short ones, as in a shared pool.
-/// A generation ends when all transactions that were open at its start have ended.
-#[derive(Default)]
-struct Generations {
-    start_time: Duration,
-    completed_count: u32,
-    max_duration: Duration,
-    has_caused_pause: bool,
-}
-
-impl Generations {
-    /// Returns the limit for a pause that lasts a whole generation, if that is due. It is due at most once.
-    fn take_long_pause(
-        &mut self,
-        oldest_age: Duration,
-        has_queues: bool,
-        deadline: Duration,
-        now: Duration,
-    ) -> Option<Duration> {
-        let duration = now - self.start_time;
-        if oldest_age >= duration || self.has_caused_pause {
-            return None;
-        }
-        self.start_time = now;
-        self.completed_count += 1;
-        self.max_duration = self.max_duration.max(duration);
-        self.has_caused_pause = self.completed_count >= MIN_GENERATION_COUNT
-            && now >= MAX_LONG_PAUSE_DELAY.min(deadline / 2).min(self.max_duration * 10)
-            // Without new arrivals, a queue empties much sooner than its longest wait.
- && (has_queues || self.max_duration * 3 / 2 <= MAX_LONG_PAUSE);
-        self.has_caused_pause.then_some(MAX_LONG_PAUSE.min(self.max_duration * 3))
-    }
 }
 
 pub struct DrainPolicy {
@@ -102,12 +67,15 @@ pub struct DrainPolicy {
     predicted_end_time: Duration,
     abandoned_pause_count: u32,
     generations: Generations,
-    is_paced: bool,
+    /// At the last readiness check.
+    lock_waits: LockWaits,
+    queues: Option<QueueControl>,
+    can_measure_rate: bool,
 }
 
 impl DrainPolicy {
     /// The replacement has just been found ready. The first call holds nothing, and measures the round trip.
-    pub fn start(timeout: Duration, is_forced: bool) -> (Self, Action) {
+    pub fn start(timeout: Duration, is_forced: bool, lock_waits: LockWaits) -> (Self, Action) {
         let policy = Self {
             deadline: timeout,
             is_forced,
@@ -118,7 +86,9 @@ impl DrainPolicy {
             predicted_end_time: Duration::ZERO,
             abandoned_pause_count: 0,
             generations: Generations::default(),
-            is_paced: false,
+            lock_waits,
+            queues: None,
+            can_measure_rate: true,
         };
         let limits = HoldLimits { min_held_duration: Duration::MAX, ..Default::default() };
         (policy, Action::Hold { limits, timeout: Duration::ZERO })
@@ -149,8 +119,9 @@ impl DrainPolicy {
         remaining_time + budget.min(self.get_max_short_duration() * 2)
     }
 
-    pub fn handle_readiness(&mut self, now: Duration) -> Action {
+    pub fn handle_readiness(&mut self, lock_waits: LockWaits, now: Duration) -> Action {
         self.readiness_time = now;
+        self.lock_waits = lock_waits;
         self.build_hold(now)
     }
 
@@ -160,55 +131,106 @@ impl DrainPolicy {
         }
         self.round_trip = self.round_trip.min(now.saturating_sub(self.call_end_time));
         self.predicted_end_time = now + report.remaining_time;
-        // By Little's law, the mean duration is `blocker_count / transaction_rate`.
-        let wait_ratio = report.remaining_time.as_secs_f64() * report.transaction_rate / report.blocker_count as f64;
-        // One waiter that starves must not end the pacing, because the queues would fill again at once.
-        let max_wait_ratio = MAX_QUEUE_WAIT_RATIO * if self.is_paced { 4.0 } else { 1.0 };
-        self.is_paced = now >= PACING_DELAY && wait_ratio <= max_wait_ratio;
-        let has_long_transaction = report.remaining_time > self.get_max_short_duration();
+        let busy_time = self.update_queues(report, now);
+        self.generations.record_oldest_age(report.oldest_age, self.queues.is_some(), self.deadline, now);
         match self.phase {
             Phase::RollingBack => return Action::Switch,
-            Phase::Switching { deadline, fixed_switch_time } => {
+            Phase::Switching { deadline, fixed_switch_time, has_held_all } => {
+                // A queue commits at the full rate while it empties, which uses none of the pause's budget.
+                let deadline = deadline + busy_time;
+                let has_held_all = has_held_all || !report.is_admitting;
                 // The factor keeps a transaction whose duration is near the limit from abandoning the pause.
                 let is_far_from_end = report.remaining_time > self.get_max_short_duration() * 2;
-                if now >= deadline || (is_far_from_end && fixed_switch_time.is_none()) {
+                self.phase = if now >= deadline || (is_far_from_end && fixed_switch_time.is_none()) {
                     self.abandoned_pause_count += 1;
-                    self.phase = Phase::Waiting { earliest_pause_time: now + PAUSE_INTERVAL };
-                }
-            }
-            Phase::Waiting { earliest_pause_time } if !has_long_transaction && now >= earliest_pause_time => {
-                let is_predictable = self.abandoned_pause_count < MAX_PREDICTED_PAUSE_COUNT;
-                self.phase = Phase::Switching {
-                    deadline: self.predicted_end_time + self.compute_pause_budget(report.remaining_time),
-                    fixed_switch_time: (!is_predictable).then_some(self.predicted_end_time),
+                    let must_wait = has_held_all || now >= self.deadline;
+                    Phase::Waiting { earliest_pause_time: if must_wait { now + PAUSE_INTERVAL } else { now } }
+                } else {
+                    Phase::Switching { deadline, fixed_switch_time, has_held_all }
                 };
             }
-            Phase::Waiting { .. } if now >= self.deadline && self.is_forced => self.phase = Phase::RollingBack,
-            Phase::Waiting { .. } if now >= self.deadline => return Action::GiveUp,
-            Phase::Waiting { .. } if now >= self.readiness_time + READINESS_INTERVAL => return Action::CheckReadiness,
-            Phase::Waiting { .. } => {
-                if has_long_transaction
-                    && let Some(limit) =
-                        self.generations.take_long_pause(report.oldest_age, self.is_paced, self.deadline, now)
-                {
-                    self.phase =
-                        Phase::Switching { deadline: self.deadline.min(now + limit), fixed_switch_time: Some(now) };
+            Phase::Waiting { .. }
+                if now >= self.readiness_time + READINESS_INTERVAL.max(self.get_poll_interval() * 4)
+                    && now < self.deadline =>
+            {
+                return Action::CheckReadiness;
+            }
+            Phase::Waiting { earliest_pause_time } => {
+                match self.plan_pause(report, now).filter(|_| now >= earliest_pause_time) {
+                    Some(phase) => self.phase = phase,
+                    None if now >= self.deadline && self.is_forced => self.phase = Phase::RollingBack,
+                    None if now >= self.deadline => return Action::GiveUp,
+                    None => {}
                 }
             }
         }
         self.build_hold(now)
     }
 
+    /// Returns the result of `QueueControl::handle_report`.
+    fn update_queues(&mut self, report: &SwapReport, now: Duration) -> Duration {
+        if matches!(self.phase, Phase::Waiting { .. }) && self.queues.as_ref().is_none_or(QueueControl::is_measuring) {
+            self.can_measure_rate &= !self.queues.as_ref().is_some_and(|queues| queues.has_failed_measurement(now));
+            let min_waiter_count = MIN_OPEN_COUNT.max(report.blocker_count / MAX_BLOCKERS_PER_WAITER);
+            // The first report also counts the idle connections that have not seen the hold yet.
+            let min_waiter_count = if self.call_end_time.is_zero() { MIN_OPEN_COUNT } else { min_waiter_count };
+            self.queues = (self.can_measure_rate && self.lock_waits.waiter_count >= min_waiter_count)
+                .then(|| self.queues.take().unwrap_or_else(|| QueueControl::start(report, self.deadline, now)));
+        }
+        let running_age = self.estimate_running_age(report);
+        self.queues.as_mut().map_or(Duration::ZERO, |queues| queues.handle_report(report, running_age, now))
+    }
+
+    /// Returns the age of the oldest blocker that will not end with its queue. Row locks are not fair, so a waiter can be
+    /// dozens of times older than the mean. An abandoned pause shows that `lock_waits` has missed a blocker.
+    fn estimate_running_age(&self, report: &SwapReport) -> Duration {
+        match self.abandoned_pause_count {
+            0 => report.oldest_age.min(self.lock_waits.oldest_running_age),
+            _ => report.oldest_age,
+        }
+    }
+
+    /// Returns `None` while a pause would last long, or would probably be abandoned.
+    fn plan_pause(&self, report: &SwapReport, now: Duration) -> Option<Phase> {
+        if report.suspect_count > 0 {
+            return None;
+        }
+        if let Some(queues) = &self.queues {
+            let mean_duration = queues.find_pause_opportunity(
+                report,
+                self.estimate_running_age(report),
+                self.get_max_short_duration(),
+                now,
+            )?;
+            let deadline = now + self.compute_pause_budget(mean_duration * 3);
+            return Some(Phase::Switching { deadline, fixed_switch_time: Some(now), has_held_all: false });
+        }
+        // A fixed switch time holds all transactions for the whole budget if a long one has just started.
+        let may_be_long = self.generations.has_long_transactions() && !self.generations.must_hold_suspects();
+        let is_fixed = self.abandoned_pause_count >= MAX_PREDICTED_PAUSE_COUNT && !may_be_long;
+        (report.remaining_time <= self.get_max_short_duration()).then(|| Phase::Switching {
+            deadline: self.predicted_end_time + self.compute_pause_budget(report.remaining_time),
+            fixed_switch_time: is_fixed.then_some(self.predicted_end_time),
+            has_held_all: false,
+        })
+    }
+
     fn build_hold(&mut self, now: Duration) -> Action {
         let poll_interval = self.get_poll_interval();
         // The report and this call each spend half a round trip in transit.
         let compute_delay = |switch_time: Duration| switch_time.saturating_sub(now + self.round_trip);
-        let mut limits = HoldLimits { is_paced: self.is_paced, ..Default::default() };
+        let mut limits = HoldLimits {
+            open_fraction: self.queues.as_ref().and_then(QueueControl::get_open_fraction),
+            must_hold_suspects: self.generations.must_hold_suspects(),
+            ..Default::default()
+        };
         let mut timeout = poll_interval;
         match self.phase {
             Phase::Waiting { earliest_pause_time } => {
                 limits.switch_delay = compute_delay(self.predicted_end_time.max(earliest_pause_time));
-                limits.min_held_duration = self.get_max_short_duration();
+                let max_wait = self.queues.as_ref().map_or(Duration::ZERO, QueueControl::get_max_wait);
+                limits.min_held_duration = self.get_max_short_duration().max(max_wait);
+                limits.is_switch_distant = self.queues.is_none() && limits.switch_delay > limits.min_held_duration;
             }
             Phase::Switching { fixed_switch_time, .. } => {
                 limits.switch_delay = compute_delay(fixed_switch_time.unwrap_or(self.predicted_end_time));
