@@ -12,6 +12,7 @@
 # In the last two, all transactions begin with the same statements, and only the short clients' commits are counted.
 # Each swap is reported beside a control window of the same length that follows it. OUTPUT_DIRECTORY keeps the logs.
 # AGENT_CPUS, such as "0-3 4-7", gives each compute agent its own CPUs, so that the replacement takes none from the old server.
+# SUMMARIZER names a binary with `bench summarize`, which release 0.1.0 lacks.
 # shellcheck source=benchmarks/common.sh
 source "$(dirname "$0")/common.sh"
 
@@ -86,7 +87,7 @@ for workload in ${WORKLOADS:-hot1 hot10 saturated mixed prefix long pool}; do
     { for (window in start) count += $1 >= start[window] && $1 < end[window] } END { printf "%.0f", count / seconds }' \
     "$directory/windows" "$directory/times")
   echo "$workload, relative to the controls' $control_rate TPS"
-  "$BRANCHLINE" bench summarize --times-file "$directory/times" --windows-file "$directory/windows" --rate "$control_rate"
+  "${SUMMARIZER:-$BRANCHLINE}" bench summarize --times-file "$directory/times" --windows-file "$directory/windows" --rate "$control_rate"
   [[ -z ${OUTPUT_DIRECTORY:-} ]] || cp -r "$directory" "$OUTPUT_DIRECTORY/$workload"
   rm -r "$directory"
   "$BRANCHLINE" database delete "$workload" &>/dev/null

@@ -7,6 +7,7 @@
 #   sysbench    its oltp_read_write script; it needs sysbench, and track_commit_timestamp=on
 #
 # WRITE_URI names the server. With READ_URI, four readers run beside the first three, at READ_RATE. SIZE_MB is the size.
+# SUMMARIZER names a binary with `bench summarize`, which release 0.1.0 lacks.
 script_directory=$(dirname "${BASH_SOURCE[0]}")/workloads
 postgres_programs=$("$BRANCHLINE" install-runtime | awk '$1 ~ /^postgres/ { print $2 }')/bin
 size_megabytes=${SIZE_MB:-2000}
@@ -82,6 +83,6 @@ measure_events() {
     echo "control-$index $start_time $EPOCHREALTIME" >>"$directory/windows"
   done
   wait "$workload_pid" || { echo "the clients failed" && tail -n 5 "$directory"/re*; }
-  "$BRANCHLINE" bench summarize --times-file "$directory/times" --windows-file "$directory/windows" --rate "$3"
+  "${SUMMARIZER:-$BRANCHLINE}" bench summarize --times-file "$directory/times" --windows-file "$directory/windows" --rate "$3"
   rm -r "$directory"
 }

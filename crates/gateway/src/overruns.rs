@@ -12,7 +12,7 @@ use tokio::time::Instant;
 
 /// The connections of one pool differ in `short_unit_count` by less than this factor. If one does not, its own long
 /// transaction raises the limit.
-const SHORT_UNIT_COUNT_RATIO: u64 = 4;
+const SHORT_UNIT_COUNT_RATIO: u64 = 2;
 
 /// What is known of a unit of work at its start.
 #[derive(Clone, Copy, Debug)]
@@ -98,7 +98,7 @@ mod tests {
         let now = Instant::now();
         let mut overruns = Overruns::default();
         let predict_seconds = |overruns: &Overruns| {
-            [build_class(1, 0), build_class(1, 300), build_class(2, 300), build_class(1, 5000)]
+            [build_class(1, 0), build_class(1, 200), build_class(2, 200), build_class(1, 5000)]
                 .map(|class| overruns.predict_suspect_duration(class).map(|duration| duration.as_secs()))
         };
         overruns.record_open_unit(build_class(1, 100), 3 * SECOND, Duration::ZERO, now);

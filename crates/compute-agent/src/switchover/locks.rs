@@ -8,7 +8,7 @@ use branchline_types::{Error, Result};
 use tokio::time::timeout;
 use tokio_postgres::types::Type;
 
-const WAIT_QUERY: &str = "SELECT count(*) FILTER (WHERE wait_event_type = 'Lock'),
+const WAIT_QUERY: &str = "SELECT count(*) FILTER (WHERE wait_event_type = 'Lock'), count(*),
         date_part('epoch', now() - min(xact_start) FILTER (WHERE wait_event_type IS DISTINCT FROM 'Lock'))
     FROM pg_catalog.pg_stat_get_activity(NULL) WHERE wait_event_type = 'Lock' OR backend_xid IS NOT NULL";
 const LOCK_QUERY: &str = "SELECT DISTINCT pid, database, relation FROM pg_catalog.pg_lock_status()
@@ -17,16 +17,19 @@ const LOCK_QUERY: &str = "SELECT DISTINCT pid, database, relation FROM pg_catalo
 #[derive(Clone, Copy, Default)]
 pub struct LockWaits {
     pub waiter_count: usize,
-    /// Of the write transactions that wait for no lock.
+    /// The write transactions that wait for no lock.
+    pub running_count: usize,
     pub oldest_running_age: Duration,
 }
 
 pub async fn sample_lock_waits(session: &tokio_postgres::Client) -> Result<LockWaits> {
     let rows = timeout(CALL_TIMEOUT, session.query_typed(WAIT_QUERY, &[])).await;
     let row = &rows.map_err(Error::unavailable)?.map_err(Error::unavailable)?[0];
-    let age_seconds = row.get::<_, Option<f64>>(1).unwrap_or_default();
+    let age_seconds = row.get::<_, Option<f64>>(2).unwrap_or_default();
+    let [waiter_count, total_count] = [0, 1].map(|index| row.get::<_, i64>(index) as usize);
     Ok(LockWaits {
-        waiter_count: row.get::<_, i64>(0) as usize,
+        waiter_count,
+        running_count: total_count - waiter_count,
         oldest_running_age: Duration::try_from_secs_f64(age_seconds).unwrap_or_default(),
     })
 }

@@ -5,6 +5,8 @@
 //! and `generations` handle the two cases in which predictions fail.
 //!
 //! ```text
+//! Starting
+//!   v
 //! Waiting --> Switching --> Action::Switch
 //!   |  ^---------'  (a transaction outlasts the pause's budget)
 //!   '--> RollingBack --> Action::Switch, or without force Action::GiveUp, at the timeout
@@ -26,6 +28,10 @@ const READINESS_INTERVAL: Duration = Duration::from_millis(500);
 const MAX_PREDICTED_PAUSE_COUNT: u32 = 2;
 /// The server has lock queues if at least one in this many open transactions waits for a lock.
 const MAX_BLOCKERS_PER_WAITER: usize = 3;
+/// With at most this many running transactions, the waiters form one queue, which keeps its rate until it is empty.
+const MAX_SINGLE_QUEUE_RUNNING_COUNT: usize = 6;
+/// Such a queue is emptied in the pause, unless its waits show that other transactions would be held for longer than this.
+const MAX_SINGLE_QUEUE_AGE: Duration = Duration::from_millis(150);
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Action {
@@ -42,6 +48,8 @@ pub enum Action {
 
 #[derive(Clone, Copy)]
 enum Phase {
+    /// The first report has neither ages nor predictions for the connections that have not seen the hold yet.
+    Starting,
     /// Long transactions are open, or the last pause is recent. Short transactions are never held.
     Waiting {
         earliest_pause_time: Duration,
@@ -79,7 +87,7 @@ impl DrainPolicy {
         let policy = Self {
             deadline: timeout,
             is_forced,
-            phase: Phase::Waiting { earliest_pause_time: Duration::ZERO },
+            phase: Phase::Starting,
             round_trip: Duration::from_millis(100),
             call_end_time: Duration::ZERO,
             readiness_time: Duration::ZERO,
@@ -100,7 +108,7 @@ impl DrainPolicy {
 
     /// Returns how long after its timeout a call may still be answered. Meanwhile the other gateways can hold everything.
     pub fn get_reply_margin(&self) -> Duration {
-        let is_waiting = matches!(self.phase, Phase::Waiting { .. });
+        let is_waiting = matches!(self.phase, Phase::Starting | Phase::Waiting { .. });
         self.get_max_short_duration() * if is_waiting { 8 } else { 1 }
     }
 
@@ -134,6 +142,7 @@ impl DrainPolicy {
         let busy_time = self.update_queues(report, now);
         self.generations.record_oldest_age(report.oldest_age, self.queues.is_some(), self.deadline, now);
         match self.phase {
+            Phase::Starting => self.phase = Phase::Waiting { earliest_pause_time: now },
             Phase::RollingBack => return Action::Switch,
             Phase::Switching { deadline, fixed_switch_time, has_held_all } => {
                 // A queue commits at the full rate while it empties, which uses none of the pause's budget.
@@ -169,11 +178,14 @@ impl DrainPolicy {
 
     /// Returns the result of `QueueControl::handle_report`.
     fn update_queues(&mut self, report: &SwapReport, now: Duration) -> Duration {
-        if matches!(self.phase, Phase::Waiting { .. }) && self.queues.as_ref().is_none_or(QueueControl::is_measuring) {
+        if matches!(self.phase, Phase::Starting | Phase::Waiting { .. }) {
             self.can_measure_rate &= !self.queues.as_ref().is_some_and(|queues| queues.has_failed_measurement(now));
-            let min_waiter_count = MIN_OPEN_COUNT.max(report.blocker_count / MAX_BLOCKERS_PER_WAITER);
-            // The first report also counts the idle connections that have not seen the hold yet.
-            let min_waiter_count = if self.call_end_time.is_zero() { MIN_OPEN_COUNT } else { min_waiter_count };
+            let min_waiter_count = match &self.queues {
+                // The limit has removed most waiters.
+                Some(queues) if !queues.is_measuring() => MIN_OPEN_COUNT / 4,
+                _ if matches!(self.phase, Phase::Starting) => MIN_OPEN_COUNT,
+                _ => MIN_OPEN_COUNT.max(report.blocker_count / MAX_BLOCKERS_PER_WAITER),
+            };
             self.queues = (self.can_measure_rate && self.lock_waits.waiter_count >= min_waiter_count)
                 .then(|| self.queues.take().unwrap_or_else(|| QueueControl::start(report, self.deadline, now)));
         }
@@ -196,12 +208,19 @@ impl DrainPolicy {
             return None;
         }
         if let Some(queues) = &self.queues {
-            let mean_duration = queues.find_pause_opportunity(
-                report,
-                self.estimate_running_age(report),
-                self.get_max_short_duration(),
-                now,
-            )?;
+            let is_single_short_queue = self.abandoned_pause_count == 0
+                && self.lock_waits.running_count <= MAX_SINGLE_QUEUE_RUNNING_COUNT
+                && report.upper_quartile_age.max(self.estimate_running_age(report)) <= MAX_SINGLE_QUEUE_AGE;
+            let mean_duration = if is_single_short_queue {
+                report.upper_quartile_age
+            } else {
+                queues.find_pause_opportunity(
+                    report,
+                    self.estimate_running_age(report),
+                    self.get_max_short_duration(),
+                    now,
+                )?
+            };
             let deadline = now + self.compute_pause_budget(mean_duration * 3);
             return Some(Phase::Switching { deadline, fixed_switch_time: Some(now), has_held_all: false });
         }
@@ -239,6 +258,7 @@ impl DrainPolicy {
                     timeout += limits.switch_delay;
                 }
             }
+            Phase::Starting => unreachable!("`start` builds the first hold"),
             Phase::RollingBack => {
                 limits.must_roll_back = true;
                 timeout = ROLLBACK_TIMEOUT;

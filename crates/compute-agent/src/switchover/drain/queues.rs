@@ -16,8 +16,8 @@ const CONTROL_GAIN: f64 = 3.0;
 /// Shorter queues cost less than the noise of the rate's measurement.
 pub const MIN_OPEN_COUNT: usize = 8;
 const MIN_MEAN_DURATION: Duration = Duration::from_millis(10);
-const MIN_MEASUREMENT_TIME: Duration = Duration::from_millis(550);
-const MIN_MEASURED_COUNT: u64 = 25;
+/// The rate is known after either of these times with as many transactions.
+const SUFFICIENT_MEASUREMENTS: [(Duration, u64); 2] = [(Duration::from_millis(100), 400), (Duration::from_secs(1), 25)];
 /// A queue that completes too few transactions in this time waits for long ones, which need predictions instead.
 const MAX_MEASUREMENT_TIME: Duration = Duration::from_secs(5);
 /// The queues' lengths vary at random, and the ages of the open transactions show the longest. A pause waits until those ages
@@ -86,7 +86,8 @@ impl QueueControl {
         let elapsed_time = now - self.sample.time;
         // A gateway whose hold has expired counts from zero again.
         let completed_count = report.completed_count.saturating_sub(self.sample.completed_count);
-        if self.is_measuring() && (elapsed_time < MIN_MEASUREMENT_TIME || completed_count < MIN_MEASURED_COUNT) {
+        let is_sufficient = |&(min_time, min_count)| elapsed_time >= min_time && completed_count >= min_count;
+        if self.is_measuring() && !SUFFICIENT_MEASUREMENTS.iter().any(is_sufficient) {
             return Duration::ZERO;
         }
         self.sample = Sample { time: now, completed_count: report.completed_count };

@@ -98,7 +98,7 @@ impl Model {
 
     fn sample_lock_waits(&self) -> LockWaits {
         let waiter_count = if self.unlock_times_ms.is_empty() { 0 } else { self.count_open_transactions() / 2 };
-        LockWaits { waiter_count, ..Default::default() }
+        LockWaits { waiter_count, running_count: self.unlock_times_ms.len() * 2, ..Default::default() }
     }
 
     fn is_admitting(&self) -> bool {
