@@ -3,20 +3,25 @@
 # `taskset --cpu-list 0-5` for a small host. Arguments are those of `bench run`, such as the offered rate.
 
 # The argument is a label.
-time_restore() {
-  local start_time=${EPOCHREALTIME/./}
-  "$BRANCHLINE" restore shop --at '1s ago' --name restored &>/dev/null || echo "the restore failed"
-  echo "restore $1: $(((${EPOCHREALTIME/./} - start_time) / 1000)) ms"
-  "$BRANCHLINE" branch delete shop/restored &>/dev/null
+time_restores() {
+  local start_time durations=()
+  for _ in 1 2 3; do
+    start_time=${EPOCHREALTIME/./}
+    "$BRANCHLINE" restore shop --at '1s ago' --name restored &>/dev/null || echo "the restore failed"
+    durations+=($(((${EPOCHREALTIME/./} - start_time) / 1000)))
+    "$BRANCHLINE" branch delete shop/restored &>/dev/null
+    sleep 3
+  done
+  echo "restores $1: ${durations[*]} ms"
 }
 
 # Each client is a running psql that waits on a lock file, so that only its connection attempt is measured.
 start_branches() {
-  time_restore "before the starts"
+  time_restores "before the starts"
   local start_time=$SECONDS
   flock --unlock 9
   sleep 3
-  time_restore "during the starts"
+  time_restores "during the starts"
   until (($(wc -l <"$BRANCHLINE_CLUSTER_DIR/results") == BRANCH_COUNT)); do sleep 1; done
   echo "$(grep -cx 1 "$BRANCHLINE_CLUSTER_DIR/results") of $BRANCH_COUNT branches answered in $((SECONDS - start_time)) s"
 }

@@ -82,6 +82,9 @@ pub async fn assign_compute(controller: &Controller, branch: BranchId, priority:
         let status = controller.compute_statuses.get_record(&(branch, spec.id));
         priority == Priority::Production && status.is_some_and(|status| status.is_queued)
     };
+    if priority == Priority::TestBranch {
+        controller.test_assignment_pacer.lock().await.tick().await;
+    }
     loop {
         let current = controller.metadata.get_record::<ComputeRecord>(&branch).await?;
         if current.as_ref().is_some_and(|current| !is_superseded(&current.primary)) {
@@ -115,13 +118,22 @@ pub async fn wait_for_state(
                 }
                 RunningCompute::from_state(&compute.primary, &status.state).filter(&is_ready)
             });
-            // A deletion is not distinguishable from a stale cache, so the record is also reread every second.
             let was_replaced = controller.computes.wait_until(|computes| {
                 computes.get_record(&branch).filter(|cached| cached.revision > compute.revision)
             });
+            // A deletion is not distinguishable from a stale cache, so an absent record is reread every second.
+            let is_absent = async {
+                loop {
+                    tokio::time::sleep(Duration::from_secs(1)).await;
+                    if controller.computes.get_record(&branch).is_none() {
+                        break;
+                    }
+                }
+            };
             tokio::select! {
                 running = became_ready => return Ok(running),
-                _ = tokio::time::timeout(Duration::from_secs(1), was_replaced) => {}
+                _ = was_replaced => {}
+                () = is_absent => {}
             }
         }
     };

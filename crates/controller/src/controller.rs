@@ -11,6 +11,7 @@ use branchline_metadata::{Metadata, TableCache};
 use branchline_node::NodeContext;
 use branchline_rpc::Call;
 use branchline_types::{BranchId, Error, NodeName, Result, ResultExt, Timestamp};
+use tokio::time::{Interval, MissedTickBehavior};
 
 use crate::Config;
 use crate::clock::ClusterClock;
@@ -19,6 +20,8 @@ use crate::records::PurgeRecord;
 
 const RETRY_DELAY: Duration = Duration::from_millis(50);
 const CLOCK_TIMEOUT: Duration = Duration::from_secs(1);
+/// Spreads the etcd requests of hundreds of simultaneous starts. Agents start the servers more slowly than this.
+const TEST_ASSIGNMENT_INTERVAL: Duration = Duration::from_millis(5);
 
 /// The caches guide placement and reconciliation. Answers to users come from linearizable reads.
 pub struct Controller {
@@ -29,6 +32,7 @@ pub struct Controller {
     pub clock: ClusterClock,
     pub reservations: Reservations,
     pub recent_faults: RecentFaults,
+    pub test_assignment_pacer: tokio::sync::Mutex<Interval>,
     pub nodes: TableCache<NodeRecord>,
     pub databases: TableCache<DatabaseRecord>,
     pub branches: TableCache<BranchRecord>,
@@ -43,10 +47,13 @@ impl Controller {
     pub async fn start(context: NodeContext, config: Config) -> Result<Arc<Self>> {
         let metadata = context.metadata.clone();
         let log = LogClient::start(&context).await?;
+        let mut test_assignment_pacer = tokio::time::interval(TEST_ASSIGNMENT_INTERVAL);
+        test_assignment_pacer.set_missed_tick_behavior(MissedTickBehavior::Delay);
         Ok(Arc::new(Self {
             clock: ClusterClock::default(),
             reservations: Reservations::default(),
             recent_faults: RecentFaults::default(),
+            test_assignment_pacer: test_assignment_pacer.into(),
             nodes: log.get_nodes().clone(),
             databases: metadata.watch_table().await?,
             branches: metadata.watch_table().await?,
