@@ -134,7 +134,7 @@ threads. `/proc/PID/syscall` now has to show a shared futex without a timeout.
 |Move all servers when a probe write is slow|Not built. It ends transactions that do not need the disk|
 |**Move a server that waits, while the device completes nothing and another host's does**|Chosen|
 
-|Fault, in one run of the `hung_backends` tests on a busy machine|Until the next commit|
+|Fault, in one run of the `hung_backends` and `stopped_disks` tests on a busy machine|Until the next commit|
 |---|---|
 |A backend spins with `WALWriteLock`|3.4 s|
 |A backend spins with `ProcArrayLock`|3.7 s|

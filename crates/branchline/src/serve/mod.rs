@@ -158,7 +158,7 @@ impl<C: clap::Args> ServeArguments<C> {
         if role != NodeRole::Gateway {
             tokio::spawn(context.health.clone().monitor_object_store(context.objects.clone()));
         }
-        if role == NodeRole::ComputeAgent {
+        if matches!(role, NodeRole::ComputeAgent | NodeRole::PageServer) {
             tokio::spawn(context.health.clone().monitor_disk(context.data_directory.clone()));
         }
         tracing::info!(name = %context.name, %role, address = context.control_address, "starting");

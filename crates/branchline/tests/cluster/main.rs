@@ -66,6 +66,7 @@ mod server_library;
 mod server_names;
 mod shards;
 mod standbys;
+mod stopped_disks;
 mod storage_outages;
 mod storage_recovery;
 mod storage_size;

@@ -27,19 +27,16 @@ const MAX_CONCURRENT_PROBES: usize = 1024;
 
 pub async fn run_probes(controller: &Arc<Controller>, leadership: &Leadership) -> Infallible {
     let probes = StepRunner::new(controller, "recording a node's health", MAX_CONCURRENT_PROBES);
-    let comparisons = StepRunner::new(controller, "comparing links to the object store", MAX_CONCURRENT_PROBES);
+    let comparisons = StepRunner::new(controller, "comparing the storage of page servers", MAX_CONCURRENT_PROBES);
     loop {
         let is_leader = leadership.is_leader();
         for node in controller.nodes.list_records(&()) {
-            if is_leader
-                && node.is_eligible_for(NodeRole::PageServer)
-                && node.faults.contains(&NodeFault::ObjectStoreUnreachable)
-            {
+            if is_leader && node.is_eligible_for(NodeRole::PageServer) && has_storage_fault(&node) {
                 let node = node.clone();
                 comparisons.start_step(node.name.clone(), |controller| async move {
                     let mut changed = node.value.clone();
-                    if is_own_link_down(&controller, &node.name).await {
-                        changed.faults.insert(NodeFault::ObjectStoreLinkDown);
+                    if is_own_fault(&controller, &node).await {
+                        changed.faults.insert(NodeFault::ServesNoShards);
                     }
                     record_health(&controller, &node, changed).await
                 });
@@ -86,26 +83,48 @@ async fn probe_node(controller: &Controller, name: &NodeName) -> Option<ProbeRep
 }
 
 fn list_faults(links: LinkStatus, recorded_faults: &BTreeSet<NodeFault>) -> BTreeSet<NodeFault> {
-    let was_link_down = recorded_faults.contains(&NodeFault::ObjectStoreLinkDown);
+    let serves_no_shards = recorded_faults.contains(&NodeFault::ServesNoShards);
     let conditions = [
         (NodeFault::EtcdUnreachable, links.is_etcd_unreachable),
         (NodeFault::ObjectStoreUnreachable, links.is_object_store_unreachable),
-        (NodeFault::ObjectStoreLinkDown, links.is_object_store_unreachable && was_link_down),
+        (
+            NodeFault::ServesNoShards,
+            serves_no_shards && (links.is_object_store_unreachable || links.is_disk_unresponsive),
+        ),
         (NodeFault::DiskUnresponsive, links.is_disk_unresponsive),
     ];
     conditions.into_iter().filter_map(|(fault, is_present)| is_present.then_some(fault)).collect()
 }
 
-/// A shard that moves during an outage of the object store cannot open. So another page server must reach the store
-/// both before and after `suspect` fails to, and in half the time, which a uniformly slow store does not allow.
-async fn is_own_link_down(controller: &Controller, suspect: &NodeName) -> bool {
+fn has_storage_fault(node: &NodeRecord) -> bool {
+    node.faults.contains(&NodeFault::ObjectStoreUnreachable) || node.faults.contains(&NodeFault::DiskUnresponsive)
+}
+
+/// Tells whether another page server lacks the storage fault of `suspect`.
+async fn is_own_fault(controller: &Controller, suspect: &NodeRecord) -> bool {
     let mut peers = controller.nodes.list_records(&());
-    peers.retain(|peer| {
-        peer.is_eligible_for(NodeRole::PageServer) && !peer.faults.contains(&NodeFault::ObjectStoreUnreachable)
-    });
+    peers.retain(|peer| peer.is_eligible_for(NodeRole::PageServer) && !has_storage_fault(peer));
     let Some(peer) = peers.choose(&mut rand::rng()) else { return false };
+    match suspect.faults.contains(&NodeFault::ObjectStoreUnreachable) {
+        true => is_own_link_down(controller, &suspect.name, &peer.name).await,
+        false => is_own_disk_down(controller, &suspect.name, &peer.name).await,
+    }
+}
+
+/// The delay lets `peer` notice a fault of shared storage too. A shard that moves also needs the object store.
+async fn is_own_disk_down(controller: &Controller, suspect: &NodeName, peer: &NodeName) -> bool {
+    sleep(LINK_TIMEOUT).await;
+    let is_unresponsive = |node| async move {
+        controller.call_node(node, &ProbeNode, LINK_TIMEOUT).await.map(|reply| reply.links.is_disk_unresponsive)
+    };
+    is_unresponsive(peer).await == Ok(false) && is_unresponsive(suspect).await == Ok(true)
+}
+
+/// A shard that moves during an outage of the object store cannot open. So `peer` must reach the store both before and
+/// after `suspect` fails to, and in half the time, which a uniformly slow store does not allow.
+async fn is_own_link_down(controller: &Controller, suspect: &NodeName, peer: &NodeName) -> bool {
     for (node, timeout, expected_reply) in
-        [(&peer.name, LINK_TIMEOUT / 2, true), (suspect, LINK_TIMEOUT, false), (&peer.name, LINK_TIMEOUT / 2, true)]
+        [(peer, LINK_TIMEOUT / 2, true), (suspect, LINK_TIMEOUT, false), (peer, LINK_TIMEOUT / 2, true)]
     {
         if controller.call_node(node, &ProbeObjectStore { timeout }, timeout * 2).await != Ok(expected_reply) {
             return false;

@@ -55,7 +55,7 @@ impl ShardReconciler {
         let transaction = Transaction::new().require_unchanged(current).put_record(&map);
         let can_flush = |name: &NodeName| {
             let node = self.controller.nodes.get_record(name);
-            node.is_some_and(|node| node.is_reachable && !node.faults.contains(&NodeFault::ObjectStoreLinkDown))
+            node.is_some_and(|node| node.is_reachable && !node.faults.contains(&NodeFault::ServesNoShards))
         };
         let is_planned = list_changed_shards(current, &map).iter().all(|(source, _)| can_flush(&source.node));
         let runner = if is_planned { &self.moves } else { &self.failovers };

@@ -31,8 +31,9 @@ pub enum NodeFault {
     /// The node keeps working if a controller relays its requests.
     EtcdUnreachable,
     ObjectStoreUnreachable,
-    /// Controllers add it to a page server's `ObjectStoreUnreachable` if another page server reaches the store.
-    ObjectStoreLinkDown,
+    /// Controllers add it to a page server's `ObjectStoreUnreachable` or `DiskUnresponsive` if another page server lacks
+    /// that fault.
+    ServesNoShards,
     DiskUnresponsive,
 }
 
@@ -41,7 +42,7 @@ impl Display for NodeFault {
         formatter.write_str(match self {
             Self::EtcdUnreachable => "cannot reach etcd",
             Self::ObjectStoreUnreachable => "cannot reach the object store",
-            Self::ObjectStoreLinkDown => "serves no shards",
+            Self::ServesNoShards => "serves no shards",
             Self::DiskUnresponsive => "disk does not answer",
         })
     }
@@ -80,9 +81,6 @@ define_record!(NodeRecord, "nodes", NodeName, |node| node.name.clone());
 
 impl NodeRecord {
     pub fn is_eligible_for(&self, role: NodeRole) -> bool {
-        self.role == role
-            && self.is_reachable
-            && !self.is_draining
-            && !self.faults.contains(&NodeFault::ObjectStoreLinkDown)
+        self.role == role && self.is_reachable && !self.is_draining && !self.faults.contains(&NodeFault::ServesNoShards)
     }
 }
