@@ -17,12 +17,12 @@ source "$(dirname "$0")/workloads.sh"
 bench=${BENCH:-$BRANCHLINE}
 database=${DATABASE:-shop}
 hot_megabytes=${HOT_MB:-2000}
-read_rate=${READ_RATE:-10000}
+read_rate=${READ_RATE:-5000}
 reader_count=${READERS:-96}
 writer_count=${WRITERS:-96}
 window_seconds=${WINDOW_SECONDS:-15}
 declare -A sizes=([orders]=30000 [pgbench]=16500 [procedures]=2000 [statements]=2000 [sysbench]=4000)
-declare -A write_rates=([orders]=3000 [pgbench]=800 [procedures]=1200 [statements]=600 [sysbench]=300)
+declare -A write_rates=([orders]=2000 [pgbench]=400 [procedures]=800 [statements]=300 [sysbench]=120)
 
 get_uri() {
   echo "$("$BRANCHLINE" uri "$database" --endpoint "$1")&load_balance_hosts=random"
