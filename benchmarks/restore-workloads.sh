@@ -20,6 +20,8 @@ hot_megabytes=${HOT_MB:-2000}
 read_rate=${READ_RATE:-5000}
 reader_count=${READERS:-96}
 writer_count=${WRITERS:-96}
+control_seconds=${CONTROL_SECONDS:-10}
+# It must cover the time to full speed, and 10 s more.
 window_seconds=${WINDOW_SECONDS:-15}
 declare -A sizes=([orders]=30000 [pgbench]=16500 [procedures]=2000 [statements]=2000 [sysbench]=4000)
 declare -A write_rates=([orders]=2000 [pgbench]=400 [procedures]=800 [statements]=300 [sysbench]=120)
@@ -84,7 +86,8 @@ measure_event() {
   local command=("$bench" bench run --no-verify --event-time "$(format_time "$event_time")" "${@:2}")
   export BRANCHLINE_BENCH_URI=$WRITE_URI BRANCHLINE_BENCH_READ_URI=$read_uri
   if [[ $1 == orders ]]; then
-    "${command[@]}" --duration "${window_seconds}s" --each-second --writers "$writer_count" --write-rate "$write_rate" \
+    "${command[@]}" --duration "${control_seconds}s" --duration-after-event "${window_seconds}s" --each-second \
+      --writers "$writer_count" --write-rate "$write_rate" \
       --readers "$reader_count" --read-rate "$read_rate" --read-size "${hot_megabytes}MB"
     return
   fi
@@ -96,9 +99,8 @@ measure_event() {
   "${command[@]}" --duration 0s --writers 0 | tee "$directory/event"
   { wait "${pids[0]}" && wait "${pids[1]}"; } || { tail -n 5 "$directory/report" && return 1; }
   event_seconds=$(grep -oP 'took \K[0-9.]+' "$directory/event")
-  awk -v time="$event_time" -v seconds="$window_seconds" -v event_seconds="$event_seconds" 'BEGIN {
-    printf "control %d %d\nevent %d %d %.3f\n", time - seconds, time, time, time + seconds, time + event_seconds
-  }' >"$directory/windows"
+  printf 'control %s %s\nevent %s %s %s\n' $((event_time - control_seconds)) "$event_time" "$event_time" \
+    $((event_time + window_seconds)) "$((event_time + ${event_seconds%.*})).${event_seconds#*.}" >"$directory/windows"
   "$bench" bench summarize --times-file "$directory/times" --windows-file <(cut -d ' ' -f 1-3 "$directory/windows") \
     --rate "$write_rate" | sed 's/^/  writes, /'
   "$bench" bench summarize --times-file "$directory/read-times" --windows-file "$directory/windows" \
@@ -128,7 +130,7 @@ else
 fi
 WRITE_URI=$(get_uri writes)
 read_uri=$(get_uri reads)
-event_time=${EVENT_TIME:-$((EPOCHSECONDS + ${WARMUP_SECONDS:-6} + window_seconds))}
+event_time=${EVENT_TIME:-$((EPOCHSECONDS + ${WARMUP_SECONDS:-5} + control_seconds))}
 case $1 in
 load) load_database ;;
 warm) warm_workload "$2" ;;

@@ -106,9 +106,12 @@ pub struct RunArguments {
     /// Traffic before the measurement.
     #[arg(long, default_value = "3s", value_parser = parse_duration)]
     warmup: Duration,
-    /// Length of the measurement. With --event, this is the control, and the run continues as long after the event.
+    /// Length of the measurement. With --event, this is the control.
     #[arg(long, default_value = "20s", value_parser = parse_duration)]
     duration: Duration,
+    /// How long the run continues after the event. The default is --duration.
+    #[arg(long, requires = "event", value_name = "DURATION", value_parser = parse_duration)]
+    duration_after_event: Option<Duration>,
     /// Shell command that runs under load, such as a swap or a restore.
     #[arg(long, value_name = "COMMAND")]
     event: Option<String>,
@@ -383,11 +386,12 @@ async fn run_once(arguments: &RunArguments, baseline_uri: Option<&str>) -> Resul
     let mut events = Vec::new();
     let mut first_correct_read = None;
     if let Some(command) = arguments.event.as_deref().filter(|_| baseline_uri.is_none()) {
+        let final_duration = arguments.duration_after_event.unwrap_or(arguments.duration);
         for remaining_count in (0..arguments.event_count).rev() {
             let (event, read_time) = run_probed_event(command, probe.as_ref()).await?;
             first_correct_read = read_time.map(|time| time.get_duration_since(event.start));
             events.push(event);
-            tokio::time::sleep(if remaining_count > 0 { arguments.event_gap } else { arguments.duration }).await;
+            tokio::time::sleep(if remaining_count > 0 { arguments.event_gap } else { final_duration }).await;
         }
     }
     let event = events.first().zip(events.last()).map(|(first, last)| first.start..last.end);
