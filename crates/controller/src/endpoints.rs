@@ -126,6 +126,8 @@ async fn build_route_change(
             next_branch: branch.id,
             next_version: endpoint.version,
             server: ServerAddress { compute: server.id, address: server.address, pid: server.pid },
+            // Only a restore prepares the logins, and its readers get wrong answers until they move.
+            is_urgent: login_policy == LoginPolicy::Prepared,
         };
         for error in call_gateways(controller, &preparation, PREPARATION_TIMEOUT).await {
             tracing::info!(%error, endpoint = name, "moving an endpoint before all of its backends are ready");

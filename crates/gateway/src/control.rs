@@ -25,6 +25,8 @@ use crate::registry::{Progress, SessionHandle};
 /// How long a route change waits for open transactions. Requests behind a longer one are sent again if refused.
 pub const ROUTE_DRAIN_TIMEOUT: Duration = Duration::from_millis(250);
 pub const ATTACH_TIMEOUT: Duration = Duration::from_secs(2);
+/// An urgent route change waits for one backend in this many, so that the endpoint keeps answering.
+const URGENT_READY_DIVISOR: usize = 16;
 
 /// A branch's hot standby.
 #[derive(Clone)]
@@ -81,17 +83,19 @@ fn is_preparing(progress: &Progress, branch: BranchId, generation: u64) -> bool 
 
 impl Gateway {
     async fn prepare_route(self: Arc<Self>, call: PrepareRoute) -> Result<()> {
-        let branch = call.current_branch;
+        let PrepareRoute { current_branch: branch, is_urgent, .. } = call;
         let route = Route::Endpoint((branch.get_database(), call.endpoint.clone()));
         let expiry = self.schedule_expiry(branch, PREPARE_TIMEOUT);
         let generation = self.update_swap(branch, |state| {
             state.next_route = Some((Arc::new(call), expiry));
             true
         });
-        let is_pending = |handle: &SessionHandle, progress: &Progress| {
-            handle.route == route && is_preparing(progress, branch, generation)
-        };
-        self.registry.wait_for_sessions(branch.get_database(), expiry, is_pending).await;
+        let mut sessions = self.list_branch_sessions(branch);
+        sessions.retain(|handle| handle.route == route);
+        let ready_count = if is_urgent { sessions.len().div_ceil(URGENT_READY_DIVISOR) } else { sessions.len() };
+        let max_pending_count = sessions.len() - ready_count;
+        let is_pending = |_: &SessionHandle, progress: &Progress| is_preparing(progress, branch, generation);
+        self.registry.wait_for_pending_count(sessions, max_pending_count, expiry, is_pending).await;
         Ok(())
     }
 

@@ -170,11 +170,21 @@ impl Registry {
         deadline: Instant,
         is_pending: impl Fn(&SessionHandle, &Progress) -> bool,
     ) -> Vec<Arc<SessionHandle>> {
-        let mut sessions = self.list_sessions(database);
+        self.wait_for_pending_count(self.list_sessions(database), 0, deadline, is_pending).await
+    }
+
+    /// Like `wait_for_sessions`, until at most `max_pending_count` of `sessions` are pending.
+    pub async fn wait_for_pending_count(
+        &self,
+        mut sessions: Vec<Arc<SessionHandle>>,
+        max_pending_count: usize,
+        deadline: Instant,
+        is_pending: impl Fn(&SessionHandle, &Progress) -> bool,
+    ) -> Vec<Arc<SessionHandle>> {
         loop {
             let changed = pin!(self.progress_changed.notified());
             sessions.retain(|handle| is_pending(handle, &handle.progress.lock()));
-            if sessions.is_empty() || Instant::now() >= deadline {
+            if sessions.len() <= max_pending_count || Instant::now() >= deadline {
                 return sessions;
             }
             drop(timeout_at(deadline, changed).await);

@@ -227,6 +227,7 @@ async fn route_change_uses_the_backend_that_was_prepared_for_it() {
     let key = (DATABASE, "writes".to_owned());
     let endpoint = setup.metadata.get_required::<EndpointRecord>(&key).await.unwrap();
     let preparation = PrepareRoute {
+        is_urgent: false,
         endpoint: key.1,
         current_branch: MAIN,
         next_branch: COPY,

@@ -35,6 +35,9 @@ pub struct PrepareRoute {
     pub next_branch: BranchId,
     pub next_version: u64,
     pub server: ServerAddress,
+    /// Return once the first backends are ready. A connection that moves before its own is ready waits for it.
+    #[serde(default)]
+    pub is_urgent: bool,
 }
 define_call!(PrepareRoute => ());
 
