@@ -11,7 +11,7 @@ use branchline_types::{BranchId, ComputeId, Error, NodeName, Result, Timestamp};
 use crate::controller::{Controller, retry_until_timeout};
 use crate::names;
 use crate::placement::{self, Priority};
-use crate::standbys::find_usable_standby;
+use crate::standbys::find_restore_standby;
 
 const START_TIMEOUT: Duration = Duration::from_secs(60);
 const STOP_TIMEOUT: Duration = Duration::from_secs(10);
@@ -69,7 +69,7 @@ pub fn build_restore_assignment(
     let source_node = compute.as_ref().map(|compute| &compute.primary.node);
     let reserve_among =
         |nodes| placement::reserve_compute_agent(controller, branch, Priority::Production, source_node, nodes);
-    let standby = compute.as_ref().and_then(|compute| find_usable_standby(controller, compute));
+    let standby = compute.as_ref().and_then(|compute| find_restore_standby(controller, compute));
     let node =
         reserve_among(standby.map(|standby| std::slice::from_ref(&standby.node))).or_else(|_| reserve_among(None))?;
     Ok(build_record(branch, node, source.postgres_directory, Priority::Production))

@@ -19,6 +19,18 @@ pub fn find_usable_standby<'a>(controller: &Controller, compute: &'a ComputeReco
     })
 }
 
+/// Like `find_usable_standby`, but it ignores a storage fault that the primary's host has too. Such a fault is that of a
+/// lost page server, and no other host would do better.
+pub fn find_restore_standby<'a>(controller: &Controller, compute: &'a ComputeRecord) -> Option<&'a ComputeSpec> {
+    let get_fault =
+        |spec: &ComputeSpec| controller.compute_statuses.get_record(&(compute.branch, spec.id))?.storage_fault.clone();
+    let has_shared_fault = |standby: &&ComputeSpec| {
+        controller.nodes.get_record(&standby.node).is_some_and(|node| node.is_eligible_for(NodeRole::ComputeAgent))
+            && get_fault(standby).is_some_and(|fault| get_fault(&compute.primary) == Some(fault))
+    };
+    find_usable_standby(controller, compute).or_else(|| compute.standby.as_ref().filter(has_shared_fault))
+}
+
 /// Estimates a restore of `branch` to a recent time, from the part of its hot set that must cross the network.
 pub fn estimate_readiness(controller: &Controller, branch: BranchId) -> api::RestoreReadiness {
     let compute = controller.computes.get_record(&branch);
