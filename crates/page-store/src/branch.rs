@@ -74,6 +74,11 @@ impl Branch {
         None
     }
 
+    /// Unlike `get_statistics`, it takes no lock.
+    pub fn get_horizon(&self) -> Lsn {
+        self.state.view.load().retention.horizon
+    }
+
     pub fn get_statistics(&self) -> BranchStatistics {
         let view = self.state.view.load();
         BranchStatistics {

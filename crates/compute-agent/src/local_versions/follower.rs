@@ -14,6 +14,7 @@ use tokio::sync::{SetOnce, mpsc, watch};
 use tokio::time::{Instant, interval, sleep, sleep_until, timeout};
 
 use super::cleanup::{Limits, RETENTION, run_cleanup};
+use super::deletion::VersionDirectory;
 use super::remote::RemoteReader;
 use super::store::{Progress, VersionStore};
 use crate::blocking::run_blocking;
@@ -57,7 +58,7 @@ async fn run_store(
     let (pages, writer) =
         PartialStore::create(&directory.get_data_path(), (branch, lsn), &state, memory_mb, page_count).await?;
     drop(state);
-    let store = Arc::new(VersionStore { pages, damage: SetOnce::new(), _directory: directory });
+    let store = Arc::new(VersionStore { pages, damage: SetOnce::new(), _directory: VersionDirectory::new(directory) });
     progress.send_modify(|progress| (progress.store, progress.ingested_lsn) = (Some(store.clone()), lsn));
     let follower = Follower {
         branch,

@@ -4,6 +4,7 @@
 //! They are pure redo output: no page that PostgreSQL wrote, with hint bits from later commits, ever enters them.
 
 mod cleanup;
+mod deletion;
 mod follower;
 mod remote;
 mod service;

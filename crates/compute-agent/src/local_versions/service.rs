@@ -15,7 +15,7 @@ use branchline_page_protocol::{
     MAX_BATCH_PAGES, Page, ReadRequest, Request, ShardRoute, ShardRoutes, encode_page_reply,
 };
 use branchline_page_server::lower_thread_priority;
-use branchline_types::{BranchId, Error, HashRange, Lsn, Result, StripeSize};
+use branchline_types::{BranchId, Error, HashRange, Key, Lsn, Result, StripeSize};
 use branchline_wire::Scope;
 use branchline_wire::blocking::Connection;
 use prometheus_client::metrics::counter::Counter;
@@ -129,51 +129,85 @@ impl Handler {
                     return Ok(());
                 }
             }
-            let request = match reader.receive_message()? {
-                Request::ReadPages(request) if request.keys.len() <= MAX_BATCH_PAGES => request,
+            let mut requests = match reader.receive_message()? {
                 Request::Ping => {
                     writer.send_message(&Ok::<_, Error>(()))?;
                     continue;
                 }
-                _ => return Err(Error::invalid_input(format!("expected a read of at most {MAX_BATCH_PAGES} pages"))),
+                request => vec![self.check_request(request)?],
             };
-            Scope::Branch(self.branch).check_branch(request.branch)?;
-            if request.is_background && !std::mem::replace(&mut has_low_priority, true) {
+            // Pipelined requests share the round trip of their misses.
+            while reader.has_frame()
+                && requests.iter().map(|request| request.keys.len()).sum::<usize>() < MAX_BATCH_PAGES
+            {
+                requests.push(self.check_request(reader.receive_message()?)?);
+            }
+            if requests[0].is_background && !std::mem::replace(&mut has_low_priority, true) {
                 lower_thread_priority();
             }
-            match self.read_pages(&request) {
-                Ok((images, lsn)) => {
-                    let pages = request.keys.iter().zip(&images).map(|(&key, image)| {
-                        let (version, contents) = image.as_ref().map(|(version, page)| (*version, &**page)).unzip();
-                        Page { key, version: version.unwrap_or_default(), contents }
-                    });
-                    writer.queue_frame(|frame| encode_page_reply(frame, lsn, &pages.collect::<Vec<_>>(), false));
-                    writer.flush_frames()?;
+            match self.read_pages(&merge_requests(&requests)) {
+                Ok(pages) => {
+                    let mut pages = &pages[..];
+                    for request in &requests {
+                        let pages = pages.split_off(..request.keys.len()).expect("each key has a page");
+                        writer.queue_frame(|frame| encode_reply(frame, &request.keys, pages));
+                    }
                 }
-                Err(error) => writer.send_message(&Err::<(), _>(error))?,
+                Err(error) => requests.iter().for_each(|_| writer.queue_message(&Err::<(), _>(&error))),
             }
+            writer.flush_frames()?;
         }
     }
 
-    fn read_pages(&self, request: &ReadRequest) -> Result<(Vec<PageImage>, Lsn)> {
+    fn check_request(&self, request: Request<'_>) -> Result<ReadRequest> {
+        match request {
+            Request::ReadPages(request) if (1..=MAX_BATCH_PAGES).contains(&request.keys.len()) => {
+                Scope::Branch(self.branch).check_branch(request.branch).map(|()| request)
+            }
+            _ => Err(Error::invalid_input(format!("expected a read of 1 to {MAX_BATCH_PAGES} pages"))),
+        }
+    }
+
+    /// Returns each page with an LSN up to which it has every change.
+    fn read_pages(&self, request: &ReadRequest) -> Result<Vec<(PageImage, Lsn)>> {
         let local_pages = Handle::current().block_on(self.snapshot.read_pages(&request.keys));
-        let mut images = Vec::with_capacity(request.keys.len());
-        let mut missing_keys = Vec::new();
+        let mut pages = Vec::with_capacity(request.keys.len());
+        let mut missing_indexes = Vec::new();
         for (key, page) in request.keys.iter().zip(local_pages) {
             let page = if self.server.is_written_after(key, self.start_lsn)? { None } else { page };
-            missing_keys.extend(page.is_none().then_some(*key));
-            images.push(page.map(|page| (self.start_lsn, page)));
+            missing_indexes.extend(page.is_none().then_some(pages.len()));
+            pages.push((page.map(|page| (self.start_lsn, page)), self.start_lsn));
         }
-        let local_count = images.len() - missing_keys.len();
+        let local_count = pages.len() - missing_indexes.len();
         self.local_pages.inc_by(local_count as u64);
-        self.forwarded_pages.inc_by(missing_keys.len() as u64);
+        self.forwarded_pages.inc_by(missing_indexes.len() as u64);
         self.page_counts[0].fetch_add(local_count, Relaxed);
-        self.page_counts[1].fetch_add(missing_keys.len(), Relaxed);
-        if missing_keys.is_empty() {
-            return Ok((images, self.start_lsn));
+        self.page_counts[1].fetch_add(missing_indexes.len(), Relaxed);
+        for indexes in missing_indexes.chunks(MAX_BATCH_PAGES) {
+            let keys = indexes.iter().map(|index| request.keys[*index]).collect();
+            let (images, valid_lsn) = self.remote.read_pages(&ReadRequest { keys, ..*request })?;
+            indexes.iter().zip(images).for_each(|(index, image)| pages[*index] = (image, valid_lsn));
         }
-        let (remote_images, remote_lsn) = self.remote.read_pages(&ReadRequest { keys: missing_keys, ..*request })?;
-        images.iter_mut().filter(|image| image.is_none()).zip(remote_images).for_each(|(slot, image)| *slot = image);
-        Ok((images, if local_count == 0 { remote_lsn } else { remote_lsn.min(self.start_lsn) }))
+        Ok(pages)
     }
+}
+
+/// Returns the request that the server would have sent for all of the pages at once.
+fn merge_requests(requests: &[ReadRequest]) -> ReadRequest {
+    let mut merged = requests[0].clone();
+    for request in &requests[1..] {
+        merged.lsn = merged.lsn.max(request.lsn);
+        merged.not_modified_since = merged.not_modified_since.max(request.not_modified_since);
+        merged.keys.extend(&request.keys);
+    }
+    merged
+}
+
+fn encode_reply(frame: &mut Vec<u8>, keys: &[Key], pages: &[(PageImage, Lsn)]) {
+    let valid_lsn = pages.iter().map(|(_, lsn)| *lsn).min().expect("a request has a key");
+    let pages = keys.iter().zip(pages).map(|(&key, (image, _))| {
+        let (version, contents) = image.as_ref().map(|(version, page)| (*version, &**page)).unzip();
+        Page { key, version: version.unwrap_or_default(), contents }
+    });
+    encode_page_reply(frame, valid_lsn, &pages.collect::<Vec<_>>(), false);
 }

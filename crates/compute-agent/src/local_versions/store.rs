@@ -7,13 +7,13 @@ use branchline_postgres_format::Page;
 use branchline_types::{Error, Key, Lsn};
 use tokio::sync::SetOnce;
 
-use crate::directory::ServerDirectory;
+use super::deletion::VersionDirectory;
 
 pub struct VersionStore {
     pub(super) pages: PartialStore,
     /// The follower replaces a store that a read found damaged.
     pub(super) damage: SetOnce<Error>,
-    pub(super) _directory: ServerDirectory,
+    pub(super) _directory: VersionDirectory,
 }
 
 /// The local pages at one record boundary.

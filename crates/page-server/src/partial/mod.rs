@@ -93,7 +93,7 @@ impl PartialStore {
     /// Returns each page at the record boundary `lsn`, or `None` if the store cannot tell its contents there. A page that
     /// does not exist is all zeros. An error means that the store is damaged.
     pub async fn read_pages(&self, keys: &[Key], lsn: Lsn) -> Result<Vec<Option<Box<Page>>>> {
-        let horizon = self.branch.get_statistics().horizon;
+        let horizon = self.branch.get_horizon();
         let mut groups = BTreeMap::<Lsn, Vec<_>>::new();
         for (index, key) in keys.iter().enumerate() {
             if let Some(base) = self.coverage.get_base(key).filter(|base| base.first_lsn <= lsn) {

@@ -1,0 +1,49 @@
+//! Deletes the files of local versions at a bounded rate.
+//!
+//! They become useless just when their host starts to run the primary. Deleting gigabytes at once then stops its commits:
+//! a virtual machine pauses while it returns the freed memory to its hypervisor (journal/first-touch.md).
+
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use tokio::time::sleep;
+use walkdir::WalkDir;
+
+use crate::blocking::run_blocking;
+use crate::directory::ServerDirectory;
+
+const MIN_BYTES_PER_SECOND: u64 = 16 << 20;
+/// The host may need the space for its next standby.
+const MAX_DELETION_SECONDS: u64 = 300;
+
+/// Deleted gradually on drop.
+pub struct VersionDirectory(Option<ServerDirectory>);
+
+impl VersionDirectory {
+    pub fn new(directory: ServerDirectory) -> Self {
+        Self(Some(directory))
+    }
+}
+
+fn list_file_sizes(path: &Path) -> Vec<(PathBuf, u64)> {
+    let files = WalkDir::new(path).into_iter().flatten().filter(|entry| entry.file_type().is_file());
+    files.filter_map(|entry| Some((entry.path().to_owned(), entry.metadata().ok()?.len()))).collect()
+}
+
+/// Dropping `directory` deletes whatever remains after an error.
+async fn delete_files(directory: ServerDirectory) {
+    let path = directory.get_data_path();
+    let files = run_blocking(move || Ok(list_file_sizes(&path))).await.unwrap_or_default();
+    let total_bytes: u64 = files.iter().map(|(_, byte_count)| byte_count).sum();
+    let bytes_per_second = MIN_BYTES_PER_SECOND.max(total_bytes / MAX_DELETION_SECONDS);
+    for (path, byte_count) in files {
+        sleep(Duration::from_secs_f64(byte_count as f64 / bytes_per_second as f64)).await;
+        tokio::fs::remove_file(path).await.ok();
+    }
+}
+
+impl Drop for VersionDirectory {
+    fn drop(&mut self) {
+        tokio::spawn(delete_files(self.0.take().expect("only the drop takes the directory")));
+    }
+}
