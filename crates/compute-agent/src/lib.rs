@@ -67,6 +67,7 @@ mod socket_filter;
 mod spawn;
 mod standby;
 mod start_queue;
+mod state_prefetch;
 mod status;
 mod stopwatch;
 mod storage_probes;

@@ -20,6 +20,7 @@ use crate::owner_role::StartLoginCheck;
 use crate::records::Records;
 use crate::server::Server;
 use crate::server_factory::{ServerFactory, ServerSpec, StartPoint};
+use crate::state_prefetch::StatePrefetch;
 use crate::stopwatch::Stopwatch;
 use crate::superuser_password::apply_password_rotation;
 use crate::unlogged::{SNAPSHOT_PATH, Snapshot, UnloggedFiles};
@@ -48,10 +49,11 @@ impl Primary {
     /// Takes over the log and starts PostgreSQL at its end, with no recovery.
     pub async fn start(factory: &ServerFactory, spec: &ServerSpec) -> Result<Self> {
         let mut stopwatch = Stopwatch::start();
+        let prefetch = StatePrefetch::start(&factory.cluster, spec.branch);
         let writer = WalWriter::open(&factory.cluster.log, spec.branch, spec.compute.id).await?;
         stopwatch.finish_phase("epoch");
         let started = tokio::select! {
-            started = start_server(factory, spec, &writer, stopwatch) => started,
+            started = start_server(factory, spec, &writer, prefetch, stopwatch) => started,
             error = writer.wait_for_failure() => Err(error),
         };
         match started {
@@ -90,6 +92,7 @@ impl Primary {
 
     /// Returns once the allocation of huge pages has started.
     pub async fn wait_for_huge_pages(&self) {
+        self.server.warmer.wait_for_start().await;
         let mut interval = MIN_HUGE_PAGE_POLL_INTERVAL;
         while !self.server.huge_pages.has_started_allocation() {
             tokio::time::sleep(interval).await;
@@ -198,15 +201,14 @@ async fn start_server(
     factory: &ServerFactory,
     spec: &ServerSpec,
     writer: &WalWriter,
+    prefetch: StatePrefetch,
     mut stopwatch: Stopwatch,
 ) -> Result<Server> {
     let ClusterClient { context, log, records, .. } = &*factory.cluster;
     let branch = spec.branch;
     let mut position = writer.get_start();
-    let (mut state, route_policy) = tokio::try_join!(
-        factory.cluster.fetch_start_state(branch, position.lsn),
-        RoutePolicy::load(&context.metadata, branch)
-    )?;
+    let (mut state, route_policy) =
+        tokio::try_join!(prefetch.fetch_state(position.lsn), RoutePolicy::load(&context.metadata, branch))?;
     stopwatch.finish_phase("state");
     let snapshot = Snapshot::take_from(&mut state, branch, position)?;
     let database = records.databases.wait_until(|cache| cache.get_record(&branch.get_database())).await;

@@ -135,7 +135,10 @@ impl ServerFactory {
                 LocalPageService::bind(context, route_table, &self.metrics, &shared, snapshot, read_lsn).await;
             local_service = service.inspect_err(|error| tracing::warn!(%error, "the local versions are not used")).ok();
         }
-        let limits = WarmingLimits::choose(&spec.compute, is_standby, self.start_queue.is_burst());
+        let limits = match local_service.is_some() && !is_standby {
+            true => WarmingLimits::for_local_copy(shared.get_statistics().capacity_pages),
+            false => WarmingLimits::choose(&spec.compute, is_standby, self.start_queue.is_burst()),
+        };
         let warmer = Warmer::start(&self.warming, branch, read_lsn, &state, shared.clone(), limits);
         let local_service = local_service.map(|service| service.serve_until(warmer.wait_until_complete()));
         let shared_guard =

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
 use branchline_compute_shared::{ReadClass, SharedServer};
 use branchline_metadata::TableCache;
@@ -13,6 +14,7 @@ use branchline_rpc::calls::agent::WarmingProgress;
 use branchline_types::{BranchId, Error, Fork, Key, Lsn, RelationFork, RelationId};
 use prometheus_client::metrics::counter::Counter;
 use tokio::sync::watch;
+use tokio::time::{Instant, sleep_until};
 use tokio_util::task::AbortOnDropHandle;
 use tracing::Instrument;
 
@@ -30,6 +32,12 @@ const MAX_TEST_BRANCH_PAGE_COUNT: usize = 1 << 15;
 const TEST_BRANCH_PAGES_PER_SECOND: u32 = 50_000;
 /// 800 MB/s, which takes about one core in all. The old server still serves the clients, so their latency matters more.
 const STANDBY_PAGES_PER_SECOND: u32 = 100_000;
+/// With local versions a miss costs little, so the copy is not urgent. It would compete for cores and new memory with the
+/// start, the new backends and their first reads (journal/first-touch.md).
+const MAX_LOCAL_COPY_DELAY: Duration = Duration::from_secs(4);
+/// 200 MB/s.
+const LOCAL_COPY_PAGES_PER_SECOND: u32 = 25_000;
+const LOCAL_COPY_STREAM_COUNT: usize = 2;
 /// Between machines, one TCP connection reaches only part of the bandwidth.
 const MIN_STREAM_COUNT: usize = 6;
 const MAX_STREAM_COUNT: usize = 16;
@@ -44,6 +52,7 @@ const MAX_PAGES_PER_CATALOG: u32 = 128;
 pub struct WarmingLimits {
     streams: StreamOptions,
     max_page_count: usize,
+    start_delay: Duration,
 }
 
 impl WarmingLimits {
@@ -61,7 +70,19 @@ impl WarmingLimits {
         Self {
             streams: StreamOptions { class: ReadClass::Bulk, min_stream_count, max_pages_per_second },
             max_page_count,
+            start_delay: Duration::ZERO,
         }
+    }
+
+    /// For a server that takes clients at once, and whose misses read local versions.
+    pub fn for_local_copy(cache_page_count: u64) -> Self {
+        let streams = StreamOptions {
+            class: ReadClass::Bulk,
+            min_stream_count: LOCAL_COPY_STREAM_COUNT,
+            max_pages_per_second: Some(LOCAL_COPY_PAGES_PER_SECOND),
+        };
+        let max_copy_time = Duration::from_secs(cache_page_count) / LOCAL_COPY_PAGES_PER_SECOND;
+        Self { streams, max_page_count: usize::MAX, start_delay: max_copy_time.min(MAX_LOCAL_COPY_DELAY) }
     }
 }
 
@@ -90,6 +111,7 @@ impl WarmingService {
 pub struct Warmer {
     progress: watch::Sender<WarmingProgress>,
     has_loaded_all_pages: Arc<AtomicBool>,
+    start_time: Instant,
     _task: AbortOnDropHandle<()>,
 }
 
@@ -120,7 +142,9 @@ impl Warmer {
         let warmed_bytes = service.warmed_bytes.clone();
         let has_loaded_all_pages = Arc::new(AtomicBool::new(false));
         let task_has_loaded_all_pages = has_loaded_all_pages.clone();
+        let start_time = Instant::now() + limits.start_delay;
         let task = async move {
+            sleep_until(start_time).await;
             let mut stopwatch = Stopwatch::start();
             let warm_cache = async {
                 if limits.max_page_count == 0 {
@@ -150,7 +174,17 @@ impl Warmer {
             }
             task_progress.send_modify(|progress| progress.is_complete = true);
         };
-        Self { progress, has_loaded_all_pages, _task: AbortOnDropHandle::new(tokio::spawn(task.in_current_span())) }
+        Self {
+            progress,
+            has_loaded_all_pages,
+            start_time,
+            _task: AbortOnDropHandle::new(tokio::spawn(task.in_current_span())),
+        }
+    }
+
+    /// Returns once `WarmingLimits` allow background work.
+    pub async fn wait_for_start(&self) {
+        sleep_until(self.start_time).await;
     }
 
     pub fn get_progress(&self) -> WarmingProgress {
