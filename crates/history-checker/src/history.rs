@@ -64,6 +64,7 @@ pub enum Event {
     Append(Append),
     AppendedRows(AppendedRows),
     SessionCheck(SessionCheck),
+    LocalGatewayLogin,
     BranchRequest(BranchRequest),
     Snapshot(Snapshot),
     /// A branch other than `main` acknowledged the insertion of a row that holds its own name.

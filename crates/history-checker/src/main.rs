@@ -74,6 +74,10 @@ struct RunArguments {
     /// Require TLS from the gateways, and verify their certificates with this CA certificate
     #[arg(long, value_name = "FILE")]
     gateway_ca_file: Option<PathBuf>,
+    /// Send half of the connections through a local gateway, and pause or kill it at random. A cluster with TLS also
+    /// needs --gateway-ca-file
+    #[arg(long)]
+    local_gateway: bool,
     /// The pg_recvlogical executable, to consume a second slot through the replication protocol
     #[arg(long, value_name = "FILE")]
     pg_recvlogical: Option<PathBuf>,
@@ -121,6 +125,7 @@ async fn main() -> Result<ExitCode> {
         cache_megabytes: run.cache_mb,
         hot_writer_count: run.hot_writers,
         has_slots: !run.no_slots,
+        has_local_gateway: run.local_gateway,
         has_standby: run.standby,
         seed: run.seed,
         duration: run.duration,

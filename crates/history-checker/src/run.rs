@@ -15,6 +15,7 @@ use crate::clients::appends::AppendStyle::{Autocommit, LongTransaction, MultiSta
 use crate::clients::branches::BranchCommand;
 use crate::clients::command_line::CommandLine;
 use crate::clients::hot_rows::UpdateStyle;
+use crate::clients::local_gateway::{LocalGateway, find_free_port};
 use crate::clients::slots::SlotConsumer;
 use crate::clients::tls::TlsSettings;
 use crate::clients::traffic::Workload;
@@ -32,6 +33,8 @@ pub struct RunOptions {
     pub command_line: CommandLine,
     /// Requires TLS from the gateways, and verifies their certificates with this PEM file.
     pub gateway_ca_file: Option<PathBuf>,
+    /// Sends half of the connections through a local gateway, which is paused or killed about twice a minute.
+    pub has_local_gateway: bool,
     /// Logical decoding suspends pipelined commits and early lock release, so only a run without slots checks those.
     pub has_slots: bool,
     /// With this `pg_recvlogical` executable, a second slot is consumed through the replication protocol.
@@ -68,6 +71,7 @@ pub async fn record_history(options: RunOptions, faults: Faults) -> Result<()> {
         command_line: options.command_line,
         gateway_tls: TlsSettings::build_settings(options.gateway_ca_file.as_deref())?,
         gateway_ca_file: options.gateway_ca_file,
+        local_gateway_port: options.has_local_gateway.then(find_free_port).transpose()?,
         direct_tls: TlsSettings::build_settings(None)?,
         move_database: format!("{database}-moves"),
         database,
@@ -91,6 +95,10 @@ pub async fn record_history(options: RunOptions, faults: Faults) -> Result<()> {
     flags.extend(options.has_standby.then_some("--standbys=1"));
     create_database(&clients, &clients.database, options.data_megabytes, &flags).await?;
     let first_move_target = clients.move_writes_to_new_branch().await.context("moving the endpoint `writes`")?;
+    let mut local_gateway = match clients.local_gateway_port {
+        Some(port) => Some(LocalGateway::start_process(&clients, port).await?),
+        None => None,
+    };
     record_setup(&clients).await;
     let mut random = StdRng::seed_from_u64(options.seed);
     let consumers = match options.has_slots {
@@ -129,8 +137,13 @@ pub async fn record_history(options: RunOptions, faults: Faults) -> Result<()> {
         clients.retry_until_success("swap after the last fault", || clients.swap_server(&[])).await;
         anyhow::Ok(())
     };
-    let (fault_result, kept_branches, move_targets, ..) = tokio::join!(
+    let inject_gateway_faults = async {
+        let Some(gateway) = &mut local_gateway else { return Ok(()) };
+        gateway.inject_faults(&clients, StdRng::seed_from_u64(options.seed)).await
+    };
+    let (fault_result, gateway_result, kept_branches, move_targets, ..) = tokio::join!(
         inject_faults,
+        inject_gateway_faults,
         clients.run_branch_client(fork_random()),
         clients.run_writer_move_client(first_move_target, fork_random()),
         clients.run_commit_time_client(fork_random()),
@@ -139,7 +152,7 @@ pub async fn record_history(options: RunOptions, faults: Faults) -> Result<()> {
         clients.run_cleanup_client(fork_random()),
     );
     tokio::join!(tasks.join_all(), other_tasks.join_all(), hot_row_tasks.join_all());
-    fault_result?;
+    fault_result.and(gateway_result)?;
     clients.record_appended_rows(&clients.database, MAIN_BRANCH).await;
     for branch in move_targets {
         clients.record_appended_rows(&clients.move_database, &branch).await;

@@ -70,6 +70,7 @@ async fn check_guarantees(history_name: &str, cluster_flags: &[&str], kinds: &[F
         data_megabytes: 1,
         cache_megabytes: 32,
         hot_writer_count: if has_hot_rows { 8 } else { 0 },
+        has_local_gateway: has_hot_rows,
         has_slots: !has_hot_rows,
         has_standby: kinds.iter().any(|kind| kind.needs_standby()),
         seed: SEED,

@@ -64,6 +64,7 @@ impl Report {
                 Event::Append(append) => format!("appends, {:?}, {:?}", append.path, append.outcome),
                 Event::SessionCheck(check) if check.has_moved => "session checks after a move".to_owned(),
                 Event::SessionCheck(_) => "session checks".to_owned(),
+                Event::LocalGatewayLogin => "logins through the local gateway".to_owned(),
                 Event::Swap { .. } => "swaps".to_owned(),
                 Event::Fault { .. } => "faults".to_owned(),
                 Event::HotUpdate(update) if update.is_acknowledged => "hot-row updates, acknowledged".to_owned(),

@@ -6,8 +6,11 @@ use super::{CORRUPTION_CODES, CommitOrder, Guarantee, LOST_STATEMENT_CODE, Repor
 use crate::history::{ConsumerFailure, Event, WalCorruption, format_time};
 
 /// A directory, and the SQLSTATE and part of the message that decoding reports for a corrupt file in it.
-const DECODING_ERRORS: [(&str, &str, &str); 2] =
-    [("pg_wal", "XX000", "could not find record "), ("pg_logical", "XX001", "snapbuild state file")];
+const DECODING_ERRORS: [(&str, &str, &str); 3] = [
+    ("pg_wal", "XX000", "could not find record "),
+    ("pg_wal", "XX000", " in history file"),
+    ("pg_logical", "XX001", "snapbuild state file"),
+];
 
 pub(super) fn check_slots(events: &[Event], order: &CommitOrder, report: &mut Report) {
     // By slot and counter index.

@@ -7,6 +7,7 @@ pub(crate) mod commit_times;
 pub(crate) mod connection;
 pub(crate) mod direct;
 pub(crate) mod hot_rows;
+pub(crate) mod local_gateway;
 pub(crate) mod long_reads;
 pub(crate) mod operator;
 pub(crate) mod sequences;
@@ -30,7 +31,7 @@ use tokio_util::sync::CancellationToken;
 use self::command_line::CommandLine;
 use self::commit_times::RecentCommits;
 use self::tls::TlsSettings;
-use crate::history::{ClientError, Event, Micros, Recorder, TransactionId};
+use crate::history::{ClientError, Event, Micros, Recorder, TransactionId, format_time};
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -40,6 +41,7 @@ pub(crate) struct Clients {
     pub recorder: Recorder,
     pub gateway_ca_file: Option<PathBuf>,
     pub gateway_tls: TlsSettings,
+    pub local_gateway_port: Option<u16>,
     /// Servers have self-signed certificates.
     pub direct_tls: TlsSettings,
     pub database: String,
@@ -103,6 +105,12 @@ impl Clients {
         if !self.receive_new_commit().await {
             self.record_hang(format!("no commit was acknowledged for {:?} {situation}", self.recovery_timeout));
         }
+    }
+
+    pub fn record_fault(&self, description: String) {
+        let time = self.recorder.get_time();
+        eprintln!("{} {description}", format_time(time));
+        self.recorder.record_event(Event::Fault { description, time });
     }
 
     pub fn record_hang(&self, operation: String) {

@@ -8,7 +8,7 @@ use rand::rngs::StdRng;
 
 use super::Clients;
 use super::appends::AppendStyle;
-use super::connection::{Connection, Session};
+use super::connection::Session;
 use super::hot_rows::UpdateStyle;
 use crate::history::{
     AppendPath, COUNTERS_PER_GROUP, ClientError, Commit, ConnectionPath, Database, Event, OutputKind, Read,
@@ -54,7 +54,7 @@ impl Clients {
         workload: &Workload,
         random: &mut StdRng,
     ) -> Result<(), ClientError> {
-        let session = Connection::connect_to_uri(uri, &self.gateway_tls).await?.prepare_session().await?;
+        let session = self.connect_to_any_gateway(uri, random).await?.prepare_session().await?;
         if matches!(workload, Workload::AsynchronousWrites) {
             session.connection.execute_sql("SET synchronous_commit = off").await?;
         }

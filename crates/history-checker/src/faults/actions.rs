@@ -17,7 +17,7 @@ use super::disks::{copy_directory, enlarge_disk};
 use super::network::{Network, RuleEditor};
 use super::nodes::{Node, POLL_INTERVAL, signal_processes, wait_for_state};
 use super::proxy::{Proxy, ResponseFault};
-use crate::history::{Event, format_time};
+use crate::history::format_time;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(super) enum Action {
@@ -41,12 +41,6 @@ pub(super) enum Repair {
 }
 
 impl Injector<'_> {
-    pub(super) fn record_fault(&self, description: String) {
-        let time = self.clients.recorder.get_time();
-        eprintln!("{} {description}", format_time(time));
-        self.clients.recorder.record_event(Event::Fault { description, time });
-    }
-
     pub(super) async fn apply_action(&self, action: Action, nodes: &[Node]) -> Result<Vec<Repair>> {
         let trees = try_join_all(nodes.iter().map(|node| self.nodes.list_processes(node))).await?;
         self.apply_action_to_processes(action, nodes, trees).await
@@ -71,7 +65,7 @@ impl Injector<'_> {
         signal_processes(&processes, signal);
         let names: Vec<&str> = nodes.iter().map(|node| node.name.as_str()).collect();
         let victims = if names.is_empty() { format!("{} processes", processes.len()) } else { names.join(", ") };
-        self.record_fault(format!("{action:?} {victims}"));
+        self.clients.record_fault(format!("{action:?} {victims}"));
         if signal == Signal::STOP {
             return Ok(vec![Repair::Resume(processes)]);
         }
@@ -90,7 +84,7 @@ impl Injector<'_> {
     }
 
     pub(super) fn kill_postmaster(&self, pid: i32) -> Vec<Repair> {
-        self.record_fault(format!("Kill postmaster {pid}"));
+        self.clients.record_fault(format!("Kill postmaster {pid}"));
         let mut processes = list_process_tree(pid);
         processes.retain(|process| process.pid == pid);
         signal_processes(&processes, Signal::KILL);
@@ -98,7 +92,7 @@ impl Injector<'_> {
     }
 
     pub(super) fn pause_postmaster(&self, pid: i32) -> Vec<Repair> {
-        self.record_fault(format!("Pause postmaster {pid}, with its backends"));
+        self.clients.record_fault(format!("Pause postmaster {pid}, with its backends"));
         let processes = list_process_tree(pid);
         signal_processes(&processes, Signal::STOP);
         vec![Repair::Resume(processes)]
@@ -110,26 +104,30 @@ impl Injector<'_> {
         description: &str,
         links: Vec<(Ipv4Addr, Ipv4Addr)>,
     ) -> Result<Vec<Repair>> {
-        self.record_fault(format!("Block {description}"));
+        self.clients.record_fault(format!("Block {description}"));
         network.block_links(&links).await?;
         Ok(vec![Repair::Unblock(links)])
     }
 
-    /// Cuts `node` off from all other nodes, but not from the clients.
-    pub(super) async fn isolate_node(&self, node: &Node, rule_editor: RuleEditor) -> Result<Vec<Repair>> {
+    /// Cuts `nodes` off from all other nodes, but not from the clients.
+    pub(super) async fn isolate_nodes(&self, nodes: &[Node], rule_editor: RuleEditor) -> Result<Vec<Repair>> {
         let network = self.nodes.get_network()?;
-        let address = network.get_address(&node.name);
-        let mut peers: BTreeSet<_> = self.nodes.nodes.iter().map(|peer| network.get_address(&peer.name)).collect();
-        peers.remove(&address);
-        let links: Vec<_> = peers.into_iter().flat_map(|peer| [(address, peer), (peer, address)]).collect();
+        let list_addresses =
+            |nodes: &[Node]| nodes.iter().map(|node| network.get_address(&node.name)).collect::<BTreeSet<_>>();
+        let addresses = list_addresses(nodes);
+        let mut links = Vec::new();
+        for &peer in list_addresses(&self.nodes.nodes).difference(&addresses) {
+            links.extend(addresses.iter().flat_map(|&address| [(address, peer), (peer, address)]));
+        }
         rule_editor.change_rules("add", &links).await?;
-        self.record_fault(format!("Isolate {}", node.name));
+        let names: Vec<&str> = nodes.iter().map(|node| node.name.as_str()).collect();
+        self.clients.record_fault(format!("Isolate {}", names.join(", ")));
         Ok(vec![Repair::Unblock(links)])
     }
 
     pub(super) fn disturb_responses(&self, role: Role, fault: ResponseFault) -> Result<Vec<Repair>> {
         let proxy = self.nodes.get_network()?.get_proxy(role);
-        self.record_fault(format!("{fault:?} responses of {role}"));
+        self.clients.record_fault(format!("{fault:?} responses of {role}"));
         proxy.set_fault(fault);
         Ok(vec![Repair::ResetProxy(proxy.clone())])
     }

@@ -66,7 +66,7 @@ impl Injector<'_> {
     pub(super) async fn fill_disks(&self, nodes: Vec<Node>) -> Result<Vec<Repair>> {
         self.nodes.get_network()?;
         for node in &nodes {
-            self.record_fault(format!("Fill the disk of {}", node.name));
+            self.clients.record_fault(format!("Fill the disk of {}", node.name));
             let shrink_disk = async {
                 // The kernel refuses the size if the node has written more since it was measured.
                 while resize_disk(node, measure_used_bytes(&node.data_directory)?).await.is_err() {}
@@ -96,7 +96,7 @@ impl Injector<'_> {
         for node in nodes {
             let pid = self.nodes.list_processes(node).await?[0].pid;
             repairs.push(Repair::StopTracer(attach_tracer(pid, injection).await?));
-            self.record_fault(format!("Inject {injection} into the fsyncs of {}", node.name));
+            self.clients.record_fault(format!("Inject {injection} into the fsyncs of {}", node.name));
         }
         Ok(repairs)
     }
@@ -141,7 +141,7 @@ impl Injector<'_> {
             corrupt_open_files(pid, |path| path.starts_with(&directory), &mut random)
         })
         .await??;
-        self.record_fault(format!("Corrupt {byte_count} bytes on {}", node.name));
+        self.clients.record_fault(format!("Corrupt {byte_count} bytes on {}", node.name));
         Ok(())
     }
 }

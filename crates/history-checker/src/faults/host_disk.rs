@@ -46,7 +46,7 @@ impl Injector<'_> {
             }
             byte_count
         };
-        self.record_fault(format!("Corrupt {} bytes on {}", spawn_blocking(corrupt_servers).await?, host.name));
+        self.clients.record_fault(format!("Corrupt {} bytes on {}", spawn_blocking(corrupt_servers).await?, host.name));
         Ok(Vec::new())
     }
 
@@ -61,7 +61,7 @@ impl Injector<'_> {
         let start = clients.recorder.get_time();
         let corrupt_files =
             move || corrupt_directory(&data_directory.join(name), "", SAMPLES_PER_WAL_FILE, &mut random);
-        self.record_fault(format!(
+        self.clients.record_fault(format!(
             "Corrupt {} bytes of {name} on {}",
             spawn_blocking(corrupt_files).await?,
             server.node

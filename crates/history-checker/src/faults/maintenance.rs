@@ -16,7 +16,7 @@ impl Injector<'_> {
         let nodes =
             [self.find_node(&server.node)?, self.choose_node(Role::LogServer)?, self.choose_node(Role::PageServer)?];
         let name = nodes.choose(&mut self.random).expect("not empty").name.as_str();
-        self.record_fault(format!("Drain {name}"));
+        self.clients.record_fault(format!("Drain {name}"));
         for command in ["drain", "undrain"] {
             let arguments = ["node", command, name];
             clients.retry_until_success(command, || clients.command_line.run_json(&arguments)).await;
@@ -32,7 +32,7 @@ impl Injector<'_> {
         let Some(database) = database else { return Ok(()) };
         let shard_count = database["shard_count"].as_u64().context("`database show` has no shard_count")?;
         let shards_flag = format!("--shards={}", (shard_count + 1).min(MAX_SHARD_COUNT).max(shard_count));
-        self.record_fault(format!("Split with {shards_flag}"));
+        self.clients.record_fault(format!("Split with {shards_flag}"));
         let arguments = ["database", "update", &clients.database, &shards_flag];
         let split = clients.retry_until_success("split", || clients.command_line.run_json(&arguments));
         let fault = async {

@@ -38,7 +38,7 @@ impl Injector<'_> {
             FaultKind::PauseStandby => self.pause_postmaster(standby.pid),
             FaultKind::PauseStandbyHost => self.apply_action(Action::Pause, &hosts).await?,
             FaultKind::EraseStandbyHost => self.apply_action(Action::Erase, &hosts).await?,
-            FaultKind::PartitionStandbyHost => self.isolate_node(&hosts[0], RuleEditor::spawn_process()?).await?,
+            FaultKind::PartitionStandbyHost => self.isolate_nodes(&hosts, RuleEditor::spawn_process()?).await?,
             FaultKind::RollBackStandbyHost => {
                 self.copy_disk(&hosts[0]).await?;
                 clients.sleep_randomly(&mut self.random, 2000..5000).await;

@@ -174,7 +174,7 @@ impl Injector<'_> {
             }
             let mut repairs = match action {
                 Some(action) => self.apply_action_to_processes(action, &victims, trees).await?,
-                None => self.isolate_node(&victims[0], rule_editor.expect("spawned above")).await?,
+                None => self.isolate_nodes(&victims, rule_editor.expect("spawned above")).await?,
             };
             // The new server may have acknowledged commits while etcd still names the old one.
             if victim == Participant::Etcd && step >= SwapStep::Handover {
