@@ -1,6 +1,8 @@
-//! Fills the page tables, which `fork` does not copy for program text and shared memory.
+//! Fills the page tables, which `fork` does not copy for program text and shared memory, and allocates the private
+//! memory that a first transaction uses.
 
 use std::ffi::{c_int, c_void};
+use std::hint::black_box;
 use std::ops::Range;
 use std::{ptr, slice};
 
@@ -9,6 +11,11 @@ use crate::huge_pages;
 use crate::postgres::borrow_text;
 
 const MEMORY_PAGE_BYTES: usize = 4096;
+/// An executor's state, and the buffers and the decompressor for a first page server's reply.
+const HEAP_BYTES: usize = 768 << 10;
+/// Below the size from which `malloc` gives a block its own mapping.
+const HEAP_BLOCK_BYTES: usize = 32 << 10;
+const STACK_BYTES: usize = 96 << 10;
 /// The libraries that most transactions run. Others, such as LLVM and ICU's data, are large and sparsely used.
 const LIBRARY_NAMES: [&[u8]; 4] = [b"/libbranchline_shim.so", b"/plpgsql.so", b"/libc.so.6", b"/libm.so.6"];
 
@@ -33,7 +40,18 @@ unsafe extern "C" fn populate_object(info: *mut libc::dl_phdr_info, _: usize, _:
     0
 }
 
+/// On a virtual machine, faults on new pages took a third of the first transactions' CPU time (journal/swap-stalls.md).
+#[inline(never)]
+fn populate_private_memory() {
+    black_box(&mut [1u8; STACK_BYTES]);
+    let allocate_block = |_| black_box(vec![1u8; HEAP_BLOCK_BYTES]);
+    let blocks: Vec<_> = (0..HEAP_BYTES / HEAP_BLOCK_BYTES).map(allocate_block).collect();
+    // `free` returns the top of the heap to the kernel, so the highest block stays allocated.
+    std::mem::forget(blocks.into_iter().max_by_key(|block| block.as_ptr()));
+}
+
 pub fn populate_page_tables(runner: &StepRunner) {
+    populate_private_memory();
     // SAFETY: the callback needs no argument.
     unsafe { libc::dl_iterate_phdr(Some(populate_object), ptr::null_mut()) };
     let mut has_huge_pages = false;
