@@ -102,6 +102,10 @@ impl SharedServer {
         self.get_header().release.promotion_waiter_count.fetch_add(1, SeqCst)
     }
 
+    pub fn has_promotion_waiters(&self) -> bool {
+        self.get_header().release.promotion_waiter_count.load(SeqCst) > 0
+    }
+
     /// Returns once a promoted standby accepts writes.
     pub fn wait_for_end_of_recovery(&self, is_cancelled: impl Fn() -> bool) -> Result<()> {
         let header = self.get_header();

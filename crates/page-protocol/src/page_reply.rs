@@ -15,6 +15,8 @@ thread_local! {
     /// With its output buffer.
     static COMPRESSOR: RefCell<(Compressor<'static>, Vec<u8>)> =
         RefCell::new((Compressor::new(COMPRESSION_LEVEL).expect("COMPRESSION_LEVEL is valid"), Vec::new()));
+    /// A context has about 100 kB, and a backend has a connection to each page server.
+    static DECOMPRESSOR: RefCell<Decompressor<'static>> = RefCell::default();
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -62,10 +64,9 @@ pub fn encode_page_reply(frame: &mut Vec<u8>, lsn: Lsn, pages: &[Page<'_>], is_c
     }
 }
 
-/// Reuses the zstd context and the buffer of a connection's compressed replies.
+/// Reuses the buffer of a connection's compressed replies.
 #[derive(Default)]
 pub(crate) struct ReplyDecoder {
-    decompressor: Option<Decompressor<'static>>,
     contents: Vec<u8>,
 }
 
@@ -93,7 +94,8 @@ impl ReplyDecoder {
         if header.is_compressed {
             self.contents.clear();
             self.contents.reserve(expected_length);
-            (self.decompressor.get_or_insert_default().decompress_to_buffer(contents, &mut self.contents))
+            DECOMPRESSOR
+                .with_borrow_mut(|decompressor| decompressor.decompress_to_buffer(contents, &mut self.contents))
                 .map_err(|error| Error::corruption(format!("malformed compressed page reply: {error}")))?;
             contents = &self.contents;
         }

@@ -24,6 +24,9 @@ const PROMOTION_WAIT_TIMEOUT: Duration = Duration::from_secs(1);
 /// It includes a margin for the commit path. journal/epoch-handover.md has the measurements.
 const FIRST_TRANSACTION_CPU_TIME: Duration = Duration::from_micros(1500);
 const MAX_ADMISSION_DELAY: Duration = Duration::from_millis(100);
+/// A promotion starts a checkpoint and three processes, which would take a quarter of the held transactions' CPU time on
+/// eight cores (journal/swap-stalls.md).
+const BACKGROUND_WORK_DELAY: Duration = MAX_ADMISSION_DELAY.saturating_mul(2);
 
 /// When this backend's latest input arrived.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -130,11 +133,21 @@ pub fn wait_for_promotion() {
     wait_for_lease();
 }
 
+/// Delays the calling process once, if requests have waited for this server's promotion. It may hold no lock.
+pub fn yield_to_held_transactions() {
+    static DELAY: Once = Once::new();
+    if !is_in_recovery() && get_server().has_promotion_waiters() {
+        DELAY.call_once(|| std::thread::sleep(BACKGROUND_WORK_DELAY));
+    }
+}
+
 /// Runs at each WAL flush. The startup process flushes only during a promotion, and exits right after it.
 pub fn observe_flush() {
     extern "C" fn announce_promotion(_: c_int, _: sys::Datum) {
         if !is_in_recovery() {
             get_server().announce_end_of_recovery();
+            // The postmaster starts a primary's background processes when this one exits.
+            yield_to_held_transactions();
         }
     }
 

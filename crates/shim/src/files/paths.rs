@@ -55,6 +55,10 @@ pub fn locate_file(path: DataPath<'_>) -> CallResult<Cow<'_, CStr>> {
 
 /// Prepares for a listing of `path`, and returns the directory to list.
 pub fn locate_directory(path: DataPath<'_>) -> CallResult<&CStr> {
+    // A checkpoint lists this directory before it sorts and writes the buffers.
+    if read_global!(MyBackendType) == sys::B_CHECKPOINTER && path.relative == "pg_logical/snapshots" {
+        crate::release::yield_to_held_transactions();
+    }
     materialize_directory(path)?;
     Ok(wal_directory::redirect_listing(path.relative)?.unwrap_or(path.original))
 }
