@@ -47,7 +47,9 @@ pub enum RelayMode<'a> {
     /// A transaction starts only if the hold admits it.
     Hold(&'a Hold),
     /// Forwards only the requests that continue the open transaction, and stops after it.
-    Drain,
+    Drain {
+        is_swap_waiting: bool,
+    },
     /// Forwards no further batch, and stops if a transaction stays open.
     RollBack,
     /// Like `Drain`, but it also stops between the requests of a restartable transaction.
@@ -132,7 +134,7 @@ impl Relay {
             _ if self.routed_position.is_some() && self.tracker.is_idle() => true,
             RelayMode::Open => return false,
             RelayMode::Hold(_) => false,
-            RelayMode::Drain => self.tracker.is_idle(),
+            RelayMode::Drain { .. } => self.tracker.is_idle(),
             RelayMode::Leave if backend.state.has_restartable_transaction() => !self.tracker.has_pending_requests(),
             RelayMode::Leave => self.tracker.is_idle(),
             RelayMode::RemoteCursor => self.routed_position < Some(self.tracker.get_answered_position()),
@@ -209,8 +211,8 @@ impl Relay {
                 }
                 let new_position = backend.peer.get_forwarded_position() + self.client.get_forwarded_position();
                 if !has_received && new_position == forwarded_position {
-                    if matches!(mode, RelayMode::Hold(_)) {
-                        self.publish_continuation(backend, handle);
+                    if matches!(mode, RelayMode::Hold(_) | RelayMode::Drain { is_swap_waiting: true }) {
+                        self.publish_continuation(backend, handle, mode);
                     }
                     return Poll::Pending;
                 }

@@ -46,6 +46,12 @@ async fn assert_table_is_locked(writer: &Client) {
     assert_error(writer, "DO 'BEGIN LOCK items NOWAIT; TRUNCATE items; END'", SqlState::LOCK_NOT_AVAILABLE).await;
 }
 
+async fn stop_sleeping_backend(cluster: &TestCluster, pid: i32) {
+    let is_sleeping = format!("SELECT wait_event = 'PgSleep' IS TRUE FROM pg_stat_activity WHERE pid = {pid}");
+    wait_until("the statement runs", async || cluster.run_sql("shop", &is_sleeping).await == "t").await;
+    signal_process_tree(pid, Signal::STOP);
+}
+
 /// Attempts to truncate the table are among the first requests on the new server.
 async fn swap_while_truncating(cluster: &TestCluster) {
     let is_done = AtomicBool::new(false);
@@ -90,14 +96,12 @@ async fn idle_transaction_moves_with_its_locks_settings_and_savepoints() {
 async fn running_statement_keeps_its_locks_and_the_next_one_sees_new_commits() {
     let cluster = start_cluster().await;
     let report = connect_to_endpoint(&cluster, "reads").await;
-    let pid = query_text(&report, "BEGIN; SELECT pg_backend_pid()").await;
+    let pid = query_text(&report, "BEGIN; SELECT pg_backend_pid()").await.parse().unwrap();
     let swap = async {
-        let is_sleeping = format!("SELECT wait_event = 'PgSleep' IS TRUE FROM pg_stat_activity WHERE pid = {pid}");
-        wait_until("the statement runs", async || cluster.run_sql("shop", &is_sleeping).await == "t").await;
-        signal_process_tree(pid.parse().unwrap(), Signal::STOP);
+        stop_sleeping_backend(&cluster, pid).await;
         swap_while_truncating(&cluster).await;
         cluster.run_sql("shop", "INSERT INTO items VALUES (0)").await;
-        signal_process_tree(pid.parse().unwrap(), Signal::CONT);
+        signal_process_tree(pid, Signal::CONT);
     };
     assert_eq!(tokio::join!(query_text(&report, "SELECT count(*) FROM items, pg_sleep(5)"), swap).0, "10");
     assert_table_is_locked(&connect_to_endpoint(&cluster, "writes").await).await;
@@ -192,6 +196,35 @@ async fn repeatable_read_transactions_on_the_writing_endpoint_outlast_a_swap() {
     assert_error(&dump, "SELECT pg_logical_emit_message(false, 'a', 'b')", SqlState::READ_ONLY_SQL_TRANSACTION).await;
     query_text(&dump, "ROLLBACK").await;
     assert_eq!(query_text(&dump, &format!("INSERT INTO items VALUES (0); {COUNT_QUERY}")).await, "13");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn report_outlasts_a_swap_of_the_branch_that_its_endpoint_has_left() {
+    let cluster = start_cluster().await;
+    let report = connect_to_endpoint(&cluster, "reads").await;
+    query_text(&report, &format!("BEGIN ISOLATION LEVEL REPEATABLE READ; {COUNT_QUERY}")).await;
+    cluster.run_json(&["branch", "create", "shop/copy"]).await;
+    cluster.run_sql("shop/copy", "DELETE FROM items").await;
+    cluster.run_json(&["endpoint", "set", "shop", "reads", "--branch", "copy"]).await;
+    swap_server(&cluster).await;
+    assert_eq!(query_text(&report, "SELECT count(*) FROM items, pg_sleep(5)").await, "10");
+    query_text(&report, "COMMIT").await;
+    assert_eq!(query_text(&report, COUNT_QUERY).await, "0");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn transaction_ends_if_a_table_that_it_first_read_after_the_switch_was_truncated() {
+    let cluster = start_cluster().await;
+    let report = connect_to_endpoint(&cluster, "reads").await;
+    let pid = query_text(&report, "BEGIN; SELECT pg_backend_pid()").await.parse().unwrap();
+    let swap = async {
+        stop_sleeping_backend(&cluster, pid).await;
+        swap_server(&cluster).await;
+        cluster.run_sql("shop", "TRUNCATE items").await;
+        signal_process_tree(pid, Signal::CONT);
+    };
+    tokio::join!(query_text(&report, "DO 'BEGIN PERFORM pg_sleep(5); PERFORM FROM items; END'"), swap);
+    report.batch_execute(COUNT_QUERY).await.unwrap_err();
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -35,7 +35,7 @@ impl Relay {
             RelayMode::Hold(_) if activity.has_transient_state(now) => true,
             RelayMode::Hold(hold) => hold.admit_unit(&mut activity, signature, &mut self.permit, context),
             RelayMode::RemoteCursor => return true,
-            RelayMode::Drain => is_continuation,
+            RelayMode::Drain { .. } => is_continuation,
             RelayMode::RollBack | RelayMode::Leave => false,
         };
         if is_admitted {
@@ -45,8 +45,16 @@ impl Relay {
         is_admitted
     }
 
-    pub(super) fn publish_continuation(&self, backend: &Backend, handle: &SessionHandle) {
-        let continuation = self.find_continuation(backend);
+    pub(super) fn publish_continuation(&self, backend: &Backend, handle: &SessionHandle, mode: RelayMode<'_>) {
+        let mut continuation = self.find_continuation(backend);
+        // The connection is leaving the branch or the gateway, so its transaction cannot restart on the new server.
+        if matches!(mode, RelayMode::Drain { .. }) {
+            let may_need_restart = backend.state.has_restartable_transaction()
+                || (!self.tracker.is_in_transaction() && self.may_have_several_statements());
+            continuation = continuation
+                .filter(|_| !may_need_restart)
+                .map(|found| Continuation { needs_lock_transfer: false, ..found });
+        }
         if std::mem::replace(&mut handle.activity.lock().continuation, continuation) != continuation {
             handle.progress_changed.notify_waiters();
         }

@@ -151,7 +151,7 @@ impl<'a> Session<'a> {
                 _ if is_replaced && is_reader => RelayMode::Leave,
                 // The metadata can name the new compute before it has that server's address.
                 Some(hold) if target.is_none() && is_reader => RelayMode::Hold(hold),
-                _ if must_move || must_end => RelayMode::Drain,
+                _ if must_move || must_end => RelayMode::Drain { is_swap_waiting: hold.is_some() && !is_replaced },
                 Some(hold) if hold.must_roll_back && !can_outlast_swap => RelayMode::RollBack,
                 Some(hold) => RelayMode::Hold(hold),
                 None => RelayMode::Open,
@@ -185,12 +185,13 @@ impl<'a> Session<'a> {
                 return Ok(Some(Departure::from_live_backend(backend)));
             }
             if !must_move {
-                self.follow_swap(&swap, &backend);
+                self.update_spare(&swap, &backend);
             } else if let Some(target) = target.as_ref().filter(|target| target.branch == backend.target.branch)
                 && self.handle.activity.lock().continuation.is_some_and(|reader| reader.needs_lock_transfer)
             {
                 self.transfer_locks(target);
             }
+            self.confirm_generation(&swap);
 
             // An idle connection waits only for its client to read responses that have all arrived.
             let is_waiting_for_server = !self.relay.tracker.is_idle() || self.unconfirmed_departure.is_some();
@@ -247,9 +248,8 @@ impl<'a> Session<'a> {
         }
     }
 
-    /// Updates the spare backend, and confirms that the session acts on `swap`.
-    fn follow_swap(&mut self, swap: &SwapState, backend: &Backend) {
-        self.update_spare(swap, backend);
+    /// Confirms that the session acts on `swap`.
+    fn confirm_generation(&self, swap: &SwapState) {
         if swap.generation != 0 {
             self.gateway.registry.update_progress(self.handle, |state| state.completed_generation = swap.generation);
         }
