@@ -219,22 +219,45 @@ async fn text_in_another_client_encoding_moves_unchanged() {
     assert_eq!(client.exchange_batch(&[(b'Q', check)]).await, "TDCTDCZZ");
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn route_change_uses_the_backend_that_was_prepared_for_it() {
-    let setup = Setup::start().await;
-    let connection = setup.connect().await;
-    connection.run_sql("set work_mem = '5MB'").await;
+async fn prepare_route_to_copy(setup: &Setup, is_urgent: bool) {
     let key = (DATABASE, "writes".to_owned());
     let endpoint = setup.metadata.get_required::<EndpointRecord>(&key).await.unwrap();
     let preparation = PrepareRoute {
-        is_urgent: false,
         endpoint: key.1,
         current_branch: MAIN,
         next_branch: COPY,
         next_version: endpoint.version + 1,
         server: setup.get_address(1),
+        is_urgent,
     };
     setup.send_call(preparation).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn urgent_route_change_moves_connections_whose_backends_are_still_starting() {
+    let setup = Setup::start().await;
+    let mut connections = Vec::new();
+    for megabytes in 5..25 {
+        let connection = setup.connect().await;
+        connection.run_sql(&format!("set work_mem = '{megabytes}MB'")).await;
+        connections.push((connection, megabytes));
+    }
+    prepare_route_to_copy(&setup, true).await;
+    setup.route_writes(COPY).await;
+    for (connection, megabytes) in &connections {
+        assert_eq!(setup.find_server(connection).await, 1);
+        assert_eq!(connection.query_text("show work_mem").await, format!("{megabytes}MB"));
+    }
+    let backend_count = setup.servers[1].run_sql("select count(client_addr) from pg_stat_activity");
+    assert_eq!(backend_count.unwrap(), "20");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn route_change_uses_the_backend_that_was_prepared_for_it() {
+    let setup = Setup::start().await;
+    let connection = setup.connect().await;
+    connection.run_sql("set work_mem = '5MB'").await;
+    prepare_route_to_copy(&setup, false).await;
     let prepared_pid = setup.servers[1].run_sql("select pid from pg_stat_activity where client_addr is not null");
     assert_eq!(setup.find_server(&connection).await, 0);
     connection.run_sql("set work_mem = '7MB'").await;

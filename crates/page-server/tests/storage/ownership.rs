@@ -1,8 +1,10 @@
 //! Restarts, moves, splits and cleanup keep every retained version.
 
 use branchline_metadata::Transaction;
-use branchline_metadata::records::{BranchRecord, HorizonRecord, LogRecord, NodeRole};
-use branchline_rpc::calls::page_server::{CleanUpDatabase, FlushDatabase, GetIngestStatus, PreloadShard};
+use branchline_metadata::records::{BranchRecord, EndpointRecord, HorizonRecord, LogRecord, NodeRole};
+use branchline_rpc::calls::page_server::{
+    CleanUpDatabase, FlushDatabase, GetIngestStatus, GetReplicaLsn, PreloadShard,
+};
 use branchline_types::*;
 use futures::TryStreamExt;
 use object_store::{ObjectMeta, ObjectStoreExt};
@@ -116,6 +118,31 @@ fn preloaded_server_reads_no_layer_from_the_object_store_after_a_move() {
     }
     storage.update_shard_map(|map| map.shards[0].assign_to("pages-1".into()));
     history.check_versions(&storage);
+}
+
+/// A forced recovery of the log relies on this to discard lost WAL.
+#[test]
+fn replica_forgets_its_wal_when_the_owner_takes_a_new_generation() {
+    let storage = Storage::start(1);
+    storage.start_page_server("pages-1");
+    storage.put_record(&EndpointRecord {
+        name: "writes".into(),
+        branch: ROOT,
+        is_read_only: false,
+        version: 1,
+        unfenced_branches: Vec::new(),
+        read_only_branches: Vec::new(),
+        commit_deadline: None,
+        transfer: None,
+    });
+    let mut writer = ImageWriter::start_root(&storage);
+    let lsn = writer.commit_images(0..BLOCK_COUNT, 1).lsn;
+    let get_replica_lsn = || storage.send_call("pages-1", &GetReplicaLsn { branch: ROOT }).unwrap();
+    wait_until("the replica has the commit", || (get_replica_lsn() == lsn).then_some(()));
+    // A branch without a writer gets no new replica.
+    writer.writer.close_log();
+    storage.update_shard_map(|map| map.shards[0].assign_to("pages-0".into()));
+    wait_until("the replica is gone", || (get_replica_lsn() == Lsn::ZERO).then_some(()));
 }
 
 #[test]
