@@ -137,7 +137,7 @@ impl ServerFactory {
         }
         let limits = match local_service.is_some() && !is_standby {
             true => WarmingLimits::for_local_copy(shared.get_statistics().capacity_pages),
-            false => WarmingLimits::choose(&spec.compute, is_standby, self.start_queue.is_burst()),
+            false => WarmingLimits::choose(&spec.compute, is_standby, self.start_queue.get_burst_detector()),
         };
         let warmer = Warmer::start(&self.warming, branch, read_lsn, &state, shared.clone(), limits);
         let local_service = local_service.map(|service| service.serve_until(warmer.wait_until_complete()));

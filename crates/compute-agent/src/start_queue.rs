@@ -21,6 +21,19 @@ const BURST_START_INTERVAL: Duration = Duration::from_millis(500);
 struct QueueState {
     queued_count: usize,
     is_burst: bool,
+    /// When the last start of a burst left the queue.
+    last_burst_time: Option<Instant>,
+}
+
+#[derive(Clone)]
+pub struct BurstDetector(Arc<Mutex<QueueState>>);
+
+impl BurstDetector {
+    /// It is also true while the last starts of a burst run.
+    pub fn is_burst(&self) -> bool {
+        let state = self.0.lock();
+        state.is_burst || state.last_burst_time.is_some_and(|time| time.elapsed() < MAX_PERMIT_DURATION)
+    }
 }
 
 /// Counts in `queued_count` until it is dropped.
@@ -39,6 +52,9 @@ impl Drop for QueueEntry<'_> {
     fn drop(&mut self) {
         let mut state = self.0.lock();
         state.queued_count -= 1;
+        if state.is_burst {
+            state.last_burst_time = Some(Instant::now());
+        }
         state.is_burst &= state.queued_count > 0;
     }
 }
@@ -63,8 +79,8 @@ impl StartQueue {
         Self { test_permits, production_starts, state: Arc::default() }
     }
 
-    pub fn is_burst(&self) -> bool {
-        self.state.lock().is_burst
+    pub fn get_burst_detector(&self) -> BurstDetector {
+        BurstDetector(self.state.clone())
     }
 
     pub async fn acquire_permit(&self, is_test_branch: bool) -> StartPermit {
@@ -107,6 +123,19 @@ mod tests {
             start_millis
         };
         join_all(starts.iter().map(&run_start)).await
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn burst_includes_its_first_and_last_starts() {
+        let queue = StartQueue::new(CORES_PER_TEST_START);
+        let run_start = async || {
+            let _permit = queue.acquire_permit(true).await;
+            sleep(Duration::from_millis(100)).await;
+            queue.get_burst_detector().is_burst()
+        };
+        assert_eq!(join_all((0..5).map(|_| run_start())).await, [true; 5]);
+        sleep(MAX_PERMIT_DURATION).await;
+        assert!(!run_start().await);
     }
 
     #[tokio::test(start_paused = true)]

@@ -24,6 +24,7 @@ use super::streams::{StreamOptions, load_pages};
 use super::window::WarmingWindows;
 use crate::blocking::run_blocking;
 use crate::metrics::Metrics;
+use crate::start_queue::BurstDetector;
 use crate::stopwatch::Stopwatch;
 
 /// 256 MB. A test branch rarely needs its parent's working set, and hundreds of them share a host and the page servers.
@@ -48,19 +49,18 @@ const FIRST_USER_OID: u32 = 16384;
 const MAX_PAGES_PER_CATALOG: u32 = 128;
 
 /// How much of the host and the page servers a warming may use.
-#[derive(Clone, Copy)]
 pub struct WarmingLimits {
     streams: StreamOptions,
     max_page_count: usize,
     start_delay: Duration,
+    /// A test branch has it. In a burst it reads its pages on demand, because warming would cost more than its start.
+    burst_detector: Option<BurstDetector>,
 }
 
 impl WarmingLimits {
-    /// If `is_start_burst`, a test branch reads all pages on demand, because warming would cost more than its start.
-    pub fn choose(spec: &ComputeSpec, is_standby: bool, is_start_burst: bool) -> Self {
+    pub fn choose(spec: &ComputeSpec, is_standby: bool, burst_detector: BurstDetector) -> Self {
         let core_count = std::thread::available_parallelism().map_or(1, usize::from);
         let (min_stream_count, max_pages_per_second, max_page_count) = match (spec.is_test_branch, is_standby) {
-            (true, false) if is_start_burst => (1, None, 0),
             (true, _) => (1, Some(TEST_BRANCH_PAGES_PER_SECOND), MAX_TEST_BRANCH_PAGE_COUNT),
             (false, true) => (MIN_STREAM_COUNT, Some(STANDBY_PAGES_PER_SECOND), usize::MAX),
             (false, false) => {
@@ -71,7 +71,12 @@ impl WarmingLimits {
             streams: StreamOptions { class: ReadClass::Bulk, min_stream_count, max_pages_per_second },
             max_page_count,
             start_delay: Duration::ZERO,
+            burst_detector: (spec.is_test_branch && !is_standby).then_some(burst_detector),
         }
+    }
+
+    fn get_max_page_count(&self) -> usize {
+        if self.burst_detector.as_ref().is_some_and(BurstDetector::is_burst) { 0 } else { self.max_page_count }
     }
 
     /// For a server that takes clients at once, and whose misses read local versions.
@@ -82,7 +87,12 @@ impl WarmingLimits {
             max_pages_per_second: Some(LOCAL_COPY_PAGES_PER_SECOND),
         };
         let max_copy_time = Duration::from_secs(cache_page_count) / LOCAL_COPY_PAGES_PER_SECOND;
-        Self { streams, max_page_count: usize::MAX, start_delay: max_copy_time.min(MAX_LOCAL_COPY_DELAY) }
+        Self {
+            streams,
+            max_page_count: usize::MAX,
+            start_delay: max_copy_time.min(MAX_LOCAL_COPY_DELAY),
+            burst_detector: None,
+        }
     }
 }
 
@@ -126,7 +136,7 @@ impl Warmer {
     ) -> Self {
         let capacity_pages = server.get_statistics().capacity_pages as usize;
         let (catalog_server, catalog_keys) =
-            (server.clone(), list_catalog_pages(state, limits.max_page_count.min(capacity_pages / 4)));
+            (server.clone(), list_catalog_pages(state, limits.get_max_page_count().min(capacity_pages / 4)));
         let options = StreamOptions { class: ReadClass::Demand, min_stream_count: 1, max_pages_per_second: None };
         tokio::task::spawn_blocking(move || load_pages(&catalog_server, &catalog_keys, options, None, drop));
 
@@ -147,13 +157,14 @@ impl Warmer {
             sleep_until(start_time).await;
             let mut stopwatch = Stopwatch::start();
             let warm_cache = async {
-                if limits.max_page_count == 0 {
+                if limits.get_max_page_count() == 0 {
                     return Ok(0);
                 }
                 let mut keys: Vec<_> =
                     load_hot_set(&context, branch, lsn, order).await?.into_iter().map(|page| page.key).collect();
-                let is_within_limit = keys.len() <= limits.max_page_count;
-                keys.truncate(limits.max_page_count.min(capacity_pages));
+                let max_page_count = limits.get_max_page_count();
+                let is_within_limit = keys.len() <= max_page_count;
+                keys.truncate(max_page_count.min(capacity_pages));
                 stopwatch.finish_phase("list");
                 let page_count = keys.len();
                 let progress = task_progress.clone();
