@@ -28,7 +28,10 @@ if (($# == 0)); then
   echo "|Measure$(printf '|%s' "${paths[@]}")|"
   echo "|---$(printf '|---%.0s' "${paths[@]}")|"
   for measure in ${MEASURES:-orders hot_row sysbench index_scans}; do
-    [[ -z ${URIS:-} ]] || { bash "$0" "$measure" && continue; } || exit
+    if [[ ${URIS:-} ]]; then
+      bash "$0" "$measure"
+      continue
+    fi
     launcher=()
     [[ $measure == sysbench ]] && launcher=(taskset --cpu-list "${SYSBENCH_CPUS:-0-4}")
     cache_mb=${CACHE_MB:-8000}
@@ -163,5 +166,9 @@ start_local_paths() {
   uris[gateway]+=${TLS:+&sslmode=verify-full&sslrootcert=$ca_file}
 }
 
-[[ ${URIS:-} ]] || start_local_paths "$2"
+if [[ ${URIS:-} ]]; then
+  trap 'rmdir "$BRANCHLINE_CLUSTER_DIR"' EXIT
+else
+  start_local_paths "$2"
+fi
 "measure_$1"
