@@ -6,7 +6,7 @@ use std::os::fd::{AsFd, OwnedFd};
 use branchline_session_protocol::{REPORT_TAG, parse_message_header};
 use zerocopy::IntoBytes;
 
-use crate::memory::{LoanMemory, LoanState, MAX_TRANSCRIPT_BYTES};
+use crate::memory::{LoanMemory, LoanState, MAX_SEND_ENTRY_BYTES, MAX_TRANSCRIPT_BYTES};
 use crate::transcript::{Direction, ENTRY_HEADER_BYTES, EntryHeader};
 
 /// Bounds the time of a replay, which a swap starts for all connections at once.
@@ -17,6 +17,7 @@ const MAX_MESSAGE_BYTES: usize = 48 << 10;
 const DIRECT_REQUEST_TAGS: &[u8] = b"BCDEHPQS";
 /// The responses to those requests that report no error, copy or asynchronous event.
 const DIRECT_RESPONSE_TAGS: &[u8] = b"DCZ123ISTnst";
+const DATA_ROW_TAG: u8 = b'D';
 
 /// The caller must use its socket to the gateway from now on.
 pub struct LoanEnded;
@@ -32,6 +33,8 @@ pub struct BorrowedSocket {
     partial_response: Vec<u8>,
     /// Reused for the responses without the session reports.
     client_output: Vec<u8>,
+    /// Reused for the responses without the rows that follow a row, which tell the gateway nothing.
+    recorded_output: Vec<u8>,
 }
 
 /// Passes each whole message at the start of `bytes` to `visit`, and returns their total size.
@@ -63,6 +66,7 @@ impl BorrowedSocket {
             entry_count: 0,
             partial_response: Vec::new(),
             client_output: Vec::new(),
+            recorded_output: Vec::new(),
         })
     }
 
@@ -109,24 +113,46 @@ impl BorrowedSocket {
     /// through the gateway, and the inner result tells whether the loan continues.
     pub fn send_responses(&mut self, bytes: &[u8]) -> Result<Result<(), LoanEnded>, LoanEnded> {
         let offset = self.reserve_entry(bytes.len())?;
+        if ENTRY_HEADER_BYTES + bytes.len() > MAX_SEND_ENTRY_BYTES {
+            return Err(LoanEnded);
+        }
+        self.split_responses(bytes)?;
+        // If the send is partial, the gateway forwards the rest from this entry, so it has every row.
+        self.memory.write_bytes(MAX_TRANSCRIPT_BYTES, EntryHeader::new(Direction::Response, bytes.len(), 0).as_bytes());
+        self.memory.write_bytes(MAX_TRANSCRIPT_BYTES + ENTRY_HEADER_BYTES, bytes);
+        self.publish_state(self.state.entry_bytes, Some(Direction::Response))?;
+        if self.memory.send_to(self.socket.as_fd(), &self.client_output).ok() != Some(self.client_output.len()) {
+            return Ok(Err(LoanEnded));
+        }
+        let recorded_bytes = self.recorded_output.len();
+        let delivered_bytes = self.client_output.len() - (bytes.len() - recorded_bytes);
+        self.memory.write_bytes(offset, &self.recorded_output);
+        self.write_header(EntryHeader::new(Direction::Response, recorded_bytes, delivered_bytes));
+        Ok(self.publish_state(offset + recorded_bytes, None))
+    }
+
+    /// Fills `client_output` and `recorded_output` from `bytes`, which continue `partial_response`.
+    fn split_responses(&mut self, bytes: &[u8]) -> Result<(), LoanEnded> {
+        let earlier_bytes = self.partial_response.len();
         self.partial_response.extend(bytes);
         self.client_output.clear();
+        self.recorded_output.clear();
+        let mut previous_tag = 0;
         let is_allowed = |tag| DIRECT_RESPONSE_TAGS.contains(&tag) || tag == REPORT_TAG;
         let whole_bytes = visit_messages(&self.partial_response, is_allowed, |message| {
-            if message[0] != REPORT_TAG {
+            let tag = message[0];
+            if tag != REPORT_TAG {
                 self.client_output.extend(message);
             }
+            if (previous_tag, tag) != (DATA_ROW_TAG, DATA_ROW_TAG) {
+                self.recorded_output.extend(message);
+            }
+            previous_tag = tag;
         })?;
         self.partial_response.drain(..whole_bytes);
-        self.memory.write_bytes(offset, bytes);
-        self.write_header(EntryHeader::new(Direction::Response, bytes.len(), self.client_output.len()));
-        self.publish_state(offset + bytes.len(), Some(Direction::Response))?;
-        Ok(match self.memory.send_to(self.socket.as_fd(), &self.client_output) {
-            Ok(byte_count) if byte_count == self.client_output.len() => {
-                self.publish_state(self.state.entry_bytes, None)
-            }
-            _ => Err(LoanEnded),
-        })
+        self.recorded_output.extend(&self.partial_response);
+        self.recorded_output.drain(..earlier_bytes);
+        Ok(())
     }
 }
 

@@ -1,7 +1,7 @@
 //! Lets a backend on the gateway's host read and write its client's socket, so that no message passes the gateway.
 //!
 //! The gateway sends the socket and an empty *transcript* in shared memory to the backend's [`Borrower`]. The backend
-//! records every request and response there. When the loan ends, the gateway replays the transcript through its relay,
+//! records the requests and responses there. When the loan ends, the gateway replays the transcript through its relay,
 //! which is then in the state that forwarding those messages would have left. It guarantees that:
 //!
 //! - the gateway can end a [`Loan`] at any time, also in a request, and also if the backend is dead or stopped;

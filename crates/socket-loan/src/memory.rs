@@ -14,7 +14,10 @@ use rustix::mm::{MapFlags, ProtFlags, mmap, munmap};
 
 use crate::transcript::Direction;
 
-pub const MAX_TRANSCRIPT_BYTES: usize = 256 << 10;
+pub const MAX_TRANSCRIPT_BYTES: usize = 192 << 10;
+/// The entry of the running send follows the transcript, and has at most this size.
+pub const MAX_SEND_ENTRY_BYTES: usize = 64 << 10;
+pub const CAPACITY_BYTES: usize = MAX_TRANSCRIPT_BYTES + MAX_SEND_ENTRY_BYTES;
 
 /// The state word has these flags above the byte count of the published entries.
 const IS_RECEIVING: u64 = 1 << 32;
@@ -28,7 +31,7 @@ pub struct LoanState {
     /// The size of the published entries, which never change.
     pub entry_bytes: usize,
     /// The system call that the backend has begun on the client's socket. A receive fills the entry after the published
-    /// ones, and a send is for the last published one.
+    /// ones, and a send has its entry at `MAX_TRANSCRIPT_BYTES`.
     pub transfer: Option<Direction>,
 }
 
@@ -55,7 +58,7 @@ struct Layout {
     /// The kernel stores `msg_len` before a signal can stop or kill the backend, so the gateway always learns the result
     /// of a transfer. A return value would be lost with the process.
     call: UnsafeCell<libc::mmsghdr>,
-    entries: UnsafeCell<[u8; MAX_TRANSCRIPT_BYTES]>,
+    entries: UnsafeCell<[u8; CAPACITY_BYTES]>,
 }
 
 pub struct LoanMemory(NonNull<Layout>);
@@ -92,10 +95,10 @@ impl LoanMemory {
         unsafe { AtomicU32::from_ptr(&raw mut (*self.get_layout().call.get()).msg_len) }
     }
 
-    /// Returns `None` if the range exceeds the transcript.
+    /// Returns `None` if the range exceeds the mapping.
     fn locate_bytes(&self, offset: usize, byte_count: usize) -> Option<*mut u8> {
         let start = self.get_layout().entries.get().cast::<u8>();
-        (offset + byte_count <= MAX_TRANSCRIPT_BYTES).then(|| start.wrapping_add(offset))
+        (offset + byte_count <= CAPACITY_BYTES).then(|| start.wrapping_add(offset))
     }
 
     /// Returns false if the loan has ended.

@@ -6,7 +6,7 @@ use std::time::Duration;
 use rustix::time::{ClockId, clock_gettime};
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
-use crate::memory::{LoanMemory, LoanState, MAX_TRANSCRIPT_BYTES};
+use crate::memory::{CAPACITY_BYTES, LoanMemory, LoanState, MAX_TRANSCRIPT_BYTES};
 
 pub const ENTRY_HEADER_BYTES: usize = size_of::<EntryHeader>();
 
@@ -41,7 +41,7 @@ fn read_monotonic_nanoseconds() -> u64 {
     time.tv_sec as u64 * 1_000_000_000 + time.tv_nsec as u64
 }
 
-/// The next bytes of the client's or the backend's stream.
+/// The next bytes of the client's or the backend's stream, without delivered rows that follow another row.
 pub struct Entry<'a> {
     pub direction: Direction,
     pub bytes: &'a [u8],
@@ -66,30 +66,39 @@ fn build_malformed_error() -> io::Error {
 
 impl Transcript {
     pub(crate) fn copy_from(memory: &LoanMemory, state: LoanState, transferred_bytes: usize) -> io::Result<Self> {
-        let has_received = state.transfer == Some(Direction::Request);
-        let byte_count = state.entry_bytes + if has_received { ENTRY_HEADER_BYTES + transferred_bytes } else { 0 };
-        if byte_count > MAX_TRANSCRIPT_BYTES {
+        let unpublished_range = match state.transfer {
+            None => 0..0,
+            Some(Direction::Request) => state.entry_bytes..state.entry_bytes + ENTRY_HEADER_BYTES + transferred_bytes,
+            Some(Direction::Response) => MAX_TRANSCRIPT_BYTES..CAPACITY_BYTES,
+        };
+        if state.entry_bytes > MAX_TRANSCRIPT_BYTES || unpublished_range.end > CAPACITY_BYTES {
             return Err(build_malformed_error());
         }
-        let mut bytes = vec![0; byte_count];
-        memory.read_bytes(0, &mut bytes);
+        let mut bytes = vec![0; state.entry_bytes + unpublished_range.len()];
+        let (published, unpublished) = bytes.split_at_mut(state.entry_bytes);
+        memory.read_bytes(0, published);
+        memory.read_bytes(unpublished_range.start, unpublished);
         Ok(Self { bytes, state, transferred_bytes, read_nanoseconds: read_monotonic_nanoseconds() })
     }
 
+    fn take_entry<'a>(&self, input: &mut &'a [u8]) -> io::Result<Entry<'a>> {
+        let (header, rest) = EntryHeader::read_from_prefix(input).map_err(|_| build_malformed_error())?;
+        let (bytes, rest) = rest.split_at_checked(header.byte_count as usize).ok_or_else(build_malformed_error)?;
+        *input = rest;
+        let is_request = header.direction == Direction::Request as u8;
+        Ok(Entry {
+            direction: if is_request { Direction::Request } else { Direction::Response },
+            bytes,
+            delivered_bytes: header.delivered_bytes as usize,
+            age: Duration::from_nanos(self.read_nanoseconds.saturating_sub(header.monotonic_nanoseconds)),
+        })
+    }
+
     pub fn list_entries(&self) -> io::Result<Vec<Entry<'_>>> {
-        let (mut published, unpublished) = self.bytes.split_at(self.state.entry_bytes);
+        let (mut published, mut unpublished) = self.bytes.split_at(self.state.entry_bytes);
         let mut entries = Vec::new();
         while !published.is_empty() {
-            let (header, rest) = EntryHeader::read_from_prefix(published).map_err(|_| build_malformed_error())?;
-            let (bytes, rest) = rest.split_at_checked(header.byte_count as usize).ok_or_else(build_malformed_error)?;
-            published = rest;
-            let is_request = header.direction == Direction::Request as u8;
-            entries.push(Entry {
-                direction: if is_request { Direction::Request } else { Direction::Response },
-                bytes,
-                delivered_bytes: header.delivered_bytes as usize,
-                age: Duration::from_nanos(self.read_nanoseconds.saturating_sub(header.monotonic_nanoseconds)),
-            });
+            entries.push(self.take_entry(&mut published)?);
         }
         match self.state.transfer {
             None => {}
@@ -99,7 +108,7 @@ impl Transcript {
                 entries.push(Entry { direction, bytes, delivered_bytes: 0, age: Duration::ZERO });
             }
             Some(Direction::Response) => {
-                entries.last_mut().ok_or_else(build_malformed_error)?.delivered_bytes = self.transferred_bytes
+                entries.push(Entry { delivered_bytes: self.transferred_bytes, ..self.take_entry(&mut unpublished)? })
             }
         }
         Ok(entries)
