@@ -328,3 +328,42 @@ The count of long reads across a swap is an upper bound, because the first read 
 exception for consumers on a corrupted host matches a time interval and any error code, which is broader than necessary.
 A fenced server answered 58030, "Input/output error", which wrongly suggested a failed disk. It now names the cause, with
 57P01 for a read and 08007 for a commit.
+
+## Hot rows, and a commit path that was not checked
+
+**Problem.** Early lock release lets backends see a commit that can still be lost, and only withholds their output. The
+checker recorded reads and acknowledgements, but no other output. Worse, logical decoding suspends pipelined commits. Since
+the consumers were added, every run had therefore checked mostly the other commit path. `--no-slots` leaves them out.
+
+Each update of a hot row has an ID, so every output reduces to one claim: at least N of these IDs have committed. The final
+state must bear it out. Three details decide whether a leak shows:
+
+- A correctly withheld reply blocks its connection. One client that tried the outputs in turn would stop at the first, so
+  each kind has its own connection.
+- A row count or a unique violation reveals only what the statement names. Those statements name the updates that have no
+  reply yet, which the clients share in memory.
+- A reply to a backend's own COMMIT need only wait for that commit. One query therefore commits, sleeps and reads.
+
+The fault pauses all log servers and then kills them, which discards the appends in their sockets. In between, the waiting
+backends are cancelled, terminated or left until the lease expires.
+
+|Product, seed 302, 12 hot writers, 4 ms, one run each|Outputs that revealed a lost commit|
+|---|---|
+|Early release without the wait for output (seeded)|358, of all ten kinds: from 4 reads after a COMMIT to 120 plain reads. 819 violations in all|
+|Early release whose output waited only for the tables that it had read|**107**, all of one kind|
+
+**The second row is a real defect,** found before that design was merged. Its first eight kinds of output were clean. Reading
+it suggested a relay: one session takes an advisory lock on the value that it has read, and another, which reads no table,
+fails to get that lock. Row locks in other tables and sequences could relay a value likewise, but were not tried.
+
+### The exception for corrupted hosts
+
+It had accepted any error of a consumer within a time interval. Now the error must have the code and text for a file in the
+directory that was corrupted, and come from that very postmaster. The SQL consumer reads the postmaster's PID in the same
+query, because a connection can move between two queries. `pg_recvlogical` shows no PID, so its connection must overlap
+the interval. Its errors, and those of a corrupt WAL record, which have the code `XX000`, had not counted anywhere. Now they do.
+
+### Faults at the planned step
+
+A swap fault that arrives a step late is now repeated with an eighth of its delay. With the steps divided among six machines,
+all 152 combinations were hit within ten minutes.
