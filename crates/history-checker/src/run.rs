@@ -117,8 +117,7 @@ pub async fn record_history(options: RunOptions, faults: Faults) -> Result<()> {
         clients.wait_for_new_commit("before the first fault").await;
         match faults {
             Faults::External { max_swap_interval } => {
-                _ = tokio::time::timeout(options.duration, clients.run_swap_client(max_swap_interval, fault_random))
-                    .await
+                clients.run_swap_client(options.duration, max_swap_interval, fault_random).await
             }
             Faults::Injected { ref nodes, ref kinds, ref swap_steps } => {
                 Injector {

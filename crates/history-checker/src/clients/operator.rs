@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use rand::RngExt;
 use rand::rngs::StdRng;
+use tokio::time::{Instant, timeout_at};
 
 use super::Clients;
 use super::branches::BranchCommand;
@@ -70,8 +71,13 @@ impl Clients {
         result.map(drop)
     }
 
-    pub async fn run_swap_client(&self, max_interval: Duration, mut random: StdRng) {
-        while self.sleep_randomly(&mut random, 0..max_interval.as_millis().max(1) as u64).await {
+    /// Must not be cancelled: an abandoned route change would take effect without a record in the history.
+    pub async fn run_swap_client(&self, duration: Duration, max_interval: Duration, mut random: StdRng) {
+        let deadline = Instant::now() + duration;
+        let max_millis = max_interval.as_millis().max(1) as u64;
+        while timeout_at(deadline, self.sleep_randomly(&mut random, 0..max_millis)).await == Ok(true)
+            && Instant::now() < deadline
+        {
             let _route_guard = if random.random_bool(0.5) { Some(self.move_readers_to_main().await) } else { None };
             self.attempt_swap(&[]).await;
         }
