@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Reports the mean latency of index scans at random keys, with a cache of CACHE_MB for 400 MB of data. Each query runs in
+# Reports the median latency of index scans at random keys, with a cache of CACHE_MB for 400 MB of data. Each query runs in
 # turns on a direct connection, on one without index prefetch, and on stock PostgreSQL, whose misses the operating
 # system's cache serves. Arguments are those of `cluster up`, such as `--link-delay 4ms`. QUERIES is a pattern of labels.
 set -euo pipefail
@@ -34,6 +34,15 @@ VACUUM (FREEZE, ANALYZE) events;
 SQL
 }
 
+# Arguments are a URI and a query. A mean would include the catalog reads of the connection's first query.
+time_query() {
+  local log_prefix=$BRANCHLINE_CLUSTER_DIR/latencies-$BASHPID
+  printf '\\set key random(0, 799999)\n%s' "$2" |
+    pgbench -n -T "${SECONDS_PER_RUN:-1}" --log --log-prefix "$log_prefix" -f - "$1" >/dev/null
+  sort -n -k 3 "$log_prefix".* |
+    awk '{ ms[NR] = $3 / 1000 } END { median = ms[int((NR + 1) / 2)]; printf(median < 100 ? "%.3g" : "%d", median) }'
+}
+
 # Arguments are a label and a query, in which :key is below 800,000.
 report_query() {
   [[ $1 =~ ${QUERIES:-.} ]] || return 0
@@ -41,9 +50,7 @@ report_query() {
   local -A figures=() options=([no_prefetch]="-c effective_io_concurrency=0")
   for _ in $(seq "${ROUNDS:-3}"); do
     for server in ${SERVERS:-prefetch no_prefetch stock}; do
-      figures[$server]+=${figures[$server]:+, }$(printf '\\set key random(0, 799999)\n%s' "$query" |
-        PGOPTIONS="$PGOPTIONS ${options[$server]:-}" pgbench -n -T "${SECONDS_PER_RUN:-1}" -f - "${uris[$server]}" |
-        awk '/^latency average/ { printf($4 < 100 ? "%.3g" : "%d", $4) }')
+      figures[$server]+=${figures[$server]:+, }$(PGOPTIONS="$PGOPTIONS ${options[$server]:-}" time_query "${uris[$server]}" "$query")
     done
   done
   cmp <(psql -XAt "${uris[prefetch]}" -c "${query//:key/400000}") <(psql -XAt "${uris[stock]}" -c "${query//:key/400000}")
@@ -72,6 +79,6 @@ report_scan "Ascending, 20,000 rows" "WHERE id BETWEEN :key AND :key + 19999 ORD
 report_scan "Descending, 20,000 rows" "WHERE id BETWEEN :key AND :key + 19999 ORDER BY id DESC"
 report_scan "Nearly ascending, 20,000 rows" "WHERE time BETWEEN :key AND :key + 19999 ORDER BY time"
 report_scan "Range of a numeric column, 1,000 rows" "WHERE amount BETWEEN :key AND :key + 999"
-report_scan "List of 100 keys" "WHERE token = ANY (ARRAY(SELECT md5(id::text)::uuid FROM generate_series(:key + 1, :key + 100) id))"
+report_scan "List of 100 keys" "WHERE token = ANY (ARRAY(SELECT md5(id::text)::uuid FROM generate_series(:key + 1, :key + 100000, 1000) id))"
 report_scan "Nested loop over 50 customers" "JOIN generate_series(0, 49) number ON customer = (:key + number * 1999) % 100000"
 report_query "Index-only, 100,000 rows" "SELECT count(*) FROM (SELECT FROM events WHERE token > :token ORDER BY token LIMIT 100000)"
