@@ -209,7 +209,8 @@ fn append_path(base: &Url, segments: &[&str]) -> Url {
 
 async fn receive_response<R: DeserializeOwned>(request: RequestBuilder) -> Result<R> {
     let response = request.send().await.map_err(convert_http_error)?;
-    let (status, url) = (response.status(), response.url().clone());
+    let status = response.status();
+    let url = response.url().clone();
     let body = response.bytes().await.map_err(convert_http_error)?;
     if status.is_success() {
         return serde_json::from_slice(&body)

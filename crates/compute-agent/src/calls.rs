@@ -24,7 +24,6 @@ use crate::supervisor::STOP_POLL_INTERVAL;
 use crate::switchover::attempt_switch;
 use crate::{initialize, trial_server};
 
-const PROBE_TIMEOUT: Duration = Duration::from_secs(4);
 const PENDING_COMMIT_TIMEOUT: Duration = Duration::from_secs(2);
 
 async fn fence_writes(server: &Server, route_version: u64, open_transaction_timeout: Duration) -> Result<()> {
@@ -107,7 +106,7 @@ pub fn build_routes(agent: &Arc<Agent>) -> Router {
             let Ok(primary) = agent.find_compute(compute).and_then(|compute| compute.get_primary()) else {
                 return Ok(false);
             };
-            Ok(timeout(PROBE_TIMEOUT, primary.server.admin.probe_postmaster()).await == Ok(Ok(())))
+            Ok(timeout(ProbePrimary::POSTMASTER_TIMEOUT, primary.server.admin.probe_postmaster()).await == Ok(Ok(())))
         })
         .add_handler(|agent, call| async move { agent.servers.unlogged_stagings.stage_pages(call).await })
         .add_handler(|agent, PublishServerState { compute }| async move {

@@ -147,7 +147,8 @@ impl ServerDirectory {
     /// Follows no symbolic link: the agent may be root, and the PostgreSQL user can replace any file here.
     fn open_path(&self, relative_path: &str, flags: OFlags) -> Result<File> {
         let mode = if flags.contains(OFlags::CREATE) { Mode::RUSR | Mode::WUSR } else { Mode::empty() };
-        let (flags, resolution) = (flags | OFlags::CLOEXEC, ResolveFlags::BENEATH | ResolveFlags::NO_SYMLINKS);
+        let flags = flags | OFlags::CLOEXEC;
+        let resolution = ResolveFlags::BENEATH | ResolveFlags::NO_SYMLINKS;
         // With `BENEATH`, a `..` component fails with EAGAIN whenever any process renames a file during the call.
         let path = relative_path.strip_prefix("../").map_or_else(|| format!("data/{relative_path}"), str::to_owned);
         let file = openat2(&self.handle, path, flags, mode, resolution);
@@ -242,7 +243,8 @@ impl ServerDirectory {
 
     /// Omits temporary relations, virtual files, and files that a running server deletes during the listing.
     pub fn list_relation_files(&self) -> Result<Vec<RelationPath>> {
-        let (data_path, mut paths) = (self.get_data_path(), Vec::new());
+        let data_path = self.get_data_path();
+        let mut paths = Vec::new();
         for entry in WalkDir::new(&data_path) {
             match entry.map_err(std::io::Error::from) {
                 Ok(entry) => {

@@ -52,7 +52,8 @@ impl Child<'_> {
         }
         self.setup.inherited_descriptors.iter().try_for_each(|descriptor| fcntl_setfd(descriptor, FdFlags::empty()))?;
         if let Some((user_id, group_id)) = self.setup.owner {
-            let (user, group) = (Uid::from_raw(user_id), Gid::from_raw(group_id));
+            let user = Uid::from_raw(user_id);
+            let group = Gid::from_raw(group_id);
             // The kernel marks the shared memory as not dumpable, which keeps that user from reading it.
             set_thread_groups(&[])?;
             set_thread_res_gid(group, group, group)?;

@@ -12,7 +12,8 @@ use crate::drain_progress::describe_remaining_work;
 use crate::placement::{self, Candidates};
 use crate::request::RequestId;
 
-const DRAIN_TIMEOUT: Duration = Duration::from_secs(60);
+/// The second half is for the transactions of a gateway's last connections.
+const DRAIN_TIMEOUT: Duration = branchline_gateway::MAX_EVICTION_DURATION.saturating_mul(2);
 pub const GATEWAY_CALL_TIMEOUT: Duration = Duration::from_secs(5);
 const LOG_REPLICA_COUNT: usize = 3;
 

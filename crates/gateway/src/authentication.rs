@@ -42,7 +42,8 @@ impl SaslClient<'_> {
         let mechanisms: String = mechanisms.flat_map(|name| [name, "\0"]).collect();
         let response = self.exchange_message(authentication::SASL, &mechanisms).await?;
         let mut fields = Fields(&response);
-        let (mechanism, length) = (fields.take_string()?, fields.take_u32()?);
+        let mechanism = fields.take_string()?;
+        let length = fields.take_u32()?;
         Ok((mechanism.to_vec(), fields.take_bytes(length as usize)?.to_vec()))
     }
 }

@@ -130,7 +130,8 @@ impl Gateway {
 
     /// Returns the time after `duration`, at which a task removes whatever has expired in the branch's swap state.
     pub(crate) fn schedule_expiry(self: &Arc<Self>, branch: BranchId, duration: Duration) -> Instant {
-        let (gateway, expiry) = (self.clone(), Instant::now() + duration);
+        let gateway = self.clone();
+        let expiry = Instant::now() + duration;
         tokio::spawn(async move {
             sleep_until(expiry).await;
             gateway.update_swap(branch, |state| {

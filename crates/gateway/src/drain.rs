@@ -17,9 +17,8 @@ use crate::registry::SessionHandle;
 
 /// Longer than a login, so that a pool lacks one connection at a time, and the server starts one backend at a time.
 const MAX_EVICTION_INTERVAL: Duration = Duration::from_millis(50);
-/// The interval shrinks until all connections fit in this time, which leaves their transactions the rest of the
-/// controller's drain timeout.
-const MAX_EVICTION_DURATION: Duration = Duration::from_secs(30);
+/// The interval shrinks until all connections fit in this time.
+pub const MAX_EVICTION_DURATION: Duration = Duration::from_secs(30);
 const SYNC_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Counts the clients that a drain waits for, from their startup packet until they have received their last message.

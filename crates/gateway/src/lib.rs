@@ -59,6 +59,7 @@ pub use access_rules::AccessRules;
 use branchline_node::{Listeners, NodeContext};
 use branchline_types::{DatabaseId, Error, Result};
 pub use config::Config;
+pub use drain::MAX_EVICTION_DURATION;
 use futures::StreamExt;
 pub use local::{LocalConfig, run_local_gateway};
 pub use route::{RouteName, WRITES_ENDPOINT};

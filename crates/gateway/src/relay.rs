@@ -229,7 +229,8 @@ impl Relay {
         context: &mut Context<'_>,
     ) -> SqlResult<()> {
         while let Some(message) = self.client.peek_message()? {
-            let (tag, size) = (message.tag, message.size);
+            let tag = message.tag;
+            let size = message.size;
             if size > self.max_message_bytes {
                 let message = format!("a message of {size} bytes exceeds max_message_bytes={}", self.max_message_bytes);
                 return Err(SqlError::create_fatal(sqlstate::PROGRAM_LIMIT_EXCEEDED, message));
@@ -311,7 +312,8 @@ impl Relay {
             match message.tag {
                 response::PARAMETER_STATUS if message.is_whole() => {
                     let mut fields = Fields(message.body);
-                    let (name, value) = (fields.take_string()?, fields.take_string()?);
+                    let name = fields.take_string()?;
+                    let value = fields.take_string()?;
                     backend.parameters.insert(name.to_vec(), value.to_vec());
                 }
                 response::ERROR | response::NOTICE if message.is_whole() => {

@@ -72,7 +72,8 @@ impl RouteName {
     }
 
     fn parse_setting(name: &[u8], value: &[u8]) -> SqlResult<Self> {
-        let (name, value) = (String::from_utf8_lossy(name).to_lowercase(), String::from_utf8_lossy(value));
+        let name = String::from_utf8_lossy(name).to_lowercase();
+        let value = String::from_utf8_lossy(value);
         match name.as_str() {
             BRANCH_SETTING => Ok(Self::parse_branch(&value)),
             ENDPOINT_SETTING => Self::parse_endpoint(&value, '/')

@@ -111,7 +111,8 @@ impl ServerExchange {
         let nonce = find_attribute(bare, "r=").ok_or_else(build_malformed_error)?.to_owned() + &generate_nonce();
         let server_first = format!("r={nonce},s={},i={}", verifier.salt, verifier.iteration_count);
         let channel = encode_channel(flag, bound_data);
-        let (expected_final, transcript) = (format!("c={channel},r={nonce}"), format!("{bare},{server_first}"));
+        let expected_final = format!("c={channel},r={nonce}");
+        let transcript = format!("{bare},{server_first}");
         Ok((Self { verifier, expected_final, transcript }, server_first))
     }
 
@@ -153,7 +154,8 @@ impl ClientExchange {
     /// Returns the mechanism and the client's first message. `binding` is the hash of the server's certificate.
     pub fn start(binding: Option<&[u8]>) -> (Self, &'static str, String) {
         let (mechanism, flag) = binding.map_or((MECHANISM, "n"), |_| (MECHANISM_WITH_BINDING, BINDING_FLAG));
-        let (nonce, channel) = (generate_nonce(), encode_channel(flag, binding.unwrap_or_default()));
+        let nonce = generate_nonce();
+        let channel = encode_channel(flag, binding.unwrap_or_default());
         let client_first = format!("{flag},,n=,r={nonce}");
         (Self { nonce, channel, expected_server_final: None }, mechanism, client_first)
     }

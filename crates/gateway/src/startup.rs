@@ -92,7 +92,8 @@ fn parse_request((code, body): (u32, Vec<u8>), server_name: Option<String>) -> S
     if code == ATTACH_REQUEST_CODE {
         return Ok(FirstRequest::Attach(decode_message(&body).map_err(SqlError::create_protocol_violation)?));
     }
-    let (major, minor) = (code >> 16, code & 0xffff);
+    let major = code >> 16;
+    let minor = code & 0xffff;
     if major != PROTOCOL_MAJOR_VERSION {
         let message = format!("unsupported frontend protocol {major}.{minor}: the gateway supports 3.0 to 3.2");
         return Err(SqlError::create_fatal(sqlstate::FEATURE_NOT_SUPPORTED, message));

@@ -40,7 +40,8 @@ impl<S: Clone + Send + Sync + 'static> RpcRouter<S> {
         H: Fn(S, C) -> F + Clone + Send + Sync + 'static,
         F: Future<Output = Result<C::Response>> + Send + 'static,
     {
-        let (state, link_handler) = (self.state.clone(), handler.clone());
+        let state = self.state.clone();
+        let link_handler = handler.clone();
         let handle_json = move |request| -> BoxFuture<'static, _> {
             let response = serde_json::from_value(request).map(|request| link_handler(state.clone(), request));
             Box::pin(async {

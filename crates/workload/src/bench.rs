@@ -17,7 +17,8 @@ use crate::statistics::{format_full_speed, format_seconds, summarize_seconds};
 use crate::stock_peer::{StockArguments, StockPeer};
 use crate::timeline::{RepetitionReport, build_repetition_reports, format_timeline};
 use crate::{
-    Counters, FULL_SPEED_DURATION, History, ServerUri, Summary, Traffic, TrafficConfig, load_orders, verify_orders,
+    Counters, FULL_SPEED_DURATION, ServerUri, Summary, Traffic, TrafficConfig, TrafficHistory, load_orders,
+    verify_orders,
 };
 
 const HISTORY_FILE_HEADER: &[u8] = b"branchline order history v1\n";
@@ -191,7 +192,7 @@ struct RunReport {
 }
 
 impl WindowReport {
-    fn new(history: &History, window: Range<Timestamp>) -> Self {
+    fn new(history: &TrafficHistory, window: Range<Timestamp>) -> Self {
         let writes = (history.config.writer_count > 0).then(|| history.summarize_writes(window.clone()));
         Self { writes, reads: (history.config.reader_count > 0).then(|| history.summarize_reads(window)) }
     }
@@ -257,8 +258,9 @@ pub async fn run_bench(command: BenchCommand, is_json: bool) -> Result<()> {
         BenchCommand::Verify { server, history_file, at, clock_skew } => {
             let history = read_history(&history_file)?.allow_clock_skew(clock_skew);
             let verification = verify_orders(&server.uri, &history, at).await?;
-            let (present, required, forbidden) =
-                (verification.order_ids.len(), verification.required_count, verification.forbidden_count);
+            let present = verification.order_ids.len();
+            let required = verification.required_count;
+            let forbidden = verification.forbidden_count;
             let text =
                 format!("All {required} required orders are whole, and all {forbidden} forbidden ones are absent.");
             (json!({"present_count": present, "required_count": required, "forbidden_count": forbidden}), Some(text))
@@ -273,7 +275,8 @@ pub async fn run_bench(command: BenchCommand, is_json: bool) -> Result<()> {
             let clamp_time = |time: Timestamp| time.clamp(history.started_at, history.stopped_at);
             let window = from.map_or(history.started_at, clamp_time)..to.map_or(history.stopped_at, clamp_time);
             if window.is_empty() {
-                let (start, end) = (history.started_at, history.stopped_at);
+                let start = history.started_at;
+                let end = history.stopped_at;
                 return Err(Error::invalid_input(format!(
                     "--from and --to select no part of the run, {start} to {end}"
                 )));
@@ -294,12 +297,12 @@ async fn load_with_progress(uri: &str, size_bytes: u64) -> Result<()> {
     load_orders(uri, size_bytes, move |fraction| bar.set_position((fraction * PROGRESS_STEPS as f64) as u64)).await
 }
 
-fn write_history(path: &Path, history: &History) -> Result<()> {
+fn write_history(path: &Path, history: &TrafficHistory) -> Result<()> {
     let bytes = postcard::to_extend(history, HISTORY_FILE_HEADER.to_vec()).map_err(Error::internal)?;
     std::fs::write(path, bytes).add_context(|| path.display())
 }
 
-fn read_history(path: &Path) -> Result<History> {
+fn read_history(path: &Path) -> Result<TrafficHistory> {
     let bytes = std::fs::read(path).add_context(|| path.display())?;
     let history = bytes.strip_prefix(HISTORY_FILE_HEADER).and_then(|body| postcard::from_bytes(body).ok());
     history.ok_or_else(|| Error::invalid_input(format!("{} is not a history file of this release", path.display())))

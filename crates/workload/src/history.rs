@@ -68,7 +68,7 @@ pub struct Counters {
 
 /// Each list is in order of completion.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct History {
+pub struct TrafficHistory {
     pub config: TrafficConfig,
     /// No other run writes an order in this range.
     pub order_ids: Range<i64>,
@@ -81,7 +81,7 @@ pub struct History {
     pub counters: Counters,
 }
 
-impl History {
+impl TrafficHistory {
     /// Widens the time in which each `COMMIT` was in flight by `skew` on both sides.
     pub fn allow_clock_skew(mut self, skew: Duration) -> Self {
         for write in &mut self.writes {

@@ -33,7 +33,7 @@ mod verify;
 
 pub use bench::{BenchCommand, run_bench};
 use branchline_types::{Error, Result};
-pub use history::{Counters, Failure, FailureKind, History, Outcome, ReadRecord, WriteRecord};
+pub use history::{Counters, Failure, FailureKind, Outcome, ReadRecord, TrafficHistory, WriteRecord};
 pub use load::load_orders;
 pub use server_uri::ServerUri;
 pub use statistics::{FULL_SPEED_DURATION, Summary};

@@ -7,7 +7,7 @@ use std::time::Duration;
 use branchline_types::Timestamp;
 use serde::Serialize;
 
-use crate::{History, Outcome, ReadRecord};
+use crate::{Outcome, ReadRecord, TrafficHistory};
 
 const SECOND: Duration = Duration::from_secs(1);
 /// How long reads must stay at full speed.
@@ -162,7 +162,7 @@ pub(crate) fn find_full_speed(
     None
 }
 
-impl History {
+impl TrafficHistory {
     pub(crate) fn list_commits(&self) -> Vec<ReadRecord> {
         let commits = self.writes.iter().filter(|write| write.outcome == Outcome::Committed);
         let samples = commits.map(|write| ReadRecord {
@@ -211,12 +211,12 @@ mod tests {
     }
 
     /// One read ends in each millisecond of 20 s for which `get_latency` returns microseconds.
-    fn build_history(get_latency: impl Fn(i64) -> Option<i64>) -> History {
+    fn build_history(get_latency: impl Fn(i64) -> Option<i64>) -> TrafficHistory {
         let build_read = |millisecond: i64| {
             let sent_at = Timestamp(millisecond * 1000 - get_latency(millisecond)?);
             Some(ReadRecord { scheduled_at: sent_at, sent_at, finished_at: Timestamp(millisecond * 1000) })
         };
-        History {
+        TrafficHistory {
             config: TrafficConfig { read_rate: 1000, ..Default::default() },
             order_ids: 0..0,
             started_at: Timestamp(0),
@@ -239,7 +239,7 @@ mod tests {
 
     #[test]
     fn full_speed_needs_both_the_rate_and_the_latency() {
-        let measure_time = |history: History| {
+        let measure_time = |history: TrafficHistory| {
             history
                 .measure_time_to_full_speed(build_window(0..2_000), build_window(3_000..3_500))
                 .map(|d| d.as_millis())

@@ -7,7 +7,7 @@ use std::time::Duration;
 use branchline_types::Timestamp;
 use serde::Serialize;
 
-use crate::{History, Outcome, Summary};
+use crate::{Outcome, Summary, TrafficHistory};
 
 /// A command ends shortly after it has taken effect, and the transactions in between are the slowest.
 const REPORTING_DELAY: Duration = Duration::from_millis(250);
@@ -40,7 +40,7 @@ impl Display for RepetitionReport {
 
 /// Returns nothing for a single event.
 pub fn build_repetition_reports(
-    history: &History,
+    history: &TrafficHistory,
     events: &[Range<Timestamp>],
     gap: Duration,
 ) -> Vec<RepetitionReport> {
@@ -58,7 +58,7 @@ pub fn build_repetition_reports(
 }
 
 /// Returns CSV with a row for each millisecond in which a commit was acknowledged.
-pub fn format_timeline(history: &History) -> String {
+pub fn format_timeline(history: &TrafficHistory) -> String {
     let commits: Vec<_> = history.writes.iter().filter(|write| write.outcome == Outcome::Committed).collect();
     let mut text = String::from("time,commit_count,mean_latency_micros,max_latency_micros\n");
     for group in commits.chunk_by(|left, right| left.finished_at.0 / 1000 == right.finished_at.0 / 1000) {

@@ -14,7 +14,7 @@ use tokio::sync::mpsc;
 
 use crate::clients::{Client, ClientRecords, ClientRole};
 use crate::orders::{Dataset, MAX_WRITER_COUNT, generate_run_ids, get_writer_ids};
-use crate::{Counters, History, ServerUri};
+use crate::{Counters, ServerUri, TrafficHistory};
 
 /// How long `stop` waits for open transactions before it closes their connections.
 const STOP_TIMEOUT: Duration = Duration::from_secs(10);
@@ -214,7 +214,7 @@ impl Traffic {
         }
     }
 
-    pub async fn stop(mut self) -> History {
+    pub async fn stop(mut self) -> TrafficHistory {
         let stopped_at = Timestamp::now();
         self.request_stop();
         let mut writes = Vec::new();
@@ -237,7 +237,7 @@ impl Traffic {
         let config = self.shared.config.clone();
         let order_ids = self.order_ids.clone();
         let counters = self.get_counters();
-        History { config, order_ids, started_at: self.started_at, stopped_at, writes, reads, failures, counters }
+        TrafficHistory { config, order_ids, started_at: self.started_at, stopped_at, writes, reads, failures, counters }
     }
 }
 

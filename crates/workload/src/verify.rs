@@ -12,7 +12,7 @@ use tokio_postgres::types::{FromSql, Type};
 use tokio_postgres::{Client, Row};
 
 use crate::orders::{Dataset, FIRST_WRITTEN_ORDER_ID, Order, Value};
-use crate::{History, Outcome, connect_client, convert_error};
+use crate::{Outcome, TrafficHistory, connect_client, convert_error};
 
 const MAX_REPORTED_VIOLATIONS: usize = 5;
 /// The order, its two lines and its shipment.
@@ -92,7 +92,7 @@ async fn read_rows(
 
 /// Checks in one snapshot that `uri` holds every order acknowledged by `time`, none whose `COMMIT` was sent after it,
 /// none that aborted, and no partial one. `None` is the end of the history. A violation is a `Corruption` error.
-pub async fn verify_orders(uri: &str, history: &History, time: Option<Timestamp>) -> Result<Verification> {
+pub async fn verify_orders(uri: &str, history: &TrafficHistory, time: Option<Timestamp>) -> Result<Verification> {
     let client = connect_client(uri).await?;
     client.batch_execute(&format!("{BEGIN_SQL}; {PLANNER_SETTINGS_SQL}")).await.map_err(convert_error)?;
     let dataset = Dataset::read_from(&client).await?;

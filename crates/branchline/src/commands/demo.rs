@@ -10,7 +10,9 @@ use branchline_controller::api::{
 use branchline_local_cluster::{ClusterOptions, LocalCluster};
 use branchline_runtime::CleanupGuard;
 use branchline_types::{Error, Result, Timestamp};
-use branchline_workload::{FULL_SPEED_DURATION, History, Summary, Traffic, TrafficConfig, load_orders, verify_orders};
+use branchline_workload::{
+    FULL_SPEED_DURATION, Summary, Traffic, TrafficConfig, TrafficHistory, load_orders, verify_orders,
+};
 use reqwest::Method;
 use serde::Serialize;
 
@@ -296,7 +298,7 @@ async fn watch_traffic(traffic: &Traffic, duration: Duration) -> std::ops::Range
     started_at..Timestamp::now()
 }
 
-async fn stop_traffic(traffic: Traffic) -> Result<History> {
+async fn stop_traffic(traffic: Traffic) -> Result<TrafficHistory> {
     let history = traffic.stop().await;
     history.check_answers().map(|()| history)
 }

@@ -34,7 +34,8 @@ impl ManualSwap {
         // The proxy has no certificate.
         let cluster = TestCluster::start_with_exact_arguments(&[]).await;
         create_accounts(&cluster, "64MB").await;
-        let (metadata, writers) = (cluster.open_metadata(), Writers::start(&cluster, may_reconnect).await);
+        let metadata = cluster.open_metadata();
+        let writers = Writers::start(&cluster, may_reconnect).await;
         let ComputeRecord { branch, primary: old, .. } =
             metadata.list_records::<ComputeRecord>(&()).await.unwrap().remove(0).value;
         let node = cluster.list_node_names(Role::ComputeAgent).into_iter().find(|name| *name != old.node.0).unwrap();

@@ -112,7 +112,8 @@ mod tests {
 
     #[test]
     fn month_of_hot_sets_stays_few_and_close_to_every_target() {
-        let (mut entries, now) = (Vec::new(), 30 * 86_400);
+        let mut entries = Vec::new();
+        let now = 30 * 86_400;
         for time in (0..=now).step_by(30) {
             entries.push(Entry { lsn: Lsn(time + 1), publication_time: time });
             let obsolete = select_obsolete_entries(&entries, Lsn::ZERO);
@@ -121,7 +122,8 @@ mod tests {
         assert!(entries.len() < 100, "entry_count={}", entries.len());
         assert_eq!(entries[0].publication_time, 0);
         for pair in entries.windows(2) {
-            let (gap, age) = (pair[1].publication_time - pair[0].publication_time, now - pair[1].publication_time);
+            let gap = pair[1].publication_time - pair[0].publication_time;
+            let age = now - pair[1].publication_time;
             assert!(gap <= 60 + age / 2, "gap={gap} at age={age}");
         }
     }

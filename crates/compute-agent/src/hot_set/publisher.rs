@@ -106,7 +106,8 @@ impl HotSetPublisher<'_> {
 
     async fn publish_if_changed(&self, published: &mut Publication) -> Result<bool> {
         let ranking = self.rank_pages().await?;
-        let (current, previous) = (ranking.clone(), published.ranking.clone());
+        let current = ranking.clone();
+        let previous = published.ranking.clone();
         let new_page_count = run_blocking(move || Ok(current.count_new_pages(&previous))).await?;
         let has_changed = new_page_count > ranking.get_page_count() / SIGNIFICANT_CHANGE_DIVISOR;
         if has_changed {

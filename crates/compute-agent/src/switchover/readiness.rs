@@ -43,7 +43,8 @@ fn check_status(status: StandbyStatus, call_time: Duration) -> Result<StandbySta
     let lag = format!("replay is {} kB behind", status.lag_bytes >> 10);
     let is_current = |time| time <= MAX_REPLAY_TIME + call_time.saturating_sub(time) * MAX_CATCH_UP_ROUND_TRIPS;
     Err(Error::unavailable(if !status.warming.is_complete {
-        let (loaded, total) = (status.warming.loaded_page_count, status.warming.total_page_count);
+        let loaded = status.warming.loaded_page_count;
+        let total = status.warming.total_page_count;
         format!("the replacement has loaded {loaded} of {total} hot pages, and its {lag}")
     } else if status.is_allocating_memory {
         format!("the replacement is allocating its shared buffers, and its {lag}")

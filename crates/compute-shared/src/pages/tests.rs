@@ -71,7 +71,8 @@ fn set_faults(server: &TestServer, faults: Vec<Fault>) {
 #[test]
 fn vectored_read_makes_one_request_and_fills_the_cache() {
     let server = start_with_pages(15);
-    let (mut reader, backend) = (PageReader::new(&server), MockBackend::new(&server));
+    let mut reader = PageReader::new(&server);
+    let backend = MockBackend::new(&server);
     let mut pages = [[0xFF; PAGE_SIZE]; 16];
     reader.read_pages(get_key(0), &mut pages.each_mut(), Access::Random, &backend).unwrap();
     assert!((0..15).all(|block| pages[block as usize] == build_page(START_LSN, block)));
@@ -84,7 +85,8 @@ fn vectored_read_makes_one_request_and_fills_the_cache() {
 fn hottest_pages_of_a_warmed_cache_are_evicted_last() {
     let capacity = TestServer::start().get_statistics().capacity_pages as u32;
     let server = start_with_pages(capacity);
-    let (mut reader, backend) = (PageReader::new(&server), MockBackend::new(&server));
+    let mut reader = PageReader::new(&server);
+    let backend = MockBackend::new(&server);
     server.create_page_loader(ReadClass::Bulk).load_pages(&(0..capacity).map(get_key).collect::<Vec<_>>()).unwrap();
     for block in capacity..capacity + capacity / 4 {
         server.write_page(&get_key(block), &build_page(START_LSN, block), &backend).unwrap();
@@ -100,7 +102,8 @@ fn evicted_page_is_fetched_at_the_wal_position_of_its_write() {
     let server = start_with_pages(1);
     let backend = MockBackend::new(&server);
     // As when the all-visible flag is set, the page keeps its LSN.
-    let (lsn, page) = (backend.insert_record(), build_page(START_LSN, 77));
+    let lsn = backend.insert_record();
+    let page = build_page(START_LSN, 77);
     server.page_server.add_version(get_key(0), lsn, page);
     server.write_page(&get_key(0), &page, &backend).unwrap();
     server.evict_all_pages().unwrap();
@@ -111,7 +114,8 @@ fn evicted_page_is_fetched_at_the_wal_position_of_its_write() {
 #[test]
 fn prefetch_that_races_a_write_or_a_truncation_is_discarded() {
     let server = start_with_pages(2);
-    let (mut reader, backend) = (PageReader::new(&server), MockBackend::new(&server));
+    let mut reader = PageReader::new(&server);
+    let backend = MockBackend::new(&server);
     reader.prefetch_pages([get_key(0)].into_iter(), &backend);
     let lsn = backend.insert_record();
     server.page_server.add_version(get_key(0), lsn, build_page(lsn, 77));
@@ -128,7 +132,8 @@ fn prefetch_that_races_a_write_or_a_truncation_is_discarded() {
 #[test]
 fn every_evicted_page_is_fetched_at_its_last_write_however_many_writes_followed() {
     let server = TestServer::start();
-    let (mut reader, backend) = (PageReader::new(&server), MockBackend::new(&server));
+    let mut reader = PageReader::new(&server);
+    let backend = MockBackend::new(&server);
     let mut expected_pages = std::collections::BTreeMap::new();
     for block in (0..2000u32).map(|index| index * index % 97) {
         let lsn = backend.insert_record();
@@ -172,7 +177,8 @@ fn state_outside_the_wal_survives_eviction() {
         ("unlogged build", build_page(Lsn(1), 9), ZERO_PAGE),
     ];
     let server = TestServer::start();
-    let (mut reader, backend) = (PageReader::new(&server), MockBackend::new(&server));
+    let mut reader = PageReader::new(&server);
+    let backend = MockBackend::new(&server);
     for (name, written_page, redo_page) in cases {
         for page in [written_page, redo_page] {
             server.page_server.add_version(get_key(3), backend.insert_record(), redo_page);
@@ -194,7 +200,8 @@ fn regular_command_ids_need_no_whole_page() {
 #[test]
 fn truncation_removes_cached_and_spilled_pages() {
     let server = TestServer::start();
-    let (mut reader, backend) = (PageReader::new(&server), MockBackend::new(&server));
+    let mut reader = PageReader::new(&server);
+    let backend = MockBackend::new(&server);
     (0..4).for_each(|block| server.write_page(&get_key(block), &build_page(Lsn::ZERO, block), &backend).unwrap());
     for blocks in [3..4, 1..3, 0..1] {
         assert!(read_page(&mut reader, blocks.start, &backend).unwrap() == build_page(Lsn::ZERO, blocks.start));
@@ -207,7 +214,8 @@ fn truncation_removes_cached_and_spilled_pages() {
 #[test]
 fn damaged_or_outdated_spill_file_fails_the_read() {
     let server = TestServer::start();
-    let (mut reader, backend) = (PageReader::new(&server), MockBackend::new(&server));
+    let mut reader = PageReader::new(&server);
+    let backend = MockBackend::new(&server);
     let path = server.directory.path().join("spill/1663.5.16384.0.0");
     server.page_server.add_version(get_key(0), START_LSN, build_heap_page([(RUNNING_XID, 0); 9]));
     let spill_page = |command_id| {
@@ -215,7 +223,8 @@ fn damaged_or_outdated_spill_file_fails_the_read() {
         server.evict_all_pages().unwrap();
         fs::read(&path).unwrap()
     };
-    let (outdated_contents, contents) = (spill_page(1), spill_page(2));
+    let outdated_contents = spill_page(1);
+    let contents = spill_page(2);
     let flip_bit = |index: usize| [&contents[..index], &[contents[index] ^ 1], &contents[index + 1..]].concat();
     // The last four bytes repeat the checksum that is in memory.
     for damaged_contents in (0..contents.len() - 4).map(flip_bit).chain([outdated_contents, Vec::new()]) {
@@ -235,7 +244,8 @@ fn failed_spill_fails_the_write() {
 #[test]
 fn unreadable_cache_file_is_a_miss() {
     let server = start_with_pages(1);
-    let (mut reader, backend) = (PageReader::new(&server), MockBackend::new(&server));
+    let mut reader = PageReader::new(&server);
+    let backend = MockBackend::new(&server);
     read_page(&mut reader, 0, &backend).unwrap();
     File::create(server.directory.path().join("cache.0")).unwrap();
     assert!(read_page(&mut reader, 0, &backend).unwrap() == build_page(START_LSN, 0));
@@ -300,7 +310,8 @@ fn blocked_read_follows_its_shard() {
 
 #[test]
 fn read_that_connects_to_a_paused_server_follows_its_shard() {
-    let (server, new_owner) = (TestServer::start(), MockPageServer::start());
+    let server = TestServer::start();
+    let new_owner = MockPageServer::start();
     new_owner.add_version(get_key(0), START_LSN, build_page(START_LSN, 7));
     let paused_server = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
     let mut routes = new_owner.get_routes();
@@ -349,7 +360,8 @@ fn read_levels_count_only_the_reads_of_read_only_endpoints() {
 #[test]
 fn hot_set_ranks_busy_buffers_first_and_lists_each_page_once() {
     let server = start_with_pages(3);
-    let (mut reader, backend) = (PageReader::new(&server), MockBackend::new(&server));
+    let mut reader = PageReader::new(&server);
+    let backend = MockBackend::new(&server);
     for block in [0, 1, 2, 2, 2] {
         read_page(&mut reader, block, &backend).unwrap();
     }
@@ -361,7 +373,8 @@ fn hot_set_ranks_busy_buffers_first_and_lists_each_page_once() {
 #[test]
 fn scan_keeps_hot_pages_cached_and_discards_outdated_readahead() {
     let server = start_with_pages(400);
-    let (mut reader, backend) = (PageReader::new(&server), MockBackend::new(&server));
+    let mut reader = PageReader::new(&server);
+    let backend = MockBackend::new(&server);
     for block in (368..400).cycle().take(32 * 4).chain([399; 4]) {
         read_page(&mut reader, block, &backend).unwrap();
     }

@@ -90,7 +90,8 @@ impl ComputeReconciler {
         idle_limit: Option<Timestamp>,
         has_other_agent: bool,
     ) {
-        let (branch, spec) = (compute.branch, &compute.primary);
+        let branch = compute.branch;
+        let spec = &compute.primary;
         let status = self.controller.compute_statuses.get_record(&(branch, spec.id));
         let node = self.controller.nodes.get_record(&spec.node);
         let fault = match node.as_ref().is_some_and(|node| node.is_reachable) {

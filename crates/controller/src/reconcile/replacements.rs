@@ -25,8 +25,8 @@ const MAX_TIMEOUT_DOUBLINGS: u32 = 8;
 const PRODUCTION_GRACE_PERIOD: Duration = Duration::from_secs(1);
 /// It is longer, because hundreds of moves would overload the next host too.
 const TEST_BRANCH_GRACE_PERIOD: Duration = Duration::from_secs(10);
-/// A live writer renews its lease of 2 s long before only this much is left.
-const MIN_RENEWED_LEASE: Duration = Duration::from_secs(1);
+/// A live writer renews its lease long before only this much is left.
+const MIN_RENEWED_LEASE: Duration = branchline_log::LEASE_DURATION.checked_div(2).unwrap();
 const LEASE_POLL_INTERVAL: Duration = Duration::from_millis(200);
 const STORAGE_CHECK_TIMEOUT: Duration = Duration::from_secs(2);
 /// The least loaded host can share the fault, all the more once its own servers have left.
@@ -92,7 +92,8 @@ fn build_storage_check(controller: &Controller, branch: BranchId) -> FindStorage
 /// Returns the hosts to which a move would help. They must reach the same storage nodes both before and after the
 /// current host fails to, so that a storage node's own failure or recovery in between moves nothing.
 async fn list_better_hosts(controller: &Controller, current: &ComputeRecord, fault: Fault) -> Result<Vec<NodeName>> {
-    let (request, old_node) = (&build_storage_check(controller, current.branch), &current.primary.node);
+    let request = &build_storage_check(controller, current.branch);
+    let old_node = &current.primary.node;
     let check_host = |node: NodeName| async move {
         match controller.call_node(&node, request, STORAGE_CHECK_TIMEOUT).await? {
             Some(fault) => Err(Error::unavailable(format!("the server stays; on {node} too, {fault}"))),
@@ -152,7 +153,8 @@ pub async fn abandon_lost_successor(controller: &Controller, current: &Versioned
 
 /// The new server fences the old one when it starts.
 pub async fn replace_compute(controller: &Controller, current: &Versioned<ComputeRecord>, fault: Fault) -> Result<()> {
-    let (branch, old_node) = (current.branch, &current.primary.node);
+    let branch = current.branch;
+    let old_node = &current.primary.node;
     let hosts = match fault {
         Fault::LostHost if !confirm_lost_host(controller, current).await => return Ok(()),
         Fault::LostHost => None,
@@ -185,7 +187,8 @@ mod tests {
 
     #[test]
     fn server_that_fails_on_every_host_moves_less_and_less_often() {
-        let (mut failures, start) = (ServerFailures::default(), Instant::now());
+        let mut failures = ServerFailures::default();
+        let start = Instant::now();
         let mut status = ComputeStatusRecord {
             branch: BranchId::new(DatabaseId(1), 1),
             id: ComputeId(0),

@@ -37,8 +37,7 @@ const DEFAULT_FORCED_DRAIN_TIMEOUT: Duration = Duration::from_secs(10);
 const INITIAL_PROGRESS: &str = "the replacement is starting";
 /// A swap renews its replacement much more often.
 const REPLACEMENT_LIFETIME: Duration = Duration::from_secs(30);
-/// Longer than the agent's own probe.
-const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
+const PROBE_TIMEOUT: Duration = ProbePrimary::POSTMASTER_TIMEOUT.saturating_add(Duration::from_secs(1));
 const PREPARATION_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// Returns once the new server accepts writes. There is no summary if the old server was not running.
@@ -155,7 +154,8 @@ async fn check_agent(controller: &Controller, name: &str) -> Result<NodeName> {
     Ok(node.value.name)
 }
 
-/// A wrong "no" ends every connection, so a failed call is repeated while the controllers' probes still reach the node.
+/// If this returns false, the swap replaces `primary` without a drain, which ends its open transactions. So a failed
+/// call is repeated while the controllers' probes still reach the node.
 async fn is_responsive(controller: &Controller, primary: &ComputeSpec) -> bool {
     let probe_primary = || async {
         if !controller.nodes.get_record(&primary.node).is_some_and(|node| node.is_reachable) {
@@ -170,7 +170,8 @@ async fn prepare_primary(controller: &Controller, current: &ComputeRecord) -> Re
     if current.replacement.as_ref().is_some_and(|other| other.expires_at > controller.clock.get_time()) {
         return Err(Error::refused("another swap of this branch is in progress"));
     }
-    let (node, compute) = (&current.primary.node, current.primary.id);
+    let node = &current.primary.node;
+    let compute = current.primary.id;
     // This state only affects speed, and a server that cannot publish it is a reason to swap.
     if let Err(error) = controller.call_node(node, &PublishServerState { compute }, PROBE_TIMEOUT * 2).await {
         tracing::warn!(branch = %current.branch, %error, "the replacement starts from older statistics");
@@ -186,7 +187,8 @@ pub fn build_abandonment(current: &Versioned<ComputeRecord>) -> Transaction {
 
 /// Removes the replacements of swaps whose controllers have failed, and the pins of servers that no longer exist.
 pub async fn clean_up_swaps(controller: &Controller) -> Result<()> {
-    let (metadata, now) = (&controller.metadata, controller.clock.get_time());
+    let metadata = &controller.metadata;
+    let now = controller.clock.get_time();
     for compute in controller.computes.list_records(&()) {
         if compute.replacement.as_ref().is_some_and(|replacement| replacement.expires_at < now) {
             metadata.commit_transaction(build_abandonment(&compute)).await?;

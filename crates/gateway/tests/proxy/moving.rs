@@ -61,7 +61,8 @@ async fn pipelining_client_that_is_never_idle_moves_and_each_request_runs_once()
     let setup = Setup::start().await;
     let connection = setup.connect().await;
     let insert = connection.client.prepare("insert into items values ($1) returning inet_server_port()").await.unwrap();
-    let (last_port, is_done) = (Cell::new(0), Cell::new(false));
+    let last_port = Cell::new(0);
+    let is_done = Cell::new(false);
     let run_insert = async |id: i32| last_port.set(connection.client.query_one(&insert, &[&id]).await.unwrap().get(0));
     let ids = stream::iter((0..).take_while(|_| !is_done.get()));
     let change_routes = async {
@@ -117,10 +118,12 @@ async fn statement_with_other_result_types_fails_when_it_is_used() {
 async fn only_idle_connections_with_known_state_survive_their_server() {
     for mode in [StopMode::Fast, StopMode::Immediate] {
         let setup = Setup::start().await;
-        let (idle, mut listener) = (setup.connect().await, setup.connect().await);
+        let idle = setup.connect().await;
+        let mut listener = setup.connect().await;
         idle.run_sql("set work_mem = '7MB'").await;
         listener.run_sql("listen events").await;
-        let (mut in_transaction, busy) = (setup.connect().await, setup.connect().await);
+        let mut in_transaction = setup.connect().await;
+        let busy = setup.connect().await;
         in_transaction.run_sql("begin").await;
         let stop = async {
             setup.wait_for_sql(0, IS_SLEEPING).await;
@@ -168,7 +171,8 @@ async fn refused_requests_are_sent_again_only_if_none_was_executed() {
     let refusal = "$$ begin raise exception using errcode = 'BL001'; end $$";
     setup.servers[0].run_sql(&format!("{function} {refusal}")).unwrap();
     setup.servers[1].run_sql(&format!("{function} $$ begin return 7; end $$")).unwrap();
-    let (pipelining, partial) = (setup.connect().await, setup.connect().await);
+    let pipelining = setup.connect().await;
+    let partial = setup.connect().await;
     let statement = pipelining.client.prepare("select check_route()").await.unwrap();
     let change_route = async {
         setup.wait_for_sql(0, IS_SLEEPING).await;

@@ -70,7 +70,8 @@ async fn connections_switch_to_their_prepared_backends_and_miss_no_notification(
 #[tokio::test(flavor = "multi_thread")]
 async fn long_transaction_is_named_and_does_not_stall_the_others() {
     let setup = start_with_standby().await;
-    let (mut long, short) = (setup.connect().await, setup.connect().await);
+    let mut long = setup.connect().await;
+    let short = setup.connect().await;
     let pid = long.query_text("begin; select pg_backend_pid() from pg_sleep(0.05)").await;
     let report = setup.send_call(build_hold(LONG_TRANSACTION_LIMITS, Duration::from_millis(10))).await;
     assert_eq!(report.blockers.iter().map(|blocker| blocker.backend_pid.to_string()).collect::<Vec<_>>(), [pid]);

@@ -99,6 +99,11 @@ pub struct ProbePrimary {
 }
 define_call!(ProbePrimary => bool);
 
+impl ProbePrimary {
+    /// The reply is false if the postmaster has not responded in this time.
+    pub const POSTMASTER_TIMEOUT: Duration = Duration::from_secs(4);
+}
+
 /// Makes the primary publish what its replacement starts from: hot set, statistics and free space maps.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct PublishServerState {
