@@ -109,6 +109,8 @@ the fix, because the page server had every layer in its cache; hence the killed 
 the agent knew of the fault after 1.7 s, but changed its route only after 5.4 s, and later lost the relay for 1.8 s. The
 machine was so loaded that the start itself took 4.5 s. A relay's probe was canceled after 0.5 s, its TLS handshake with it,
 and each further round waited 1.5 s for etcd first. The probe now has 3 s, and a route is left only for one that answered.
+On a machine of its own, the history checker then measured 1.8, 1.5 and 1.9 s without a commit. The old build was not run
+there, so the load's share of the difference is unknown.
 
 A node could not restart during the fault, because it learned the controllers' addresses from etcd. A setting would go
 stale when controllers are replaced, so the node keeps the addresses in its data directory.

@@ -309,6 +309,7 @@ Two slow recoveries were no violations, and are not fixed:
 
 - A server crashed just after its host had lost etcd, and commits stopped for 11.3 s (seed 102). The agent spent 5 s of
   that on closing the epoch, before it changed to a controller's relay. With a standby the gap was 4.3 s (seed 131).
+  [It was fixed later](failure-detection.md#one-node-loses-one-link).
 - Losing the new host or server just after its promotion stopped commits for up to 10.4 s. In one case the fenced server's
   next start began almost 4 s after its failure, for a reason that was not found.
 

@@ -31,6 +31,35 @@ The guess was that the queue would be enough. With it alone, each agent used a w
 parent's hot set to disk. Branches in a burst now read their pages on demand. That change and the smaller cache were measured
 only together, and at a lower rate.
 
+## On quiet machines
+
+The guess was that the busy machine had hidden a pass. It had hidden a clear miss: a release build on six cores of an otherwise
+idle virtual machine kept 74 to 91% of 2,000 TPS. Each row adds to the one above it. The runs are from two machines, and were not
+alternated.
+
+|Change|Worst second|Longest pause, ms|
+|---|---|---|
+|None|91.2, 74.4, 80.7%|72, 66, 154|
+|No huge pages in any process (an experiment)|73.2, 88.8%|203, 98|
+|Instead: none in log servers, one shared copy of the shim, no forks to probe idle servers|80.7, 85.0%|116, 109|
+|**No `fork` in the agent**, and no catalog preload in a burst|93.8, 94.8, 97.4, 97.6%|41, 51, 24, 23|
+|Controllers pace assignments; three restores instead of one|73.7, 90.2, 72.0, 81.8%; 94.2, 86.7, 95.9, 96.2%|34 to 189; 28 to 82|
+|No warming of a burst's first and last branches|95.7, 95.9, 95.6, 95.5%|42, 35, 52, 38|
+
+- **Log servers held 2.5 GB each.** Each connection has a thread, and the allocator backed each thread's heap with huge pages.
+  Without them a log server held 0.4 to 0.8 GB. That and the cheaper probes helped once the branches were idle, but not the
+  worst second.
+- **The dips grew with the number of running servers.** The agent forked for each postmaster, with 340 threads and 600 MB.
+  A fork blocks every page fault of the process, and makes each later write fault, also in production's log writer. The same
+  cause had just been measured [in the storage tests](ci-duration.md#stalls-in-storage). `posix_spawn` cannot change the user or
+  set a parent-death signal, and a helper program would have to receive the descriptors over a socket. So the agent calls
+  `clone` with a shared address space, as `posix_spawn` does.
+- **Pacing the assignments showed no gain by itself.** The first machine was two to three times slower during three of those
+  runs, even before the starts. The dip in the burst's first second remained until the first two branches stopped warming:
+  they had started before the queue was long enough to count as a burst.
+- **One cause remains.** In a run with `vmstat`, the dips after the last start coincided with the kernel writing 1.6 GB of dirty
+  pages, on the disk that the log servers share here. Each test branch dirties about 3.5 MB.
+
 ## A busy host is not a lost one
 
 A probe was cancelled after 0.5 s, so a host that always answered in 0.6 s was unreachable. Probes now stay open for the whole
