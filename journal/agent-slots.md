@@ -33,3 +33,9 @@ its last commit never resolved. A swap with unlogged tables needed the same reco
 Stock recovery does not stop at a restore point's time, so it is only the fallback. The two can then disagree about one
 commit that read the clock before the barrier and entered the WAL after it. A record of the running transactions gives a
 swap's replacement the next XID.
+
+## Locked catalogs
+
+A search for other reasons that a healthy server writes no barrier found one: an open transaction that has locked `pg_class` or
+`pg_proc`. After 0.5 s the agent now also tries `template1`. An exclusive lock on a shared catalog, such as `pg_authid`, still
+blocks every login, and so a target after the last commit. Only a barrier from the log writer itself would cover that.

@@ -21,6 +21,7 @@ use crate::directory::get_socket_path;
 /// DROP DATABASE and CREATE DATABASE wait 5 s for other sessions of a database to end, so ours must be shorter.
 const SESSION_LIFETIME: Duration = Duration::from_secs(2);
 const LOGIN_TIMEOUT: Duration = Duration::from_secs(5);
+const BARRIER_HEDGE_DELAY: Duration = Duration::from_millis(500);
 /// Users can drop either database, so each is tried in turn.
 const DATABASE_NAMES: [&str; 2] = ["postgres", "template1"];
 /// Overrides what users may have set for the server, the database or the role.
@@ -229,6 +230,19 @@ impl AdminSessions {
         let session = self.get_shared_session().await?;
         let rows = session.query_typed(query, &[(&role, Type::NAME)]).await.map_err(convert_sql_error)?;
         Ok(rows.first().and_then(|row| row.get(0)))
+    }
+
+    /// A client's transaction can lock the catalogs of one database, so a slow attempt is repeated in the other.
+    pub async fn write_hedged_time_barrier(&self) -> Result<()> {
+        let hedge = async {
+            tokio::time::sleep(BARRIER_HEDGE_DELAY).await;
+            let session = self.connect_to_database(DATABASE_NAMES[1], SESSION_OPTIONS).await.ok()??;
+            write_time_barrier(&session).await.ok()
+        };
+        tokio::select! {
+            result = self.write_time_barrier() => result,
+            Some(()) = hedge => Ok(()),
+        }
     }
 
     pub async fn write_time_barrier(&self) -> Result<()> {

@@ -78,7 +78,7 @@ impl Primary {
         while self.writer.get_committed_position().commit_time <= time {
             let now = Timestamp::now();
             match time.get_duration_since(now) {
-                _ if now > time => self.server.admin.write_time_barrier().await?,
+                _ if now > time => self.server.admin.write_hedged_time_barrier().await?,
                 delay if delay <= MAX_BARRIER_DELAY => sleep(delay).await,
                 _ => {
                     return Err(Error::refused(format!(

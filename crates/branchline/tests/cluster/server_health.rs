@@ -41,6 +41,21 @@ async fn restore_leaves_a_server_without_free_connections_running() {
 }
 
 #[tokio::test]
+async fn restore_succeeds_while_a_transaction_locks_the_catalogs() {
+    let cluster = TestCluster::start().await;
+    cluster.create_database("shop", &[]).await;
+    let client = cluster.connect_to_branch("shop").await;
+    client.batch_execute("CREATE TABLE items AS SELECT 1").await.unwrap();
+    client.batch_execute("BEGIN; DROP TABLE items; LOCK pg_class, pg_proc").await.unwrap();
+
+    let target = Timestamp::now().to_string();
+    cluster.run_json(&["restore", "shop", "--at", &target, "--name", "restored", "--route", "reads"]).await;
+    let reader = connect_to_uri(&cluster.get_endpoint_uri("shop", "reads").await).await.unwrap();
+    assert_eq!(reader.execute("TABLE items", &[]).await.unwrap(), 1);
+    client.batch_execute("COMMIT").await.unwrap();
+}
+
+#[tokio::test]
 async fn killed_postmaster_leaves_no_system_v_segment() {
     const CREATOR_PID_COLUMN: usize = 4;
     let cluster = TestCluster::start().await;
