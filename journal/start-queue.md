@@ -60,6 +60,18 @@ alternated.
 - **One cause remains.** In a run with `vmstat`, the dips after the last start coincided with the kernel writing 1.6 GB of dirty
   pages, on the disk that the log servers share here. Each test branch dirties about 3.5 MB.
 
+The first build and the last, alternately on both machines. The worst second before the starts was 95.7 to 99.2%.
+
+|200 branches|Before|After|
+|---|---|---|
+|Worst second, first machine|78.5, 72.9%|88.1, 93.3, 95.3%|
+|Worst second, second machine|58.4, 88.3%|97.0, 95.4, 95.3%|
+|Median of three restores, relative to before the starts|2.0 to 2.7|1.1 to 1.9|
+|Until all have answered|56 to 78 s|51 to 58 s|
+
+Both misses had all six cores busy. The worse one was in the burst's first second, in which the benchmark's 200 clients also
+wake on those cores. Slower assignments after the first few are the next thing to try.
+
 ## A busy host is not a lost one
 
 A probe was cancelled after 0.5 s, so a host that always answered in 0.6 s was unreachable. Probes now stay open for the whole
