@@ -6,13 +6,15 @@
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
+use tokio::fs::File;
 use tokio::time::sleep;
 use walkdir::WalkDir;
 
 use crate::blocking::run_blocking;
 use crate::directory::ServerDirectory;
 
-const MIN_BYTES_PER_SECOND: u64 = 16 << 20;
+const MIN_BYTES_PER_SECOND: u64 = 8 << 20;
+const MAX_STEP_BYTES: u64 = 4 << 20;
 /// The host may need the space for its next standby.
 const MAX_DELETION_SECONDS: u64 = 300;
 
@@ -30,15 +32,20 @@ fn list_file_sizes(path: &Path) -> Vec<(PathBuf, u64)> {
     files.filter_map(|entry| Some((entry.path().to_owned(), entry.metadata().ok()?.len()))).collect()
 }
 
-/// Dropping `directory` deletes whatever remains after an error.
+/// Truncates the files. Dropping `directory` then deletes them, with whatever an error has left.
 async fn delete_files(directory: ServerDirectory) {
     let path = directory.get_data_path();
     let files = run_blocking(move || Ok(list_file_sizes(&path))).await.unwrap_or_default();
     let total_bytes: u64 = files.iter().map(|(_, byte_count)| byte_count).sum();
     let bytes_per_second = MIN_BYTES_PER_SECOND.max(total_bytes / MAX_DELETION_SECONDS);
-    for (path, byte_count) in files {
-        sleep(Duration::from_secs_f64(byte_count as f64 / bytes_per_second as f64)).await;
-        tokio::fs::remove_file(path).await.ok();
+    for (path, mut byte_count) in files {
+        let Ok(file) = File::options().write(true).open(path).await else { continue };
+        while byte_count > 0 {
+            let step_bytes = byte_count.min(MAX_STEP_BYTES);
+            sleep(Duration::from_secs_f64(step_bytes as f64 / bytes_per_second as f64)).await;
+            byte_count -= step_bytes;
+            file.set_len(byte_count).await.ok();
+        }
     }
 }
 
