@@ -41,7 +41,8 @@ fi
 
 # Arguments are a command, and then those of `bench run`.
 measure_event() {
-  run_orders shop --duration "${DURATION:-${recovery_seconds}s}" --write-rate "$write_rate" ${WRITERS:+--writers "$WRITERS"} \
+  run_orders shop --duration 20s --duration-after-event "${DURATION:-${recovery_seconds}s}" --write-rate "$write_rate" \
+    ${WRITERS:+--writers "$WRITERS"} \
     --event "$1" "${@:2}" | grep -E 'control|event +(reads|writes)|took|full speed|errors' | sed -E 's/ \(.*//'
   grep -h 'warmed the page cache' "$logs"/compute-agent-*.log | sort | tail -1 | grep -o 'warmed the.*' || true
 }
