@@ -18,6 +18,12 @@ load_database() {
   "$BRANCHLINE" bench load --uri "$("$BRANCHLINE" uri "$1")" --size "$2" >/dev/null
 }
 
+# Uploads the layers of database $1, and lets the secondaries copy them. On a slow link that would take minutes.
+settle_storage() {
+  "$BRANCHLINE" gc "$1" &>/dev/null
+  sleep 20
+}
+
 # Arguments are the database, and then those of `bench run`.
 run_orders() {
   BRANCHLINE_BENCH_URI=$("$BRANCHLINE" uri "$1" --endpoint writes) \

@@ -114,7 +114,7 @@ time_hot_pages() {
 
 start_cluster --object-latency s3 ${link_arguments:+--link-delay 0s} "$@"
 load_database shop "$size" --cache-size "${CACHE_SIZE:-6GB}"
-((${#link_arguments[@]} == 0)) || start_cluster "${link_arguments[@]}"
+((${#link_arguments[@]} == 0)) || { settle_storage shop && start_cluster "${link_arguments[@]}"; }
 for case_name in ${CASES:-restore lost-page-server failover latencies}; do
   echo "== $case_name"
   case $case_name in

@@ -34,6 +34,7 @@ measure_event() {
 start_cluster --link-delay 0s "$@"
 load_database shop "${SIZE:-2GB}" --cache-size "${CACHE_SIZE:-4GB}"
 run_orders shop --duration 5s --write-rate 100 --writers 4 --readers 8 --no-verify >/dev/null
+settle_storage shop
 start_cluster --link-delay "${LINK_DELAY:-4ms}" --link-bandwidth "${LINK_BANDWIDTH:-60MB}"
 for standby_count in ${RESTORES-1 0 1 0 1 0}; do
   configure_standby "$standby_count"
