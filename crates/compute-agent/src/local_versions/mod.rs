@@ -5,6 +5,7 @@
 
 mod cleanup;
 mod deletion;
+mod demand;
 mod follower;
 mod remote;
 mod service;

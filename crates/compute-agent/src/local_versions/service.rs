@@ -7,7 +7,7 @@ use std::net::TcpStream;
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use branchline_compute_shared::SharedServer;
 use branchline_node::NodeContext;
@@ -24,6 +24,7 @@ use tokio::runtime::Handle;
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 
+use super::demand::{DemandMonitor, DemandTime};
 use super::remote::{PageImage, RemoteReader};
 use super::store::Snapshot;
 use crate::metrics::Metrics;
@@ -52,6 +53,7 @@ struct Handler {
     forwarded_pages: Counter,
     /// This server's share of those two metrics.
     page_counts: [AtomicUsize; 2],
+    demand_time: DemandTime,
     lifetime: CancellationToken,
 }
 
@@ -81,6 +83,7 @@ impl LocalPageService {
             local_pages: metrics.local_version_reads.clone(),
             forwarded_pages: metrics.local_version_misses.clone(),
             page_counts: Default::default(),
+            demand_time: DemandTime::default(),
             lifetime: CancellationToken::new(),
         };
         Ok(Self { listener, handler: Arc::new(handler) })
@@ -123,6 +126,7 @@ impl Handler {
         connection.get_socket().set_read_timeout(Some(CLOSING_DELAY))?;
         let Connection { mut reader, mut writer } = connection;
         let mut has_low_priority = false;
+        let mut demand_monitor = DemandMonitor::new(&self.demand_time);
         loop {
             while !reader.wait_for_frame()? {
                 if self.lifetime.is_cancelled() {
@@ -144,6 +148,10 @@ impl Handler {
             }
             if requests[0].is_background && !std::mem::replace(&mut has_low_priority, true) {
                 lower_thread_priority();
+            }
+            // No client waits for a standby's reads, but a swap waits for its copy.
+            if requests[0].is_background && self.server.is_primary() {
+                demand_monitor.wait_for_low_demand();
             }
             match self.read_pages(&merge_requests(&requests)) {
                 Ok(pages) => {
@@ -170,7 +178,11 @@ impl Handler {
 
     /// Returns each page with an LSN up to which it has every change.
     fn read_pages(&self, request: &ReadRequest) -> Result<Vec<(PageImage, Lsn)>> {
+        let start_time = Instant::now();
         let local_pages = Handle::current().block_on(self.snapshot.read_pages(&request.keys));
+        if !request.is_background {
+            self.demand_time.add_read(start_time.elapsed());
+        }
         let mut pages = Vec::with_capacity(request.keys.len());
         let mut missing_indexes = Vec::new();
         for (key, page) in request.keys.iter().zip(local_pages) {
