@@ -19,6 +19,7 @@
 #![cfg(not(test))]
 
 mod admission;
+mod advisory_locks;
 mod agent_slots;
 mod client_address;
 mod commit;

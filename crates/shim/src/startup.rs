@@ -47,6 +47,7 @@ extern "C" fn attach_postmaster() {
         return session_state::install_hooks();
     }
     let attachment = (check_configuration().and_then(|()| open_server()))
+        .and_then(|()| crate::advisory_locks::install_hooks())
         .and_then(|()| crate::read_only::install_hooks())
         .and_then(|()| crate::commit_exposure::install_hooks())
         .and_then(|()| crate::explicit_flush::install_hooks())

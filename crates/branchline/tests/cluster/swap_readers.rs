@@ -93,6 +93,28 @@ async fn idle_transaction_moves_with_its_locks_settings_and_savepoints() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn advisory_lock_never_has_a_holder_on_each_server() {
+    let cluster = start_cluster().await;
+    let begin = format!("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; {COUNT_QUERY}");
+    for endpoint in ["reads", "writes"] {
+        let report = connect_to_endpoint(&cluster, endpoint).await;
+        query_text(&report, &format!("{begin}, pg_advisory_xact_lock(7)")).await;
+        cluster.expect_failure(3, &["swap", "shop", "--timeout=3s"]).await;
+        query_text(&report, &format!("COMMIT; {begin}; SAVEPOINT attempt")).await;
+
+        swap_server(&cluster).await;
+        let holder = connect_to_endpoint(&cluster, "writes").await;
+        query_text(&holder, "SELECT pg_advisory_lock(7), pg_advisory_lock(7, 7)").await;
+        for call in ["pg_try_advisory_xact_lock(7)", "pg_advisory_lock_shared(7, 7)"] {
+            assert_error(&report, &format!("SELECT {call}"), SqlState::T_R_SERIALIZATION_FAILURE).await;
+            query_text(&report, "ROLLBACK TO attempt").await;
+        }
+        query_text(&report, "COMMIT").await;
+        assert_eq!(query_text(&report, "SELECT pg_try_advisory_lock(7)").await, "f");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn running_statement_keeps_its_locks_and_the_next_one_sees_new_commits() {
     let cluster = start_cluster().await;
     let report = connect_to_endpoint(&cluster, "reads").await;

@@ -37,9 +37,9 @@ pub fn list_share_locks() -> Option<Vec<RelationLock>> {
     iterate_locks().map(|lock| lock.filter(|(_, mode)| *mode == sys::AccessShareLock).map(|(lock, _)| lock)).collect()
 }
 
-/// No transaction may be open.
+/// No transaction that has written may be open.
 pub fn has_advisory_locks() -> bool {
-    LOCAL_LOCKS.count_entries() > TRANSFERRED_LOCKS.with_borrow(Vec::len)
+    LOCAL_LOCKS.count_entries() > 0 && iterate_locks().any(|lock| lock.is_none())
 }
 
 extern "C" fn record_changed_relations(event: sys::XactEvent, _: *mut c_void) {

@@ -118,14 +118,15 @@ pub fn record_function_call(function: sys::Oid) {
 
 /// `status` is the body of `ReadyForQuery`. `last_state` has the settings from before the transaction.
 pub fn classify_transaction(status: &[u8], last_state: &SessionState) -> Option<OpenTransaction> {
+    let is_unlocked_reader = || is_read_only_endpoint() && !locks::has_advisory_locks();
     match status {
         b"I" => None,
-        b"E" => is_read_only_endpoint().then_some(OpenTransaction::Failed),
+        b"E" => is_unlocked_reader().then_some(OpenTransaction::Failed),
         _ if has_transaction_id() => None,
         _ if super::has_fixed_snapshot() => {
             let has_no_effects = || !MAY_HAVE_EFFECTS.load(Relaxed) && locks::list_share_locks().is_some();
             // SAFETY: it is a plain variable of this process.
-            (unsafe { sys::XactReadOnly } && (is_read_only_endpoint() || has_no_effects()))
+            (unsafe { sys::XactReadOnly } && (is_unlocked_reader() || has_no_effects()))
                 .then_some(OpenTransaction::FixedSnapshot)
         }
         _ => describe_restart(last_state).map(OpenTransaction::Restartable),
