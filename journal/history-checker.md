@@ -350,7 +350,7 @@ backends are cancelled, terminated or left until the lease expires.
 
 |Product, seed 302, 12 hot writers, 4 ms, one run each|Outputs that revealed a lost commit|
 |---|---|
-|Early release without the wait for output (seeded)|358, of all ten kinds: from 4 reads after a COMMIT to 120 plain reads. 819 violations in all|
+|Early release without the wait for output (seeded)|346, of all ten kinds: from 4 reads after a COMMIT to 120 plain reads. 819 violations in all|
 |Early release whose output waited only for the tables that it had read|**107**, all of one kind|
 
 **The second row is a real defect,** found before that design was merged. Its first eight kinds of output were clean. Reading
@@ -368,3 +368,48 @@ the interval. Its errors, and those of a corrupt WAL record, which have the code
 
 A swap fault that arrives a step late is now repeated with an eighth of its delay. With the steps divided among six machines,
 all 152 combinations were hit within ten minutes.
+
+### Runs
+
+Commits include the updates of hot rows. "Local" is a cluster on one virtual machine of 4 cores, at a load average of 10 to 50.
+Each separate deployment had 17 virtual machines about 3 ms apart: the checker (8 cores), 3 compute hosts (4 cores), and with
+2 cores each 3 etcd members with controllers, 4 log servers, 3 page servers, 2 gateways and MinIO without added latency. Their
+time checks allowed 100 ms, and 1 s with clock faults. All of these used release builds and TLS.
+
+|Where|Product|Seed|Faults|Slots|Commits|Mean, peak a second|Swaps|Violations|
+|---|---|---|---|---|---|---|---|---|
+|Local, six runs|608e57d|310-315|393, with all 152 swap combinations|No|435,819|91-131, 239|350|0|
+|Local|608e57d|331|73, with a standby|No|139,346|281, 1,048|5|0|
+|Local|608e57d|332|118: corrupt WAL and disks, lost tails|Yes|83,404|170, 620|34|1 false, below|
+|Local|608e57d|333|90: all kinds|No|188,022|303, 2,227|4|0|
+|Local|7c6f73a|332|118, as before|Yes|68,433|139, 520|33|0|
+|Local|7c6f73a|334|60, of page servers and their replicas|No|99,181|191, 788|1|0|
+|Local|7c6f73a|335|107: all kinds, with a local gateway|Yes|156,651|271, 875|4|0|
+|Local, two runs|589b70d|336, 337|None|One|199,266|101-441, 936|109|0|
+|32 shared cores, test build, no TLS|ca3a53e|304|52, with a local gateway, and where socket loans are possible|No|Over 259,205|1,910, 5,447|11|0|
+|Separate|608e57d|321|Hosts, agents and servers killed or paused at six steps of a swap|No|487,462|1,003, 2,166|46|0|
+|Separate|608e57d|322|Power loss of one log server, twice of all, and of all etcd and compute hosts; 7 partitions, 4 of them one-way; 5 pauses|No|721,869|1,670, 3,988|18|0|
+|Separate|608e57d|323|Skew of ±0.4 s; steps of ±3 s, ±1 h and +40 days|Yes|191,947|650, 1,434|21|0|
+|Separate|7c6f73a|324|Standbys|No||||Not checked: the checker's machine was lost, for an unknown reason|
+|Separate|589b70d|324|Standbys killed, paused, erased and rolled back; each compute host cut off; a local gateway killed, paused and cut off|No|357,476|835, 1,801|8|210 false, below|
+|Separate|83540d8|33|The six destroyed machines of the open violation, with 48 writers|No|182,880|564, 1,364|19|0|
+
+Three more runs ended during their setup, because the checker dropped the route from the local gateway's URI.
+
+**The open violation is closed.** On the last compute host, seven swaps finished in 4.8 to 16.8 s of their 20 s timeout. The
+checker abandoned an eighth, whose result is unknown. That is one run with little margin. The checker now also has long readers and sequence clients, which add load.
+
+**A report blocked a swap,** and made it time out (seed 310), if `reads` had left the branch since the report began. By hand, the
+swap took 10.5 s instead of 0.4 s. It was no violation for the checker, which only requires the last swap to finish, and showed in
+the list of errors. 1d36586 fixes it.
+
+Both false alarms were the checker's:
+
+- `pg_recvlogical` never connected, because it inherited another cluster's `PGSSLROOTCERT`.
+- At the end of its duration, `external` cancelled its swap client during an `endpoint set`, which took effect without a record.
+  With that request added from the audit log, the same history has no violation. The client now finishes its request.
+
+Seen, but no violations:
+
+- A gateway that restarted a second before a switch ended a connection with 57P01 (seed 304).
+- Four runs of `gc` exceeded the client's 90 s while page servers kept failing on a saturated machine (seed 334).
