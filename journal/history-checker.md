@@ -352,6 +352,7 @@ backends are cancelled, terminated or left until the lease expires.
 |---|---|
 |Early release without the wait for output (seeded)|346, of all ten kinds: from 4 reads after a COMMIT to 120 plain reads. 819 violations in all|
 |Early release whose output waited only for the tables that it had read|**107**, all of one kind|
+|Early release whose output waits for every early commit|0, while 228 updates were not saved|
 
 **The second row is a real defect,** found before that design was merged. Its first eight kinds of output were clean. Reading
 it suggested a relay: one session takes an advisory lock on the value that it has read, and another, which reads no table,
@@ -374,7 +375,7 @@ all 152 combinations were hit within ten minutes.
 Commits include the updates of hot rows. "Local" is a cluster on one virtual machine of 4 cores, at a load average of 10 to 50.
 Each separate deployment had 17 virtual machines about 3 ms apart: the checker (8 cores), 3 compute hosts (4 cores), and with
 2 cores each 3 etcd members with controllers, 4 log servers, 3 page servers, 2 gateways and MinIO without added latency. Their
-time checks allowed 100 ms, and 1 s with clock faults. All of these used release builds and TLS.
+time checks allowed 100 ms, and 1 s with clock faults. Unless a row says otherwise, it used a release build and TLS.
 
 |Where|Product|Seed|Faults|Slots|Commits|Mean, peak a second|Swaps|Violations|
 |---|---|---|---|---|---|---|---|---|
@@ -387,6 +388,8 @@ time checks allowed 100 ms, and 1 s with clock faults. All of these used release
 |Local|7c6f73a|335|107: all kinds, with a local gateway|Yes|156,651|271, 875|4|0|
 |Local, two runs|589b70d|336, 337|None|One|199,266|101-441, 936|109|0|
 |32 shared cores, test build, no TLS|ca3a53e|304|52, with a local gateway, and where socket loans are possible|No|Over 259,205|1,910, 5,447|11|0|
+|32 shared cores, test build|6efe1cb|301|14: lost tails and partitions from the log|No|192,422|2,748, 8,069|5|0|
+|32 shared cores, test build|The final early release, before its merge|305|49, with a standby: lost tails, fsyncs, swaps|No|59,644|292, 796|8|0|
 |Separate|608e57d|321|Hosts, agents and servers killed or paused at six steps of a swap|No|487,462|1,003, 2,166|46|0|
 |Separate|608e57d|322|Power loss of one log server, twice of all, and of all etcd and compute hosts; 7 partitions, 4 of them one-way; 5 pauses|No|721,869|1,670, 3,988|18|0|
 |Separate|608e57d|323|Skew of ±0.4 s; steps of ±3 s, ±1 h and +40 days|Yes|191,947|650, 1,434|21|0|
