@@ -44,8 +44,13 @@ impl Readahead {
     /// Records a read, and returns the blocks to prefetch. `max_cached_distance` applies until the reads are a scan,
     /// whose readahead bypasses the cache.
     pub fn advance_past(&mut self, blocks: Range<u32>, max_cached_distance: u32) -> Range<u32> {
+        // Short descending runs with gaps are queries for a key's latest rows, which need none of the pages between.
+        let mirrored_blocks = mirror_blocks(&blocks);
+        if !self.descending.is_scan() && mirrored_blocks.start != self.descending.run_end {
+            self.descending.start_run(mirrored_blocks.start, false);
+        }
         // No parallel scan descends.
-        let preceding = self.descending.advance_past(mirror_blocks(&blocks), max_cached_distance, false);
+        let preceding = self.descending.advance_past(mirrored_blocks, max_cached_distance, false);
         let following = self.ascending.advance_past(blocks, max_cached_distance, true);
         if following.is_empty() { mirror_blocks(&preceding) } else { following }
     }
@@ -131,6 +136,12 @@ mod tests {
     fn descending_scan_stays_ahead_down_to_the_first_block() {
         let (miss_count, waste) = count_misses_and_waste((0..5000).rev().map(|index| index * 16..(index + 1) * 16));
         assert_eq!((miss_count, waste), (2, 0));
+    }
+
+    #[test]
+    fn descending_reads_with_gaps_prefetch_nothing() {
+        let mut readahead = Readahead::default();
+        assert!((0..1000).rev().all(|index| readahead.advance_past(index * 10..index * 10 + 1, 64).is_empty()));
     }
 
     #[test]
