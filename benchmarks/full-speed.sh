@@ -15,6 +15,8 @@
 set -euo pipefail
 seconds=${SECONDS_PER_RUN:-5}
 size_mb=${SIZE_MB:-300}
+# The round-trip time of every link of the local cluster and of the peer, by measure.
+declare -A link_delays=([hot_row]=4ms)
 declare -A uris=()
 read -ra paths <<<"${PATHS:-gateway forwarded direct peer}"
 if [[ ${URIS:-} ]]; then
@@ -37,6 +39,7 @@ if (($# == 0)); then
     cache_mb=${CACHE_MB:-8000}
     [[ $measure == index_scans ]] && cache_mb=$((size_mb / 8))
     "${launcher[@]}" "${BRANCHLINE:-target/release/branchline}" bench with-stock --stock-standbys 2 ${TLS:+--tls} \
+      ${link_delays[$measure]:+"--stock-link-delay=${link_delays[$measure]}"} \
       --stock-set "shared_buffers=${cache_mb}MB" -- bash "$0" "$measure" "$cache_mb"
   done
   exit
@@ -101,14 +104,18 @@ run_statements() {
   printf '%s;\n' "$@" | psql -XqAt --set=ON_ERROR_STOP=1 "$WRITE_URI"
 }
 
+# The argument is autocommit, pipelined or statement.
 update_hot_row() {
-  pgbench -n -M prepared -c 16 -j 4 -T "$seconds" -f - "$WRITE_URI" <<<"UPDATE counter SET value = value + 1" |
+  pgbench -n -M prepared -c 64 -j 8 -T "$seconds" -f "$(dirname "$0")/workloads/hot-row-$1.sql" "$WRITE_URI" |
     awk '/^tps/ { print int($3) }'
 }
 
 measure_hot_row() {
-  load_both_servers run_statements "CREATE TABLE counter AS SELECT 0 AS value"
-  report_row "One hot row, 16 clients, TPS" update_hot_row
+  local mode
+  load_both_servers run_statements "CREATE TABLE counter AS SELECT 0 AS value" "CREATE TABLE entries (client_id int)"
+  for mode in autocommit pipelined; do
+    report_row "One hot row, 64 clients in $mode mode, TPS" update_hot_row "$mode"
+  done
 }
 
 get_sysbench_rate() {
@@ -153,10 +160,10 @@ start_forwarding_gateway() {
   uris[forwarded]=${uris[gateway]/$address/127.0.0.1:$port}
 }
 
-# The argument is the cache size in MB.
+# Arguments are the cache size in MB, and the link delay or an empty string.
 start_local_paths() {
   ca_file=$BRANCHLINE_CLUSTER_DIR/tls/ca.crt
-  start_cluster --object-latency s3 ${TLS:+--tls}
+  start_cluster --object-latency s3 ${TLS:+--tls} ${2:+"--link-delay=$2"}
   "$BRANCHLINE" database create shop --cache-size "$1MB" >/dev/null
   uris[gateway]=$("$BRANCHLINE" uri shop --endpoint writes)
   uris[direct]=$("$BRANCHLINE" --json branch show shop | jq -r .compute.direct_uri)
@@ -169,6 +176,6 @@ start_local_paths() {
 if [[ ${URIS:-} ]]; then
   trap 'rmdir "$BRANCHLINE_CLUSTER_DIR"' EXIT
 else
-  start_local_paths "$2"
+  start_local_paths "$2" "${link_delays[$1]:-}"
 fi
 "measure_$1"

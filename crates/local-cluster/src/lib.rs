@@ -25,6 +25,6 @@ mod spec;
 
 pub use cluster::{LocalCluster, NodeStatus};
 pub use layout::get_default_directory;
-pub use network::run_relay;
+pub use network::{run_relay, start_delayed_link};
 pub use process::{Process, ProcessState, list_process_tree};
 pub use spec::{ClusterOptions, Role};

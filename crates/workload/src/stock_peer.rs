@@ -1,11 +1,13 @@
 //! The stock PostgreSQL server that benchmarks compare with, and its synchronous standbys.
 
 use std::fs::{self, Permissions};
+use std::net::{Ipv4Addr, SocketAddr};
 use std::os::unix::fs::PermissionsExt;
 use std::time::{Duration, Instant};
 
+use branchline_local_cluster::start_delayed_link;
 use branchline_runtime::{StockServer, install_postgres, run_command};
-use branchline_types::{Error, Result};
+use branchline_types::{Error, Result, parse_duration};
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 
 /// Stock PostgreSQL keeps its defaults for durability. These spare it small buffers and frequent checkpoints.
@@ -21,6 +23,9 @@ pub struct StockArguments {
     /// Standbys of the stock server, one of which must flush each commit. Two give Branchline's durability.
     #[arg(long, value_name = "COUNT", default_value_t = 0, value_parser = clap::value_parser!(u8).range(..=8))]
     stock_standbys: u8,
+    /// Round-trip time from the stock server to its clients and standbys, like `cluster up --link-delay`.
+    #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
+    stock_link_delay: Option<Duration>,
 }
 
 /// Its servers are stopped and deleted on drop.
@@ -30,7 +35,7 @@ pub struct StockPeer {
     pub uri: String,
 }
 
-/// Gives the stopped `server` a self-signed certificate, and returns the URI that verifies it.
+/// Gives the stopped `server` a self-signed certificate, and returns the URI parameters that verify it.
 fn install_certificate(server: &StockServer) -> Result<String> {
     let certificate = rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()]).map_err(Error::internal)?;
     let [certificate_path, key_path] = ["server.crt", "server.key"].map(|name| server.get_data_directory().join(name));
@@ -38,12 +43,24 @@ fn install_certificate(server: &StockServer) -> Result<String> {
     fs::write(&key_path, certificate.signing_key.serialize_pem())?;
     fs::set_permissions(key_path, Permissions::from_mode(0o600))?;
     let encoded_path = utf8_percent_encode(&certificate_path.to_string_lossy(), NON_ALPHANUMERIC).to_string();
-    Ok(format!("{}?sslmode=verify-full&sslrootcert={encoded_path}", server.get_uri()))
+    Ok(format!("?sslmode=verify-full&sslrootcert={encoded_path}"))
 }
 
-fn start_standby(primary: &StockServer, index: u8, settings: &[(&str, &str)]) -> Result<StockServer> {
+/// Returns a URI of `server` whose connections have `round_trip_time`.
+fn delay_connections(server: &StockServer, round_trip_time: Duration) -> Result<String> {
+    let address = SocketAddr::from((Ipv4Addr::LOCALHOST, server.get_port()));
+    Ok(server.get_uri().replace(&address.to_string(), &start_delayed_link(address, round_trip_time)?.to_string()))
+}
+
+fn start_standby(
+    primary: &StockServer,
+    delayed_uri: Option<&str>,
+    index: u8,
+    settings: &[(&str, &str)],
+) -> Result<StockServer> {
     let standby = StockServer::create(primary.get_installation().clone())?;
     let mut backup = primary.build_client_command("pg_basebackup");
+    backup.args(delayed_uri.map(|uri| format!("--dbname={uri}?sslmode=disable")));
     // The slot keeps the WAL that a lagging standby still needs.
     backup.args(["--checkpoint=fast", "--no-sync", "--write-recovery-conf", "--create-slot"]);
     run_command(backup.arg(format!("--slot=standby_{index}")).arg("--pgdata").arg(standby.get_data_directory()))?;
@@ -52,7 +69,7 @@ fn start_standby(primary: &StockServer, index: u8, settings: &[(&str, &str)]) ->
 }
 
 impl StockPeer {
-    /// `uses_tls` applies to clients. Standbys replicate over the primary's Unix socket, which favors the peer.
+    /// `uses_tls` applies to clients. Without a link delay, standbys replicate over a Unix socket, which favors the peer.
     pub fn start(arguments: &StockArguments, uses_tls: bool) -> Result<Self> {
         let mut settings = SETTINGS.to_vec();
         settings.extend(uses_tls.then_some(("ssl", "on")));
@@ -64,9 +81,12 @@ impl StockPeer {
         let primary = StockServer::create(install_postgres()?)?;
         // PostgreSQL's default. Creating a segment delays commits, so smaller ones would handicap the peer.
         primary.run_initdb(&["--wal-segsize=16"])?;
-        let uri = if uses_tls { install_certificate(&primary)? } else { primary.get_uri() };
+        let tls_parameters = if uses_tls { install_certificate(&primary)? } else { String::new() };
+        let delayed_uri = arguments.stock_link_delay.map(|delay| delay_connections(&primary, delay)).transpose()?;
+        let uri = delayed_uri.clone().unwrap_or_else(|| primary.get_uri()) + &tls_parameters;
         primary.start_server(&settings)?;
-        let standbys = (0..arguments.stock_standbys).map(|index| start_standby(&primary, index, &settings));
+        let standbys = (0..arguments.stock_standbys)
+            .map(|index| start_standby(&primary, delayed_uri.as_deref(), index, &settings));
         Ok(Self { standbys: standbys.collect::<Result<_>>()?, primary, uri })
     }
 

@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-pub use self::relay::run_relay;
+pub use self::relay::{run_relay, start_delayed_link};
 
 pub(crate) const RELAY_NAME: &str = "relay";
 /// The ports of each compute agent's PostgreSQL servers.

@@ -73,6 +73,21 @@ pub async fn run_relay(directory: &Path) -> Result<()> {
     Ok(())
 }
 
+/// Returns a loopback address that leads to `target` with `round_trip_time`, for as long as this process runs.
+pub fn start_delayed_link(target: SocketAddr, round_trip_time: Duration) -> io::Result<SocketAddr> {
+    let listener = std::net::TcpListener::bind((Ipv4Addr::LOCALHOST, 0))?;
+    let address = listener.local_addr()?;
+    let spec = RwLock::new(NetworkSpec { round_trip_time, ..NetworkSpec::generate() });
+    let relay = Arc::new(Relay { spec, new_connections: Mutex::default() });
+    std::thread::spawn(move || {
+        for client in listener.incoming().flatten() {
+            let relay = relay.clone();
+            std::thread::spawn(move || relay.relay_connection(&client, target, Arc::default()));
+        }
+    });
+    Ok(address)
+}
+
 impl Relay {
     async fn accept_connections(self: Arc<Self>, listener: TcpListener, target: SocketAddr, interface: Arc<Interface>) {
         loop {

@@ -1,0 +1,6 @@
+\startpipeline
+BEGIN;
+INSERT INTO entries VALUES (:client_id);
+UPDATE counter SET value = value + 1;
+COMMIT;
+\endpipeline

@@ -1,0 +1,4 @@
+BEGIN;
+INSERT INTO entries VALUES (:client_id);
+UPDATE counter SET value = value + 1;
+COMMIT;
