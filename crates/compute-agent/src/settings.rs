@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::net::IpAddr;
 use std::process::Command;
 
-use branchline_compute_shared::PIPELINED_COMMIT_SETTING;
+use branchline_compute_shared::{EARLY_RELEASE_SETTING, PIPELINED_COMMIT_SETTING};
 use branchline_shim_launcher::ENFORCED_SETTINGS;
 use branchline_types::{Error, PAGE_SIZE, Result};
 
@@ -89,8 +89,8 @@ fn check_setting(name: &str, value: &str) -> Result<()> {
         "follows from the database's cache size"
     } else if key == "wal_level" && value.eq_ignore_ascii_case("minimal") {
         "must be replica or logical, because storage is built from the WAL"
-    } else if key == PIPELINED_COMMIT_SETTING {
-        if matches!(value, "on" | "off") {
+    } else if key == PIPELINED_COMMIT_SETTING || key == EARLY_RELEASE_SETTING {
+        if matches!(value, "on" | "off") || key == EARLY_RELEASE_SETTING && value == "always" {
             return Ok(());
         }
         "must be on or off"

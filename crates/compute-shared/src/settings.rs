@@ -24,3 +24,7 @@ pub const ENFORCED_SETTINGS: &[(&str, &str)] = &[
 /// With the value `off`, only one WAL flush is in flight. That about doubles commit latency, and sends fewer and larger
 /// messages to the log servers, which suits a host that is short of CPU. See journal/pipelined-commit.md.
 pub const PIPELINED_COMMIT_SETTING: &str = "branchline.pipelined_commit";
+
+/// With the value `off`, a commit keeps its locks until the quorum has it. A contended row then takes one commit in each
+/// round trip, and the readers of its table never wait. See journal/early-lock-release.md.
+pub const EARLY_RELEASE_SETTING: &str = "branchline.early_lock_release";

@@ -1,7 +1,7 @@
 //! Makes every commit wait for the quorum.
 //!
-//! A synchronous commit waits in `fdatasync` or in the [`pipeline`], where no cancel interrupts it, and before other
-//! sessions can see it. This module makes the remaining commits synchronous, and checks the result.
+//! A synchronous commit waits in `fdatasync` or in the [`pipeline`], where no cancel interrupts it, and before any
+//! client can see it. This module makes the remaining commits synchronous, and checks the result.
 
 #![allow(unsafe_code)]
 
@@ -13,7 +13,7 @@ use branchline_types::{Lsn, PAGE_SIZE};
 
 use crate::postgres::{CurrentProcess, has_transaction_id, read_global, sys};
 use crate::startup::get_server;
-use crate::{admission, pipeline};
+use crate::{admission, early_release, pipeline};
 
 pub fn install_callback() {
     // SAFETY: the callback ignores its argument.
@@ -47,15 +47,23 @@ extern "C" fn handle_transaction_event(event: sys::XactEvent, _: *mut c_void) {
             }
         }
         sys::XACT_EVENT_PRE_COMMIT => crate::session_state::flush_used_sequences(),
+        // `early_release` waits for the quorum after the locks are released, and then finishes the transaction.
+        sys::XACT_EVENT_COMMIT if early_release::is_committing_early() => {}
         sys::XACT_EVENT_COMMIT | sys::XACT_EVENT_ABORT | sys::XACT_EVENT_PREPARE => {
             if event == sys::XACT_EVENT_COMMIT {
                 ensure_committed(Lsn(read_global!(XactLastCommitEnd)));
             }
-            pipeline::finish_transaction();
-            admission::finish_transaction();
+            finish_transaction();
         }
         _ => {}
     }
+}
+
+/// Runs once the transaction is aborted, or durable on the quorum.
+pub fn finish_transaction() {
+    early_release::finish_transaction();
+    pipeline::finish_transaction();
+    admission::finish_transaction();
 }
 
 /// `last_record_end` is the end of the last record of any transaction that this process committed.

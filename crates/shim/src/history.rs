@@ -13,7 +13,7 @@ use std::sync::{Mutex, MutexGuard, OnceLock};
 use branchline_page_protocol::{encode_batch_summary, encode_transaction_summary};
 use branchline_types::{TableChange, TransactionSummary};
 
-use crate::postgres::{borrow_text, get_setting, has_transaction_id, read_global, sys};
+use crate::postgres::{borrow_text, get_setting, has_transaction_id, iterate_written_tables, read_global, sys};
 
 const LARGE_ROW_COUNT: i64 = TransactionSummary::NOTABLE_ROW_COUNT as i64;
 /// A transaction that updates and deletes this many rows of one table is notable if they are at least half of it.
@@ -241,23 +241,16 @@ impl RowCounts {
     }
 }
 
-/// All subtransactions have ended, so the first level has every count.
 fn iterate_row_counts() -> impl Iterator<Item = RowCounts> + Clone {
-    // SAFETY: the list and the entries that it points to live until the transaction has ended.
-    unsafe {
-        let first = sys::PgStat_SubXactStatus::first.read_value(sys::pgstat_get_xact_stack_level(1));
-        let get_next =
-            |entry: &ptr::NonNull<_>| ptr::NonNull::new(sys::PgStat_TableXactStatus::next.read_value(entry.as_ptr()));
-        let read_counts = |entry: ptr::NonNull<_>| RowCounts {
-            table: sys::PgStat_TableStatus::id
-                .read_value(sys::PgStat_TableXactStatus::parent.read_value(entry.as_ptr())),
-            updated: sys::PgStat_TableXactStatus::tuples_updated.read_value(entry.as_ptr()),
-            deleted: sys::PgStat_TableXactStatus::tuples_deleted.read_value(entry.as_ptr()),
-        };
-        std::iter::successors(ptr::NonNull::new(first), get_next)
-            .map(read_counts)
-            .filter(|counts| counts.get_total() > 0)
-    }
+    // SAFETY: the entries live until the transaction has ended.
+    let read_counts = |entry: *mut _| unsafe {
+        RowCounts {
+            table: sys::PgStat_TableStatus::id.read_value(sys::PgStat_TableXactStatus::parent.read_value(entry)),
+            updated: sys::PgStat_TableXactStatus::tuples_updated.read_value(entry),
+            deleted: sys::PgStat_TableXactStatus::tuples_deleted.read_value(entry),
+        }
+    };
+    iterate_written_tables().map(read_counts).filter(|counts| counts.get_total() > 0)
 }
 
 #[derive(Clone, Copy)]

@@ -24,6 +24,7 @@ mod agent_slots;
 mod client_address;
 mod commit;
 mod commit_exposure;
+mod early_release;
 mod errors;
 mod explicit_flush;
 mod files;

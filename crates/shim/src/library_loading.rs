@@ -8,7 +8,7 @@ use std::mem;
 
 use crate::errors::{FEATURE_NOT_SUPPORTED, raise_error};
 use crate::interception::libraries::list_loaded_objects;
-use crate::postgres::sys;
+use crate::postgres::{borrow_text, sys};
 
 type OpenFunction = unsafe extern "C" fn(*const c_char, c_int) -> *mut c_void;
 
@@ -55,6 +55,8 @@ fn find_libc_implementation() -> OpenFunction {
 }
 
 unsafe extern "C" fn open_server_library(path: *const c_char, flags: c_int) -> *mut c_void {
+    // SAFETY: PostgreSQL passes a C string.
+    crate::early_release::observe_library(&String::from_utf8_lossy(unsafe { borrow_text(path) }));
     let previous_addresses: Vec<_> = list_loaded_objects().iter().map(|object| object.base_address).collect();
     // SAFETY: the arguments are PostgreSQL's.
     let handle = unsafe { find_libc_implementation()(path, flags) };

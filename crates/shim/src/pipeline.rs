@@ -2,7 +2,8 @@
 //!
 //! PostgreSQL holds `WALWriteLock` during a flush, so a commit normally waits for the flush in progress and then for
 //! its own. In this mode `fdatasync` returns at once, and each commit waits for the quorum in PostgreSQL's wait for a
-//! synchronous standby, which comes before the transaction becomes visible or releases its locks.
+//! synchronous standby, which comes before the transaction becomes visible or releases its locks. Only
+//! [`early_release`](crate::early_release) moves the wait after them.
 //!
 //! PostgreSQL's flush position is then ahead of the quorum, and nothing may rely on it:
 //!
@@ -133,6 +134,11 @@ pub fn begin_commit() {
     }
 }
 
+/// Tells whether `begin_commit` has run in the current transaction.
+pub fn is_committing() -> bool {
+    SAVED_STATE.get().is_some()
+}
+
 pub fn finish_transaction() {
     if IS_SUSPENDED_FOR_TRANSACTION.swap(false, Relaxed) {
         get_server().resume_pipelining();
@@ -150,6 +156,7 @@ pub fn finish_transaction() {
 
 /// Runs before the process sleeps. If it is waiting for a standby, waits for the quorum instead and returns true.
 pub fn replace_standby_wait() -> bool {
+    crate::early_release::request_awaited_lock();
     let process = read_global!(MyProc);
     // SAFETY: `MyProc` is null or this process's entry. Leaving the queue first keeps WAL senders from changing it.
     unsafe {
@@ -159,7 +166,9 @@ pub fn replace_standby_wait() -> bool {
         }
         let lsn = Lsn(sys::PGPROC::waitLSN.read_value(process));
         sys::SyncRepCleanupAtProcExit();
-        CurrentProcess.flush_wal(lsn);
+        if !crate::early_release::try_early_commit(lsn) {
+            CurrentProcess.flush_wal(lsn);
+        }
         sys::PGPROC::syncRepState.write_value(process, sys::SYNC_REP_WAIT_COMPLETE);
     }
     true

@@ -52,6 +52,8 @@ extern "C" fn attach_postmaster() {
         .and_then(|()| crate::commit_exposure::install_hooks())
         .and_then(|()| crate::explicit_flush::install_hooks())
         .and_then(|()| crate::index_prefetch::install_hooks())
+        .map(|()| pipeline::configure_mode())
+        .and_then(|()| crate::early_release::install_hooks())
         .and_then(|()| crate::setval::install_hooks());
     if let Err(error) = attachment {
         raise_error(sys::FATAL, FEATURE_NOT_SUPPORTED, format!("Branchline cannot run this server: {error}"));
@@ -59,7 +61,6 @@ extern "C" fn attach_postmaster() {
     errors::install_hook();
     admission::install_hooks();
     commit::install_callback();
-    pipeline::configure_mode();
     history::install_hooks();
     session_state::install_hooks();
     tasks::define_task_setting();

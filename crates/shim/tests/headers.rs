@@ -16,7 +16,7 @@ const HEADERS: &str = "postgres.h access/genam.h access/relscan.h access/table.h
     access/xlogrecovery.h catalog/pg_control.h executor/executor.h libpq/libpq-be.h miscadmin.h pgstat.h \
     storage/buf_internals.h storage/ipc.h storage/procarray.h tcop/pquery.h tcop/utility.h utils/guc_tables.h \
     catalog/dependency.h catalog/partition.h commands/dbcommands.h utils/lsyscache.h utils/pgstat_internal.h \
-    catalog/objectaccess.h catalog/pg_authid.h common/hashfn.h utils/acl.h utils/fmgroids.h utils/rel.h \
+    catalog/objectaccess.h catalog/pg_authid.h catalog/pg_database.h common/hashfn.h utils/acl.h utils/fmgroids.h utils/rel.h \
     access/nbtree.h access/relation.h access/tableam.h access/visibilitymap.h commands/proclang.h executor/spi_priv.h \
     nodes/nodeFuncs.h optimizer/planner.h partitioning/partdesc.h plpgsql.h storage/freespace.h utils/catcache.h \
     utils/partcache.h";
@@ -110,6 +110,12 @@ mod index_prefetch {
     include!("../src/index_prefetch/declarations.rs");
 }
 
+mod early_release {
+    use super::*;
+
+    include!("../src/early_release/declarations.rs");
+}
+
 mod warming {
     use super::*;
 
@@ -134,6 +140,7 @@ fn declarations_match_the_server_headers() {
         session_state::list_conditions(),
         warming::list_conditions(),
         index_prefetch::list_conditions(),
+        early_release::list_conditions(),
     ]
     .concat();
     let checks: Vec<_> = conditions.iter().enumerate().map(format_check).collect();

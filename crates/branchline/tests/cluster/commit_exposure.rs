@@ -19,12 +19,12 @@ const FLUSH_WAIT_EVENTS: &str = "'WalSync', 'WALWrite'";
 const PIPELINED_WAIT_EVENTS: &str = "'SyncRep'";
 const VISIBLE_STATE: &str = "concat_ws(' ', (SELECT count(*) FROM orders), (SELECT count(*) FROM drafts), (SELECT count(*) FROM pg_prepared_xacts))";
 
-struct Session {
-    client: Client,
-    pid: i32,
+pub struct Session {
+    pub client: Client,
+    pub pid: i32,
 }
 
-async fn open_session(cluster: &TestCluster) -> Session {
+pub async fn open_session(cluster: &TestCluster) -> Session {
     let client = connect_to_uri(&cluster.get_compute("shop").await.unwrap().direct_uri).await.unwrap();
     Session { pid: client.query_one("SELECT pg_backend_pid()", &[]).await.unwrap().get(0), client }
 }
@@ -36,7 +36,7 @@ async fn start_with_tables(setting: &str) -> TestCluster {
     cluster
 }
 
-fn build_wait_for_event(session: &Session, wait_events: &str) -> String {
+pub fn build_wait_for_event(session: &Session, wait_events: &str) -> String {
     let pid = session.pid;
     build_wait_loop(&format!(
         "EXISTS (SELECT FROM pg_stat_activity WHERE pid = {pid} AND wait_event IN ({wait_events}))"
@@ -45,7 +45,7 @@ fn build_wait_for_event(session: &Session, wait_events: &str) -> String {
 
 /// Pauses two log servers and runs `statements`. Another session runs `observer_sql` and evaluates `expression`, and
 /// then the servers resume. Returns that value, and whether each statement succeeded.
-async fn observe_without_quorum(
+pub async fn observe_without_quorum(
     cluster: &TestCluster,
     statements: &[(&Session, &str)],
     observer_sql: &str,

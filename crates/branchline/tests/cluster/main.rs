@@ -23,6 +23,7 @@ mod deployment;
 mod drivers;
 mod durability;
 mod durable_slots;
+mod early_release;
 mod endpoint_logins;
 mod endpoint_writes;
 mod eviction;

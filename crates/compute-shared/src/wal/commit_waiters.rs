@@ -41,6 +41,15 @@ impl CommitWaiters {
                 mask |= 1 << index;
             }
         }
+        self.wake_masked_groups(mask);
+    }
+
+    /// Makes the waiters of one batch evaluate `is_abandoned` again.
+    pub fn wake_batch(&self, batch_number: u32) {
+        self.wake_masked_groups(1 << (batch_number as usize % GROUP_COUNT));
+    }
+
+    fn wake_masked_groups(&self, mask: u32) {
         if let Some(mask) = NonZeroU32::new(mask) {
             self.sequence.fetch_add(1, SeqCst);
             futex::wake_bitset(&self.sequence, Flags::empty(), i32::MAX as u32, mask).expect("the futex is mapped");

@@ -10,6 +10,7 @@
 
 mod capture;
 mod commit_waiters;
+mod early_release;
 #[cfg(test)]
 mod tests;
 
@@ -39,6 +40,13 @@ struct Consumer {
     is_waiting: AtomicU32,
 }
 
+impl Consumer {
+    /// Estimates the batch that holds the WAL just before `lsn`.
+    fn get_batch_number(&self, lsn: Lsn) -> u32 {
+        self.batch_count.load(SeqCst).wrapping_add((lsn > self.taken_lsn.get_lsn()).into())
+    }
+}
+
 #[derive(FromBytes)]
 pub(crate) struct WalRing {
     /// Zero while the server is a standby.
@@ -48,6 +56,7 @@ pub(crate) struct WalRing {
     suspension_count: AtomicU32,
     consumer: Consumer,
     waiters: CommitWaiters,
+    early_release: early_release::EarlyReleaseState,
     capture: capture::CaptureState,
     words: [AtomicU64; RING_BYTES as usize / 8],
 }
@@ -176,9 +185,11 @@ impl SharedServer {
 
     pub fn wait_for_commit(&self, lsn: Lsn) -> Result<()> {
         let Header { closed, wal: WalRing { consumer, waiters, .. }, .. } = self.get_header();
-        let get_batch_number =
-            || consumer.batch_count.load(SeqCst).wrapping_add((lsn > consumer.taken_lsn.get_lsn()).into());
-        let is_abandoned = || self.is_detached() || closed.check_open().is_err();
-        if waiters.wait_for_commit(lsn, get_batch_number, is_abandoned) { Ok(()) } else { closed.check_open() }
+        let is_committed = waiters.wait_for_commit(lsn, || consumer.get_batch_number(lsn), || self.is_log_abandoned());
+        if is_committed { Ok(()) } else { closed.check_open() }
+    }
+
+    fn is_log_abandoned(&self) -> bool {
+        self.is_detached() || self.get_header().closed.check_open().is_err()
     }
 }

@@ -344,7 +344,8 @@ export_functions! {
     }
 
     fn [send] (socket: c_int, buffer: *const c_void, count: usize, flags: c_int) -> isize {
-        let permission = if crate::release::may_send(socket) { Ok(()) } else { Err(Errno::PIPE.into()) };
+        let may_send = crate::early_release::wait_before_send(socket) && crate::release::may_send(socket);
+        let permission = if may_send { Ok(()) } else { Err(Errno::PIPE.into()) };
         continue_call(permission, || {
             crate::wal_sender::commit_partial_record(socket);
             match use_borrower(socket, |borrower| borrower.send_responses(slice::from_raw_parts(buffer.cast(), count))) {

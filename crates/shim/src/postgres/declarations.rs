@@ -114,8 +114,8 @@ declare_postgres_interface! {
         CreateTableSpaceStmt { location: *mut c_char = 24 }
         DestReceiver {}
         ErrorContextCallback {}
-        ErrorData { elevel: c_int = 0, sqlerrcode: c_int = 48, message: *mut c_char = 56, detail: *mut c_char = 64 }
-        FormData_pg_class { oid: Oid = 0, relnamespace: Oid = 68, relpersistence: c_char = 118, relkind: c_char = 119 }
+        ErrorData { elevel: c_int = 0, output_to_server: bool = 4, sqlerrcode: c_int = 48, message: *mut c_char = 56, detail: *mut c_char = 64 }
+        FormData_pg_class { oid: Oid = 0, relnamespace: Oid = 68, relpersistence: c_char = 118, relkind: c_char = 119, relispartition: bool = 131 }
         FmgrBuiltin { funcName: *const c_char = 8 }
         HeapTupleData {}
         HeapTupleHeaderData {}
@@ -132,7 +132,7 @@ declare_postgres_interface! {
         PgBackendStatus { st_changecount: c_int = 0, st_clienthostname: *mut c_char = 192 }
         PgStat_StatTabEntry { live_tuples: i64 = 72 }
         PgStat_SubXactStatus { first: *mut PgStat_TableXactStatus = 40 }
-        PgStat_TableStatus { id: Oid = 0 }
+        PgStat_TableStatus { id: Oid = 0, relation: *mut RelationData = 128 }
         PgStat_TableXactStatus {
             tuples_updated: i64 = 8, tuples_deleted: i64 = 16, parent: *mut PgStat_TableStatus = 72,
             next: *mut PgStat_TableXactStatus = 80
@@ -215,6 +215,7 @@ declare_postgres_interface! {
         object_access_hook: object_access_hook_type;
         error_context_stack: *mut ErrorContextCallback;
         my_wait_event_info: *mut u32;
+        pgstat_track_counts: bool;
         proc_exit_inprogress: bool;
         shmem_request_hook: shmem_request_hook_type;
         synchronous_commit: c_int;

@@ -92,6 +92,27 @@ pub fn has_transaction_id() -> bool {
     unsafe { sys::GetTopTransactionIdIfAny() != 0 }
 }
 
+pub fn is_client_socket(socket: c_int) -> bool {
+    let port = read_global!(MyProcPort);
+    // SAFETY: the port lives as long as the process.
+    !port.is_null() && unsafe { sys::Port::sock.read_value(port) } == socket
+}
+
+pub fn get_library_name(path: &str) -> &str {
+    path.rsplit('/').next().unwrap_or_default().trim_end_matches(".so")
+}
+
+/// Yields the statistics of each table that the committing transaction has written. They live until it has ended.
+pub fn iterate_written_tables() -> impl Iterator<Item = *mut sys::PgStat_TableXactStatus> + Clone {
+    // SAFETY: all subtransactions have ended, so the first level has every entry.
+    unsafe {
+        let first = sys::PgStat_SubXactStatus::first.read_value(sys::pgstat_get_xact_stack_level(1));
+        let get_next =
+            |entry: &ptr::NonNull<_>| ptr::NonNull::new(sys::PgStat_TableXactStatus::next.read_value(entry.as_ptr()));
+        std::iter::successors(ptr::NonNull::new(first), get_next).map(ptr::NonNull::as_ptr)
+    }
+}
+
 /// Logs an image of `page`, unless the process cannot write WAL now.
 pub fn log_page_image(key: &Key, page: &Page) {
     #[repr(align(8))]

@@ -13,7 +13,7 @@ use branchline_session_protocol::{BlockingReason, StateChange};
 
 use super::blocking::record_permanent_reason;
 use super::sys::{self, Oid};
-use crate::postgres::get_setting;
+use crate::postgres::{get_library_name, get_setting};
 
 const STATELESS_LIBRARIES: &str = include_str!("stateless_libraries.txt");
 /// More names for `STATELESS_LIBRARIES`, separated by commas.
@@ -85,7 +85,7 @@ fn record_function(function: Oid) {
     };
     KNOWN_FUNCTIONS.lock().expect("a panic aborts").insert(function);
     let path_text = path.to_string_lossy();
-    let name = path_text.rsplit('/').next().unwrap_or_default().trim_end_matches(".so");
+    let name = get_library_name(&path_text);
     let is_listed = |names: &str| names.split([',', ' ', '\n']).any(|listed| listed == name);
     if function < sys::FirstNormalObjectId
         || (is_listed(STATELESS_LIBRARIES) && !STATEFUL_SYMBOLS.contains(&symbol))
