@@ -90,7 +90,7 @@ fn check_setting(name: &str, value: &str) -> Result<()> {
     } else if key == "wal_level" && value.eq_ignore_ascii_case("minimal") {
         "must be replica or logical, because storage is built from the WAL"
     } else if key == PIPELINED_COMMIT_SETTING || key == EARLY_RELEASE_SETTING {
-        if matches!(value, "on" | "off") || key == EARLY_RELEASE_SETTING && value == "always" {
+        if matches!(value, "on" | "off") {
             return Ok(());
         }
         "must be on or off"

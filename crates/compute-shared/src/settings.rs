@@ -26,5 +26,5 @@ pub const ENFORCED_SETTINGS: &[(&str, &str)] = &[
 pub const PIPELINED_COMMIT_SETTING: &str = "branchline.pipelined_commit";
 
 /// With the value `off`, a commit keeps its locks until the quorum has it. A contended row then takes one commit in each
-/// round trip, and the readers of its table never wait. See journal/early-lock-release.md.
+/// round trip, and other sessions' replies never wait. See journal/early-lock-release.md.
 pub const EARLY_RELEASE_SETTING: &str = "branchline.early_lock_release";

@@ -173,6 +173,10 @@ pub enum OutputKind {
     UniqueViolation,
     /// The text of a failed cast.
     ErrorMessage,
+    /// A read that takes an advisory lock on the ID of each row's last update.
+    ReadWithAdvisoryLock,
+    /// A failure to take such a lock, in a session that reads no table.
+    AdvisoryLockConflict,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

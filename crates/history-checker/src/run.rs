@@ -241,7 +241,17 @@ async fn spawn_hot_row_clients(clients: &Arc<Clients>, writer_count: usize, seed
     }
     let styles = [UpdateStyle::Autocommit, UpdateStyle::Pipelined].into_iter().cycle().take(writer_count);
     let updates = styles.chain([UpdateStyle::FollowedByRead; 2]).map(Workload::HotUpdates);
-    let outputs = [Read, Read, LockingRead, ReturningBeforeRollback, RowCount, UniqueViolation, ErrorMessage];
+    let outputs = [
+        Read,
+        Read,
+        LockingRead,
+        ReturningBeforeRollback,
+        RowCount,
+        UniqueViolation,
+        ErrorMessage,
+        ReadWithAdvisoryLock,
+        AdvisoryLockConflict,
+    ];
     let workloads: Vec<_> = updates.chain(outputs.map(Workload::HotOutputs)).collect();
     let uri_arguments = [&clients.database, "--endpoint=writes"];
     spawn_workloads(clients, &[(&uri_arguments, &workloads)], &mut StdRng::seed_from_u64(seed)).await

@@ -334,9 +334,8 @@ unsafe extern "C" fn process_utility(
         restrictions::check_utility_statement(sys::PlannedStmt::utilityStmt.read_value(statement));
         crate::history::record_statement(sys::PlannedStmt::utilityStmt.read_value(statement), context);
         let tag = sys::CreateCommandTag(sys::PlannedStmt::utilityStmt.read_value(statement));
-        crate::early_release::observe_utility_statement(sys::PlannedStmt::utilityStmt.read_value(statement), || {
-            next_hook(statement, text, is_tree_read_only, context, parameters, environment, destination, completion)
-        });
+        crate::early_release::observe_utility_statement(sys::PlannedStmt::utilityStmt.read_value(statement));
+        next_hook(statement, text, is_tree_read_only, context, parameters, environment, destination, completion);
         if tag == sys::CMDTAG_CHECKPOINT {
             crate::explicit_flush::wait_for_written_wal(branchline_types::Lsn::MAX);
         }

@@ -53,15 +53,15 @@ extern "C" fn handle_transaction_event(event: sys::XactEvent, _: *mut c_void) {
             if event == sys::XACT_EVENT_COMMIT {
                 ensure_committed(Lsn(read_global!(XactLastCommitEnd)));
             }
-            finish_transaction();
+            finish_transaction(event == sys::XACT_EVENT_COMMIT);
         }
         _ => {}
     }
 }
 
 /// Runs once the transaction is aborted, or durable on the quorum.
-pub fn finish_transaction() {
-    early_release::finish_transaction();
+pub fn finish_transaction(is_committed: bool) {
+    early_release::finish_transaction(is_committed);
     pipeline::finish_transaction();
     admission::finish_transaction();
 }

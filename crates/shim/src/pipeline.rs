@@ -156,7 +156,6 @@ pub fn finish_transaction() {
 
 /// Runs before the process sleeps. If it is waiting for a standby, waits for the quorum instead and returns true.
 pub fn replace_standby_wait() -> bool {
-    crate::early_release::request_awaited_lock();
     let process = read_global!(MyProc);
     // SAFETY: `MyProc` is null or this process's entry. Leaving the queue first keeps WAL senders from changing it.
     unsafe {

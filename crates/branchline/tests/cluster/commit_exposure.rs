@@ -9,7 +9,7 @@ use branchline_local_cluster::Role;
 use branchline_runtime::create_postgres_temp_directory;
 use futures::future::{join_all, join3};
 use tokio::time::timeout;
-use tokio_postgres::Client;
+use tokio_postgres::{Client, SimpleQueryMessage};
 
 use crate::admission::build_wait_loop;
 use crate::harness::{Signal, TIMEOUT, TestCluster, connect_to_uri, wait_until};
@@ -51,7 +51,8 @@ pub async fn observe_without_quorum(
     observer_sql: &str,
     expression: &str,
 ) -> (String, Vec<bool>) {
-    let (observer, monitor) = (open_session(cluster).await.client, open_session(cluster).await.client);
+    let observer = open_session(cluster).await;
+    let monitor = open_session(cluster).await.client;
     let signal_two_log_servers = |signal| {
         for name in &cluster.list_node_names(Role::LogServer)[1..] {
             cluster.signal_node(name, signal);
@@ -71,10 +72,11 @@ pub async fn observe_without_quorum(
         }
     };
     let observation = async {
-        let sql = format!("{wait_for_gate}; {observer_sql}; DO $$ BEGIN RAISE '%', {expression}; END $$");
-        let error = observer.batch_execute(&sql).await.unwrap_err();
-        signal_two_log_servers(Signal::CONT);
-        error.as_db_error().unwrap().message().to_owned()
+        let sql = format!("SET update_process_title = on; {wait_for_gate}; {observer_sql}; SELECT {expression}");
+        match &observer.client.simple_query(&sql).await.unwrap()[..] {
+            [.., SimpleQueryMessage::Row(row), _] => row.get(0).unwrap().to_owned(),
+            messages => panic!("{expression} returned {messages:?}"),
+        }
     };
     let pause_quorum = async {
         let session_count = statements.len() + 1;
@@ -83,6 +85,10 @@ pub async fn observe_without_quorum(
         monitor.batch_execute(&build_wait_loop(&all_wait)).await.unwrap();
         signal_two_log_servers(Signal::STOP);
         std::fs::write(&gate_path, "").unwrap();
+        // After an early commit the observer's reply waits for the quorum, but its process title does not.
+        let read_title = || std::fs::read_to_string(format!("/proc/{}/cmdline", observer.pid)).unwrap();
+        wait_until("the observer has its result", async || read_title().contains(" idle")).await;
+        signal_two_log_servers(Signal::CONT);
     };
     let sessions = join3(join_all(statements.iter().map(run_statement)), observation, pause_quorum);
     let (results, value, ()) = timeout(TIMEOUT, sessions).await.expect(observer_sql);

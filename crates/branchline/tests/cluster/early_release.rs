@@ -1,6 +1,4 @@
 //! A contended commit releases its locks before the quorum has it, and no output shows it until then.
-//!
-//! Advisory locks, sequences and single backends' wait events carry no rows, so they can coordinate the sessions.
 
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
@@ -21,7 +19,7 @@ const SCHEMA: &str = "
     CREATE TABLE partitioned (id int PRIMARY KEY) PARTITION BY LIST (id);
     CREATE TABLE first_partition PARTITION OF partitioned DEFAULT;
     CREATE VIEW counter_view AS TABLE counter;
-    CREATE SEQUENCE side_effect_count;
+    CREATE TABLE jobs AS SELECT 1 AS id;
     CREATE SEQUENCE copied_value;
     CREATE FUNCTION read_counter() RETURNS int STABLE PARALLEL SAFE LANGUAGE plpgsql
         AS 'BEGIN RETURN (SELECT value FROM counter); END';
@@ -59,15 +57,17 @@ struct LockQueue {
 }
 
 impl LockQueue {
-    /// `writer` runs `writer_sql` after its update. The last session holds advisory lock 1 until it has updated the row.
+    /// `writer` runs `writer_sql` after its update. The last session passes the row's value on through locks and a sequence.
     async fn prepare(cluster: &TestCluster, writer: Session, writer_sql: &str) -> Self {
-        let (blocker, follower) = (open_session(cluster).await, open_session(cluster).await);
+        let blocker = open_session(cluster).await;
+        let follower = open_session(cluster).await;
         blocker.client.batch_execute(&format!("BEGIN; {INCREMENT}")).await.unwrap();
-        follower.client.batch_execute("SELECT pg_advisory_lock(1)").await.unwrap();
+        let use_value =
+            "SELECT pg_advisory_xact_lock(value), setval('copied_value', value) FROM counter, jobs FOR UPDATE";
         let scripts = [
             format!("{}; ROLLBACK", build_wait_for_event(&writer, "'transactionid'")),
             format!("{INCREMENT}; {writer_sql}"),
-            format!("{}; {INCREMENT}; SELECT pg_advisory_unlock(1)", build_wait_for_event(&writer, COMMIT_WAIT_EVENTS)),
+            format!("{}; {INCREMENT}; {use_value}", build_wait_for_event(&writer, COMMIT_WAIT_EVENTS)),
         ];
         Self { sessions: [blocker, writer, follower], scripts }
     }
@@ -99,11 +99,10 @@ enum Outcome {
     DelayedError,
     /// The statement itself does not finish.
     DelayedSideEffect,
-    ImmediateResult,
 }
 
 #[tokio::test]
-async fn output_waits_for_the_early_commits_that_it_can_reveal_and_for_no_other() {
+async fn every_kind_of_output_waits_for_an_early_commit() {
     use Outcome::*;
 
     let cluster = start_with_schema(&[], &[]).await;
@@ -113,7 +112,7 @@ async fn output_waits_for_the_early_commits_that_it_can_reveal_and_for_no_other(
     writer.client.batch_execute("BEGIN; INSERT INTO deferred VALUES (1)").await.unwrap();
     let xid: String = writer.client.query_one("SELECT pg_current_xact_id()::text", &[]).await.unwrap().get(0);
     let writer_sql = "INSERT INTO orders VALUES (1); INSERT INTO first_partition VALUES (1); COMMIT";
-    let queue = LockQueue::prepare(&cluster, writer, writer_sql).await;
+    let mut queue = LockQueue::prepare(&cluster, writer, writer_sql).await;
     // The first statement runs before the commit, and the second while it is visible.
     let cases = [
         ("", "SELECT 1 / value FROM counter", DelayedResult),
@@ -124,6 +123,14 @@ async fn output_waits_for_the_early_commits_that_it_can_reveal_and_for_no_other(
         ("", &format!("SELECT 1 / (pg_xact_status('{xid}') = 'committed')::int"), DelayedResult),
         ("", "SELECT pg_current_snapshot()", DelayedResult),
         ("", "TABLE pg_stat_activity", DelayedResult),
+        ("", "TABLE pg_locks", DelayedResult),
+        ("", "SELECT pg_try_advisory_lock(2)", DelayedResult),
+        ("", "TABLE copied_value", DelayedResult),
+        ("", "BEGIN; SELECT nextval('copied_value')", DelayedResult),
+        ("", "SELECT xmax FROM jobs", DelayedResult),
+        ("", "SELECT FROM jobs FOR UPDATE SKIP LOCKED", DelayedResult),
+        ("", "SELECT FROM jobs FOR UPDATE NOWAIT", DelayedError),
+        ("", "SET lock_timeout = 1; DELETE FROM jobs", DelayedError),
         ("PREPARE read AS TABLE counter; EXECUTE read", "EXECUTE read", DelayedResult),
         ("BEGIN; DECLARE rows CURSOR FOR SELECT FROM orders FOR UPDATE", "FETCH rows", DelayedResult),
         ("", "SET debug_parallel_query = on; SELECT 1 / read_counter()", DelayedResult),
@@ -137,35 +144,35 @@ async fn output_waits_for_the_early_commits_that_it_can_reveal_and_for_no_other(
         ("", &format!("COPY counter TO '{output_directory}/copy'"), DelayedSideEffect),
         ("", "COPY counter TO PROGRAM 'cat > /dev/null'", DelayedSideEffect),
         ("", &format!("SELECT lo_export(1, '{output_directory}/' || value) FROM counter"), DelayedSideEffect),
-        ("", "SELECT setval('copied_value', value) FROM counter", DelayedSideEffect),
-        ("", "SELECT get_raw_page('counter', 0)", DelayedSideEffect),
+        ("", "SELECT pg_cancel_backend(value) FROM counter", DelayedSideEffect),
+        ("", "SELECT get_raw_page('counter', 0)", DelayedResult),
+        ("", "LOAD 'dblink'", DelayedSideEffect),
         ("RESET log_min_messages", "DO $$ BEGIN RAISE LOG '%', read_counter(); END $$", DelayedSideEffect),
-        ("", "TABLE unrelated", ImmediateResult),
-        ("", "BEGIN; UPDATE unrelated SET value = 1 RETURNING value", ImmediateResult),
-        ("BEGIN; DECLARE rows CURSOR FOR TABLE counter", "FETCH rows", ImmediateResult),
-        ("BEGIN; INSERT INTO orders VALUES (2)", "TABLE unrelated", ImmediateResult),
+        ("", "TABLE unrelated", DelayedResult),
+        ("BEGIN; DECLARE rows CURSOR FOR TABLE counter", "FETCH rows", DelayedResult),
+        ("BEGIN; INSERT INTO orders VALUES (2)", "TABLE unrelated", DelayedResult),
     ];
+    let is_follower_committing = format!("pid = {} AND wait_event = 'SyncRep'", queue.sessions[2].pid);
+    let wait_for_follower = build_wait_loop(&format!("EXISTS ({})", select_processes(&is_follower_committing)));
+    // A statement with a side effect is followed by a wait for this lock, which shows that it has finished.
+    queue.sessions[2].client.batch_execute("SELECT pg_advisory_lock(0)").await.unwrap();
+    queue.scripts[2] += "; COMMIT; SELECT pg_advisory_unlock(0)";
     let mut observers = Vec::new();
     for (preparation, sql, outcome) in cases {
         let session = open_session(&cluster).await;
         session.client.batch_execute(&format!("SET log_min_messages = panic; {preparation}")).await.unwrap();
-        let counting = if outcome == DelayedSideEffect { "SELECT nextval('side_effect_count')" } else { "" };
-        observers.push((session, format!("SELECT pg_advisory_lock_shared(1); {sql}; {counting}"), outcome));
+        let final_sql = if outcome == DelayedSideEffect { "SELECT pg_advisory_lock_shared(0)" } else { "" };
+        observers.push((session, format!("{wait_for_follower}; {sql}; {final_sql}"), outcome));
     }
     let mut statements = queue.list_statements();
     statements.extend(observers.iter().map(|(session, sql, _)| (session, sql.as_str())));
     let pids: Vec<_> = observers.iter().map(|(session, ..)| session.pid).collect();
-    let has_replied = format!("pid = ANY(ARRAY{pids:?}) AND wait_event = 'ClientRead'");
+    let has_replied = format!("pid = ANY(ARRAY{pids:?}) AND wait_event IN ('ClientRead', 'advisory')");
     let settled_processes = select_processes(&format!("wait_event = 'SyncRep' OR {has_replied}"));
     let wait_for_all = build_wait_loop(&format!("(SELECT count(*) FROM ({settled_processes})) >= {}", pids.len() + 2));
-    let report = format!(
-        "concat(ARRAY({} ORDER BY array_position(ARRAY{pids:?}, pid)), pg_sequence_last_value('side_effect_count'))",
-        select_processes(&has_replied)
-    );
+    let report = format!("ARRAY({} ORDER BY array_position(ARRAY{pids:?}, pid))", select_processes(&has_replied));
     let (value, results) = observe_without_quorum(&cluster, &statements, &wait_for_all, &report).await;
-    let immediate_observers = observers.iter().filter(|(.., outcome)| *outcome == ImmediateResult);
-    let expected_pids: Vec<_> = immediate_observers.map(|(session, ..)| session.pid.to_string()).collect();
-    assert_eq!(value, format!("{{{}}}", expected_pids.join(",")), "the cases have the PIDs {pids:?}");
+    assert_eq!(value, "{}", "the cases have the PIDs {pids:?}");
     for ((_, sql, outcome), has_succeeded) in observers.iter().zip(&results[3..]) {
         assert_eq!(*has_succeeded, *outcome != DelayedError, "{sql}");
     }
@@ -180,17 +187,18 @@ async fn only_row_changes_are_released_early_and_only_while_every_library_is_kno
         ("COMMENT ON TABLE counter IS 'changed'", false),
         ("SELECT lo_create(0)", false),
         ("NOTIFY changes", false),
-        ("SET track_counts = off; INSERT INTO orders VALUES (1); RESET track_counts", false),
+        ("SET track_counts = off; SELECT lo_create(0)", false),
         ("LOAD 'dblink'", false),
-        ("COPY unrelated TO '/dev/null'; LOAD 'pg_trgm'", true),
+        ("COPY unrelated TO '/dev/null'", false),
+        ("LOAD 'pg_trgm'", true),
     ] {
         assert_eq!(is_released_early(&cluster, writer_sql, expected).await, expected, "{writer_sql}");
     }
 
     let exporter = open_session(&cluster).await;
-    let export = "COPY (SELECT pg_advisory_lock(2)) TO '/dev/null'";
+    let export = "COPY (SELECT pg_advisory_lock(0)) TO '/dev/null'";
     let lock_holder = open_session(&cluster).await.client;
-    lock_holder.batch_execute("SELECT pg_advisory_lock(2)").await.unwrap();
+    lock_holder.batch_execute("SELECT pg_advisory_lock(0)").await.unwrap();
     let terminate_export = async {
         lock_holder.batch_execute(&build_wait_for_event(&exporter, "'advisory'")).await.unwrap();
         assert!(!is_released_early(&cluster, "", false).await);
@@ -199,6 +207,31 @@ async fn only_row_changes_are_released_early_and_only_while_every_library_is_kno
     tokio::join!(exporter.client.batch_execute(export), terminate_export).0.unwrap_err();
     close_session(exporter).await;
     assert!(is_released_early(&cluster, "", true).await);
+}
+
+#[tokio::test]
+async fn pipelined_commit_does_not_wait_behind_the_reply_to_its_update() {
+    let cluster = start_with_schema(&[], &[]).await;
+    let mut queue = LockQueue::prepare(&cluster, open_session(&cluster).await, "").await;
+    let session = open_session(&cluster).await;
+    // The lock holds the requests back without the wait event that `observe_without_quorum` counts.
+    queue.sessions[2].client.batch_execute("SELECT pg_advisory_lock(0)").await.unwrap();
+    queue.scripts[2] += "; SELECT pg_advisory_unlock(0)";
+    let requests = ["BEGIN", "SELECT pg_advisory_lock(0)", INCREMENT, "COMMIT"];
+    let observer_sql = build_wait_loop("(TABLE counter) = 3");
+    let observer = open_session(&cluster).await;
+    let mut statements = queue.list_statements();
+    statements.push((&observer, &observer_sql));
+    let has_seen_commit = select_processes(&format!("pid = {} AND wait_event = 'SyncRep'", observer.pid));
+    let observation = async {
+        observer.client.batch_execute(&build_wait_for_event(&session, "'advisory'")).await.unwrap();
+        observe_without_quorum(&cluster, &statements, &build_wait_loop(&format!("EXISTS ({has_seen_commit})")), "1")
+            .await
+    };
+    let (replies, (_, results)) =
+        tokio::join!(join_all(requests.map(|sql| session.client.batch_execute(sql))), observation);
+    assert!(replies.iter().all(Result::is_ok), "{replies:?}");
+    assert_eq!(results, [true; 4]);
 }
 
 #[tokio::test]

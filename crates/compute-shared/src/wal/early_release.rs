@@ -1,7 +1,6 @@
 //! The shared state of early commits, which release their locks before the quorum has them.
 //!
-//! Invariant: a commit's LSN is in `visible_lsn`, and in `table_lsns` for each table that it wrote, before any other
-//! process can see the commit. A process that reads them after it has seen the commit therefore gets at least that LSN.
+//! Invariant: a commit's LSN is in `visible_lsn` before any other process can see the commit.
 
 use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::SeqCst;
@@ -13,8 +12,6 @@ use zerocopy::FromBytes;
 use crate::SharedServer;
 use crate::sync::AtomicLsn;
 
-/// A prime, because tables' OIDs often have a common stride. A collision only adds waits.
-const TABLE_SLOT_COUNT: usize = 4093;
 /// A collision only loses a request.
 const REQUEST_SLOT_COUNT: usize = 4096;
 
@@ -32,17 +29,12 @@ pub(super) struct EarlyReleaseState {
     visible_lsn: AtomicLsn,
     /// While it is nonzero, no commit becomes visible early.
     suspension_count: AtomicU32,
-    table_lsns: [AtomicLsn; TABLE_SLOT_COUNT],
     requests: [RequestSlot; REQUEST_SLOT_COUNT],
 }
 
 impl EarlyReleaseState {
     fn get_request_slot(&self, xid: Xid) -> &RequestSlot {
         &self.requests[xid as usize % REQUEST_SLOT_COUNT]
-    }
-
-    fn get_table_slot(&self, table_oid: u32) -> &AtomicLsn {
-        &self.table_lsns[table_oid as usize % TABLE_SLOT_COUNT]
     }
 }
 
@@ -73,8 +65,8 @@ impl SharedServer {
         !is_committed && !self.is_log_abandoned()
     }
 
-    /// Returns true if the commit at `commit_lsn`, which wrote `table_oids`, may now become visible.
-    pub fn publish_early_commit(&self, commit_lsn: Lsn, table_oids: impl Iterator<Item = u32>) -> bool {
+    /// Returns true if the commit at `commit_lsn` may now become visible.
+    pub fn publish_early_commit(&self, commit_lsn: Lsn) -> bool {
         let state = &self.get_header().wal.early_release;
         let boundary = self.get_record_boundary();
         // Processes wait for `commit_lsn` while they hold any lock, so it must need no further WAL write.
@@ -83,7 +75,6 @@ impl SharedServer {
             return false;
         }
         state.visible_lsn.advance_to(commit_lsn);
-        table_oids.for_each(|table_oid| state.get_table_slot(table_oid).advance_to(commit_lsn));
         // A concurrent `suspend_early_release` either is seen here, or sees `commit_lsn`.
         state.suspension_count.load(SeqCst) == 0
     }
@@ -93,15 +84,9 @@ impl SharedServer {
         self.get_header().wal.early_release.visible_lsn.get_lsn()
     }
 
-    /// Returns an upper bound of the early commits that wrote the table.
-    pub fn get_table_visible_lsn(&self, table_oid: u32) -> Lsn {
-        self.get_header().wal.early_release.get_table_slot(table_oid).get_lsn()
-    }
-
-    /// Until `resume_early_release`, no commit after the returned LSN is visible before the quorum has it.
-    pub fn suspend_early_release(&self) -> Lsn {
+    /// Until `resume_early_release`, no commit after the next result of `get_visible_lsn` becomes visible early.
+    pub fn suspend_early_release(&self) {
         self.get_header().wal.early_release.suspension_count.fetch_add(1, SeqCst);
-        self.get_visible_lsn()
     }
 
     pub fn resume_early_release(&self) {

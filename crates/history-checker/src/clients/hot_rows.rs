@@ -83,6 +83,16 @@ impl Clients {
                 self.record_output(kind, start, vec![id], 1);
                 return Ok(());
             }
+            OutputKind::ReadWithAdvisoryLock => {
+                let sql = "BEGIN; SELECT transaction_id FROM hot_rows, pg_advisory_xact_lock(0, transaction_id::int)";
+                self.record_returned_ids(connection, kind, sql).await?;
+            }
+            OutputKind::AdvisoryLockConflict => {
+                let sql = format!(
+                    "SELECT id FROM unnest({pending_array}) AS id WHERE NOT pg_try_advisory_xact_lock_shared(0, id::int)"
+                );
+                return self.record_returned_ids(connection, kind, &sql).await;
+            }
             OutputKind::LockingRead => {
                 let sql = format!("BEGIN; SELECT transaction_id FROM hot_rows WHERE id = {row_index} FOR SHARE");
                 self.record_returned_ids(connection, kind, &sql).await?;

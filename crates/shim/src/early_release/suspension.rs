@@ -1,18 +1,29 @@
-//! Stops early release on the whole server while this process can read or write past the shim's hooks.
+//! Stops early release on the whole server while this process has output that must not or cannot wait.
 
 use std::cell::Cell;
 use std::ffi::c_int;
 
-use super::{dependencies, sys};
+use branchline_types::Result;
+
+use super::output::wait_until_durable;
+use super::sys::{self, CopyStmt};
+use crate::interception::builtins::intercept_builtins;
+use crate::interception::{Call, Interception, define_interceptions};
 use crate::postgres::get_library_name;
 use crate::startup::get_server;
 
-/// These libraries read rows only through the executor, and write them only to the client and the server log.
+/// These libraries write rows only to the database, the client and the server log.
 const CONTAINED_LIBRARIES: &str = include_str!("contained_libraries.txt");
 
 thread_local! {
     static HAS_UNCONTAINED_LIBRARY: Cell<bool> = const { Cell::new(false) };
-    static IS_SUSPENDED_FOR_SCOPES: Cell<bool> = const { Cell::new(false) };
+    static IS_SUSPENDED_FOR_REQUEST: Cell<bool> = const { Cell::new(false) };
+}
+
+static BUILTINS: &[Interception] = define_interceptions!(observe_export => [be_lo_export]);
+
+pub fn install_hooks() -> Result<()> {
+    intercept_builtins(BUILTINS)
 }
 
 pub fn has_uncontained_library() -> bool {
@@ -32,19 +43,46 @@ pub fn observe_library(path: &str) {
     if !is_contained && !HAS_UNCONTAINED_LIBRARY.replace(true) && super::IS_ENABLED.get() {
         // SAFETY: the callback ignores its arguments.
         unsafe { sys::on_proc_exit(Some(resume_early_release), 0) };
-        dependencies::wait_until_durable(get_server().suspend_early_release());
+        get_server().suspend_early_release();
+        wait_until_durable(get_server().get_visible_lsn());
     }
 }
 
-/// The caller has an open scope, and must then wait for its dependencies.
-pub fn suspend_for_scopes() {
-    if !IS_SUSPENDED_FOR_SCOPES.replace(true) {
+/// # Safety
+/// `statement` is the parse tree of a utility statement that is about to run.
+pub unsafe fn observe_utility_statement(statement: *mut sys::Node) {
+    // SAFETY: a node starts with its tag, which tells its type.
+    let has_external_output = unsafe {
+        let copy: *mut CopyStmt = statement.cast();
+        // The command line of a program that provides the input is output too.
+        statement.cast::<sys::NodeTag>().read() == sys::T_CopyStmt
+            && !CopyStmt::filename.read_value(copy).is_null()
+            && (CopyStmt::is_program.read_value(copy) || !CopyStmt::is_from.read_value(copy))
+    };
+    if super::IS_ENABLED.get() && has_external_output {
+        prepare_external_output();
+    }
+}
+
+fn observe_export(call: Call) -> usize {
+    prepare_external_output();
+    call.run_original()
+}
+
+fn prepare_external_output() {
+    suspend_for_request();
+    wait_until_durable(get_server().get_visible_lsn());
+}
+
+/// The suspension lasts until the transaction ends or the process waits for its client.
+pub fn suspend_for_request() {
+    if !IS_SUSPENDED_FOR_REQUEST.replace(true) {
         get_server().suspend_early_release();
     }
 }
 
-pub fn resume_after_scopes() {
-    if IS_SUSPENDED_FOR_SCOPES.replace(false) {
+pub fn resume_after_request() {
+    if IS_SUSPENDED_FOR_REQUEST.replace(false) {
         get_server().resume_early_release();
     }
 }

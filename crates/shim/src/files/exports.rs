@@ -12,15 +12,16 @@ use std::{ptr, slice};
 use libc::{AT_FDCWD, iovec, off_t, syscall};
 use rustix::fs::{self, Mode, OFlags, SeekFrom};
 use rustix::io::Errno;
+use rustix::net::SendFlags;
 
 use super::descriptors::{Descriptor, get_descriptor, remove_descriptor};
 use super::paths::{self, DataPath};
 use super::{CallResult, slot_files, wal, wal_directory};
 use crate::admission::check_lease;
-use crate::pipeline;
-use crate::postgres::{borrow_text, read_global};
+use crate::postgres::{borrow_text, find_client_socket, read_global};
 use crate::socket_loan::{observe_wait_set, use_borrower};
 use crate::startup::{find_server, get_server};
+use crate::{early_release, pipeline};
 
 /// Exports each body under each of its names. A body evaluates to a system call's result.
 macro_rules! export_functions {
@@ -114,6 +115,16 @@ unsafe fn sync_file(descriptor: c_int, call_number: c_long) -> c_long {
         // SAFETY: the call takes no pointer.
         None => unsafe { syscall(call_number, descriptor) },
     }
+}
+
+fn send_to_client(socket: c_int, bytes: &[u8]) -> rustix::io::Result<usize> {
+    if !crate::release::may_send(socket) {
+        return Err(Errno::PIPE);
+    }
+    crate::wal_sender::commit_partial_record(socket);
+    // SAFETY: PostgreSQL never closes the socket, and passes no flags.
+    let send_directly = || rustix::net::send(unsafe { BorrowedFd::borrow_raw(socket) }, bytes, SendFlags::empty());
+    use_borrower(socket, |borrower| borrower.send_responses(bytes)).unwrap_or_else(send_directly)
 }
 
 export_functions! {
@@ -334,7 +345,12 @@ export_functions! {
     fn [epoll_wait] (descriptor: c_int, events: *mut c_void, max_count: c_int, timeout: c_int) -> c_int {
         let timeout = wal_directory::limit_wait_timeout(timeout);
         let no_mask = ptr::null::<c_void>();
-        if pipeline::replace_standby_wait() { 0 } else { syscall(libc::SYS_epoll_pwait, descriptor, events, max_count, timeout, no_mask, 0) }
+        if pipeline::replace_standby_wait() {
+            0
+        } else {
+            early_release::prepare_sleep();
+            syscall(libc::SYS_epoll_pwait, descriptor, events, max_count, timeout, no_mask, 0)
+        }
     }
 
     fn [epoll_ctl] (epoll: c_int, operation: c_int, descriptor: c_int, event: *mut libc::epoll_event) -> c_int {
@@ -344,15 +360,13 @@ export_functions! {
     }
 
     fn [send] (socket: c_int, buffer: *const c_void, count: usize, flags: c_int) -> isize {
-        let may_send = crate::early_release::wait_before_send(socket) && crate::release::may_send(socket);
-        let permission = if may_send { Ok(()) } else { Err(Errno::PIPE.into()) };
-        continue_call(permission, || {
-            crate::wal_sender::commit_partial_record(socket);
-            match use_borrower(socket, |borrower| borrower.send_responses(slice::from_raw_parts(buffer.cast(), count))) {
-                Some(result) => convert_result(result.map_err(Into::into)),
-                None => syscall(libc::SYS_sendto, socket, buffer, count, flags, ptr::null::<c_void>(), 0),
-            }
-        })
+        if find_client_socket() == Some(socket) {
+            let bytes = slice::from_raw_parts(buffer.cast(), count);
+            convert_result(early_release::send_when_durable(socket, bytes, send_to_client).map_err(Into::into))
+        } else {
+            let permission = if crate::release::may_send(socket) { Ok(()) } else { Err(Errno::PIPE.into()) };
+            continue_call(permission, || syscall(libc::SYS_sendto, socket, buffer, count, flags, ptr::null::<c_void>(), 0))
+        }
     }
 
     fn [recv] (socket: c_int, buffer: *mut c_void, count: usize, flags: c_int) -> isize {

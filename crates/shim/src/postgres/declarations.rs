@@ -115,7 +115,7 @@ declare_postgres_interface! {
         DestReceiver {}
         ErrorContextCallback {}
         ErrorData { elevel: c_int = 0, output_to_server: bool = 4, sqlerrcode: c_int = 48, message: *mut c_char = 56, detail: *mut c_char = 64 }
-        FormData_pg_class { oid: Oid = 0, relnamespace: Oid = 68, relpersistence: c_char = 118, relkind: c_char = 119, relispartition: bool = 131 }
+        FormData_pg_class { oid: Oid = 0, relnamespace: Oid = 68, relpersistence: c_char = 118, relkind: c_char = 119 }
         FmgrBuiltin { funcName: *const c_char = 8 }
         HeapTupleData {}
         HeapTupleHeaderData {}
@@ -132,7 +132,7 @@ declare_postgres_interface! {
         PgBackendStatus { st_changecount: c_int = 0, st_clienthostname: *mut c_char = 192 }
         PgStat_StatTabEntry { live_tuples: i64 = 72 }
         PgStat_SubXactStatus { first: *mut PgStat_TableXactStatus = 40 }
-        PgStat_TableStatus { id: Oid = 0, relation: *mut RelationData = 128 }
+        PgStat_TableStatus { id: Oid = 0 }
         PgStat_TableXactStatus {
             tuples_updated: i64 = 8, tuples_deleted: i64 = 16, parent: *mut PgStat_TableStatus = 72,
             next: *mut PgStat_TableXactStatus = 80

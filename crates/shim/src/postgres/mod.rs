@@ -92,10 +92,11 @@ pub fn has_transaction_id() -> bool {
     unsafe { sys::GetTopTransactionIdIfAny() != 0 }
 }
 
-pub fn is_client_socket(socket: c_int) -> bool {
+/// The client is usually a gateway.
+pub fn find_client_socket() -> Option<c_int> {
     let port = read_global!(MyProcPort);
     // SAFETY: the port lives as long as the process.
-    !port.is_null() && unsafe { sys::Port::sock.read_value(port) } == socket
+    (!port.is_null()).then(|| unsafe { sys::Port::sock.read_value(port) })
 }
 
 pub fn get_library_name(path: &str) -> &str {

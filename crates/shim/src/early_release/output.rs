@@ -1,0 +1,142 @@
+//! Delays messages until the quorum has every visible commit.
+//!
+//! A client can send `UPDATE` and `COMMIT` at once, each with its own `Sync`. Waiting to send the first reply would keep
+//! the row locked for a round trip, so that reply is held until the process sends again or sleeps.
+
+use std::cell::Cell;
+use std::ffi::c_int;
+use std::sync::OnceLock;
+use std::time::Duration;
+
+use branchline_types::Lsn;
+use rustix::io::{Errno, Result};
+
+use super::{suspension, sys};
+use crate::postgres::{read_global, wait_for_commit};
+use crate::startup::get_server;
+
+const MAX_HELD_BYTES: usize = 8192;
+const FULL_SOCKET_POLL_INTERVAL: Duration = Duration::from_millis(1);
+
+pub type SendFunction = fn(c_int, &[u8]) -> Result<usize>;
+
+struct HeldReplies {
+    socket: c_int,
+    bytes: Vec<u8>,
+    send_bytes: SendFunction,
+}
+
+thread_local! {
+    static HELD_REPLIES: Cell<Option<HeldReplies>> = const { Cell::new(None) };
+    /// The previous output was part of an unfinished result, and had to wait.
+    static HAS_DELAYED_RESULT: Cell<bool> = const { Cell::new(false) };
+    /// The last transaction has a durable commit record, and nothing was sent since.
+    static HAS_UNREPORTED_COMMIT: Cell<bool> = const { Cell::new(false) };
+}
+
+static NEXT_LOG_HOOK: OnceLock<sys::emit_log_hook_type> = OnceLock::new();
+
+pub fn install_hook() {
+    // SAFETY: the postmaster has one thread.
+    NEXT_LOG_HOOK.get_or_init(|| unsafe { (&raw mut sys::emit_log_hook).replace(Some(delay_log_message)) });
+}
+
+pub fn finish_transaction(has_commit_record: bool) {
+    HAS_UNREPORTED_COMMIT.set(has_commit_record);
+    if read_global!(proc_exit_inprogress) {
+        send_held_replies().ok();
+    }
+}
+
+fn may_reveal_early_commit() -> bool {
+    // Every commit that the process has seen precedes its own in the log, unless it has begun another transaction.
+    // SAFETY: it only reads a variable.
+    let is_covered_by_own_commit = HAS_UNREPORTED_COMMIT.get() && !unsafe { sys::IsTransactionOrTransactionBlock() };
+    !is_covered_by_own_commit && get_server().get_visible_lsn() > get_server().get_committed_lsn()
+}
+
+fn run_with_wait_event<T>(wait: impl FnOnce() -> T) -> T {
+    // SAFETY: the pointer leads to a static variable or to this process's entry in shared memory.
+    let replace_event = |event| unsafe { read_global!(my_wait_event_info).replace(event) };
+    let previous_event = replace_event(sys::WAIT_EVENT_SYNC_REP);
+    let result = wait();
+    replace_event(previous_event);
+    result
+}
+
+/// Stops the server if it loses its log.
+pub fn wait_until_durable(lsn: Lsn) {
+    run_with_wait_event(|| wait_for_commit(lsn));
+}
+
+/// Fails if the server has lost its log, and the pending output must be discarded.
+fn wait_for_visible_commits() -> Result<()> {
+    if !may_reveal_early_commit() {
+        return Ok(());
+    }
+    run_with_wait_event(|| get_server().wait_for_commit(get_server().get_visible_lsn())).map_err(|_| Errno::PIPE)
+}
+
+unsafe extern "C" fn delay_log_message(report: *mut sys::ErrorData) {
+    // SAFETY: PostgreSQL passes its current report.
+    unsafe {
+        // A process without a database, such as the postmaster, reads no rows. A PANIC must stop the server at once.
+        let may_wait = read_global!(MyDatabaseId) != 0 && sys::ErrorData::elevel.read_value(report) != sys::PANIC;
+        if may_wait && wait_for_visible_commits().is_err() {
+            sys::ErrorData::output_to_server.write_value(report, false);
+        }
+        if let Some(Some(next_hook)) = NEXT_LOG_HOOK.get() {
+            next_hook(report);
+        }
+    }
+}
+
+/// Implements `send` for the client's socket. Any other leads to a page server, or needs a suspension.
+pub fn send_when_durable(socket: c_int, bytes: &[u8], send_bytes: SendFunction) -> Result<usize> {
+    if !super::IS_ENABLED.get() {
+        return send_bytes(socket, bytes);
+    }
+    let must_wait = may_reveal_early_commit();
+    let is_delayed_result = must_wait && !read_global!(ActivePortal).is_null();
+    if HAS_DELAYED_RESULT.replace(is_delayed_result) && is_delayed_result {
+        // A long result would otherwise get one buffer through in each round trip to the log servers.
+        suspension::suspend_for_request();
+    }
+    // SAFETY: it only reads a variable.
+    if must_wait
+        && !is_delayed_result
+        && unsafe { sys::IsTransactionBlock() }
+        && try_hold_reply(socket, bytes, send_bytes)
+    {
+        return Ok(bytes.len());
+    }
+    send_held_replies()?;
+    wait_for_visible_commits()?;
+    HAS_UNREPORTED_COMMIT.set(false);
+    send_bytes(socket, bytes)
+}
+
+fn try_hold_reply(socket: c_int, bytes: &[u8], send_bytes: SendFunction) -> bool {
+    let mut replies = HELD_REPLIES.take().unwrap_or(HeldReplies { socket, bytes: Vec::new(), send_bytes });
+    let has_room = replies.bytes.len() + bytes.len() <= MAX_HELD_BYTES;
+    replies.bytes.extend(if has_room { bytes } else { &[] });
+    HELD_REPLIES.set(Some(replies));
+    has_room
+}
+
+/// After an error the unsent bytes stay held, so no later output overtakes them.
+pub fn send_held_replies() -> Result<()> {
+    let Some(mut replies) = HELD_REPLIES.take() else { return Ok(()) };
+    let is_exiting = || read_global!(ProcDiePending) != 0 || read_global!(proc_exit_inprogress);
+    let mut result = wait_for_visible_commits();
+    while result.is_ok() && !replies.bytes.is_empty() {
+        match (replies.send_bytes)(replies.socket, &replies.bytes) {
+            Ok(byte_count) => drop(replies.bytes.drain(..byte_count)),
+            Err(Errno::AGAIN | Errno::INTR) if is_exiting() => result = Err(Errno::PIPE),
+            Err(Errno::AGAIN | Errno::INTR) => std::thread::sleep(FULL_SOCKET_POLL_INTERVAL),
+            Err(error) => result = Err(error),
+        }
+    }
+    HELD_REPLIES.set(result.is_err().then_some(replies));
+    result
+}
