@@ -248,3 +248,13 @@ async fn flush_without_an_xid_waits_for_the_quorum_although_a_query_prunes_after
     }
     assert_eq!(unsafe_flushes, []);
 }
+
+#[tokio::test]
+async fn commit_that_waits_for_the_quorum_is_not_diagnosed_as_a_hang() {
+    let cluster = start_with_tables("autovacuum=off").await;
+    let writer = open_session(&cluster).await;
+    let observer_sql = format!("{}; SELECT pg_sleep(5)", build_wait_for_event(&writer, PIPELINED_WAIT_EVENTS));
+    let statements = [(&writer, "INSERT INTO orders VALUES (1)")];
+    let outcome = observe_without_quorum(&cluster, &statements, &observer_sql, VISIBLE_STATE).await;
+    assert_eq!(outcome, ("0 0 0".to_owned(), vec![true]));
+}

@@ -44,12 +44,13 @@ pub struct Counters {
 pub type Observations = HashMap<u32, Observation>;
 
 /// `call` is the text of `/proc/PID/syscall`. An extension's own threads use private futexes, and the shim's waits for
-/// storage have timeouts.
+/// storage have timeouts or, for the quorum, a mask of one bit.
 fn is_semaphore_wait(call: &str) -> bool {
     let parse_argument = |argument: &str| u64::from_str_radix(argument.strip_prefix("0x")?, 16).ok();
     let arguments: Vec<_> = call.split_whitespace().skip(1).map_while(parse_argument).collect();
-    let [_, operation, _, timeout_address, ..] = arguments[..] else { return false };
-    operation & libc::FUTEX_PRIVATE_FLAG as u64 == 0 && timeout_address == 0
+    let [_, operation, _, timeout_address, _, mask, ..] = arguments[..] else { return false };
+    let is_quorum_wait = operation == libc::FUTEX_WAIT_BITSET as u64 && mask.is_power_of_two();
+    operation & libc::FUTEX_PRIVATE_FLAG as u64 == 0 && timeout_address == 0 && !is_quorum_wait
 }
 
 fn read_process_file(pid: u32, name: &str) -> String {
