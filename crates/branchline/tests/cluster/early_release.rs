@@ -94,16 +94,16 @@ async fn is_released_early(cluster: &TestCluster, writer_sql: &str, is_expected:
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum Outcome {
-    DelayedResult,
-    DelayedError,
+enum DelayedOutput {
+    Reply,
+    ErrorReply,
     /// The statement itself does not finish.
-    DelayedSideEffect,
+    SideEffect,
 }
 
 #[tokio::test]
 async fn every_kind_of_output_waits_for_an_early_commit() {
-    use Outcome::*;
+    use DelayedOutput::*;
 
     let cluster = start_with_schema(&[], &[]).await;
     let directory = create_postgres_temp_directory().unwrap();
@@ -115,42 +115,42 @@ async fn every_kind_of_output_waits_for_an_early_commit() {
     let mut queue = LockQueue::prepare(&cluster, writer, writer_sql).await;
     // The first statement runs before the commit, and the second while it is visible.
     let cases = [
-        ("", "SELECT 1 / value FROM counter", DelayedResult),
-        ("", "SELECT (SELECT 1 / value FROM counter_view)", DelayedResult),
-        ("", "BEGIN; TABLE counter; COMMIT; TABLE unrelated", DelayedResult),
-        ("", "BEGIN; DELETE FROM first_partition WHERE id = 2", DelayedResult),
-        ("", "DO $$ BEGIN ASSERT read_counter() > 0; END $$", DelayedResult),
-        ("", &format!("SELECT 1 / (pg_xact_status('{xid}') = 'committed')::int"), DelayedResult),
-        ("", "SELECT pg_current_snapshot()", DelayedResult),
-        ("", "TABLE pg_stat_activity", DelayedResult),
-        ("", "TABLE pg_locks", DelayedResult),
-        ("", "SELECT pg_try_advisory_lock(2)", DelayedResult),
-        ("", "TABLE copied_value", DelayedResult),
-        ("", "BEGIN; SELECT nextval('copied_value')", DelayedResult),
-        ("", "SELECT xmax FROM jobs", DelayedResult),
-        ("", "SELECT FROM jobs FOR UPDATE SKIP LOCKED", DelayedResult),
-        ("", "SELECT FROM jobs FOR UPDATE NOWAIT", DelayedError),
-        ("", "SET lock_timeout = 1; DELETE FROM jobs", DelayedError),
-        ("PREPARE read AS TABLE counter; EXECUTE read", "EXECUTE read", DelayedResult),
-        ("BEGIN; DECLARE rows CURSOR FOR SELECT FROM orders FOR UPDATE", "FETCH rows", DelayedResult),
-        ("", "SET debug_parallel_query = on; SELECT 1 / read_counter()", DelayedResult),
+        ("", "SELECT 1 / value FROM counter", Reply),
+        ("", "SELECT (SELECT 1 / value FROM counter_view)", Reply),
+        ("", "BEGIN; TABLE counter; COMMIT; TABLE unrelated", Reply),
+        ("", "BEGIN; DELETE FROM first_partition WHERE id = 2", Reply),
+        ("", "DO $$ BEGIN ASSERT read_counter() > 0; END $$", Reply),
+        ("", &format!("SELECT 1 / (pg_xact_status('{xid}') = 'committed')::int"), Reply),
+        ("", "SELECT pg_current_snapshot()", Reply),
+        ("", "TABLE pg_stat_activity", Reply),
+        ("", "TABLE pg_locks", Reply),
+        ("", "SELECT pg_try_advisory_lock(2)", Reply),
+        ("", "TABLE copied_value", Reply),
+        ("", "BEGIN; SELECT nextval('copied_value')", Reply),
+        ("", "SELECT xmax FROM jobs", Reply),
+        ("", "SELECT FROM jobs FOR UPDATE SKIP LOCKED", Reply),
+        ("", "SELECT FROM jobs FOR UPDATE NOWAIT", ErrorReply),
+        ("", "SET lock_timeout = 1; DELETE FROM jobs", ErrorReply),
+        ("PREPARE read AS TABLE counter; EXECUTE read", "EXECUTE read", Reply),
+        ("BEGIN; DECLARE rows CURSOR FOR SELECT FROM orders FOR UPDATE", "FETCH rows", Reply),
+        ("", "SET debug_parallel_query = on; SELECT 1 / read_counter()", Reply),
         // The driver refuses the data of COPY in a simple query.
-        ("", "COPY counter TO STDOUT", DelayedError),
-        ("", "SELECT ('#' || value)::int FROM counter", DelayedError),
-        ("", "INSERT INTO orders VALUES (1)", DelayedError),
-        ("", "INSERT INTO partitioned VALUES (1)", DelayedError),
-        ("BEGIN; INSERT INTO deferred VALUES (1)", "COMMIT", DelayedError),
-        ("", "BEGIN; INSERT INTO order_lines VALUES (1)", DelayedResult),
-        ("", &format!("COPY counter TO '{output_directory}/copy'"), DelayedSideEffect),
-        ("", "COPY counter TO PROGRAM 'cat > /dev/null'", DelayedSideEffect),
-        ("", &format!("SELECT lo_export(1, '{output_directory}/' || value) FROM counter"), DelayedSideEffect),
-        ("", "SELECT pg_cancel_backend(value) FROM counter", DelayedSideEffect),
-        ("", "SELECT get_raw_page('counter', 0)", DelayedResult),
-        ("", "LOAD 'dblink'", DelayedSideEffect),
-        ("RESET log_min_messages", "DO $$ BEGIN RAISE LOG '%', read_counter(); END $$", DelayedSideEffect),
-        ("", "TABLE unrelated", DelayedResult),
-        ("BEGIN; DECLARE rows CURSOR FOR TABLE counter", "FETCH rows", DelayedResult),
-        ("BEGIN; INSERT INTO orders VALUES (2)", "TABLE unrelated", DelayedResult),
+        ("", "COPY counter TO STDOUT", ErrorReply),
+        ("", "SELECT ('#' || value)::int FROM counter", ErrorReply),
+        ("", "INSERT INTO orders VALUES (1)", ErrorReply),
+        ("", "INSERT INTO partitioned VALUES (1)", ErrorReply),
+        ("BEGIN; INSERT INTO deferred VALUES (1)", "COMMIT", ErrorReply),
+        ("", "BEGIN; INSERT INTO order_lines VALUES (1)", Reply),
+        ("", &format!("COPY counter TO '{output_directory}/copy'"), SideEffect),
+        ("", "COPY counter TO PROGRAM 'cat > /dev/null'", SideEffect),
+        ("", &format!("SELECT lo_export(1, '{output_directory}/' || value) FROM counter"), SideEffect),
+        ("", "SELECT pg_cancel_backend(value) FROM counter", SideEffect),
+        ("", "SELECT get_raw_page('counter', 0)", Reply),
+        ("", "LOAD 'dblink'", SideEffect),
+        ("RESET log_min_messages", "DO $$ BEGIN RAISE LOG '%', read_counter(); END $$", SideEffect),
+        ("", "TABLE unrelated", Reply),
+        ("BEGIN; DECLARE rows CURSOR FOR TABLE counter", "FETCH rows", Reply),
+        ("BEGIN; INSERT INTO orders VALUES (2)", "TABLE unrelated", Reply),
     ];
     let is_follower_committing = format!("pid = {} AND wait_event = 'SyncRep'", queue.sessions[2].pid);
     let wait_for_follower = build_wait_loop(&format!("EXISTS ({})", select_processes(&is_follower_committing)));
@@ -161,7 +161,7 @@ async fn every_kind_of_output_waits_for_an_early_commit() {
     for (preparation, sql, outcome) in cases {
         let session = open_session(&cluster).await;
         session.client.batch_execute(&format!("SET log_min_messages = panic; {preparation}")).await.unwrap();
-        let final_sql = if outcome == DelayedSideEffect { "SELECT pg_advisory_lock_shared(0)" } else { "" };
+        let final_sql = if outcome == SideEffect { "SELECT pg_advisory_lock_shared(0)" } else { "" };
         observers.push((session, format!("{wait_for_follower}; {sql}; {final_sql}"), outcome));
     }
     let mut statements = queue.list_statements();
@@ -174,7 +174,7 @@ async fn every_kind_of_output_waits_for_an_early_commit() {
     let (value, results) = observe_without_quorum(&cluster, &statements, &wait_for_all, &report).await;
     assert_eq!(value, "{}", "the cases have the PIDs {pids:?}");
     for ((_, sql, outcome), has_succeeded) in observers.iter().zip(&results[3..]) {
-        assert_eq!(*has_succeeded, *outcome != DelayedError, "{sql}");
+        assert_eq!(*has_succeeded, *outcome != ErrorReply, "{sql}");
     }
     assert_eq!(cluster.run_sql("shop", "TABLE counter").await, "2");
 }
@@ -217,21 +217,17 @@ async fn pipelined_commit_does_not_wait_behind_the_reply_to_its_update() {
     // The lock holds the requests back without the wait event that `observe_without_quorum` counts.
     queue.sessions[2].client.batch_execute("SELECT pg_advisory_lock(0)").await.unwrap();
     queue.scripts[2] += "; SELECT pg_advisory_unlock(0)";
-    let requests = ["BEGIN", "SELECT pg_advisory_lock(0)", INCREMENT, "COMMIT"];
-    let observer_sql = build_wait_loop("(TABLE counter) = 3");
-    let observer = open_session(&cluster).await;
-    let mut statements = queue.list_statements();
-    statements.push((&observer, &observer_sql));
-    let has_seen_commit = select_processes(&format!("pid = {} AND wait_event = 'SyncRep'", observer.pid));
+    let requests = ["BEGIN", "SELECT pg_advisory_lock(0)", "UPDATE unrelated SET value = 1", "COMMIT"];
+    let has_reached_commit = format!("(SELECT query = 'COMMIT' FROM pg_stat_activity WHERE pid = {})", session.pid);
     let observation = async {
-        observer.client.batch_execute(&build_wait_for_event(&session, "'advisory'")).await.unwrap();
-        observe_without_quorum(&cluster, &statements, &build_wait_loop(&format!("EXISTS ({has_seen_commit})")), "1")
-            .await
+        let monitor = open_session(&cluster).await.client;
+        monitor.batch_execute(&build_wait_for_event(&session, "'advisory'")).await.unwrap();
+        let observer_sql = build_wait_for_event(&session, "'SyncRep'");
+        observe_without_quorum(&cluster, &queue.list_statements(), &observer_sql, &has_reached_commit).await
     };
-    let (replies, (_, results)) =
-        tokio::join!(join_all(requests.map(|sql| session.client.batch_execute(sql))), observation);
+    let (replies, outcome) = tokio::join!(join_all(requests.map(|sql| session.client.batch_execute(sql))), observation);
     assert!(replies.iter().all(Result::is_ok), "{replies:?}");
-    assert_eq!(results, [true; 4]);
+    assert_eq!(outcome, ("t".to_owned(), vec![true; 3]));
 }
 
 #[tokio::test]

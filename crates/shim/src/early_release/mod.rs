@@ -18,7 +18,7 @@ mod suspension;
 mod sys;
 
 use std::cell::Cell;
-use std::ffi::c_void;
+use std::ffi::{c_int, c_void};
 
 use branchline_compute_shared::EARLY_RELEASE_SETTING;
 use branchline_types::{Lsn, Result};
@@ -52,11 +52,12 @@ pub fn install_hooks() -> Result<()> {
     suspension::install_hooks()
 }
 
-/// Runs before the process sleeps on its latch or a socket.
-pub fn prepare_sleep() {
+/// Runs before the process sleeps on its latch or a socket. Returns the sleep's new timeout.
+pub fn prepare_sleep(timeout_millis: c_int) -> c_int {
+    const WAIT_CLASS_MASK: u32 = 0xFF00_0000;
     const WAIT_EVENT_TRANSACTION_LOCK: u32 = sys::PG_WAIT_LOCK | sys::LOCKTAG_TRANSACTION;
     if !IS_ENABLED.get() {
-        return;
+        return timeout_millis;
     }
     match get_wait_event() {
         sys::WAIT_EVENT_CLIENT_READ => {
@@ -66,8 +67,15 @@ pub fn prepare_sleep() {
         WAIT_EVENT_TRANSACTION_LOCK => request_awaited_lock(),
         _ => {}
     }
+    if get_wait_event() & WAIT_CLASS_MASK == sys::PG_WAIT_LOCK
+        && let Some(hold_time) = output::get_remaining_hold_time()
+    {
+        // A lock wait has no timeout of its own, and sleeps again after this one.
+        return hold_time.as_millis() as c_int + 1;
+    }
     // The next `send` reports any error.
     output::send_held_replies().ok();
+    timeout_millis
 }
 
 fn request_awaited_lock() {

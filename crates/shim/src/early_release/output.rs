@@ -6,7 +6,7 @@
 use std::cell::Cell;
 use std::ffi::c_int;
 use std::sync::OnceLock;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use branchline_types::Lsn;
 use rustix::io::{Errno, Result};
@@ -16,6 +16,7 @@ use crate::postgres::{read_global, wait_for_commit};
 use crate::startup::get_server;
 
 const MAX_HELD_BYTES: usize = 8192;
+const MAX_HOLD_TIME_IN_LOCK_WAIT: Duration = Duration::from_millis(100);
 const FULL_SOCKET_POLL_INTERVAL: Duration = Duration::from_millis(1);
 
 pub type SendFunction = fn(c_int, &[u8]) -> Result<usize>;
@@ -24,6 +25,7 @@ struct HeldReplies {
     socket: c_int,
     bytes: Vec<u8>,
     send_bytes: SendFunction,
+    start_time: Instant,
 }
 
 thread_local! {
@@ -93,7 +95,8 @@ unsafe extern "C" fn delay_log_message(report: *mut sys::ErrorData) {
 
 /// Implements `send` for the client's socket. Any other leads to a page server, or needs a suspension.
 pub fn send_when_durable(socket: c_int, bytes: &[u8], send_bytes: SendFunction) -> Result<usize> {
-    if !super::IS_ENABLED.get() {
+    // A process that has not yet attached to shared memory answers health probes, which must work without a quorum.
+    if !super::IS_ENABLED.get() || read_global!(MyProc).is_null() {
         return send_bytes(socket, bytes);
     }
     let must_wait = may_reveal_early_commit();
@@ -103,11 +106,8 @@ pub fn send_when_durable(socket: c_int, bytes: &[u8], send_bytes: SendFunction) 
         suspension::suspend_for_request();
     }
     // SAFETY: it only reads a variable.
-    if must_wait
-        && !is_delayed_result
-        && unsafe { sys::IsTransactionBlock() }
-        && try_hold_reply(socket, bytes, send_bytes)
-    {
+    let is_in_transaction = unsafe { sys::IsTransactionBlock() };
+    if must_wait && !is_delayed_result && is_in_transaction && try_hold_reply(socket, bytes, send_bytes) {
         return Ok(bytes.len());
     }
     send_held_replies()?;
@@ -117,11 +117,24 @@ pub fn send_when_durable(socket: c_int, bytes: &[u8], send_bytes: SendFunction) 
 }
 
 fn try_hold_reply(socket: c_int, bytes: &[u8], send_bytes: SendFunction) -> bool {
-    let mut replies = HELD_REPLIES.take().unwrap_or(HeldReplies { socket, bytes: Vec::new(), send_bytes });
+    let mut replies = HELD_REPLIES.take().unwrap_or(HeldReplies {
+        socket,
+        bytes: Vec::new(),
+        send_bytes,
+        start_time: Instant::now(),
+    });
     let has_room = replies.bytes.len() + bytes.len() <= MAX_HELD_BYTES;
     replies.bytes.extend(if has_room { bytes } else { &[] });
     HELD_REPLIES.set(Some(replies));
     has_room
+}
+
+/// Returns how much longer a lock wait may keep the replies held. Sending them would stall the lock's queue.
+pub fn get_remaining_hold_time() -> Option<Duration> {
+    let replies = HELD_REPLIES.take()?;
+    let remaining_time = MAX_HOLD_TIME_IN_LOCK_WAIT.checked_sub(replies.start_time.elapsed());
+    HELD_REPLIES.set(Some(replies));
+    remaining_time
 }
 
 /// After an error the unsent bytes stay held, so no later output overtakes them.

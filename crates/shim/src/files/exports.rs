@@ -348,7 +348,7 @@ export_functions! {
         if pipeline::replace_standby_wait() {
             0
         } else {
-            early_release::prepare_sleep();
+            let timeout = early_release::prepare_sleep(timeout);
             syscall(libc::SYS_epoll_pwait, descriptor, events, max_count, timeout, no_mask, 0)
         }
     }
