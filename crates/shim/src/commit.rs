@@ -68,7 +68,9 @@ pub fn finish_transaction(is_committed: bool) {
 
 /// `last_record_end` is the end of the last record of any transaction that this process committed.
 fn ensure_committed(last_record_end: Lsn) {
-    if get_server().get_committed_lsn() >= last_record_end {
+    // A later record is that of an aborted transaction, so the current one has written no WAL.
+    let has_later_record = read_global!(ProcLastRecPtr) >= last_record_end.0 && !has_transaction_id();
+    if has_later_record || get_server().get_committed_lsn() >= last_record_end {
         return;
     }
     if has_transaction_id() {

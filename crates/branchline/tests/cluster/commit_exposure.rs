@@ -258,3 +258,20 @@ async fn commit_that_waits_for_the_quorum_is_not_diagnosed_as_a_hang() {
     let outcome = observe_without_quorum(&cluster, &statements, &observer_sql, VISIBLE_STATE).await;
     assert_eq!(outcome, ("0 0 0".to_owned(), vec![true]));
 }
+
+#[tokio::test]
+async fn query_succeeds_after_a_query_that_pruned_and_a_rollback() {
+    let cluster = start_with_tables("autovacuum=off").await;
+    cluster.run_sql("shop", "INSERT INTO orders SELECT generate_series(1, 226); DELETE FROM orders").await;
+    let session = open_session(&cluster).await;
+    let sql = format!(
+        "DO $$ DECLARE start_lsn pg_lsn := pg_current_wal_insert_lsn();
+            BEGIN PERFORM FROM orders; ASSERT pg_current_wal_insert_lsn() > start_lsn; END $$; COMMIT;
+        {}; SELECT pg_sleep(0.1); INSERT INTO orders VALUES (1); ROLLBACK; SELECT pg_advisory_lock(1)",
+        build_wait_loop("pg_current_wal_lsn() = pg_current_wal_insert_lsn()")
+    );
+    let has_lock = "EXISTS (SELECT FROM pg_locks WHERE locktype = 'advisory')";
+    let observer_sql = format!("{}; SELECT pg_sleep(0.3)", build_wait_loop(has_lock));
+    let (_, results) = observe_without_quorum(&cluster, &[(&session, &sql)], &observer_sql, has_lock).await;
+    assert_eq!(results, [true]);
+}
