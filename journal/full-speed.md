@@ -103,3 +103,5 @@ peer. These runs had `SIZE_MB=100 CACHE_MB=1000` and a quieter host. The default
 |2, 60%|1,297, 1,193, 1,098, 1,165, 1,122, 1,184|1,860, 1,714, 1,899, 1,814, 1,813, 1,945|0.63|
 |5, 60%|1,286, 1,065, 1,435, 1,334, 1,226, 1,229|1,829, 1,294, 1,961, 1,893, 1,655, 1,769|0.72|
 |16, spread|1,305, 1,214, 1,354, 1,304, 1,177, 1,221|1,742, 1,825, 1,821, 1,843, 1,624, 1,478|0.73|
+
+[Socket loans](socket-loans.md) and [local gateways](local-gateway.md) later removed the hop.

@@ -138,3 +138,4 @@ and on a quiet machine it [gained nothing](full-speed.md).
 Statement-at-a-time clients reach about 75% of stock against a target of 85%. Each of pgbench's seven round trips gains two
 hops, about 0.2 ms together under load, and 85% allows 0.1 ms. No proxy in user space did better here. Avoiding the hops would mean passing the
 client's socket to the backend, which works only on one host and without TLS, and would take the connection out of the gateway's hands for a swap.
+[Socket loans](socket-loans.md) later did that without losing the connection.

@@ -71,3 +71,14 @@ The mean rose from 87% to 98% of the direct rate. In a profile of the second, th
 
 A connection with TLS on either link is forwarded, at the old cost. Kernel TLS would let the gateway lend an encrypted socket, but these machines' kernel is built
 without it. Between machines, a [local gateway](local-gateway.md) removes the hop that matters more.
+
+With TLS on every link of one 8-core machine, which clients and servers saturate:
+
+|Measure|2 forwarding threads|Peer|One for each core|Peer|
+|---|---|---|---|---|
+|8 readers beside 2,000 TPS|6,350, 6,281, 6,570|62,236, 68,256, 55,153|9,272, 6,966, 4,584|69,074, 55,175, 60,969|
+|128 pipelined clients|6,401, 6,992, 6,267|7,151, 7,572, 6,944|5,529, 7,062, 6,406|7,138, 6,677, 6,935|
+|128 statement-at-a-time clients|2,050, 1,882, 2,273|4,037, 4,328, 4,406|2,577, 2,614, 2,495|4,661, 4,370, 4,312|
+|sysbench on five cores|417, 433, 424|747, 721, 701|423, 397, 379|838, 850, 820|
+
+More threads gained nothing overall, so the default stays.
