@@ -312,6 +312,7 @@ Two slow recoveries were no violations, and are not fixed:
   [It was fixed later](failure-detection.md#one-node-loses-one-link).
 - Losing the new host or server just after its promotion stopped commits for up to 10.4 s. In one case the fenced server's
   next start began almost 4 s after its failure, for a reason that was not found.
+  [swap-drain.md](swap-drain.md#a-lost-successor) has the later fix.
 
 ## Release builds after the last fixes
 

@@ -5,7 +5,7 @@
 The drain held slow connections for up to 4 s, then all for at most 70 ms, and tried again every 2 s. A lock queue, or
 transactions longer than 4 s, never fit. Each attempt could also stall the slow connections for seconds.
 
-All figures are from `LINK_DELAY=4ms benchmarks/swap-drain.sh` with unoptimized builds, on 32 cores with a load average of
+The figures of the next four sections are from `LINK_DELAY=4ms benchmarks/swap-drain.sh` with unoptimized builds, on 32 cores with a load average of
 100 to 250 from other work. A statement took about 16 ms, and the controls' own worst second was between 38% and 99%. So
 they compare designs that ran at the same time, and say nothing about the targets.
 
@@ -68,7 +68,7 @@ gains were not measured separately.
 **The first row's gain was withdrawn.** A restarted transaction lost its share locks, so a `TRUNCATE` that it had blocked could
 commit, and its next read returned no rows. Now only a transaction without locks is restarted, which mostly saves `BEGIN`.
 Commit 8643335 has the measured version. To get the gain back, the new server must hold those locks before any other client
-runs there. Comparing `pg_class` rows after locking again would miss a renamed column.
+runs there. Comparing `pg_class` rows after locking again would miss a renamed column. [reader-moves.md](reader-moves.md) does that.
 
 ## Resuming before the promotion
 
@@ -77,3 +77,87 @@ and for the lease. That removes the new agent's reply, the resume call and the r
 round trips. If the restoration fails, or its socket closes without a reset, the request has not run and is sent again. If
 the new host is lost in those milliseconds, the outcome is unknown, as it would be just after the switch. Sending only the
 restoration early would avoid that, but save only half a round trip.
+
+## A concurrency limit instead of pacing
+
+Pacing costs 5% by definition, and needs 20 mean waits to empty a queue. A limit on open transactions costs nothing while
+every queue has a waiter. Its controller lowers it by three for each transaction above a target rate, and raises it likewise,
+which answers the earlier objection of a blocked row. The server's own count of lock waiters starts it. Pacing is in 2384a4d.
+
+The policy's model has ten rows, 200 clients and 60 seeds. It ends at the switch, so the pause is not included.
+
+|Worst second, median and (minimum), %|4 ms for each lock|25 ms|
+|---|---|---|
+|Hold all at once|86 (65)|29 (10)|
+|Limit at a loss of 4%, and pause when the limit has settled|90 (71)|29 (10)|
+|The same with a loss of up to 12% while waits are long|90 (72)|56 (10)|
+|The same, but pause when the upper quartile of the ages is low (chosen)|93 (79)|81 (49)|
+
+We guessed that a settled limit means short queues. One queue can hold most of the waiters, and it shrinks only by the lost
+fraction of the rate. The oldest age is no signal either: row locks are unfair, and one waiter was 13 s old at a mean of 0.6 s.
+
+**The limit that remains.** A gateway cannot know which row a transaction will lock. Ten queues therefore empty at different
+times, and shorter queues are idle more often. With round trips of 4 ms, pgbench holds a row for 25 ms. The model gives 81%
+there, and higher losses and other gains did no better; 75–81% was measured. Aborting and replaying the waiters would avoid
+that, but their clients have already seen results.
+
+|8 cores, links of 4 ms|Worst second, %|Its control, %|Whole swap, s|
+|---|---|---|---|
+|Ten rows, release 0.1.0|37, 39, 40|77–82|40, 31, 37|
+|Ten rows, 42a2d22, alternately|37, 61, 61|78–88|36, 23, 32|
+|Ten rows, paced, earlier|43, 48|78–104|13, 13|
+|One row, release 0.1.0|76, 82, 79|79–92|13, 25, 7|
+|One row, 42a2d22, alternately|70, 63, 63|89–92|13, 8, 7|
+
+In five of the six swaps at 42a2d22, the worst second came while the replacement started on the same machine, before the
+drain. We did not find out why that costs so much.
+
+## Pools
+
+A pool's long transaction looks like its short ones. The drain held *all* traffic once, and gave up on transactions over 13 s.
+
+|Option|Verdict|
+|---|---|
+|Wait for a moment without a long transaction|Kept as the first step, because it is free. With 45 open at a time it never comes|
+|Cancel a long statement and send it again|Not built. It can have had external effects, and most transactions have sent a response|
+|Hold everything with the same first statement|It would also hold the clients that are never long|
+|The same, except connections with over twice as many short transactions in a row (chosen)|Only the pool stops, once, for as long as its open transactions take|
+
+With a factor of four, the short clients had a worst second of 77%, and were near that limit; we did not confirm that they
+were held. With two, they had 93% on average and 82% at the replacement's start. The swaps took 44–46 s, as planned.
+
+## Lent sockets
+
+A swap took back every socket that a gateway had lent, from its preparation on. Loans now continue until the switch is near,
+except on connections that may start a long transaction. That gain was not measured by itself. One hot row without link delay
+ran at 640 instead of 830 TPS while the drain measured its rate, which we attribute to forwarding. So a single short queue is now
+emptied in the pause, which shortened its drain from 0.8 s to 0.09 s. Its worst second rose only from 71–76% to 83–85%.
+
+## The measurement of 83540d8
+
+[performance.md](../docs/performance.md) has the figures: three rounds on 32 cores, without link-time optimization. The two rows with
+link delay and the long transactions ran at the same time in separate clusters, as did release 0.1.0's hot rows and long
+transactions. Its timeout of 12 s saved time, and is less than the new drain needs for long transactions. A pool's swap took
+45 s there, but the run was cut off before its summary.
+
+Not explained, and the next things to profile:
+
+- Hot rows without link delay lose 15–28%, although their drains took 0.1–0.5 s and their gaps 14–19 ms. In one more run, the
+  single queue's drain took 1 s, and its worst second was 67%.
+- The saturated server is worse than on release 0.1.0, with drains of 55–103 ms and shorter gaps. Its control runs on other CPUs than
+  the old server, and the controls' rates ranged from 9,200 to 16,100 TPS, so a part of that can be the method.
+- pgbench at 70% has longer gaps than on release 0.1.0, at a similar pause. Staggered admission is a suspect.
+
+## A lost successor
+
+A new host that hung before it had recorded itself stopped commits for 7.3–7.4 s. The old agent waited 6 s for the promotion's
+reply, and nothing else watched the replacement's host. A shorter timeout would restart servers on a loaded host. Instead, a
+controller abandons the swap once that host is unreachable and nobody renews the lease, which the model of the roles already
+allows at every step. The old agent also stops waiting when etcd shows an outcome.
+
+|`swap-faults.sh --link-delay 4ms`, gaps in s at its four steps|Before|After|
+|---|---|---|
+|Killed|2.26, 2.28, 2.52, 2.49|2.22, 2.22, 2.22, 2.23|
+|Stopped|7.33, 7.34, 7.37, 3.69|2.78, 2.76, 2.77, 2.75|
+
+The history checker's 10.4 s was not reproduced.
