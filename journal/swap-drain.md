@@ -146,6 +146,7 @@ Not explained, and the next things to profile:
   single queue's drain took 1 s, and its worst second was 67%.
 - The saturated server is worse than on release 0.1.0, with drains of 55–103 ms and shorter gaps. Its control runs on other CPUs than
   the old server, and the controls' rates ranged from 9,200 to 16,100 TPS, so a part of that can be the method.
+  On 8 cores it had 57% and 64% with socket loans, and 64% and 60% without, beside controls of 68–89%.
 - pgbench at 70% has longer gaps than on release 0.1.0, at a similar pause. Staggered admission is a suspect.
 
 ## A lost successor
