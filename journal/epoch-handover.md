@@ -82,4 +82,4 @@ The same load on 51 GB with a 14 GB cache. Release 0.1.0 was not run on it.
 
 So at this size a shorter hold did not raise the worst second. The two long stalls of the first row came during warming,
 not at the switch, while a fault test shared the network and the object store. The second row's control had a stall of
-59 ms without any swap. Neither those stalls nor the hold of 92 ms were explained; they are the next thing to profile.
+59 ms without any swap. Neither those stalls nor the hold of 92 ms were explained; [swap-stalls.md](swap-stalls.md) continues from there.

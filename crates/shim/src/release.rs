@@ -24,8 +24,8 @@ const PROMOTION_WAIT_TIMEOUT: Duration = Duration::from_secs(1);
 /// It includes a margin for the commit path. journal/epoch-handover.md has the measurements.
 const FIRST_TRANSACTION_CPU_TIME: Duration = Duration::from_micros(1500);
 const MAX_ADMISSION_DELAY: Duration = Duration::from_millis(100);
-/// A promotion starts a checkpoint and three processes, which would take a quarter of the held transactions' CPU time on
-/// eight cores (journal/swap-stalls.md).
+/// A promotion starts a checkpoint and three processes, which would take one of eight cores from the held
+/// transactions (journal/swap-stalls.md).
 const BACKGROUND_WORK_DELAY: Duration = MAX_ADMISSION_DELAY.saturating_mul(2);
 
 /// When this backend's latest input arrived.
