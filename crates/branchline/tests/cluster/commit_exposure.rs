@@ -218,7 +218,7 @@ async fn flushed_message_waits_for_the_quorum_and_a_query_that_pruned_does_not()
 async fn flush_without_an_xid_waits_for_the_quorum_although_a_query_prunes_afterwards() {
     let cluster = start_with_tables("autovacuum=off").await;
     let directory = create_postgres_temp_directory().unwrap();
-    let source_path = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/flushing_library.c");
+    let source_path = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/extensions/flushing_library.c");
     let library = compile_server_library(&source_path, directory.path());
     let definition = format!("CREATE FUNCTION flush_message(text) RETURNS void LANGUAGE c AS '{}'", library.display());
     cluster.run_sql("shop", &definition).await;

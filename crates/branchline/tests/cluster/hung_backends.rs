@@ -14,7 +14,7 @@ async fn start_with_library() -> (TestCluster, TempDir) {
     let cluster = TestCluster::start().await;
     cluster.create_database("shop", &[]).await;
     let directory = create_postgres_temp_directory().unwrap();
-    let source_path = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/hanging_library.c");
+    let source_path = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/extensions/hanging_library.c");
     let library = compile_server_library(&source_path, directory.path());
     let definitions = [
         "spin_with_wal_lock(int)",
