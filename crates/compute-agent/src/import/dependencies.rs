@@ -5,33 +5,50 @@ use std::path::Path;
 
 use branchline_rpc::calls::import::{CheckDependencies, SourceDependencies};
 use branchline_runtime::{PostgresInstallation, run_command};
-use branchline_types::{Error, NodeName, Result, ResultExt, Secret};
+use branchline_types::{Error, NodeName, Result, Secret};
 
-use super::connection::{SourceConnection, parse_source_uri};
+use super::connection::{SourceConnection, build_protocol_error, parse_source_uri};
 use crate::blocking::run_blocking;
 use crate::confinement::DATA_DIRECTORY_ALIAS;
 use crate::directory::ServerDirectory;
 
 /// A connection limit of -2 marks a database whose `DROP DATABASE` was interrupted.
 const DATABASES_QUERY: &str =
-    "SELECT datname, datcollate, datctype FROM pg_database WHERE datallowconn AND datconnlimit <> -2";
+    "SELECT oid, datname, datcollate, datctype FROM pg_database WHERE datallowconn AND datconnlimit <> -2";
 const LIBRARIES_QUERY: &str = r#"
     SELECT probin FROM pg_proc JOIN pg_language language ON language.oid = prolang WHERE lanname = 'c'
     UNION SELECT btrim(string_to_table(substring(setting FROM '^session_preload_libraries=(.*)'), ','), ' "')
     FROM pg_db_role_setting, unnest(setconfig) setting"#;
 
 pub async fn list_dependencies(uri: &Secret) -> Result<SourceDependencies> {
-    let databases = SourceConnection::connect(uri).await?.run_command(DATABASES_QUERY).await?;
+    let list_databases = || async { SourceConnection::connect(uri).await?.run_command(DATABASES_QUERY).await };
+    let mut pending_rows = list_databases().await?;
+    let mut inspected_oids = BTreeSet::new();
     let mut dependencies = SourceDependencies::default();
     let mut config = parse_source_uri(uri)?;
-    for (database, locales) in databases.iter().filter_map(|row| row.split_first()) {
+    while let Some(row) = pending_rows.pop() {
+        let [oid, database, locales @ ..] = &row[..] else { return Err(build_protocol_error("its databases")) };
+        if inspected_oids.contains(oid) {
+            continue;
+        }
         let list_libraries =
             async { SourceConnection::connect_with(config.dbname(database)).await?.run_command(LIBRARIES_QUERY).await };
-        let rows = list_libraries.await.add_context(|| format!("listing the libraries of database {database:?}"))?;
-        for library in rows.into_iter().flatten().filter(|library| !library.is_empty()) {
-            dependencies.libraries.entry(library).or_insert_with(|| database.clone());
+        let libraries = match list_libraries.await {
+            Ok(rows) => rows.into_iter().flatten(),
+            Err(error) => {
+                // The source keeps running, so the database may have been dropped or renamed since the listing.
+                pending_rows = list_databases().await?;
+                if pending_rows.contains(&row) {
+                    return Err(error.add_context(format!("listing the libraries of database {database:?}")));
+                }
+                continue;
+            }
+        };
+        for library in libraries.filter(|library| !library.is_empty()) {
+            dependencies.libraries.insert(library, database.clone());
         }
         dependencies.locales.extend(locales.iter().cloned());
+        inspected_oids.insert(oid.clone());
     }
     Ok(dependencies)
 }
