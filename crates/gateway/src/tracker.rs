@@ -59,6 +59,8 @@ pub struct RequestTracker {
     /// The end of the last answered batch in the client's stream.
     answered_position: u64,
     pub unnamed_statement: UnnamedStatement,
+    /// The last command tag that was `COMMIT` or `ROLLBACK`.
+    pub transaction_end_tag: Option<&'static str>,
     /// The oldest pending batch has replaced `unnamed_statement`.
     has_replaced_unnamed: bool,
     /// The bodies of the pending `Parse` messages of the unnamed statement.
@@ -209,6 +211,11 @@ impl RequestTracker {
             COMMAND_COMPLETE | EMPTY_QUERY | PORTAL_SUSPENDED => {
                 (self.has_executed, self.has_dropped_sync) = (true, false);
                 self.complete_extended();
+                match message.body {
+                    b"COMMIT\0" => self.transaction_end_tag = Some("COMMIT"),
+                    b"ROLLBACK\0" => self.transaction_end_tag = Some("ROLLBACK"),
+                    _ => {}
+                }
                 self.has_suspended_portal = message.tag == PORTAL_SUSPENDED && self.pending.is_empty();
             }
             READY_FOR_QUERY => {

@@ -75,6 +75,8 @@ pub struct RestartableTransaction {
     pub isolation_level: i32,
     pub is_read_only: bool,
     pub is_deferrable: bool,
+    /// `SET TRANSACTION` is restricted after the first query.
+    pub has_run_query: bool,
     pub locks: Vec<RelationLock>,
     /// They precede the first savepoint.
     pub settings: Vec<UncommittedSetting>,

@@ -280,3 +280,44 @@ async fn busy_reports_read_no_stale_row_across_swaps() {
     };
     tokio::join!(insert_rows, join_all([0.0, 0.02, 0.3, 5.0].map(run_report)), swap);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn moved_transaction_keeps_the_rules_of_rollbacks_cursors_and_read_only_mode() {
+    let cluster = start_cluster().await;
+    let declare = "BEGIN; SET work_mem = '9MB'; SET LOCAL lock_timeout = '7min'; DECLARE ids CURSOR FOR TABLE items";
+    let read_settings = "SELECT concat_ws(' ', current_setting('work_mem'), current_setting('lock_timeout'))";
+    let cases = [
+        ("CLOSE ids; ROLLBACK", read_settings, Ok("5MB 0")),
+        ("CLOSE ids; COMMIT", read_settings, Ok("9MB 0")),
+        ("CLOSE ids; COMMIT AND CHAIN", "SAVEPOINT step; SHOW work_mem; SHOW lock_timeout", Ok("9MB 0")),
+        ("CLOSE ids; ROLLBACK AND CHAIN", "SAVEPOINT step; SHOW work_mem", Ok("5MB")),
+        ("SELECT 1", "FETCH ids", Ok("1")),
+        ("CLOSE ALL", "FETCH ids", Err(SqlState::INVALID_CURSOR_NAME)),
+        ("SELECT set_config('timezone', 'Asia/Tokyo', true)", "FETCH ids", Err(SqlState::INVALID_CURSOR_NAME)),
+    ];
+    let mut reports = Vec::new();
+    for _ in &cases {
+        let report = connect_to_endpoint(&cluster, "reads").await;
+        query_text(&report, "SET work_mem = '5MB'").await;
+        query_text(&report, declare).await;
+        reports.push(report);
+    }
+    let reader = connect_to_endpoint(&cluster, "writes").await;
+    query_text(&reader, &format!("BEGIN READ ONLY; {COUNT_QUERY}")).await;
+    swap_server(&cluster).await;
+    assert_error(&reader, "SET TRANSACTION READ WRITE", SqlState::ACTIVE_SQL_TRANSACTION).await;
+    drop(reader);
+    for (report, (first_sql, second_sql, expected)) in reports.into_iter().zip(cases) {
+        query_text(&report, first_sql).await;
+        match expected {
+            Ok(text) => assert_eq!(query_text(&report, second_sql).await, text, "{first_sql}"),
+            Err(code) => assert_error(&report, second_sql, code).await,
+        }
+    }
+
+    for (endpoint, sql) in [("reads", "DECLARE ids CURSOR FOR TABLE items"), ("writes", "SET TRANSACTION READ ONLY")] {
+        let blocker = connect_to_endpoint(&cluster, endpoint).await;
+        query_text(&blocker, &format!("BEGIN; SAVEPOINT step; {sql}")).await;
+        cluster.expect_failure(3, &["swap", "shop", "--timeout=3s"]).await;
+    }
+}

@@ -118,6 +118,7 @@ impl Session<'_> {
         let Some(index) = self.find_cursor_backend(&backend.state) else { return Ok(ControlFlow::Continue(())) };
         let remote = &mut self.cursor_backends[index].backend;
         let previous_state = remote.state.clone();
+        self.relay.tracker.transaction_end_tag = None;
         loop {
             let exit = self.relay.forward_messages(remote, self.handle, RelayMode::RemoteCursor).await;
             self.relay.is_mid_response = !remote.peer.is_forwarded();
@@ -135,10 +136,13 @@ impl Session<'_> {
         let mut changes = remote.state.list_changes_since(&previous_state);
         changes.retain(|change| matches!(change, StateChange::Statement { .. }));
         requests = backend.append_changes(requests, changes, false);
+        // The old server has no savepoint, so the tag is not that of a `ROLLBACK TO`.
+        if let Some(command) = self.relay.tracker.transaction_end_tag {
+            let chain = if self.relay.tracker.is_idle() { "NO CHAIN" } else { "CHAIN" };
+            requests.put_query(format!("{command} AND {chain}").as_bytes());
+        }
         if remote.state.open_transaction == Some(OpenTransaction::Failed) {
             requests.put_query(FAILING_QUERY);
-        } else if self.relay.tracker.is_idle() {
-            requests.put_query(b"COMMIT");
         }
         self.run_internal_requests(backend, &requests).await?;
         if self.relay.tracker.is_idle() {

@@ -3,14 +3,19 @@
 use std::cell::RefCell;
 use std::ffi::{CStr, CString, c_char, c_int};
 
-use branchline_session_protocol::StateChange;
+use branchline_session_protocol::{Setting, StateChange};
 
 use super::hash_table::HashTable;
+use super::settings::list_session_settings;
 use super::sys;
 use crate::startup::find_server;
 
 static PORTALS: HashTable = HashTable::new(c"Portal hash");
-thread_local!(static REMOTE_CURSORS: RefCell<Vec<CString>> = const { RefCell::new(Vec::new()) });
+thread_local! {
+    static REMOTE_CURSORS: RefCell<Vec<CString>> = const { RefCell::new(Vec::new()) };
+    /// The settings with which the replaced servers compute and format the rows of `REMOTE_CURSORS`.
+    static REMOTE_SETTINGS: RefCell<Vec<Setting>> = const { RefCell::new(Vec::new()) };
+}
 
 /// An entry of `PORTALS`.
 #[repr(C)]
@@ -74,11 +79,15 @@ pub unsafe fn has_cursor_snapshot(query: *mut sys::QueryDesc) -> bool {
 
 pub fn set_remote_cursors(names: &[CString]) {
     REMOTE_CURSORS.set(names.to_vec());
+    REMOTE_SETTINGS.set(if names.is_empty() { Vec::new() } else { list_session_settings() });
 }
 
-/// A local cursor replaces the remote one with the same name.
+/// A local cursor replaces the remote one with the same name. A change of a setting closes all remote ones.
 pub fn read_remote_cursors() -> StateChange {
     REMOTE_CURSORS.with_borrow_mut(|names| {
+        if !names.is_empty() && REMOTE_SETTINGS.with_borrow(|settings| *settings != list_session_settings()) {
+            names.clear();
+        }
         names.retain(|name| iterate_portals().all(|entry| entry.get_name() != &**name));
         StateChange::RemoteCursors(names.clone())
     })

@@ -138,10 +138,13 @@ pub fn list_uncommitted_settings() -> Option<Vec<UncommittedSetting>> {
             if setting == find_setting(c"seed", false) {
                 return None;
             }
-            let Some(setting) = read_setting(setting) else { continue };
             let level = stack.byte_add(sys::SETTING_LEVEL_OFFSET).cast::<c_int>().read();
             let state = stack.byte_add(sys::SETTING_STATE_OFFSET).cast::<sys::GucStackState>().read();
-            if level != 1 || !matches!(state, sys::GUC_SET | sys::GUC_LOCAL) {
+            if level != 1 {
+                return None;
+            }
+            let Some(setting) = read_setting(setting) else { continue };
+            if !matches!(state, sys::GUC_SET | sys::GUC_LOCAL) {
                 return None;
             }
             settings.push(UncommittedSetting { setting, is_local: state == sys::GUC_LOCAL });

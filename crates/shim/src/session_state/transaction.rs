@@ -72,6 +72,9 @@ pub fn record_command(command: &[u8]) {
     if may_have_effects(command) || (matches!(command, b"CALL" | b"DO") && !unsafe { sys::XactReadOnly }) {
         MAY_HAVE_EFFECTS.store(true, Relaxed);
     }
+    if command == b"CLOSE CURSOR ALL" {
+        cursors::set_remote_cursors(&[]);
+    }
     HAS_RUN_SET.fetch_or(matches!(command, b"SET" | b"RESET"), Relaxed);
 }
 
@@ -147,7 +150,9 @@ fn describe_restart(last_state: &SessionState) -> Option<RestartableTransaction>
     }
     let cursors = cursors::list_cursors()?;
     if !cursors.is_empty() {
-        if !is_read_only_endpoint() || HAS_VOLATILE_FUNCTION.load(Relaxed) {
+        // A `ROLLBACK TO` on the new server would not close a cursor on this one.
+        let has_savepoints = SAVEPOINTS.with_borrow(|names| !names.is_empty());
+        if !is_read_only_endpoint() || HAS_VOLATILE_FUNCTION.load(Relaxed) || has_savepoints {
             return None;
         }
         cursors::disable_idle_timeout_after_release();
@@ -160,6 +165,7 @@ fn describe_restart(last_state: &SessionState) -> Option<RestartableTransaction>
             isolation_level: sys::XactIsoLevel,
             is_read_only: sys::XactReadOnly,
             is_deferrable: sys::XactDeferrable,
+            has_run_query: sys::FirstSnapshotSet,
             locks: locks::list_share_locks()?,
             settings: if has_changed_settings { settings::list_uncommitted_settings()? } else { Vec::new() },
             savepoints: list_savepoints()?,
@@ -184,4 +190,6 @@ pub fn restore_transaction(transaction: &RestartableTransaction) {
     }
     locks::restore_transaction_locks(&transaction.locks);
     settings::restore_uncommitted_settings(&transaction.settings);
+    // SAFETY: only a `READ COMMITTED` transaction moves after a query, and it takes a snapshot for each statement anyway.
+    unsafe { sys::FirstSnapshotSet |= transaction.has_run_query };
 }
