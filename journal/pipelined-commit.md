@@ -103,5 +103,5 @@ that by replacing `dlopen`. The check of the last record remains for calls that 
 
 A commit wakes the agent's writer, two log servers, the writer again and the backend; log-commit-path.md has the timeline.
 Sending from the backend itself would remove one of those wake-ups, and only when nothing is in flight. It would put the
-log protocol into every backend, and a TLS session cannot be shared between processes. It was not tried. A hot row still
-allows one commit for each round trip.
+log protocol into every backend, and a TLS session cannot be shared between processes. It was not tried. Hot rows need
+[early lock release](early-lock-release.md).
