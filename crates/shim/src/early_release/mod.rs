@@ -92,8 +92,9 @@ fn request_awaited_lock() {
 /// Runs after the flush of the commit record. Returns true if the commit may go on without the quorum.
 pub fn try_early_commit(commit_lsn: Lsn) -> bool {
     // An early commit delays all output, which an isolated conflict does not justify. A transaction that has waited and
-    // is awaited shows a queue.
-    if !HAS_WAITED.get() || !pipeline::is_committing() || !has_only_row_changes() {
+    // is awaited shows a queue. So does one that another early commit may have spared its wait.
+    let is_in_queue = HAS_WAITED.get() || get_server().get_visible_lsn() > get_server().get_committed_lsn();
+    if !is_in_queue || !pipeline::is_committing() || !has_only_row_changes() {
         return false;
     }
     // SAFETY: it only reads a variable.
