@@ -77,10 +77,6 @@ impl PageConnection {
         self.connection.get_socket()
     }
 
-    pub fn get_pending_count(&self) -> usize {
-        self.pending_keys.len()
-    }
-
     /// True after a transport or protocol error. Every later call then fails.
     pub fn is_broken(&self) -> bool {
         self.is_broken

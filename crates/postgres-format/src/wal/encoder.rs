@@ -23,11 +23,6 @@ impl RecordBuilder {
         Self { header, block_count: 0, sections: Vec::new(), payloads: Vec::new() }
     }
 
-    /// Starts a record that consists of page images only.
-    pub fn for_images() -> Self {
-        Self::new(ResourceManager::XLOG, xlog_opcode::IMAGE, 0)
-    }
-
     pub fn add_block(self, file: RelationFork, block: u32, will_initialize: bool, data: &[u8]) -> Self {
         let flags = if data.is_empty() { 0 } else { HAS_DATA } | if will_initialize { WILL_INITIALIZE } else { 0 };
         self.add_reference(file, block, flags, data)
