@@ -99,7 +99,7 @@ impl Compute {
         self.has_stopped.send_replace(true);
     }
 
-    /// Returns once the compute has given up the log, or has failed to.
+    /// Returns once the compute has released the log, or has failed to.
     pub async fn wait_until_stopped(&self) {
         self.has_stopped.subscribe().wait_for(|has_stopped| *has_stopped).await.expect("self is the sender");
     }

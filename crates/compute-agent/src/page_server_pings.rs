@@ -1,6 +1,6 @@
 //! Notices within tens of milliseconds that a page server has stopped answering, so that reads go to its shards' replicas.
 //!
-//! Any replica gives the same pages as the owner, so a false alarm costs only a repeated request. Moving the shards
+//! Any replica gives the same pages as the owner, so a false positive costs only a repeated request. Moving the shards
 //! remains the controller's decision. journal/shard-replicas.md has the measurements.
 
 use std::collections::{BTreeSet, HashMap};

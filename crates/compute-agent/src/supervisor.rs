@@ -135,7 +135,7 @@ impl Supervisor<'_> {
         timeout(STATUS_DELETION_TIMEOUT, status.delete_status()).await.ok();
     }
 
-    /// Lets the branch's previous servers give up the log. Taking over at once is safe too, but it waits out their lease
+    /// Lets the branch's previous servers release the log. Taking over at once is safe too, but it waits out their lease
     /// and interrupts a clean shutdown, which loses unlogged tables.
     async fn stop_predecessors(&self) -> Result<()> {
         let metadata = &self.cluster.context.metadata;

@@ -1,4 +1,4 @@
-//! The two ends of a swap: a primary that gives up its log, and a standby that leaves recovery.
+//! The two ends of a swap: a primary that releases its log, and a standby that leaves recovery.
 //!
 //! A released server can finish its running reads. It is then a private fork of the branch at the released LSN: it
 //! fetches no later page version, keeps the pages that it writes on local disk, and discards its WAL.

@@ -286,7 +286,7 @@ impl Backend {
 
     /// Ends the backend, and reads until it has exited. Before that, it sends every notification that was signalled.
     pub async fn drain_notifications(&mut self) -> SqlResult<()> {
-        // A server that has given up its lease does not process any further byte.
+        // A server that has released its lease does not process any further byte.
         self.peer.shut_down_writes()?;
         while let Ok((tag, body)) = self.peer.receive_message(MAX_RESULT_BYTES).await {
             self.record_asynchronous_message(tag, &body)?;

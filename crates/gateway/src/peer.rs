@@ -304,7 +304,8 @@ impl Peer {
 }
 
 impl Drop for Peer {
-    /// Sends TLS's closing alert if the socket has room. PostgreSQL logs an error for a stream that ends without it.
+    /// Sends TLS's closing alert if the socket has buffer space. PostgreSQL logs an error for a stream that ends
+    /// without it.
     fn drop(&mut self) {
         drop(Pin::new(&mut self.stream).poll_shutdown(&mut Context::from_waker(Waker::noop())));
     }

@@ -84,9 +84,9 @@ async fn etcd_requires_credentials_and_clients_survive_its_restart() {
     let metadata = Metadata::connect_to_etcd(config.clone(), None).unwrap();
     check_store_semantics(&metadata).await;
 
-    let stranger =
+    let unauthenticated_client =
         Metadata::connect_to_etcd(EtcdConfig { password: Secret::new("wrong"), ..config.clone() }, None).unwrap();
-    let error = stranger.list_records::<HorizonRecord>(&()).await.unwrap_err();
+    let error = unauthenticated_client.list_records::<HorizonRecord>(&()).await.unwrap_err();
     assert!(error.message.contains("authentication failed"), "{error}");
 
     let cache = metadata.watch_table::<HorizonRecord>().await.unwrap();

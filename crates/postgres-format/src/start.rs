@@ -63,8 +63,8 @@ pub fn build_primary_start(control: &ControlFile, position: LogPosition) -> Resu
 /// Fabricates WAL that ends at `position`, so that the server starts as a hot standby and then replays the real stream.
 ///
 /// `running_xids` are all unfinished XIDs below the checkpoint's `next_xid`, including subtransactions and XIDs that
-/// never appeared in WAL. For those without a `top_level_xid`, the standby has room for 65 per process slot. `locks` are
-/// their locks. Received WAL overwrites the fabricated records, so the files are good for one start.
+/// never appeared in WAL. For those without a `top_level_xid`, the standby has capacity for 65 per process slot.
+/// `locks` are their locks. Received WAL overwrites the fabricated records, so the files are good for one start.
 pub fn build_standby_start(
     control: &ControlFile,
     position: LogPosition,

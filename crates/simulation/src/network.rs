@@ -29,7 +29,7 @@ pub const ETCD_HOST: Host = "etcd";
 pub const OBJECTS_HOST: Host = "objects";
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
-/// It exceeds `REQUEST_TIMEOUT`, so some requests take effect after their callers have given up.
+/// It exceeds `REQUEST_TIMEOUT`, so some requests take effect after their callers have timed out.
 pub const MAX_REQUEST_DELAY: Duration = Duration::from_secs(7);
 
 #[derive(Default)]

@@ -44,7 +44,7 @@ static CLUSTER_PERMITS: LazyLock<Semaphore> = LazyLock::new(|| {
     Semaphore::new(std::thread::available_parallelism().map_or(1, |cores| cores.get().div_ceil(CORES_PER_CLUSTER)))
 });
 
-/// Waits until the machine has room for another cluster. A test holds at most one permit, or it could deadlock.
+/// Waits until the machine has capacity for another cluster. A test holds at most one permit, or it could deadlock.
 pub async fn acquire_cluster_permit() -> SemaphorePermit<'static> {
     CLUSTER_PERMITS.acquire().await.unwrap()
 }

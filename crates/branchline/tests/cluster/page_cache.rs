@@ -9,7 +9,7 @@ use walkdir::WalkDir;
 use crate::harness::*;
 
 const ROW_COUNT: i64 = 12_000;
-/// 47 MB. Each page has room for its rows' next versions, so that an update does not extend the file.
+/// 47 MB. Each page has capacity for its rows' next versions, so that an update does not extend the file.
 const CREATE_TABLE: &str = "CREATE EXTENSION pg_buffercache;
     CREATE TABLE items (id bigint, version bigint, padding text) WITH (fillfactor = 25, autovacuum_enabled = off);
     INSERT INTO items SELECT id, 0, repeat('x', 900) FROM generate_series(1, 12000) id";

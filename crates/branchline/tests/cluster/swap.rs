@@ -358,7 +358,7 @@ async fn node_failure_during_a_swap_leaves_one_writer_and_every_commit() {
     let cluster = TestCluster::start_with_arguments(&["--controllers", "2"]).await;
     create_accounts(&cluster, "64MB").await;
     let mut writers = Writers::start(&cluster, true).await;
-    for victim_index in 0..3 {
+    for target_index in 0..3 {
         let mut primary = None;
         wait_until("the branch has a server", async || {
             primary = cluster.get_compute("shop").await;
@@ -367,18 +367,18 @@ async fn node_failure_during_a_swap_leaves_one_writer_and_every_commit() {
         .await;
         let primary = primary.unwrap();
         let other_agent = cluster.list_node_names(Role::ComputeAgent).into_iter().find(|name| *name != primary.node);
-        let victim = [other_agent.unwrap(), primary.node, "controller-1".to_owned()][victim_index].clone();
+        let target_node = [other_agent.unwrap(), primary.node, "controller-1".to_owned()][target_index].clone();
         // The open transaction keeps the swap from finishing before the fault, and its end races with the fault.
         let blocker = cluster.connect_to_branch("shop").await;
         blocker.batch_execute("BEGIN; SELECT pg_current_xact_id()").await.unwrap();
         let inject_fault = async {
             connect_to_standby(&cluster, &primary.direct_uri).await;
             blocker.batch_execute("COMMIT").await.unwrap();
-            cluster.kill_nodes(&[&victim]).await;
+            cluster.kill_nodes(&[&target_node]).await;
         };
         tokio::join!(cluster.run_command(&["swap", "shop"]), inject_fault);
-        cluster.erase_node(&victim).await;
-        cluster.start_node(&victim).await;
+        cluster.erase_node(&target_node).await;
+        cluster.start_node(&target_node).await;
         writers.wait_for_commits().await;
     }
     writers.stop_and_verify(&cluster).await;

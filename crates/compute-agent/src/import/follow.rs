@@ -101,9 +101,9 @@ impl Follower<'_> {
             if self.import.is_cutover_reached(self.state) {
                 return Ok(());
             }
-            let has_room = self.decoder.get_input_lsn() - durable_lsn < MAX_UNCOMMITTED_BYTES;
+            let has_capacity = self.decoder.get_input_lsn() - durable_lsn < MAX_UNCOMMITTED_BYTES;
             tokio::select! {
-                message = connection.receive_copy_data(), if has_room => {
+                message = connection.receive_copy_data(), if has_capacity => {
                     receive_time = Instant::now();
                     self.apply_message(message?.ok_or_else(|| Error::unavailable("the source ended its WAL stream"))?)?;
                 }
@@ -113,7 +113,7 @@ impl Follower<'_> {
                     connection.send_copy_data(&encode_status_update(durable_lsn, false)).await?;
                 }
                 _ = reports.tick() => {
-                    if has_room && receive_time.elapsed() > SILENCE_TIMEOUT {
+                    if has_capacity && receive_time.elapsed() > SILENCE_TIMEOUT {
                         return Err(Error::unavailable(format!("the source has been silent for {SILENCE_TIMEOUT:?}")));
                     }
                     connection.send_copy_data(&encode_status_update(durable_lsn, true)).await?;

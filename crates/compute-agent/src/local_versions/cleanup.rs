@@ -32,7 +32,7 @@ impl Limits {
     }
 }
 
-/// Keeps `RETENTION` of history, and gives up the older half whenever the store exceeds its disk limit.
+/// Keeps `RETENTION` of history, and discards the older half whenever the store exceeds its disk limit.
 pub async fn run_cleanup(
     store: &PartialStore,
     get_limits: impl Fn() -> Limits,

@@ -63,7 +63,7 @@ pub enum Role {
     },
     /// Final. No successor is waiting, so the server shuts down cleanly.
     Stopped,
-    /// Final. Another compute is the primary, so the server gives up the log at once. `Stopped` also ends its readers.
+    /// Final. Another compute is the primary, so the server releases the log at once. `Stopped` also ends its readers.
     Superseded,
 }
 

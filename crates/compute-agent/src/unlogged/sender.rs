@@ -36,7 +36,7 @@ const BATCH_CONCURRENCY: usize = 16;
 const COPY_AHEAD_TIMEOUT: Duration = Duration::from_secs(2);
 /// The longest time for which `copy_difference` prolongs a pause.
 const DIFFERENCE_TIMEOUT: Duration = Duration::from_secs(2);
-/// Without `is_forced`, the pause is given up after this many rounds during which pages changed.
+/// Without `is_forced`, the pause is aborted after this many rounds during which pages changed.
 const MAX_UNFORCED_ROUND_COUNT: usize = 3;
 /// The checksum of a page that the replacement may or may not have received.
 const UNKNOWN_CHECKSUM: u64 = u64::MAX;
@@ -161,10 +161,10 @@ fn count_pages(changes: &[FileChange]) -> usize {
 fn group_into_batches(changes: Vec<FileChange>) -> Vec<Vec<FileChange>> {
     let mut batches = Vec::<Vec<FileChange>>::new();
     for change in changes {
-        let has_room = |batch: &&mut Vec<FileChange>| {
+        let has_capacity = |batch: &&mut Vec<FileChange>| {
             batch.len() < MAX_BATCH_FILE_COUNT && count_pages(batch) + change.blocks.len() <= MAX_BATCH_PAGE_COUNT
         };
-        match batches.last_mut().filter(has_room) {
+        match batches.last_mut().filter(has_capacity) {
             Some(batch) => batch.push(change),
             None => batches.push(vec![change]),
         }

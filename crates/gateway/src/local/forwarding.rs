@@ -1,6 +1,6 @@
 //! Passes the calls of swaps and route changes to the attached local gateways, and adds their reports to this one's.
 //!
-//! A local gateway can be slow, cut off or dishonest. So no call waits longer for it than for this gateway's own
+//! A local gateway can be slow, partitioned or malicious. So no call waits longer for it than for this gateway's own
 //! connections, none fails because of it, and its report counts only as much as a client's open transaction.
 
 use std::sync::Arc;

@@ -37,14 +37,14 @@ impl Load {
 
 /// Returns the index of the thread for a connection with `own_utilization` that is on the thread at `current_index`.
 ///
-/// It is the first thread with room, so that the others stay asleep. If none has room, an overloaded thread evens its
-/// load with the least loaded one.
+/// It is the first thread with capacity, so that the others stay asleep. If none has capacity, an overloaded thread
+/// evens its load with the least loaded one.
 pub fn select_thread(utilizations: &[f32], current_index: usize, own_utilization: f32, max_utilization: f32) -> usize {
     let current_utilization = utilizations[current_index];
     let is_overloaded = current_utilization > max_utilization;
     let candidates = if is_overloaded { utilizations } else { &utilizations[..current_index] };
-    let has_room = |utilization: &f32| utilization + own_utilization <= max_utilization * FILL_RATIO;
-    candidates.iter().position(has_room).unwrap_or_else(|| {
+    let has_capacity = |utilization: &f32| utilization + own_utilization <= max_utilization * FILL_RATIO;
+    candidates.iter().position(has_capacity).unwrap_or_else(|| {
         let least_loaded = utilizations.iter().enumerate().min_by(|left, right| left.1.total_cmp(right.1));
         let (index, utilization) = least_loaded.expect("there is at least one thread");
         let is_better = utilization + own_utilization < current_utilization * FILL_RATIO;
@@ -69,13 +69,13 @@ mod tests {
     }
 
     #[test]
-    fn connection_takes_the_first_thread_with_room() {
+    fn connection_takes_the_first_thread_with_capacity() {
         for (utilizations, current_index, own_utilization, expected_index) in [
             ([0.2, 0.0, 0.1], 2, 0.1, 0),
             ([0.5, 0.2, 0.1], 2, 0.1, 1),
             ([0.5, 0.0, 0.0], 0, 0.1, 0),
             ([0.7, 0.5, 0.0], 0, 0.1, 2),
-            // No thread has room.
+            // No thread has capacity.
             ([0.95, 0.6, 0.5], 0, 0.1, 2),
             ([0.8, 0.7, 0.7], 0, 0.1, 0),
             // Two bulk transfers separate, and one alone stays.

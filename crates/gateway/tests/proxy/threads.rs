@@ -9,7 +9,7 @@ const MIN_MIGRATION_COUNT: u64 = 50;
 
 #[tokio::test(flavor = "multi_thread")]
 async fn responses_stay_whole_while_connections_change_threads() {
-    // A bulk response overloads a thread at this limit, and a pause leaves it with room, so connections keep moving.
+    // A bulk response overloads a thread at this limit, and a pause leaves it with capacity, so connections keep moving.
     let forwarding_threads = 4.try_into().unwrap();
     let config =
         Config { forwarding_threads, max_thread_utilization_percent: 1, pin_threads: true, ..Config::default() };

@@ -64,8 +64,8 @@ impl Injector<'_> {
         };
         signal_processes(&processes, signal);
         let names: Vec<&str> = nodes.iter().map(|node| node.name.as_str()).collect();
-        let victims = if names.is_empty() { format!("{} processes", processes.len()) } else { names.join(", ") };
-        self.clients.record_fault(format!("{action:?} {victims}"));
+        let targets = if names.is_empty() { format!("{} processes", processes.len()) } else { names.join(", ") };
+        self.clients.record_fault(format!("{action:?} {targets}"));
         if signal == Signal::STOP {
             return Ok(vec![Repair::Resume(processes)]);
         }

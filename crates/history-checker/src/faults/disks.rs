@@ -118,12 +118,12 @@ impl Injector<'_> {
     /// Then makes the cluster read the journal: for ingest, for a takeover, or for the server's restart.
     pub(super) async fn corrupt_journal(&mut self, log_server: &Node, host: Node) -> Result<Vec<Repair>> {
         self.corrupt_files(log_server).await?;
-        let mut victims = [self.nodes.list_nodes(Role::PageServer), vec![host], vec![log_server.clone()]].to_vec();
-        victims.retain(|_| self.random.random_bool(0.5));
-        if victims.is_empty() {
+        let mut targets = [self.nodes.list_nodes(Role::PageServer), vec![host], vec![log_server.clone()]].to_vec();
+        targets.retain(|_| self.random.random_bool(0.5));
+        if targets.is_empty() {
             return Ok(Vec::new());
         }
-        self.apply_action(Action::Kill, &victims.concat()).await
+        self.apply_action(Action::Kill, &targets.concat()).await
     }
 
     pub(super) async fn corrupt_page_caches(&mut self) -> Result<Vec<Repair>> {

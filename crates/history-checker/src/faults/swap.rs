@@ -72,8 +72,8 @@ enum Participant {
 #[derive(Clone, Copy)]
 struct SwapFault {
     step: SwapStep,
-    victim: Participant,
-    /// `None` cuts the victim off from all other nodes.
+    target: Participant,
+    /// `None` cuts the target off from all other nodes.
     action: Option<Action>,
     /// How often the fault has arrived at another step.
     miss_count: u32,
@@ -94,17 +94,17 @@ impl SwapFaultQueue {
         use Participant::*;
         if self.remaining_faults.is_empty() {
             for &step in &self.steps {
-                for victim in [OldHost, NewHost, OldServer, NewServer, Controllers, Gateway, LogServer, Etcd] {
+                for target in [OldHost, NewHost, OldServer, NewServer, Controllers, Gateway, LogServer, Etcd] {
                     let actions = [Some(Action::Kill), Some(Action::Pause), None];
                     self.remaining_faults.extend(actions.map(|action| SwapFault {
                         step,
-                        victim,
+                        target,
                         action,
                         miss_count: 0,
                     }));
                 }
             }
-            self.remaining_faults.retain(|fault| match (fault.victim, fault.action) {
+            self.remaining_faults.retain(|fault| match (fault.target, fault.action) {
                 (OldServer | NewServer, None) => false,
                 (NewServer, _) => fault.step != SwapStep::Preparation,
                 (_, action) => has_namespaces || action.is_some(),
@@ -118,7 +118,7 @@ impl SwapFaultQueue {
 impl Injector<'_> {
     pub(super) async fn interrupt_swap(&mut self, server: &Server) -> Result<()> {
         let clients = self.clients;
-        let SwapFault { step, victim, action, miss_count } =
+        let SwapFault { step, target, action, miss_count } =
             self.swap_faults.pop_fault(self.nodes.network.is_some(), &mut self.random);
         let delay =
             Duration::from_micros(self.random.random_range(0..step.get_trigger().1 * 1000)) / 8_u32.pow(miss_count);
@@ -127,7 +127,7 @@ impl Injector<'_> {
         let mut agents = self.nodes.list_nodes(Role::ComputeAgent);
         agents.retain(|node| node.name != old_host.name);
         let new_host = agents.choose(&mut self.random).context("a swap fault needs two compute agents")?.clone();
-        let victims = match victim {
+        let targets = match target {
             Participant::OldHost => vec![old_host.clone()],
             Participant::NewHost => vec![new_host.clone()],
             Participant::OldServer | Participant::NewServer => Vec::new(),
@@ -140,8 +140,8 @@ impl Injector<'_> {
         let route_guard = if self.random.random_bool(0.5) { Some(clients.move_readers_to_main().await) } else { None };
         // Listing processes, or starting `ip`, takes longer than the shortest steps. An agent's servers exit with it.
         let mut trees =
-            futures::future::try_join_all(victims.iter().map(|node| self.nodes.list_processes(node))).await?;
-        trees.extend((victim == Participant::OldServer).then(|| list_process_tree(server.pid)));
+            futures::future::try_join_all(targets.iter().map(|node| self.nodes.list_processes(node))).await?;
+        trees.extend((target == Participant::OldServer).then(|| list_process_tree(server.pid)));
         let new_agent_pid = self.nodes.list_processes(&new_host).await?[0].pid;
         let rule_editor = action.is_none().then(RuleEditor::spawn_process).transpose()?;
         let swap_end = CancellationToken::new();
@@ -153,7 +153,7 @@ impl Injector<'_> {
             drop(route_guard);
         };
         let wait_for_step = move || {
-            if victim == Participant::NewServer {
+            if target == Participant::NewServer {
                 logs.wait_for_step(SwapStep::StandbyStart)?;
                 trees.push(list_standby_processes(new_agent_pid));
             }
@@ -165,19 +165,19 @@ impl Injector<'_> {
             let (mut logs, trees) = tokio::task::spawn_blocking(wait_for_step).await??;
             let actual_step = logs.read_current_step()?;
             eprintln!(
-                "  {action:?} of {victim:?} at step {actual_step:?} (planned: {step:?}) of a swap from {} to {}",
+                "  {action:?} of {target:?} at step {actual_step:?} (planned: {step:?}) of a swap from {} to {}",
                 server.node, new_host.name
             );
             if actual_step != step && miss_count < MAX_RETRY_COUNT {
-                let retry = SwapFault { step, victim, action, miss_count: miss_count + 1 };
+                let retry = SwapFault { step, target, action, miss_count: miss_count + 1 };
                 self.swap_faults.remaining_faults.insert(0, retry);
             }
             let mut repairs = match action {
-                Some(action) => self.apply_action_to_processes(action, &victims, trees).await?,
-                None => self.isolate_nodes(&victims, rule_editor.expect("spawned above")).await?,
+                Some(action) => self.apply_action_to_processes(action, &targets, trees).await?,
+                None => self.isolate_nodes(&targets, rule_editor.expect("spawned above")).await?,
             };
             // The new server may have acknowledged commits while etcd still names the old one.
-            if victim == Participant::Etcd && step >= SwapStep::Handover {
+            if target == Participant::Etcd && step >= SwapStep::Handover {
                 clients.sleep_randomly(&mut self.random, 0..3000).await;
                 let hosts = [&old_host, &new_host].into_iter().filter(|_| self.random.random_bool(0.5));
                 let hosts: Vec<Node> = hosts.cloned().collect();

@@ -11,7 +11,7 @@ use super::{FORMAT_VERSION, INDEX_FANOUT, IndexEntry, Root};
 use crate::scan::{WalScanner, visit_committed_xids};
 
 const COMPRESSION_LEVEL: i32 = 1;
-/// Leaves room for transactions that are older than the first one to commit.
+/// Leaves space for transactions that are older than the first one to commit.
 const FIRST_REFERENCE_XID: u64 = 1 << 33;
 
 pub struct ArchiveObject {

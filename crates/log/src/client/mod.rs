@@ -27,7 +27,7 @@ use crate::archive::{Archive, FrameCache};
 use crate::protocol::{MAX_CLOCK_SKEW, QUORUM_SIZE, REPLICA_COUNT};
 use crate::request::Request;
 
-/// An operation gives up with `Unavailable` after retrying for this long.
+/// An operation fails with `Unavailable` after retrying for this long.
 const OPERATION_TIMEOUT: Duration = Duration::from_secs(5);
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(1);
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(200);

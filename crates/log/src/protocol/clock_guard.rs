@@ -68,16 +68,16 @@ impl ClockGuard {
         is_recent: bool,
         now: BootTime,
     ) -> Result<()> {
-        let mut verdict = Ok(());
-        while let (Some(chunk), Some(quorum_clock), Ok(())) = (self.waiting.front(), quorum_clock, &verdict) {
-            verdict = check_clock(chunk.clock, chunk.new_commit_time, quorum_clock, now);
-            if verdict.is_ok() {
+        let mut result = Ok(());
+        while let (Some(chunk), Some(quorum_clock), Ok(())) = (self.waiting.front(), quorum_clock, &result) {
+            result = check_clock(chunk.clock, chunk.new_commit_time, quorum_clock, now);
+            if result.is_ok() {
                 self.waiting.pop_front();
                 self.suspect_since = None;
             }
         }
         self.sendable_lsn = self.waiting.front().map_or(end_lsn, |chunk| chunk.start_lsn);
-        self.suspect_since = (verdict.is_err() && is_recent).then(|| self.suspect_since.unwrap_or(now));
-        if self.suspect_since.is_some_and(|since| now >= since + SUSPECT_TIMEOUT) { verdict } else { Ok(()) }
+        self.suspect_since = (result.is_err() && is_recent).then(|| self.suspect_since.unwrap_or(now));
+        if self.suspect_since.is_some_and(|since| now >= since + SUSPECT_TIMEOUT) { result } else { Ok(()) }
     }
 }

@@ -270,9 +270,9 @@ async fn commits_continue_while_etcd_cannot_decide_a_replacement() {
         let mut cluster = Cluster::start(4).await;
         let branch = cluster.create_branch().await;
         let mut writer = cluster.open_writer(branch).await;
-        let victim = cluster.list_members(branch).await[0];
+        let failed_member = cluster.list_members(branch).await[0];
         *cluster.etcd.outage.lock() = outage;
-        cluster.stop_server(victim).await;
+        cluster.stop_server(failed_member).await;
         wait_until(async || {
             writer.commit_transactions(10, 100).await;
             outage == Outage::Total || *cluster.etcd.failed_transaction_count.lock() >= 10
@@ -281,7 +281,7 @@ async fn commits_continue_while_etcd_cannot_decide_a_replacement() {
         cluster.verify_wal(branch, &writer.wal).await;
 
         *cluster.etcd.outage.lock() = Outage::None;
-        wait_until(async || !cluster.list_members(branch).await.contains(&victim)).await;
+        wait_until(async || !cluster.list_members(branch).await.contains(&failed_member)).await;
         let end = writer.commit_transactions(3, 100).await;
         assert_eq!(writer.writer.close().await.unwrap(), end);
         cluster.verify_wal(branch, &writer.wal).await;

@@ -88,15 +88,15 @@ async fn a_writer_replaces_stopped_and_restarted_servers() {
     let branch = cluster.create_branch().await;
     let mut writer = cluster.open_writer(branch).await;
     for _ in 0..3 {
-        let victim = cluster.list_members(branch).await[0];
-        cluster.stop_server(victim).await;
+        let failed_member = cluster.list_members(branch).await[0];
+        cluster.stop_server(failed_member).await;
         wait_until(async || {
             writer.commit_transactions(5, 3_000).await;
             let members = cluster.list_members(branch).await;
-            members.len() == 3 && !members.contains(&victim)
+            members.len() == 3 && !members.contains(&failed_member)
         })
         .await;
-        cluster.start_server(victim).await;
+        cluster.start_server(failed_member).await;
     }
     for index in 0..4 {
         cluster.stop_server(index).await;

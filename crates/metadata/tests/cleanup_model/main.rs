@@ -1,6 +1,6 @@
 //! An exhaustive model check of branch creation against cleanup.
 //!
-//! `pins` decides which LSNs cleanup may give up, and `objects` how a shard's owners then delete objects. They meet in
+//! `pins` decides which LSNs cleanup may discard, and `objects` how a shard's owners then delete objects. They meet in
 //! one step: a merge that drops those LSNs. A step is one request to etcd or the object store. Any actor can stop for
 //! ever, or crash and start again, between any two steps. `BRANCHLINE_LONG_MODEL_CHECK=1` adds larger configurations.
 //! `recovery` adds the two ways in which a shard goes back in time: a repair, and a restore of the metadata backup.

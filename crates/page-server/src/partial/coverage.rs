@@ -69,13 +69,13 @@ impl Coverage {
     }
 
     /// Returns whether the change at `lsn` must be stored. A page that the WAL initializes needs no transfer, and is
-    /// likely to be in the next hot set, so `is_whole_page` adds it while there is room.
+    /// likely to be in the next hot set, so `is_whole_page` adds it while there is capacity.
     pub fn admit_change(&self, key: Key, lsn: Lsn, is_whole_page: bool) -> bool {
         if self.entries.contains_key(&key) {
             return true;
         }
-        let has_room = self.page_count.load(Relaxed) < self.max_page_count.load(Relaxed);
-        let is_added = is_whole_page && has_room && is_coverable(&key);
+        let has_capacity = self.page_count.load(Relaxed) < self.max_page_count.load(Relaxed);
+        let is_added = is_whole_page && has_capacity && is_coverable(&key);
         if is_added {
             let base = Base { stored_lsn: lsn, first_lsn: lsn };
             self.insert_entry(key, Entry { base, cold_since: self.get_seconds() });

@@ -85,7 +85,7 @@ impl PartialStore {
         self.branch.get_statistics().stored_bytes
     }
 
-    /// Gives up the versions that were replaced before `horizon`.
+    /// Discards the versions that were replaced before `horizon`.
     pub async fn clean_history(&self, horizon: Lsn) -> Result<()> {
         self.branch.clean_history(horizon, &[], CleanupEffort::Economical).await
     }

@@ -2,7 +2,7 @@
 //!
 //! A thread costs 1 to 4 MB: its allocator heap, its compressor and its buffers. So only a bounded number of connections
 //! have a dedicated one. The others wait in the runtime, and use a pool thread for each request. An idle connection
-//! gives up its thread when none is left, so the dedicated threads go to the busy connections.
+//! releases its thread when none is left, so the dedicated threads go to the busy connections.
 
 use std::convert::Infallible;
 use std::net::TcpStream;

@@ -1,6 +1,6 @@
 //! The subtransactions that assignment records have named, for each unfinished top-level transaction.
 //!
-//! A standby has room for 64 unassigned subtransactions per process, so it needs the parents of all others.
+//! A standby has capacity for 64 unassigned subtransactions per process, so it needs the parents of all others.
 
 use std::collections::BTreeMap;
 use std::ops::Range;

@@ -21,7 +21,7 @@ pub enum CleanupEffort {
 }
 
 impl Branch {
-    /// Gives up the LSNs below `horizon`, except for `pins`. Read the horizon before the pins, so that the list has
+    /// Discards the LSNs below `horizon`, except for `pins`. Read the horizon before the pins, so that the list has
     /// every pin below it. A call that has nothing to reclaim costs no I/O, once the oldest run's directory is loaded.
     pub async fn clean_history(&self, horizon: Lsn, pins: &[Lsn], effort: CleanupEffort) -> Result<()> {
         let branch = &self.state;

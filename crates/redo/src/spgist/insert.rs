@@ -1,4 +1,4 @@
-//! SP-GiST insertions, and the restructuring that makes room for them. All data is in the records' main data.
+//! SP-GiST insertions, and the restructuring that makes space for them. All data is in the records' main data.
 
 use branchline_postgres_format::{ByteReader, Page, Xid, define_layout};
 use branchline_types::Result;

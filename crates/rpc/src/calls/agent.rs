@@ -75,7 +75,7 @@ pub struct AllowWrites {
 }
 define_call!(AllowWrites => ());
 
-/// Stops a compute that its branch's record no longer names, and waits briefly for it to give up the log. Returns true
+/// Stops a compute that its branch's record no longer names, and waits briefly for it to release the log. Returns true
 /// once it has, or if the agent does not run it. A clean shutdown that is in progress continues.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct StopCompute {

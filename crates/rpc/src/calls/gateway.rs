@@ -3,7 +3,7 @@
 //! A swap sends each call to all gateways in parallel:
 //!
 //! 1. [`PrepareSwap`], once the replacement runs as a hot standby.
-//! 2. [`HoldConnections`], repeatedly, until every report is drained. To give up, [`ResumeConnections`] without a server.
+//! 2. [`HoldConnections`], repeatedly, until every report is drained. To abort, [`ResumeConnections`] without a server.
 //! 3. [`ResumeConnections`], before the promotion: the new server holds the requests until then. If any gateway reported
 //!    listeners, it follows the promotion and [`AttachListeners`] instead.
 //! 4. [`TransferReaderLocks`], if any gateway reported readers.

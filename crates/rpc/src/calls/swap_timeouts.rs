@@ -1,4 +1,4 @@
-//! The timeouts of a swap. Each caller's is derived from its callee's, so that no caller gives up first.
+//! The timeouts of a swap. Each caller's is derived from its callee's, so that no caller times out first.
 
 use std::time::Duration;
 

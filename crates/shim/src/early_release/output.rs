@@ -123,10 +123,10 @@ fn try_hold_reply(socket: c_int, bytes: &[u8], send_bytes: SendFunction) -> bool
         send_bytes,
         start_time: Instant::now(),
     });
-    let has_room = replies.bytes.len() + bytes.len() <= MAX_HELD_BYTES;
-    replies.bytes.extend(if has_room { bytes } else { &[] });
+    let has_capacity = replies.bytes.len() + bytes.len() <= MAX_HELD_BYTES;
+    replies.bytes.extend(if has_capacity { bytes } else { &[] });
     HELD_REPLIES.set(Some(replies));
-    has_room
+    has_capacity
 }
 
 /// Returns how much longer a lock wait may keep the replies held. Sending them would stall the lock's queue.

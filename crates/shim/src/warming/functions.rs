@@ -94,7 +94,7 @@ pub fn list_functions(sources: &[PlanSource]) -> Vec<FunctionProfile> {
 /// # Safety
 /// The function accepts those, and `trigger_context`, which can be null.
 pub unsafe fn call_function(function: Oid, collation: Oid, trigger_context: *mut sys::TriggerData) {
-    // SAFETY: the call has room for any number of arguments.
+    // SAFETY: the call has capacity for any number of arguments.
     unsafe {
         let info = sys::palloc0(sys::FUNCTION_INFO_SIZE).cast();
         sys::fmgr_info(function, info);
