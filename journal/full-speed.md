@@ -76,7 +76,7 @@ Earlier stock servers of `bench run` had 1 MB WAL segments, and now have Postgre
 |Random|29,897, 30,045, 30,621|26,726, 29,251, 28,102|897, 1,249, 925|33, 24, 33|
 
 The descending and random scans take 100 to 135 µs for each expected miss, which suggests one synchronous request for each. The peer's misses hit the
-operating system's cache.
+operating system's cache. [index-prefetch.md](index-prefetch.md) has the remedy.
 
 ## Statement-at-a-time clients
 
