@@ -1,5 +1,10 @@
 //! Refuses advisory locks on a released server, where they would not exclude the sessions of its successor.
 
+#![allow(unsafe_code)]
+
+use std::cell::Cell;
+use std::ffi::c_void;
+
 use branchline_session_protocol::REPLACEMENT_MESSAGE;
 use branchline_types::Result;
 
@@ -19,7 +24,14 @@ static BUILTINS: &[Interception] = define_interceptions! {
     ],
 };
 
+thread_local! {
+    /// The current transaction has called one of `BUILTINS`.
+    static HAS_REQUESTED_LOCK: Cell<bool> = const { Cell::new(false) };
+}
+
 pub fn install_hooks() -> Result<()> {
+    // SAFETY: the callback ignores its argument.
+    unsafe { sys::RegisterXactCallback(Some(handle_transaction_event), std::ptr::null_mut()) };
     intercept_builtins(BUILTINS)
 }
 
@@ -31,8 +43,16 @@ fn check_not_released() {
 
 fn acquire_lock(call: Call) -> usize {
     check_not_released();
+    HAS_REQUESTED_LOCK.set(true);
     let result = call.run_original();
     // The call can have waited for a holder that the swap has ended.
     check_not_released();
     result
+}
+
+/// A swap does not see the locks of a running statement, which must not succeed after it has lost their protection.
+extern "C" fn handle_transaction_event(event: sys::XactEvent, _: *mut c_void) {
+    if HAS_REQUESTED_LOCK.take() && event == sys::XACT_EVENT_PRE_COMMIT {
+        check_not_released();
+    }
 }

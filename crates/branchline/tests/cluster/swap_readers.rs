@@ -115,6 +115,21 @@ async fn advisory_lock_never_has_a_holder_on_each_server() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn running_statement_fails_if_a_swap_ends_its_advisory_lock() {
+    let cluster = start_cluster().await;
+    let report = connect_to_endpoint(&cluster, "reads").await;
+    let pid = query_text(&report, "SELECT pg_backend_pid()").await.parse().unwrap();
+    let swap = async {
+        stop_sleeping_backend(&cluster, pid).await;
+        swap_server(&cluster).await;
+        signal_process_tree(pid, Signal::CONT);
+    };
+    let sql = "SELECT pg_advisory_xact_lock(7), pg_sleep(5)";
+    tokio::join!(assert_error(&report, sql, SqlState::T_R_SERIALIZATION_FAILURE), swap);
+    assert_eq!(query_text(&report, "SELECT pg_try_advisory_lock(7)").await, "t");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn running_statement_keeps_its_locks_and_the_next_one_sees_new_commits() {
     let cluster = start_cluster().await;
     let report = connect_to_endpoint(&cluster, "reads").await;
