@@ -215,6 +215,10 @@ The last miss needs the restart or the repeated faults, and it also occurs with 
 server rereads its journal, starts with no spare segments, and later deletes all its old ones. It is needed for the quorum 2 s
 later, when the next server dies. Reusing the old segments is the first thing to try.
 
+That was never built, because the miss did not recur: four later runs gave 99.1, 98.7, 98.9 and 98.4%, and no change was aimed
+at it. In two more, the machine's host withheld its CPUs, and even the controls had only 44 and 59%. The cause of the earlier
+figures is still unknown.
+
 A minimum interval between batches would cut the CPU further. Halving the number of flushes should save about 50 µs for
 each transaction and add about 150 µs to the median commit, and it would slow a few closed-loop clients by much more. That is
 an estimate; it was not built.
