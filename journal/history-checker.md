@@ -1,7 +1,7 @@
 # The history checker
 
 **Problem.** The model check and the simulation cover the log's protocol, but not sockets, PostgreSQL, the shim, gateways
-or the controller's targets. The checker had to test the whole from outside. It was written from the brief and the user
+or the controller's targets. The checker had to test the whole from outside. It was written from the guarantees and the user
 documents; the implementation was read only for its launch options, and afterwards to seed defects.
 
 All local runs were on a shared 32-core machine at a load average of 80 to 110, so no figure here is a measure of speed.

@@ -13,7 +13,7 @@ listener could replay. Three things made the usual answer, wrapping each socket 
 
 |Option|Outcome|
 |---|---|
-|Kernel TLS after a rustls handshake|Not tried. This machine's kernel lacks `CONFIG_TLS`, so it would have needed a second path|
+|Kernel TLS after a rustls handshake|Not tried. The test host's kernel lacks `CONFIG_TLS`, so it would have needed a second path|
 |`rustls::StreamOwned` and `tokio-rustls`|Not tried. A blocked read holds the only handle, and decrypted bytes can wait where `poll` does not see them|
 |Our own record layer on extracted keys|Not tried. It would save about two copies, and make key updates and limits our code|
 |**A session without I/O inside the frame buffers**|Chosen|
@@ -91,7 +91,7 @@ machine's load was about 85. The last five columns are CPU µs for each transact
 |TLS, gateway|1.26, 1.09, 1.20|6.13, 5.81, 5.57|68, 64, 73|31, 33, 49|55, 54, 58|100, 98, 107|427, 427, 438|
 
 Between nodes alone ("direct"), the median p50 is 1.07 times the plaintext one, and the pairs range from 0.96 to 1.29, so
-the cost is within this machine's noise. The message costs above predict a few µs for a transaction. With TLS from the
+the cost is within the test host's noise. The message costs above predict a few µs for a transaction. With TLS from the
 client through the gateway as well, p50 is 1.29 times as long (pairs 1.09 to 1.59), and the gateway uses 1.2 times the CPU.
 
 ## What a server could reach

@@ -13,7 +13,7 @@ once on an empty cache. A half-installed PostgreSQL must never be used.
 |The HTTP client alone|135|Needs the channel's address in our source|
 
 The chosen option installed PostgreSQL 18.6, PostgreSQL 18.4, etcd and MinIO into an empty cache (487 MB) within one
-4.5 s test run, on a busy 32-core machine next to a package cache.
+4.5 s test run, on a busy 32-core machine with a nearby mirror.
 
 I expected that leaving out the solver would remove most of rattler's crates. It removed few: the types crate alone adds 81.
 
