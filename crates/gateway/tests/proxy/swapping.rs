@@ -306,6 +306,7 @@ async fn transaction_continues_on_the_new_server_only_if_it_has_had_no_effect() 
         "savepoint step; set jit = off",
         "set jit = off; set local jit = default",
         "declare rows cursor for select 1",
+        "commit; begin read only; select set_config('jit', 'off', false), set_config('jit', null, true)",
     ] {
         let connection = setup.connect().await;
         connection.run_sql(&format!("begin; {statement}")).await;

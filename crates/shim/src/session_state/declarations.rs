@@ -35,6 +35,7 @@ declare_postgres_interface! {
         F_PG_EXPORT_SNAPSHOT: Oid = 3809;
         F_PG_LISTENING_CHANNELS: Oid = 3035;
         F_PG_NOTIFY: Oid = 3036;
+        F_SET_CONFIG: Oid = 2078;
         GUC_ACTION_LOCAL: GucAction = 1;
         GUC_CUSTOM_PLACEHOLDER: c_int = 512;
         GUC_LOCAL: GucStackState = 2;

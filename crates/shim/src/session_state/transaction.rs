@@ -103,6 +103,8 @@ fn list_savepoints() -> Option<Vec<String>> {
 }
 
 pub fn record_function_call(function: sys::Oid) {
+    // A local value can hide a session value that the commit would reveal.
+    HAS_RUN_SET.fetch_or(function == sys::F_SET_CONFIG, Relaxed);
     // SAFETY: PostgreSQL has just checked the function's privileges, so a transaction is open.
     unsafe {
         let is_relevant = !sys::XactReadOnly || function >= sys::FirstGenbkiObjectId;
