@@ -13,11 +13,12 @@ modes=${MODES:-off on}
 
 # Arguments are a label and a command, which prints one figure for $database.
 report_row() {
-  local mode row="|$1|"
+  local mode database row="|$1|"
   local -A figures=()
   for _ in $(seq "${ROUNDS:-3}"); do
     for mode in $modes; do
-      figures[$mode]+="${figures[$mode]:+, }$(database=shop-$mode "${@:2}")"
+      database=shop-$mode
+      figures[$mode]+="${figures[$mode]:+, }$("${@:2}")"
     done
   done
   for mode in $modes; do row+="${figures[$mode]}|"; done
