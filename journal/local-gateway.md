@@ -53,6 +53,8 @@ A swap's calls take one more hop, but that did not show. At 3,000 TPS, with ever
 The two compute hosts differed in speed, so the last two swaps of each path went in the opposite direction. With an attached local gateway stopped by
 SIGSTOP, a swap without traffic held connections for 16 ms.
 
+The later series in [performance.md](../docs/performance.md#steady-state) has early lock release, and was noisier.
+
 ## What remains
 
 A local gateway adds two wakeups and two loopback transfers to a round trip. In five more rounds, a read's median p50 was 2.03 ms against 1.71 directly and
