@@ -26,7 +26,8 @@ configure_standby() {
 # The argument is the event's command.
 measure_event() {
   run_orders shop --duration "${DURATION:-20s}" --write-rate "${RATE:-1000}" --writers "${WRITERS:-40}" \
-    --readers "${READERS:-8}" --no-verify --event "$1" | grep -E 'control|event|took|full speed|errors'
+    --readers "${READERS:-8}" --read-rate "${READ_RATE:-0}" --no-verify --event "$1" |
+    grep -E 'control|event|took|full speed|errors'
   grep -hE 'warmed |failed over|started a primary' "$BRANCHLINE_CLUSTER_DIR"/logs/compute-agent-*.log |
     sort | tail -3 | grep -oE '(warmed |failed over|started a).*'
 }
