@@ -35,5 +35,6 @@ sweep evicts its unread chunks before those that the server's own shards read.
 
 - Reads still paused for 330 to 420 ms, and the restore took 1.6 to 2.2 s: the loss must be detected, and the WAL since the
   last manifest ingested. Removing that needs a second owner that ingests and serves, at twice the ingest CPU.
+  shard-replicas.md later did so.
 - A shard that exceeds its share of the cache keeps its newest layers, not its most read chunks.
 - The download after a cold attachment still keeps 64 MB in flight. It is the likely cause of the second row's 12%.

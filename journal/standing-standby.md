@@ -74,6 +74,8 @@ read. At 1,000 TPS, 0.5–0.6 GB and 60 MB/s, reads were at 78% and 61%, against
 
 ## Limits that remain
 
+first-touch.md and shard-replicas.md later profiled the miss, and removed the first two of these.
+
 - The start state, transaction status and shared catalogs come from the page servers. A restore just after one is lost
   therefore waits until its shards have moved. That case was not measured.
 - The service answers one request of a connection at a time, so a scan of cold data is slow until the routes change.
