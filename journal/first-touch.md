@@ -88,6 +88,7 @@ These virtual machines report freed memory to their hypervisor every 2 s, and th
 |One 64 MB layer every 4 s|30-54 in two runs. 104-151 in a third, whose host had also stopped a restored server 19 s earlier, as had the others'|
 |**Truncation by 4 MB, at 8 MB/s or within 5 minutes**|54 at most in two runs. 87-108 in three seconds of a third, and 97-159 in five seconds of a fourth|
 
-So the deletion was the largest cause, but not the only one. No calendar second lost throughput afterwards, but the fourth run's
+These runs were not alternated. They suggest that the deletion was one cause, and show that it was not the only one.
+With truncation no calendar second lost throughput, but the fourth run's
 sliding seconds fell below 90%. In the third, the agent's heap grew and shrank by 240 MB within 4 s of the promotion, just
 before the stalls. We did not find what allocates it. The fourth run was not traced.

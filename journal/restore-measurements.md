@@ -13,7 +13,8 @@ TPC-C-like mix. Release 0.1.0 ran as a second deployment on the same machines, w
 with replicas.
 
 Readers offered 5,000 reads a second over 96 connections, beside 96 writers. The parent's limit was 8,200 to 9,500 reads a
-second at 3,000 TPS. In the controls, its p99 was 10 to 26 ms unless noted. Targets were 25 s old. The first correct read is
+second at 3,000 TPS. In the controls, its p99 was 10 to 26 ms, but up to 45 ms with 16 GB or more of orders.
+Targets were 25 s old. The first correct read is
 that of one further connection, so another may have come sooner. No client saw a wrong answer, and none saw an error or lost
 its connection except in failovers. Only the order workload checks its answers.
 
