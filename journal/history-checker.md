@@ -417,3 +417,28 @@ Seen, but no violations:
 
 - A gateway that restarted a second before a switch ended a connection with 57P01 (seed 304).
 - Four runs of `gc` exceeded the client's 90 s while page servers kept failing on a saturated machine (seed 334).
+
+## The check after early lock release was merged
+
+The machines were as above, and the product was 9fbf3d7 unless a row names another. No run had a violation.
+
+|Machines|Seed|Faults|Commits|Mean, peak a second|Branches read|Swaps|
+|---|---|---|---|---|---|---|
+|Separate|421|47 kills and pauses of a host, its agent or its servers, at six steps of a swap; a local gateway|505,636|1,173, 3,059|350|42|
+|Separate|422|With a standby: power loss of one log server, twice of all, and of all compute hosts; 6 partitions, 3 of them one-way; 4 pauses; 5 destroyed machines|823,511|1,752, 3,543|266|26|
+|Separate|423|With slots: clock skew of ±0.4 s and steps of up to 40 days; 6 kills, pauses, erasures and rollbacks of the standby; 4 kills of a compute host|183,232|594, 1,474|286|13|
+|4 cores, six runs|410-415|476, with all 152 swap combinations at their planned step|485,527|105-134, 229|1,579|408|
+|4 cores|433|92: every kind but those of standbys|260,597|429, 1,351|273|3|
+|4 cores|435|105, likewise, with slots and a local gateway|111,145|187, 865|372|4|
+|4 cores|431|71, with all faults of standbys|151,726|354, 1,398|263|5|
+|4 cores|432|94, with slots: corrupt WAL and compute disks, lost tails|49,154|115, 301|317|26|
+|4 cores|434|119: lost tails and failed fsyncs|55,028|127, 413|332|12|
+|4 cores|436|None|100,512|231, 385|454|52|
+|32 cores|404|50, with a local gateway, and without TLS, which allows socket loans|222,127|1,057, 2,909|320|11|
+|32 cores|405|41: lost tails, partitions, a rolled-back log disk|291,518|1,388, 5,047|217|10|
+|32 cores, ff73220, test build|406|61: lost tails, failed fsyncs, interrupted swaps|105,026|466, 1,468|257|9|
+|4 cores, ff73220, four runs|441, 442, 444, 446|242, likewise|172,108|156-185, 579|899|42|
+
+Seed 423 had ten faults of the standby scheduled by each host's wall clock, which the same run stepped, so only six happened.
+The longest gap between commits of seed 422 was 9.7 s, when all compute hosts and log servers were off for most of that time.
+Without faults (seed 436), 23 connections through gateways ended, all of the clients that hold session advisory locks.
