@@ -162,3 +162,18 @@ allows at every step. The old agent also stops waiting when etcd shows an outcom
 |Stopped|7.33, 7.34, 7.37, 3.69|2.78, 2.76, 2.77, 2.75|
 
 The history checker's 10.4 s was not reproduced.
+
+## The saturated server again
+
+On 8 cores, with two for each agent, a temporary build of `3ec88d1` turned off one [change](swap-stalls.md) at a time. Two swaps each:
+
+|Build|Worst second, %|Its control, %|
+|---|---|---|
+|Nothing turned off|62, 62|89, 76|
+|Release 0.1.0|58, 62|80, 88|
+|Without touching the heap|57, 75|94, 72|
+|Without staggered admission|67, 58|91, 74|
+|Without the delay of background work|70, 86|88, 75|
+
+Here the release is no better, and the controls vary as much as the builds. So this neither confirms the regression nor
+finds its cause. The last row deserves more runs.

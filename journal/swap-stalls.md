@@ -92,3 +92,24 @@ With a round trip of 3 ms, from the last commit's response at the gateway to the
 
 That is 14-22 ms, and the best swaps take 13-18. The longer gaps have no single cause: one had a first lease of 11 ms,
 and others a slow promotion call.
+
+## Other workloads, larger than the cache
+
+At `23923ac`, each had 96 clients at 70% of its closed-loop rate, 16-18 GB and a 14 GB cache. All choose their rows uniformly,
+so nearly every transaction waits for a page server. [performance.md](../docs/performance.md#swaps) has the results, which miss
+the targets. We did not run them at 50 GB, or on release 0.1.0.
+
+The backlogs of the first three, every 50 ms, show two different losses:
+
+|Loss|Size|Cause|
+|---|---|---|
+|A step at the switch, gone within 100-300 ms in most swaps|10-100 ms|The pause, plus the length of one transaction: none may span the switch, and these take 20-50 ms|
+|A drift over seconds, before or after the switch|Up to 500 ms for `statements`, and 800 ms for pgbench|Not profiled. It caused their worst seconds of 82% and 78%|
+
+There are three suspects for the drift. The replacement's warming and replay read from the same page servers as the primary.
+The replacement's shared buffers start almost empty, so it caches less. And a server that is bound by latency, at 70% of its
+rate, falls behind when its misses take 40% longer. Filling the shared buffers, and slowing the warming when the *primary's*
+misses slow down, are the next designs to try.
+
+sysbench had gaps of 117-242 ms in three of four swaps, although the switch held connections for only 19-38 ms. Its
+transactions have 20 round trips, and its times are the server's. We have no explanation.
