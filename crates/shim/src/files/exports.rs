@@ -118,7 +118,8 @@ unsafe fn sync_file(descriptor: c_int, call_number: c_long) -> c_long {
 }
 
 fn send_to_client(socket: c_int, bytes: &[u8]) -> rustix::io::Result<usize> {
-    if !crate::release::may_send(socket) {
+    // An exiting backend sets its socket to -1, and a SIGQUIT handler can still send a warning.
+    if socket < 0 || !crate::release::may_send(socket) {
         return Err(Errno::PIPE);
     }
     crate::wal_sender::commit_partial_record(socket);
