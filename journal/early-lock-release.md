@@ -53,7 +53,7 @@ A *queue* meant that the committer had waited itself, or had used a table with a
 Releasing for any waiter raises the readers' p99, so it needs a queue. Clients that wait for each reply lost 10–23% and gain
 nothing, so they no longer request a release. That change has not been measured on loopback.
 
-## The final design
+## One wait for all output
 
 Without tables, a queue means only that the committer has waited itself. These runs had 4 ms links and a load average of about
 50, so only large differences count. They lasted 1 s.
@@ -67,13 +67,29 @@ Without tables, a queue means only that the committer has waited itself. These r
 |Pipelined orders, TPS|6,723, 7,677, 7,553|6,647, 7,737, 6,623|
 |Orders one statement at a time|1,813, 1,872, 1,579|1,764, 2,027, 1,389|
 
-## What remains
+## The final rule
 
 I expected the narrower rule to cost little, but it costs more than half of the gain. A transaction that finds the row free keeps it for a
 whole round trip. Also releasing while any early commit is pending restores most of the rate, as below (test builds, load average 17 to 50, 2 s).
-That rule is not in the product: it has had no history check, and its cost to readers is not measured.
+The product has that rule, and the history checker passes with it.
 
 |Rule|Autocommit, TPS|Peer|Pipelined, TPS|Peer|
 |---|---|---|---|---|
 |The committer has waited|1,084, 1,378, 1,401|125, 125, 124|774, 985, 1,037|121, 120, 117|
 |Or `visible_lsn` exceeds the committed LSN|3,784, 3,115, 3,206|131, 121, 123|2,592, 2,470, 2,391|126, 98, 121|
+
+`benchmarks/early-release.sh` with that rule, on an idle machine with 8 cores, in three alternated rounds of 3 s:
+
+|Measure|No delay: off|On|4 ms: off|On|
+|---|---|---|---|---|
+|One row, 64 autocommit clients, TPS|1,090, 1,097, 1,243|4,854, 4,450, 4,477|153, 142, 145|3,703, 3,587, 3,710|
+|Pipelined|1,041, 1,059, 819|3,874, 4,110, 3,016|147, 154, 146|2,993, 3,287, 3,404|
+|One statement at a time|767, 824, 860|823, 715, 876|48, 33, 40|31, 36, 40|
+|8 readers of that row beside it, reads/s|40,342, 38,851, 32,193|7,845, 8,205, 7,060|800, 801, 759|467, 366, 385|
+|Of another table|142,300, 141,741, 121,588|40,547, 21,805, 27,419|759, 786, 834|429, 478, 457|
+|8 readers beside 3,000 or 1,500 orders/s|62,362, 90,489, 95,616|80,972, 93,855, 88,352|801, 820, 865|810, 826, 822|
+|Pipelined orders, TPS|12,989, 12,511, 11,968|11,328, 13,445, 12,002|5,663, 5,240, 5,507|5,595, 4,857, 5,210|
+|Orders one statement at a time|9,349, 7,506, 7,267|8,147, 8,020, 7,583|1,484, 1,587, 1,551|1,538, 1,552, 1,419|
+
+Readers in a closed loop lose most of their rate beside a saturated row, but each read waits at most one commit longer. Without
+the release, each of that row's writers waits for 64 commits. So it stays on by default.

@@ -83,3 +83,12 @@ The same load on 51 GB with a 14 GB cache. Release 0.1.0 was not run on it.
 So at this size a shorter hold did not raise the worst second. The two long stalls of the first row came during warming,
 not at the switch, while a fault test shared the network and the object store. The second row's control had a stall of
 59 ms without any swap. Neither those stalls nor the hold of 92 ms were explained; [swap-stalls.md](swap-stalls.md) continues from there.
+
+The other workloads at 2 GB with 96 clients, alternated with release 0.1.0. These seconds are relative to the nominal rate, which
+random arrivals miss by themselves. pgbench was near saturation, and shared the network with a fault test.
+
+|Workload|Worst second, %|Its control, %|Longest gap, ms|The same on release 0.1.0|
+|---|---|---|---|---|
+|`procedures`, 1,200 TPS|93.8, 94.0, 92.9|91.7, 92.7, 92.0|18, 27, 35|65, 118, 50|
+|`statements`, 600 TPS|88.3, 90.2, 91.0|91.5, 89.8, 88.0|39, 27, 40|100, 54, 96|
+|`pgbench`, 1,500 TPS|84.3, 86.9, 77.8|84.5, 91.3, 75.3|47, 55, 73|Not finished in 20 s, 104, 73|

@@ -66,5 +66,15 @@ A local gateway adds two wakeups and two loopback transfers to a round trip. In 
 |8|3,805, 3,894, 4,265, 4,183, 4,658, 3,399|3,895, 4,416, 4,002, 4,754|
 |The peer|5,096, 4,559, 5,066, 4,604, 4,682, 4,263|4,765, 3,895, 4,868, 5,089|
 
-One thread gave a sixth fewer statement-at-a-time orders than two. I did not repeat [busy polling](gateway-forwarding.md) here, and took no profile of the
-client's host. Only a driver that moves its own connections would remove the two wakeups.
+One thread gave a sixth fewer statement-at-a-time orders than two. I did not repeat [busy polling](gateway-forwarding.md) here.
+Only a driver that moves its own connections would remove the two wakeups.
+
+A later profile of the client's host, at `f467882` on other machines with round trips of about 3 ms, as shares of its 8 cores:
+
+|Load|Idle|Gateway: kernel; own code|Clients|The network's tunnel|
+|---|---|---|---|---|
+|8 readers at 1,586 a second, beside 4,000 TPS|85%|3.7%; 1.4%|4.9%|3.6%|
+|2,894 statement-at-a-time orders a second|73%|9.0%; 3.0%|8.9%|5.2%|
+
+So the host is not short of CPU, and the loss is latency. The gateway takes 55-70 µs for each request, three quarters of it
+in the kernel. Its own code is too small a part to close the gap.

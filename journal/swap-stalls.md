@@ -78,6 +78,13 @@ Staggered admission shows no gain at 3,000 TPS, where about 60 transactions wait
 A first attempt at this table was void: a shell error left each host on one variant. Its 45 swaps at 1-2.6 GB had worst seconds
 of 96.0-98.6% and gaps of 13-34 ms.
 
+## Twenty swaps
+
+With agents and gateways of `f467882` at 51 GB, without the probes. The control had 97.5% and 18 ms.
+
+- Worst seconds, %: 97.6, 96.7, 96.0, 97.8, 96.4, 97.5, 97.0, 95.6, 91.5, 95.1, 93.7, 96.5, 96.5, 97.4, 94.7, 96.4, 96.3, 95.7, 95.2, 95.8
+- Longest gaps, ms: 18, 21, 38, 38, 36, 21, 28, 28, 78, 29, 67, 34, 26, 24, 25, 32, 25, 39, 29, 30
+
 ## The limit that remains
 
 With a round trip of 3 ms, from the last commit's response at the gateway to the first one:
