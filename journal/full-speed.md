@@ -105,3 +105,16 @@ peer. These runs had `SIZE_MB=100 CACHE_MB=1000` and a quieter host. The default
 |16, spread|1,305, 1,214, 1,354, 1,304, 1,177, 1,221|1,742, 1,825, 1,821, 1,843, 1,624, 1,478|0.73|
 
 [Socket loans](socket-loans.md) and [local gateways](local-gateway.md) later removed the hop.
+
+## Direct readers
+
+They reach about Neon's cited rate, not 1.2 times it, and 80% of the peer's. The designs tried are the fix of their commit wait, above, and
+a cheaper session report, which [gained nothing](socket-loans.md). A profile of the 8 readers' backends at `f467882`, beside 8,300 TPS on a busy machine:
+
+|PostgreSQL|Kernel|libc|The shim|
+|---|---|---|---|
+|52%|41%, over half of it in task switches|4%|2%|
+
+So a shim that cost nothing would gain about 2%. The limit is PostgreSQL's own work, and two wakeups for each read. Those seem to depend on
+the machine's state more than on the code: that busy machine gave 49,700 reads a second, against 30,000-35,500 on an idle one. We did not
+find why the peer's are cheaper.

@@ -442,3 +442,7 @@ The machines were as above, and the product was 9fbf3d7 unless a row names anoth
 Seed 423 had ten faults of the standby scheduled by each host's wall clock, which the same run stepped, so only six happened.
 The longest gap between commits of seed 422 was 9.7 s, when all compute hosts and log servers were off for most of that time.
 Without faults (seed 436), 23 connections through gateways ended, all of the clients that hold session advisory locks.
+
+Two small fixes followed: a moved transaction's `set_config`, and a panic of an exiting backend, which the test suite found and the
+checker does not look for. A test build of 338c6d2 then ran for 4 minutes on 32 cores, with seed 901, 52 faults, 14 swaps and
+221,137 acknowledged updates of hot rows. It had no violation.
