@@ -27,6 +27,7 @@ mod control;
 mod event;
 mod page;
 mod path;
+mod sequence;
 mod slot;
 mod start;
 mod timeline;
@@ -43,6 +44,7 @@ pub use page::{
     HEAP_BLOCKS_PER_MAP_PAGE, LINE_POINTER_SIZE, LinePointer, LinePointerState, PAGE_HEADER_SIZE, Page, PageHeader,
 };
 pub use path::{BLOCKS_PER_SEGMENT_FILE, DEFAULT_TABLESPACE, DatabaseDirectory, GLOBAL_TABLESPACE, RelationPath};
+pub use sequence::{SEQUENCE_MAGIC, SequenceTuple};
 pub use slot::{SLOT_DIRECTORY, SlotState};
 pub use start::{PrimaryStart, RunningXid, SparseFile, build_primary_start, build_standby_start};
 pub use timeline::{TimelineHistory, switch_timeline};

@@ -62,6 +62,8 @@ extern "C" fn attach_postmaster() {
     admission::install_hooks();
     commit::install_callback();
     history::install_hooks();
+    crate::sequences::install_callback();
+    crate::database_copy::install_hooks();
     session_state::install_hooks();
     tasks::define_task_setting();
 }

@@ -19,7 +19,7 @@ const HEADERS: &str = "postgres.h access/genam.h access/relscan.h access/table.h
     catalog/objectaccess.h catalog/pg_authid.h catalog/pg_database.h common/hashfn.h utils/acl.h utils/fmgroids.h utils/rel.h \
     access/nbtree.h access/relation.h access/tableam.h access/visibilitymap.h commands/proclang.h executor/spi_priv.h \
     nodes/nodeFuncs.h optimizer/planner.h partitioning/partdesc.h plpgsql.h storage/freespace.h utils/catcache.h \
-    utils/partcache.h";
+    utils/partcache.h catalog/storage.h utils/relfilenumbermap.h";
 
 /// Translates a Rust type such as `*mut *const c_char`. The empty string stands for no return type.
 fn translate_type(rust_type: &str) -> String {
@@ -72,7 +72,8 @@ macro_rules! declare_postgres_interface {
     ) => {
         /// Returns C expressions that are true if the declarations are right.
         pub fn list_conditions() -> Vec<String> {
-            let locate_field = |structure, field| format!("(({} *) 0)->{field}", translate_type(structure));
+            #[allow(unused_variables)]
+            let locate_field = |structure, field: &str| format!("(({} *) 0)->{field}", translate_type(structure));
             let compare_function = |name, output, inputs| compare_types(&translate_type(name), &translate_signature(output, inputs));
             vec![
                 $(format!("sizeof({}) == {}", stringify!($integer), size_of::<$representation>()),)*
@@ -116,6 +117,12 @@ mod early_release {
     include!("../src/early_release/declarations.rs");
 }
 
+mod sequences {
+    use super::*;
+
+    include!("../src/sequences/declarations.rs");
+}
+
 mod warming {
     use super::*;
 
@@ -141,6 +148,7 @@ fn declarations_match_the_server_headers() {
         warming::list_conditions(),
         index_prefetch::list_conditions(),
         early_release::list_conditions(),
+        sequences::list_conditions(),
     ]
     .concat();
     let checks: Vec<_> = conditions.iter().enumerate().map(format_check).collect();

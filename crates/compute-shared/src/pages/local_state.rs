@@ -13,7 +13,7 @@
 
 use std::cell::Cell;
 
-use branchline_postgres_format::{LinePointerState, Packed, Page, PageHeader, Xid};
+use branchline_postgres_format::{LinePointerState, Packed, Page, PageHeader, SEQUENCE_MAGIC, Xid};
 use branchline_types::{Fork, Key, Lsn, PAGE_SIZE, Result};
 use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes};
 
@@ -26,7 +26,6 @@ const BTREE_SPECIAL_OFFSET: usize = PAGE_SIZE - 16;
 const MAX_BTREE_CYCLE_ID: u16 = 0xFF7F;
 const BRIN_REGULAR_PAGE_TYPE: u16 = 0xF093;
 const BRIN_EVACUATE_FLAG: u16 = 1;
-const SEQUENCE_MAGIC: u32 = 0x1717;
 
 const TUPLE_HEADER_SIZE: usize = 23;
 const XMAX_OFFSET: usize = 4;

@@ -6,7 +6,6 @@ declare_postgres_interface! {
     }
 
     constants {
-        DatabaseRelationId: Oid = 1262;
         LOCKTAG_OBJECT: u8 = 8;
         LOCKTAG_TRANSACTION: u32 = 5;
         PG_WAIT_LOCK: u32 = 0x0300_0000;

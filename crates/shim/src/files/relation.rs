@@ -147,11 +147,16 @@ impl RelationFile {
         };
         let blocks = convert_to_blocks(offset, pages.len() as u64 * PAGE_BYTES)?;
         for (key, page) in blocks.clone().map(|block| self.get_key(block)).zip(&pages) {
-            // PostgreSQL does not log the free-space map. Without it, the next server would not reuse free space.
-            if self.path.file.fork == Fork::FreeSpaceMap && !page.is_new() && !is_copy {
-                log_page_image(&key, page);
-            }
-            get_server().write_page(&key, page, &CurrentProcess)?;
+            let logged_page = match self.path.file.fork {
+                _ if is_copy || page.is_new() => None,
+                // PostgreSQL does not log the free-space map. Without it, the next server would not reuse free space.
+                Fork::FreeSpaceMap => {
+                    log_page_image(&key, page);
+                    None
+                }
+                _ => crate::database_copy::log_copied_page(&key, page)?,
+            };
+            get_server().write_page(&key, logged_page.as_deref().unwrap_or(page), &CurrentProcess)?;
         }
         // Only the holder of the relation's extension lock gets here, so the file cannot have grown meanwhile.
         if blocks.end > block_count {

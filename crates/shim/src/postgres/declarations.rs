@@ -14,6 +14,7 @@ declare_postgres_interface! {
     constants {
         Anum_pg_proc_probin: AttrNumber = 27;
         CMDTAG_CHECKPOINT: CommandTag = 48;
+        DatabaseRelationId: Oid = 1262;
         FirstGenbkiObjectId: Oid = 10000;
         FrozenTransactionId: TransactionId = 2;
         GUC_ACTION_SAVE: GucAction = 2;
@@ -235,7 +236,9 @@ declare_postgres_interface! {
             default_value: *const c_char, context: GucContext, flags: c_int, check_hook: GucStringCheckHook,
             assign_hook: GucStringAssignHook, show_hook: GucShowHook
         );
+        fn DropDatabaseBuffers(database: Oid);
         fn EvictUnpinnedBuffer(buffer: c_int, was_flushed: *mut bool) -> bool;
+        fn FlushDatabaseBuffers(database: Oid);
         fn FlushOneBuffer(buffer: c_int);
         fn ForceSyncCommit();
         fn GetAttributeByNum(row: *mut HeapTupleHeaderData, column: AttrNumber, is_null: *mut bool) -> Datum;

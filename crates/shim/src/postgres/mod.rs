@@ -116,15 +116,24 @@ pub fn iterate_written_tables() -> impl Iterator<Item = *mut sys::PgStat_TableXa
 
 /// Logs an image of `page`, unless the process cannot write WAL now.
 pub fn log_page_image(key: &Key, page: &Page) {
-    #[repr(align(8))]
-    struct AlignedPage(Page);
-
     // The checkpointer sets `ExitOnAnyError` for the shutdown checkpoint, during which any other record is a PANIC.
     // WAL senders can still be running then.
     let can_be_shutting_down = read_global!(ExitOnAnyError) || read_global!(MyBackendType) == sys::B_WAL_SENDER;
     if can_be_shutting_down || read_global!(CritSectionCount) > 0 || is_in_recovery() {
         return;
     }
+    // SAFETY: the conditions above are the exceptions.
+    unsafe { insert_page_image(key, page) };
+}
+
+/// Logs all of `page`, which PostgreSQL is writing.
+///
+/// # Safety
+/// The server is a primary, and its shutdown checkpoint has not begun.
+pub unsafe fn insert_page_image(key: &Key, page: &Page) {
+    #[repr(align(8))]
+    struct AlignedPage(Page);
+
     let mut relation = [key.tablespace, key.database, key.relation];
     let mut copy = AlignedPage(*page);
     // SAFETY: a `RelFileLocator` is these three OIDs. Records are assembled in critical sections, or after all buffers
