@@ -9,12 +9,14 @@ use branchline_log::GetWriterCommit;
 use branchline_rpc::RpcRouter;
 use branchline_rpc::calls::access::ListRoleMemberships;
 use branchline_rpc::calls::agent::*;
+use branchline_rpc::calls::conditional::{Conditional, WaitForConditionalCalls};
 use branchline_rpc::calls::subscriptions::{DisableSubscriptions, ListSubscriptions};
 use branchline_types::{Error, Result};
 use tokio::time::timeout;
 
 use crate::agent::Agent;
 use crate::compute::StandbyRequest;
+use crate::endpoint_state::run_conditional_change;
 use crate::owner_role::{create_owner_role, revoke_stale_login};
 use crate::role::Assignment;
 use crate::server::Server;
@@ -91,8 +93,14 @@ pub fn build_routes(agent: &Arc<Agent>) -> Router {
         .add_handler(|agent, ListSubscriptions { branch }| async move {
             list_subscriptions(&agent.get_primary(branch).await?.server.admin).await
         })
-        .add_handler(|agent, DisableSubscriptions { branch, oids }| async move {
-            disable_subscriptions(&agent.get_primary(branch).await?.server, &oids).await
+        .add_handler(|agent, Conditional { revisions, call: DisableSubscriptions { branch, oids } }| async move {
+            run_conditional_change(&agent, branch, &revisions, async |server| {
+                disable_subscriptions(server, &oids).await
+            })
+            .await
+        })
+        .add_handler(|agent, WaitForConditionalCalls { branch }| async move {
+            run_conditional_change(&agent, branch, &[], async |_| Ok(())).await
         })
         .add_handler(|agent, StopCompute { compute }| async move {
             let Ok(compute) = agent.find_compute(compute) else { return Ok(true) };

@@ -70,6 +70,8 @@ pub struct Server {
     pub user_settings: Settings,
     /// Held while a token's login is created or revoked.
     pub owner_login_lock: tokio::sync::Mutex<()>,
+    /// Held from the check of a conditional call until its end.
+    pub conditional_call_lock: tokio::sync::Mutex<()>,
     pub warmer: Warmer,
     pub unlogged: UnloggedSender,
     pub _staging: Arc<Staging>,

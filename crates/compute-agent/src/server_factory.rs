@@ -245,6 +245,7 @@ impl PreparedServer<'_> {
             huge_pages: HugePages::new(shared_buffer_bytes),
             user_settings: database.settings,
             owner_login_lock: Default::default(),
+            conditional_call_lock: Default::default(),
             warmer,
             postmaster,
             shared,

@@ -18,7 +18,7 @@ use crate::clock::ClusterClock;
 use crate::placement::{RecentFaults, Reservations};
 use crate::records::PurgeRecord;
 
-const RETRY_DELAY: Duration = Duration::from_millis(50);
+pub const RETRY_DELAY: Duration = Duration::from_millis(50);
 const CLOCK_TIMEOUT: Duration = Duration::from_secs(1);
 /// Spreads the etcd requests of hundreds of simultaneous starts. Agents start the servers more slowly than this.
 const TEST_ASSIGNMENT_INTERVAL: Duration = Duration::from_millis(5);

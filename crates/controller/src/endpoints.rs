@@ -5,36 +5,38 @@
 //!
 //! A branch that the read-write endpoint has left refuses the writes of all clients, so that none goes unnoticed to a
 //! branch that production no longer uses.
+//!
+//! Any controller can complete a change, and can be paused at any step. So each effect is conditional on the records
+//! that it was based on, and a transfer ends in three steps: its outcome is recorded, which refuses further changes of
+//! the target; the changes in progress end; and only then gateways release their clients.
 
 use std::time::Duration;
 
 pub use branchline_gateway::WRITES_ENDPOINT;
-use branchline_metadata::records::{
-    BranchRecord, ComputeRecord, DatabaseRecord, EndpointRecord, NodeRole, PendingTransfer, Transfer,
-};
+use branchline_metadata::records::{BranchRecord, DatabaseRecord, EndpointRecord, NodeRole, PendingTransfer, Transfer};
 use branchline_metadata::{Record, Transaction, Versioned};
 use branchline_rpc::Call;
-use branchline_rpc::calls::agent::{AllowWrites, FenceRoute, FenceWrites};
+use branchline_rpc::calls::agent::AllowWrites;
 use branchline_rpc::calls::gateway::{PrepareRoute, ServerAddress, SyncRoute};
-use branchline_types::{BranchId, Error, Result};
-use futures::future::{join_all, try_join_all};
+use branchline_types::{BranchId, Error, ErrorKind, Result};
+use futures::future::join_all;
 
 use crate::api::{DivergedCommits, SetEndpoint};
 use crate::controller::{Controller, retry_until_timeout};
 use crate::endpoint_transfer::{self, LoginPolicy};
+use crate::preconditions::{Preconditions, retry_while_fenced};
 use crate::records::ReplacedLoginsRecord;
 use crate::request::RequestId;
+use crate::route_fence::{AGENT_TIMEOUT, MAX_COMMIT_TIMEOUT, fence_previous_branches, wait_for_transfer_steps};
 use crate::{computes, history, names};
 
 const GATEWAY_TIMEOUT: Duration = Duration::from_secs(1);
 /// Reads stay on the previous branch for at most this long while gateways open backends on the next one.
 const PREPARATION_TIMEOUT: Duration = Duration::from_millis(300);
-/// A server that does not confirm a route change within this time is fenced and restarted.
-const AGENT_TIMEOUT: Duration = Duration::from_secs(3);
 /// How long open transactions can commit on the branch that a read-write endpoint has left.
 const DEFAULT_COMMIT_TIMEOUT: Duration = Duration::from_secs(5);
-const MAX_COMMIT_TIMEOUT: Duration = Duration::from_secs(3600);
 const COUNT_TIMEOUT: Duration = Duration::from_secs(10);
+const TRANSFER_STEP: &str = "outcome";
 
 pub async fn find_endpoint(
     controller: &Controller,
@@ -50,6 +52,26 @@ pub async fn find_endpoint(
     })
 }
 
+/// Completes the endpoint's pending transfer first.
+pub async fn find_settled_endpoint(
+    controller: &Controller,
+    database: &DatabaseRecord,
+    name: &str,
+) -> Result<Versioned<EndpointRecord>> {
+    loop {
+        let current = find_endpoint(controller, database, name).await?;
+        if current.get_pending_transfer().is_none() {
+            return Ok(current);
+        }
+        complete_route_change(controller, &current).await?;
+    }
+}
+
+/// Identifies the transfer of one route version, whose outcome outlasts the next change of the endpoint's record.
+fn get_transfer_id(endpoint: &EndpointRecord) -> RequestId {
+    RequestId(format!("transfer-{}-{}-{}", endpoint.branch, endpoint.name, endpoint.version))
+}
+
 /// Starts the branch's server, and then routes the endpoint to it. `login_policy` applies before the route changes.
 pub async fn set_endpoint(
     controller: &Controller,
@@ -59,18 +81,18 @@ pub async fn set_endpoint(
     options: &SetEndpoint,
     login_policy: LoginPolicy,
 ) -> Result<Option<DivergedCommits>> {
-    let build_transaction = || build_route_change(controller, database, name, options, login_policy);
+    let build_transaction =
+        || retry_while_fenced(|| build_route_change(controller, database, name, options, login_policy));
     let (previous_branch, endpoint) =
         request.commit_once(controller, &format!("route-{name}"), build_transaction).await?;
-    complete_route_change(controller, &find_endpoint(controller, database, name).await?.value).await?;
+    complete_route_change(controller, &find_endpoint(controller, database, name).await?).await?;
     if endpoint.is_read_only || previous_branch == endpoint.branch {
         return Ok(None);
     }
-    let current = find_endpoint(controller, database, name).await?.value;
-    let warning = match current.transfer {
-        Some(Transfer::Reverted(error)) if current.version == endpoint.version + 1 => return Err(error),
-        Some(Transfer::Forced { warning }) if current.version == endpoint.version => Some(warning),
-        _ => None,
+    let warning = match get_transfer_id(&endpoint).load_outcome(controller, TRANSFER_STEP).await?.flatten() {
+        Some(Transfer::Reverted(error)) => return Err(error),
+        Some(Transfer::Forced { warning }) => Some(warning),
+        Some(Transfer::Pending(_)) | None => None,
     };
     Ok(Some(DivergedCommits {
         warning,
@@ -86,21 +108,14 @@ async fn build_route_change(
     options: &SetEndpoint,
     login_policy: LoginPolicy,
 ) -> Result<(Transaction, (BranchId, EndpointRecord))> {
-    let (current, branch) = tokio::join!(
-        find_endpoint(controller, database, name),
-        names::find_branch(controller, database, &options.branch)
-    );
-    let mut current = current?;
-    while current.get_pending_transfer().is_some() {
-        complete_route_change(controller, &current).await?;
-        current = find_endpoint(controller, database, name).await?;
-    }
-    let branch = branch?;
+    let current = find_settled_endpoint(controller, database, name).await?;
+    let preconditions = Preconditions::default().require_unchanged(&current);
+    let branch = names::find_branch(controller, database, &options.branch).await?;
     crate::tokens::check_unowned(database, &branch)?;
     let server = computes::ensure_production_server(controller, branch.id).await?;
-    // A read-write endpoint's transfer copies the current logins.
-    if current.is_read_only || login_policy != LoginPolicy::Current {
-        endpoint_transfer::prepare_logins(controller, database, branch.id, login_policy).await?;
+    // A read-write endpoint's transfer replaces the logins, after everything that can refuse it.
+    if current.is_read_only {
+        endpoint_transfer::prepare_logins(controller, database, branch.id, login_policy, &preconditions).await?;
     }
     let mut endpoint = current.value.clone();
     if !endpoint.is_read_only && endpoint.branch != branch.id {
@@ -110,7 +125,7 @@ async fn build_route_change(
             is_forced: options.force,
             previous_read_only_branches: endpoint.read_only_branches.clone(),
         };
-        endpoint_transfer::prepare_transfer(controller, database, &transfer, branch.id).await?;
+        endpoint_transfer::prepare_transfer(controller, database, &transfer, branch.id, &preconditions).await?;
         let timeout = options.timeout_millis.map_or(DEFAULT_COMMIT_TIMEOUT, Duration::from_millis);
         endpoint.transfer = Some(Transfer::Pending(transfer));
         endpoint.read_only_branches.push(endpoint.branch);
@@ -136,10 +151,8 @@ async fn build_route_change(
     // Servers fence the old branch by the version alone.
     assert_eq!(endpoint.version > current.version, endpoint.branch != current.branch, "version={}", endpoint.version);
     let transaction = Transaction::new().require_unchanged(&current).put_record(&endpoint);
-    // A branch with production's commits must not expire once the endpoint has left it.
-    let expires_at = branch.expires_at.filter(|_| endpoint.is_read_only);
-    let routed_branch = BranchRecord { expires_at, ..branch.value.clone() };
-    Ok((transaction.require_unchanged(&branch).put_record(&routed_branch), (current.branch, endpoint)))
+    // The rewrite conflicts with a concurrent deletion of the branch.
+    Ok((transaction.require_unchanged(&branch).put_record(&branch.value), (current.branch, endpoint)))
 }
 
 /// Returns the errors of the reachable gateways.
@@ -175,7 +188,7 @@ async fn describe_diverged_commits(
     Ok(DivergedCommits { warning: None, branch: previous.name, commit_count, disabled_subscriptions })
 }
 
-pub async fn complete_route_change(controller: &Controller, endpoint: &EndpointRecord) -> Result<()> {
+pub async fn complete_route_change(controller: &Controller, endpoint: &Versioned<EndpointRecord>) -> Result<()> {
     if endpoint.unfenced_branches.is_empty() {
         return Ok(());
     }
@@ -186,10 +199,10 @@ pub async fn complete_route_change(controller: &Controller, endpoint: &EndpointR
         tracing::warn!(%error, endpoint = endpoint.name, "a gateway did not confirm a route change");
     }
     let fence_result = fence_previous_branches(controller, endpoint).await;
+    let mut current = endpoint.clone();
     if let Some(transfer) = endpoint.get_pending_transfer() {
-        let outcome =
-            endpoint_transfer::complete_transfer(controller, transfer, endpoint.branch, &fence_result).await?;
-        let current = end_transfer(controller, endpoint, outcome).await?;
+        let outcome = run_transfer(controller, endpoint, transfer, &fence_result).await?;
+        current = end_transfer(controller, endpoint, outcome).await?;
         if current.version != endpoint.version {
             return Box::pin(complete_route_change(controller, &current)).await;
         }
@@ -199,13 +212,17 @@ pub async fn complete_route_change(controller: &Controller, endpoint: &EndpointR
         let request = AllowWrites { branch: endpoint.branch, route_version: endpoint.version };
         let send_request = || computes::call_agent(controller, endpoint.branch, &request, AGENT_TIMEOUT);
         retry_until_timeout(AGENT_TIMEOUT, send_request).await?;
-        // The branch's logins are production's from now on, so `--restore-logins` must not replace them.
-        let deletion = Transaction::new().delete_record::<ReplacedLoginsRecord>(&endpoint.branch);
-        controller.metadata.commit_transaction(deletion).await?;
     }
     // A reverted move has no deadline, and its target never ran a subscription.
-    if endpoint.commit_deadline.is_some() {
-        crate::subscriptions::disable_outdated_subscriptions(controller, endpoint).await?;
+    if current.commit_deadline.is_some() && !current.unfenced_branches.is_empty() {
+        let result = crate::subscriptions::disable_outdated_subscriptions(controller, &current).await;
+        if result.as_ref().is_err_and(|error| error.kind == ErrorKind::Fenced) {
+            let latest = controller.metadata.get_required::<EndpointRecord>(&current.get_key()).await?;
+            if latest.revision != current.revision {
+                return Box::pin(complete_route_change(controller, &latest)).await;
+            }
+        }
+        result?;
     }
     let clear_unfenced = |current: &mut EndpointRecord| {
         if current.version == endpoint.version {
@@ -216,58 +233,56 @@ pub async fn complete_route_change(controller: &Controller, endpoint: &EndpointR
     controller.metadata.update_record(&(database, endpoint.name.clone()), clear_unfenced).await.map(drop)
 }
 
-/// Lets gateways serve the endpoint again, on its new branch or back on the source. The first caller's `outcome` wins.
+/// Returns the outcome that the first controller to finish has recorded, once nothing more can change the target.
+async fn run_transfer(
+    controller: &Controller,
+    endpoint: &Versioned<EndpointRecord>,
+    transfer: &PendingTransfer,
+    fence_result: &Result<()>,
+) -> Result<Option<Transfer>> {
+    let id = get_transfer_id(endpoint);
+    let preconditions = id.require_uncommitted(&Preconditions::default().require_unchanged(endpoint), TRANSFER_STEP);
+    let build_transaction = || async {
+        let outcome =
+            endpoint_transfer::complete_transfer(controller, transfer, endpoint.branch, fence_result, &preconditions);
+        Ok((Transaction::new(), outcome.await?))
+    };
+    let outcome = id.commit_once(controller, TRANSFER_STEP, build_transaction).await?;
+    if !matches!(outcome, Some(Transfer::Reverted(_))) {
+        wait_for_transfer_steps(controller, endpoint).await?;
+    }
+    Ok(outcome)
+}
+
+/// Lets gateways serve the endpoint again, on its new branch or back on the source. Returns its current record.
 async fn end_transfer(
     controller: &Controller,
     endpoint: &EndpointRecord,
     outcome: Option<Transfer>,
-) -> Result<EndpointRecord> {
-    let record_outcome = |current: &mut EndpointRecord| {
-        if let Some(transfer) = current.get_pending_transfer().filter(|_| current.version == endpoint.version).cloned()
-        {
-            if let Some(Transfer::Reverted(_)) = outcome {
-                set_branch(current, transfer.source);
-                current.read_only_branches = transfer.previous_read_only_branches;
-                current.commit_deadline = None;
-            }
-            current.transfer = outcome.clone();
+) -> Result<Versioned<EndpointRecord>> {
+    let metadata = &controller.metadata;
+    loop {
+        let current = metadata.get_required::<EndpointRecord>(&endpoint.get_key()).await?;
+        let Some(transfer) = current.get_pending_transfer().filter(|_| current.version == endpoint.version) else {
+            return Ok(current);
+        };
+        let mut ended = EndpointRecord { transfer: outcome.clone(), ..current.value.clone() };
+        let mut transaction = Transaction::new().require_unchanged(&current);
+        if let Some(Transfer::Reverted(_)) = outcome {
+            set_branch(&mut ended, transfer.source);
+            ended.read_only_branches.clone_from(&transfer.previous_read_only_branches);
+            ended.commit_deadline = None;
+        } else {
+            // The branch gets production's commits, so it must not expire once the endpoint has left it. Its logins are
+            // production's, so `--restore-logins` must not replace them.
+            let branch = metadata.get_required::<BranchRecord>(&endpoint.branch).await?;
+            transaction = transaction
+                .require_unchanged(&branch)
+                .put_record(&BranchRecord { expires_at: None, ..branch.value.clone() })
+                .delete_record::<ReplacedLoginsRecord>(&endpoint.branch);
         }
-        Ok(())
-    };
-    Ok(controller.metadata.update_record(&endpoint.get_key(), record_outcome).await?.value)
-}
-
-async fn fence_previous_branches(controller: &Controller, endpoint: &EndpointRecord) -> Result<()> {
-    let route_version = endpoint.version;
-    for &branch in &endpoint.unfenced_branches {
-        let fence = FenceRoute { branch, endpoint: endpoint.name.clone(), min_version: route_version };
-        fence_server(controller, branch, &fence, AGENT_TIMEOUT).await?;
-    }
-    let now = controller.clock.get_time();
-    let timeout = endpoint.commit_deadline.unwrap_or(now).get_duration_since(now).min(MAX_COMMIT_TIMEOUT);
-    let mut branches = endpoint.unfenced_branches.clone();
-    branches.retain(|branch| endpoint.read_only_branches.contains(branch));
-    let fences = branches.into_iter().map(|branch| async move {
-        fence_server(controller, branch, &FenceWrites { branch, route_version, timeout }, timeout + AGENT_TIMEOUT).await
-    });
-    try_join_all(fences).await.map(drop)
-}
-
-/// Has the branch's server confirm `fence`, or else fences the whole server.
-async fn fence_server(
-    controller: &Controller,
-    branch: BranchId,
-    fence: &impl Call<Response = ()>,
-    timeout: Duration,
-) -> Result<()> {
-    match retry_until_timeout(AGENT_TIMEOUT, || computes::call_agent(controller, branch, fence, timeout)).await {
-        Ok(Some(())) => return Ok(()),
-        Ok(None) => {}
-        Err(error) => {
-            tracing::warn!(%error, %branch, "fencing a server that did not confirm a route change");
-            // Without its assignment the server cannot open another epoch. Its successor loads the current routes.
-            controller.metadata.commit_transaction(Transaction::new().delete_record::<ComputeRecord>(&branch)).await?;
+        if let Some(revision) = metadata.commit_transaction(transaction.put_record(&ended)).await? {
+            return Ok(Versioned { value: ended, revision });
         }
     }
-    controller.log.fence_branch(branch).await.map(drop)
 }

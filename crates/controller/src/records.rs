@@ -43,7 +43,8 @@ pub struct ReplacedLoginsRecord {
     pub branch: BranchId,
     /// The branch had its own logins at this LSN. `None` if it still has them.
     pub lsn: Option<Lsn>,
-    /// The hash of production's logins at the last copy. `None` after `--restore-logins`, which ends the copies.
+    /// The hash of production's logins at the last copy, or another text while a copy is unfinished. `None` after
+    /// `--restore-logins`, which ends the copies.
     pub source_digest: Option<String>,
 }
 define_record!(ReplacedLoginsRecord, "replaced-logins", BranchId, |record| record.branch);

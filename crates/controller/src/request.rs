@@ -6,6 +6,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::controller::Controller;
+use crate::preconditions::Preconditions;
 use crate::records::RequestRecord;
 
 /// The identity of one API request, which its retries share.
@@ -18,8 +19,18 @@ impl RequestId {
         Self(format!("{:032x}", rand::random::<u128>()))
     }
 
-    async fn load_outcome<T: DeserializeOwned>(controller: &Controller, key: &str) -> Result<Option<T>> {
-        let record = controller.metadata.get_record::<RequestRecord>(&RequestRecord::build_key(key)).await?;
+    fn build_key(&self, step: &str) -> String {
+        format!("{}/{step}", self.0)
+    }
+
+    /// Adds the condition that `step` has not been committed.
+    pub fn require_uncommitted(&self, preconditions: &Preconditions, step: &str) -> Preconditions {
+        preconditions.require_current::<RequestRecord>(&RequestRecord::build_key(&self.build_key(step)), None)
+    }
+
+    pub async fn load_outcome<T: DeserializeOwned>(&self, controller: &Controller, step: &str) -> Result<Option<T>> {
+        let key = RequestRecord::build_key(&self.build_key(step));
+        let record = controller.metadata.get_record::<RequestRecord>(&key).await?;
         let decode = |outcome| serde_json::from_value(outcome).map_err(branchline_types::Error::corruption);
         record.map(|record| decode(record.value.outcome)).transpose()
     }
@@ -36,18 +47,17 @@ impl RequestId {
         T: Serialize + DeserializeOwned,
         F: Future<Output = Result<(Transaction, T)>>,
     {
-        let key = format!("{}/{step}", self.0);
         loop {
-            if let Some(outcome) = Self::load_outcome(controller, &key).await? {
+            if let Some(outcome) = self.load_outcome(controller, step).await? {
                 return Ok(outcome);
             }
             let (transaction, outcome) = match build_transaction().await {
                 Ok(built) => built,
                 // The error can be the effect of a concurrent attempt of this request, such as a name in use.
-                Err(error) => return Self::load_outcome(controller, &key).await?.ok_or(error),
+                Err(error) => return self.load_outcome(controller, step).await?.ok_or(error),
             };
             let record = RequestRecord {
-                key: key.clone(),
+                key: self.build_key(step),
                 created_at: controller.clock.get_time(),
                 outcome: serde_json::to_value(&outcome).expect("outcomes serialize as JSON"),
             };

@@ -10,6 +10,7 @@ use crate::api::{CreateBranch, DivergedCommits, RecoverBranch, RestoreBranch, Se
 use crate::controller::Controller;
 use crate::endpoint_transfer::{self, LoginPolicy};
 use crate::placement::Priority;
+use crate::preconditions::Preconditions;
 use crate::request::RequestId;
 use crate::{branches, computes, endpoints, names};
 
@@ -48,7 +49,8 @@ pub async fn restore_branch(
     let login_policy = LoginPolicy::from_flag(options.restore_logins);
     let prepare_logins = async {
         if has_read_only_endpoint {
-            endpoint_transfer::prepare_logins(controller, database, branch, login_policy).await?;
+            endpoint_transfer::prepare_logins(controller, database, branch, login_policy, &Preconditions::default())
+                .await?;
         }
         Ok(())
     };

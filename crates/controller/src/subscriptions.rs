@@ -6,12 +6,14 @@
 
 use std::time::Duration;
 
+use branchline_metadata::Versioned;
 use branchline_metadata::records::EndpointRecord;
 use branchline_rpc::calls::subscriptions::{DisableSubscriptions, ListSubscriptions, Subscription};
 use branchline_types::{BranchId, Result};
 
 use crate::computes::call_started_server;
 use crate::controller::Controller;
+use crate::preconditions::Preconditions;
 
 /// Includes the start of a stopped or failed server.
 const CALL_TIMEOUT: Duration = Duration::from_secs(30);
@@ -41,7 +43,10 @@ async fn list_subscriptions(controller: &Controller, branch: BranchId) -> Result
 }
 
 /// Call it after the previous targets of the read-write `endpoint` are fenced, and before the record says so.
-pub async fn disable_outdated_subscriptions(controller: &Controller, endpoint: &EndpointRecord) -> Result<()> {
+pub async fn disable_outdated_subscriptions(
+    controller: &Controller,
+    endpoint: &Versioned<EndpointRecord>,
+) -> Result<()> {
     assert!(!endpoint.is_read_only, "endpoint {} runs no subscriptions", endpoint.name);
     let mut undecided = list_subscriptions(controller, endpoint.branch).await?;
     undecided.retain(|subscription| subscription.is_enabled);
@@ -67,7 +72,8 @@ pub async fn disable_outdated_subscriptions(controller: &Controller, endpoint: &
     if oids.is_empty() {
         return Ok(());
     }
-    let call = DisableSubscriptions { branch: endpoint.branch, oids };
+    let preconditions = Preconditions::default().require_unchanged(endpoint);
+    let call = preconditions.wrap_call(DisableSubscriptions { branch: endpoint.branch, oids });
     call_started_server(controller, endpoint.branch, &call, CALL_TIMEOUT).await
 }
 

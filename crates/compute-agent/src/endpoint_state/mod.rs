@@ -1,5 +1,6 @@
 //! The state that must not go back in time with a branch's data: logins, sequences and the superuser's password.
 
+mod conditional;
 mod json_query;
 mod logins;
 mod sequences;
@@ -9,12 +10,15 @@ use std::sync::Arc;
 use axum::Router;
 use axum::extract::DefaultBodyLimit;
 use branchline_rpc::RpcRouter;
+use branchline_rpc::calls::conditional::Conditional;
 use branchline_rpc::calls::endpoint_state::*;
 use branchline_types::{BranchId, Result};
 
+pub use self::conditional::run_conditional_change;
 use self::json_query::query_json;
 use crate::admin::{AdminSessions, convert_sql_error};
 use crate::agent::Agent;
+
 use crate::superuser_password::apply_password_rotation;
 
 /// Enough for a million sequences or roles.
@@ -27,19 +31,27 @@ pub fn build_routes(agent: &Arc<Agent>) -> Router {
         .add_handler(|agent, ReadLogins { branch }| async move {
             logins::read_logins(&get_admin(&agent, branch).await?.open_unfenced_session().await?).await
         })
-        .add_handler(|agent, ReplaceLogins { branch, logins, shared_end }| async move {
-            let first_unshared_oid = async {
-                let Some((log, lsn)) = shared_end else { return Ok(u32::MAX) };
-                Ok(agent.cluster.fetch_start_state(log, lsn).await?.cluster.control.checkpoint.next_oid)
-            };
-            let session = get_admin(&agent, branch).await?.open_unfenced_session().await?;
-            logins::replace_logins(&session, &logins, first_unshared_oid).await
-        })
+        .add_handler(
+            |agent, Conditional { revisions, call: ReplaceLogins { branch, logins, shared_end } }| async move {
+                let first_unshared_oid = async {
+                    let Some((log, lsn)) = shared_end else { return Ok(u32::MAX) };
+                    Ok(agent.cluster.fetch_start_state(log, lsn).await?.cluster.control.checkpoint.next_oid)
+                };
+                run_conditional_change(&agent, branch, &revisions, async |server| {
+                    let session = server.admin.open_unfenced_session().await?;
+                    logins::replace_logins(&session, &logins, first_unshared_oid).await
+                })
+                .await
+            },
+        )
         .add_handler(|agent, ReadWriteState { branch }| async move {
             read_write_state(&*get_admin(&agent, branch).await?).await
         })
-        .add_handler(|agent, AdvanceSequences { branch, sequences }| async move {
-            sequences::advance_sequences(&*get_admin(&agent, branch).await?, &sequences).await
+        .add_handler(|agent, Conditional { revisions, call: AdvanceSequences { branch, sequences } }| async move {
+            run_conditional_change(&agent, branch, &revisions, async |server| {
+                sequences::advance_sequences(&server.admin, &sequences).await
+            })
+            .await
         })
         .add_handler(|agent, ApplyPasswordRotation { branch, min_number }| async move {
             let database = branch.get_database();

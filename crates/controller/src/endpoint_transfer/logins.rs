@@ -1,9 +1,13 @@
 //! Decides which logins an endpoint's new branch has.
+//!
+//! Every replacement first rewrites the branch's `ReplacedLoginsRecord`, and is conditional on that revision and on the
+//! record of `writes`. So a delayed one follows neither a later replacement nor a move of `writes`.
 
 use std::time::Duration;
 
-use branchline_metadata::Transaction;
-use branchline_metadata::records::DatabaseRecord;
+use branchline_metadata::Versioned;
+use branchline_metadata::records::{DatabaseRecord, EndpointRecord};
+use branchline_rpc::calls::agent::GetCommittedLsn;
 use branchline_rpc::calls::endpoint_state::{Logins, ReadLogins, ReplaceLogins};
 use branchline_types::{BranchId, Result, ResultExt};
 
@@ -11,12 +15,15 @@ use super::reader::{BranchReader, call_server};
 use crate::api::Target;
 use crate::computes;
 use crate::controller::Controller;
-use crate::endpoints::{WRITES_ENDPOINT, find_endpoint};
+use crate::endpoints::{WRITES_ENDPOINT, find_settled_endpoint};
+use crate::preconditions::{Preconditions, retry_while_fenced};
 use crate::records::ReplacedLoginsRecord;
 
 /// A healthy server answers in tens of milliseconds, and a needless temporary server would compete with the restore.
 const HEDGE_DELAY: Duration = Duration::from_millis(500);
 const POLL_TIMEOUT: Duration = Duration::from_secs(5);
+/// Equals no digest, so an interrupted copy is repeated.
+const UNKNOWN_DIGEST: &str = "unknown";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum LoginPolicy {
@@ -34,89 +41,159 @@ impl LoginPolicy {
     }
 }
 
-/// The source is read first, so the target's server may still be starting.
+/// Gives a read-only endpoint's next branch its logins. The source is read first, so that server may still be starting.
 pub async fn prepare_logins(
     controller: &Controller,
     database: &DatabaseRecord,
     target: BranchId,
     policy: LoginPolicy,
+    preconditions: &Preconditions,
 ) -> Result<()> {
-    match policy {
-        LoginPolicy::Current => copy_current_logins(controller, database, target)
-            .await
-            .add_context(|| "cannot copy the current logins (--restore-logins keeps the branch's own)"),
-        LoginPolicy::Historical => restore_replaced_logins(controller, database, target).await,
-        LoginPolicy::Prepared => Ok(()),
-    }
-}
-
-async fn copy_current_logins(controller: &Controller, database: &DatabaseRecord, target: BranchId) -> Result<()> {
-    let source = find_endpoint(controller, database, WRITES_ENDPOINT).await?.branch;
-    if source == target {
+    if policy == LoginPolicy::Prepared {
         return Ok(());
     }
-    let reader = BranchReader { controller, database, branch: source };
-    let logins = reader.read_head(HEDGE_DELAY, |branch| ReadLogins { branch }).await?;
-    let (stored, mut record) = tokio::try_join!(
-        controller.metadata.get_record::<ReplacedLoginsRecord>(&target),
-        copy_logins(&reader, target, logins)
-    )?;
-    record.lsn = stored.and_then(|stored| stored.lsn).or(record.lsn);
-    controller.metadata.put_record(&record).await.map(drop)
+    let prepare = || async {
+        let writes = Box::pin(find_settled_endpoint(controller, database, WRITES_ENDPOINT)).await?;
+        let target = LoginTarget::load(controller, database, target, preconditions.require_unchanged(&writes)).await?;
+        if policy == LoginPolicy::Historical {
+            return target.restore_logins().await;
+        }
+        if writes.branch == target.reader.branch {
+            return Ok(());
+        }
+        let source = BranchReader { controller, database, branch: writes.branch };
+        let copy = async {
+            let logins = source.read_head(HEDGE_DELAY, |branch| ReadLogins { branch }).await?;
+            target.copy_logins(&source, logins).await
+        };
+        copy.await.add_context(|| "cannot copy the current logins (--restore-logins keeps the branch's own)")
+    };
+    retry_while_fenced(prepare).await
+}
+
+/// Copies the logins of the branch of `writes` again if they have changed since the last copy.
+pub async fn follow_logins(
+    controller: &Controller,
+    database: &DatabaseRecord,
+    writes: &Versioned<EndpointRecord>,
+    target: BranchId,
+) -> Result<()> {
+    let preconditions = Preconditions::default().require_unchanged(writes);
+    let target = LoginTarget::load(controller, database, target, preconditions).await?;
+    if !target.follows_production() {
+        return Ok(());
+    }
+    let source = writes.branch;
+    let request = ReadLogins { branch: source };
+    let Some(logins) = computes::call_agent(controller, source, &request, POLL_TIMEOUT).await? else { return Ok(()) };
+    if target.stored.as_ref().is_some_and(|stored| stored.source_digest == Some(compute_digest(&logins))) {
+        return Ok(());
+    }
+    target.copy_logins(&BranchReader { controller, database, branch: source }, logins).await
+}
+
+/// Gives the next branch of `writes` the `logins` of `source`, or without them its own.
+pub async fn transfer_logins(
+    source: &BranchReader<'_>,
+    target: BranchId,
+    logins: Option<Logins>,
+    preconditions: &Preconditions,
+) -> Result<()> {
+    let controller = source.controller;
+    let load_target = || LoginTarget::load(controller, source.database, target, preconditions.clone());
+    let (logins, shared_end) = match logins {
+        Some(logins) => (logins, Some(source.find_shared_end(target).await?)),
+        None => match load_target().await?.read_replaced_logins().await? {
+            Some(logins) => (logins, None),
+            None => return Ok(()),
+        },
+    };
+    // The record matters only if the move is reverted. Its revision is no precondition, because all controllers that
+    // run this transfer send the same logins.
+    let record_start = || async {
+        let target = load_target().await?;
+        target.record_start(&logins, target.follows_production()).await
+    };
+    retry_while_fenced(record_start).await?;
+    let replacement = preconditions.wrap_call(ReplaceLogins { branch: target, logins, shared_end });
+    call_server(controller, target, &replacement).await.map(drop)
 }
 
 fn compute_digest(logins: &Logins) -> String {
     blake3::hash(&serde_json::to_vec(logins).expect("logins serialize as JSON")).to_string()
 }
 
-async fn copy_logins(source: &BranchReader<'_>, target: BranchId, logins: Logins) -> Result<ReplacedLoginsRecord> {
-    let source_digest = Some(compute_digest(&logins));
-    let replacement = ReplaceLogins { branch: target, logins, shared_end: Some(source.find_shared_end(target).await?) };
-    let lsn = call_server(source.controller, target, &replacement).await?;
-    Ok(ReplacedLoginsRecord { branch: target, lsn, source_digest })
+/// A branch whose logins are about to be replaced. Load it before reading the new logins.
+struct LoginTarget<'a> {
+    reader: BranchReader<'a>,
+    stored: Option<Versioned<ReplacedLoginsRecord>>,
+    preconditions: Preconditions,
 }
 
-/// Copies the logins of `source` again if they have changed since the last copy.
-pub async fn follow_logins(
-    controller: &Controller,
-    database: &DatabaseRecord,
-    source: BranchId,
-    target: BranchId,
-) -> Result<()> {
-    let metadata = &controller.metadata;
-    let mut stored = metadata.get_record::<ReplacedLoginsRecord>(&target).await?;
-    if stored.as_ref().is_some_and(|stored| stored.source_digest.is_none()) {
-        return Ok(());
+impl<'a> LoginTarget<'a> {
+    async fn load(
+        controller: &'a Controller,
+        database: &'a DatabaseRecord,
+        branch: BranchId,
+        preconditions: Preconditions,
+    ) -> Result<Self> {
+        let stored = controller.metadata.get_record(&branch).await?;
+        Ok(Self { reader: BranchReader { controller, database, branch }, stored, preconditions })
     }
-    let request = ReadLogins { branch: source };
-    let Some(logins) = computes::call_agent(controller, source, &request, POLL_TIMEOUT).await? else { return Ok(()) };
-    if stored.as_ref().is_some_and(|stored| stored.source_digest == Some(compute_digest(&logins))) {
-        return Ok(());
+
+    fn follows_production(&self) -> bool {
+        self.stored.as_ref().is_none_or(|stored| stored.source_digest.is_some())
     }
-    let copied = copy_logins(&BranchReader { controller, database, branch: source }, target, logins).await?;
-    loop {
-        // This copy may have overwritten the logins of a concurrent `--restore-logins`.
-        let is_restored = stored.as_ref().is_some_and(|stored| stored.source_digest.is_none());
-        let record = ReplacedLoginsRecord {
-            branch: target,
-            lsn: stored.as_ref().and_then(|stored| stored.lsn).or(copied.lsn),
-            source_digest: copied.source_digest.clone().filter(|_| !is_restored),
-        };
-        let transaction = Transaction::new().require_current(&target, stored.as_ref()).put_record(&record);
-        if metadata.commit_transaction(transaction).await?.is_some() {
-            return if is_restored { restore_replaced_logins(controller, database, target).await } else { Ok(()) };
+
+    /// Returns `None` if the branch still has its own logins.
+    async fn read_replaced_logins(&self) -> Result<Option<Logins>> {
+        let Some(lsn) = self.stored.as_ref().and_then(|stored| stored.lsn) else { return Ok(None) };
+        self.reader.read_target(Target::Lsn(lsn), |branch| ReadLogins { branch }).await.map(Some)
+    }
+
+    async fn put_record(&self, record: ReplacedLoginsRecord) -> Result<Versioned<ReplacedLoginsRecord>> {
+        let preconditions = self.preconditions.require_current(&self.reader.branch, self.stored.as_ref());
+        preconditions.put_record(self.reader.controller, record).await
+    }
+
+    /// Stores the LSN of the branch's own logins before they change, because the reply to the change can be lost.
+    async fn record_start(&self, logins: &Logins, follows_production: bool) -> Result<Versioned<ReplacedLoginsRecord>> {
+        let BranchReader { controller, branch, .. } = self.reader;
+        let mut lsn = self.stored.as_ref().and_then(|stored| stored.lsn);
+        if lsn.is_none()
+            && compute_digest(&call_server(controller, branch, &ReadLogins { branch }).await?) != compute_digest(logins)
+        {
+            lsn = Some(call_server(controller, branch, &GetCommittedLsn { branch }).await?);
         }
-        stored = metadata.get_record(&target).await?;
+        let source_digest = follows_production.then(|| UNKNOWN_DIGEST.to_owned());
+        self.put_record(ReplacedLoginsRecord { branch, lsn, source_digest }).await
     }
-}
 
-async fn restore_replaced_logins(controller: &Controller, database: &DatabaseRecord, target: BranchId) -> Result<()> {
-    let stored = controller.metadata.get_record::<ReplacedLoginsRecord>(&target).await?;
-    if let Some(lsn) = stored.and_then(|stored| stored.lsn) {
-        let reader = BranchReader { controller, database, branch: target };
-        let logins = reader.read_target(Target::Lsn(lsn), |branch| ReadLogins { branch }).await?;
-        call_server(controller, target, &ReplaceLogins { branch: target, logins, shared_end: None }).await?;
+    /// `started` is the result of `record_start`.
+    async fn replace_logins(
+        &self,
+        started: &Versioned<ReplacedLoginsRecord>,
+        replacement: ReplaceLogins,
+        finished: ReplacedLoginsRecord,
+    ) -> Result<()> {
+        let BranchReader { controller, branch, .. } = self.reader;
+        let preconditions = self.preconditions.require_unchanged(started);
+        call_server(controller, branch, &preconditions.wrap_call(replacement)).await?;
+        preconditions.put_record(controller, finished).await.map(drop)
     }
-    let record = ReplacedLoginsRecord { branch: target, lsn: None, source_digest: None };
-    controller.metadata.put_record(&record).await.map(drop)
+
+    async fn copy_logins(&self, source: &BranchReader<'_>, logins: Logins) -> Result<()> {
+        let branch = self.reader.branch;
+        let (shared_end, started) = tokio::try_join!(source.find_shared_end(branch), self.record_start(&logins, true))?;
+        let finished = ReplacedLoginsRecord { branch, lsn: started.lsn, source_digest: Some(compute_digest(&logins)) };
+        self.replace_logins(&started, ReplaceLogins { branch, logins, shared_end: Some(shared_end) }, finished).await
+    }
+
+    async fn restore_logins(&self) -> Result<()> {
+        let branch = self.reader.branch;
+        let finished = ReplacedLoginsRecord { branch, lsn: None, source_digest: None };
+        let Some(logins) = self.read_replaced_logins().await? else { return self.put_record(finished).await.map(drop) };
+        let started = self.record_start(&logins, false).await?;
+        self.replace_logins(&started, ReplaceLogins { branch, logins, shared_end: None }, finished).await
+    }
 }

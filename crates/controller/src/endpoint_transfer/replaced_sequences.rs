@@ -13,6 +13,7 @@ use branchline_types::{BranchId, Lsn, Result, SequenceRewind};
 
 use super::reader::{BranchReader, call_server};
 use crate::api::{HistoryEntry, HistoryQuery, Target};
+use crate::preconditions::Preconditions;
 use crate::{history, names};
 
 /// The commands that can remove a sequence's file start with one of these.
@@ -76,6 +77,7 @@ pub async fn advance_replaced_sequences(
     source: &BranchReader<'_>,
     head_sequences: &[DatabaseSequences],
     target: BranchId,
+    preconditions: &Preconditions,
 ) -> Result<()> {
     let request = ReadWriteState { branch: target };
     let (target_state, commits, rewound_sequences) = tokio::try_join!(
@@ -84,7 +86,7 @@ pub async fn advance_replaced_sequences(
         list_rewound_positions(source, target)
     )?;
     if !rewound_sequences.is_empty() {
-        let request = AdvanceSequences { branch: target, sequences: rewound_sequences };
+        let request = preconditions.wrap_call(AdvanceSequences { branch: target, sequences: rewound_sequences });
         call_server(source.controller, target, &request).await?;
     }
     let missing_files = &list_files(&target_state.sequences) - &list_files(head_sequences);
@@ -104,7 +106,8 @@ pub async fn advance_replaced_sequences(
             searches.push((older_lsns, &files - &present_files));
         }
         if !present_files.is_empty() {
-            call_server(source.controller, target, &AdvanceSequences { branch: target, sequences }).await?;
+            let request = preconditions.wrap_call(AdvanceSequences { branch: target, sequences });
+            call_server(source.controller, target, &request).await?;
             searches.push((newer_lsns, present_files));
         }
     }

@@ -7,12 +7,14 @@
 use std::time::Duration;
 
 use branchline_metadata::records::{DatabaseRecord, PendingTransfer, Transfer};
-use branchline_rpc::calls::endpoint_state::{AdvanceSequences, ReadWriteState, ReplaceLogins, WriteState};
+use branchline_rpc::calls::endpoint_state::{AdvanceSequences, ReadWriteState, WriteState};
 use branchline_types::{BranchId, Error, Result, ResultExt};
 
+use super::logins::transfer_logins;
 use super::reader::{BranchReader, call_server};
 use super::replaced_sequences::advance_replaced_sequences;
 use crate::controller::Controller;
+use crate::preconditions::Preconditions;
 
 /// The source reads a page for each sequence, and opens a session in each database.
 const HEDGE_DELAY: Duration = Duration::from_secs(2);
@@ -49,6 +51,7 @@ pub async fn prepare_transfer(
     database: &DatabaseRecord,
     transfer: &PendingTransfer,
     target: BranchId,
+    preconditions: &Preconditions,
 ) -> Result<()> {
     let reader = BranchReader { controller, database, branch: transfer.source };
     let preparation = async {
@@ -56,7 +59,7 @@ pub async fn prepare_transfer(
         if !transfer.is_forced {
             check_prepared_transactions(&state)?;
         }
-        advance_replaced_sequences(&reader, &state.sequences, target).await.add_context(|| FORCE_HINT)
+        advance_replaced_sequences(&reader, &state.sequences, target, preconditions).await.add_context(|| FORCE_HINT)
     };
     match preparation.await {
         Err(error) if transfer.is_forced => {
@@ -68,32 +71,33 @@ pub async fn prepare_transfer(
 }
 
 /// Returns the endpoint's next `transfer`, which is not `Pending`. `fence_result` tells whether the source is fenced.
+///
+/// Several controllers can run it at once, so `preconditions` must fail once one of them has recorded its result.
 pub async fn complete_transfer(
     controller: &Controller,
     transfer: &PendingTransfer,
     target: BranchId,
     fence_result: &Result<()>,
+    preconditions: &Preconditions,
 ) -> Result<Option<Transfer>> {
     let database = controller.metadata.get_required::<DatabaseRecord>(&target.get_database()).await?;
     let copy_state = async {
         fence_result.clone()?;
         let reader = BranchReader { controller, database: &database, branch: transfer.source };
-        let (state, shared_end) = tokio::try_join!(read_source(&reader), reader.find_shared_end(target))?;
+        let state = read_source(&reader).await?;
         if let Err(error) = check_prepared_transactions(&state)
             && !transfer.is_forced
         {
             return Ok(Some(Transfer::Reverted(error)));
         }
         let stranded = describe_prepared_transactions(&state);
-        let advance = AdvanceSequences { branch: target, sequences: state.sequences };
-        let replace_logins = async {
-            if transfer.copies_logins {
-                let replacement = ReplaceLogins { branch: target, logins: state.logins, shared_end: Some(shared_end) };
-                call_server(controller, target, &replacement).await?;
-            }
-            Ok(())
-        };
-        tokio::try_join!(call_server(controller, target, &advance), replace_logins)?;
+        let advance = preconditions.wrap_call(AdvanceSequences { branch: target, sequences: state.sequences });
+        let advance_result = call_server(controller, target, &advance).await;
+        // The logins go last, because `reads` may point to the target, and a reverted move must not change its logins.
+        if advance_result.is_ok() || transfer.is_forced {
+            transfer_logins(&reader, target, transfer.copies_logins.then_some(state.logins), preconditions).await?;
+        }
+        advance_result?;
         Ok(stranded.map(|description| Transfer::Forced { warning: format!("the previous branch keeps {description}") }))
     };
     let result: Result<_> =

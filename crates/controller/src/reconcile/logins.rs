@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use branchline_types::BranchId;
+use branchline_types::{BranchId, ErrorKind};
 
 use super::StepRunner;
 use crate::controller::Controller;
@@ -30,7 +30,11 @@ impl LoginReconciler {
                 && database.deleted_at.is_none()
             {
                 self.0.start_step(endpoint.branch, |controller| async move {
-                    follow_logins(&controller, &database, writes.branch, endpoint.branch).await
+                    match follow_logins(&controller, &database, &writes, endpoint.branch).await {
+                        // The next step starts from the current records.
+                        Err(error) if error.kind == ErrorKind::Fenced => Ok(()),
+                        result => result,
+                    }
                 });
             }
         }

@@ -96,13 +96,18 @@ impl LogClient {
 
     /// Returns once the branch's writer, if any, can neither commit nor hold a lease. Returns the end of its WAL.
     pub async fn fence_branch(&self, branch: BranchId) -> Result<LogPosition> {
+        self.fence_writer(&self.get_metadata().get_required::<LogRecord>(&branch).await?.value).await
+    }
+
+    /// Like `fence_branch`, but it leaves alone every writer that opened its epoch after `observed` was read.
+    pub async fn fence_writer(&self, observed: &LogRecord) -> Result<LogPosition> {
         let mut backoff = Backoff::new();
-        let mut first_writer = None;
+        let writer = observed.get_open_epoch().map(|epoch| epoch.writer);
         loop {
             let attempt = async {
-                let log = self.get_metadata().get_required::<LogRecord>(&branch).await?;
+                let log = self.get_metadata().get_required::<LogRecord>(&observed.branch).await?;
                 if let Some(epoch) = log.get_open_epoch()
-                    && *first_writer.get_or_insert(epoch.writer) != epoch.writer
+                    && writer != Some(epoch.writer)
                 {
                     // A successor has fenced the writer already.
                     return Ok(epoch.start.position);

@@ -2,6 +2,7 @@
 
 pub mod access;
 pub mod agent;
+pub mod conditional;
 pub mod controller;
 pub mod endpoint_state;
 pub mod gateway;
@@ -16,7 +17,7 @@ use branchline_types::{NodeName, Timestamp};
 use serde::{Deserialize, Serialize};
 
 /// Nodes with different versions never run together. Increment it if a release cannot work beside the previous one.
-pub const NODE_PROTOCOL_VERSION: u32 = 1;
+pub const NODE_PROTOCOL_VERSION: u32 = 2;
 
 /// Served by every node.
 #[derive(Debug, Serialize, Deserialize)]
