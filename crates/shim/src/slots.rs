@@ -4,12 +4,16 @@
 
 #![allow(unsafe_code)]
 
+use std::ffi::c_int;
+use std::sync::Once;
 use std::sync::atomic::AtomicI64;
 use std::sync::atomic::Ordering::Relaxed;
 
 use branchline_compute_shared::Backend;
 
-use crate::postgres::{CurrentProcess, insert_noop_record, read_global, sys};
+use crate::postgres::{CurrentProcess, insert_noop_record, is_in_recovery, read_global};
+use crate::session_state::sys;
+use crate::startup::get_server;
 
 /// The start time of the last statement that called [`save_slots`]. Unlike a flag, it needs no reset after an error.
 static SAVE_STATEMENT_TIME: AtomicI64 = AtomicI64::new(i64::MIN);
@@ -35,6 +39,31 @@ pub fn log_slot_records(records: Vec<Vec<u8>>) {
     }
 }
 
+/// In a standby's startup process, reserves all XIDs as a slot would, until the end of the promotion. The caller holds
+/// no lightweight lock.
+///
+/// A backend never lowers the horizon below which it prunes rows. Without this, one that has read before the standby got
+/// its slots would later prune what they need. Repeated calls keep the reserved XID from wrapping around.
+pub fn hold_xid_horizon() {
+    extern "C" fn release_horizon(exit_code: c_int, _: sys::Datum) {
+        if exit_code == 0 && !is_in_recovery() {
+            // SAFETY: it takes its own locks.
+            unsafe { sys::ReplicationSlotsComputeRequiredXmin(false) };
+        }
+    }
+
+    static REGISTRATION: Once = Once::new();
+    if read_global!(MyBackendType) != sys::B_STARTUP || get_server().is_primary() {
+        return;
+    }
+    // SAFETY: only this process changes `oldestXid` during recovery, and the callback ignores its argument.
+    unsafe {
+        REGISTRATION.call_once(|| sys::before_shmem_exit(Some(release_horizon), 0));
+        let oldest_xid = sys::TransamVariablesData::oldestXid.read_value(sys::TransamVariables);
+        sys::ProcArraySetReplicationSlotXmin(oldest_xid, oldest_xid, false);
+    }
+}
+
 /// Creates a slot. `text` is its `ReplicationSlotPersistentData` in hexadecimal.
 pub fn restore_slot(text: &[u8]) -> Result<(), String> {
     let mut data = [0; sys::SLOT_DATA_SIZE];
@@ -43,7 +72,7 @@ pub fn restore_slot(text: &[u8]) -> Result<(), String> {
         return Err("the slot's name is not terminated".into());
     }
     // SAFETY: the data starts with the name. This process owns the slot until it releases it, and an error releases it
-    // too. A standby has no cleanup of its own that could pass the slot's XIDs meanwhile.
+    // too. `hold_xid_horizon` protects the slot's XIDs until the promotion has ended.
     unsafe {
         sys::ReplicationSlotCreate(data.as_ptr().cast(), false, sys::RS_PERSISTENT, false, false, false);
         let slot = read_global!(MyReplicationSlot);
@@ -55,7 +84,6 @@ pub fn restore_slot(text: &[u8]) -> Result<(), String> {
         sys::ReplicationSlot::effective_catalog_xmin.write_value(slot, catalog_xmin);
         sys::ReplicationSlotMarkDirty();
         sys::ReplicationSlotSave();
-        sys::ReplicationSlotsComputeRequiredXmin(false);
         sys::ReplicationSlotsComputeRequiredLSN();
         sys::ReplicationSlotRelease();
     }

@@ -59,6 +59,10 @@ pub fn locate_directory(path: DataPath<'_>) -> CallResult<&CStr> {
     if read_global!(MyBackendType) == sys::B_CHECKPOINTER && path.relative == "pg_logical/snapshots" {
         crate::release::yield_to_held_transactions();
     }
+    // The startup process lists this directory after it has read the slots, and before a standby accepts connections.
+    if path.relative == "pg_snapshots" {
+        crate::slots::hold_xid_horizon();
+    }
     materialize_directory(path)?;
     Ok(wal_directory::redirect_listing(path.relative)?.unwrap_or(path.original))
 }
@@ -102,6 +106,7 @@ pub fn open_file(path: DataPath, flags: OFlags, mode: Mode) -> CallResult<OwnedF
         path.relative.strip_prefix("pg_wal/").and_then(|name| get_server().get_segment_size().parse_file_name(name));
     if segment.is_some() && is_read_only(flags) {
         pipeline::suspend_for_process();
+        crate::slots::hold_xid_horizon();
     }
     // A standby's receiver writes WAL that is in the log already.
     let descriptor = match segment {

@@ -36,10 +36,6 @@ pub fn record_permanent_reason(reason: BlockingReason) {
     PERMANENT_REASON.get_or_init(|| reason);
 }
 
-pub fn has_permanent_reason() -> bool {
-    PERMANENT_REASON.get().is_some()
-}
-
 pub fn record_access(access: sys::ObjectAccessType, object: sys::Oid) {
     const FIRST_COPY_FUNCTION: sys::Oid = sys::F_PG_COPY_PHYSICAL_REPLICATION_SLOT_NAME_NAME_BOOL;
     match (access, object) {
@@ -57,19 +53,41 @@ pub fn record_access(access: sys::ObjectAccessType, object: sys::Oid) {
 
 /// No transaction may be open.
 pub fn find_reason() -> Option<BlockingReason> {
+    let conditions = [
+        (has_temporary_objects(), BlockingReason::TemporaryObjects),
+        (locks::has_advisory_locks(), BlockingReason::AdvisoryLocks),
+        (cursors::has_held_cursors(), BlockingReason::HeldCursors),
+    ];
+    let transient_reason = conditions.into_iter().find_map(|(is_met, reason)| is_met.then_some(reason));
+    PERMANENT_REASON.get().cloned().or(transient_reason).or_else(find_replication_reason)
+}
+
+/// Tells whether the session can have state that does not move, and for which its gateway would not end the connection.
+/// A transaction is open, and the caller checks its locks and cursors.
+pub fn prevents_restart(reported_reason: Option<&BlockingReason>) -> bool {
+    let may_have_temporary_objects = || HAS_CHANGED_OBJECTS.load(Relaxed) && get_temporary_schema() != 0;
+    PERMANENT_REASON.get().is_some()
+        || (reported_reason.is_none() && (may_have_temporary_objects() || find_replication_reason().is_some()))
+}
+
+fn find_replication_reason() -> Option<BlockingReason> {
     // SAFETY: these read only this process's memory.
     let conditions = unsafe {
         [
-            (has_temporary_objects(), BlockingReason::TemporaryObjects),
-            (locks::has_advisory_locks(), BlockingReason::AdvisoryLocks),
-            (cursors::has_held_cursors(), BlockingReason::HeldCursors),
             (sys::replorigin_session_origin != 0, BlockingReason::ReplicationOrigin),
             (HAS_CREATED_SLOT.load(Relaxed) && has_temporary_slot(), BlockingReason::TemporarySlot),
             (sys::get_backup_status() != 0, BlockingReason::RunningBackup),
         ]
     };
-    let transient_reason = conditions.into_iter().find_map(|(is_met, reason)| is_met.then_some(reason));
-    PERMANENT_REASON.get().cloned().or(transient_reason)
+    conditions.into_iter().find_map(|(is_met, reason)| is_met.then_some(reason))
+}
+
+/// Returns zero if the session has none.
+fn get_temporary_schema() -> sys::Oid {
+    let mut schema = 0;
+    // SAFETY: it only copies two variables.
+    unsafe { sys::GetTempNamespaceState(&mut schema, &mut 0) };
+    schema
 }
 
 /// Only a temporary slot stays active between transactions.
@@ -84,9 +102,7 @@ fn has_temporary_slot() -> bool {
 
 fn has_temporary_objects() -> bool {
     if HAS_CHANGED_OBJECTS.swap(false, Relaxed) {
-        let mut schema = 0;
-        // SAFETY: it only copies two variables.
-        unsafe { sys::GetTempNamespaceState(&mut schema, &mut 0) };
+        let schema = get_temporary_schema();
         HAS_TEMPORARY_OBJECTS.store(schema != 0 && has_dependent_objects(schema), Relaxed);
     }
     HAS_TEMPORARY_OBJECTS.load(Relaxed)

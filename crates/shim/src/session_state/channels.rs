@@ -15,9 +15,10 @@ pub fn record_change() {
     MAY_HAVE_CHANGED.store(true, Relaxed);
 }
 
-pub fn read_channels() -> Option<StateChange> {
+/// Returns the committed registrations. Unless `is_idle`, the open transaction can still commit a change.
+pub fn read_channels(is_idle: bool) -> Option<StateChange> {
     // SAFETY: `pg_listening_channels` returns a set of text, and needs no transaction.
-    MAY_HAVE_CHANGED.swap(false, Relaxed).then(|| unsafe {
+    MAY_HAVE_CHANGED.fetch_and(!is_idle, Relaxed).then(|| unsafe {
         let values = BuiltinCall::new(sys::F_PG_LISTENING_CHANNELS, None).iterate_results();
         StateChange::Channels(values.map(|value| CStr::from_ptr(sys::text_to_cstring(value as _)).into()).collect())
     })

@@ -1,4 +1,4 @@
-// What only `session_state` uses from PostgreSQL. tests/headers.rs checks it as it checks postgres/declarations.rs.
+// What only `session_state` and `slots` use from PostgreSQL. tests/headers.rs checks it as it checks postgres/declarations.rs.
 
 declare_postgres_interface! {
     integers {
@@ -82,6 +82,8 @@ declare_postgres_interface! {
         RETURN_SET_INFO_SIZE = 56 => "sizeof(ReturnSetInfo)";
         SCAN_KEY_SIZE = 72 => "sizeof(ScanKeyData)";
         SETTING_LEVEL_OFFSET = 8 => "offsetof(GucStack, nest_level)";
+        SETTING_PREVIOUS_OFFSET = 0 => "offsetof(GucStack, prev)";
+        SETTING_SOURCE_OFFSET = 16 => "offsetof(GucStack, source)";
         SETTING_STATE_OFFSET = 12 => "offsetof(GucStack, state)";
         SLOT_ACTIVE_PID_OFFSET = 4 => "offsetof(ReplicationSlotCtlData, replication_slots[0].active_pid)";
         SLOT_SIZE = 288 => "sizeof(ReplicationSlot)";
@@ -91,16 +93,14 @@ declare_postgres_interface! {
         CachedPlanSource {
             raw_parse_tree: *mut RawStmt = 8, query_string: *const c_char = 24, param_types: *mut Oid = 40,
             num_params: c_int = 48, resultDesc: *mut TupleDescData = 96, context: *mut MemoryContextData = 104,
-            is_valid: bool = 171, parserSetup: ParserSetupHook = 56, parserSetupArg: *mut c_void = 64,
-            cursor_options: c_int = 88, fixed_result: bool = 92, query_list: *mut List = 112, relationOids: *mut List = 120,
-            search_path: *mut SearchPathMatcher = 136, rewriteRoleId: Oid = 152, generic_cost: double = 192,
+            is_valid: bool = 171, parserSetup: ParserSetupHook = 56, fixed_result: bool = 92,
+            rewriteRoleId: Oid = 152, generic_cost: double = 192,
             total_custom_cost: double = 200, num_custom_plans: i64 = 208, num_generic_plans: i64 = 216
         }
         ExprContext {}
         FmgrInfo { fn_addr: PGFunction = 0, fn_oid: Oid = 8 }
         FunctionCallInfoBaseData {
-            flinfo: *mut FmgrInfo = 0, context: *mut Node = 8, resultinfo: *mut Node = 16, fncollation: Oid = 24,
-            nargs: short = 30
+            flinfo: *mut FmgrInfo = 0, context: *mut Node = 8, resultinfo: *mut Node = 16, nargs: short = 30
         }
         HASHCTL { keysize: usize = 32, entrysize: usize = 40 }
         HASH_SEQ_STATUS {}
@@ -118,11 +118,11 @@ declare_postgres_interface! {
         ReplicationSlotCtlData {}
         ReturnSetInfo { econtext: *mut ExprContext = 8, isDone: ExprDoneCond = 32 }
         ScanKeyData {}
-        SearchPathMatcher { schemas: *mut List = 0 }
         SnapshotData {}
         StringInfoData { data: *mut c_char = 0, len: c_int = 8 }
         SysScanDescData {}
         TransactionStmt { kind: TransactionStmtKind = 4, savepoint_name: *mut c_char = 16 }
+        TransamVariablesData { oldestXid: TransactionId = 16 }
         TupleDescData { natts: c_int = 0 }
         config_real { variable: *mut double = 144 }
     }
@@ -146,6 +146,7 @@ declare_postgres_interface! {
         ReplicationSlotCtl: *mut ReplicationSlotCtlData;
         TopMemoryContext: *mut MemoryContextData;
         TransactionTimeout: c_int;
+        TransamVariables: *mut TransamVariablesData;
         XactDeferrable: bool;
         XactIsoLevel: c_int;
         fmgr_hook: fmgr_hook_type;
@@ -176,6 +177,7 @@ declare_postgres_interface! {
         fn IsTransactionBlock() -> bool;
         fn LockAcquire(tag: *const LOCKTAG, mode: c_int, is_for_session: bool, must_not_wait: bool) -> LockAcquireResult;
         fn LockRelease(tag: *const LOCKTAG, mode: c_int, is_for_session: bool) -> bool;
+        fn ProcArraySetReplicationSlotXmin(xmin: TransactionId, catalog_xmin: TransactionId, is_locked: bool);
         fn ReadBuffer(relation: *mut RelationData, block: BlockNumber) -> c_int;
         fn ResetSequenceCaches();
         fn ScanKeyInit(key: *mut ScanKeyData, column: AttrNumber, strategy: StrategyNumber, function: Oid, value: Datum);
@@ -183,6 +185,7 @@ declare_postgres_interface! {
         fn StartTransactionCommand();
         fn StorePreparedStatement(name: *const c_char, source: *mut CachedPlanSource, is_from_sql: bool);
         fn SysCacheGetAttrNotNull(cache: c_int, row: *mut HeapTupleData, column: AttrNumber) -> Datum;
+        fn before_shmem_exit(callback: pg_on_exit_callback, argument: Datum);
         fn disable_timeout(timeout: TimeoutId, must_keep_indicator: bool);
         fn fmgr_info(function: Oid, info: *mut FmgrInfo);
         fn func_volatile(function: Oid) -> c_char;

@@ -107,30 +107,47 @@ fn collect_changes(status: &[u8]) -> Vec<StateChange> {
         Mutex::new(SessionState { blocking_reason, ..Default::default() })
     });
     let mut reported_state = REPORTED_STATE.lock().expect("a panic aborts");
+    let mut changes = Vec::new();
+    let committed_settings = transaction::take_committed_settings(status).map(StateChange::Settings);
+    record_changes(&mut reported_state, committed_settings, &mut changes);
     let open_transaction = transaction::classify_transaction(status, &reported_state);
     crate::release::record_report(open_transaction == Some(OpenTransaction::FixedSnapshot));
     let can_move = status == b"I" || matches!(open_transaction, Some(OpenTransaction::Restartable(_)));
-    let mut changes = vec![StateChange::OpenTransaction(open_transaction), cursors::read_remote_cursors()];
+    let mut parts = vec![StateChange::OpenTransaction(open_transaction), cursors::read_remote_cursors()];
+    parts.extend(channels::read_channels(status == b"I"));
     if can_move {
-        changes.extend(libraries::read_libraries());
+        parts.extend(libraries::read_libraries());
         // An open transaction's description has its own settings, which a rollback must undo.
-        changes.extend(settings::read_settings(status == b"I"));
-        changes.push(sequences::read_sequences());
+        parts.extend(settings::read_settings(status == b"I"));
+        parts.push(sequences::read_sequences());
     }
     if status == b"I" {
-        changes.push(StateChange::BlockingReason(blocking::find_reason()));
-        changes.extend(channels::read_channels());
-        changes.extend(warming::read_profile());
+        parts.push(StateChange::BlockingReason(blocking::find_reason()));
+        parts.extend(warming::read_profile());
+        transaction::record_complete_report();
     }
-    // A local gateway needs a seal also for empty defaults.
-    changes.retain(|change| !reported_state.contains_change(change) || matches!(change, StateChange::Defaults(_)));
-    changes.iter().for_each(|change| reported_state.apply_change(change.clone()));
+    record_changes(&mut reported_state, parts, &mut changes);
     if can_move {
         changes.extend(statements::take_changes());
     }
     match find_state_key() {
         Some(key) => changes.into_iter().map(|change| change.seal_values(key)).collect(),
         None => changes,
+    }
+}
+
+/// Applies `parts` to `state`, and appends those that change it to `changes`.
+fn record_changes(
+    state: &mut SessionState,
+    parts: impl IntoIterator<Item = StateChange>,
+    changes: &mut Vec<StateChange>,
+) {
+    for part in parts {
+        // A local gateway needs a seal also for empty defaults.
+        if !state.contains_change(&part) || matches!(part, StateChange::Defaults(_)) {
+            state.apply_change(part.clone());
+            changes.push(part);
+        }
     }
 }
 

@@ -124,6 +124,30 @@ pub fn list_session_settings() -> Vec<Setting> {
     list_settings(sys::PGC_S_SESSION..=sys::PGC_S_SESSION)
 }
 
+/// Returns the session's settings as a rollback would leave them, or `None` if the open transaction has replaced the
+/// value of one.
+pub fn list_committed_settings() -> Option<Vec<Setting>> {
+    let mut settings = list_session_settings();
+    for setting in list_all_settings() {
+        // SAFETY: the setting and its stack are live. Each entry of the stack has the source of the value before it.
+        unsafe {
+            let convert_link = |entry: *mut sys::GucStack| (!entry.is_null()).then_some(entry);
+            let top = convert_link(config_generic::stack.read_value(setting));
+            let find_previous = |entry: &*mut sys::GucStack| {
+                convert_link(entry.byte_add(sys::SETTING_PREVIOUS_OFFSET).cast::<*mut sys::GucStack>().read())
+            };
+            let Some(oldest_entry) = std::iter::successors(top, find_previous).last() else { continue };
+            let committed_source = oldest_entry.byte_add(sys::SETTING_SOURCE_OFFSET).cast::<GucSource>().read();
+            let name = CStr::from_ptr(config_generic::name.read_value(setting));
+            if committed_source == sys::PGC_S_SESSION && !EXCLUDED_NAMES.contains(&name) {
+                return None;
+            }
+            settings.retain(|found| *found.name != *name);
+        }
+    }
+    Some(settings)
+}
+
 /// Returns `None` if the transaction has set the seed, has set a value after a savepoint, or has used both `SET` and
 /// `SET LOCAL` for one setting.
 pub fn list_uncommitted_settings() -> Option<Vec<UncommittedSetting>> {

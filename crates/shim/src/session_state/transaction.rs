@@ -5,11 +5,10 @@ use std::ffi::{c_int, c_void};
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
-use branchline_session_protocol::{OpenTransaction, RestartableTransaction, SessionState};
+use branchline_session_protocol::{OpenTransaction, RestartableTransaction, SessionState, Setting};
 
-use super::blocking::has_permanent_reason;
 use super::sys::{self, TransactionStmt};
-use super::{cursors, libraries, locks, settings};
+use super::{blocking, cursors, libraries, locks, settings};
 use crate::admission::is_read_only_endpoint;
 use crate::errors::{ADMIN_SHUTDOWN, raise_error};
 use crate::postgres::{borrow_text, has_transaction_id};
@@ -46,6 +45,9 @@ static MAY_HAVE_EFFECTS: AtomicBool = AtomicBool::new(false);
 /// It has used a volatile function that is not built in. Each query of such a function takes a new snapshot.
 static HAS_VOLATILE_FUNCTION: AtomicBool = AtomicBool::new(false);
 static HAS_RUN_SET: AtomicBool = AtomicBool::new(false);
+/// A transaction has committed since the session's settings were last reported. After `COMMIT AND CHAIN`, or `COMMIT`
+/// and `BEGIN` in one request, no report sees the session between the two transactions.
+static HAS_UNREPORTED_COMMIT: AtomicBool = AtomicBool::new(false);
 thread_local!(static SAVEPOINTS: RefCell<Vec<Vec<u8>>> = const { RefCell::new(Vec::new()) });
 
 pub fn install_callback() {
@@ -54,12 +56,23 @@ pub fn install_callback() {
             for flag in [&MAY_HAVE_EFFECTS, &HAS_VOLATILE_FUNCTION, &HAS_RUN_SET] {
                 flag.store(false, Relaxed);
             }
+            HAS_UNREPORTED_COMMIT.fetch_or(event != sys::XACT_EVENT_ABORT, Relaxed);
             SAVEPOINTS.take();
             cursors::set_remote_cursors(&[]);
         }
     }
     // SAFETY: the callback ignores its argument.
     unsafe { sys::RegisterXactCallback(Some(clear_state), std::ptr::null_mut()) };
+}
+
+pub fn record_complete_report() {
+    HAS_UNREPORTED_COMMIT.store(false, Relaxed);
+}
+
+/// Returns the settings with which the open transaction began, if they are unreported and it has hidden none of them.
+pub fn take_committed_settings(status: &[u8]) -> Option<Vec<Setting>> {
+    let is_due = status == b"T" && HAS_UNREPORTED_COMMIT.load(Relaxed);
+    is_due.then(settings::list_committed_settings)?.inspect(|_| record_complete_report())
 }
 
 /// The statements inside `CALL` and `DO` are checked by themselves.
@@ -110,11 +123,8 @@ pub fn record_function_call(function: sys::Oid) {
         let is_relevant = !sys::XactReadOnly || function >= sys::FirstGenbkiObjectId;
         if matches!(function, sys::F_LO_OPEN | sys::F_PG_EXPORT_SNAPSHOT | sys::F_PG_NOTIFY) {
             MAY_HAVE_EFFECTS.store(true, Relaxed);
-        } else if is_relevant
-            && sys::IsTransactionBlock()
-            && !has_transaction_id()
-            && sys::func_volatile(function) as u8 == b'v'
-        {
+        } else if is_relevant && !has_transaction_id() && sys::func_volatile(function) as u8 == b'v' {
+            // This includes a call outside a transaction block, which a pipelined `BEGIN` makes part of one.
             HAS_VOLATILE_FUNCTION.store(true, Relaxed);
             MAY_HAVE_EFFECTS.fetch_or(!sys::XactReadOnly, Relaxed);
         }
@@ -146,7 +156,8 @@ fn describe_restart(last_state: &SessionState) -> Option<RestartableTransaction>
     if MAY_HAVE_EFFECTS.load(Relaxed)
         || may_time_out
         || libraries::may_have_remote_transaction()
-        || has_permanent_reason()
+        || HAS_UNREPORTED_COMMIT.load(Relaxed)
+        || blocking::prevents_restart(last_state.blocking_reason.as_ref())
     {
         return None;
     }
