@@ -1,5 +1,7 @@
 # Warming spare backends
 
+Statements and functions are no longer warmed (bug-202-warming-settings.md). The rest still applies.
+
 ## Problem
 
 After a swap's pause every connection runs its first transaction in the same millisecond, so the commit gap includes

@@ -19,7 +19,7 @@ mod state;
 mod ticket;
 
 use branchline_types::{BranchId, Error, Result, Secret};
-pub use profile::{CacheProfile, CatalogEntry, CatalogKey, FunctionProfile, FunctionQuery, PlanHistory};
+pub use profile::{CacheProfile, CatalogEntry, CatalogKey, PlanHistory};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 pub use state::{

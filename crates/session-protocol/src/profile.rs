@@ -12,7 +12,6 @@ pub struct CacheProfile {
     pub relations: Vec<u32>,
     /// OIDs, with the parts of their entries in the type cache.
     pub types: Vec<(u32, i32)>,
-    pub functions: Vec<FunctionProfile>,
     /// By the hash of the query's text.
     pub plan_histories: BTreeMap<u64, PlanHistory>,
     pub has_foreign_key_plans: bool,
@@ -39,24 +38,4 @@ pub struct PlanHistory {
     pub custom_plan_count: u8,
     pub mean_custom_cost: f64,
     pub may_use_generic_plan: bool,
-}
-
-/// A compiled PL/pgSQL function.
-#[derive(Serialize, Deserialize)]
-pub struct FunctionProfile {
-    pub function: u32,
-    pub collation: u32,
-    /// Zero unless it was compiled for a trigger.
-    pub trigger: u32,
-    pub search_path_hash: u64,
-    /// It omits the simple expressions, which PL/pgSQL evaluates without the executor.
-    pub queries: Vec<FunctionQuery>,
-}
-
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub struct FunctionQuery {
-    pub text_hash: u64,
-    /// Covers the relations and the variables' types to which the text was resolved.
-    pub analysis_hash: u64,
-    pub cursor_options: i32,
 }

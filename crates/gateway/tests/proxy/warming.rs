@@ -49,7 +49,7 @@ async fn count_planner_runs(connection: &mut Connection, sql: &str) -> usize {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn first_transaction_plans_no_statement_function_query_or_foreign_key_check() {
+async fn first_transaction_makes_no_trial_plan_and_plans_no_foreign_key_check() {
     let (setup, mut connection) = start_with_schema(
         "insert into items values (1);
         create table orders (item int references items) partition by hash (item);
@@ -69,7 +69,11 @@ async fn first_transaction_plans_no_statement_function_query_or_foreign_key_chec
     repeat_sql(&connection, "execute add_order(1)").await;
 
     swap_servers(&setup, &connection).await;
-    assert_eq!(count_planner_runs(&mut connection, "execute add_order(1)").await, 0);
+    // Of the nine, only the two runs for the foreign key are absent.
+    assert_eq!(count_planner_runs(&mut connection, "execute add_order(1)").await, 7);
+    let count_plans =
+        "select custom_plans || ' ' || generic_plans from pg_prepared_statements where name = 'add_order'";
+    assert_eq!(connection.query_text(count_plans).await, "5 1");
     let expected_row_count = 2 * (REPETITION_COUNT + 2);
     assert_eq!(connection.query_text("select count(*) from audit").await, expected_row_count.to_string());
     connection.run_sql("select pg_stat_force_next_flush()").await;
@@ -135,7 +139,7 @@ async fn functions_keep_the_types_that_only_a_real_call_determines() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn locked_and_dropped_tables_leave_only_their_own_statements_cold() {
+async fn warming_skips_locked_and_dropped_tables() {
     let (setup, mut connection) = start_with_schema("create table locked (); create table dropped ()").await;
     connection.run_sql("prepare a as table locked; prepare b as table dropped; prepare c as table items").await;
     connection.run_sql("set default_transaction_isolation = serializable").await;
@@ -149,6 +153,39 @@ async fn locked_and_dropped_tables_leave_only_their_own_statements_cold() {
         "0"
     );
     switch_servers(&setup, &connection, &spare_pid).await;
-    assert_eq!(count_planner_runs(&mut connection, "execute c").await, 0);
+    assert_eq!(count_planner_runs(&mut connection, "execute c").await, 1);
     assert_eq!(count_planner_runs(&mut connection, "execute a").await, 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn first_use_has_the_settings_of_its_own_transaction() {
+    let (setup, connection) = start_with_schema(
+        "create function count_elements() returns int language plpgsql as $$
+            begin return (select count(element) from unnest('{a,NULL}'::text[]) element); end $$",
+    )
+    .await;
+    let settings_sql = "set local array_nulls = off; set local datestyle = dmy; set local transform_null_equals = on";
+    connection.run_sql(&format!("{settings_sql}; prepare fields as select concat(extract(day from date '1/2/2027'), 1 = null, count_elements())")).await;
+    let sql = format!("{settings_sql}; execute fields");
+    repeat_sql(&connection, &sql).await;
+    swap_servers(&setup, &connection).await;
+    assert_eq!(connection.query_text(&sql).await, "1f2");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn partition_key_is_inlined_with_the_settings_of_its_first_use() {
+    let (setup, connection) = start_with_schema(
+        "create schema tenant;
+        create function tenant.get_region(int) returns int immutable language sql return 1;
+        create function public.get_region(int) returns int immutable language sql return 2;
+        create function route_event(int) returns int immutable language sql as 'select get_region($1) + $1';
+        create table events (id int) partition by list (route_event(id));
+        create table tenant_events partition of events for values in (1);
+        create table public_events partition of events for values in (2)",
+    )
+    .await;
+    let sql = "set local search_path = tenant, public; insert into events values (0) returning tableoid::regclass";
+    repeat_sql(&connection, sql).await;
+    swap_servers(&setup, &connection).await;
+    assert_eq!(connection.query_text(sql).await, "tenant_events");
 }

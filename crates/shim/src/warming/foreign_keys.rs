@@ -4,10 +4,9 @@
 
 use std::ffi::{c_char, c_int, c_void};
 
-use super::functions::call_function;
 use super::relations::TableTrigger;
 use super::steps::{StepRunner, abort_step};
-use super::sys::{self, TriggerData, TupleTableSlot, borrow_field};
+use super::sys::{self, FunctionCallInfoBaseData, Oid, TriggerData, TupleTableSlot, borrow_field};
 
 extern "C" fn refuse_planning(
     _: *mut sys::Query,
@@ -33,6 +32,20 @@ unsafe fn copy_structure(original: *mut c_void, byte_count: usize) -> *mut c_voi
     }
 }
 
+/// # Safety
+/// `function` is a trigger function, and `context` describes its call.
+unsafe fn call_trigger_function(function: Oid, context: *mut TriggerData) {
+    // SAFETY: a trigger function has no arguments, and zero is valid for the other fields.
+    unsafe {
+        let info = sys::palloc0(sys::FUNCTION_INFO_SIZE).cast();
+        sys::fmgr_info(function, info);
+        let call: *mut FunctionCallInfoBaseData = sys::palloc0(sys::FUNCTION_CALL_SIZE).cast();
+        FunctionCallInfoBaseData::flinfo.write_value(call, info);
+        FunctionCallInfoBaseData::context.write_value(call, context.cast());
+        sys::FmgrInfo::fn_addr.read_value(info).expect("fmgr_info sets the address")(call);
+    }
+}
+
 fn prepare_check(trigger: TableTrigger) {
     let context = trigger.build_context();
     // SAFETY: only the planner and the executor would read the row's values, and the step refuses both. The trigger only
@@ -51,7 +64,7 @@ fn prepare_check(trigger: TableTrigger) {
         TriggerData::tg_event.write_value(context, sys::TRIGGER_EVENT_ROW);
         TriggerData::tg_trigslot.write_value(context, row);
         sys::planner_hook = Some(refuse_planning);
-        call_function(trigger.function, 0, context);
+        call_trigger_function(trigger.function, context);
     }
 }
 

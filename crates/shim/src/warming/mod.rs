@@ -2,12 +2,14 @@
 //!
 //! A backend reports its [`CacheProfile`] with its session state, and the gateway passes it to the spare backend. Warming
 //! runs no statement and no function of a user, and whatever fails only stays cold.
+//!
+//! It also analyzes no text of a user. The result would depend on the role and the settings, and those of the next use are
+//! unknown: a transaction or a calling function can set its own.
 
 #![allow(unsafe_code)]
 
 mod catalogs;
 mod foreign_keys;
-mod functions;
 mod memory;
 mod plans;
 mod relations;
@@ -53,7 +55,6 @@ pub fn read_profile() -> Option<StateChange> {
         catalog_entries: catalogs::list_entries(),
         relations: relations::list_relations(),
         types: types::list_types(),
-        functions: functions::list_functions(&sources),
         plan_histories: sources.iter().map(|source| (source.hash_text(), source.read_history())).collect(),
         has_foreign_key_plans: sources.iter().any(|source| source.is_foreign_key_check()),
     });
@@ -62,7 +63,6 @@ pub fn read_profile() -> Option<StateChange> {
 }
 
 pub fn request_warming(profile: &[u8]) {
-    // Without a profile, the prepared statements are still planned.
     *PENDING_PROFILE.lock().expect("a panic aborts") = Some(decode_message(profile).unwrap_or_default());
 }
 
@@ -76,8 +76,7 @@ pub fn run_requested_warming() {
     if profile.has_foreign_key_plans {
         foreign_keys::prepare_checks(&runner, &triggers);
     }
-    plans::plan_statements(&runner, &profile.plan_histories);
-    functions::prepare_functions(&runner, &profile, &triggers);
+    plans::restore_plans(&runner, &profile.plan_histories);
     // The first checksum detects the processor's features, which is slow in a virtual machine.
     std::hint::black_box(branchline_postgres_format::compute_crc32c(&[0; branchline_types::PAGE_SIZE]));
     memory::populate_page_tables(&runner);

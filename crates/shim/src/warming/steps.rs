@@ -7,7 +7,7 @@ use std::ffi::{c_int, c_void};
 use std::ptr;
 use std::time::{Duration, Instant};
 
-use super::{functions, sys};
+use super::sys;
 use crate::errors::{FEATURE_NOT_SUPPORTED, raise_error};
 
 /// A connection that moves during its spare backend's warming waits for the end.
@@ -30,8 +30,7 @@ impl StepRunner {
         }
         // SAFETY: no transaction is open. This is the sequence of `PG_TRY`, and of the main loop's error recovery.
         unsafe {
-            let plugin_variable = sys::find_rendezvous_variable(c"PLpgSQL_plugin".as_ptr());
-            let plugin = plugin_variable.replace(functions::get_plugin().cast());
+            let lookup_hook = (&raw mut sys::needs_fmgr_hook).replace(Some(refuse_function_lookup));
             let access_hook = (&raw mut sys::object_access_hook).replace(Some(refuse_user_function));
             let executor_hook = (&raw mut sys::ExecutorStart_hook).replace(Some(refuse_execution));
             let lock_timeout = (&raw mut sys::LockTimeout).replace(LOCK_TIMEOUT_MILLISECONDS);
@@ -55,7 +54,7 @@ impl StepRunner {
             sys::LockTimeout = lock_timeout;
             sys::ExecutorStart_hook = executor_hook;
             sys::object_access_hook = access_hook;
-            plugin_variable.write(plugin);
+            sys::needs_fmgr_hook = lookup_hook;
             sys::AbortCurrentTransaction();
             sys::FlushErrorState();
             // `pg_stat_database` must not show a burst of rollbacks after each swap.
@@ -82,6 +81,12 @@ extern "C" fn refuse_user_function(
     if access == sys::OAT_FUNCTION_EXECUTE && object >= sys::FirstNormalObjectId {
         abort_step();
     }
+}
+
+/// Runs before the planner inlines a function, as in an index's expression or a partition key, which the relation cache
+/// then keeps. Inlining checks the current role's privilege, and analyzes the function's text.
+extern "C" fn refuse_function_lookup(_: sys::Oid) -> bool {
+    abort_step()
 }
 
 extern "C" fn refuse_execution(_: *mut sys::QueryDesc, _: c_int) {

@@ -2,7 +2,7 @@
 
 #![allow(non_camel_case_types, non_snake_case, non_upper_case_globals, clippy::upper_case_acronyms)]
 
-use std::ffi::{c_char, c_int, c_uint, c_void};
+use std::ffi::{c_char, c_int, c_uint};
 use std::marker::PhantomData;
 
 pub use crate::session_state::sys::*;
@@ -16,16 +16,6 @@ include!("declarations.rs");
 pub unsafe fn borrow_field<'a, T>(structure: *mut impl Sized, offset: usize) -> &'a mut T {
     // SAFETY: the caller guarantees it.
     unsafe { &mut *structure.byte_add(offset).cast() }
-}
-
-/// # Safety
-/// `list` is null, or a `List` of `T` that does not change during the iteration.
-pub unsafe fn iterate_list<T>(list: *mut List) -> impl Iterator<Item = T> {
-    // SAFETY: each cell is a union with the size of a pointer.
-    unsafe {
-        let length = if list.is_null() { 0 } else { List::length.read_value(list) as usize };
-        (0..length).map(move |index| List::elements.read_value(list).cast::<usize>().add(index).cast::<T>().read())
-    }
 }
 
 /// Returns a zeroed node in the current memory context.
