@@ -1,0 +1,171 @@
+"""What a connection keeps across failovers, swaps and gateway drains."""
+
+import signal
+import time
+
+from psycopg.conninfo import make_conninfo
+
+from .clients_faults import find_spare_backend
+from .clients_support import (
+    FLUSH,
+    SYNC,
+    Database,
+    encode_bind,
+    encode_describe,
+    encode_execute,
+    encode_parse,
+    encode_query,
+    list_errors,
+    list_rows,
+    open_wire_client,
+)
+from .harness import (
+    assert_equal,
+    assert_true,
+    define_case,
+    kill_processes,
+    require_condition,
+    require_equal,
+    run_query,
+    send_signal,
+    start_thread,
+    wait_until,
+)
+
+# Returns when a file exists, so a case can end a statement on a server that no longer accepts connections.
+WAIT_FUNCTION = """
+    CREATE FUNCTION wait_for_file(path text) RETURNS int STABLE LANGUAGE plpgsql AS $$
+    BEGIN
+        WHILE pg_stat_file(path, true) IS NULL LOOP PERFORM pg_sleep(0.1); END LOOP;
+        RETURN 1;
+    END $$
+"""
+
+
+def wait_for_sleeping_query(uri):
+    query = "SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'PgSleep'"
+    require_condition(wait_until(lambda: run_query(uri, query) == [(1,)], 30), "no query calls pg_sleep after 30 s")
+
+
+def prepare_statement(client, should_sync):
+    """Prepare and describe s1. Without should_sync, the messages are those of asyncpg."""
+    terminator, final_tags = (SYNC, b"Z") if should_sync else (FLUSH, b"T")
+    messages = encode_parse("SELECT 7", "s1") + encode_describe("s1") + terminator
+    require_equal("errors of Parse", list_errors(client.exchange_messages(messages, final_tags)), [])
+
+
+@define_case(timeout_seconds=240)
+def check_listener_gets_notification_of_moved_transaction(context):
+    """Trigger: a transaction spans a swap after its BEGIN, and its NOTIFY reaches the gateway during the move.
+
+    Both spare backends are paused at the switch, the listener's for 0.5 s of the 2 s that a swap waits for it.
+    Control: the same swap and pauses, and a NOTIFY without the earlier BEGIN.
+    """
+    roles = ("listener", "notifier")
+    statements = [f"CREATE ROLE {role} LOGIN PASSWORD '{role}'" for role in roles]
+    database = Database(context, "CREATE TABLE orders (id int)", *statements)
+    cluster = database.cluster
+    agents = [cluster.list_processes(name)[0] for name in cluster.list_nodes("compute-agent")]
+    previous_pid = cluster.wait_for_compute("shop/main")["pid"]
+    uris = [make_conninfo(database.writes_uri, user=role, password=role) for role in roles]
+    listener, notifier, blocker = (open_wire_client(context, uri) for uri in [*uris, database.writes_uri])
+    listener.require_query("LISTEN jobs")
+    notifier.require_query("BEGIN" if context.should_inject_fault else "SELECT 1")
+    # The open write delays the switch until the spare backends are paused.
+    blocker.require_query("BEGIN", "INSERT INTO orders VALUES (1)")
+    swap = start_thread(cluster.run_command, "swap", "shop", "--timeout", "90s")
+    spares = [wait_until(lambda role=role: find_spare_backend(agents, previous_pid, role), 60) for role in roles]
+    require_condition(all(spares), f"the replacement has spares={spares} after 60 s")
+    time.sleep(2)
+    send_signal(spares, signal.SIGSTOP)
+    context.callback(send_signal, spares, signal.SIGCONT)
+    blocker.require_query("COMMIT")
+    cluster.wait_for_compute("shop/main", previous_pid)
+    notification = start_thread(notifier.require_query, "NOTIFY jobs, '1'; COMMIT")
+    for spare in reversed(spares):
+        wait_until(notification.done, 0.25, 0.01)
+        send_signal([spare], signal.SIGCONT)
+    notification.result()
+    require_equal("exit code of the swap", swap.result().exit_code, 0)
+    notifier.require_query("NOTIFY jobs, '2'")
+    responses = listener.run_query("SELECT pg_sleep(1)") + listener.run_query("SELECT 1")
+    require_equal("errors of the listener", list_errors(responses), [])
+    assert_equal("notifications", [item for item in responses if item.startswith("A:")], ["A:jobs:1", "A:jobs:2"])
+
+
+@define_case(timeout_seconds=150)
+def check_statement_prepared_without_sync_survives_crash(context):
+    """Trigger: the server crashes after Parse, Describe and Flush. Control: the same crash, with Sync for Flush."""
+    database = Database(context)
+    client = open_wire_client(context, database.writes_uri, timeout_seconds=70)
+    prepare_statement(client, should_sync=not context.should_inject_fault)
+    compute = database.cluster.wait_for_compute("shop/main")
+    kill_processes(database.cluster.list_server_processes(compute))
+    database.cluster.wait_for_compute("shop/main", compute["pid"])
+    responses = client.exchange_messages(encode_bind("s1") + encode_execute() + SYNC)
+    has_ended = responses[0] == "FATAL:57P01"
+    assert_true(has_ended or list_rows(responses) == ["7"], f"responses={responses}: {client.last_error}")
+
+
+def fetch_portal_across_swap(context, first_query, expression):
+    """Swap while the first Execute of a portal on reads runs, then fetch the rest, run a query and commit."""
+    function = "CREATE FUNCTION count_orders() RETURNS bigint LANGUAGE sql AS 'SELECT count(*) FROM orders'"
+    database = Database(context, "CREATE TABLE orders AS SELECT generate_series(1, 4) AS id", WAIT_FUNCTION, function)
+    client, path = open_wire_client(context, database.reads_uri), database.cluster.directory / "continue"
+    client.require_query(first_query)
+    statement = encode_parse(f"SELECT wait_for_file('{path}'), {expression} FROM orders")
+    client.send_messages(statement + encode_bind(portal="rows") + encode_execute("rows", 2) + SYNC)
+    wait_for_sleeping_query(database.writes_uri)
+    result = database.swap_server("--timeout", "10s")
+    require_condition(result is None or result.exit_code in (0, 3), f"branchline swap: {result}")
+    path.touch()
+    responses = client.receive_responses() + client.exchange_messages(encode_execute("rows") + SYNC)
+    responses += client.run_query("SELECT 1") + client.run_query("COMMIT")
+    assert_equal("errors", list_errors(responses), [])
+
+
+@define_case(timeout_seconds=150)
+def check_running_portal_with_volatile_function_spans_swap(context):
+    """Trigger: a swap during the first Execute of a portal that calls a volatile function. Control: no swap."""
+    fetch_portal_across_swap(context, "BEGIN", "count_orders()")
+
+
+@define_case(timeout_seconds=150)
+def check_running_portal_after_savepoint_spans_swap(context):
+    """Trigger: a swap during the first Execute of a portal that follows a savepoint. Control: no swap."""
+    fetch_portal_across_swap(context, "BEGIN; SAVEPOINT first", "id")
+
+
+@define_case(timeout_seconds=180)
+def check_gateway_drain_keeps_transaction_that_spans_swap(context):
+    """Trigger: a statement of a transaction on reads runs during a swap, and then its gateway is drained.
+
+    Control: the same drain without the swap.
+    """
+    database = Database(context, WAIT_FUNCTION, cluster_flags=("--gateways", "2"))
+    cluster, path = database.cluster, database.cluster.directory / "continue"
+    uri = cluster.get_uri("shop", "reads", first_gateway="gateway-1")
+    client = open_wire_client(context, uri)
+    client.require_query("BEGIN")
+    client.send_messages(encode_query(f"SELECT wait_for_file('{path}')"))
+    wait_for_sleeping_query(database.writes_uri)
+    database.require_swap()
+    idle_client = open_wire_client(context, uri, timeout_seconds=60)
+    start_thread(cluster.run_command, "node", "drain", "gateway-1")
+    require_equal("responses of an idle connection", idle_client.receive_responses(), ["FATAL:57P01", "closed"])
+    time.sleep(1)
+    path.touch()
+    responses = client.receive_responses() + client.run_query("SELECT 1") + client.run_query("COMMIT")
+    assert_true("C:COMMIT" in responses, f"responses={responses}: {client.last_error}")
+
+
+@define_case(timeout_seconds=150)
+def check_forced_swap_keeps_idle_connection_without_sync(context):
+    """Trigger: swap --force while an idle transaction's last message is Flush. Control: it is Sync."""
+    database = Database(context, "CREATE TABLE orders (id int)")
+    client = open_wire_client(context, database.writes_uri)
+    client.require_query("BEGIN", "INSERT INTO orders VALUES (1)")
+    prepare_statement(client, should_sync=not context.should_inject_fault)
+    database.cluster.require_command("swap", "shop", "--force", "--timeout", "1s")
+    responses = client.exchange_messages(encode_bind("s1") + encode_execute() + SYNC)
+    assert_equal("responses", responses, ["E:40001", "Z:E"])
