@@ -47,14 +47,15 @@ extern "C" fn attach_postmaster() {
         return session_state::install_hooks();
     }
     let attachment = (check_configuration().and_then(|()| open_server()))
+        // This wrapper replaces its functions, so any other wrapper of them must run before it.
+        .and_then(|()| crate::setval::install_hooks())
         .and_then(|()| crate::advisory_locks::install_hooks())
         .and_then(|()| crate::read_only::install_hooks())
         .and_then(|()| crate::commit_exposure::install_hooks())
         .and_then(|()| crate::explicit_flush::install_hooks())
         .and_then(|()| crate::index_prefetch::install_hooks())
         .map(|()| pipeline::configure_mode())
-        .and_then(|()| crate::early_release::install_hooks())
-        .and_then(|()| crate::setval::install_hooks());
+        .and_then(|()| crate::early_release::install_hooks());
     if let Err(error) = attachment {
         raise_error(sys::FATAL, FEATURE_NOT_SUPPORTED, format!("Branchline cannot run this server: {error}"));
     }
