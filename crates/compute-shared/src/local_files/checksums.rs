@@ -17,6 +17,7 @@ const BLOCKS_PER_CHUNK: u32 = 64;
 const BUCKET_COUNT: usize = 1 << 18;
 /// Covers 8 TB of files.
 pub(crate) const MAX_CHUNK_COUNT: u32 = 1 << 24;
+const REMOVAL_LOCK_COUNT: usize = 256;
 /// A link is a chunk's index plus one.
 const NO_CHUNK: u32 = 0;
 
@@ -43,6 +44,7 @@ pub(crate) struct ChecksumTable {
     /// Chunks from this index on were never used. The free list's lock protects both counts.
     touched_chunk_count: AtomicU32,
     used_chunk_count: AtomicU32,
+    removal_locks: [Lock; REMOVAL_LOCK_COUNT],
     buckets: [ChunkList; BUCKET_COUNT],
     chunks: [Chunk; MAX_CHUNK_COUNT as usize],
 }
@@ -129,6 +131,13 @@ impl SharedServer {
             link = &chunk.next_link;
         }
         Ok(LockedChecksums { table, closed, file_id, first_block, link, _guard: guard })
+    }
+
+    /// A file's blocks and their checksums are removed in two steps, under this lock. Base backups and prefetches hold
+    /// no relation lock, so a mismatch proves corruption only under it. Take it before `lock_checksums`.
+    pub(crate) fn lock_removals(&self, file_id: u64) -> Result<LockGuard<'_>> {
+        let locks = &self.get_checksum_table().removal_locks;
+        locks[file_id as usize % REMOVAL_LOCK_COUNT].acquire_guard(&self.get_header().closed)
     }
 
     pub(crate) fn list_checksums(&self, file_id: u64, blocks: Range<u32>) -> Result<Vec<u64>> {

@@ -119,13 +119,29 @@ impl SharedServer {
             let block = first_block + index as u32;
             let checksum = if index < byte_count / PAGE_SIZE { compute_page_checksum(page) } else { 0 };
             let expected_checksum = self.lock_checksums(file.id, block)?.get_checksum(block);
-            // A base backup reads pages while they are written, so only a read under the lock proves corruption.
-            if checksum != expected_checksum && !self.read_local_page(file, descriptor, block, page)? {
+            if checksum != expected_checksum && self.is_page_corrupt(file, descriptor, block, page)? {
                 self.needs_restart.fetch_or(file.kind == LocalFileKind::Slru, Relaxed);
                 return Err(Error::corruption(format!("block {block} on the compute's disk fails its checksum")).into());
             }
         }
         Ok(byte_count)
+    }
+
+    /// Reads `page` again under the locks, because a base backup reads files while they are written and removed.
+    fn is_page_corrupt(
+        &self,
+        file: LocalFile,
+        descriptor: BorrowedFd,
+        block: u32,
+        page: &mut Page,
+    ) -> Result<bool, FileError> {
+        let _guard = self.lock_removals(file.id)?;
+        if self.read_local_page(file, descriptor, block, page)? {
+            return Ok(false);
+        }
+        // An open descriptor keeps the contents of a deleted file, whose checksums are gone.
+        let has_checksum = self.lock_checksums(file.id, block)?.get_checksum(block) != 0;
+        Ok(has_checksum || rustix::fs::fstat(descriptor)?.st_nlink > 0)
     }
 
     /// Reads a page that may be written concurrently, and returns whether it is intact. Bytes past the end are zeros.
@@ -178,6 +194,7 @@ impl SharedServer {
         remove_bytes: impl FnOnce() -> Result<(), Errno>,
     ) -> Result<(), FileError> {
         let first_block = check_alignment(removed_bytes.start, std::iter::empty())?;
+        let _guard = self.lock_removals(file.id)?;
         // A copy that sees the new size must also see a change, and the next copy must see the final checksums.
         self.record_change(file);
         remove_bytes()?;

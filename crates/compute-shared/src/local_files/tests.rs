@@ -57,6 +57,35 @@ fn read_during_a_write_is_not_corruption() {
 }
 
 #[test]
+fn read_of_a_deleted_file_is_not_corruption() {
+    let server = TestServer::start();
+    let named_file = tempfile::NamedTempFile::new().unwrap();
+    let file = (LocalFile::parse("pg_xact/0000").unwrap(), named_file.as_file());
+    write_page(&server, file, 0, 7);
+    server.shrink_local_file(file.0, 0..get_offset(1), || rustix::fs::unlink(named_file.path())).unwrap();
+    assert_eq!(read_marker(&server, file, 0), Ok(7));
+    assert!(!server.needs_restart());
+}
+
+#[test]
+fn read_between_a_truncation_and_the_removal_of_checksums_is_not_corruption() {
+    let server = TestServer::start();
+    let file = (LocalFile::parse("base/5/t3_16384").unwrap(), &tempfile::tempfile().unwrap());
+    write_page(&server, file, 0, 7);
+    std::thread::scope(|scope| {
+        let mut reader = None;
+        let truncate_file = || {
+            rustix::fs::ftruncate(file.1, 0)?;
+            reader = Some(scope.spawn(|| read_marker(&server, file, 0)));
+            std::thread::sleep(std::time::Duration::from_millis(200));
+            Ok(())
+        };
+        server.shrink_local_file(file.0, 0..get_offset(1), truncate_file).unwrap();
+        assert_eq!(reader.unwrap().join().unwrap(), Ok(0));
+    });
+}
+
+#[test]
 fn chunks_of_one_bucket_are_independent_and_reused() {
     let server = TestServer::start();
     // The low bits of a file's ID select the bucket.

@@ -108,9 +108,9 @@ impl SharedServer {
         &self.get_header().pages.relation_lsns[hash as usize % RELATION_LSN_COUNT]
     }
 
-    fn load_local_state(&self, slot: &LockedSlot, page: &mut Page) -> Result<LocalState> {
+    fn load_local_state(&self, slot: &LockedSlot, page: &mut Page) -> Result<(LocalState, Lsn)> {
         if self.get_write_record(slot.get_hash()).has_spilled.load(Relaxed) == 0 {
-            return Ok(LocalState::None);
+            return Ok((LocalState::None, Lsn::ZERO));
         }
         self.get_spill_store().load_state(slot.get_key(), page)
     }
@@ -134,7 +134,7 @@ impl SharedServer {
             record.has_spilled.store(1, Relaxed);
         }
         if record.has_spilled.load(Relaxed) != 0 {
-            self.get_spill_store().save_state(key, &local_state, page).inspect_err(|_| slot.remove_page())?;
+            self.get_spill_store().save_state(key, &local_state, page, lsn).inspect_err(|_| slot.remove_page())?;
         }
         if page.is_new() {
             slot.remove_page()
@@ -148,7 +148,7 @@ impl SharedServer {
         let mut slot = self.lock_slot(key)?;
         if slot.load_page(page) {
             slot.record_use();
-        } else if self.load_local_state(&slot, page)? == LocalState::WholePage {
+        } else if self.load_local_state(&slot, page)?.0 == LocalState::WholePage {
             slot.store_page(page);
         } else {
             return Ok(Lookup::Missing { not_modified_since: self.get_last_written_lsn(&slot) });
@@ -182,10 +182,15 @@ impl SharedServer {
             return Ok(true);
         }
         match self.load_local_state(&slot, page)? {
-            LocalState::WholePage => {}
+            (LocalState::WholePage, _) => {}
             _ if self.get_last_written_lsn(&slot) > valid_lsn => return Ok(false),
-            local_state => {
+            (local_state, written_lsn) => {
                 *page = *contents.unwrap_or(&[0; PAGE_SIZE]);
+                // A read that bypasses shared buffers, as a base backup's does, gets the later changes of a dirty
+                // buffer. The overlay does not describe that version, and the buffer's write will replace it.
+                if local_state != LocalState::None && (page.is_new() || page.get_lsn() > written_lsn) {
+                    return Ok(true);
+                }
                 local_state.apply_overlay(page).map_err(|error| error.add_context(format_args!("{key:?}")))?;
             }
         }

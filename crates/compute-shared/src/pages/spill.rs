@@ -3,11 +3,11 @@
 //! A relation's segment file has at most one sparse spill file, which lives no longer than the server:
 //!
 //! ```text
-//! | one 132-byte entry per block | one page per block, for entries of kind WHOLE_PAGE |
+//! | one 140-byte entry per block | one page per block, for entries of kind WHOLE_PAGE |
 //! ```
 //!
-//! An entry is a `u32` kind, the overlay and a checksum. A hole reads as kind `NONE`. A second copy of the checksum, in
-//! memory, reveals a lost write or a shortened file. The caller holds the lock of the page.
+//! An entry is a `u32` kind, the overlay, the WAL position of the write and a checksum. A hole reads as kind `NONE`. A
+//! second copy of the checksum, in memory, reveals a lost write or a shortened file. The caller holds the lock of the page.
 
 use std::fs::{self, File};
 use std::io;
@@ -19,7 +19,7 @@ use std::sync::atomic::{AtomicU32, AtomicU64};
 use std::sync::{Arc, Mutex};
 
 use branchline_postgres_format::{BLOCKS_PER_SEGMENT_FILE, Page, RelationPath, compute_crc32c};
-use branchline_types::{Error, Key, PAGE_SIZE, Result, ResultExt};
+use branchline_types::{Error, Key, Lsn, PAGE_SIZE, Result, ResultExt};
 use rustix::fs::FallocateFlags;
 use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes};
 
@@ -42,6 +42,7 @@ const COMMAND_IDS: u32 = 3;
 struct Entry {
     kind: u32,
     payload: [u8; size_of::<CommandOverlay>()],
+    written_lsn: [u8; 8],
     checksum: u32,
 }
 
@@ -61,7 +62,8 @@ impl Entry {
             return 0;
         }
         let contents_crc = compute_crc32c(if self.kind == WHOLE_PAGE { page } else { &self.payload });
-        compute_crc32c([key.relation, key.block, self.kind, contents_crc].as_bytes()).max(1)
+        let lsn_crc = compute_crc32c(&self.written_lsn);
+        compute_crc32c([key.relation, key.block, self.kind, contents_crc, lsn_crc].as_bytes()).max(1)
     }
 }
 
@@ -89,7 +91,7 @@ fn get_first_key(key: &Key) -> Key {
     Key { block: key.block - key.block % BLOCKS_PER_SEGMENT_FILE, ..*key }
 }
 
-fn compute_file_id(key: &Key) -> u64 {
+pub(super) fn compute_file_id(key: &Key) -> u64 {
     hash_words(&encode_key(&get_first_key(key)))
 }
 
@@ -172,14 +174,17 @@ impl SpillStore<'_> {
         Ok(())
     }
 
-    /// Replaces the state of `key`.
-    pub fn save_state(&self, key: &Key, state: &LocalState, page: &Page) -> Result<()> {
+    /// Replaces the state of `key`, which was written at the WAL position `lsn`.
+    pub fn save_state(&self, key: &Key, state: &LocalState, page: &Page, lsn: Lsn) -> Result<()> {
         let mut entry = match state {
             LocalState::None => Entry::new(NONE, &[]),
             LocalState::WholePage => Entry::new(WHOLE_PAGE, &[]),
             LocalState::Trailer(trailer) => Entry::new(TRAILER, trailer.as_bytes()),
             LocalState::CommandIds(overlay) => Entry::new(COMMAND_IDS, overlay.as_bytes()),
         };
+        if entry.kind != NONE {
+            entry.written_lsn = lsn.0.to_ne_bytes();
+        }
         // Another backend can set a hint bit in `page` during the write.
         let page_copy = (entry.kind == WHOLE_PAGE).then(|| std::hint::black_box(*page));
         let page = page_copy.as_ref().unwrap_or(page);
@@ -207,8 +212,8 @@ impl SpillStore<'_> {
         Ok(())
     }
 
-    /// Fills `page` if the entry's kind is `WHOLE_PAGE`.
-    fn read_verified_entry(&self, key: &Key, page: &mut Page) -> Result<Entry> {
+    /// Fills `page` if the entry's kind is `WHOLE_PAGE`. Returns `None` if the entry fails its checksum.
+    fn try_read_entry(&self, key: &Key, page: &mut Page) -> Result<Option<Entry>> {
         let file = self.open_file(key, false)?;
         let entry = file.as_ref().map_or(Ok(Entry::new_zeroed()), |file| read_entry(file, key.block))?;
         if let Some(file) = file.filter(|_| entry.kind == WHOLE_PAGE) {
@@ -220,24 +225,32 @@ impl SpillStore<'_> {
             0 if self.server.get_header().pages.spill.has_omitted_checksums.load(SeqCst) != 0 => entry.checksum,
             checksum => checksum as u32,
         };
-        if entry.compute_checksum(key, page) != expected_checksum {
-            self.server.needs_restart.store(true, Relaxed);
-            return Err(Error::corruption(format!("block {} on the compute's disk fails its checksum", key.block)));
-        }
-        Ok(entry)
+        Ok((entry.compute_checksum(key, page) == expected_checksum).then_some(entry))
     }
 
-    /// Fills `page` if the state is `WholePage`.
-    pub fn load_state(&self, key: &Key, page: &mut Page) -> Result<LocalState> {
+    fn read_verified_entry(&self, key: &Key, page: &mut Page) -> Result<Entry> {
+        if let Some(entry) = self.try_read_entry(key, page)? {
+            return Ok(entry);
+        }
+        let _guard = self.server.lock_removals(compute_file_id(key))?;
+        self.try_read_entry(key, page)?.ok_or_else(|| {
+            self.server.needs_restart.store(true, Relaxed);
+            Error::corruption(format!("block {} on the compute's disk fails its checksum", key.block))
+        })
+    }
+
+    /// Fills `page` if the state is `WholePage`. Also returns the WAL position of the write, unless the state is `None`.
+    pub fn load_state(&self, key: &Key, page: &mut Page) -> Result<(LocalState, Lsn)> {
         let mut read_state = || {
-            let Entry { kind, payload, .. } = self.read_verified_entry(key, page)?;
-            match kind {
+            let Entry { kind, payload, written_lsn, .. } = self.read_verified_entry(key, page)?;
+            let state = match kind {
                 NONE => Ok(LocalState::None),
                 WHOLE_PAGE => Ok(LocalState::WholePage),
                 TRAILER => Ok(LocalState::Trailer(u32::from_ne_bytes(std::array::from_fn(|index| payload[index])))),
                 COMMAND_IDS => Ok(LocalState::CommandIds(zerocopy::transmute!(payload))),
                 _ => Err(Error::corruption(format!("block {} has kind={kind}", key.block))),
-            }
+            };
+            state.map(|state| (state, Lsn(u64::from_ne_bytes(written_lsn))))
         };
         read_state().add_context(|| format!("reading {}", self.get_file_path(key).display()))
     }
@@ -246,6 +259,7 @@ impl SpillStore<'_> {
     pub fn discard_states(&self, path: RelationPath, blocks: Range<u32>) -> Result<()> {
         let key = Key::for_page(path.file, blocks.start);
         let block_count = blocks.len() as u64;
+        let _guard = self.server.lock_removals(compute_file_id(&key))?;
         let discard_entries = || match self.open_file(&key, false)? {
             None => Ok(()),
             Some(file) if blocks.start.is_multiple_of(BLOCKS_PER_SEGMENT_FILE) => self.remove_file(&key, &file),

@@ -212,6 +212,45 @@ fn truncation_removes_cached_and_spilled_pages() {
 }
 
 #[test]
+fn read_between_the_removal_of_a_spill_file_and_of_its_checksums_is_not_corruption() {
+    let server = TestServer::start();
+    let backend = MockBackend::new(&server);
+    // The checksums of block 0 and of the last block have different locks.
+    let last_block = 1000;
+    server.write_page(&get_key(last_block), &build_page(Lsn::ZERO, 1), &backend).unwrap();
+    server.evict_all_pages().unwrap();
+    std::thread::scope(|scope| {
+        let first_checksums = server.lock_checksums(super::spill::compute_file_id(&get_key(0)), 0).unwrap();
+        let path = RelationPath { file: FILE, segment: 0 };
+        let server = &server;
+        scope.spawn(move || server.get_spill_store().discard_states(path, 0..last_block + 1).unwrap());
+        while fs::read_dir(server.directory.path().join("spill")).unwrap().count() > 0 {
+            std::thread::yield_now();
+        }
+        let reader = scope.spawn(move || server.look_up_page(&get_key(last_block), &mut [0; PAGE_SIZE]).err());
+        std::thread::sleep(std::time::Duration::from_millis(200));
+        drop(first_checksums);
+        assert_eq!(reader.join().unwrap(), None);
+    });
+    assert!(!server.needs_restart());
+}
+
+#[test]
+fn overlay_is_not_applied_to_a_version_after_the_write() {
+    let server = TestServer::start();
+    let backend = MockBackend::new(&server);
+    server.write_page(&get_key(0), &build_heap_page([(RUNNING_XID, 5); 9]), &backend).unwrap();
+    server.evict_all_pages().unwrap();
+    let later_lsn = super::Backend::get_wal_position(&backend) + 8;
+    let pruned_page = build_page(later_lsn, 1);
+    let fetched = super::FetchedPage { key: &get_key(0), contents: Some(&pruned_page), valid_lsn: later_lsn };
+    let mut page = ZERO_PAGE;
+    assert_eq!(server.accept_page(&fetched, Access::Random, &mut page), Ok(true));
+    assert!(page == pruned_page);
+    assert!(!server.lock_slot(&get_key(0)).unwrap().has_page());
+}
+
+#[test]
 fn damaged_or_outdated_spill_file_fails_the_read() {
     let server = TestServer::start();
     let mut reader = PageReader::new(&server);
