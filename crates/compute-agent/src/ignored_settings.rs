@@ -23,6 +23,12 @@ fn split_lines(contents: &[u8]) -> impl Iterator<Item = &[u8]> {
     contents.split_inclusive(|byte| *byte == b'\n')
 }
 
+/// Returns the lines of both configuration files. The last assignment of a setting takes effect.
+pub fn read_configuration(directory: &ServerDirectory) -> Result<String> {
+    let files = CONFIGURATION_PATHS.iter().map(|path| directory.read_file(path)).collect::<Result<Vec<_>>>()?;
+    Ok(String::from_utf8_lossy(&files.join(&b'\n')).into_owned())
+}
+
 /// Returns the database's settings and then those of `ALTER SYSTEM`.
 pub fn list_user_assignments(directory: &ServerDirectory) -> Result<Vec<Assignment>> {
     let defaults = settings::format_configuration(&Settings::new())?;

@@ -54,6 +54,7 @@ mod page_server_pings;
 mod postmaster;
 mod primary;
 mod records;
+mod required_settings;
 mod retirement;
 mod role;
 mod routes;

@@ -206,7 +206,9 @@ impl PreparedServer<'_> {
         command.env(SESSION_KEY_VARIABLE, session_key.format_hex());
         let tls_settings = if context.tls.is_some() { crate::tls::create_certificate(&directory)? } else { &[] };
         let cleared_settings = if self.is_token_branch { CLEARED_SETTINGS } else { &[] };
-        let extra_settings = &[cleared_settings, extra_settings, &wal_setup.list_settings(), tls_settings].concat();
+        let state_settings = wal_setup.list_settings(&directory)?;
+        let state_settings: Vec<_> = state_settings.iter().map(|(name, value)| (*name, value.as_str())).collect();
+        let extra_settings = &[cleared_settings, extra_settings, &state_settings, tls_settings].concat();
         settings::add_managed_settings(&mut command, factory.listen_address, port, shared_buffer_bytes, extra_settings);
         let wal_service = wal_setup.start_service(&factory.cluster.log, &context.metadata, &shared, &directory).await?;
         let (server_directory, shared_server) = (directory.clone(), shared.clone());

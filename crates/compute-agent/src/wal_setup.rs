@@ -1,4 +1,4 @@
-//! What a starting server needs for its replication slots and its archiver.
+//! What a starting server needs for its replication slots, its prepared transactions and its archiver.
 
 use std::sync::Arc;
 
@@ -12,11 +12,13 @@ use branchline_types::{BranchId, LogPosition, Lsn, Result};
 use crate::archiving::{allocate_timeline, configure_promotion};
 use crate::blocking::run_blocking;
 use crate::directory::ServerDirectory;
+use crate::ignored_settings::read_configuration;
+use crate::required_settings::StateRequirements;
 use crate::settings::{AUTO_CONFIGURATION_PATH, Settings};
 use crate::slots::LoggedSlots;
 use crate::wal_service::{WalOrigin, WalService};
 
-/// Returns the value that `ALTER SYSTEM`, or else the database's settings, give to the enum or number `name`.
+/// Returns the value that `ALTER SYSTEM`, or else the database's settings, give to the enum `name`.
 fn find_setting<'a>(settings: &'a Settings, state: &'a ClusterState, name: &str) -> Option<&'a str> {
     let files = state.files.iter().filter(|file| file.path == AUTO_CONFIGURATION_PATH);
     let lines = files.flat_map(|file| file.contents.split(|byte| *byte == b'\n'));
@@ -62,6 +64,7 @@ pub async fn begin_branch_timeline(
 
 pub struct WalSetup {
     slots: LoggedSlots,
+    requirements: StateRequirements,
     origin: WalOrigin,
     archive_timeline: Option<u32>,
     is_standby: bool,
@@ -80,19 +83,21 @@ impl WalSetup {
     ) -> Result<Self> {
         let slots = LoggedSlots::take_from(&mut state.files, branch);
         let origin = WalOrigin { start_lsn, identity: state.control.get_wal_identity(), history: take_history(state)? };
-        let max_slot_count = find_setting(user_settings, state, "max_replication_slots");
-        let mut settings = slots.list_required_settings(max_slot_count.and_then(|count| count.parse().ok()))?;
+        let requirements = StateRequirements::measure_state(state, &slots.list_states()?, is_standby)?;
+        let mut settings = Vec::new();
         let mut archive_timeline = has_archiver(user_settings, state).then_some(origin.identity.timeline);
         if is_standby && let Some(timeline) = &mut archive_timeline {
             *timeline = allocate_timeline(metadata, branch, &state.control, start_lsn, true).await?;
             settings.push(configure_promotion(state, *timeline));
         }
-        Ok(Self { slots, origin, archive_timeline, is_standby, settings })
+        Ok(Self { slots, requirements, origin, archive_timeline, is_standby, settings })
     }
 
-    /// Returns settings for PostgreSQL's command line.
-    pub fn list_settings(&self) -> Vec<(&str, &str)> {
-        self.settings.iter().map(|(name, value)| (*name, value.as_str())).collect()
+    /// Returns settings for PostgreSQL's command line. The configuration files in `directory` must be final.
+    pub fn list_settings(&self, directory: &ServerDirectory) -> Result<Vec<(&'static str, String)>> {
+        let mut settings = self.requirements.list_settings(&read_configuration(directory)?);
+        settings.extend_from_slice(&self.settings);
+        Ok(settings)
     }
 
     /// Call it once the data directory exists, and before its ownership passes to PostgreSQL's user.

@@ -62,7 +62,7 @@ pub use release::RouteState;
 pub use routing::{Routing, WriteFence};
 pub use server::{ServerConfig, SharedServer};
 pub use settings::{EARLY_RELEASE_SETTING, ENFORCED_SETTINGS, PIPELINED_COMMIT_SETTING};
-pub use slot_log::{SLOT_LOG_PREFIX, SlotChange, SlotLog};
+pub use slot_log::{SlotChange, SlotLog};
 pub use unlogged::{FLUSH_UNLOGGED_SQL, STAGING_DIRECTORY, UnloggedState, format_staged_name};
 pub use wal_service::{ARCHIVE_REQUEST, WAL_SERVICE_PORT, call_wal_service, encode_wal_service_reply};
 

@@ -8,11 +8,10 @@
 //! the slot that needs the file, so one record deletes a slot. A server ignores the files of every other `BRANCH`,
 //! so a new branch inherits no slot.
 
-use branchline_page_protocol::encode_file_change;
+use branchline_page_protocol::{SLOT_LOG_PREFIX, encode_file_change};
 use branchline_postgres_format::SlotState;
 use branchline_types::{BranchId, Result};
 
-pub const SLOT_LOG_PREFIX: &str = "branchline/slots/";
 /// The group of rewrite mappings, which all logical slots share. No slot's name contains a hyphen.
 const MAPPING_GROUP: &str = "rewrite-mappings";
 const CHUNK_BYTES: usize = 256 << 10;

@@ -36,7 +36,8 @@ pub use page_reply::{Page, encode_page_reply};
 pub use routes::{ShardRoute, ShardRoutes};
 pub use slru::{SLRU_KEY_KIND, SLRU_SEGMENT_PAGES, SlruSegment, get_slru_key, parse_slru_path};
 pub use small_file::{
-    FileChange, MAX_SMALL_FILE_BYTES, SmallFile, TIMELINE_HISTORY_PATH, decode_file_change, encode_file_change,
+    FileChange, MAX_SMALL_FILE_BYTES, SLOT_LOG_PREFIX, SmallFile, TIMELINE_HISTORY_PATH, decode_file_change,
+    encode_file_change,
 };
 pub use start_state::{ClusterState, DirectoryListing, ForkSize, ShardStartState, StartState, fetch_start_state};
 pub use summary::{

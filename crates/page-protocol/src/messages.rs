@@ -1,4 +1,4 @@
-//! Requests. Each gets one reply frame, in request order.
+//! Requests. Each gets one reply, in request order.
 
 use std::time::Duration;
 
@@ -64,7 +64,7 @@ impl Serialize for ByteString<'_> {
 pub enum Request<'a> {
     /// The reply's format is in `page_reply.rs`.
     ReadPages(ReadRequest),
-    /// The reply is a `Result<ShardStartState>`.
+    /// The reply is a `Result<ShardStartState>` of any length. It ends with the first frame below `MAX_FRAME_BYTES`.
     GetStartState(ShardTarget),
     /// The connection then carries only `AddImportItem` and `FinishImport`. Each reply is a `Result<()>`.
     BeginImport(ShardTarget),

@@ -11,6 +11,8 @@ use crate::messages::ByteString;
 pub const MAX_SMALL_FILE_BYTES: usize = 32 << 20;
 /// The small file in which storage keeps the history file of the current timeline.
 pub const TIMELINE_HISTORY_PATH: &str = "branchline/timeline-history";
+/// The small files of replication slots are under this prefix and their branch's ID.
+pub const SLOT_LOG_PREFIX: &str = "branchline/slots/";
 const FILE_CHANGE_MAGIC: &[u8] = b"branchline file v1\0";
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -6,15 +6,15 @@ use std::thread;
 
 use branchline_postgres_format::{ControlFile, DatabaseDirectory, RunningXid, StandbyLock, Xid};
 use branchline_types::{BranchId, Error, Fork, HashRange, Lsn, Result, ResultExt};
-use branchline_wire::Credential;
 use branchline_wire::blocking::Connection;
+use branchline_wire::{Credential, MAX_FRAME_BYTES, decode_message};
 use serde::{Deserialize, Serialize};
 
 use crate::{MAX_PENDING_REQUESTS, READ_TIMEOUT, Request, ShardRoutes, ShardTarget, SlruSegment, SmallFile};
 
 const MAX_LISTED_XIDS: u64 = 1 << 24;
-/// A range takes at most 14 bytes, so these leave 30% of a reply for the rest of the state.
-const MAX_XID_RANGES: usize = branchline_wire::MAX_FRAME_BYTES / 20;
+/// A range takes at most 14 bytes, so these fit in one frame.
+const MAX_XID_RANGES: usize = MAX_FRAME_BYTES / 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ForkSize {
@@ -39,6 +39,8 @@ pub struct ClusterState {
     /// are absent from the WAL too.
     pub running_xids: Vec<Range<u64>>,
     pub standby_locks: Vec<StandbyLock>,
+    /// The number of replication origins with progress.
+    pub origin_count: usize,
     /// Their pages are read on demand.
     pub slru_segments: Vec<SlruSegment>,
     /// `PG_VERSION` files, relation maps, two-phase state, replication origins, timeline history and versioned files.
@@ -61,7 +63,7 @@ pub struct ShardStartState {
 }
 
 impl ShardStartState {
-    /// Replaces more XID ranges than a reply can hold with one that `list_running_xids` refuses. A read-write start does
+    /// Replaces more than `MAX_XID_RANGES` ranges with one that `list_running_xids` refuses. A read-write start does
     /// not use them, so it still succeeds.
     pub fn limit_xid_ranges(mut self) -> Self {
         if let Some(cluster) = &mut self.cluster
@@ -149,12 +151,19 @@ pub fn fetch_start_state(
 }
 
 fn receive_part(connection: &mut Connection) -> Result<ShardStartState> {
-    if !connection.reader.wait_for_frame()? {
-        return Err(Error::unavailable(format!(
-            "no reply within {READ_TIMEOUT:?}; the page server may be waiting for the object store or the log"
-        )));
+    let mut reply = Vec::new();
+    loop {
+        if !connection.reader.wait_for_frame()? {
+            return Err(Error::unavailable(format!(
+                "no reply within {READ_TIMEOUT:?}; the page server may be waiting for the object store or the log"
+            )));
+        }
+        let frame = connection.reader.receive_frame()?;
+        reply.extend_from_slice(frame);
+        if frame.len() < MAX_FRAME_BYTES {
+            return decode_message::<Result<ShardStartState>>(&reply)?;
+        }
     }
-    connection.reader.receive_message::<Result<ShardStartState>>()?
 }
 
 fn merge_start_states(parts: Vec<ShardStartState>) -> Result<StartState> {

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use branchline_types::{Lsn, Result};
+use branchline_types::{BranchId, Lsn, Result};
 
 use crate::maintenance::MAX_TIER;
 use crate::state::BranchState;
@@ -30,6 +30,10 @@ pub struct BranchStatistics {
 }
 
 impl Branch {
+    pub fn get_id(&self) -> BranchId {
+        self.state.id
+    }
+
     /// Returns the LSN from which ingest continues. Before any change it is the fork point, or zero for a root.
     pub fn get_last_lsn(&self) -> Lsn {
         self.state.view.load().get_last_lsn()

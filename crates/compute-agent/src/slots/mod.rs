@@ -7,8 +7,8 @@ pub mod pin;
 
 use std::os::unix::fs::FileExt;
 
-use branchline_compute_shared::{FILL_WAL_PAGE_SQL, SLOT_LOG_PREFIX, SlotChange, SlotLog, format_restore_slot_sql};
-use branchline_page_protocol::SmallFile;
+use branchline_compute_shared::{FILL_WAL_PAGE_SQL, SlotChange, SlotLog, format_restore_slot_sql};
+use branchline_page_protocol::{SLOT_LOG_PREFIX, SmallFile};
 use branchline_postgres_format::{SLOT_DIRECTORY, SlotState};
 use branchline_types::{BranchId, ErrorKind, Result};
 use tokio_postgres::Client;
@@ -18,7 +18,6 @@ use crate::directory::ServerDirectory;
 
 const STAGING_DIRECTORY: &str = "pg_logical";
 const STAGING_SUFFIX: &str = ".slot";
-const DEFAULT_MAX_SLOT_COUNT: usize = 10;
 
 /// The slots of a branch at a server's start.
 pub struct LoggedSlots {
@@ -37,22 +36,14 @@ impl LoggedSlots {
         self.files.iter().filter_map(|file| self.slot_log.decode_change(&file.path, Some(&file.contents)))
     }
 
-    /// Returns the settings without which PostgreSQL would refuse to start, so that nobody could drop the slots.
-    pub fn list_required_settings(&self, max_slot_count: Option<usize>) -> Result<Vec<(&'static str, String)>> {
+    pub fn list_states(&self) -> Result<Vec<SlotState>> {
         let mut slots = Vec::new();
         for change in self.iterate_changes() {
             if let SlotChange::SaveSlot { contents, .. } = change {
                 slots.extend(SlotState::parse_file(contents)?);
             }
         }
-        let mut settings = Vec::new();
-        if slots.iter().any(SlotState::is_logical) {
-            settings.push(("wal_level", "logical".to_owned()));
-        }
-        if slots.len() > max_slot_count.unwrap_or(DEFAULT_MAX_SLOT_COUNT) {
-            settings.push(("max_replication_slots", slots.len().to_string()));
-        }
-        Ok(settings)
+        Ok(slots)
     }
 
     pub fn write_files(&self, directory: &ServerDirectory, is_standby: bool) -> Result<()> {

@@ -1,17 +1,17 @@
 //! The first shard's part of ingest: transaction status, multixacts, counters and small files.
 
-use branchline_page_protocol::{TIMELINE_HISTORY_PATH, decode_file_change};
+use branchline_page_protocol::{SLOT_LOG_PREFIX, TIMELINE_HISTORY_PATH, decode_file_change};
 use branchline_page_store::{Branch, WriteBatch};
 use branchline_postgres_format::{
     CONTROL_FILE_PATH, CheckPoint, Completion, DatabaseDirectory, Event, FIRST_NORMAL_XID, MultixactMember,
     PackedArray, Prepare, Record, ResourceManager, ServerParameters, Slru, TimelineHistory, Xid, encode_two_phase_file,
     format_two_phase_path, is_before_wrapping,
 };
-use branchline_types::{Error, Lsn, Result};
+use branchline_types::{BranchId, Error, Lsn, Result};
 
 use super::slru::SlruWriter;
 use crate::history::HistoryRecorder;
-use crate::state::document::VersionedDocument;
+use crate::state::document::{Snapshot, VersionedDocument};
 use crate::state::files::{Files, FilesChange};
 use crate::state::slru_patch::{ABORTED_STATUS, COMMITTED_STATUS, SlruEntry, get_entries_per_page};
 use crate::state::subtransactions::{SubtransactionChange, Subtransactions};
@@ -26,6 +26,7 @@ pub(super) struct ClusterIngester {
     pub transactions: VersionedDocument<Transactions>,
     pub subtransactions: VersionedDocument<Subtransactions>,
     pub files: VersionedDocument<Files>,
+    branch: BranchId,
     history: HistoryRecorder,
     slru_delta: Vec<u8>,
 }
@@ -55,7 +56,7 @@ impl ClusterIngester {
             VersionedDocument::load_document(branch, lsn),
             HistoryRecorder::load(branch, lsn)
         )?;
-        Ok(Self { transactions, subtransactions, files, history, slru_delta: Vec::new() })
+        Ok(Self { transactions, subtransactions, files, branch: branch.get_id(), history, slru_delta: Vec::new() })
     }
 
     pub fn get_document_bytes(&self) -> usize {
@@ -299,6 +300,7 @@ impl ClusterIngester {
                 *counters = CheckPoint { previous_timeline: checkpoint.timeline, ..checkpoint }
             });
             self.transactions.record_change(TransactionChange::AbortUnprepared);
+            self.delete_inherited_slots();
             return Ok(());
         }
         // An online checkpoint sampled its counters earlier, so they are lower bounds, and its next OID is obsolete.
@@ -310,6 +312,18 @@ impl ClusterIngester {
             (counters.time, counters.full_page_writes) = (checkpoint.time, checkpoint.full_page_writes);
         });
         Ok(())
+    }
+
+    /// A server ignores the slot files of other branches, so it would never delete them.
+    fn delete_inherited_slots(&mut self) {
+        let own_name = self.branch.to_string();
+        let paths = self.files.contents.keys();
+        let names = paths.filter_map(|path| Some(path.strip_prefix(SLOT_LOG_PREFIX)?.split_once('/')?.0));
+        let mut names: Vec<_> = names.filter(|name| *name != own_name).map(str::to_owned).collect();
+        names.dedup();
+        for name in names {
+            self.files.record_change(FilesChange::DeletePath(format!("{SLOT_LOG_PREFIX}{name}")));
+        }
     }
 
     /// `record` is the first of the next timeline.
@@ -356,7 +370,7 @@ impl ClusterIngester {
     }
 
     /// Returns a snapshot of the `Files` document, which the caller must store.
-    pub fn copy_directory(&mut self, source: DatabaseDirectory, target: DatabaseDirectory) -> Vec<u8> {
+    pub fn copy_directory(&mut self, source: DatabaseDirectory, target: DatabaseDirectory) -> Snapshot {
         for name in [VERSION_FILE_NAME, RELATION_MAP_FILE_NAME] {
             if let Some(contents) = self.files.contents.get(&format!("{source}/{name}")) {
                 self.write_file(format!("{target}/{name}"), contents.clone());

@@ -104,7 +104,9 @@ impl Ingester {
             return Ok(());
         }
         // Every page is read before any is written, because a read stores the batch.
-        let invalidations = self.relations.invalidations.clone();
+        let mut invalidations = self.relations.invalidations.clone();
+        // Both halves of a split inherit every invalidation.
+        invalidations.retain(|_, invalidation| self.filter.contains_page(&invalidation.page));
         let mut pages = std::collections::BTreeMap::new();
         for invalidation in invalidations.values() {
             pages.insert(invalidation.page, self.read_page(&invalidation.page).await?);

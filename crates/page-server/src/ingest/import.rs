@@ -100,7 +100,7 @@ impl ShardImport {
         if let Some(contents) = self.files.contents.remove(ORIGINS_PATH) {
             transactions.origins = decode_origins(&contents)?;
         }
-        for (path, contents) in self.files.contents.iter().filter(|(path, _)| path.starts_with("pg_twophase/")) {
+        for (path, contents) in self.files.contents.iter().filter(|(path, _)| path.starts_with(Prepare::PATH_PREFIX)) {
             let state = &contents[..contents.len().saturating_sub(TWO_PHASE_CRC_BYTES)];
             let Prepare { xid, subtransactions, .. } = Prepare::parse(state).add_context(|| path)?;
             transactions
@@ -123,12 +123,12 @@ impl ShardImport {
 
     /// Returns once the manifest is published.
     pub async fn finish_import(mut self) -> Result<()> {
-        self.writer.put_image(Relations::KEY, &self.relations.encode_snapshot()).await?;
+        self.relations.encode_snapshot().add_to_load(&mut self.writer).await?;
         if self.filter.is_first_shard() {
             let transactions = self.build_transactions()?;
             self.files.tablespaces.extend(self.relations.iterate_directories().map(|directory| directory.tablespace));
-            self.writer.put_image(Transactions::KEY, &transactions.encode_snapshot()).await?;
-            self.writer.put_image(Files::KEY, &self.files.encode_snapshot()).await?;
+            transactions.encode_snapshot().add_to_load(&mut self.writer).await?;
+            self.files.encode_snapshot().add_to_load(&mut self.writer).await?;
         }
         self.writer.finish_writing().await?;
         self.load.commit_load().await

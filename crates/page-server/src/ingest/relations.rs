@@ -6,7 +6,7 @@ use branchline_redo::ChangeKind;
 use branchline_types::{Error, Fork, Key, Lsn, RelationFork, RelationId, Result};
 
 use super::Ingester;
-use crate::keys::{FILES_KEY, RELATIONS_KEY, get_directory_range, get_fork_range};
+use crate::keys::{get_directory_range, get_fork_range};
 use crate::state::relations::RelationChange;
 
 const COPY_BATCH_PAGES: usize = 2048;
@@ -151,9 +151,9 @@ impl Ingester {
         }
         drop(source_keys);
         self.relations.record_change(RelationChange::CreateDirectory { directory: target, copy_from: Some(source) });
-        writer.put_image(RELATIONS_KEY, &self.relations.take_snapshot()).await?;
+        self.relations.take_snapshot().add_to_load(&mut writer).await?;
         if let Some(cluster) = &mut self.cluster {
-            writer.put_image(FILES_KEY, &cluster.copy_directory(source, target)).await?;
+            cluster.copy_directory(source, target).add_to_load(&mut writer).await?;
         }
         writer.finish_writing().await?;
         load.commit_load().await

@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use branchline_metadata::records::LogRecord;
 use branchline_page_store::ManifestRegistry;
@@ -24,17 +24,44 @@ const RETRY_DELAY: Duration = Duration::from_millis(200);
 const REPLICA_RETRY_DELAY: Duration = Duration::from_secs(1);
 /// After an error that a retry is unlikely to fix.
 const FAILURE_RETRY_DELAY: Duration = Duration::from_secs(5);
+/// Errors that normally pass count as a stopped ingest after this long without progress.
+const STALL_TIMEOUT: Duration = Duration::from_secs(15);
+/// An ingest without new WAL has recovered once it has had no error for this long.
+const RECOVERY_TIME: Duration = Duration::from_secs(60);
 
 struct Failure {
     /// The branch is readable up to here.
     lsn: Lsn,
     error: Error,
-    stopped_ingests: Gauge,
 }
 
-impl Drop for Failure {
+/// Consecutive errors of one task, without an ingested batch between them.
+struct Stall {
+    first_error_time: Instant,
+    last_error_time: Instant,
+    /// Present while this stall is counted in it.
+    stopped_ingests: Option<Gauge>,
+}
+
+impl Stall {
+    fn new(now: Instant) -> Self {
+        Self { first_error_time: now, last_error_time: now, stopped_ingests: None }
+    }
+
+    /// Returns true if this error raises `stopped_ingests`.
+    fn record_error(&mut self, now: Instant, is_transient: bool, stopped_ingests: &Gauge) -> bool {
+        self.last_error_time = now;
+        if self.stopped_ingests.is_some() || (is_transient && now - self.first_error_time < STALL_TIMEOUT) {
+            return false;
+        }
+        self.stopped_ingests.insert(stopped_ingests.clone()).inc();
+        true
+    }
+}
+
+impl Drop for Stall {
     fn drop(&mut self) {
-        self.stopped_ingests.dec();
+        self.stopped_ingests.iter().for_each(|gauge| _ = gauge.dec());
     }
 }
 
@@ -108,7 +135,8 @@ impl AttachedShard {
     }
 
     async fn run_ingest(self: Arc<Self>, branch: BranchId, wal_segment_bytes: u32) {
-        while let Err(error) = self.ingest_until_idle(branch, wal_segment_bytes).await {
+        let mut stall = None;
+        while let Err(error) = self.ingest_until_idle(branch, wal_segment_bytes, &mut stall).await {
             let shard = self.get_record().id;
             // The owner reports a lasting failure. Its next manifest takes the replica past any other.
             if self.role == ShardRole::Replica {
@@ -116,13 +144,19 @@ impl AttachedShard {
                 tokio::time::sleep(REPLICA_RETRY_DELAY).await;
                 continue;
             }
+            let is_transient = error.is_retryable() || error.kind == ErrorKind::Fenced;
+            if !error.is_retryable() && self.node.is_branch_purged(branch).await {
+                return self.discard_branch(branch);
+            }
+            let now = Instant::now();
+            let stall = stall.get_or_insert_with(|| Stall::new(now));
+            if stall.record_error(now, is_transient, &self.node.metrics.stopped_ingests) && is_transient {
+                tracing::error!(%branch, %shard, %error, "ingest has made no progress for {STALL_TIMEOUT:?}");
+            }
             if error.is_retryable() {
                 tracing::warn!(%branch, %shard, %error, "restarting ingest");
                 tokio::time::sleep(RETRY_DELAY).await;
                 continue;
-            }
-            if self.node.is_branch_purged(branch).await {
-                return self.discard_branch(branch);
             }
             // Detachment follows, and readers already receive this error from the page store.
             if error.kind == ErrorKind::Fenced {
@@ -136,16 +170,12 @@ impl AttachedShard {
             if self.ingest.get_failure(branch).as_ref() != Some(&error) {
                 tracing::error!(%error, "ingest failed");
             }
-            let stopped_ingests = self.node.metrics.stopped_ingests.clone();
-            stopped_ingests.inc();
-            self.ingest
-                .failures
-                .send_modify(|failures| drop(failures.insert(branch, Failure { lsn, error, stopped_ingests })));
+            self.ingest.failures.send_modify(|failures| drop(failures.insert(branch, Failure { lsn, error })));
             tokio::time::sleep(FAILURE_RETRY_DELAY).await;
         }
     }
 
-    async fn ingest_until_idle(&self, id: BranchId, wal_segment_bytes: u32) -> Result<()> {
+    async fn ingest_until_idle(&self, id: BranchId, wal_segment_bytes: u32, stall: &mut Option<Stall>) -> Result<()> {
         let segment_size = SegmentSize::new(wal_segment_bytes)?;
         // A stopped branch whose manifest covers its log is not even opened.
         let last_lsn = match self.get_open_branch(id) {
@@ -172,7 +202,10 @@ impl AttachedShard {
             let batch = match tokio::time::timeout(IDLE_TIMEOUT, subscription.receive_batch()).await {
                 Ok(batch) => batch?,
                 Err(_) if self.try_finish_task(id, start_lsn) => return Ok(()),
-                Err(_) => continue,
+                Err(_) => {
+                    stall.take_if(|stall| stall.last_error_time.elapsed() > RECOVERY_TIME);
+                    continue;
+                }
             };
             branch.is_waiting_for_flush.store(true, Ordering::Relaxed);
             let capacity = branch.store.wait_for_capacity().await;
@@ -186,7 +219,27 @@ impl AttachedShard {
             }
             if std::mem::take(&mut is_first_batch) {
                 self.ingest.clear_failure(id);
+                *stall = None;
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn lasting_transient_errors_count_as_one_stopped_ingest() {
+        let stopped_ingests = Gauge::default();
+        let start_time = Instant::now();
+        let mut stall = Stall::new(start_time);
+        let values = [0, 1, 2, 3].map(|step| {
+            stall.record_error(start_time + STALL_TIMEOUT * step / 2, true, &stopped_ingests);
+            stopped_ingests.get()
+        });
+        assert_eq!(values, [0, 0, 1, 1]);
+        drop(stall);
+        assert_eq!(stopped_ingests.get(), 0);
     }
 }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use branchline_page_store::memory_registry::MemoryRegistry;
-use branchline_page_store::{PageStore, Shard, ValueKind};
+use branchline_page_store::{PageStore, Shard};
 use branchline_postgres_format::{CheckPoint, RecordBuilder, ResourceManager};
 use branchline_types::{BranchId, DatabaseId, ShardId};
 use rand::rngs::StdRng;
@@ -12,7 +12,7 @@ use rand::{RngExt, SeedableRng};
 
 use super::*;
 use crate::keys::ShardMaterializer;
-use crate::state::document::Document;
+use crate::state::document::{Document, Snapshot};
 use crate::state::files::Files;
 use crate::state::transactions::Transactions;
 
@@ -62,13 +62,13 @@ fn create_documents(branch: &Branch) {
     files.contents.insert("PG_VERSION".to_owned(), b"18\n".to_vec());
     let mut batch = WriteBatch::default();
     let lsn = Lsn(1 << 20);
-    batch.put_value(Relations::KEY, lsn, ValueKind::Image, &Relations::default().encode_snapshot());
-    batch.put_value(Transactions::KEY, lsn, ValueKind::Image, &transactions.encode_snapshot());
-    batch.put_value(Files::KEY, lsn, ValueKind::Image, &files.encode_snapshot());
+    Relations::default().encode_snapshot().add_to_batch(&mut batch, lsn);
+    transactions.encode_snapshot().add_to_batch(&mut batch, lsn);
+    files.encode_snapshot().add_to_batch(&mut batch, lsn);
     branch.write_batch(&batch, lsn).unwrap();
 }
 
-fn encode_documents(ingester: &Ingester) -> [Vec<u8>; 4] {
+fn encode_documents(ingester: &Ingester) -> [Snapshot; 4] {
     let cluster = ingester.cluster.as_ref().unwrap();
     [
         ingester.relations.encode_snapshot(),

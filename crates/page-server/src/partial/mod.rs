@@ -14,7 +14,7 @@ use std::sync::Arc;
 use branchline_page_protocol::StartState;
 use branchline_page_store::memory_registry::MemoryRegistry;
 use branchline_page_store::{
-    Branch, CleanupEffort, Config, Materializer, PageStore, ReadClass, Shard, Tuning, ValueKind, WriteBatch,
+    Branch, CleanupEffort, Config, Materializer, PageStore, ReadClass, Shard, Tuning, WriteBatch,
 };
 use branchline_postgres_format::Page;
 use branchline_types::{BranchId, ErrorKind, Key, Lsn, PAGE_SIZE, Result, ShardFilter, ShardId};
@@ -36,7 +36,7 @@ impl Materializer for PartialMaterializer {
 
     /// Merges therefore drop the pages that have left the coverage. One that returns has a new base.
     fn is_key_owned(&self, key: &Key) -> bool {
-        *key == RELATIONS_KEY || self.0.get_base(key).is_some()
+        key.kind == RELATIONS_KEY.kind || self.0.get_base(key).is_some()
     }
 }
 
@@ -69,7 +69,7 @@ impl PartialStore {
         let branch = shard.open_branch(branch_id, &[]).await?;
         let mut batch = WriteBatch::default();
         let relations = Relations::from_listings(&state.directories);
-        batch.put_value(RELATIONS_KEY, lsn, ValueKind::Image, &relations.encode_snapshot());
+        relations.encode_snapshot().add_to_batch(&mut batch, lsn);
         branch.write_batch(&batch, lsn)?;
         let ingester = Ingester::load_partial_state(branch.clone(), coverage.clone()).await?;
         let writer = PartialWriter::new(ingester, branch.clone(), coverage.clone(), state.cluster.control.segment_size);

@@ -5,7 +5,7 @@ use std::net::{Shutdown, TcpStream};
 use std::sync::Arc;
 
 use branchline_page_protocol::MAX_PENDING_REQUESTS;
-use branchline_types::{Error, Result};
+use branchline_types::Result;
 use branchline_wire::MAX_FRAME_BYTES;
 use branchline_wire::blocking::FrameWriter;
 use parking_lot::{Condvar, Mutex};
@@ -61,7 +61,11 @@ impl Shared {
         assert!(previous_frame.is_none(), "the request with sequence={sequence} has two replies");
         while let Some(Some(frame)) = output.slots.pop_front_if(|slot| slot.is_some()) {
             output.first_sequence += 1;
-            output.writer.queue_frame(|buffer| buffer.extend_from_slice(&frame));
+            // A frame of the maximum length is continued by the next one, which can be empty.
+            for start in (0..=frame.len()).step_by(MAX_FRAME_BYTES) {
+                let end = frame.len().min(start + MAX_FRAME_BYTES);
+                output.writer.queue_frame(|buffer| buffer.extend_from_slice(&frame[start..end]));
+            }
         }
         self.has_free_slot.notify_one();
     }
@@ -96,18 +100,9 @@ impl Shared {
 
     fn encode_result<T>(&self, result: Result<T>, encode_value: impl FnOnce(&T, &mut Vec<u8>)) -> Vec<u8> {
         let mut frame = Vec::new();
-        let result = result.and_then(|value| {
-            encode_value(&value, &mut frame);
-            match frame.len() {
-                ..=MAX_FRAME_BYTES => Ok(()),
-                length => {
-                    Err(Error::refused(format!("a reply of {length} bytes exceeds the limit of {MAX_FRAME_BYTES}")))
-                }
-            }
-        });
+        let result = result.map(|value| encode_value(&value, &mut frame));
         if result.is_err() {
             self.node.metrics.failed_requests.inc();
-            frame.clear();
             encode_message(&mut frame, &result);
         }
         frame

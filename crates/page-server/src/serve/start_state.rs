@@ -98,6 +98,7 @@ fn build_cluster_state(transactions: &Transactions, mut files: Files) -> Result<
         control,
         running_xids: transactions.running.iterate_ranges().collect(),
         standby_locks: transactions.iterate_locks().collect(),
+        origin_count: transactions.origins.len(),
         slru_segments: files.iterate_slru_segments().collect(),
         tablespace_directories: tablespaces.filter_map(format_parent).collect(),
         files: files.contents.into_iter().map(|(path, contents)| SmallFile { path, contents }).collect(),

@@ -25,7 +25,8 @@ pub struct Relations {
     directories: BTreeMap<DatabaseDirectory, BTreeMap<(u32, Fork), u32>>,
     /// Directories that are removed when the transaction ends.
     pub pending_drops: BTreeMap<DatabaseDirectory, Xid>,
-    /// Held by the shard that stores the page, until the database is removed or made valid again.
+    /// Held until the database is removed or made valid again, by the shard that stores the page and by any that has
+    /// split from it.
     pub invalidations: BTreeMap<Oid, Invalidation>,
 }
 

@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use branchline_page_protocol::encode_file_change;
+use branchline_page_protocol::{SLOT_LOG_PREFIX, encode_file_change};
 use branchline_postgres_format::{ResourceManager, Slru, WalEncoder, build_standby_start};
 use branchline_rpc::calls::page_server::{CleanUpDatabase, GetLogicalSize};
 use branchline_runtime::StopMode;
@@ -146,6 +146,34 @@ fn small_files_are_versioned() {
         files.iter().filter(|file| file.path.starts_with("slots/")).map(|file| file.contents.len()).collect::<Vec<_>>()
     });
     assert_eq!(lengths, [vec![5], vec![100_000], vec![100_000, 5], vec![5]]);
+}
+
+#[test]
+fn files_exceed_the_limits_of_a_frame_and_a_value_and_a_child_deletes_inherited_slots() {
+    const FILE_COUNT: u8 = 10;
+    let storage = Storage::start(1);
+    let start = import_postgres(&storage, &initialize_postgres());
+    let control = storage.fetch_state(ROOT, start.lsn).unwrap().cluster.control;
+    let mut writer = storage.open_writer(ROOT);
+    let mut encoder = WalEncoder::new(control.get_wal_identity(), writer.position);
+    // The last file is small, so it is stored as a change after a snapshot in parts.
+    let build_contents = |index| vec![index; if index < FILE_COUNT - 1 { 30 << 20 } else { 5 }];
+    for index in 0..FILE_COUNT {
+        let path = format!("{SLOT_LOG_PREFIX}{ROOT}/{index}");
+        let main_data = encode_file_change(&path, Some(&build_contents(index))).unwrap();
+        encoder.append_record(ResourceManager::XLOG, 0x20, 0, &main_data);
+        writer.commit_wal(&encoder.take_bytes());
+    }
+    let read_slot_files = |branch, lsn| {
+        let files = storage.fetch_state(branch, lsn).unwrap().cluster.files.into_iter();
+        files.filter(|file| file.path.starts_with(SLOT_LOG_PREFIX)).map(|file| file.contents)
+    };
+    assert!(read_slot_files(ROOT, writer.position.lsn).eq((0..FILE_COUNT).map(build_contents)));
+
+    let child = storage.create_branch(ROOT, writer.position);
+    let child_start = branchline_postgres_format::build_primary_start(&control, writer.position).unwrap();
+    let child_position = storage.open_writer(child).commit_wal(&child_start.wal);
+    assert_eq!(read_slot_files(child, child_position.lsn).count(), 0);
 }
 
 #[test]

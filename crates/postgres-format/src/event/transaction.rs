@@ -60,22 +60,78 @@ pub struct Prepare<'a> {
 struct PrepareHeader {
     xid: Xid,
     subtransaction_count: u32,
+    commit_relation_count: u32,
+    abort_relation_count: u32,
+    commit_statistics_count: u32,
+    abort_statistics_count: u32,
+    invalidation_count: u32,
     identifier_length: u16,
     origin_progress: OriginProgress,
 }
 define_layout!(PrepareHeader, size = 72, {
-    xid @ 8, subtransaction_count @ 28, identifier_length @ 54, origin_progress @ 56
+    xid @ 8, subtransaction_count @ 28, commit_relation_count @ 32, abort_relation_count @ 36,
+    commit_statistics_count @ 40, abort_statistics_count @ 44, invalidation_count @ 48, identifier_length @ 54,
+    origin_progress @ 56
 });
 
+/// Precedes each entry of the list that ends a two-phase state.
+struct TwoPhaseEntryHeader {
+    length: u32,
+    kind: u8,
+}
+define_layout!(TwoPhaseEntryHeader, size = 8, { length @ 0, kind @ 4 });
+
+const END_ENTRY_KIND: u8 = 0;
+const LOCK_ENTRY_KIND: u8 = 1;
+const PREDICATE_LOCK_ENTRY_KIND: u8 = 4;
+
+/// Upper bounds for the entries that a prepared transaction takes in a starting server's lock tables.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct PreparedLockCounts {
+    pub lock_count: usize,
+    pub predicate_lock_count: usize,
+}
+
 impl<'a> Prepare<'a> {
+    /// Of two-phase files, relative to the data directory.
+    pub const PATH_PREFIX: &'static str = "pg_twophase/";
+
     /// Parses a PREPARE record's main data, which is also a two-phase file without its CRC.
     pub fn parse(state: &'a [u8]) -> Result<Self> {
         let mut reader = ByteReader::new(state);
-        let PrepareHeader { xid, subtransaction_count, identifier_length, origin_progress } = reader.read_value()?;
+        let PrepareHeader { xid, subtransaction_count, identifier_length, origin_progress, .. } =
+            reader.read_value()?;
         reader.skip_bytes(align_to_eight(identifier_length.into()))?;
         let subtransactions = reader.read_array(subtransaction_count as usize)?;
         let origin_progress = Some(origin_progress).filter(|progress| progress.lsn != Lsn::ZERO);
         Ok(Self { xid, subtransactions, origin_progress, state })
+    }
+
+    pub fn count_locks(&self) -> Result<PreparedLockCounts> {
+        let mut reader = ByteReader::new(self.state);
+        let header: PrepareHeader = reader.read_value()?;
+        for (item_count, item_size) in [
+            (header.identifier_length.into(), 1),
+            (header.subtransaction_count, Xid::SIZE),
+            (header.commit_relation_count, RelationId::SIZE),
+            (header.abort_relation_count, RelationId::SIZE),
+            (header.commit_statistics_count, IGNORED_ITEM_SIZE),
+            (header.abort_statistics_count, IGNORED_ITEM_SIZE),
+            (header.invalidation_count, IGNORED_ITEM_SIZE),
+        ] {
+            reader.skip_bytes(align_to_eight(item_count as usize * item_size))?;
+        }
+        let mut counts = PreparedLockCounts::default();
+        loop {
+            let TwoPhaseEntryHeader { length, kind } = reader.read_value()?;
+            match kind {
+                END_ENTRY_KIND => return Ok(counts),
+                LOCK_ENTRY_KIND => counts.lock_count += 1,
+                PREDICATE_LOCK_ENTRY_KIND => counts.predicate_lock_count += 1,
+                _ => {}
+            }
+            reader.skip_bytes(align_to_eight(length as usize))?;
+        }
     }
 }
 
@@ -84,7 +140,7 @@ pub fn encode_two_phase_file(state: &[u8]) -> Vec<u8> {
 }
 
 pub fn format_two_phase_path(full_xid: u64) -> String {
-    format!("pg_twophase/{full_xid:016X}")
+    format!("{}{full_xid:016X}", Prepare::PATH_PREFIX)
 }
 
 pub(super) fn decode_transaction_event<'a>(record: &Record<'a>) -> Result<Option<Event<'a>>> {
