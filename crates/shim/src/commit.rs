@@ -5,19 +5,56 @@
 
 #![allow(unsafe_code)]
 
+pub mod without_xid;
+
 use std::ffi::c_void;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 
 use branchline_compute_shared::Backend;
 use branchline_postgres_format::{RECORD_HEADER_SIZE, RecordHeader};
 use branchline_types::{Lsn, PAGE_SIZE};
 
-use crate::postgres::{CurrentProcess, has_transaction_id, read_global, sys};
-use crate::startup::get_server;
+use crate::agent_slots::is_agent_session;
+use crate::interception::{Call, Interception, define_interceptions};
+use crate::postgres::{CurrentProcess, has_transaction_id, read_global};
+use crate::session_state::sys;
+use crate::startup::{find_server, get_server};
 use crate::{admission, early_release, pipeline};
+
+/// They are installed in each library when it is loaded.
+pub static IMPORTS: &[Interception] = define_interceptions!(register_callback_after_check => [RegisterXactCallback]);
+
+/// The transaction has written, and may commit. A later refusal could not undo what an extension has done since.
+static HAS_PASSED_CHECK: AtomicBool = AtomicBool::new(false);
 
 pub fn install_callback() {
     // SAFETY: the callback ignores its argument.
     unsafe { sys::RegisterXactCallback(Some(handle_transaction_event), std::ptr::null_mut()) };
+}
+
+/// PostgreSQL runs the newest callback first, and that of `postgres_fdw` commits the remote transaction.
+fn register_callback_after_check(call: Call) -> usize {
+    call.run_original();
+    // SAFETY: the callback ignores its argument. It precedes every extension's, so no running callback has it as its next.
+    unsafe {
+        sys::UnregisterXactCallback(Some(check_commit), std::ptr::null_mut());
+        sys::RegisterXactCallback(Some(check_commit), std::ptr::null_mut());
+    }
+    0
+}
+
+/// Raises an error if this server must not commit the transaction's writes.
+extern "C" fn check_commit(event: sys::XactEvent, _: *mut c_void) {
+    let is_due = matches!(event, sys::XACT_EVENT_PRE_COMMIT | sys::XACT_EVENT_PRE_PREPARE) && find_server().is_some();
+    if is_due && !HAS_PASSED_CHECK.load(Relaxed) {
+        crate::unlogged::wait_for_copy();
+        // The agent reads sequences and writes time barriers while it moves an endpoint or releases the server.
+        if has_transaction_id() || (without_xid::has_writes() && !is_agent_session()) {
+            admission::check_transaction_may_write();
+            HAS_PASSED_CHECK.store(true, Relaxed);
+        }
+    }
 }
 
 extern "C" fn handle_transaction_event(event: sys::XactEvent, _: *mut c_void) {
@@ -26,12 +63,9 @@ extern "C" fn handle_transaction_event(event: sys::XactEvent, _: *mut c_void) {
     if event == sys::XACT_EVENT_PRE_COMMIT && unsafe { sys::IsLogicalWorker() } {
         pipeline::suspend_for_process();
     }
-    if matches!(event, sys::XACT_EVENT_PRE_COMMIT | sys::XACT_EVENT_PRE_PREPARE) {
-        crate::unlogged::wait_for_copy();
-    }
+    check_commit(event, std::ptr::null_mut());
     match event {
         sys::XACT_EVENT_PRE_COMMIT | sys::XACT_EVENT_PRE_PREPARE if has_transaction_id() => {
-            admission::check_transaction_may_write();
             if event == sys::XACT_EVENT_PRE_COMMIT {
                 pipeline::begin_commit();
             }
@@ -46,7 +80,7 @@ extern "C" fn handle_transaction_event(event: sys::XactEvent, _: *mut c_void) {
                 unsafe { sys::ForceSyncCommit() };
             }
         }
-        sys::XACT_EVENT_PRE_COMMIT => crate::session_state::flush_used_sequences(),
+        sys::XACT_EVENT_PRE_COMMIT => without_xid::flush_used_sequences(),
         // `early_release` waits for the quorum after the locks are released, and then finishes the transaction.
         sys::XACT_EVENT_COMMIT if early_release::is_committing_early() => {}
         sys::XACT_EVENT_COMMIT | sys::XACT_EVENT_ABORT | sys::XACT_EVENT_PREPARE => {
@@ -61,6 +95,8 @@ extern "C" fn handle_transaction_event(event: sys::XactEvent, _: *mut c_void) {
 
 /// Runs once the transaction is aborted, or durable on the quorum.
 pub fn finish_transaction(is_committed: bool) {
+    HAS_PASSED_CHECK.store(false, Relaxed);
+    without_xid::clear_state();
     early_release::finish_transaction(is_committed);
     pipeline::finish_transaction();
     admission::finish_transaction();

@@ -63,9 +63,12 @@ unsafe extern "C" fn open_server_library(path: *const c_char, flags: c_int) -> *
     // The new objects are the library and its dependencies.
     let result = (list_loaded_objects().into_iter())
         .filter(move |object| !previous_addresses.contains(&object.base_address))
-        .try_for_each(|object| object.intercept_imports(crate::explicit_flush::IMPORTS, &[]));
+        .try_for_each(|object| {
+            let lists = [crate::explicit_flush::IMPORTS, crate::commit::IMPORTS, crate::read_only::IMPORTS];
+            lists.into_iter().try_for_each(|imports| object.intercept_imports(imports, &[]))
+        });
     if let Err(error) = result {
-        raise_error(sys::FATAL, FEATURE_NOT_SUPPORTED, format!("cannot intercept a library's WAL flushes: {error}"));
+        raise_error(sys::FATAL, FEATURE_NOT_SUPPORTED, format!("cannot intercept a library's imports: {error}"));
     }
     handle
 }

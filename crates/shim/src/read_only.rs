@@ -7,6 +7,7 @@
 //! |---|---|
 //! |Utility statement|[`restrictions`](crate::restrictions)|
 //! |Built-in function|[`BUILTINS`]. The set is fixed in a major version, and a test compares all of it with a standby|
+//! |Replication command|It fails as soon as it has acquired a persistent slot|
 //! |Any extension|Its calls of [`WRITING_IMPORTS`] fail. One that can write pages is told that recovery is in progress|
 
 #![allow(unsafe_code)]
@@ -22,11 +23,14 @@ use branchline_types::Result;
 
 use crate::admission::{self, is_read_only_endpoint};
 use crate::agent_slots::is_agent_session;
+use crate::commit::without_xid;
 use crate::errors::{READ_ONLY_SQL_TRANSACTION, raise_error};
 use crate::interception::builtins::{disable_jit_if_intercepted, intercept_builtins};
 use crate::interception::libraries::list_loaded_objects;
 use crate::interception::{Call, Interception, define_interceptions};
-use crate::postgres::{is_in_recovery, read_global, sys};
+use crate::postgres::{is_in_recovery, read_global};
+use crate::session_state::sys;
+use crate::startup::find_server;
 
 static BUILTINS: &[Interception] = define_interceptions! {
     refuse_write => [
@@ -45,6 +49,7 @@ static BUILTINS: &[Interception] = define_interceptions! {
         pg_copy_physical_replication_slot_a, pg_copy_physical_replication_slot_b,
         pg_create_logical_replication_slot, pg_create_physical_replication_slot, pg_drop_replication_slot,
         pg_logical_slot_get_binary_changes, pg_logical_slot_get_changes, pg_replication_slot_advance,
+        pg_logical_slot_peek_binary_changes, pg_logical_slot_peek_changes,
         pg_stat_reset, pg_stat_reset_backend_stats, pg_stat_reset_replication_slot, pg_stat_reset_shared,
         pg_stat_reset_single_function_counters, pg_stat_reset_single_table_counters, pg_stat_reset_slru,
         pg_stat_reset_subscription_stats,
@@ -69,6 +74,13 @@ static WRITING_IMPORTS: &[Interception] = define_interceptions! {
     ],
 };
 
+/// They are installed in each library when it is loaded. A procedure's next transaction begins as read-write without any
+/// hook, and the end of a subtransaction restores the mode that it began with.
+pub static IMPORTS: &[Interception] = define_interceptions! {
+    enforce_before_call => [BeginInternalSubTransaction],
+    enforce_after_call => [SPI_commit, SPI_commit_and_chain, SPI_rollback, SPI_rollback_and_chain],
+};
+
 /// Other libraries, such as `pg_walinspect`, ask about recovery only to choose how to read, and need the true answer.
 const PAGE_WRITING_SYMBOLS: [&CStr; 3] = [c"MarkBufferDirty", c"GenericXLogFinish", c"XLogInsert"];
 static RECOVERY_IMPORTS: &[Interception] = define_interceptions!(report_recovery_to_library => [RecoveryInProgress]);
@@ -78,12 +90,16 @@ pub const SLOT_REFUSAL: &str = "cannot change a replication slot: the connection
 /// A library was told during the current statement that recovery is in progress.
 static HAS_SIMULATED_RECOVERY: AtomicBool = AtomicBool::new(false);
 static NEXT_ACCESS_HOOK: OnceLock<sys::object_access_hook_type> = OnceLock::new();
+static NEXT_LOG_HOOK: OnceLock<sys::emit_log_hook_type> = OnceLock::new();
 
 pub fn install_hooks() -> Result<()> {
+    NEXT_LOG_HOOK.get_or_init(|| read_global!(emit_log_hook));
     NEXT_ACCESS_HOOK.get_or_init(|| read_global!(object_access_hook));
     // SAFETY: the postmaster has one thread, and the setting is a Boolean.
     unsafe {
         sys::object_access_hook = Some(observe_access);
+        sys::emit_log_hook = Some(observe_log_message);
+        sys::RegisterXactCallback(Some(enable_slot_messages), ptr::null_mut());
         let setting = sys::find_option(c"in_hot_standby".as_ptr(), false, false, sys::FATAL);
         setting.byte_add(sys::BOOLEAN_SHOW_HOOK_OFFSET).cast::<sys::GucShowHook>().write(Some(show_in_hot_standby));
     }
@@ -95,6 +111,17 @@ fn explain_refusal() -> Option<&'static str> {
     admission::explain_read_only().filter(|_| !is_agent_session())
 }
 
+fn enforce_before_call(call: Call) -> usize {
+    find_server().inspect(|_| admission::enforce_read_only());
+    call.run_original()
+}
+
+fn enforce_after_call(call: Call) -> usize {
+    let result = call.run_original();
+    find_server().inspect(|_| admission::enforce_read_only());
+    result
+}
+
 fn refuse_write(call: Call) -> usize {
     // An error in a critical section would stop the server, and the page has already changed.
     if let Some(reason) = explain_refusal().filter(|_| read_global!(CritSectionCount) == 0) {
@@ -104,6 +131,7 @@ fn refuse_write(call: Call) -> usize {
             format!("cannot execute {}(): {reason}", call.function_name),
         );
     }
+    without_xid::record_write();
     call.run_original()
 }
 
@@ -113,10 +141,47 @@ fn refuse_server_state_change(call: Call) -> usize {
     if is_read_only_endpoint() { refuse_write(call) } else { call.run_original() }
 }
 
-/// Runs before a WAL sender handles input, which could advance its slot. Replication commands pass no hook.
+fn is_read_only_wal_sender() -> bool {
+    read_global!(MyBackendType) == sys::B_WAL_SENDER && is_read_only_endpoint()
+}
+
+/// Replication commands pass no hook, but log a message between acquiring a slot and using it. The first transaction is
+/// the login's.
+extern "C" fn enable_slot_messages(event: sys::XactEvent, _: *mut c_void) {
+    if event == sys::XACT_EVENT_PRE_COMMIT && is_read_only_wal_sender() {
+        // SAFETY: both settings exist, and the function copies the values.
+        unsafe {
+            let set_value = |name: &CStr, value: &CStr| {
+                sys::SetConfigOption(name.as_ptr(), value.as_ptr(), sys::PGC_SUSET, sys::PGC_S_OVERRIDE)
+            };
+            set_value(c"log_replication_commands", c"on");
+            if sys::log_min_messages > sys::ERROR {
+                set_value(c"log_min_messages", c"log");
+            }
+        }
+    }
+}
+
+unsafe extern "C" fn observe_log_message(report: *mut sys::ErrorData) {
+    // SAFETY: PostgreSQL passes its current report, and can handle an error that is raised meanwhile.
+    unsafe {
+        if sys::ErrorData::elevel.read_value(report) == sys::LOG && !read_global!(proc_exit_inprogress) {
+            refuse_acquired_slot(sys::ERROR);
+        }
+        if let Some(Some(next_hook)) = NEXT_LOG_HOOK.get() {
+            next_hook(report);
+        }
+    }
+}
+
+/// Runs before a WAL sender handles input, which could advance its slot. A superuser can turn the log messages off.
 pub fn check_acquired_slot() {
+    refuse_acquired_slot(sys::FATAL);
+}
+
+fn refuse_acquired_slot(level: c_int) {
     let slot = read_global!(MyReplicationSlot);
-    if !is_read_only_endpoint() || slot.is_null() {
+    if !is_read_only_wal_sender() || slot.is_null() {
         return;
     }
     // SAFETY: this process owns the slot.
@@ -124,7 +189,7 @@ pub fn check_acquired_slot() {
         sys::ReplicationSlotPersistentData::persistency.read_value(slot.byte_add(sys::SLOT_DATA_OFFSET).cast())
     };
     if persistency == sys::RS_PERSISTENT {
-        raise_error(sys::FATAL, READ_ONLY_SQL_TRANSACTION, SLOT_REFUSAL.to_owned());
+        raise_error(level, READ_ONLY_SQL_TRANSACTION, SLOT_REFUSAL.to_owned());
     }
 }
 
@@ -202,9 +267,14 @@ unsafe extern "C" fn observe_access(
         // SAFETY: the arguments are PostgreSQL's.
         unsafe { next_hook(access, class, object, column, argument) }
     }
+    // A function can create the session's temporary schema.
+    if let Some(reason) = (access == sys::OAT_POST_CREATE).then(explain_refusal).flatten() {
+        raise_error(sys::ERROR, READ_ONLY_SQL_TRANSACTION, format!("cannot create an object: {reason}"));
+    }
     if access == sys::OAT_FUNCTION_EXECUTE {
         // The planner and the input of parameters run functions before any statement hook.
         admission::enforce_read_only();
+        without_xid::record_access_mode();
         disable_jit_if_intercepted(object);
         if object >= sys::FirstGenbkiObjectId && explain_refusal().is_some() {
             restrict_function(object);

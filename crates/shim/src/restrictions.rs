@@ -7,6 +7,7 @@ use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 
 use crate::admission::{check_transaction_may_write, explain_read_only, is_read_only_endpoint};
+use crate::commit::without_xid;
 use crate::errors::{CANT_CHANGE_RUNTIME_PARAM, FEATURE_NOT_SUPPORTED, READ_ONLY_SQL_TRANSACTION, raise_error};
 use crate::pipeline;
 use crate::postgres::{borrow_text, sys};
@@ -32,11 +33,16 @@ pub unsafe fn check_utility_statement(statement: *mut sys::Node) {
         let command =
             str::from_utf8(borrow_text(sys::GetCommandTagName(sys::CreateCommandTag(statement)))).unwrap_or("");
         // A hot standby refuses LISTEN too. A session that listened before its branch became read-only must still move.
-        let is_refused = WRITING_COMMANDS.contains(&command) || command == "LISTEN" && is_read_only_endpoint();
+        let is_refused = WRITING_COMMANDS.contains(&command)
+            || command == "LISTEN" && is_read_only_endpoint()
+            // `EXPLAIN ANALYZE` runs `CREATE TABLE AS` without the check for a read-only transaction.
+            || command == "EXPLAIN" && sys::GetCommandLogLevel(statement) == sys::LOGSTMT_DDL;
         if let Some(reason) = explain_read_only().filter(|_| is_refused) {
             raise_error(sys::ERROR, READ_ONLY_SQL_TRANSACTION, format!("cannot execute {command}: {reason}"));
         }
+        without_xid::record_access_mode();
         match command {
+            "NOTIFY" => without_xid::record_write(),
             "CREATE TABLESPACE" if sys::superuser() => {
                 check_tablespace_location(borrow_text(
                     sys::CreateTableSpaceStmt::location.read_value(statement.cast()),

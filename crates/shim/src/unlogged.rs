@@ -10,6 +10,7 @@ use branchline_types::{Error, Lsn, Result};
 
 use crate::admission::is_gateway_connection;
 use crate::agent_slots::is_agent_session;
+use crate::commit::without_xid::was_writable;
 use crate::errors::{SERIALIZATION_FAILURE, raise_error};
 use crate::postgres::{CurrentProcess, has_transaction_id, read_global, sys};
 use crate::startup::get_server;
@@ -90,7 +91,7 @@ pub fn wait_for_copy() {
     }
     // An unlogged sequence advances without an XID. A gateway holds its own clients, and still reads their state.
     let may_advance_sequence =
-        read_global!(MyBackendType) == sys::B_BACKEND && !is_gateway_connection() && !read_global!(XactReadOnly);
+        read_global!(MyBackendType) == sys::B_BACKEND && !is_gateway_connection() && was_writable();
     if (has_transaction_id() || may_advance_sequence)
         && !get_server().wait_for_end_of_commit_hold(|| CurrentProcess.is_cancelled())
     {

@@ -1,4 +1,4 @@
-// What only `session_state` and `slots` use from PostgreSQL. tests/headers.rs checks it as it checks postgres/declarations.rs.
+// What the modules about sessions use from PostgreSQL. tests/headers.rs checks it as it checks postgres/declarations.rs.
 
 declare_postgres_interface! {
     integers {
@@ -47,6 +47,7 @@ declare_postgres_interface! {
         IDLE_IN_TRANSACTION_SESSION_TIMEOUT: TimeoutId = 7;
         LANGOID: c_int = 36;
         LOCKACQUIRE_OK: LockAcquireResult = 1;
+        LOG: c_int = 15;
         LOCKTAG_RELATION: u8 = 0;
         NAMEDATALEN: usize = 64;
         NamespaceRelationId: Oid = 2615;
@@ -54,6 +55,7 @@ declare_postgres_interface! {
         PGC_S_DATABASE_USER: GucSource = 8;
         PGC_S_DEFAULT: GucSource = 0;
         PGC_S_GLOBAL: GucSource = 5;
+        PGC_S_OVERRIDE: GucSource = 10;
         RAW_PARSE_DEFAULT: RawParseMode = 0;
         STATEMENT_TIMEOUT: TimeoutId = 3;
         TRANS_STMT_RELEASE: TransactionStmtKind = 5;
@@ -66,14 +68,17 @@ declare_postgres_interface! {
 
     expressions {
         ATTRIBUTE_SIZE = 100 => "sizeof(FormData_pg_attribute)";
+        CLASS_FILE_NUMBER_OFFSET = 88 => "offsetof(FormData_pg_class, relfilenode)";
         COMPACT_ATTRIBUTES_OFFSET = 24 => "offsetof(TupleDescData, compact_attrs)";
         COMPACT_ATTRIBUTE_SIZE = 16 => "sizeof(CompactAttribute)";
+        CONTEXT_CALLBACK_SIZE = 24 => "sizeof(MemoryContextCallback)";
         FIRST_ARGUMENT_OFFSET = 32 => "offsetof(FunctionCallInfoBaseData, args[0].value)";
         FUNCTION_CALL_SIZE = 48 => "SizeForFunctionCallInfo(1)";
         FUNCTION_INFO_SIZE = 48 => "sizeof(FmgrInfo)";
         HASH_CONTROL_SIZE = 96 => "sizeof(HASHCTL)";
         HASH_SCAN_SIZE = 32 => "sizeof(HASH_SEQ_STATUS)";
         LOCAL_TRANSACTION_OFFSET = 72 => "offsetof(PGPROC, vxid.lxid)";
+        LOCK_COUNT_OFFSET = 40 => "offsetof(LOCALLOCK, nLocks)";
         PORTAL_AT_END_OFFSET = 193 => "offsetof(PortalData, atEnd)";
         PORTAL_OPTIONS_OFFSET = 124 => "offsetof(PortalData, cursorOptions)";
         PORTAL_QUERY_OFFSET = 136 => "offsetof(PortalData, queryDesc)";
@@ -107,6 +112,7 @@ declare_postgres_interface! {
         HTAB {}
         LOCALLOCKTAG { mode: c_int = 16 }
         LOCKTAG { locktag_field1: u32 = 0, locktag_field2: u32 = 4, locktag_type: u8 = 14, locktag_lockmethodid: u8 = 15 }
+        MemoryContextCallback { func: MemoryContextCallbackFunction = 0, arg: *mut c_void = 8 }
         MemoryContextData {
             firstchild: *mut MemoryContextData = 32, nextchild: *mut MemoryContextData = 48, ident: *const c_char = 64
         }
@@ -116,6 +122,7 @@ declare_postgres_interface! {
         PreparedStatement { plansource: *mut CachedPlanSource = 64, from_sql: bool = 72 }
         RawStmt { stmt: *mut Node = 8, stmt_location: c_int = 16 }
         ReplicationSlotCtlData {}
+        ResourceOwnerData {}
         ReturnSetInfo { econtext: *mut ExprContext = 8, isDone: ExprDoneCond = 32 }
         ScanKeyData {}
         SnapshotData {}
@@ -128,6 +135,7 @@ declare_postgres_interface! {
     }
 
     callbacks {
+        fn MemoryContextCallbackFunction(argument: *mut c_void);
         fn PGFunction(call: *mut FunctionCallInfoBaseData) -> Datum;
         fn ParserSetupHook(state: *mut ParseState, argument: *mut c_void);
         fn PutMessageMethod(tag: c_char, body: *const c_char, length: usize) -> c_int;
@@ -137,6 +145,7 @@ declare_postgres_interface! {
 
     variables {
         CurrentMemoryContext: *mut MemoryContextData;
+        CurrentResourceOwner: *mut ResourceOwnerData;
         FirstSnapshotSet: bool;
         IdleInTransactionSessionTimeout: c_int;
         InterruptHoldoffCount: u32;
@@ -150,6 +159,7 @@ declare_postgres_interface! {
         XactDeferrable: bool;
         XactIsoLevel: c_int;
         fmgr_hook: fmgr_hook_type;
+        log_min_messages: c_int;
         max_replication_slots: c_int;
         needs_fmgr_hook: needs_fmgr_hook_type;
         replorigin_session_origin: RepOriginId;
@@ -160,6 +170,7 @@ declare_postgres_interface! {
 
     functions {
         fn Async_Listen(channel: *const c_char);
+        fn BeginInternalSubTransaction(name: *const c_char);
         fn BufferGetLSNAtomic(buffer: c_int) -> XLogRecPtr;
         fn CommitTransactionCommand();
         fn CompleteCachedPlan(
@@ -167,6 +178,7 @@ declare_postgres_interface! {
             parameter_count: c_int, setup_hook: ParserSetupHook, setup_argument: *mut c_void, cursor_options: c_int,
             has_fixed_result: bool
         );
+        fn ConditionalLockRelationOid(relation: Oid, mode: c_int) -> bool;
         fn CreateCachedPlan(statement: *mut RawStmt, query: *const c_char, tag: CommandTag) -> *mut CachedPlanSource;
         fn CreateStandaloneExprContext() -> *mut ExprContext;
         fn CreateTemplateTupleDesc(column_count: c_int) -> *mut TupleDescData;
@@ -180,18 +192,21 @@ declare_postgres_interface! {
         fn ProcArraySetReplicationSlotXmin(xmin: TransactionId, catalog_xmin: TransactionId, is_locked: bool);
         fn ReadBuffer(relation: *mut RelationData, block: BlockNumber) -> c_int;
         fn ResetSequenceCaches();
+        fn RollbackAndReleaseCurrentSubTransaction();
         fn ScanKeyInit(key: *mut ScanKeyData, column: AttrNumber, strategy: StrategyNumber, function: Oid, value: Datum);
         fn SetParallelStartTimestamps(transaction_time: TimestampTz, statement_time: TimestampTz);
         fn StartTransactionCommand();
         fn StorePreparedStatement(name: *const c_char, source: *mut CachedPlanSource, is_from_sql: bool);
         fn SysCacheGetAttrNotNull(cache: c_int, row: *mut HeapTupleData, column: AttrNumber) -> Datum;
+        fn UnregisterXactCallback(callback: XactCallback, argument: *mut c_void);
         fn before_shmem_exit(callback: pg_on_exit_callback, argument: Datum);
         fn disable_timeout(timeout: TimeoutId, must_keep_indicator: bool);
         fn fmgr_info(function: Oid, info: *mut FmgrInfo);
         fn func_volatile(function: Oid) -> c_char;
         fn get_backup_status() -> SessionBackupState;
         fn AllocSetContextCreateInternal(parent: *mut MemoryContextData, name: *const c_char, min_bytes: usize, first_block_bytes: usize, max_block_bytes: usize) -> *mut MemoryContextData;
-        fn LockRelationOid(relation: Oid, mode: c_int);
+        fn MemoryContextAllocZero(context: *mut MemoryContextData, size: usize) -> *mut c_void;
+        fn MemoryContextRegisterResetCallback(context: *mut MemoryContextData, callback: *mut MemoryContextCallback);
         fn MemoryContextSetParent(context: *mut MemoryContextData, parent: *mut MemoryContextData);
         fn hash_create(name: *const c_char, capacity: long, control: *const HASHCTL, flags: c_int) -> *mut HTAB;
         fn hash_destroy(table: *mut HTAB);

@@ -3,13 +3,13 @@
 //! A table has its own memory context, whose identifier is the table's name. That string follows the `HTAB` structure in
 //! one allocation.
 
-use std::ffi::{CStr, c_char, c_void};
+use std::ffi::{CStr, c_void};
 use std::ptr;
 use std::sync::LazyLock;
 use std::sync::atomic::AtomicPtr;
 use std::sync::atomic::Ordering::Relaxed;
 
-use super::sys::{self, HASHCTL, HTAB, MemoryContextData};
+use super::sys::{self, HASHCTL, HTAB, MemoryContextCallback, MemoryContextData};
 use crate::postgres::borrow_text;
 
 /// A marker stays behind this many contexts, so that the markers of absent tables do not keep passing each other.
@@ -24,8 +24,8 @@ static NAME_OFFSET: LazyLock<usize> = LazyLock::new(|| {
         HASHCTL::keysize.write_value(control, 8);
         HASHCTL::entrysize.write_value(control, 8);
         let table = sys::hash_create(NAME.as_ptr(), 1, control, sys::HASH_ELEM | sys::HASH_BLOBS);
-        let offset =
-            find_name(iterate_children(sys::TopMemoryContext), NAME).map(|name| name.addr().wrapping_sub(table.addr()));
+        let offset = find_context(iterate_children(sys::TopMemoryContext), NAME)
+            .map(|context| MemoryContextData::ident.read_value(context).addr().wrapping_sub(table.addr()));
         sys::hash_destroy(table);
         offset.filter(|&offset| offset < 256).expect("a hash table's name follows its structure")
     }
@@ -40,12 +40,12 @@ fn iterate_children(parent: *mut MemoryContextData) -> impl Iterator<Item = *mut
     }
 }
 
-fn find_name(contexts: impl Iterator<Item = *mut MemoryContextData>, name: &CStr) -> Option<*const c_char> {
+fn find_context(
+    mut contexts: impl Iterator<Item = *mut MemoryContextData>,
+    name: &CStr,
+) -> Option<*mut MemoryContextData> {
     // SAFETY: an identifier is null, or a string that lives as long as its context.
-    unsafe {
-        let mut identifiers = contexts.map(|context| MemoryContextData::ident.read_value(context));
-        identifiers.find(|&identifier| borrow_text(identifier) == name.to_bytes())
-    }
+    contexts.find(|&context| unsafe { borrow_text(MemoryContextData::ident.read_value(context)) } == name.to_bytes())
 }
 
 /// A table that PostgreSQL may not have created yet, in which case it is empty.
@@ -61,27 +61,35 @@ impl HashTable {
         Self { name, table: AtomicPtr::new(ptr::null_mut()), search_marker: AtomicPtr::new(ptr::null_mut()) }
     }
 
-    /// Must precede the table's destruction.
-    pub fn forget_address(&self) {
-        self.table.store(ptr::null_mut(), Relaxed);
-    }
-
     /// Finds a table whose context is a grandchild of `TopMemoryContext`. The other methods search only its children.
-    pub fn locate_nested_table(&self) {
+    pub fn locate_nested_table(&'static self) {
         // SAFETY: the variable is set once, at the process's start.
         let table = self.find_table_in(iterate_children(unsafe { sys::TopMemoryContext }).flat_map(iterate_children));
         assert!(table.is_some(), "PostgreSQL has no hash table {:?}", self.name);
     }
 
-    fn find_table_in(&self, contexts: impl Iterator<Item = *mut MemoryContextData>) -> Option<*mut HTAB> {
-        let table = find_name(contexts, self.name)?.wrapping_byte_sub(*NAME_OFFSET).cast_mut().cast();
-        self.table.store(table, Relaxed);
-        Some(table)
+    fn find_table_in(&'static self, contexts: impl Iterator<Item = *mut MemoryContextData>) -> Option<*mut HTAB> {
+        unsafe extern "C" fn forget_address(address: *mut c_void) {
+            // SAFETY: the argument is the field of a static.
+            unsafe { &*address.cast::<AtomicPtr<HTAB>>() }.store(ptr::null_mut(), Relaxed);
+        }
+
+        let context = find_context(contexts, self.name)?;
+        // SAFETY: the context is live. PostgreSQL runs the callback when it destroys the table, and frees it afterwards.
+        unsafe {
+            let callback = sys::MemoryContextAllocZero(context, sys::CONTEXT_CALLBACK_SIZE).cast();
+            MemoryContextCallback::func.write_value(callback, Some(forget_address));
+            MemoryContextCallback::arg.write_value(callback, ptr::from_ref(&self.table).cast_mut().cast());
+            sys::MemoryContextRegisterResetCallback(context, callback);
+            let table = MemoryContextData::ident.read_value(context).wrapping_byte_sub(*NAME_OFFSET).cast_mut().cast();
+            self.table.store(table, Relaxed);
+            Some(table)
+        }
     }
 
     /// Each transaction looks for tables that may never exist. PostgreSQL adds a context before its siblings, so only
     /// those that precede `search_marker` are searched.
-    fn find_table(&self) -> Option<*mut HTAB> {
+    fn find_table(&'static self) -> Option<*mut HTAB> {
         let known_table = self.table.load(Relaxed);
         if !known_table.is_null() {
             return Some(known_table);
@@ -103,16 +111,16 @@ impl HashTable {
     }
 
     /// The table must exist.
-    pub fn get_table(&self) -> *mut HTAB {
+    pub fn get_table(&'static self) -> *mut HTAB {
         self.find_table().unwrap_or_else(|| panic!("PostgreSQL has no hash table {:?}", self.name))
     }
 
-    pub fn count_entries(&self) -> usize {
+    pub fn count_entries(&'static self) -> usize {
         // SAFETY: the table is live.
         self.find_table().map_or(0, |table| unsafe { sys::hash_get_num_entries(table) } as usize)
     }
 
-    pub fn list_entries<T>(&self) -> Vec<*mut T> {
+    pub fn list_entries<T>(&'static self) -> Vec<*mut T> {
         let Some(table) = self.find_table() else { return Vec::new() };
         let mut scan = [0usize; sys::HASH_SCAN_SIZE / size_of::<usize>()];
         // SAFETY: the scan runs to its end, and the table does not change meanwhile.

@@ -23,8 +23,12 @@ pub fn install_callback() {
 
 /// Returns this process's locks with their modes, and `None` for each lock that is not on a relation.
 fn iterate_locks() -> impl Iterator<Item = Option<(RelationLock, c_int)>> {
-    // SAFETY: each entry is live, and starts with a `LOCALLOCKTAG`, which starts with a `LOCKTAG`.
-    LOCAL_LOCKS.list_entries::<LOCALLOCKTAG>().into_iter().map(|entry| unsafe {
+    let entries = LOCAL_LOCKS.list_entries::<LOCALLOCKTAG>().into_iter();
+    // SAFETY: each entry is a live `LOCALLOCK`. A request that has failed leaves one with a count of zero.
+    let held_entries =
+        entries.filter(|entry| unsafe { entry.byte_add(sys::LOCK_COUNT_OFFSET).cast::<i64>().read() } > 0);
+    // SAFETY: an entry starts with a `LOCALLOCKTAG`, which starts with a `LOCKTAG`.
+    held_entries.map(|entry| unsafe {
         let database = LOCKTAG::locktag_field1.read_value(entry.cast());
         let relation = LOCKTAG::locktag_field2.read_value(entry.cast());
         (LOCKTAG::locktag_type.read_value(entry.cast()) == sys::LOCKTAG_RELATION)
@@ -35,6 +39,14 @@ fn iterate_locks() -> impl Iterator<Item = Option<(RelationLock, c_int)>> {
 /// Returns `None` if the process has a lock of any other kind.
 pub fn list_share_locks() -> Option<Vec<RelationLock>> {
     iterate_locks().map(|lock| lock.filter(|(_, mode)| *mode == sys::AccessShareLock).map(|(lock, _)| lock)).collect()
+}
+
+/// Returns the lowest OID above `previous_relation` of a relation on which this process has a `ROW EXCLUSIVE` lock.
+pub fn find_next_write_lock(previous_relation: sys::Oid) -> Option<sys::Oid> {
+    // Every process creates the table at its start and keeps it, so its absence must not pass for having no locks.
+    LOCAL_LOCKS.get_table();
+    let write_locks = iterate_locks().flatten().filter(|(_, mode)| *mode == sys::RowExclusiveLock);
+    write_locks.map(|(lock, _)| lock.relation).filter(|&relation| relation > previous_relation).min()
 }
 
 /// No transaction that has written may be open.

@@ -31,7 +31,9 @@ use branchline_session_protocol::{
 pub use self::builtin::BuiltinCall;
 pub use self::cursors::has_cursor_snapshot;
 pub use self::hash_table::HashTable;
-pub use self::sequences::flush_used_sequences;
+pub use self::locks::find_next_write_lock;
+#[allow(unused_imports)]
+pub use self::sequences::record_setval;
 use crate::errors::{FEATURE_NOT_SUPPORTED, raise_error};
 use crate::login_origin::find_state_key;
 use crate::postgres::{borrow_text, define_setting, read_global};
@@ -224,10 +226,6 @@ unsafe extern "C" fn process_utility(
         let tag = sys::CreateCommandTag(sys::PlannedStmt::utilityStmt.read_value(statement));
         borrow_text(sys::GetCommandTagName(tag))
     };
-    // `flush_used_sequences` also reads the table in a process that has no gateway.
-    if matches!(command, b"DISCARD ALL" | b"DISCARD SEQUENCES") {
-        sequences::forget_table();
-    }
     locks::wait_for_transfers(command);
     let command = if output::is_intercepted() { command } else { b"" };
     // SAFETY: it only reads a variable.

@@ -7,14 +7,11 @@ use std::ffi::{c_int, c_void};
 use std::ops::Range;
 use std::ptr;
 
-use branchline_compute_shared::Backend;
-use branchline_session_protocol::{RESTORE_QUERY, SequenceValues, StateChange};
-use branchline_types::Lsn;
+use branchline_session_protocol::{SequenceValues, StateChange};
 
 use super::builtin::BuiltinCall;
 use super::hash_table::HashTable;
-use super::sys::{self, Oid};
-use crate::postgres::{CurrentProcess, read_global};
+use crate::warming::sys::{self, Oid};
 
 /// An entry of `SEQUENCES`. No header declares it, so the tests of moved connections are what checks this layout.
 #[repr(C)]
@@ -34,10 +31,6 @@ static SEQUENCES: HashTable = HashTable::new(c"Sequence values");
 thread_local! {
     /// The address of PostgreSQL's private pointer to the entry that `lastval` reads, once it is known.
     static LAST_ENTRY_VARIABLE: Cell<Option<*const *mut SequenceEntry>> = const { Cell::new(None) };
-}
-
-pub fn forget_table() {
-    SEQUENCES.forget_address();
 }
 
 /// Returns the addresses of the executable's zero-initialized variables.
@@ -88,64 +81,40 @@ pub fn read_sequences() -> StateChange {
     }
 }
 
-/// Makes the sequence values that a transaction without an XID has taken durable, before it commits. One WAL record covers
-/// 32 values, and another session's open transaction may have written it. After a crash they would be issued again.
-pub fn flush_used_sequences() {
-    if read_global!(XactReadOnly) || super::is_running_query(RESTORE_QUERY) {
-        return;
-    }
-    // SAFETY: a process in a transaction has a `PGPROC`, and the entries are live. Reading a page can raise an error, so
-    // no list of entries is kept meanwhile.
+/// Changes the session's state as PostgreSQL's `setval` does.
+///
+/// # Safety
+/// `sequence` is a sequence that the transaction has locked.
+#[allow(dead_code)]
+pub unsafe fn record_setval(sequence: Oid, value: i64, is_called: bool) {
+    // SAFETY: the first call creates the table and the entry. It needs no privilege.
     unsafe {
-        let transaction = read_global!(MyProc).byte_add(sys::LOCAL_TRANSACTION_OFFSET).cast::<u32>().read();
-        let find_next_sequence = |previous: Oid| {
-            let entries = SEQUENCES.list_entries::<SequenceEntry>().into_iter().map(|entry| &*entry);
-            let sequences = entries.filter(|entry| entry.local_transaction == transaction).map(|entry| entry.sequence);
-            sequences.filter(|&sequence| sequence > previous).min()
-        };
-        for sequence in std::iter::successors(find_next_sequence(0), |&sequence| find_next_sequence(sequence)) {
-            // A failed call in a subtransaction can have locked any relation.
-            if sys::get_rel_relkind(sequence) as u8 == b'S' && sys::get_rel_persistence(sequence) as u8 == b'p' {
-                let relation = sys::RelationIdGetRelation(sequence);
-                let buffer = sys::ReadBuffer(relation, 0);
-                sys::LockBuffer(buffer, sys::BUFFER_LOCK_SHARE);
-                let page_lsn = Lsn(sys::BufferGetLSNAtomic(buffer));
-                sys::UnlockReleaseBuffer(buffer);
-                sys::RelationClose(relation);
-                CurrentProcess.flush_wal(page_lsn);
-            }
+        BuiltinCall::new(sys::F_PG_SEQUENCE_LAST_VALUE, Some(sequence as sys::Datum)).invoke_function();
+        let key = (&raw const sequence).cast();
+        let entry: *mut SequenceEntry =
+            sys::hash_search(SEQUENCES.get_table(), key, sys::HASH_ENTER, &mut false).cast();
+        if is_called {
+            (*entry).has_value = true;
+            (*entry).current_value = value;
         }
+        (*entry).last_reserved_value = (*entry).current_value;
     }
 }
 
+/// Waits for no lock: its holder can be a prepared transaction that only this session would finish.
 pub fn restore_sequences(values: &SequenceValues) {
-    forget_table();
     // SAFETY: a transaction is open, and each entry stays live because none is removed.
     unsafe {
         sys::ResetSequenceCaches();
+        if !values.current_values.is_empty() {
+            create_table();
+        }
         for &(sequence, value) in &values.current_values {
-            let is_last_sequence = values.last_sequence == Some(sequence);
-            let must_open = is_last_sequence || SEQUENCES.count_entries() == 0;
-            if must_open {
-                // Otherwise a concurrent `DROP` could commit between the check and the opening.
-                sys::LockRelationOid(sequence, sys::AccessShareLock);
-            }
-            if sys::get_rel_relkind(sequence) as u8 != b'S' {
-                continue;
-            }
-            let mut was_found = false;
-            if must_open {
-                // This creates the table and an entry with the file number. It needs no privilege.
-                BuiltinCall::new(sys::F_PG_SEQUENCE_LAST_VALUE, Some(sequence as sys::Datum)).invoke_function();
-            }
             let key = (&raw const sequence).cast();
             let entry: *mut SequenceEntry =
-                sys::hash_search(SEQUENCES.get_table(), key, sys::HASH_ENTER, &mut was_found).cast();
-            if !was_found {
-                entry.write(SequenceEntry { sequence, ..Default::default() });
-            }
-            (*entry).has_value = true;
-            if is_last_sequence {
+                sys::hash_search(SEQUENCES.get_table(), key, sys::HASH_ENTER, ptr::null_mut()).cast();
+            entry.write(SequenceEntry { sequence, has_value: true, ..Default::default() });
+            if values.last_sequence == Some(sequence) {
                 select_last_entry(entry);
             }
             (*entry).current_value = value;
@@ -154,18 +123,57 @@ pub fn restore_sequences(values: &SequenceValues) {
     }
 }
 
-/// Makes `lastval` read `entry`, by calling `nextval` while the entry has a reserved value, which changes no page.
+/// PostgreSQL creates `SEQUENCES` just before it locks a sequence. So this asks for one that does not exist, and discards
+/// the error.
 ///
 /// # Safety
-/// `entry` is live, and this transaction has locked its sequence and recorded the file number.
-unsafe fn select_last_entry(entry: *mut SequenceEntry) {
-    // SAFETY: the caller guarantees it.
+/// A transaction is open.
+unsafe fn create_table() {
+    // SAFETY: this is the sequence of `PG_TRY` around a subtransaction.
     unsafe {
-        (*entry).current_value = 0;
-        (*entry).last_reserved_value = 1;
-        (*entry).increment = 1;
-        let was_read_only = (&raw mut sys::XactReadOnly).replace(false);
-        sys::nextval_internal((*entry).sequence, false);
-        sys::XactReadOnly = was_read_only;
+        let (memory_context, owner) = (sys::CurrentMemoryContext, sys::CurrentResourceOwner);
+        let (exception_stack, context_stack) = (sys::PG_exception_stack, sys::error_context_stack);
+        sys::BeginInternalSubTransaction(ptr::null());
+        cee_scape::call_with_sigsetjmp(false, |jump_buffer| {
+            sys::PG_exception_stack = ptr::from_ref(jump_buffer).cast_mut().cast();
+            sys::nextval_internal(0, false);
+            0
+        });
+        (sys::PG_exception_stack, sys::error_context_stack) = (exception_stack, context_stack);
+        sys::CurrentMemoryContext = memory_context;
+        sys::FlushErrorState();
+        sys::RollbackAndReleaseCurrentSubTransaction();
+        (sys::CurrentMemoryContext, sys::CurrentResourceOwner) = (memory_context, owner);
+    }
+}
+
+/// Makes `lastval` read `entry`, by calling `nextval` while the entry has a reserved value. That reads no page, and takes
+/// no lock if the entry names the current transaction.
+///
+/// # Safety
+/// `entry` is live, and a transaction is open.
+unsafe fn select_last_entry(entry: *mut SequenceEntry) {
+    // SAFETY: the caller guarantees it. Nothing between the opening and `nextval` processes an invalidation, so both see
+    // the same file number, without which `nextval` would discard the reserved value.
+    unsafe {
+        let sequence = (*entry).sequence;
+        // If it is granted, it keeps a `DROP` from committing while the relation's catalog rows are read.
+        sys::ConditionalLockRelationOid(sequence, sys::AccessShareLock);
+        let relation = sys::RelationIdGetRelation(sequence);
+        if relation.is_null() {
+            return;
+        }
+        let class = sys::RelationData::rd_rel.read_value(relation);
+        if sys::FormData_pg_class::relkind.read_value(class) as u8 == b'S' {
+            (*entry).file_number = class.byte_add(sys::CLASS_FILE_NUMBER_OFFSET).cast::<Oid>().read();
+            (*entry).local_transaction = sys::MyProc.byte_add(sys::LOCAL_TRANSACTION_OFFSET).cast::<u32>().read();
+            (*entry).last_reserved_value = 1;
+            (*entry).increment = 1;
+            let was_read_only = (&raw mut sys::XactReadOnly).replace(false);
+            sys::nextval_internal(sequence, false);
+            sys::XactReadOnly = was_read_only;
+            (*entry).local_transaction = 0;
+        }
+        sys::RelationClose(relation);
     }
 }

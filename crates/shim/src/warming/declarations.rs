@@ -60,7 +60,6 @@ declare_postgres_interface! {
         PgStat_StatDBEntry { xact_rollback: i64 = 8 }
         PublicationDesc {}
         Query {}
-        ResourceOwnerData {}
         SMgrRelationData {}
         Trigger { tgoid: Oid = 0, tgfoid: Oid = 16 }
         TriggerData {

@@ -1,0 +1,73 @@
+//! The writes of a transaction that has no XID, for which PostgreSQL makes a commit neither durable nor conditional.
+//!
+//! `nextval` and a change of a foreign table show as `ROW EXCLUSIVE` locks, which the session cannot release before the
+//! transaction ends. A notification gets its XID only after the pre-commit callbacks.
+
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+
+use branchline_compute_shared::Backend;
+use branchline_types::Lsn;
+
+use crate::admission::is_read_only_endpoint;
+use crate::postgres::{CurrentProcess, read_global};
+use crate::session_state::{find_next_write_lock, sys};
+
+static WAS_WRITABLE: AtomicBool = AtomicBool::new(false);
+static HAS_RECORDED_WRITE: AtomicBool = AtomicBool::new(false);
+
+/// Runs before each utility statement and function, either of which can make the transaction read-only.
+pub fn record_access_mode() {
+    // SAFETY: these are plain variables of this process.
+    WAS_WRITABLE.fetch_or(unsafe { sys::FirstSnapshotSet && !sys::XactReadOnly }, Relaxed);
+}
+
+/// For a write that takes no lock, and that PostgreSQL allows in a read-only transaction.
+pub fn record_write() {
+    HAS_RECORDED_WRITE.store(true, Relaxed);
+}
+
+pub fn clear_state() {
+    WAS_WRITABLE.store(false, Relaxed);
+    HAS_RECORDED_WRITE.store(false, Relaxed);
+}
+
+/// Tells whether the transaction may have run a query while it was not read-only.
+pub fn was_writable() -> bool {
+    WAS_WRITABLE.load(Relaxed) || !(read_global!(XactReadOnly) || is_read_only_endpoint())
+}
+
+/// Yields the relations that the transaction may have written, each with its `relkind`. Reading a page can raise an
+/// error, so it keeps no list.
+fn iterate_written_relations() -> impl Iterator<Item = (sys::Oid, u8)> {
+    let first_relation = was_writable().then(|| find_next_write_lock(0)).flatten();
+    // SAFETY: a transaction is open.
+    std::iter::successors(first_relation, |&relation| find_next_write_lock(relation))
+        .map(|relation| (relation, unsafe { sys::get_rel_relkind(relation) } as u8))
+}
+
+pub fn has_writes() -> bool {
+    // SAFETY: the relation is locked.
+    let is_temporary = |relation| unsafe { sys::get_rel_persistence(relation) } as u8 == b't';
+    HAS_RECORDED_WRITE.load(Relaxed)
+        || iterate_written_relations().any(|(relation, kind)| matches!(kind, b'S' | b'f') && !is_temporary(relation))
+}
+
+/// Makes the sequence values that the transaction has taken durable. One WAL record covers 32 values, and another
+/// session's open transaction may have written it. After a crash they would be issued again.
+pub fn flush_used_sequences() {
+    for (sequence, kind) in iterate_written_relations() {
+        // SAFETY: the relation is locked, and a sequence has one page.
+        unsafe {
+            if kind == b'S' && sys::get_rel_persistence(sequence) as u8 == b'p' {
+                let relation = sys::RelationIdGetRelation(sequence);
+                let buffer = sys::ReadBuffer(relation, 0);
+                sys::LockBuffer(buffer, sys::BUFFER_LOCK_SHARE);
+                let page_lsn = Lsn(sys::BufferGetLSNAtomic(buffer));
+                sys::UnlockReleaseBuffer(buffer);
+                sys::RelationClose(relation);
+                CurrentProcess.flush_wal(page_lsn);
+            }
+        }
+    }
+}
