@@ -1,0 +1,81 @@
+"""Faults of the log, the page servers and failover. The partition cases need root, `ip` and `nft`."""
+
+import time
+
+from .consensus_partition import (
+    ISOLATED_GROUP_ID,
+    drop_packets,
+    enter_network_namespace,
+    start_node_in_group,
+)
+from .harness import (
+    assert_true,
+    define_case,
+    require_condition,
+    require_equal,
+    run_query,
+    try_query,
+    wait_until,
+)
+
+ANCESTOR_COUNT = 950  # The controller accepts 1,000.
+
+
+@define_case(timeout_seconds=1200)
+def check_page_servers_survive_deep_ancestry(context):
+    """Page servers keep running, and serve other databases, when they open a branch with many ancestors.
+
+    Trigger: each new branch forks from the previous one, and the page servers then restart.
+    Control: each forks from main.
+    """
+    cluster = context.start_cluster("--page-servers", 2, "--object-latency", "none")
+    run_query(cluster.create_database("shop"), "CREATE TABLE orders AS SELECT 1 AS id")
+    run_query(cluster.create_database("tests", cache_size="8MB"), "CREATE TABLE runs (number int)")
+    for number in range(1, ANCESTOR_COUNT + 1):
+        parent = f"run-{number - 1}" if context.should_inject_fault and number > 1 else "main"
+        cluster.require_command("branch", "create", f"tests/run-{number}", "--from", parent)
+        result = try_query(cluster.get_uri(f"tests/run-{number}"), f"INSERT INTO runs VALUES ({number})")
+        require_equal(f"insert on run-{number}", result, "INSERT 0 1")
+        if number > 1:
+            cluster.require_command("branch", "delete", f"tests/run-{number - 1}")
+    page_servers, exited_servers = cluster.list_nodes("page-server"), []
+    for _ in range(2):
+        for name in page_servers:
+            cluster.run_command("cluster", "stop-node", name)
+            cluster.run_command("cluster", "start-node", name)
+        time.sleep(10)
+        statuses = cluster.get_node_statuses()
+        exited_servers.append([name for name in page_servers if not statuses[name]["pid"]])
+    cluster.require_command("branch", "create", "shop/copy")
+    rows = try_query(cluster.get_uri("shop/copy"), "SELECT id FROM orders")
+    assert_true(
+        not any(exited_servers) and rows == [(1,)],
+        f"after each of two restarts: {exited_servers=}; new branch of another database: {rows}",
+    )
+    return f"branch_count={ANCESTOR_COUNT}"
+
+
+@define_case(timeout_seconds=240)
+def check_page_server_without_log_servers_gives_up_its_shards(context):
+    """A server keeps working while one of three page servers cannot reach the log servers.
+
+    Trigger: packets from page-server-1 to the log servers are dropped. Control: all of its packets are.
+    """
+    context.enter_context(enter_network_namespace())
+    cluster = context.start_cluster("--page-servers", 3)
+    cluster.require_command("cluster", "stop-node", "page-server-1")
+    start_node_in_group(cluster, "page-server-1")
+    require_condition(wait_until(lambda: cluster.get_registered_nodes()["page-server-1"]["reachable"], 30), "no start")
+    uri = cluster.create_database("shop", cache_size="8MB")
+    run_query(uri, "CREATE TABLE orders AS SELECT 0 AS version, repeat('x', 200) FROM generate_series(1, 100000)")
+    condition = f"meta skgid {ISOLATED_GROUP_ID}"
+    if context.should_inject_fault:
+        ports = ", ".join(str(cluster.nodes[name]["data_port"]) for name in cluster.list_nodes("log-server"))
+        condition += f" tcp dport {{ {ports} }}"
+    with drop_packets(condition):
+        time.sleep(15)
+        statements = ["UPDATE orders SET version = version + 1"] * 4 + ["SELECT min(version) FROM orders"]
+        rows = try_query(uri, *statements, timeout_seconds=90)
+        node = cluster.get_registered_nodes()["page-server-1"]
+    assert_true(rows == [(4,)], f"four updates of a table larger than the cache: {rows}; {node=}")
+    return f"{rows=}"
