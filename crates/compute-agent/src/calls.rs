@@ -42,6 +42,7 @@ async fn fence_writes(server: &Server, route_version: u64, open_transaction_time
 
 pub fn build_routes(agent: &Arc<Agent>) -> Router {
     RpcRouter::new(agent.clone())
+        .isolate_panics()
         .add_handler(|agent, request: GetWriterCommit| async move { Ok(agent.cluster.log.get_writer_commit(&request)) })
         .add_handler(|agent, InitializeBranch { branch }| async move {
             initialize::initialize_branch(
@@ -67,7 +68,7 @@ pub fn build_routes(agent: &Arc<Agent>) -> Router {
         .add_handler(|agent, GetRoleVerifier { branch, role }| async move {
             let server = &agent.get_primary(branch).await?.server;
             if role == BRANCH_OWNER_ROLE {
-                revoke_stale_login(&agent.cluster.records, branch, server).await?;
+                revoke_stale_login(&agent.cluster.records, branch, server, false).await?;
             }
             let database = agent.cluster.records.databases.get_record(&branch.get_database());
             if database.is_some_and(|database| database.superuser == role) {
@@ -76,7 +77,7 @@ pub fn build_routes(agent: &Arc<Agent>) -> Router {
             server.admin.get_role_verifier(&role).await
         })
         .add_handler(|agent, RevokeStaleLogin { branch }| async move {
-            revoke_stale_login(&agent.cluster.records, branch, &agent.get_primary(branch).await?.server).await
+            revoke_stale_login(&agent.cluster.records, branch, &agent.get_primary(branch).await?.server, true).await
         })
         .add_handler(|agent, call: CreateOwnerRole| async move {
             create_owner_role(&agent.cluster.records, &agent.get_primary(call.branch).await?.server, call).await

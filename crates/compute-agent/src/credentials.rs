@@ -1,15 +1,17 @@
-//! Removes production's credentials from a token's branch, before the token gets a login there.
+//! Removes production's credentials from a token's branch, and the privileges that lead to them, before any client logs in.
 //!
 //! The login can act as every ordinary role, and those can read their own user mappings. So the values are overwritten
 //! instead of hidden. Only a superuser or a replication connection could read the old row versions.
 
-use branchline_types::Result;
-use tokio_postgres::types::Type;
+use branchline_rpc::calls::agent::BRANCH_OWNER_ROLE;
+use branchline_types::{CatalogText, Result, ResultExt, TOKEN_ROLE_SETTING};
+use tokio_postgres::Client;
 
-use crate::admin::{AdminSessions, convert_sql_error};
+use crate::admin::{AdminSessions, build_membership_deletion, convert_sql_error, query_json};
 
-/// The login can read these settings, and a command line or a connection string often holds a key.
+/// The settings of a token's branch. The login can read the empty ones, and a command or a connection string often has a key.
 pub const CLEARED_SETTINGS: &[(&str, &str)] = &[
+    (TOKEN_ROLE_SETTING, BRANCH_OWNER_ROLE),
     ("archive_command", ""),
     ("archive_cleanup_command", ""),
     ("primary_conninfo", ""),
@@ -19,56 +21,66 @@ pub const CLEARED_SETTINGS: &[(&str, &str)] = &[
 ];
 
 /// Each wrapper names its own options, so only those that are known to hold no secret stay, and only if their value is no
-/// URL or connection string. `ANALYZE` copies a catalog's values into `pg_statistic`.
+/// URL or connection string.
+const ALLOWED_OPTION_PATTERN: &str = "(?x)^(host|hostaddr|port|dbname|database|region|sslmode|application_name
+    |connect_timeout|schema|table|schema_name|table_name|column_name|use_remote_estimate|fdw_startup_cost|fdw_tuple_cost
+    |extensions|updatable|truncatable|fetch_size|batch_size|async_capable|parallel_commit|parallel_abort
+    |keep_connections|analyze_sampling|filename|format|delimiter|quote|escape|null|default|encoding|on_error
+    |reject_limit|log_verbosity|force_not_null|force_null)=(?!.*(=|@|://))|^header=(true|false|on|off|match|0|1)$";
+const OPTION_COLUMNS: [(&str, &str); 4] = [
+    ("pg_foreign_data_wrapper", "fdwoptions"),
+    ("pg_foreign_server", "srvoptions"),
+    ("pg_foreign_table", "ftoptions"),
+    ("pg_attribute", "attfdwoptions"),
+];
+
+/// `ANALYZE` copies a catalog's values into `pg_statistic`.
 const CLEAR_DATABASE_SQL: &str = "
     UPDATE pg_user_mapping SET umoptions = NULL WHERE umoptions IS NOT NULL;
-    DO $do$ DECLARE
-        target text[];
-        allowed_pattern text := '(?x)^(host|hostaddr|port|dbname|database|region|sslmode|application_name|connect_timeout
-            |schema|table|schema_name|table_name|column_name|use_remote_estimate|fdw_startup_cost|fdw_tuple_cost
-            |extensions|updatable|truncatable|fetch_size|batch_size|async_capable|parallel_commit|parallel_abort
-            |keep_connections|analyze_sampling|filename|format|delimiter|quote|escape|null|default|encoding|on_error
-            |reject_limit|log_verbosity|force_not_null|force_null)=(?!.*(=|@|://))|^header=(true|false|on|off|match|0|1)$';
-    BEGIN
-        FOREACH target SLICE 1 IN ARRAY '{{pg_foreign_data_wrapper, fdwoptions}, {pg_foreign_server, srvoptions},
-            {pg_foreign_table, ftoptions}, {pg_attribute, attfdwoptions}}'::text[]
-        LOOP
-            EXECUTE format('UPDATE %1$I SET %2$I = (SELECT array_agg(item) FROM unnest(%2$I) AS item WHERE item ~* $1)
-                WHERE EXISTS (SELECT FROM unnest(%2$I) AS item WHERE item !~* $1)', target[1], target[2])
-            USING allowed_pattern;
-        END LOOP;
-    END $do$;
     DELETE FROM pg_statistic WHERE starelid = ANY ('{pg_authid, pg_subscription, pg_user_mapping,
         pg_foreign_data_wrapper, pg_foreign_server, pg_foreign_table, pg_attribute}'::regclass[])";
+/// PostgreSQL and its extensions protect functions such as `pg_read_file` and `lo_export` by their initial privileges alone.
+const RESET_FUNCTION_PRIVILEGES_SQL: &str = "
+    WITH changed AS (
+        UPDATE pg_proc SET proacl = initprivs FROM pg_init_privs
+        WHERE classoid = 'pg_proc'::regclass AND objoid = oid AND proacl IS DISTINCT FROM initprivs
+        AND prolang IN (SELECT oid FROM pg_language WHERE lanname <> 'sql' AND NOT lanpltrusted)
+        AND NOT EXISTS (SELECT FROM aclexplode(initprivs) WHERE grantee = 0)
+        RETURNING oid, initprivs)
+    DELETE FROM pg_shdepend USING changed
+    WHERE dbid = (SELECT oid FROM pg_database WHERE datname = current_database()) AND classid = 'pg_proc'::regclass
+    AND objid = changed.oid AND deptype = 'a' AND refobjid NOT IN (SELECT grantee FROM aclexplode(initprivs))";
+/// A privilege on a setting such as `session_preload_libraries` runs code as the server's user.
+const CLEAR_SHARED_CATALOGS_SQL: &str = "
+    UPDATE pg_authid SET rolreplication = false WHERE rolreplication AND NOT rolsuper;
+    UPDATE pg_subscription SET subconninfo = '', subenabled = false, subslotname = NULL;
+    DELETE FROM pg_shdepend WHERE dbid = 0 AND classid = 'pg_parameter_acl'::regclass;
+    DELETE FROM pg_parameter_acl";
+/// A connection limit of -2 marks an interrupted `DROP DATABASE`. The login could open a database that allows no
+/// connections as its owner, or copy it as a template.
+const LIST_DATABASES_SQL: &str = "SELECT to_json(ARRAY(SELECT datname FROM pg_database \
+    WHERE (datallowconn OR (oid, datname) <> (4, 'template0')) AND datconnlimit <> -2))";
 
-/// The bootstrap superuser, whose OID is 10, already has a password for this branch alone.
-const CLEAR_ROLES_SQL: &str = "UPDATE pg_authid SET rolpassword = NULL, rolreplication = false
-    WHERE oid <> 10 AND (rolpassword IS NOT NULL OR rolreplication)";
-const CLEAR_SUBSCRIPTIONS_SQL: &str =
-    "UPDATE pg_subscription SET subconninfo = '', subenabled = false, subslotname = NULL";
-/// A connection limit of -2 marks an interrupted `DROP DATABASE`.
-const LIST_DATABASES_SQL: &str =
-    "SELECT datname::text, datallowconn FROM pg_database WHERE datname <> 'template0' AND datconnlimit <> -2";
-const ALLOW_CONNECTIONS_SQL: &str =
-    "UPDATE pg_database SET datallowconn = $2 WHERE datname = $1 AND datallowconn <> $2";
-
-pub async fn remove_credentials(admin: &AdminSessions) -> Result<()> {
-    let session = admin.open_session().await?;
-    session.batch_execute(CLEAR_ROLES_SQL).await.map_err(convert_sql_error)?;
-    session.batch_execute(CLEAR_SUBSCRIPTIONS_SQL).await.map_err(convert_sql_error)?;
-    for row in session.query_typed(LIST_DATABASES_SQL, &[]).await.map_err(convert_sql_error)? {
-        let name: &str = row.get(0);
-        let allow_connections = async |is_allowed: bool| {
-            let result =
-                session.query_typed(ALLOW_CONNECTIONS_SQL, &[(&name, Type::NAME), (&is_allowed, Type::BOOL)]).await;
-            result.map_err(convert_sql_error)
-        };
-        // The login could open such a database as its owner, or copy it as a template.
-        allow_connections(true).await?;
-        if let Some(database_session) = admin.open_unfenced_session_in(name).await? {
-            database_session.batch_execute(CLEAR_DATABASE_SQL).await.map_err(convert_sql_error)?;
+/// The caller removes the roles' passwords.
+pub async fn remove_credentials(admin: &AdminSessions, session: &Client) -> Result<()> {
+    // `pg_maintain` can lock the catalogs, and refresh or reindex a relation as its owner, who can be a superuser.
+    let revocation = build_membership_deletion("roleid = 'pg_maintain'::regrole");
+    session.batch_execute(&format!("{CLEAR_SHARED_CATALOGS_SQL}; {revocation}")).await.map_err(convert_sql_error)?;
+    let build_option_removal = |(catalog, column)| {
+        format!(
+            "UPDATE {catalog} SET {column} = \
+            (SELECT array_agg(item) FROM unnest({column}) AS item WHERE item ~* '{ALLOWED_OPTION_PATTERN}') \
+            WHERE {column} IS NOT NULL \
+            AND EXISTS (SELECT FROM unnest({column}) AS item WHERE item !~* '{ALLOWED_OPTION_PATTERN}')"
+        )
+    };
+    let option_removals = OPTION_COLUMNS.map(build_option_removal).join(";");
+    let statements = format!("{option_removals}; {CLEAR_DATABASE_SQL}; {RESET_FUNCTION_PRIVILEGES_SQL}");
+    for name in query_json::<Vec<CatalogText>>(session, LIST_DATABASES_SQL).await? {
+        if let Some(database_session) = admin.open_unfenced_session_in(&name).await? {
+            let result = database_session.batch_execute(&statements).await.map_err(convert_sql_error);
+            result.add_context(|| format!("removing the credentials of database {name}"))?;
         }
-        allow_connections(row.get(1)).await?;
     }
     Ok(())
 }

@@ -1,18 +1,23 @@
 //! The role with which a scoped API token logs in to a branch that it created.
 //!
 //! It is no superuser, because a superuser can run programs on the host. The role is part of the branch's data, so a
-//! child branch inherits it, and a stopped branch keeps it after its token is deleted. Its comment therefore names the
-//! branch and the token for which the password was set, and the agent revokes a login that matches neither any more.
+//! child branch inherits it, and a stopped branch keeps it after its token is deleted. So the data also has a
+//! [`LoginMarker`], which each start compares with the metadata before it admits clients.
 
 use std::time::Duration;
 
 use branchline_metadata::records::TokenGrantRecord;
 use branchline_rpc::calls::agent::{BRANCH_OWNER_ROLE, CreateOwnerRole};
+use branchline_rpc::isolate_panic;
 use branchline_types::{BranchId, Error, Result, ResultExt, Timestamp};
 use rustix::process::Signal;
 use tokio::time::{sleep, timeout};
+use tokio_postgres::Client;
 
-use crate::admin::{AdminSessions, convert_sql_error};
+use crate::admin::{
+    AdminSessions, BOOTSTRAP_SUPERUSER_OID, build_comment_change, build_membership_deletion, convert_sql_error,
+    query_json, roll_back_prepared_transactions,
+};
 use crate::credentials::remove_credentials;
 use crate::directory::ServerDirectory;
 use crate::records::Records;
@@ -20,111 +25,230 @@ use crate::server::Server;
 use crate::settings::write_login_rules;
 use crate::superuser_password::apply_password_rotation;
 
-const COMMENT_PREFIX: &str = "Branchline login ";
+/// No role can be a member of this one, so only a superuser can write its comment. `pg_dumpall` omits it.
+const MARKER_ROLE_OID: &str = "'pg_database_owner'::regrole";
+const MARKER_PREFIX: &str = "Branchline login v3 ";
+/// Earlier releases kept the marker in the comment of the owner role.
+const LEGACY_MARKER_PREFIX: &str = "Branchline login ";
 const REVOCATION_TIMEOUT: Duration = Duration::from_secs(8);
+const GRANT_READ_TIMEOUT: Duration = Duration::from_secs(2);
 const CHECK_INTERVAL: Duration = Duration::from_secs(5);
 
+/// Production can have a role of the same name, so every attribute and membership is set.
 const CREATE_ROLE_SQL: &str = "
-    DO $do$ DECLARE name text; BEGIN
-        IF to_regrole('{role}') IS NULL THEN CREATE ROLE {role} CREATEDB; END IF;
-        ALTER ROLE {role} LOGIN NOSUPERUSER PASSWORD '{verifier}';
-        COMMENT ON ROLE {role} IS '{comment}';
-        GRANT pg_read_all_data, pg_write_all_data, pg_maintain, pg_monitor TO {role};
-        FOR name IN SELECT rolname FROM pg_authid AS candidate WHERE NOT starts_with(rolname, 'pg_') AND NOT EXISTS (
-            SELECT FROM pg_authid AS excluded WHERE pg_has_role(candidate.oid, excluded.oid, 'MEMBER')
-            AND (rolsuper OR rolname = '{role}' OR rolname ~ '^pg_(read|write|execute)_server_'))
-        LOOP EXECUTE format('GRANT %I TO {role}', name); END LOOP;
-        EXECUTE format('GRANT CREATE ON DATABASE %I TO {role}', current_database());
-        IF to_regnamespace('public') IS NOT NULL THEN GRANT CREATE ON SCHEMA public TO {role}; END IF;
-    END $do$";
+    INSERT INTO pg_authid SELECT pg_nextoid('pg_authid', 'oid', 'pg_authid_oid_index'), '{role}',
+        false, true, false, true, false, false, false, -1 WHERE to_regrole('{role}') IS NULL;
+    UPDATE pg_authid SET rolsuper = false, rolinherit = true, rolcreaterole = false, rolcreatedb = true, rolcanlogin = true,
+        rolreplication = false, rolbypassrls = true, rolconnlimit = -1, rolpassword = '{verifier}', rolvaliduntil = NULL
+        WHERE rolname = '{role}';
+    {membership_deletion};
+    WITH RECURSIVE excluded(oid) AS (
+        SELECT oid FROM pg_authid WHERE rolsuper OR rolname IN
+            ('{role}', 'pg_read_server_files', 'pg_write_server_files', 'pg_execute_server_program', 'pg_maintain')
+        UNION SELECT member FROM pg_auth_members JOIN excluded ON roleid = excluded.oid)
+    INSERT INTO pg_auth_members
+    SELECT pg_nextoid('pg_auth_members', 'oid', 'pg_auth_members_oid_index'), oid, '{role}'::regrole, {grantor},
+        false, true, true
+    FROM pg_authid WHERE oid NOT IN (TABLE excluded) AND (position('pg_'::bytea IN namesend(rolname)) <> 1
+        OR rolname IN ('pg_read_all_data', 'pg_write_all_data', 'pg_monitor'))";
+const DATABASE_GRANTS_QUERY: &str = "SELECT to_json(
+    format('GRANT CREATE ON DATABASE %I TO {role};', current_database())
+    || CASE WHEN to_regnamespace('public') IS NULL THEN '' ELSE 'GRANT CREATE ON SCHEMA public TO {role}' END)";
 
-/// The login can set the password of any ordinary role, and create roles through one that has `CREATEROLE`. It cannot
-/// affect the bootstrap superuser, whose OID is 10.
-const END_SESSIONS_SQL: &str =
-    "SELECT pg_terminate_backend(pid) FROM pg_stat_get_activity(NULL) WHERE usesysid <> 10 AND client_addr IS NOT NULL";
-const REVOKE_LOGIN_SQL: &str = "
-    ALTER ROLE {role} NOLOGIN;
-    COMMENT ON ROLE {role} IS NULL;
-    UPDATE pg_authid SET rolpassword = NULL WHERE oid <> 10 AND rolpassword IS NOT NULL";
-const LIST_BLOCKING_TRANSACTIONS_SQL: &str = "
-    SELECT DISTINCT prepared.database::text, format('ROLLBACK PREPARED %L', gid) FROM pg_prepared_xacts AS prepared
-    JOIN pg_locks AS own_lock ON own_lock.transactionid = prepared.transaction AND own_lock.granted
-    JOIN pg_locks AS shared_lock ON shared_lock.virtualtransaction = own_lock.virtualtransaction AND shared_lock.database = 0";
+/// Selects the prepared transactions that hold a lock on a shared catalog or object.
+const SHARED_LOCK_CONDITION: &str = "EXISTS (SELECT FROM pg_locks AS own_lock
+    JOIN pg_locks AS shared_lock USING (virtualtransaction)
+    WHERE own_lock.transactionid = transaction AND own_lock.granted AND shared_lock.database = 0)";
 
-/// A login of release 0.1.0 lacks the version, and counts as stale, because its branch still has the credentials.
-fn format_comment_prefix(branch: BranchId) -> String {
-    format!("{COMMENT_PREFIX}v2 {branch} ")
+/// What the agent has done to the logins in a branch's data.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct LoginMarker {
+    /// The branch on which it was written. If a token owns that branch, production's credentials are gone.
+    branch: BranchId,
+    /// The token that can know passwords of the data.
+    grant_id: Option<u64>,
+}
+
+impl LoginMarker {
+    fn parse(comment: &str) -> Option<Self> {
+        let mut fields = comment.strip_prefix(MARKER_PREFIX)?.split(' ');
+        Some(Self { branch: fields.next()?.parse().ok()?, grant_id: fields.next().map(str::parse).transpose().ok()? })
+    }
+
+    fn build_statements(self) -> String {
+        let grant = self.grant_id.map_or(String::new(), |id| format!(" {id}"));
+        build_comment_change(MARKER_ROLE_OID, Some(format!("{MARKER_PREFIX}{}{grant}", self.branch).as_bytes()))
+    }
+}
+
+fn build_owner_oid() -> String {
+    format!("to_regrole('{BRANCH_OWNER_ROLE}')")
 }
 
 pub async fn create_owner_role(records: &Records, server: &Server, call: CreateOwnerRole) -> Result<()> {
     let CreateOwnerRole { branch, grant_id, password } = call;
-    let _lock = server.owner_login_lock.lock().await;
-    let comment = format!("{}{grant_id}", format_comment_prefix(branch));
+    if records.branches.get_record(&branch).is_none_or(|record| record.owner.is_none()) {
+        return Err(Error::refused(format!("no token owns branch {branch}")));
+    }
+    let mut login = server.owner_login_lock.lock().await;
+    let marker = LoginMarker { branch, grant_id: Some(grant_id) };
+    let session = server.admin.open_session().await?;
     // Setting the same password again would change its salt, and open connections could then not move.
-    if server.admin.get_role_comment(BRANCH_OWNER_ROLE).await?.as_ref() == Some(&comment) {
+    if read_marker(&server.admin).await? == Some(marker) {
         return Ok(());
     }
-    if has_stale_login(records, branch, &server.admin).await? {
-        revoke_login(&server.admin).await?;
+    // A delayed call must not replace the login of a later token.
+    if !is_grant_valid(records, grant_id, false).await {
+        return Err(Error::refused(format!("the token of branch {branch} is deleted or has expired")));
     }
-    apply_password_rotation(records, branch, &server.admin).await?;
-    remove_credentials(&server.admin).await?;
-    let verifier = postgres_protocol::password::scram_sha_256(password.expose_value().as_bytes());
-    let statement = CREATE_ROLE_SQL.replace("{role}", BRANCH_OWNER_ROLE).replace("{comment}", &comment);
-    server.admin.execute_statements(&statement.replace("{verifier}", &verifier)).await
+    if login.is_some_and(|previous_id| previous_id != grant_id) {
+        revoke_login(branch, &server.admin).await?;
+    }
+    // It is set first, because a statement that returns an error can still have committed.
+    *login = Some(grant_id);
+    let owner_oid = build_owner_oid();
+    let statements = CREATE_ROLE_SQL
+        .replace("{role}", BRANCH_OWNER_ROLE)
+        .replace("{grantor}", &BOOTSTRAP_SUPERUSER_OID.to_string())
+        .replace("{membership_deletion}", &build_membership_deletion(&format!("{owner_oid} IN (roleid, member)")))
+        .replace("{verifier}", &postgres_protocol::password::scram_sha_256(password.expose_value().as_bytes()));
+    let grants: String = query_json(&session, &DATABASE_GRANTS_QUERY.replace("{role}", BRANCH_OWNER_ROLE)).await?;
+    let statements = format!("{statements}; {grants}; {}", marker.build_statements());
+    server.admin.execute_with_priority(&session, &statements).await
 }
 
-/// Tells whether the role's password was set for another branch, or for a token that is deleted or has expired.
-async fn has_stale_login(records: &Records, branch: BranchId, admin: &AdminSessions) -> Result<bool> {
-    let comment = admin.get_role_comment(BRANCH_OWNER_ROLE).await?;
-    let Some(comment) = comment.filter(|comment| comment.starts_with(COMMENT_PREFIX)) else { return Ok(false) };
-    let Some(key) = comment.strip_prefix(&format_comment_prefix(branch)).map(str::to_owned) else { return Ok(true) };
-    let grant = records.metadata.get_record::<TokenGrantRecord>(&key).await?;
-    Ok(grant.is_none_or(|grant| grant.expires_at.is_some_and(|time| time <= Timestamp::now())))
+async fn read_marker(admin: &AdminSessions) -> Result<Option<LoginMarker>> {
+    Ok(admin.get_role_comment(MARKER_ROLE_OID).await?.as_deref().and_then(LoginMarker::parse))
 }
 
-async fn end_sessions(session: &tokio_postgres::Client) -> Result<()> {
-    while !session.query_typed(END_SESSIONS_SQL, &[]).await.map_err(convert_sql_error)?.is_empty() {
+/// The cache can lack a new token, and keep a deleted one. It decides alone if etcd does not answer.
+async fn is_grant_valid(records: &Records, grant_id: u64, should_read_etcd: bool) -> bool {
+    let key = grant_id.to_string();
+    let mut expiry = records.token_grants.get_record(&key).map(|grant| grant.expires_at);
+    if (should_read_etcd || expiry.is_none())
+        && let Ok(Ok(grant)) = timeout(GRANT_READ_TIMEOUT, records.metadata.get_record::<TokenGrantRecord>(&key)).await
+    {
+        expiry = grant.map(|grant| grant.expires_at);
+    }
+    expiry.is_some_and(|expiry| expiry.is_none_or(|time| Timestamp::now() < time))
+}
+
+/// Ends the clients' sessions that exist now, apart from the administrator's. A login in progress has no role yet.
+async fn end_sessions(admin: &AdminSessions, session: &Client) -> Result<()> {
+    let time: String = query_json(session, "SELECT to_json(clock_timestamp())").await?;
+    let query = format!(
+        "SELECT count(pg_terminate_backend(pid))::text FROM pg_stat_get_activity(NULL) \
+        WHERE client_addr IS NOT NULL AND backend_start <= '{time}' AND coalesce(usesysid <> {}, true)",
+        admin.build_superuser_oid()
+    );
+    while query_json::<u64>(session, &query).await? > 0 {
         sleep(Duration::from_millis(5)).await;
     }
     Ok(())
 }
 
-/// Sessions and prepared transactions end before the change, because they could block it. Sessions end again after it,
-/// because they could reconnect.
-async fn revoke_login(admin: &AdminSessions) -> Result<()> {
+/// The login can set the password of any ordinary role, and create roles through one that has `CREATEROLE`.
+fn build_password_removal(admin: &AdminSessions) -> String {
+    format!(
+        "UPDATE pg_authid SET rolcanlogin = false WHERE oid = {owner_oid} AND rolcanlogin; {}; \
+        UPDATE pg_authid SET rolpassword = NULL WHERE rolpassword IS NOT NULL AND oid IS DISTINCT FROM {}",
+        build_comment_change(&build_owner_oid(), None),
+        admin.build_superuser_oid(),
+        owner_oid = build_owner_oid(),
+    )
+}
+
+/// A session can set a password until it ends, and a client that knows a password can open a session. So the passwords
+/// are removed and the sessions ended in turn, until neither is left.
+async fn revoke_login(branch: BranchId, admin: &AdminSessions) -> Result<()> {
+    let password_query = format!(
+        "SELECT to_json(EXISTS (SELECT FROM pg_authid WHERE rolpassword IS NOT NULL AND oid IS DISTINCT FROM {}))",
+        admin.build_superuser_oid()
+    );
     let revocation = async {
         let session = admin.open_unfenced_session().await?;
-        session.batch_execute(END_SESSIONS_SQL).await.map_err(convert_sql_error)?;
-        for row in session.query_typed(LIST_BLOCKING_TRANSACTIONS_SQL, &[]).await.map_err(convert_sql_error)? {
-            if let Some(database_session) = admin.open_unfenced_session_in(row.get(0)).await? {
-                database_session.batch_execute(row.get(1)).await.map_err(convert_sql_error)?;
+        end_sessions(admin, &session).await?;
+        loop {
+            admin.execute_with_priority(&session, &build_password_removal(admin)).await?;
+            end_sessions(admin, &session).await?;
+            roll_back_prepared_transactions(admin, &session, SHARED_LOCK_CONDITION).await?;
+            if !query_json::<bool>(&session, &password_query).await? {
+                // A login that began before this check can have read a password that was set after the removal.
+                end_sessions(admin, &session).await?;
+                let marker = LoginMarker { branch, grant_id: None };
+                return session.batch_execute(&marker.build_statements()).await.map_err(convert_sql_error);
             }
         }
-        session
-            .batch_execute(&REVOKE_LOGIN_SQL.replace("{role}", BRANCH_OWNER_ROLE))
-            .await
-            .map_err(convert_sql_error)?;
-        end_sessions(&session).await
     };
     let result = timeout(REVOCATION_TIMEOUT, revocation).await.map_err(Error::unavailable).flatten();
     result.add_context(|| "revoking a token's login")
 }
 
-/// If there is a stale login and it cannot be revoked, this ends the server, whose next start tries again.
-pub async fn revoke_stale_login(records: &Records, branch: BranchId, server: &Server) -> Result<()> {
-    let _lock = server.owner_login_lock.lock().await;
-    if has_stale_login(records, branch, &server.admin).await?
-        && let Err(error) = revoke_login(&server.admin).await
-    {
+/// Revokes the login if its token is deleted or has expired. The decision needs no SQL, which the login could block.
+/// If the revocation fails, this ends the server, whose next start tries again.
+pub async fn revoke_stale_login(
+    records: &Records,
+    branch: BranchId,
+    server: &Server,
+    should_read_etcd: bool,
+) -> Result<()> {
+    let mut login = server.owner_login_lock.lock().await;
+    let Some(grant_id) = *login else { return Ok(()) };
+    if is_grant_valid(records, grant_id, should_read_etcd).await {
+        return Ok(());
+    }
+    if let Err(error) = revoke_login(branch, &server.admin).await {
         tracing::error!(%error, "ending a server that has a stale login");
         server.postmaster.terminate_processes().await;
         return Err(error);
     }
+    *login = None;
     Ok(())
 }
 
-/// Keeps clients out of a starting server that can have a stale login, until that is revoked.
+/// Tells whether an earlier release gave a token a login on an ancestor. Ordinary roles can write that marker, so it
+/// counts only until the data has a [`LoginMarker`], and only if it names an ancestor that a token may own.
+async fn has_legacy_login(records: &Records, branch: BranchId, admin: &AdminSessions) -> Result<bool> {
+    let comment = admin.get_role_comment(&build_owner_oid()).await?.unwrap_or_default();
+    let is_named = |ancestor: BranchId| records.may_have_owner(ancestor) && comment.contains(&ancestor.to_string());
+    let record = records.branches.get_record(&branch);
+    Ok(comment.starts_with(LEGACY_MARKER_PREFIX)
+        && record.is_some_and(|record| record.ancestry.iter().any(|fork| is_named(fork.branch))))
+}
+
+/// Removes what the branch's data must not have, while no client can log in. Returns the token that has a valid login.
+async fn prepare_logins(records: &Records, branch: BranchId, admin: &AdminSessions) -> Result<Option<u64>> {
+    let record = records.branches.get_record(&branch);
+    let record = record.ok_or_else(|| Error::unavailable(format!("the agent has no record of branch {branch}")))?;
+    let marker = read_marker(admin).await?;
+    if record.owner.is_some() {
+        apply_password_rotation(records, branch, admin).await?;
+    }
+    let has_stale_login = match marker {
+        Some(LoginMarker { branch: marked_branch, grant_id }) if marked_branch == branch => match grant_id {
+            Some(id) if !is_grant_valid(records, id, true).await => true,
+            _ => return Ok(grant_id),
+        },
+        _ if record.owner.is_some() => {
+            let session = admin.open_unfenced_session().await?;
+            // One of them could block the removal, or add a credential when the token commits it.
+            roll_back_prepared_transactions(admin, &session, "true").await?;
+            remove_credentials(admin, &session).await?;
+            true
+        }
+        Some(marker) => marker.grant_id.is_some(),
+        None => has_legacy_login(records, branch, admin).await?,
+    };
+    if has_stale_login {
+        revoke_login(branch, admin).await?;
+    } else if marker.is_none() {
+        let statements = LoginMarker { branch, grant_id: None }.build_statements();
+        admin.open_unfenced_session().await?.batch_execute(&statements).await.map_err(convert_sql_error)?;
+    }
+    Ok(None)
+}
+
+/// Keeps clients out of a starting server that can have a stale login or production's credentials, until they are removed.
 pub struct StartLoginCheck {
     branch: BranchId,
     is_needed: bool,
@@ -142,7 +266,8 @@ impl StartLoginCheck {
 
     pub async fn admit_clients(self, records: &Records, server: &Server) -> Result<()> {
         if self.is_needed {
-            revoke_stale_login(records, self.branch, server).await?;
+            let preparation = isolate_panic(prepare_logins(records, self.branch, &server.admin));
+            *server.owner_login_lock.lock().await = preparation.await?;
             write_login_rules(&server.directory, true)?;
             // The postmaster handles a pending reload before it accepts another connection.
             server.postmaster.send_signal(Signal::HUP);
@@ -155,7 +280,7 @@ impl StartLoginCheck {
 pub async fn follow_token(records: &Records, branch: BranchId, server: &Server) {
     while records.branches.get_record(&branch).is_some_and(|record| record.owner.is_some()) {
         sleep(CHECK_INTERVAL).await;
-        if let Err(error) = revoke_stale_login(records, branch, server).await {
+        if let Err(error) = isolate_panic(revoke_stale_login(records, branch, server, false)).await {
             tracing::warn!(%error, "the check of a token's login failed, and will be repeated");
         }
     }

@@ -1,6 +1,8 @@
 //! The cluster's metadata. The cached tables stay readable while etcd is unreachable.
 
-use branchline_metadata::records::{BranchRecord, ComputeRecord, DatabaseRecord, EndpointRecord, NodeRecord};
+use branchline_metadata::records::{
+    BranchRecord, ComputeRecord, DatabaseRecord, EndpointRecord, NodeRecord, TokenGrantRecord,
+};
 use branchline_metadata::{Metadata, TableCache};
 use branchline_types::{BranchId, Result};
 
@@ -13,6 +15,7 @@ pub struct Records {
     pub endpoints: TableCache<EndpointRecord>,
     pub assignments: TableCache<ComputeRecord>,
     pub nodes: TableCache<NodeRecord>,
+    pub token_grants: TableCache<TokenGrantRecord>,
 }
 
 impl Records {
@@ -24,6 +27,7 @@ impl Records {
             endpoints: metadata.watch_table().await?,
             assignments: metadata.watch_table().await?,
             nodes,
+            token_grants: metadata.watch_table().await?,
         })
     }
 
@@ -33,11 +37,14 @@ impl Records {
         Some(self.branches.get_record(&branch)?.cache_bytes.unwrap_or(database.cache_bytes))
     }
 
+    pub fn may_have_owner(&self, branch: BranchId) -> bool {
+        self.branches.get_record(&branch).is_none_or(|record| record.owner.is_some())
+    }
+
     /// Tells whether a token may own the branch or one of its ancestors.
     pub fn may_have_token_login(&self, branch: BranchId) -> bool {
-        let may_have_owner = |id: &BranchId| self.branches.get_record(id).is_none_or(|record| record.owner.is_some());
         let record = self.branches.get_record(&branch);
-        may_have_owner(&branch)
-            || record.is_some_and(|record| record.ancestry.iter().any(|fork| may_have_owner(&fork.branch)))
+        self.may_have_owner(branch)
+            || record.is_some_and(|record| record.ancestry.iter().any(|fork| self.may_have_owner(fork.branch)))
     }
 }

@@ -68,8 +68,8 @@ pub struct Server {
     pub wal_service: WalService,
     /// The database's settings at the start.
     pub user_settings: Settings,
-    /// Held while a token's login is created or revoked.
-    pub owner_login_lock: tokio::sync::Mutex<()>,
+    /// The grant ID of the token that has a login. It is held while that login is created or revoked.
+    pub owner_login_lock: tokio::sync::Mutex<Option<u64>>,
     /// Held from the check of a conditional call until its end.
     pub conditional_call_lock: tokio::sync::Mutex<()>,
     pub warmer: Warmer,

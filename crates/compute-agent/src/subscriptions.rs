@@ -2,32 +2,33 @@
 
 use branchline_compute_shared::Duty;
 use branchline_rpc::calls::subscriptions::Subscription;
-use branchline_types::{Lsn, Result};
-use tokio_postgres::Row;
+use branchline_types::{CatalogText, Lsn, Result};
 use tokio_postgres::types::Type;
 
-use crate::admin::{AdminSessions, convert_sql_error};
+use crate::admin::{AdminSessions, convert_sql_error, query_json};
 use crate::server::Server;
 
 /// The catalog and the origins are shared by all databases.
 const LIST_SQL: &str = "
-    SELECT sub.oid, format('%I.%I', datname, subname), subslotname::text, subenabled,
-        coalesce(remote_lsn - '0/0', 0)::int8,
-        EXISTS (SELECT FROM pg_replication_origin WHERE starts_with(roname, format('pg_%s_', sub.oid)))
+    SELECT to_json(ARRAY(SELECT json_build_array(
+        sub.oid::int8, format('%I.%I', datname, subname), subslotname, subenabled, coalesce(remote_lsn - '0/0', 0),
+        EXISTS (SELECT FROM pg_replication_origin WHERE position(textsend(format('pg_%s_', sub.oid)) IN textsend(roname)) = 1))
     FROM pg_subscription AS sub JOIN pg_database ON pg_database.oid = subdbid
-    LEFT JOIN pg_replication_origin_status ON external_id = 'pg_' || sub.oid ORDER BY 2";
+    LEFT JOIN pg_replication_origin_status ON external_id = 'pg_' || sub.oid ORDER BY datname, subname))";
 
 pub async fn list_subscriptions(admin: &AdminSessions) -> Result<Vec<Subscription>> {
-    let rows = admin.open_session().await?.query_typed(LIST_SQL, &[]).await.map_err(convert_sql_error)?;
-    let convert_row = |row: &Row| Subscription {
-        oid: row.get(0),
-        name: row.get(1),
-        slot_name: row.get(2),
-        is_enabled: row.get(3),
-        applied_lsn: Lsn(row.get::<_, i64>(4) as u64),
-        is_copying_table: row.get(5),
-    };
-    Ok(rows.iter().map(convert_row).collect())
+    let rows: Vec<(u32, CatalogText, Option<String>, bool, u64, bool)> =
+        query_json(&admin.open_session().await?, LIST_SQL).await?;
+    let subscriptions =
+        rows.into_iter().map(|(oid, name, slot_name, is_enabled, applied_lsn, is_copying_table)| Subscription {
+            oid,
+            name: name.to_string(),
+            slot_name,
+            is_enabled,
+            applied_lsn: Lsn(applied_lsn),
+            is_copying_table,
+        });
+    Ok(subscriptions.collect())
 }
 
 /// Frees the publishers' slots for the next branch. The shim refuses the connections of restarted workers.

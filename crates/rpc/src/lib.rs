@@ -15,12 +15,14 @@
 pub mod calls;
 mod client;
 mod link;
+mod panics;
 mod server;
 
 use std::time::Duration;
 
 pub use client::{RpcClient, configure_http_client};
 pub use link::{Link, LinkDriver};
+pub use panics::{is_panic_isolated, isolate_panic};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 pub use server::{RpcRouter, UncertifiedClient};

@@ -10,10 +10,10 @@ use axum::routing::post;
 use axum::{Json, Router};
 use branchline_types::{Error, Result, Secret};
 use branchline_wire::Scope;
-use futures::future::BoxFuture;
+use futures::future::{BoxFuture, Either};
 use serde_json::Value;
 
-use crate::Call;
+use crate::{Call, isolate_panic};
 
 /// A request extension: the client uses TLS without a certificate, so it is not a node.
 #[derive(Clone)]
@@ -27,11 +27,17 @@ pub struct RpcRouter<S> {
     router: Router,
     /// The same handlers by method, for a [`Link`](crate::Link).
     pub(crate) json_handlers: HashMap<&'static str, JsonHandler>,
+    should_isolate_panics: bool,
 }
 
 impl<S: Clone + Send + Sync + 'static> RpcRouter<S> {
     pub fn new(state: S) -> Self {
-        Self { state, router: Router::new(), json_handlers: HashMap::new() }
+        Self { state, router: Router::new(), json_handlers: HashMap::new(), should_isolate_panics: false }
+    }
+
+    /// Runs the handlers that are added afterwards in [`isolate_panic`].
+    pub fn isolate_panics(self) -> Self {
+        Self { should_isolate_panics: true, ..self }
     }
 
     pub fn add_handler<C, H, F>(mut self, handler: H) -> Self
@@ -40,6 +46,11 @@ impl<S: Clone + Send + Sync + 'static> RpcRouter<S> {
         H: Fn(S, C) -> F + Clone + Send + Sync + 'static,
         F: Future<Output = Result<C::Response>> + Send + 'static,
     {
+        let should_isolate_panics = self.should_isolate_panics;
+        let handler = move |state, request| {
+            let response = handler(state, request);
+            if should_isolate_panics { Either::Left(isolate_panic(response)) } else { Either::Right(response) }
+        };
         let state = self.state.clone();
         let link_handler = handler.clone();
         let handle_json = move |request| -> BoxFuture<'static, _> {

@@ -44,6 +44,7 @@ fn select_backend_type() {
 #[unsafe(no_mangle)]
 unsafe extern "C" fn sigprocmask(mode: c_int, mask: *const libc::sigset_t, old_mask: *mut libc::sigset_t) -> c_int {
     select_backend_type();
+    crate::agent_login::begin_login(mask);
     // SAFETY: the arguments are the caller's. The two functions differ only in how they return an error.
     unsafe {
         let error_number = libc::pthread_sigmask(mode, mask, old_mask);

@@ -20,6 +20,7 @@
 
 mod admission;
 mod advisory_locks;
+mod agent_login;
 mod agent_slots;
 mod client_address;
 mod commit;
@@ -50,6 +51,7 @@ mod socket_loan;
 mod startup;
 mod system_v_memory;
 mod tasks;
+mod token_confinement;
 mod unlogged;
 mod wal_sender;
 mod warming;

@@ -60,6 +60,7 @@ extern "C" fn attach_postmaster() {
         raise_error(sys::FATAL, FEATURE_NOT_SUPPORTED, format!("Branchline cannot run this server: {error}"));
     }
     errors::install_hook();
+    crate::token_confinement::install_hooks();
     admission::install_hooks();
     commit::install_callback();
     history::install_hooks();

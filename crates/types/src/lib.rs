@@ -7,6 +7,8 @@
 //! assert_eq!(lsn, Lsn(0x1_0000_00A0));
 //! ```
 
+mod agent_login;
+mod catalog_text;
 mod error;
 mod history;
 mod id;
@@ -17,6 +19,8 @@ mod secret;
 mod shard;
 mod timestamp;
 
+pub use agent_login::{AGENT_BARRIER_USER, AGENT_OVERRIDE_USER, TOKEN_ROLE_SETTING};
+pub use catalog_text::CatalogText;
 pub use error::{Error, ErrorKind, Result, ResultExt};
 pub use history::{SequenceRewind, TableChange, TransactionSummary};
 pub use id::{BranchId, ComputeId, DatabaseId, EpochNumber, Generation, NodeName, ShardId};

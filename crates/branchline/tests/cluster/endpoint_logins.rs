@@ -1,6 +1,7 @@
 //! Logins do not go back in time with an endpoint or a branch.
 
 use tokio_postgres::Client;
+use tokio_postgres::error::SqlState;
 
 use crate::harness::{Signal, TestCluster, connect_to_uri, get_text, wait_until};
 
@@ -148,13 +149,13 @@ async fn mistake_that_locks_out_the_superuser_is_undone_by_restoring_the_logins(
     let cluster = TestCluster::start().await;
     let target = change_roles(&cluster).await;
     cluster.run_sql("shop", "ALTER ROLE postgres NOLOGIN").await;
-    let message = cluster.expect_failure(1, &["restore", "shop", &target, "--name=past", "--route=reads"]).await;
-    assert!(message.contains("--restore-logins"), "{message}");
+    cluster.run_json(&["restore", "shop", &target, "--name=past", "--route=reads"]).await;
+    let uri = get_text(&cluster.run_json(&["uri", "shop/past"]).await["uri"]);
+    assert_eq!(connect_to_uri(&uri).await.unwrap_err().code(), Some(&SqlState::INVALID_AUTHORIZATION_SPECIFICATION));
     cluster.run_json(&["endpoint", "set", "shop", "reads", "--branch=past", "--restore-logins"]).await;
     check_historical_logins(&cluster, "reads").await;
-    let move_writes = ["endpoint", "set", "shop", "writes", "--branch=past", "--restore-logins", "--force"];
-    assert!(cluster.expect_failure(1, &move_writes[..6]).await.contains("--force"));
-    assert!(get_text(&cluster.run_json(&move_writes).await["left_behind"]["warning"]).contains("not carried over"));
+    let moved = cluster.run_json(&["endpoint", "set", "shop", "writes", "--branch=past", "--restore-logins"]).await;
+    assert!(moved["left_behind"]["warning"].is_null(), "{moved}");
     cluster.run_sql("shop", "INSERT INTO orders VALUES (2)").await;
 }
 

@@ -1,136 +1,254 @@
 //! Reads a branch's roles, and makes those of another branch equal to them.
+//!
+//! It writes the catalogs' rows by OID. DDL would need each name in the session's encoding, would test each verifier at a
+//! cost that the role's user chooses, and would depend on the order of the grants.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 
 use branchline_rpc::calls::agent::BRANCH_OWNER_ROLE;
 use branchline_rpc::calls::endpoint_state::{Logins, Membership, Role};
-use branchline_types::{Lsn, Result};
-use postgres_protocol::escape::{escape_identifier, escape_literal};
+use branchline_types::{BranchId, CatalogText, Error, Lsn, Result, Secret};
 use tokio_postgres::Client;
 
-use super::json_query::query_json;
-use crate::admin::convert_sql_error;
+use crate::admin::{
+    AdminSessions, BOOTSTRAP_SUPERUSER_OID, build_comment_change, build_membership_deletion, build_name_expression,
+    build_text_expression, query_json,
+};
+use crate::agent::Agent;
+use crate::superuser_password::ROTATION_COMMENT_PREFIX;
 
-/// The lock serializes concurrent replacements. A failed statement must not write verifiers to the server's log.
-const BEGIN_REPLACEMENT: &str =
-    "BEGIN; SET LOCAL log_min_error_statement = panic; LOCK pg_auth_members IN SHARE ROW EXCLUSIVE MODE";
-const GRANTS_QUERY: &str = "SELECT to_json(ARRAY(SELECT ARRAY[\
-    pg_get_userbyid(roleid), pg_get_userbyid(member), pg_get_userbyid(grantor)] FROM pg_auth_members))::text";
-const LOGIN_NAMES_QUERY: &str = "SELECT to_json(ARRAY(SELECT rolname FROM pg_authid WHERE rolcanlogin))::text";
-const INSERT_LSN_QUERY: &str = "SELECT (pg_current_wal_insert_lsn() - '0/0')::text";
+const DATABASES_QUERY: &str = "SELECT to_json(ARRAY(SELECT json_build_array(datname, oid::int8) FROM pg_database))";
+
+/// Tells which roles of the source and the target are the same role.
+#[derive(Clone, Copy)]
+pub struct SharedHistory {
+    /// The two branches can give an OID from this one on to unrelated roles.
+    first_unshared_oid: u32,
+    /// All lower OIDs of the target are from the shared history. The log that continues past a fork still assigns some.
+    is_target_fork: bool,
+    /// The same for the source.
+    is_source_fork: bool,
+}
+
+impl SharedHistory {
+    /// The source is the target's own past.
+    const COMPLETE: Self = Self { first_unshared_oid: u32::MAX, is_target_fork: true, is_source_fork: true };
+
+    pub async fn fetch(agent: &Agent, target: BranchId, shared_end: Option<(BranchId, Lsn)>) -> Result<Self> {
+        let Some((log, lsn)) = shared_end else { return Ok(Self::COMPLETE) };
+        let record = agent.cluster.records.branches.get_record(&target);
+        let record = record.ok_or_else(|| Error::unavailable(format!("the agent has no record of branch {target}")))?;
+        let is_target_fork = record.ancestry.iter().any(|fork| (fork.branch, fork.position.lsn) == (log, lsn));
+        let first_unshared_oid = agent.cluster.fetch_start_state(log, lsn).await?.cluster.control.checkpoint.next_oid;
+        Ok(Self { first_unshared_oid, is_target_fork, is_source_fork: !is_target_fork })
+    }
+}
 
 pub async fn read_logins(session: &Client) -> Result<Logins> {
-    query_json(session, &include_str!("read_logins.sql").replace("{owner_role}", BRANCH_OWNER_ROLE)).await
+    let query = include_str!("read_logins.sql").replace("{owner_role}", BRANCH_OWNER_ROLE);
+    query_json(session, &query.replace("{rotation_prefix}", ROTATION_COMMENT_PREFIX)).await
 }
 
-/// Changes only what differs, in one transaction. Returns an LSN before it, or `None` if nothing differs.
-///
-/// Two branches can give an OID from `first_unshared_oid` on to unrelated roles. It is awaited only if that matters.
+/// Changes only what differs, in one transaction. `history` is awaited only if it matters.
 pub async fn replace_logins(
-    session: &Client,
+    admin: &AdminSessions,
     expected: &Logins,
-    first_unshared_oid: impl Future<Output = Result<u32>>,
-) -> Result<Option<Lsn>> {
-    let (current, login_names) = read_roles(session).await?;
-    let names_by_oid: HashMap<_, _> = current.roles.iter().map(|role| (role.oid, &role.name)).collect();
-    let may_have_rename =
-        expected.roles.iter().any(|role| names_by_oid.get(&role.oid).is_some_and(|name| **name != role.name));
-    let first_unshared_oid = if may_have_rename { first_unshared_oid.await? } else { 0 };
-    if build_role_changes(&current, &login_names, expected, first_unshared_oid).is_empty()
-        && list_revoked_memberships(&current, expected).is_empty()
-        && expected.memberships.is_subset(&current.memberships)
-    {
-        return Ok(None);
+    history: impl Future<Output = Result<SharedHistory>>,
+) -> Result<()> {
+    let session = &admin.open_unfenced_session().await?;
+    let _lock = admin.lock_roles().await;
+    let (current, databases) =
+        tokio::try_join!(read_logins(session), query_json::<Vec<(CatalogText, u32)>>(session, DATABASES_QUERY))?;
+    let identities: HashSet<_> = current.roles.iter().map(|role| (role.oid, &role.name, &role.settings)).collect();
+    let is_unchanged = |role: &Role| identities.contains(&(role.oid, &role.name, &role.settings));
+    let history = if expected.roles.iter().all(is_unchanged) { SharedHistory::COMPLETE } else { history.await? };
+
+    let mut target_oids = match_roles(&current, expected, history);
+    let new_roles: Vec<_> = expected.roles.iter().filter(|role| !target_oids.contains_key(&role.oid)).collect();
+    let query = format!(
+        "SELECT to_json(ARRAY(SELECT pg_nextoid('pg_authid', 'oid', 'pg_authid_oid_index')::int8 \
+        FROM generate_series(1, {})))",
+        new_roles.len()
+    );
+    let unused_oids: Vec<u32> = if new_roles.is_empty() { Vec::new() } else { query_json(session, &query).await? };
+    for (role, unused_oid) in new_roles.into_iter().zip(unused_oids) {
+        // A role that the target has dropped gets its OID back, so that a later copy recognizes it.
+        let is_shared = history.is_source_fork && role.oid < history.first_unshared_oid;
+        target_oids.insert(role.oid, if is_shared { role.oid } else { unused_oid });
     }
-    execute_statements(session, vec![BEGIN_REPLACEMENT.to_owned()]).await?;
-    let start_lsn = Lsn(query_json(session, INSERT_LSN_QUERY).await?);
-    let (current, login_names) = read_roles(session).await?;
-    execute_statements(session, build_role_changes(&current, &login_names, expected, first_unshared_oid)).await?;
-    revoke_memberships(session, expected).await?;
-    // A revocation cascades to the grants that its member made, so the missing ones are listed afterwards.
-    let current = read_logins(session).await?;
-    let build_grant = |Membership { role, member, options }: &Membership| {
-        format!("GRANT {} TO {} WITH {options}", escape_identifier(role), escape_identifier(member))
-    };
-    let grants = expected.memberships.difference(&current.memberships).map(build_grant);
-    let statements = grants.chain(["COMMIT".to_owned()]).collect();
-    execute_statements(session, statements).await?;
-    Ok(Some(start_lsn))
+
+    let replacement = Replacement { current: &current, expected, target_oids, history };
+    let statements = [
+        replacement.build_role_changes(),
+        replacement.build_setting_changes(&databases.into_iter().collect()),
+        replacement.build_membership_changes(),
+    ]
+    .concat();
+    if statements.is_empty() {
+        return Ok(());
+    }
+    admin.execute_with_priority(session, &statements.join(";")).await
 }
 
-/// Also returns the names of the roles that can log in.
-async fn read_roles(session: &Client) -> Result<(Logins, HashSet<String>)> {
-    tokio::try_join!(read_logins(session), query_json(session, LOGIN_NAMES_QUERY))
+/// Maps the OID of each expected role that the target already has to its OID there.
+///
+/// A shared OID decides first, because privileges belong to it, and a name can pass to another role.
+fn match_roles(current: &Logins, expected: &Logins, history: SharedHistory) -> HashMap<u32, u32> {
+    let current_oids: HashSet<_> = current.roles.iter().map(|role| role.oid).collect();
+    let is_shared = |oid: &u32| *oid < history.first_unshared_oid && current_oids.contains(oid);
+    let shared_oids: HashSet<_> = expected.roles.iter().map(|role| role.oid).filter(is_shared).collect();
+    let is_dropped = |role: &Role| history.is_target_fork && role.oid < history.first_unshared_oid;
+    let other_roles = current.roles.iter().filter(|role| !shared_oids.contains(&role.oid) && !is_dropped(role));
+    let oids_by_name: HashMap<_, _> = other_roles.map(|role| (&role.name, role.oid)).collect();
+    let find_match = |role: &Role| Some((role.oid, *shared_oids.get(&role.oid).or(oids_by_name.get(&role.name))?));
+    expected.roles.iter().filter_map(find_match).collect()
 }
 
-async fn execute_statements(session: &Client, statements: Vec<String>) -> Result<()> {
-    session.batch_execute(&statements.join(";")).await.map_err(convert_sql_error)
+struct Replacement<'a> {
+    current: &'a Logins,
+    expected: &'a Logins,
+    /// For each expected role, including those to create.
+    target_oids: HashMap<u32, u32>,
+    history: SharedHistory,
 }
 
-fn build_role_changes(
-    current: &Logins,
-    login_names: &HashSet<String>,
-    expected: &Logins,
-    first_unshared_oid: u32,
-) -> Vec<String> {
-    let expected_names: HashSet<_> = expected.roles.iter().map(|role| &role.name).collect();
-    let roles_by_name: HashMap<_, _> = current.roles.iter().map(|role| (&role.name, role)).collect();
-    let surplus_roles = current.roles.iter().filter(|role| !expected_names.contains(&role.name));
-    let mut surplus_roles: HashMap<_, _> = surplus_roles.map(|role| (role.oid, role)).collect();
-    let mut statements = Vec::new();
-    for role in &expected.roles {
-        let name = escape_identifier(&role.name);
-        let alteration = format!("ALTER ROLE {name} {}", role.options.expose_value());
-        if let Some(existing) = roles_by_name.get(&role.name) {
-            statements.extend((existing.options != role.options).then_some(alteration));
-        } else if role.oid < first_unshared_oid
-            && let Some(renamed) = surplus_roles.remove(&role.oid)
-        {
-            statements
-                .extend([format!("ALTER ROLE {} RENAME TO {name}", escape_identifier(&renamed.name)), alteration]);
-        } else {
-            statements.push(format!("CREATE ROLE {name} {}", role.options.expose_value()));
-            statements.extend(build_setting_insertions(role));
+impl Replacement<'_> {
+    /// Yields each expected role with its OID on the target, and its current state there.
+    fn iterate_pairs(&self) -> impl Iterator<Item = (&Role, u32, Option<&Role>)> {
+        let roles_by_oid: HashMap<_, _> = self.current.roles.iter().map(|role| (role.oid, role)).collect();
+        self.expected.roles.iter().map(move |role| {
+            let oid = self.target_oids[&role.oid];
+            (role, oid, roles_by_oid.get(&oid).copied())
+        })
+    }
+
+    /// Yields the target's roles that the source has dropped, or never had.
+    fn iterate_surplus_roles(&self) -> impl Iterator<Item = &Role> {
+        let matched_oids: HashSet<_> = self.target_oids.values().collect();
+        self.current.roles.iter().filter(move |role| !matched_oids.contains(&role.oid))
+    }
+
+    fn build_role_changes(&self) -> Vec<String> {
+        let expected_names: HashSet<_> = self.expected.roles.iter().map(|role| &role.name).collect();
+        let current_names: HashSet<_> = self.current.roles.iter().map(|role| &role.name).collect();
+        let build_unused_name = |oid: u32| {
+            let mut name = CatalogText(format!("dropped_role_{oid}").into());
+            while expected_names.contains(&name) || current_names.contains(&name) {
+                name.0.push(b'_');
+            }
+            build_name_expression(name)
+        };
+        let build_update =
+            |oid: u32, assignments: &str| format!("UPDATE pg_authid SET {assignments} WHERE oid = {oid}");
+        // Names are unique after each statement, so all previous ones are released first.
+        let (mut releases, mut changes) = (Vec::new(), Vec::new());
+        let mut release_name = |oid| releases.push(build_update(oid, &format!("rolname = {}", build_unused_name(oid))));
+        for role in self.iterate_surplus_roles() {
+            if expected_names.contains(&role.name) {
+                release_name(role.oid);
+            }
+            // A dropped role can still own objects on this branch.
+            if role.can_log_in {
+                changes.push(build_update(role.oid, "rolcanlogin = false, rolpassword = NULL"));
+            }
         }
+        for (role, oid, existing) in self.iterate_pairs() {
+            match existing {
+                Some(existing) if existing.name != role.name => release_name(oid),
+                Some(_) => {}
+                None => changes.push(format!(
+                    "INSERT INTO pg_authid VALUES ({oid}, {}, false, false, false, false, false, false, false, -1)",
+                    build_name_expression(&role.name)
+                )),
+            }
+            let assignments = build_assignments(role);
+            if existing.map(build_assignments).as_ref() != Some(&assignments) {
+                changes.push(build_update(oid, &assignments));
+            }
+            if existing.and_then(|existing| existing.rotation_comment.as_ref()) != role.rotation_comment.as_ref() {
+                let comment = role.rotation_comment.as_ref().map(CatalogText::as_bytes);
+                changes.push(build_comment_change(&oid.to_string(), comment));
+            }
+        }
+        [releases, changes].concat()
     }
-    // A dropped role can still own objects on this branch.
-    let dropped_logins = surplus_roles.into_values().filter(|role| login_names.contains(&role.name));
-    let disable_login = |role: &Role| format!("ALTER ROLE {} NOLOGIN PASSWORD NULL", escape_identifier(&role.name));
-    statements.extend(dropped_logins.map(disable_login));
-    statements
-}
 
-/// `ALTER ROLE SET` would quote the stored text of a list, such as `search_path`, as one element.
-fn build_setting_insertions(role: &Role) -> impl Iterator<Item = String> {
-    role.settings.iter().map(|(database, entries)| {
-        let entries: Vec<_> = entries.iter().map(|entry| escape_literal(entry)).collect();
-        let database_query = database.as_ref().map_or("SELECT 0 AS oid".to_owned(), |name| {
-            format!("SELECT oid FROM pg_database WHERE datname = {}", escape_literal(name))
+    /// The settings of a role from the shared history go back in time with the data.
+    fn build_setting_changes(&self, database_oids: &HashMap<CatalogText, u32>) -> Vec<String> {
+        let build_rows = |role: &Role, oid: u32| -> Vec<String> {
+            let build_row = |(database, entries): &(Option<CatalogText>, Vec<CatalogText>)| {
+                let database_oid = database.as_ref().map_or(Some(&0), |name| database_oids.get(name))?;
+                let entries: Vec<_> = entries.iter().map(build_text_expression).collect();
+                Some(format!("({database_oid}, {oid}, ARRAY[{}]::text[])", entries.join(",")))
+            };
+            role.settings.iter().filter_map(build_row).collect()
+        };
+        let mut statements = Vec::new();
+        for (role, oid, existing) in self.iterate_pairs() {
+            let is_shared = existing.is_some() && role.oid == oid && oid < self.history.first_unshared_oid;
+            let rows = build_rows(role, oid);
+            if !is_shared && rows != existing.map_or_else(Vec::new, |existing| build_rows(existing, oid)) {
+                statements.push(format!("DELETE FROM pg_db_role_setting WHERE setrole = {oid}"));
+                statements.extend(rows.iter().map(|row| format!("INSERT INTO pg_db_role_setting VALUES {row}")));
+            }
+        }
+        statements
+    }
+
+    fn build_membership_changes(&self) -> Vec<String> {
+        // A predefined role has the same OID everywhere.
+        let map_oid = |oid: u32| self.target_oids.get(&oid).copied().unwrap_or(oid);
+        let copied = self.expected.memberships.iter().map(|grant| Membership {
+            role: map_oid(grant.role),
+            member: map_oid(grant.member),
+            grantor: self.target_oids.get(&grant.grantor).copied().unwrap_or(BOOTSTRAP_SUPERUSER_OID),
+            ..*grant
         });
-        format!(
-            "INSERT INTO pg_db_role_setting SELECT oid, {}::regrole, ARRAY[{}] FROM ({database_query})",
-            escape_literal(&escape_identifier(&role.name)),
-            entries.join(",")
-        )
-    })
+        // A disabled role keeps its memberships, which its functions and views can need.
+        let surplus_oids: HashSet<_> = self.iterate_surplus_roles().map(|role| role.oid).collect();
+        let retained = self.current.memberships.iter().filter(|grant| surplus_oids.contains(&grant.member));
+        let grants: Vec<_> = copied.chain(retained.copied()).collect();
+        // PostgreSQL and `pg_dumpall` require that a grantor has the ADMIN option, or is the bootstrap superuser.
+        let administrators: HashSet<_> =
+            grants.iter().filter(|grant| grant.has_admin).map(|grant| (grant.role, grant.member)).collect();
+        let mut expected_grants = BTreeMap::new();
+        for mut grant in grants {
+            if !administrators.contains(&(grant.role, grant.grantor)) {
+                grant.grantor = BOOTSTRAP_SUPERUSER_OID;
+            }
+            let merged = expected_grants.entry((grant.role, grant.member, grant.grantor)).or_insert(grant);
+            merged.has_admin |= grant.has_admin;
+            merged.has_inherit |= grant.has_inherit;
+            merged.has_set |= grant.has_set;
+        }
+        let expected_grants = expected_grants.into_values().collect();
+        let build_deletion = |Membership { role, member, grantor, .. }: &Membership| {
+            build_membership_deletion(&format!("roleid = {role} AND member = {member} AND grantor = {grantor}"))
+        };
+        let deletions = self.current.memberships.difference(&expected_grants).map(build_deletion);
+        deletions.chain(expected_grants.difference(&self.current.memberships).map(build_grant)).collect()
+    }
 }
 
-/// Returns pairs of role and member. A disabled role keeps its memberships, which its functions and views can need.
-fn list_revoked_memberships<'a>(current: &'a Logins, expected: &'a Logins) -> HashSet<(&'a String, &'a String)> {
-    let expected_names: HashSet<_> = expected.roles.iter().map(|role| &role.name).collect();
-    let surplus = current.memberships.difference(&expected.memberships);
-    surplus.filter(|grant| expected_names.contains(&grant.member)).map(|grant| (&grant.role, &grant.member)).collect()
+fn build_assignments(role: &Role) -> String {
+    let list_bytes = |verifier: &Secret| verifier.expose_value().chars().map(|byte| byte as u8).collect::<Vec<_>>();
+    let verifier = role.verifier.as_ref().map(list_bytes).map(build_text_expression);
+    format!(
+        "rolname = {}, rolcanlogin = {}, rolpassword = {}, {}",
+        build_name_expression(&role.name),
+        role.can_log_in,
+        verifier.as_deref().unwrap_or("NULL"),
+        role.attributes
+    )
 }
 
-async fn revoke_memberships(session: &Client, expected: &Logins) -> Result<()> {
-    let (current, grants) =
-        tokio::try_join!(read_logins(session), query_json::<Vec<[String; 3]>>(session, GRANTS_QUERY))?;
-    let revoked = list_revoked_memberships(&current, expected);
-    let build_revocation = |names: &[String; 3]| {
-        let [role, member, grantor] = names.each_ref().map(|name| escape_identifier(name));
-        format!("REVOKE {role} FROM {member} GRANTED BY {grantor} CASCADE")
-    };
-    let revoked_grants = grants.iter().filter(|[role, member, _]| revoked.contains(&(role, member)));
-    let statements = revoked_grants.map(build_revocation).collect();
-    execute_statements(session, statements).await
+/// As with `GRANT`, the membership depends on its grantor, unless that role cannot be dropped.
+fn build_grant(Membership { role, member, grantor, has_admin, has_inherit, has_set }: &Membership) -> String {
+    format!(
+        "WITH inserted AS (INSERT INTO pg_auth_members VALUES (\
+        pg_nextoid('pg_auth_members', 'oid', 'pg_auth_members_oid_index'), \
+        {role}, {member}, {grantor}, {has_admin}, {has_inherit}, {has_set}) RETURNING oid, grantor) \
+        INSERT INTO pg_shdepend SELECT 0, 'pg_auth_members'::regclass, oid, 0, 'pg_authid'::regclass, grantor, 'a' \
+        FROM inserted WHERE grantor <> {BOOTSTRAP_SUPERUSER_OID}"
+    )
 }

@@ -1,7 +1,6 @@
 //! The state that must not go back in time with a branch's data: logins, sequences and the superuser's password.
 
 mod conditional;
-mod json_query;
 mod logins;
 mod sequences;
 
@@ -12,11 +11,10 @@ use axum::extract::DefaultBodyLimit;
 use branchline_rpc::RpcRouter;
 use branchline_rpc::calls::conditional::Conditional;
 use branchline_rpc::calls::endpoint_state::*;
-use branchline_types::{BranchId, Result};
+use branchline_types::{BranchId, CatalogText, Result};
 
 pub use self::conditional::run_conditional_change;
-use self::json_query::query_json;
-use crate::admin::{AdminSessions, convert_sql_error};
+use crate::admin::{AdminSessions, convert_sql_error, query_json};
 use crate::agent::Agent;
 
 use crate::superuser_password::apply_password_rotation;
@@ -28,18 +26,17 @@ const PREPARED_TRANSACTIONS_QUERY: &str = "SELECT to_json(ARRAY(\
 
 pub fn build_routes(agent: &Arc<Agent>) -> Router {
     RpcRouter::new(agent.clone())
+        .isolate_panics()
         .add_handler(|agent, ReadLogins { branch }| async move {
             logins::read_logins(&get_admin(&agent, branch).await?.open_unfenced_session().await?).await
         })
         .add_handler(
             |agent, Conditional { revisions, call: ReplaceLogins { branch, logins, shared_end } }| async move {
-                let first_unshared_oid = async {
-                    let Some((log, lsn)) = shared_end else { return Ok(u32::MAX) };
-                    Ok(agent.cluster.fetch_start_state(log, lsn).await?.cluster.control.checkpoint.next_oid)
-                };
+                let history = logins::SharedHistory::fetch(&agent, branch, shared_end);
                 run_conditional_change(&agent, branch, &revisions, async |server| {
-                    let session = server.admin.open_unfenced_session().await?;
-                    logins::replace_logins(&session, &logins, first_unshared_oid).await
+                    logins::replace_logins(&server.admin, &logins, history).await?;
+                    // The source was read before any rotation that has finished since.
+                    apply_password_rotation(&agent.cluster.records, branch, &server.admin).await
                 })
                 .await
             },
@@ -78,9 +75,10 @@ async fn read_write_state(admin: &AdminSessions) -> Result<WriteState> {
     let (sequences, logins, prepared_transactions) = tokio::try_join!(
         sequences::read_sequences(admin, &session),
         logins::read_logins(&session),
-        query_json(&session, PREPARED_TRANSACTIONS_QUERY)
+        query_json::<Vec<CatalogText>>(&session, PREPARED_TRANSACTIONS_QUERY)
     )?;
     // The history must have each `setval` that `sequences` reflect, also of a transaction that never commits.
     session.batch_execute("SET branchline.run_task = flush_wal").await.map_err(convert_sql_error)?;
+    let prepared_transactions = prepared_transactions.iter().map(CatalogText::to_string).collect();
     Ok(WriteState { logins, sequences, prepared_transactions })
 }

@@ -1,29 +1,26 @@
 -- Returns `Logins` as JSON, from one snapshot. The owner role of a token's branch belongs to that branch alone.
-WITH roles AS (
-    SELECT oid::int8, rolname AS name,
-        format('%sSUPERUSER %sINHERIT %sCREATEROLE %sCREATEDB %sLOGIN %sREPLICATION %sBYPASSRLS '
-                'CONNECTION LIMIT %s PASSWORD %L VALID UNTIL %L',
-            CASE WHEN NOT rolsuper THEN 'NO' END,
-            CASE WHEN NOT rolinherit THEN 'NO' END,
-            CASE WHEN NOT rolcreaterole THEN 'NO' END,
-            CASE WHEN NOT rolcreatedb THEN 'NO' END,
-            CASE WHEN NOT rolcanlogin THEN 'NO' END,
-            CASE WHEN NOT rolreplication THEN 'NO' END,
-            CASE WHEN NOT rolbypassrls THEN 'NO' END,
-            -- The JSON form of a time does not depend on `DateStyle`.
-            rolconnlimit, rolpassword, to_json(coalesce(rolvaliduntil, 'infinity')) #>> '{}') AS options,
+WITH owner_role AS (
+    SELECT oid FROM pg_authid WHERE rolname = '{owner_role}'
+), roles AS (
+    SELECT oid::int8, rolname AS name, rolcanlogin AS can_log_in, rolpassword AS verifier,
+        format('rolsuper = %L, rolinherit = %L, rolcreaterole = %L, rolcreatedb = %L, rolreplication = %L, '
+                'rolbypassrls = %L, rolconnlimit = %L, rolvaliduntil = %L',
+            rolsuper, rolinherit, rolcreaterole, rolcreatedb, rolreplication, rolbypassrls, rolconnlimit,
+            rolvaliduntil) AS attributes,
+        (SELECT description FROM pg_shdescription
+            WHERE rolsuper AND objoid = pg_authid.oid AND classoid = pg_authid.tableoid
+            AND position('{rotation_prefix}'::bytea IN textsend(description)) = 1) AS rotation_comment,
         ARRAY(
             SELECT json_build_array(datname, setconfig)
             FROM pg_db_role_setting LEFT JOIN pg_database ON pg_database.oid = setdatabase
-            WHERE setrole = pg_authid.oid) AS settings
-    FROM pg_authid WHERE NOT starts_with(rolname, 'pg_') AND rolname <> '{owner_role}'
+            WHERE setrole = pg_authid.oid AND setconfig IS NOT NULL ORDER BY datname) AS settings
+    FROM pg_authid WHERE position('pg_'::bytea IN namesend(rolname)) <> 1 AND oid NOT IN (TABLE owner_role)
 ), memberships AS (
-    SELECT pg_get_userbyid(roleid) AS role, pg_get_userbyid(member) AS member,
-        format('ADMIN %s, INHERIT %s, SET %s',
-            bool_or(admin_option)::text, bool_or(inherit_option)::text, bool_or(set_option)::text) AS options
-    FROM pg_auth_members GROUP BY roleid, pg_auth_members.member
+    SELECT roleid::int8 AS role, member::int8, grantor::int8,
+        admin_option AS has_admin, inherit_option AS has_inherit, set_option AS has_set
+    FROM pg_auth_members WHERE roleid NOT IN (TABLE owner_role) AND member NOT IN (TABLE owner_role)
 )
 SELECT json_build_object(
-    'roles', ARRAY(SELECT to_json(roles) FROM roles),
-    'memberships', ARRAY(SELECT to_json(memberships) FROM memberships WHERE '{owner_role}' NOT IN (role, member))
-)::text
+    'roles', ARRAY(SELECT to_json(roles) FROM roles ORDER BY oid),
+    'memberships', ARRAY(SELECT to_json(memberships) FROM memberships)
+)

@@ -3,12 +3,11 @@
 use std::collections::HashMap;
 
 use branchline_rpc::calls::endpoint_state::{DatabaseSequences, Sequence};
-use branchline_types::Result;
+use branchline_types::{CatalogText, Result};
 use futures::{StreamExt, TryStreamExt};
 use tokio_postgres::Client;
 
-use super::json_query::query_json;
-use crate::admin::{AdminSessions, convert_sql_error};
+use crate::admin::{AdminSessions, convert_sql_error, query_json};
 
 const MAX_CONCURRENT_SESSIONS: usize = 3;
 const DATABASES_QUERY: &str =
@@ -24,22 +23,22 @@ const SEQUENCES_QUERY: &str = "
 const LOCK_STATEMENT: &str = "SELECT pg_advisory_lock(hashtextextended('branchline sequences', 0))";
 
 pub async fn read_sequences(admin: &AdminSessions, session: &Client) -> Result<Vec<DatabaseSequences>> {
-    let databases: Vec<(u32, String)> = query_json(session, DATABASES_QUERY).await?;
-    let read_database = |(oid, name): (u32, String)| async move {
+    let databases: Vec<(u32, CatalogText)> = query_json(session, DATABASES_QUERY).await?;
+    let read_database = |(oid, name): (u32, CatalogText)| async move {
         let sequences = match admin.open_unfenced_session_in(&name).await? {
             Some(session) => query_json(&session, SEQUENCES_QUERY).await?,
             None => Vec::new(),
         };
-        Ok(DatabaseSequences { oid, name, sequences })
+        Ok(DatabaseSequences { oid, name: name.decode_latin1(), sequences })
     };
     futures::stream::iter(databases).map(read_database).buffered(MAX_CONCURRENT_SESSIONS).try_collect().await
 }
 
 /// A database or a sequence corresponds to the one with its name, or else, as after a rename, with its OID.
 pub async fn advance_sequences(admin: &AdminSessions, sources: &[DatabaseSequences]) -> Result<()> {
-    let databases: Vec<(u32, String)> = query_json(&admin.open_unfenced_session().await?, DATABASES_QUERY).await?;
+    let databases: Vec<(u32, CatalogText)> = query_json(&admin.open_unfenced_session().await?, DATABASES_QUERY).await?;
     for source in sources {
-        let database = databases.iter().find(|(_, name)| *name == source.name);
+        let database = databases.iter().find(|(_, name)| name.decode_latin1() == source.name);
         if let Some((_, name)) = database.or_else(|| databases.iter().find(|(oid, _)| *oid == source.oid))
             && !source.sequences.is_empty()
             && let Some(session) = admin.open_unfenced_session_in(name).await?

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use branchline_types::{BranchId, Lsn, Secret};
+use branchline_types::{BranchId, CatalogText, Lsn, Secret};
 use serde::{Deserialize, Serialize};
 
 use crate::define_call;
@@ -14,7 +14,7 @@ pub struct ReadLogins {
 define_call!(ReadLogins => Logins);
 
 /// Gives the branch's roles the names, attributes and memberships of `logins`, and disables the login of all others.
-/// It also works on a read-only branch. Returns an LSN before the change, or `None` if nothing differed.
+/// It also works on a read-only branch.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct ReplaceLogins {
     pub branch: BranchId,
@@ -22,7 +22,7 @@ pub struct ReplaceLogins {
     /// The last log position that the branch shares with the source of `logins`. `None` if the source is its own past.
     pub shared_end: Option<(BranchId, Lsn)>,
 }
-define_call!(ReplaceLogins => Option<Lsn>);
+define_call!(ReplaceLogins => ());
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Logins {
@@ -33,19 +33,27 @@ pub struct Logins {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Role {
     pub oid: u32,
-    pub name: String,
-    /// Every option of `ALTER ROLE`, including the password's verifier.
-    pub options: Secret,
+    pub name: CatalogText,
+    pub can_log_in: bool,
+    /// In the serialized form of [`CatalogText`].
+    pub verifier: Option<Secret>,
+    /// The other columns of `pg_authid`, as assignments of an `UPDATE`.
+    pub attributes: String,
+    /// The superuser's comment, if it names the rotation that `verifier` includes.
+    pub rotation_comment: Option<CatalogText>,
     /// The `NAME=VALUE` entries of `ALTER ROLE SET`, by database. `None` stands for all databases.
-    pub settings: Vec<(Option<String>, Vec<String>)>,
+    pub settings: Vec<(Option<CatalogText>, Vec<CatalogText>)>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+/// A row of `pg_auth_members`. An OID that no [`Role`] has belongs to a predefined role.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Membership {
-    pub role: String,
-    pub member: String,
-    /// Every option of `GRANT`.
-    pub options: String,
+    pub role: u32,
+    pub member: u32,
+    pub grantor: u32,
+    pub has_admin: bool,
+    pub has_inherit: bool,
+    pub has_set: bool,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -75,6 +83,7 @@ define_call!(AdvanceSequences => ());
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct DatabaseSequences {
     pub oid: u32,
+    /// In the serialized form of [`CatalogText`].
     pub name: String,
     pub sequences: Vec<Sequence>,
 }

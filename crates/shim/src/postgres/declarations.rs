@@ -8,11 +8,12 @@ declare_postgres_interface! {
         GucAction = c_uint; ObjectAccessType = c_uint; Oid = u32; TransactionId = u32; XLogRecPtr = u64; XactEvent = c_uint;
         AttrNumber = i16; TimestampTz = i64; XLTW_Oper = c_uint;
         ReplicationSlotPersistency = c_uint; AclMode = u64; AclResult = c_uint;
-        LogStmtLevel = c_uint; SubTransactionId = u32; SubXactEvent = c_uint;
+        ObjectType = c_uint; LogStmtLevel = c_uint; SubTransactionId = u32; SubXactEvent = c_uint;
     }
 
     constants {
         Anum_pg_proc_probin: AttrNumber = 27;
+        BOOTSTRAP_SUPERUSERID: Oid = 10;
         CMDTAG_CHECKPOINT: CommandTag = 48;
         DatabaseRelationId: Oid = 1262;
         FirstGenbkiObjectId: Oid = 10000;
@@ -24,6 +25,8 @@ declare_postgres_interface! {
         F_PG_SEQUENCE_LAST_VALUE: Oid = 4032;
         F_PG_GET_SEQUENCE_DATA: Oid = 6427;
         ROLE_PG_READ_ALL_DATA: Oid = 6181;
+        ACL_EXECUTE: AclMode = 128;
+        OBJECT_FUNCTION: ObjectType = 19;
         ACL_UPDATE: AclMode = 4;
         ACLCHECK_OK: AclResult = 0;
         RowExclusiveLock: c_int = 3;
@@ -139,7 +142,7 @@ declare_postgres_interface! {
             next: *mut PgStat_TableXactStatus = 80
         }
         PlannedStmt { jitFlags: c_int = 32, utilityStmt: *mut Node = 144 }
-        Port { sock: c_int = 0, remote_host: *mut c_char = 288, remote_port: *mut c_char = 312, database_name: *mut c_char = 384, user_name: *mut c_char = 392, guc_options: *mut List = 408, application_name: *mut c_char = 416, hba: *mut HbaLine = 424 }
+        Port { sock: c_int = 0, remote_host: *mut c_char = 288, remote_port: *mut c_char = 312, database_name: *mut c_char = 384, user_name: *mut c_char = 392, cmdline_options: *mut c_char = 400, guc_options: *mut List = 408, application_name: *mut c_char = 416, hba: *mut HbaLine = 424 }
         HbaLine {}
         List { length: c_int = 4, elements: *mut ListCell = 16 }
         ListCell {}
@@ -163,10 +166,12 @@ declare_postgres_interface! {
             name: *const c_char = 0, flags: c_int = 32, source: GucSource = 44, reset_source: GucSource = 48,
             vartype: c_uint = 36, scontext: GucContext = 52, srole: Oid = 60, stack: *mut GucStack = 72
         }
+        sigset_t {}
         dlist_node { prev: *mut dlist_node = 0, next: *mut dlist_node = 8 }
     }
 
     callbacks {
+        fn ClientAuthentication_hook_type(port: *mut Port, status: c_int);
         fn ExecutorStart_hook_type(query: *mut QueryDesc, flags: c_int);
         fn GucStringCheckHook(value: *mut *mut c_char, extra: *mut *mut c_void, source: GucSource) -> bool;
         fn GucStringAssignHook(value: *const c_char, extra: *mut c_void);
@@ -188,12 +193,14 @@ declare_postgres_interface! {
         ActivePortal: *mut PortalData;
         BufferDescriptors: *mut BufferDescPadded;
         ClientAuthInProgress: bool;
+        ClientAuthentication_hook: ClientAuthentication_hook_type;
         CritSectionCount: u32;
         DataDir: *mut c_char;
         ExecutorStart_hook: ExecutorStart_hook_type;
         ExitOnAnyError: bool;
         GUC_check_errmsg_string: *mut c_char;
         InterruptPending: c_int;
+        IsUnderPostmaster: bool;
         MainLWLockArray: *mut LWLockPadded;
         MyBEEntry: *mut PgBackendStatus;
         MyBackendType: BackendType;
@@ -202,14 +209,17 @@ declare_postgres_interface! {
         MyProcPort: *mut Port;
         MyReplicationSlot: *mut ReplicationSlot;
         NBuffers: c_int;
+        ParallelWorkerNumber: c_int;
         PostmasterPid: c_int;
         ProcDiePending: c_int;
         ProcLastRecPtr: XLogRecPtr;
         ProcessUtility_hook: ProcessUtility_hook_type;
         QueryCancelPending: c_int;
+        UnBlockSig: sigset_t;
         XactLastCommitEnd: XLogRecPtr;
         XactLastRecEnd: XLogRecPtr;
         XactReadOnly: bool;
+        creating_extension: bool;
         debug_query_string: *const c_char;
         jit_enabled: bool;
         emit_log_hook: emit_log_hook_type;
@@ -242,6 +252,7 @@ declare_postgres_interface! {
         fn FlushOneBuffer(buffer: c_int);
         fn ForceSyncCommit();
         fn GetAttributeByNum(row: *mut HeapTupleHeaderData, column: AttrNumber, is_null: *mut bool) -> Datum;
+        fn GetAuthenticatedUserId() -> Oid;
         fn GetCommandLogLevel(statement: *mut Node) -> LogStmtLevel;
         fn GetCommandTagName(tag: CommandTag) -> *const c_char;
         fn GetConfigOption(name: *const c_char, is_missing_allowed: bool, is_restricted: bool) -> *const c_char;
@@ -255,12 +266,14 @@ declare_postgres_interface! {
         fn GetRunningTransactionData() -> *mut RunningTransactionsData;
         fn GetTopTransactionIdIfAny() -> TransactionId;
         fn GetUserIdAndSecContext(role: *mut Oid, flags: *mut c_int);
+        fn GetUserNameFromId(role: Oid, is_missing_allowed: bool) -> *mut c_char;
         fn GetXLogInsertRecPtr() -> XLogRecPtr;
         fn IsAbortedTransactionBlockState() -> bool;
         fn IsLogicalWorker() -> bool;
         fn LWLockRelease(lock: *mut LWLock);
         fn LockBuffer(buffer: c_int, mode: c_int);
         fn LockRelationOid(relation: Oid, mode: c_int);
+        fn LogStandbySnapshot() -> XLogRecPtr;
         fn RecoveryInProgress() -> bool;
         fn RegisterSubXactCallback(callback: SubXactCallback, argument: *mut c_void);
         fn RegisterXactCallback(callback: XactCallback, argument: *mut c_void);
@@ -291,8 +304,10 @@ declare_postgres_interface! {
         fn XLogFlush(lsn: XLogRecPtr);
         fn XLogInsert(resource_manager: RmgrId, info: u8) -> XLogRecPtr;
         fn XLogRegisterData(data: *const c_void, length: u32);
+        fn XLogRestorePoint(name: *const c_char) -> XLogRecPtr;
         fn XLogSetAsyncXactLSN(lsn: XLogRecPtr);
         fn XLogSetRecordFlags(flags: u8);
+        fn aclcheck_error(result: AclResult, object_type: ObjectType, name: *const c_char);
         fn assign_synchronous_commit(level: c_int, extra: *mut c_void);
         fn cstring_to_text(value: *const c_char) -> *mut text;
         fn text_to_cstring(value: *const text) -> *mut c_char;
@@ -302,6 +317,7 @@ declare_postgres_interface! {
         fn find_option(name: *const c_char, should_create: bool, is_missing_allowed: bool, level: c_int) -> *mut config_generic;
         fn fmgr_symbol(function: Oid, library: *mut *mut c_char, symbol: *mut *mut c_char);
         fn get_database_name(database: Oid) -> *mut c_char;
+        fn get_func_name(function: Oid) -> *mut c_char;
         fn get_namespace_name(schema: Oid) -> *mut c_char;
         fn get_partition_parent(partition: Oid, is_detach_ignored: bool) -> Oid;
         fn get_rel_name(relation: Oid) -> *mut c_char;
@@ -309,11 +325,13 @@ declare_postgres_interface! {
         fn get_rel_persistence(relation: Oid) -> c_char;
         fn get_rel_relispartition(relation: Oid) -> bool;
         fn get_rel_relkind(relation: Oid) -> c_char;
+        fn get_role_oid(name: *const c_char, is_missing_allowed: bool) -> Oid;
         fn hash_bytes_extended(bytes: *const u8, length: c_int, seed: u64) -> u64;
         fn load_file(path: *const c_char, is_restricted: bool);
         fn log_newpage(
             relation: *mut RelFileLocator, fork: ForkNumber, block: BlockNumber, page: *mut c_char, is_standard: bool
         ) -> XLogRecPtr;
+        fn object_aclcheck(class: Oid, object: Oid, role: Oid, mode: AclMode) -> AclResult;
         fn on_proc_exit(callback: pg_on_exit_callback, argument: Datum);
         fn pg_class_aclcheck(relation: Oid, role: Oid, mode: AclMode) -> AclResult;
         fn pgstat_before_server_shutdown(exit_code: c_int, argument: Datum);
@@ -332,6 +350,7 @@ declare_postgres_interface! {
             parameters: *mut ParamListInfoData, environment: *mut QueryEnvironment, destination: *mut DestReceiver,
             completion: *mut QueryCompletion
         );
+        fn superuser_arg(role: Oid) -> bool;
         fn superuser() -> bool;
     }
 

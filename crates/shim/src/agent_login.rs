@@ -1,0 +1,67 @@
+//! The agent's logins for the cases in which users have made an ordinary login fail or wait.
+
+#![allow(unsafe_code)]
+
+use std::ffi::{CString, c_int, c_void};
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+
+use branchline_compute_shared::Backend;
+use branchline_postgres_format::TIME_BARRIER_NAME;
+use branchline_types::{AGENT_BARRIER_USER, AGENT_OVERRIDE_USER, Lsn};
+
+use crate::errors::{UNABLE_TO_CONNECT, raise_error};
+use crate::postgres::{CurrentProcess, borrow_text, is_in_recovery, read_global, sys};
+
+static HAS_BEGUN_LOGIN: AtomicBool = AtomicBool::new(false);
+
+/// Runs before each change of the signal mask to `mask`. A backend unblocks signals just before `InitPostgres`, when it can
+/// write WAL and has not touched a catalog.
+pub fn begin_login(mask: *const libc::sigset_t) {
+    let port = read_global!(MyProcPort);
+    if mask.cast() != &raw const sys::UnBlockSig
+        || port.is_null()
+        || read_global!(MyProc).is_null()
+        || HAS_BEGUN_LOGIN.swap(true, Relaxed)
+    {
+        return;
+    }
+    // SAFETY: the port lives as long as the process, and both fields are null or C strings.
+    let [host, user] =
+        [sys::Port::remote_host, sys::Port::user_name].map(|field| unsafe { borrow_text(field.read_value(port)) });
+    if host == b"[local]" && user == AGENT_OVERRIDE_USER.as_bytes() {
+        // SAFETY: the process has one thread. It replaces the hooks of users' libraries, which could refuse the login.
+        unsafe { sys::ClientAuthentication_hook = Some(override_login) };
+    } else if host == b"[local]" && user == AGENT_BARRIER_USER.as_bytes() && !is_in_recovery() {
+        write_time_barrier();
+        raise_error(sys::FATAL, UNABLE_TO_CONNECT, "the agent's login ends after its time barrier".to_owned());
+    }
+}
+
+fn write_time_barrier() {
+    let name = CString::new(TIME_BARRIER_NAME).expect("the name has no NUL").into_raw();
+    // SAFETY: neither function needs a transaction or a database. The first logs the next XID, and the second the time.
+    CurrentProcess.flush_wal(Lsn(unsafe {
+        sys::LogStandbySnapshot();
+        sys::XLogRestorePoint(name)
+    }));
+}
+
+/// In single-user mode PostgreSQL ignores `rolcanlogin`, `datallowconn` and the settings of roles and databases. So the rest
+/// of the login's transaction runs with that mode's flag.
+unsafe extern "C" fn override_login(port: *mut sys::Port, _: c_int) {
+    // SAFETY: the login's transaction is open. `InitPostgres` reads the user name from the port's buffer, which has room for
+    // any name.
+    unsafe {
+        let name = borrow_text(sys::GetUserNameFromId(sys::BOOTSTRAP_SUPERUSERID, false));
+        let buffer = sys::Port::user_name.read_value(port);
+        buffer.copy_from_nonoverlapping(name.as_ptr().cast(), name.len() + 1);
+        sys::RegisterXactCallback(Some(end_override), std::ptr::null_mut());
+        sys::IsUnderPostmaster = false;
+    }
+}
+
+extern "C" fn end_override(_: sys::XactEvent, _: *mut c_void) {
+    // SAFETY: the process has one thread.
+    unsafe { sys::IsUnderPostmaster = true };
+}

@@ -1,0 +1,11 @@
+//! Names with which the compute agent asks the shim to treat logins specially. The users apply on a server's Unix socket.
+
+/// Logs in as the bootstrap superuser, whatever its name and attributes, also to a database that allows no connections.
+/// It has the maximum length of a name, because the shim overwrites it with that role's.
+pub const AGENT_OVERRIDE_USER: &str = "branchline agent (override)____________________________________";
+/// Writes a time barrier without reading any catalog, and then ends the login with SQLSTATE 08001.
+pub const AGENT_BARRIER_USER: &str = "branchline agent (time barrier)";
+/// On a token's branch, the server's command line has this setting, with the name of the token's role.
+pub const TOKEN_ROLE_SETTING: &str = "branchline.token_role";
+
+const _: () = assert!(AGENT_OVERRIDE_USER.len() == 63);
