@@ -3,6 +3,7 @@
 import signal
 import time
 
+import psutil
 from psycopg.conninfo import make_conninfo
 
 from .clients_faults import find_spare_backend
@@ -29,6 +30,7 @@ from .harness import (
     run_query,
     send_signal,
     start_thread,
+    try_query,
     wait_until,
 )
 
@@ -91,6 +93,53 @@ def check_listener_gets_notification_of_moved_transaction(context):
     responses = listener.run_query("SELECT pg_sleep(1)") + listener.run_query("SELECT 1")
     require_equal("errors of the listener", list_errors(responses), [])
     assert_equal("notifications", [item for item in responses if item.startswith("A:")], ["A:jobs:1", "A:jobs:2"])
+
+
+def notify_beside_paused_gateway(context, database, paused_processes):
+    """Swap, pause paused_processes while the listener moves, and notify. Return the listener's responses."""
+    cluster = database.cluster
+    agents = [cluster.list_processes(name)[0] for name in cluster.list_nodes("compute-agent")]
+    previous_pid = cluster.wait_for_compute("shop/main")["pid"]
+    uri, listener_uri = (cluster.get_uri("shop", "writes", name) for name in ("gateway-1", "gateway-2"))
+    listener = open_wire_client(context, make_conninfo(listener_uri, user="listener", password="listener"))
+    notifier, reader = (open_wire_client(context, uri) for _ in range(2))
+    listener.require_query("LISTEN jobs")
+    # The report keeps the old server running.
+    reader.require_query("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY", "SELECT 1")
+    notifier.require_query("BEGIN", "INSERT INTO orders VALUES (1)")
+    swap = start_thread(cluster.run_command, "swap", "shop", "--timeout", "90s")
+    spare = wait_until(lambda: find_spare_backend(agents, previous_pid, "listener"), 60)
+    require_condition(spare, "the replacement has no spare backend after 60 s")
+    time.sleep(2)
+    context.callback(send_signal, [spare, *paused_processes], signal.SIGCONT)
+    send_signal([spare], signal.SIGSTOP)
+    notifier.require_query("COMMIT")
+    cluster.wait_for_compute("shop/main", previous_pid)
+    send_signal(paused_processes, signal.SIGSTOP)
+    notifier.require_query("NOTIFY jobs, '1'")
+    send_signal([spare], signal.SIGCONT)
+    time.sleep(0.3)
+    send_signal(paused_processes, signal.SIGCONT)
+    require_equal("exit code of the swap", swap.result().exit_code, 0)
+    responses = listener.run_query("SELECT pg_sleep(1)")
+    for client in (listener, notifier, reader):
+        client.close()
+    wait_until(lambda: not psutil.pid_exists(previous_pid), 30)
+    return responses
+
+
+@define_case(timeout_seconds=400)
+def check_listener_on_paused_gateway_misses_no_notification_silently(context):
+    """Trigger: a listener's gateway is paused for about 2 s during the listener's move. It is a race, so it repeats.
+
+    The listener's spare backend is paused too, to extend the move. Control: only that backend is paused.
+    """
+    statements = ("CREATE TABLE orders (id int)", "CREATE ROLE listener LOGIN PASSWORD 'listener'")
+    database = Database(context, *statements, cluster_flags=("--gateways", "2"))
+    paused_processes = database.cluster.list_processes("gateway-2") if context.should_inject_fault else []
+    for attempt in range(8):
+        responses = notify_beside_paused_gateway(context, database, paused_processes)
+        assert_true("A:jobs:1" in responses or "FATAL:57P01" in responses, f"attempt={attempt}: responses={responses}")
 
 
 @define_case(timeout_seconds=150)
@@ -169,3 +218,45 @@ def check_forced_swap_keeps_idle_connection_without_sync(context):
     database.cluster.require_command("swap", "shop", "--force", "--timeout", "1s")
     responses = client.exchange_messages(encode_bind("s1") + encode_execute() + SYNC)
     assert_equal("responses", responses, ["E:40001", "Z:E"])
+
+
+@define_case(timeout_seconds=150)
+def check_endpoint_move_keeps_transaction_that_spans_swap(context):
+    """Trigger: a statement of a transaction on reads runs during a swap, and then reads moves. Control: no swap."""
+    database = Database(context, WAIT_FUNCTION)
+    cluster, path = database.cluster, database.cluster.directory / "continue"
+    cluster.require_command("branch", "create", "shop/restored")
+    client = open_wire_client(context, database.reads_uri)
+    client.require_query("BEGIN")
+    client.send_messages(encode_query(f"SELECT wait_for_file('{path}')"))
+    wait_for_sleeping_query(database.writes_uri)
+    database.require_swap()
+    cluster.require_command("endpoint", "set", "shop", "reads", "--branch", "restored")
+    path.touch()
+    responses = client.receive_responses() + client.run_query("SELECT 1") + client.run_query("COMMIT")
+    assert_true("C:COMMIT" in responses, f"responses={responses}: {client.last_error}")
+
+
+@define_case(timeout_seconds=150)
+def check_disconnected_reader_releases_locks_after_swap(context):
+    """Trigger: a client disconnects while its statement on reads still runs on the replaced server.
+
+    Control: the same swap, and the client disconnects after the statement's end.
+    """
+    database = Database(context, "CREATE TABLE orders AS SELECT 1 AS id", WAIT_FUNCTION)
+    uri, path = database.writes_uri, database.cluster.directory / "continue"
+    client = open_wire_client(context, database.reads_uri, application_name="report")
+    client.send_messages(encode_query(f"SELECT wait_for_file('{path}') FROM orders"))
+    wait_for_sleeping_query(uri)
+    database.cluster.require_command("swap", "shop")
+    lock_query = "SELECT pid, mode FROM pg_locks WHERE relation = 'orders'::regclass"
+    require_condition(wait_until(lambda: run_query(uri, lock_query), 30), "the new server has no lock after 30 s")
+    if context.should_inject_fault:
+        client.close()
+    path.touch()
+    client.receive_responses()
+    client.close()
+    session_query = "SELECT 1 FROM pg_stat_activity WHERE application_name = 'report'"
+    require_condition(wait_until(lambda: not run_query(uri, session_query), 30), "the backend remains after 30 s")
+    result = try_query(uri, "SET lock_timeout = '10s'", "ALTER TABLE orders ADD note text")
+    assert_true(result == "ALTER TABLE", f"result={result}, and pg_locks has {run_query(uri, lock_query)}")
