@@ -12,21 +12,25 @@ use crate::server::Server;
 const LIST_SQL: &str = "
     SELECT to_json(ARRAY(SELECT json_build_array(
         sub.oid::int8, format('%I.%I', datname, subname), subslotname, subenabled, coalesce(remote_lsn - '0/0', 0),
-        EXISTS (SELECT FROM pg_replication_origin WHERE position(textsend(format('pg_%s_', sub.oid)) IN textsend(roname)) = 1))
+        EXISTS (SELECT FROM pg_replication_origin WHERE position(textsend(format('pg_%s_', sub.oid)) IN textsend(roname)) = 1),
+        hash_array_extended(ARRAY(SELECT textsend(name) FROM unnest(subpublications || suborigin) AS name ORDER BY 1), 0))
     FROM pg_subscription AS sub JOIN pg_database ON pg_database.oid = subdbid
     LEFT JOIN pg_replication_origin_status ON external_id = 'pg_' || sub.oid ORDER BY datname, subname))";
 
 pub async fn list_subscriptions(admin: &AdminSessions) -> Result<Vec<Subscription>> {
-    let rows: Vec<(u32, CatalogText, Option<String>, bool, u64, bool)> =
+    let rows: Vec<(u32, CatalogText, Option<String>, bool, u64, bool, i64)> =
         query_json(&admin.open_session().await?, LIST_SQL).await?;
     let subscriptions =
-        rows.into_iter().map(|(oid, name, slot_name, is_enabled, applied_lsn, is_copying_table)| Subscription {
-            oid,
-            name: name.to_string(),
-            slot_name,
-            is_enabled,
-            applied_lsn: Lsn(applied_lsn),
-            is_copying_table,
+        rows.into_iter().map(|(oid, name, slot_name, is_enabled, applied_lsn, is_copying_table, filter_hash)| {
+            Subscription {
+                oid,
+                name: name.to_string(),
+                slot_name,
+                is_enabled,
+                filter_hash,
+                applied_lsn: Lsn(applied_lsn),
+                is_copying_table,
+            }
         });
     Ok(subscriptions.collect())
 }

@@ -119,13 +119,15 @@ async fn build_route_change(
     }
     let mut endpoint = current.value.clone();
     if !endpoint.is_read_only && endpoint.branch != branch.id {
-        let transfer = PendingTransfer {
+        let mut transfer = PendingTransfer {
             source: endpoint.branch,
             copies_logins: !options.restore_logins,
             is_forced: options.force,
             previous_read_only_branches: endpoint.read_only_branches.clone(),
+            searched_lsn: None,
+            warning: None,
         };
-        endpoint_transfer::prepare_transfer(controller, database, &transfer, branch.id, &preconditions).await?;
+        endpoint_transfer::prepare_transfer(controller, database, &mut transfer, branch.id, &preconditions).await?;
         let timeout = options.timeout_millis.map_or(DEFAULT_COMMIT_TIMEOUT, Duration::from_millis);
         endpoint.transfer = Some(Transfer::Pending(transfer));
         endpoint.read_only_branches.push(endpoint.branch);

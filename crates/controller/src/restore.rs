@@ -4,17 +4,20 @@ use std::time::Duration;
 
 use branchline_metadata::Transaction;
 use branchline_metadata::records::{BranchRecord, DatabaseRecord};
+use branchline_rpc::calls::endpoint_state::RollBackPrepared;
+use branchline_rpc::calls::history::{FindPreparedXid, LoggedXid};
 use branchline_types::{BranchId, Error, ErrorKind, Result};
 
-use crate::api::{CreateBranch, DivergedCommits, RecoverBranch, RestoreBranch, SetEndpoint, WRITES_BRANCH};
+use crate::api::{CreateBranch, DivergedCommits, RecoverBranch, RestoreBranch, SetEndpoint, Target, WRITES_BRANCH};
 use crate::controller::Controller;
 use crate::endpoint_transfer::{self, LoginPolicy};
 use crate::placement::Priority;
 use crate::preconditions::Preconditions;
 use crate::request::RequestId;
-use crate::{branches, computes, endpoints, names};
+use crate::{branches, computes, endpoints, history, names};
 
 const MAX_WARMING_WAIT: Duration = Duration::from_secs(60);
+const ROLLBACK_TIMEOUT: Duration = Duration::from_secs(60);
 
 pub async fn restore_branch(
     controller: &Controller,
@@ -54,12 +57,13 @@ pub async fn restore_branch(
         }
         Ok(())
     };
-    let (start_result, login_result, record) = tokio::join!(
+    let (rollback_result, start_result, login_result, record) = tokio::join!(
+        roll_back_excluded_transaction(controller, branch, options.target),
         wait_for_warming(controller, branch, warming_wait),
         prepare_logins,
         controller.metadata.get_required::<BranchRecord>(&branch)
     );
-    start_result.and(login_result)?;
+    start_result.and(rollback_result).and(login_result)?;
     let route = SetEndpoint {
         branch: record?.value.name,
         timeout_millis: None,
@@ -98,6 +102,21 @@ pub async fn build_started_branch(
     let (transaction, branch) = built?;
     let assignment = computes::build_restore_assignment(controller, branch, source?.value)?;
     Ok((transaction.put_record(&assignment), branch))
+}
+
+/// A branch from before a two-phase transaction's commit can start after its `PREPARE`. The transaction would keep its locks
+/// there, and its coordinator could commit it again.
+pub async fn roll_back_excluded_transaction(controller: &Controller, branch: BranchId, target: Target) -> Result<()> {
+    let Target::BeforeXid(xid) = target else { return Ok(()) };
+    let record = names::get_live_branch(controller, branch).await?;
+    let Some(fork) = record.ancestry.first() else { return Ok(()) };
+    let request = FindPreparedXid(LoggedXid { branch: fork.branch, lsn: fork.position.lsn, xid: xid as u32 });
+    let Some(xid) = history::call_first_shard(controller, branch.get_database(), &request).await? else {
+        return Ok(());
+    };
+    computes::assign_compute(controller, branch, Priority::TestBranch).await?;
+    computes::wait_for_compute(controller, branch).await?;
+    computes::call_started_server(controller, branch, &RollBackPrepared { branch, xid }, ROLLBACK_TIMEOUT).await
 }
 
 async fn wait_for_warming(controller: &Controller, branch: BranchId, timeout: Duration) -> Result<()> {

@@ -32,6 +32,8 @@ fn compare_progress(subscription: &Subscription, previous_subscriptions: &[Subsc
     match previous_subscriptions.iter().find(is_same) {
         None => Decision::Disable,
         Some(previous) if previous.applied_lsn > subscription.applied_lsn => Decision::Disable,
+        // The previous target may have confirmed changes that the publisher did not send to it.
+        Some(previous) if previous.filter_hash != subscription.filter_hash => Decision::Disable,
         Some(_) if subscription.is_copying_table => Decision::Disable,
         Some(previous) if previous.is_enabled => Decision::Continue,
         Some(_) => Decision::CheckEarlierTarget,

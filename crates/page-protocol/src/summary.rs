@@ -4,9 +4,9 @@
 //! version, then `postcard` of a `TransactionSummary`. Stock PostgreSQL ignores it, and SQL cannot forge it.
 //!
 //! A transaction that is notable only as part of a run of batches writes the same record with [`BATCH_MAGIC`]. A
-//! `SequenceRewind` has [`REWIND_MAGIC`], and is logged at once.
+//! `SequenceRewind` has [`REWIND_MAGIC`], and is followed by its `RewindCause` unless an earlier release wrote it.
 
-use branchline_types::{SequenceRewind, TransactionSummary};
+use branchline_types::{RewindCause, SequenceRewind, TransactionSummary};
 
 const MAGIC: &[u8] = b"BLSUMRY\x01";
 const BATCH_MAGIC: &[u8] = b"BLBATCH\x01";
@@ -29,10 +29,11 @@ pub fn decode_batch_summary(main_data: &[u8]) -> Option<TransactionSummary> {
     postcard::from_bytes(main_data.strip_prefix(BATCH_MAGIC)?).ok()
 }
 
-pub fn encode_sequence_rewind(rewind: &SequenceRewind) -> Vec<u8> {
-    postcard::to_extend(rewind, REWIND_MAGIC.to_vec()).expect("a rewind serializes into memory")
+pub fn encode_sequence_rewind(rewind: &SequenceRewind, cause: RewindCause) -> Vec<u8> {
+    postcard::to_extend(&(rewind, cause), REWIND_MAGIC.to_vec()).expect("a rewind serializes into memory")
 }
 
-pub fn decode_sequence_rewind(main_data: &[u8]) -> Option<SequenceRewind> {
-    postcard::from_bytes(main_data.strip_prefix(REWIND_MAGIC)?).ok()
+pub fn decode_sequence_rewind(main_data: &[u8]) -> Option<(SequenceRewind, Option<RewindCause>)> {
+    let (rewind, remainder) = postcard::take_from_bytes(main_data.strip_prefix(REWIND_MAGIC)?).ok()?;
+    Some((rewind, postcard::from_bytes(remainder).ok()))
 }

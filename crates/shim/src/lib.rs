@@ -22,6 +22,7 @@ mod admission;
 mod advisory_locks;
 mod agent_login;
 mod agent_slots;
+mod apply_progress;
 mod client_address;
 mod commit;
 mod commit_exposure;

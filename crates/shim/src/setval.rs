@@ -1,77 +1,88 @@
 //! Logs the position from which `setval` moves a sequence backwards, so that a move of `writes` can continue after it.
+//!
+//! Other sessions can take values until the change, so both steps need one hold of the buffer lock. PostgreSQL's function
+//! has no hook inside that lock, so the shim makes the change itself.
 
 #![allow(unsafe_code)]
 
-use std::ffi::c_int;
-use std::ptr;
+use branchline_types::Result;
 
-use branchline_page_protocol::encode_sequence_rewind;
-use branchline_types::{Result, SequenceRewind};
-
+use crate::agent_slots::is_agent_session;
 use crate::interception::builtins::intercept_builtins;
 use crate::interception::{Call, Interception, define_interceptions};
-use crate::postgres::{borrow_text, insert_noop_record, read_global, sys};
-use crate::session_state::BuiltinCall;
+use crate::postgres::read_global;
+use crate::sequences::{SequenceBuffer, SequenceName, log_rewind, sys};
+use crate::session_state::record_setval;
 
-static BUILTINS: &[Interception] = define_interceptions! { observe_setval => [setval_oid, setval3_oid] };
+static BUILTINS: &[Interception] = define_interceptions! { run_setval => [setval_oid, setval3_oid] };
 
 pub fn install_hooks() -> Result<()> {
     intercept_builtins(BUILTINS)
 }
 
-fn observe_setval(call: Call) -> usize {
+fn run_setval(call: Call) -> usize {
     // SAFETY: the functions are strict. Their arguments are a relation's OID, the new value and optionally `is_called`.
     let read_argument = |index| unsafe { *call.locate_sql_argument(index) };
-    let sequence = read_argument(0) as sys::Oid;
+    let (sequence, value) = (read_argument(0) as sys::Oid, read_argument(1) as i64);
     let is_called = call.function_name == "setval_oid" || read_argument(2) != 0;
-    // The record precedes the sequence's own, so no crash keeps the change without it.
-    if let Some(rewind) = read_position(sequence).filter(|rewind| rewind.is_past(read_argument(1) as i64, is_called)) {
-        let SequenceRewind { last_value, is_ascending, .. } = rewind;
-        insert_noop_record(&encode_sequence_rewind(&rewind));
+    // The agent lowers a position only to follow a sequence that has cycled.
+    let Some(is_ascending) = check_setval(sequence, value).filter(|_| !is_agent_session()) else {
+        return call.run_original();
+    };
+    // SAFETY: the transaction has locked the sequence, which is not temporary.
+    unsafe {
+        let schema = sys::get_namespace_name(sys::get_rel_namespace(sequence));
+        let name = SequenceName::new(sequence, schema, sys::get_rel_name(sequence));
+        // Only a transaction with an XID waits for its WAL.
+        if sys::get_rel_persistence(sequence) as u8 == b'p' {
+            sys::GetTopTransactionId();
+        }
+        let mut buffer = SequenceBuffer::lock_sequence(sequence);
+        let Some(previous) = buffer.read_tuple() else {
+            buffer.release_buffer();
+            return call.run_original();
+        };
+        let rewind = name.build_rewind(previous.last_value, previous.is_called, is_ascending);
+        let is_rewind = rewind.is_past(value, is_called);
+        // The record precedes the page's, so no crash keeps the change without it.
+        if is_rewind {
+            log_rewind(&rewind, None);
+        }
         drop(rewind);
-        crate::history::record_sequence_rewind(sequence, last_value, is_ascending);
+        buffer.write_position(value, is_called);
+        buffer.release_buffer();
+        record_setval(sequence, value, is_called);
+        if is_rewind {
+            crate::history::record_sequence_rewind(sequence, previous.last_value, is_ascending);
+        }
     }
-    call.run_original()
+    value as usize
 }
 
-/// Returns `None` if `sequence` is temporary, or `setval` is going to refuse it.
-fn read_position(sequence: sys::Oid) -> Option<SequenceRewind> {
-    // SAFETY: a transaction is open, and its abort restores the role. The lock, which `setval` takes too, keeps the
-    // catalog rows in place.
+/// Locks `sequence`, and tells whether it ascends. Returns `None` if it is temporary, or PostgreSQL refuses the call.
+fn check_setval(sequence: sys::Oid, value: i64) -> Option<bool> {
+    // SAFETY: a transaction is open. The lock, which `setval` takes too, keeps the catalog rows in place.
     unsafe {
-        if read_global!(XactReadOnly) {
+        if read_global!(XactReadOnly) || sys::IsInParallelMode() {
             return None;
         }
         sys::LockRelationOid(sequence, sys::RowExclusiveLock);
         let mut role = 0;
-        let mut security_flags = 0;
-        sys::GetUserIdAndSecContext(&mut role, &mut security_flags);
+        sys::GetUserIdAndSecContext(&mut role, &mut 0);
         if sys::get_rel_relkind(sequence) as u8 != b'S'
             || sys::get_rel_persistence(sequence) as u8 == b't'
             || sys::pg_class_aclcheck(sequence, role, sys::ACL_UPDATE) != sys::ACLCHECK_OK
         {
             return None;
         }
-        // Reading the position needs a privilege that `setval` does not.
-        sys::SetUserIdAndSecContext(sys::ROLE_PG_READ_ALL_DATA, security_flags);
-        let position = BuiltinCall::new(sys::F_PG_GET_SEQUENCE_DATA, Some(sequence as sys::Datum)).invoke_function();
-        sys::SetUserIdAndSecContext(role, security_flags);
-        let [last_value, is_called] =
-            [1, 2].map(|column| sys::GetAttributeByNum(ptr::with_exposed_provenance_mut(position), column, &mut false));
         let row = sys::SearchSysCache1(sys::SEQRELID, sequence as sys::Datum);
-        let increment = sys::SysCacheGetAttr(sys::SEQRELID, row, sys::Anum_pg_sequence_seqincrement, &mut false) as i64;
+        if row.is_null() {
+            return None;
+        }
+        let [increment, min_value, max_value] =
+            [sys::Anum_pg_sequence_seqincrement, sys::Anum_pg_sequence_seqmin, sys::Anum_pg_sequence_seqmax]
+                .map(|column| sys::SysCacheGetAttr(sys::SEQRELID, row, column, &mut false) as i64);
         sys::ReleaseSysCache(row);
-        let schema = sys::get_namespace_name(sys::get_rel_namespace(sequence));
-        let name = borrow_text(sys::quote_qualified_identifier(schema, sys::get_rel_name(sequence)));
-        let database_name = borrow_text(sys::get_database_name(read_global!(MyDatabaseId)));
-        Some(SequenceRewind {
-            database_oid: read_global!(MyDatabaseId),
-            database_name: String::from_utf8_lossy(database_name).into_owned(),
-            sequence_oid: sequence,
-            name_hash: sys::hash_bytes_extended(name.as_ptr(), name.len() as c_int, 0) as i64,
-            last_value: last_value as i64,
-            is_called: is_called != 0,
-            is_ascending: increment > 0,
-        })
+        (min_value..=max_value).contains(&value).then_some(increment > 0)
     }
 }

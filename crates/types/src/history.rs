@@ -45,7 +45,7 @@ impl TransactionSummary {
     }
 }
 
-/// The position from which `setval` moved a sequence backwards. No rollback undoes that, so it belongs to no transaction.
+/// A position that a sequence has lost: `setval` moved it backwards, or its file was dropped or replaced.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SequenceRewind {
     pub database_oid: u32,
@@ -56,7 +56,17 @@ pub struct SequenceRewind {
     pub last_value: i64,
     /// `last_value` was issued. Otherwise it was the next value.
     pub is_called: bool,
+    /// The direction in which [`Self::is_past`] compares.
     pub is_ascending: bool,
+}
+
+/// Why a sequence lost a position. Earlier releases logged only `setval`, and no cause.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RewindCause {
+    /// The top-level transaction, or zero if it has no XID.
+    pub xid: u32,
+    /// The file that the transaction's commit removes. `None` for `setval`.
+    pub removed_file: Option<u32>,
 }
 
 impl SequenceRewind {

@@ -22,7 +22,7 @@ mod timestamp;
 pub use agent_login::{AGENT_BARRIER_USER, AGENT_OVERRIDE_USER, TOKEN_ROLE_SETTING};
 pub use catalog_text::CatalogText;
 pub use error::{Error, ErrorKind, Result, ResultExt};
-pub use history::{SequenceRewind, TableChange, TransactionSummary};
+pub use history::{RewindCause, SequenceRewind, TableChange, TransactionSummary};
 pub use id::{BranchId, ComputeId, DatabaseId, EpochNumber, Generation, NodeName, ShardId};
 pub use key::{Fork, Key, KeyKind, RelationFork, RelationId};
 pub use position::{ForkPoint, LogPosition, Lsn};

@@ -14,7 +14,7 @@ use branchline_rpc::calls::endpoint_state::*;
 use branchline_types::{BranchId, CatalogText, Result};
 
 pub use self::conditional::run_conditional_change;
-use crate::admin::{AdminSessions, convert_sql_error, query_json};
+use crate::admin::{AdminSessions, convert_sql_error, query_json, roll_back_prepared_transactions};
 use crate::agent::Agent;
 
 use crate::superuser_password::apply_password_rotation;
@@ -41,12 +41,21 @@ pub fn build_routes(agent: &Arc<Agent>) -> Router {
                 .await
             },
         )
-        .add_handler(|agent, ReadWriteState { branch }| async move {
-            read_write_state(&*get_admin(&agent, branch).await?).await
+        .add_handler(|agent, ReadWriteState { branch, is_temporary }| async move {
+            read_write_state(&*get_admin(&agent, branch).await?, is_temporary).await
         })
-        .add_handler(|agent, Conditional { revisions, call: AdvanceSequences { branch, sequences } }| async move {
+        .add_handler(|agent, ReadSequences { branch, is_unlogged_only }| async move {
+            let admin = get_admin(&agent, branch).await?;
+            sequences::read_sequences(&admin, &admin.open_unfenced_session().await?, is_unlogged_only).await
+        })
+        .add_handler(|agent, RollBackPrepared { branch, xid }| async move {
+            let admin = get_admin(&agent, branch).await?;
+            let condition = format!("transaction = '{xid}'::xid");
+            roll_back_prepared_transactions(&admin, &admin.open_unfenced_session().await?, &condition).await
+        })
+        .add_handler(|agent, Conditional { revisions, call: AdvanceSequences { branch, databases } }| async move {
             run_conditional_change(&agent, branch, &revisions, async |server| {
-                sequences::advance_sequences(&server.admin, &sequences).await
+                sequences::advance_sequences(&server.admin, &databases).await
             })
             .await
         })
@@ -70,15 +79,16 @@ async fn get_admin(agent: &Agent, branch: BranchId) -> Result<Arc<AdminSessions>
     Ok(agent.get_primary(branch).await?.server.admin.clone())
 }
 
-async fn read_write_state(admin: &AdminSessions) -> Result<WriteState> {
+async fn read_write_state(admin: &AdminSessions, is_temporary: bool) -> Result<WriteState> {
     let session = admin.open_unfenced_session().await?;
-    let (sequences, logins, prepared_transactions) = tokio::try_join!(
-        sequences::read_sequences(admin, &session),
-        logins::read_logins(&session),
-        query_json::<Vec<CatalogText>>(&session, PREPARED_TRANSACTIONS_QUERY)
-    )?;
+    let prepared_transactions: Vec<CatalogText> = query_json(&session, PREPARED_TRANSACTIONS_QUERY).await?;
+    if is_temporary && !prepared_transactions.is_empty() {
+        roll_back_prepared_transactions(admin, &session, "true").await?;
+    }
+    let (sequences, logins) =
+        tokio::try_join!(sequences::read_sequences(admin, &session, false), logins::read_logins(&session))?;
     // The history must have each `setval` that `sequences` reflect, also of a transaction that never commits.
     session.batch_execute("SET branchline.run_task = flush_wal").await.map_err(convert_sql_error)?;
     let prepared_transactions = prepared_transactions.iter().map(CatalogText::to_string).collect();
-    Ok(WriteState { logins, sequences, prepared_transactions })
+    Ok(WriteState { logins, sequences, prepared_transactions, is_temporary })
 }

@@ -1,96 +1,84 @@
-//! Reads the positions of a branch's sequences, and advances those of another branch to them.
+//! Reads the positions of a branch's sequences, and advances them.
 
-use std::collections::HashMap;
+use std::collections::BTreeMap;
 
-use branchline_rpc::calls::endpoint_state::{DatabaseSequences, Sequence};
-use branchline_types::{CatalogText, Result};
+use branchline_rpc::calls::endpoint_state::{DatabaseSequences, SequenceAdvance};
+use branchline_types::{CatalogText, Error, Result};
 use futures::{StreamExt, TryStreamExt};
 use tokio_postgres::Client;
+use tokio_postgres::types::Type;
 
 use crate::admin::{AdminSessions, convert_sql_error, query_json};
 
 const MAX_CONCURRENT_SESSIONS: usize = 3;
-const DATABASES_QUERY: &str =
-    "SELECT to_json(ARRAY(SELECT json_build_array(oid::int8, datname) FROM pg_database WHERE datallowconn))::text";
-const SEQUENCES_QUERY: &str = "
-    WITH definitions AS MATERIALIZED (
-        SELECT oid::int8, hashtextextended(oid::regclass::text, 0) AS name_hash, relfilenode::int8 AS file_number,
-            seqincrement > 0 AS is_ascending, CASE WHEN seqincrement > 0 THEN seqmax ELSE seqmin END AS limit
-        FROM pg_sequence JOIN pg_class ON oid = seqrelid WHERE relpersistence <> 't')
-    SELECT to_json(ARRAY(SELECT to_json(sequences) FROM (
-        SELECT * FROM definitions, pg_get_sequence_data(oid::regclass) WHERE last_value IS NOT NULL) sequences))::text";
-/// Serializes repeated calls. A late one could otherwise set a position that clients have passed since it was read.
-const LOCK_STATEMENT: &str = "SELECT pg_advisory_lock(hashtextextended('branchline sequences', 0))";
+/// A transaction keeps a lock on each sequence that it has advanced, and the lock table is limited.
+const ADVANCES_PER_TRANSACTION: usize = 250;
+/// A closed `template0` has no sequences, and a session there would delay `CREATE DATABASE`.
+const DATABASES_QUERY: &str = "SELECT to_json(ARRAY(SELECT json_build_array(oid::int8, datname) FROM pg_database WHERE datallowconn OR oid <> 4))";
+/// Clients of the branch can take values meanwhile, so each row reads the position again just before it changes it.
+const ADVANCE_STATEMENT: &str = "
+    SELECT count(setval(oid, advance.last_value, advance.is_called))
+    FROM json_to_recordset($1::json) AS advance (oid oid, last_value int8, is_called bool, is_ascending bool, cycles_from int8),
+        pg_get_sequence_data(oid) AS actual
+    WHERE CASE WHEN cycles_from IS NOT NULL THEN actual.last_value = cycles_from
+        WHEN is_ascending THEN (actual.last_value, actual.is_called) < (advance.last_value, advance.is_called)
+        ELSE (advance.last_value, actual.is_called) < (actual.last_value, advance.is_called) END";
 
-pub async fn read_sequences(admin: &AdminSessions, session: &Client) -> Result<Vec<DatabaseSequences>> {
-    let databases: Vec<(u32, CatalogText)> = query_json(session, DATABASES_QUERY).await?;
-    let read_database = |(oid, name): (u32, CatalogText)| async move {
-        let sequences = match admin.open_unfenced_session_in(&name).await? {
-            Some(session) => query_json(&session, SEQUENCES_QUERY).await?,
-            None => Vec::new(),
-        };
-        Ok(DatabaseSequences { oid, name: name.decode_latin1(), sequences })
-    };
-    futures::stream::iter(databases).map(read_database).buffered(MAX_CONCURRENT_SESSIONS).try_collect().await
+fn build_sequences_query(is_unlogged_only: bool) -> String {
+    let persistences = if is_unlogged_only { "'u'" } else { "'u', 'p'" };
+    format!(
+        "WITH definitions AS MATERIALIZED (
+            SELECT oid::int8, hashtextextended(oid::regclass::text, 0) AS name_hash, relfilenode::int8 AS file_number,
+                seqincrement AS increment, seqmin AS min_value, seqmax AS max_value, seqcycle AS is_cyclic,
+                relpersistence = 'u' AS is_unlogged
+            FROM pg_sequence JOIN pg_class ON oid = seqrelid WHERE relpersistence IN ({persistences}))
+        SELECT to_json(ARRAY(SELECT to_json(sequences) FROM (
+            SELECT * FROM definitions, pg_get_sequence_data(oid::regclass) WHERE last_value IS NOT NULL) sequences))"
+    )
 }
 
-/// A database or a sequence corresponds to the one with its name, or else, as after a rename, with its OID.
-pub async fn advance_sequences(admin: &AdminSessions, sources: &[DatabaseSequences]) -> Result<()> {
+pub async fn read_sequences(
+    admin: &AdminSessions,
+    session: &Client,
+    is_unlogged_only: bool,
+) -> Result<Vec<DatabaseSequences>> {
+    let databases: Vec<(u32, CatalogText)> = query_json(session, DATABASES_QUERY).await?;
+    let query = &build_sequences_query(is_unlogged_only);
+    let read_database = |(oid, name): (u32, CatalogText)| async move {
+        let sequences = match admin.open_unfenced_session_in(&name).await? {
+            Some(session) => Some(query_json(&session, query).await?),
+            None => None,
+        };
+        Ok::<_, Error>(DatabaseSequences {
+            oid,
+            name,
+            is_invalid: sequences.is_none(),
+            sequences: sequences.unwrap_or_default(),
+        })
+    };
+    let reads = futures::stream::iter(databases).map(read_database).buffered(MAX_CONCURRENT_SESSIONS);
+    let mut states: Vec<_> = reads.try_collect().await?;
+    // A session selects its database by name, so a result counts only if that name has kept its OID.
+    let names = BTreeMap::from_iter(query_json::<Vec<(u32, CatalogText)>>(session, DATABASES_QUERY).await?);
+    states.retain(|state| names.contains_key(&state.oid));
+    match states.iter().find(|state| names[&state.oid] != state.name) {
+        Some(state) => {
+            Err(Error::unavailable(format!("database {} was renamed while its sequences were read", state.name)))
+        }
+        None => Ok(states),
+    }
+}
+
+pub async fn advance_sequences(admin: &AdminSessions, advances: &BTreeMap<u32, Vec<SequenceAdvance>>) -> Result<()> {
     let databases: Vec<(u32, CatalogText)> = query_json(&admin.open_unfenced_session().await?, DATABASES_QUERY).await?;
-    for source in sources {
-        let database = databases.iter().find(|(_, name)| name.decode_latin1() == source.name);
-        if let Some((_, name)) = database.or_else(|| databases.iter().find(|(oid, _)| *oid == source.oid))
-            && !source.sequences.is_empty()
-            && let Some(session) = admin.open_unfenced_session_in(name).await?
-        {
-            apply_advances(&session, &source.sequences).await?;
+    for (oid, name) in databases {
+        let Some(advances) = advances.get(&oid) else { continue };
+        let session = admin.open_unfenced_session_in(&name).await?;
+        let session = session.ok_or_else(|| Error::unavailable(format!("database {name} was renamed or dropped")))?;
+        for advances in advances.chunks(ADVANCES_PER_TRANSACTION) {
+            let rows = serde_json::to_string(advances).map_err(Error::internal)?;
+            session.query_typed(ADVANCE_STATEMENT, &[(&rows, Type::TEXT)]).await.map_err(convert_sql_error)?;
         }
     }
     Ok(())
-}
-
-async fn apply_advances(session: &Client, sources: &[Sequence]) -> Result<()> {
-    session.batch_execute(LOCK_STATEMENT).await.map_err(convert_sql_error)?;
-    let statements = build_advances(query_json(session, SEQUENCES_QUERY).await?, sources);
-    session.batch_execute(&statements.join(";")).await.map_err(convert_sql_error)
-}
-
-fn build_advances(mut targets: Vec<Sequence>, sources: &[Sequence]) -> Vec<String> {
-    let indexes_by_name: HashMap<_, _> = targets.iter().map(|target| target.name_hash).zip(0..).collect();
-    let indexes_by_oid: HashMap<_, usize> = targets.iter().map(|target| target.oid).zip(0..).collect();
-    let build_advance = |source: &Sequence| {
-        let target = &mut targets[*indexes_by_name.get(&source.name_hash).or(indexes_by_oid.get(&source.oid))?];
-        let direction = if target.is_ascending { 1 } else { -1 };
-        let get_progress = |&(value, is_called): &(i64, bool)| (direction * i128::from(value), is_called);
-        let position = std::cmp::min_by_key((source.last_value, source.is_called), (target.limit, true), get_progress);
-        if get_progress(&position) <= get_progress(&(target.last_value, target.is_called)) {
-            return None;
-        }
-        (target.last_value, target.is_called) = position;
-        Some(format!("SELECT setval({}, '{}', {})", target.oid, target.last_value, target.is_called))
-    };
-    sources.iter().filter_map(build_advance).collect()
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn sequence_moves_only_forward_and_stops_at_its_limit() {
-        for (is_ascending, (last_value, is_called), expected) in [
-            (true, (10, false), None),
-            (true, (10, true), Some("'10', true")),
-            (true, (9, true), None),
-            (true, (50, false), Some("'50', false")),
-            (true, (101, false), Some("'100', true")),
-            (false, (11, true), None),
-            (false, (i64::MIN, true), Some("'-100', true")),
-        ] {
-            let limit = if is_ascending { 100 } else { -100 };
-            let target = Sequence { oid: 1, last_value: 10, is_ascending, limit, ..Default::default() };
-            let expected = expected.map(|position| format!("SELECT setval(1, {position})"));
-            assert_eq!(build_advances(vec![target], &[Sequence { last_value, is_called, ..target }]).pop(), expected);
-        }
-    }
 }

@@ -6,6 +6,8 @@
 mod logins;
 mod reader;
 mod replaced_sequences;
+mod sequence_positions;
+mod sequences;
 mod writes;
 
 pub use logins::{LoginPolicy, follow_logins, prepare_logins};

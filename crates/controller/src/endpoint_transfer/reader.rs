@@ -55,7 +55,7 @@ impl BranchReader<'_> {
     pub async fn read_head<C: Call>(
         &self,
         hedge_delay: Duration,
-        build_call: fn(BranchId) -> C,
+        build_call: impl Fn(BranchId) -> C,
     ) -> Result<C::Response> {
         let call = build_call(self.branch);
         let mut own_answer = pin!(computes::call_agent(self.controller, self.branch, &call, SERVER_TIMEOUT));

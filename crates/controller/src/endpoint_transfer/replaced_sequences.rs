@@ -1,115 +1,113 @@
-//! Advances the sequences that the source has dropped or restarted, as a mistaken `DROP TABLE` does.
+//! Finds the last position of each sequence file that a source has removed without logging that position: by
+//! `DROP DATABASE`, or under an earlier release.
 //!
-//! The source's head no longer shows how far such a sequence got. Only DDL removes a sequence's file, so a binary search
-//! over the source's notable commits finds the last state that has it. A `setval` keeps the file, and the history
-//! holds the position before it.
+//! Only DDL removes a file, and a removed file never returns. So a binary search over the source's notable commits finds
+//! the last state that has it.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 
-use branchline_log::MAX_CLOCK_SKEW;
-use branchline_rpc::calls::endpoint_state::{AdvanceSequences, DatabaseSequences, ReadWriteState, Sequence};
-use branchline_rpc::calls::history::ListSequenceRewinds;
-use branchline_types::{BranchId, Lsn, Result, SequenceRewind};
+use branchline_rpc::calls::endpoint_state::{DatabaseSequences, ReadWriteState};
+use branchline_types::{Error, Lsn, Result, TableChange};
 
-use super::reader::{BranchReader, call_server};
-use crate::api::{HistoryEntry, HistoryQuery, Target};
-use crate::preconditions::Preconditions;
-use crate::{history, names};
+use super::reader::BranchReader;
+use super::sequence_positions::{SequenceKey, SourcePositions};
+use crate::api::{HistoryEntry, Target};
 
-/// The commands that can remove a sequence's file start with one of these.
-const REPLACING_COMMANDS: [&str; 4] = ["DROP", "TRUNCATE", "ALTER SEQUENCE", "ALTER TABLE"];
+/// The source's files for each of the target's sequences in one state, as database OID and file number.
+type Files = BTreeMap<SequenceKey, BTreeSet<(u32, u32)>>;
 
-/// Returns pairs of database OID and file number.
-fn list_files(databases: &[DatabaseSequences]) -> HashSet<(u32, u32)> {
-    let mut files = HashSet::new();
-    for database in databases {
-        files.extend(database.sequences.iter().map(|sequence| (database.oid, sequence.file_number)));
-    }
-    files
+/// One state of the source.
+struct State {
+    files: Files,
+    databases: HashSet<u32>,
 }
 
-/// Returns an LSN just before each of `commits` that may have removed a file.
-fn list_candidate_lsns(commits: &[HistoryEntry]) -> Vec<Lsn> {
-    let may_replace_file = |entry: &&HistoryEntry| {
-        let is_replacing = |action: &str| REPLACING_COMMANDS.iter().any(|command| action.starts_with(command));
-        entry.incomplete || entry.changes.iter().any(|change| is_replacing(&change.action))
-    };
-    commits.iter().filter(may_replace_file).map(|entry| Lsn(entry.lsn.0 - 1)).collect()
-}
-
-/// Returns the positions from which `setval` moved the source's sequences backwards since the branches diverged.
-async fn list_rewound_positions(source: &BranchReader<'_>, target: BranchId) -> Result<Vec<DatabaseSequences>> {
-    let request = ListSequenceRewinds { branch: source.branch, after_lsn: source.find_shared_end(target).await?.1 };
-    let mut databases = BTreeMap::<_, Vec<_>>::new();
-    for rewind in history::call_first_shard(source.controller, source.database.id, &request).await? {
-        let SequenceRewind { sequence_oid: oid, name_hash, last_value, is_called, .. } = rewind;
-        let sequence = Sequence { oid, name_hash, last_value, is_called, ..Default::default() };
-        databases.entry((rewind.database_oid, rewind.database_name)).or_default().push(sequence);
-    }
-    Ok(databases.into_iter().map(|((oid, name), sequences)| DatabaseSequences { oid, name, sequences }).collect())
-}
-
-/// Returns the source's notable commits since the branches diverged, newest first.
-async fn list_diverged_commits(source: &BranchReader<'_>, target: BranchId) -> Result<Vec<HistoryEntry>> {
-    let controller = source.controller;
-    let (source_record, target_record) = tokio::try_join!(
-        names::get_live_branch(controller, source.branch),
-        names::get_live_branch(controller, target)
-    )?;
-    let (shared_log, shared_lsn) = history::find_shared_end(&source_record, Lsn::MAX, &target_record)?;
-    let mut forks = source_record.ancestry.iter().chain(&target_record.ancestry);
-    let fork = forks.find(|fork| (fork.branch, fork.position.lsn) == (shared_log, shared_lsn));
-    let since = fork.map(|fork| fork.position.commit_time - MAX_CLOCK_SKEW);
-    let mut commits = Vec::new();
-    let mut query = HistoryQuery { since, limit: Some(history::MAX_LIMIT), ..Default::default() };
-    loop {
-        let page = history::search_history(controller, source.database, &source_record, query.clone()).await?;
-        commits.extend(page.transactions.iter().filter(|entry| entry.lsn > shared_lsn).cloned());
-        let has_reached_shared = page.transactions.last().is_some_and(|entry| entry.lsn <= shared_lsn);
-        if has_reached_shared || page.continue_until.is_none() || page.continue_until == query.until {
-            return Ok(commits);
+impl State {
+    fn new(positions: &SourcePositions, databases: &[DatabaseSequences]) -> Self {
+        let mut files = Files::new();
+        for (key, database, sequence) in positions.iterate_matches(databases) {
+            files.entry(key).or_default().insert((database, sequence.file_number));
         }
-        query.until = page.continue_until;
+        Self { files, databases: databases.iter().map(|database| database.oid).collect() }
     }
 }
 
-pub async fn advance_replaced_sequences(
-    source: &BranchReader<'_>,
-    head_sequences: &[DatabaseSequences],
-    target: BranchId,
-    preconditions: &Preconditions,
-) -> Result<()> {
-    let request = ReadWriteState { branch: target };
-    let (target_state, commits, rewound_sequences) = tokio::try_join!(
-        call_server(source.controller, target, &request),
-        list_diverged_commits(source, target),
-        list_rewound_positions(source, target)
-    )?;
-    if !rewound_sequences.is_empty() {
-        let request = preconditions.wrap_call(AdvanceSequences { branch: target, sequences: rewound_sequences });
-        call_server(source.controller, target, &request).await?;
+pub struct FileSearch<'a> {
+    pub source: &'a BranchReader<'a>,
+    /// Newest first.
+    pub commits: &'a [HistoryEntry],
+    /// Whether `commits` reach back to the fork, or to an earlier search.
+    pub has_all_commits: bool,
+    /// The files whose last positions the log has. It then has those of their successors too, until a `DROP DATABASE`.
+    pub logged_files: HashSet<(u32, u32)>,
+}
+
+fn has_ddl(commit: &HistoryEntry) -> bool {
+    let is_ddl = |action: &str| !["UPDATE", "DELETE", TableChange::SETVAL_ACTION].contains(&action);
+    commit.incomplete || commit.changes.iter().any(|change| is_ddl(&change.action))
+}
+
+impl FileSearch<'_> {
+    /// Keeps the sequences of `older` that have lost a file by `newer`, with no logged position.
+    fn select_removed_files(&self, mut older: Files, newer: &State) -> Files {
+        older.retain(|key, files| {
+            let is_kept = |file| newer.files.get(key).is_some_and(|files| files.contains(file));
+            let is_logged = |file: &(u32, u32)| self.logged_files.contains(file) && newer.databases.contains(&file.0);
+            files.iter().any(|file| !is_kept(file) && !is_logged(file))
+        });
+        older
     }
-    let missing_files = &list_files(&target_state.sequences) - &list_files(head_sequences);
-    if missing_files.is_empty() {
-        return Ok(());
+
+    /// Adds all positions that it finds, also if it returns an error about another.
+    pub async fn add_positions(&self, positions: &mut SourcePositions<'_>, head: &[DatabaseSequences]) -> Result<()> {
+        let target = positions.target;
+        let is_shared =
+            |(database, oid): SequenceKey| positions.is_shared_oid(database) && positions.is_shared_oid(oid);
+        let shared_sequences = target.iterate_sequences().filter(|(key, _)| is_shared(*key));
+        let fork_files =
+            shared_sequences.map(|(key, sequence)| (key, [(key.0, sequence.file_number)].into())).collect();
+        let lsns: Vec<_> =
+            self.commits.iter().filter(|commit| has_ddl(commit)).map(|commit| Lsn(commit.lsn.0 - 1)).collect();
+        let mut result = Ok(());
+        let mut report_sequence = |key, reason| {
+            result = Err(Error::internal(format!("the last position of {} {reason}", target.describe_sequence(key))));
+        };
+        // Each search has the states between two others, whose files it knows. The oldest state is the fork's.
+        let mut searches = vec![(&lsns[..], fork_files, State::new(positions, head), true)];
+        while let Some((lsns, older_files, newer_state, starts_at_fork)) = searches.pop() {
+            let removed_files = self.select_removed_files(older_files, &newer_state);
+            if removed_files.is_empty() {
+                continue;
+            }
+            let (newer_lsns, [lsn, older_lsns @ ..]) = lsns.split_at(lsns.len() / 2) else {
+                // With all commits, a file that no state has is one that the target created itself.
+                let is_from_fork = |files: &BTreeSet<_>| files.iter().any(|&(_, file)| positions.is_shared_oid(file));
+                if starts_at_fork
+                    && !self.has_all_commits
+                    && let Some((key, _)) = removed_files.iter().find(|(_, files)| is_from_fork(files))
+                {
+                    report_sequence(*key, "is older than the retained history");
+                }
+                continue;
+            };
+            let build_call = |branch| ReadWriteState { branch, is_temporary: true };
+            let state = self.source.read_target(Target::Lsn(*lsn), build_call).await?.sequences;
+            let matches = positions.iterate_matches(&state).filter(|(key, ..)| removed_files.contains_key(key));
+            for (key, _, sequence) in matches.collect::<Vec<_>>() {
+                positions.add_position(key, (sequence.last_value, sequence.is_called));
+            }
+            let mut middle_state = State::new(positions, &state);
+            middle_state.files.retain(|key, _| removed_files.contains_key(key));
+            let lost_files = self.select_removed_files(middle_state.files.clone(), &newer_state);
+            if let Some((key, ..)) = positions
+                .iterate_matches(&state)
+                .find(|(key, _, sequence)| sequence.is_unlogged && lost_files.contains_key(key))
+            {
+                report_sequence(key, "is not in the log, because the sequence was unlogged");
+            }
+            searches.push((newer_lsns, lost_files, newer_state, false));
+            searches.push((older_lsns, removed_files, middle_state, starts_at_fork));
+        }
+        result
     }
-    let lsns = list_candidate_lsns(&commits);
-    let mut searches = vec![(&lsns[..], missing_files)];
-    while let Some((lsns, files)) = searches.pop() {
-        let (newer_lsns, [lsn, older_lsns @ ..]) = lsns.split_at(lsns.len() / 2) else { continue };
-        let mut sequences = source.read_target(Target::Lsn(*lsn), |branch| ReadWriteState { branch }).await?.sequences;
-        for database in &mut sequences {
-            database.sequences.retain(|sequence| files.contains(&(database.oid, sequence.file_number)));
-        }
-        let present_files = list_files(&sequences);
-        if present_files.len() < files.len() {
-            searches.push((older_lsns, &files - &present_files));
-        }
-        if !present_files.is_empty() {
-            let request = preconditions.wrap_call(AdvanceSequences { branch: target, sequences });
-            call_server(source.controller, target, &request).await?;
-            searches.push((newer_lsns, present_files));
-        }
-    }
-    Ok(())
 }

@@ -1,31 +1,26 @@
 //! The two passes of a move of `writes`.
 //!
-//! The first runs before the route changes. It finds most reasons for a refusal at no cost to clients, and loads the
-//! pages that the second needs. The second runs after the source is fenced and while gateways hold the endpoint's
-//! requests, so it sees every value that the source has committed, before the target issues any.
+//! The first runs before the route changes. It finds most reasons for a refusal at no cost to clients, searches the
+//! history, and reads the endpoint's earlier branches. The second runs after the source is fenced and while gateways
+//! hold the endpoint's requests, so it sees every value that the source has committed, before the target issues any.
 
+use std::fmt::Display;
 use std::time::Duration;
 
 use branchline_metadata::records::{DatabaseRecord, PendingTransfer, Transfer};
-use branchline_rpc::calls::endpoint_state::{AdvanceSequences, ReadWriteState, WriteState};
+use branchline_rpc::calls::endpoint_state::WriteState;
 use branchline_types::{BranchId, Error, Result, ResultExt};
 
 use super::logins::transfer_logins;
-use super::reader::{BranchReader, call_server};
-use super::replaced_sequences::advance_replaced_sequences;
+use super::reader::BranchReader;
+use super::sequences::{SequenceTransfer, read_target_sequences, read_write_state};
 use crate::controller::Controller;
 use crate::preconditions::Preconditions;
 
-/// The source reads a page for each sequence, and opens a session in each database.
-const HEDGE_DELAY: Duration = Duration::from_secs(2);
 /// Bounds the second pass, during which the endpoint serves nothing.
 const COMPLETION_TIMEOUT: Duration = Duration::from_secs(20);
 const MAX_NAMED_TRANSACTIONS: usize = 50;
 const FORCE_HINT: &str = "cannot carry over the logins and sequences (--force moves the endpoint anyway)";
-
-async fn read_source(reader: &BranchReader<'_>) -> Result<WriteState> {
-    reader.read_head(HEDGE_DELAY, |branch| ReadWriteState { branch }).await
-}
 
 fn describe_prepared_transactions(state: &WriteState) -> Option<String> {
     let names = &state.prepared_transactions;
@@ -42,32 +37,67 @@ fn check_prepared_transactions(state: &WriteState) -> Result<()> {
 
 /// Refuses a move away from `source` that would strand prepared transactions.
 pub async fn check_source(controller: &Controller, database: &DatabaseRecord, source: BranchId) -> Result<()> {
-    let state = read_source(&BranchReader { controller, database, branch: source }).await;
+    let state = read_write_state(&BranchReader { controller, database, branch: source }).await;
     check_prepared_transactions(&state.add_context(|| FORCE_HINT)?)
 }
 
+/// Runs the first pass, and stores in `transfer` what the second needs from it.
 pub async fn prepare_transfer(
     controller: &Controller,
     database: &DatabaseRecord,
-    transfer: &PendingTransfer,
+    transfer: &mut PendingTransfer,
     target: BranchId,
     preconditions: &Preconditions,
 ) -> Result<()> {
     let reader = BranchReader { controller, database, branch: transfer.source };
     let preparation = async {
-        let state = read_source(&reader).await.add_context(|| FORCE_HINT)?;
+        transfer.searched_lsn = Some(controller.log.get_head(transfer.source).await.add_context(|| FORCE_HINT)?.lsn);
+        let state = read_write_state(&reader).await.add_context(|| FORCE_HINT)?;
         if !transfer.is_forced {
             check_prepared_transactions(&state)?;
         }
-        advance_replaced_sequences(&reader, &state.sequences, target, preconditions).await.add_context(|| FORCE_HINT)
+        carry_over_history(&reader, state, transfer, target, preconditions).await.add_context(|| FORCE_HINT)
     };
     match preparation.await {
         Err(error) if transfer.is_forced => {
             tracing::warn!(%error, "a forced move of an endpoint continues");
+            let reason = error.message.trim_start_matches(FORCE_HINT).trim_start_matches(": ");
+            transfer.warning = Some(describe_sequence_error(reason));
             Ok(())
         }
         result => result,
     }
+}
+
+fn describe_sequence_error(reason: impl Display) -> String {
+    format!("sequences may issue values again: {reason}")
+}
+
+/// Changes nothing if a position is unknown, unless the move is forced.
+async fn carry_over_history(
+    source: &BranchReader<'_>,
+    state: WriteState,
+    transfer: &PendingTransfer,
+    target: BranchId,
+    preconditions: &Preconditions,
+) -> Result<()> {
+    let target_sequences = read_target_sequences(source.controller, target).await?;
+    let mut sequences = SequenceTransfer::new(source, target, &target_sequences, transfer.is_forced);
+    sequences.add_source(source.branch, state.sequences, state.is_temporary, None).await;
+    sequences.add_earlier_sources(source.branch, &transfer.previous_read_only_branches).await?;
+    // A branch that the endpoint has left has issued no value since.
+    let was_production = transfer.previous_read_only_branches.contains(&target);
+    let initial_sequences = if was_production { None } else { sequences.read_initial_sequences().await };
+    let follows_cycle = |key| {
+        was_production
+            || initial_sequences
+                .as_ref()
+                .is_some_and(|initial| initial.get_position(key) == target_sequences.get_position(key))
+    };
+    if transfer.is_forced || sequences.first_error.is_none() {
+        sequences.advance_target(follows_cycle, preconditions).await?;
+    }
+    sequences.first_error.map_or(Ok(()), Err)
 }
 
 /// Returns the endpoint's next `transfer`, which is not `Pending`. `fence_result` tells whether the source is fenced.
@@ -84,21 +114,31 @@ pub async fn complete_transfer(
     let copy_state = async {
         fence_result.clone()?;
         let reader = BranchReader { controller, database: &database, branch: transfer.source };
-        let state = read_source(&reader).await?;
+        let (state, target_sequences) =
+            tokio::join!(read_write_state(&reader), read_target_sequences(controller, target));
+        let state = state?;
         if let Err(error) = check_prepared_transactions(&state)
             && !transfer.is_forced
         {
             return Ok(Some(Transfer::Reverted(error)));
         }
-        let stranded = describe_prepared_transactions(&state);
-        let advance = preconditions.wrap_call(AdvanceSequences { branch: target, sequences: state.sequences });
-        let advance_result = call_server(controller, target, &advance).await;
+        let stranded = describe_prepared_transactions(&state).map(|names| format!("the previous branch keeps {names}"));
+        let advance_result = async {
+            let target_sequences = target_sequences?;
+            let mut sequences = SequenceTransfer::new(&reader, target, &target_sequences, transfer.is_forced);
+            sequences.add_source(transfer.source, state.sequences, state.is_temporary, transfer.searched_lsn).await;
+            sequences.advance_target(|_| false, preconditions).await?;
+            sequences.first_error.map_or(Ok(()), Err)
+        };
+        let sequence_warning = match advance_result.await {
+            Ok(()) => transfer.warning.clone(),
+            Err(error) if transfer.is_forced => Some(describe_sequence_error(error)),
+            Err(error) => return Err(error),
+        };
         // The logins go last, because `reads` may point to the target, and a reverted move must not change its logins.
-        if advance_result.is_ok() || transfer.is_forced {
-            transfer_logins(&reader, target, transfer.copies_logins.then_some(state.logins), preconditions).await?;
-        }
-        advance_result?;
-        Ok(stranded.map(|description| Transfer::Forced { warning: format!("the previous branch keeps {description}") }))
+        transfer_logins(&reader, target, transfer.copies_logins.then_some(state.logins), preconditions).await?;
+        let warning = stranded.into_iter().chain(sequence_warning).reduce(|first, second| format!("{first}; {second}"));
+        Ok(warning.map(|warning| Transfer::Forced { warning }))
     };
     let result: Result<_> =
         tokio::time::timeout(COMPLETION_TIMEOUT, copy_state).await.map_err(Error::unavailable).flatten();

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use branchline_types::{BranchId, DatabaseId, Error, Secret, Timestamp};
+use branchline_types::{BranchId, DatabaseId, Error, Lsn, Secret, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use crate::define_record;
@@ -137,4 +137,10 @@ pub struct PendingTransfer {
     pub copies_logins: bool,
     pub is_forced: bool,
     pub previous_read_only_branches: Vec<BranchId>,
+    /// The source's commits up to this LSN were searched for removed sequences before the route changed.
+    #[serde(default)]
+    pub searched_lsn: Option<Lsn>,
+    /// What a forced move could not carry over before the route changed.
+    #[serde(default)]
+    pub warning: Option<String>,
 }

@@ -14,7 +14,9 @@
 //! | 2, 3, 4 | An interval's number, modulo `INTERVAL_CAPACITY` | [`Interval`] of a second, a minute and an hour |
 //! | 5 | A sequence number, modulo `CLOSED_RUN_CAPACITY` | A closed, notable `BatchRun` |
 //! | 6 | 0 | The number of sequence rewinds |
+//! | 6 | 1 | The number of the first rewind of each transaction that has not ended, by XID |
 //! | 7 | A sequence number, modulo `REWIND_CAPACITY` | The LSN of a `SequenceRewind`, and the rewind |
+//! | 8 | The same | That rewind's `Option<RewindCause>`. Earlier releases stored none |
 
 mod recorder;
 mod rewinds;
@@ -29,7 +31,7 @@ pub use rewinds::list_sequence_rewinds;
 pub use search::{count_commits, search_history};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-pub use xids::widen_xids;
+pub use xids::{find_prepared_xid, widen_xids};
 
 use crate::attachment::Attachments;
 

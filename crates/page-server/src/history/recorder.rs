@@ -86,7 +86,7 @@ impl HistoryRecorder {
     ) {
         let notable_summary = self.pending_notable.apply_event(record, event, &is_running, batch);
         let batch_summary = self.pending_batches.apply_event(record, event, &is_running, batch);
-        self.rewinds.apply_event(record, event, batch);
+        self.rewinds.apply_event(record, event, &is_running, batch);
         let Event::Completion(completion) = event else { return };
         let lsn = record.end_lsn;
         let commit_time = self.counters.commit_time.max(completion.time);

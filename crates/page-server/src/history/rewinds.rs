@@ -1,70 +1,165 @@
-//! The positions from which `setval` moved sequences backwards.
+//! The positions that sequences have lost. With a branch's head, they give each sequence's high-water mark since any fork.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 
 use branchline_page_protocol::decode_sequence_rewind;
-use branchline_postgres_format::{Event, Record, ResourceManager};
-use branchline_rpc::calls::history::ListSequenceRewinds;
-use branchline_types::SequenceRewind;
+use branchline_postgres_format::{Event, Record, ResourceManager, Xid};
+use branchline_rpc::calls::history::{ListSequenceRewinds, SequenceRewinds};
+use branchline_types::{RewindCause, SequenceRewind};
 
 use super::*;
+use crate::state::document::VersionedDocument;
+use crate::state::transactions::Transactions;
 
 const REWIND_CAPACITY: u64 = 1 << 24;
 const REWINDS_PER_ROUND: usize = 1024;
 const REWIND_COUNT_KEY: Key = build_key(6, 0);
+const OPEN_TRANSACTIONS_KEY: Key = build_key(6, 1);
 
 fn get_rewind_key(number: u64) -> Key {
     build_key(7, (number % REWIND_CAPACITY) as u32)
 }
 
+fn get_cause_key(number: u64) -> Key {
+    build_key(8, (number % REWIND_CAPACITY) as u32)
+}
+
 pub struct RewindRecorder {
     rewind_count: u64,
+    /// The number of the first rewind of each transaction that has not ended.
+    open_transactions: BTreeMap<Xid, u64>,
 }
 
 impl RewindRecorder {
     pub async fn load(branch: &Branch, lsn: Lsn) -> Result<Self> {
-        Ok(Self { rewind_count: read_or_default(branch, REWIND_COUNT_KEY, lsn).await? })
+        let (rewind_count, open_transactions) = tokio::try_join!(
+            read_or_default(branch, REWIND_COUNT_KEY, lsn),
+            read_or_default(branch, OPEN_TRANSACTIONS_KEY, lsn)
+        )?;
+        Ok(Self { rewind_count, open_transactions })
     }
 
-    pub fn apply_event(&mut self, record: &Record, event: &Event, batch: &mut WriteBatch) {
-        if matches!(event, Event::None)
-            && record.header.resource_manager == ResourceManager::XLOG
-            && let Some(rewind) = decode_sequence_rewind(record.main_data)
-        {
-            put_value(batch, get_rewind_key(self.rewind_count), record.end_lsn, &(record.end_lsn, rewind));
-            self.rewind_count += 1;
-            put_value(batch, REWIND_COUNT_KEY, record.end_lsn, &self.rewind_count);
+    pub fn apply_event(
+        &mut self,
+        record: &Record,
+        event: &Event,
+        is_running: impl Fn(Xid) -> bool,
+        batch: &mut WriteBatch,
+    ) {
+        let lsn = record.end_lsn;
+        let previous_count = self.open_transactions.len();
+        match event {
+            Event::None if record.header.resource_manager == ResourceManager::XLOG => {
+                let Some((rewind, cause)) = decode_sequence_rewind(record.main_data) else { return };
+                if let Some(cause) = cause.filter(|cause| cause.xid != 0) {
+                    self.open_transactions.entry(cause.xid).or_insert(self.rewind_count);
+                }
+                put_value(batch, get_rewind_key(self.rewind_count), lsn, &(lsn, rewind));
+                put_value(batch, get_cause_key(self.rewind_count), lsn, &cause);
+                self.rewind_count += 1;
+                put_value(batch, REWIND_COUNT_KEY, lsn, &self.rewind_count);
+            }
+            Event::Completion(completion) => _ = self.open_transactions.remove(&completion.xid),
+            // A crash aborts transactions without a record. The checkpoint after it shows them as ended.
+            Event::Checkpoint { .. } => self.open_transactions.retain(|xid, _| is_running(*xid)),
+            _ => {}
+        }
+        if self.open_transactions.len() != previous_count {
+            put_value(batch, OPEN_TRANSACTIONS_KEY, lsn, &self.open_transactions);
+        }
+    }
+}
+
+/// Collects the rewinds that a fork lacks or only partly has, newest first.
+struct RewindCollector {
+    fork: RewindRecorder,
+    /// Counts the committed calls of `setval` whose rewinds have not been seen, by database and previous value.
+    unseen_setvals: HashMap<(String, i64), usize>,
+    /// By database, sequence, name and direction.
+    furthest_positions: BTreeMap<(u32, u32, i64, bool), SequenceRewind>,
+    removed_files: Vec<(u32, u32)>,
+}
+
+impl RewindCollector {
+    /// Returns the number of the oldest rewind that can still matter.
+    fn get_min_number(&self) -> u64 {
+        match self.unseen_setvals.is_empty() {
+            true => self.fork.open_transactions.values().copied().fold(self.fork.rewind_count, u64::min),
+            false => 0,
+        }
+    }
+
+    fn take_setval(&mut self, rewind: &SequenceRewind) -> bool {
+        let key = (rewind.database_name.clone(), rewind.last_value);
+        let Some(count) = self.unseen_setvals.remove(&key) else { return false };
+        self.unseen_setvals.extend((count > 1).then_some((key, count - 1)));
+        true
+    }
+
+    fn add_rewind(&mut self, number: u64, rewind: SequenceRewind, cause: Option<RewindCause>) {
+        let removed_file = cause.and_then(|cause| cause.removed_file);
+        let is_committed_setval = removed_file.is_none() && self.take_setval(&rewind);
+        let is_from_open_transaction = match cause {
+            Some(cause) => self.fork.open_transactions.get(&cause.xid).is_some_and(|first| number >= *first),
+            None => is_committed_setval,
+        };
+        if number < self.fork.rewind_count && !is_from_open_transaction {
+            return;
+        }
+        self.removed_files.extend(removed_file.map(|file| (rewind.database_oid, file)));
+        // The other branch's definition of the sequence decides which direction counts.
+        for is_ascending in [false, true] {
+            let rewind = SequenceRewind { is_ascending, ..rewind.clone() };
+            let key = (rewind.database_oid, rewind.sequence_oid, rewind.name_hash, is_ascending);
+            if self.furthest_positions.get(&key).is_none_or(|other| rewind.is_past(other.last_value, other.is_called)) {
+                self.furthest_positions.insert(key, rewind);
+            }
         }
     }
 }
 
 pub async fn list_sequence_rewinds(
     attachments: Arc<Attachments>,
-    ListSequenceRewinds { branch, after_lsn }: ListSequenceRewinds,
-) -> Result<Vec<SequenceRewind>> {
+    ListSequenceRewinds { branch, shared_end: (shared_log, shared_lsn), committed_setvals }: ListSequenceRewinds,
+) -> Result<SequenceRewinds> {
     let head_lsn = attachments.node.log.get_head(branch).await?.lsn;
-    let branch = open_branch_at(&attachments, branch, head_lsn).await?;
-    let rewind_count: u64 = read_or_default(&branch, REWIND_COUNT_KEY, head_lsn).await?;
-    let mut unread_numbers = rewind_count.saturating_sub(REWIND_CAPACITY)..rewind_count;
-    let mut furthest_rewinds = BTreeMap::<_, SequenceRewind>::new();
-    while !unread_numbers.is_empty() {
-        let keys: Vec<_> = unread_numbers.by_ref().rev().take(REWINDS_PER_ROUND).map(get_rewind_key).collect();
-        for (key, value) in keys.iter().zip(read_values::<(Lsn, SequenceRewind)>(&branch, &keys, head_lsn).await?) {
-            let (lsn, rewind) = value.ok_or_else(|| Error::corruption(format!("the history lacks {key:?}")))?;
-            if lsn <= after_lsn {
-                return Ok(furthest_rewinds.into_values().collect());
-            }
-            let identity = (rewind.database_oid, rewind.sequence_oid, rewind.name_hash, rewind.is_ascending);
-            if furthest_rewinds.get(&identity).is_none_or(|other| rewind.is_past(other.last_value, other.is_called)) {
-                furthest_rewinds.insert(identity, rewind);
-            }
+    let (branch, shared_branch) = tokio::try_join!(
+        open_branch_at(&attachments, branch, head_lsn),
+        open_branch_at(&attachments, shared_log, shared_lsn)
+    )?;
+    let (rewind_count, fork, transactions) = tokio::try_join!(
+        read_or_default::<u64>(&branch, REWIND_COUNT_KEY, head_lsn),
+        RewindRecorder::load(&shared_branch, shared_lsn),
+        VersionedDocument::<Transactions>::load_document(&shared_branch, shared_lsn)
+    )?;
+    let oldest_number = rewind_count.saturating_sub(REWIND_CAPACITY);
+    let (unseen_setvals, furthest_positions, removed_files) = Default::default();
+    let mut collector = RewindCollector { fork, unseen_setvals, furthest_positions, removed_files };
+    if collector.get_min_number() < oldest_number {
+        return Err(Error::refused(format!("sequences have lost over {REWIND_CAPACITY} positions since {shared_lsn}")));
+    }
+    committed_setvals.into_iter().for_each(|setval| *collector.unseen_setvals.entry(setval).or_default() += 1);
+    let mut end_number = rewind_count;
+    loop {
+        let unread_numbers = collector.get_min_number().max(oldest_number)..end_number;
+        let numbers: Vec<_> = unread_numbers.rev().take(REWINDS_PER_ROUND).collect();
+        let Some(&last_number) = numbers.last() else { break };
+        end_number = last_number;
+        let (rewind_keys, cause_keys): (Vec<_>, Vec<_>) =
+            numbers.iter().map(|&number| (get_rewind_key(number), get_cause_key(number))).unzip();
+        let (rewinds, causes) = tokio::try_join!(
+            read_values::<(Lsn, SequenceRewind)>(&branch, &rewind_keys, head_lsn),
+            read_values::<Option<RewindCause>>(&branch, &cause_keys, head_lsn)
+        )?;
+        for (number, (rewind, cause)) in numbers.into_iter().zip(rewinds.into_iter().zip(causes)) {
+            let (_, rewind) = rewind.ok_or_else(|| Error::corruption(format!("the history lacks rewind {number}")))?;
+            collector.add_rewind(number, rewind, cause.flatten());
         }
     }
-    if rewind_count > REWIND_CAPACITY {
-        return Err(Error::refused(format!(
-            "setval moved sequences back over {REWIND_CAPACITY} times since {after_lsn}"
-        )));
-    }
-    Ok(furthest_rewinds.into_values().collect())
+    Ok(SequenceRewinds {
+        positions: collector.furthest_positions.into_values().collect(),
+        removed_files: collector.removed_files,
+        first_unshared_oid: transactions.counters.next_oid,
+    })
 }

@@ -1,9 +1,9 @@
-//! Adds the epoch to the 32-bit XIDs of WAL records, from the 64-bit XID counter that is stored for every LSN.
+//! Answers questions about the 32-bit XIDs of WAL records, from the transaction state that is stored for every LSN.
 
 use std::sync::Arc;
 
 use branchline_postgres_format::widen_xid;
-use branchline_rpc::calls::history::{LoggedXid, WidenXids};
+use branchline_rpc::calls::history::{FindPreparedXid, LoggedXid, WidenXids};
 use branchline_types::Result;
 use futures::{StreamExt, TryStreamExt};
 
@@ -36,4 +36,14 @@ pub async fn widen_xids(attachments: Arc<Attachments>, WidenXids { xids }: Widen
 async fn read_next_xid(attachments: &Attachments, LoggedXid { branch, lsn, .. }: LoggedXid) -> Result<u64> {
     let branch = open_branch_at(attachments, branch, lsn).await?;
     Ok(VersionedDocument::<Transactions>::load_document(&branch, lsn).await?.counters.next_xid)
+}
+
+pub async fn find_prepared_xid(
+    attachments: Arc<Attachments>,
+    FindPreparedXid(logged): FindPreparedXid,
+) -> Result<Option<u32>> {
+    let branch = open_branch_at(&attachments, logged.branch, logged.lsn).await?;
+    let transactions = VersionedDocument::<Transactions>::load_document(&branch, logged.lsn).await?;
+    let mut prepared = transactions.prepared.iter();
+    Ok(prepared.find(|(xid, children)| **xid == logged.xid || children.contains(&logged.xid)).map(|(xid, _)| *xid))
 }

@@ -1,6 +1,6 @@
 //! Calls that carry over what an endpoint's move must not take back in time. Compute agents serve them.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use branchline_types::{BranchId, CatalogText, Lsn, Secret};
 use serde::{Deserialize, Serialize};
@@ -59,6 +59,8 @@ pub struct Membership {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct ReadWriteState {
     pub branch: BranchId,
+    /// The branch exists only for this call. Its prepared transactions are rolled back, because they can lock sequences.
+    pub is_temporary: bool,
 }
 define_call!(ReadWriteState => WriteState);
 
@@ -69,23 +71,44 @@ pub struct WriteState {
     pub sequences: Vec<DatabaseSequences>,
     /// Each has the form `'GID' in database NAME`.
     pub prepared_transactions: Vec<String>,
+    /// The state is that of a temporary branch, which lacks the positions of unlogged sequences.
+    pub is_temporary: bool,
 }
 
-/// Durably advances each of the branch's sequences that is behind its counterpart in `sequences`.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ReadSequences {
+    pub branch: BranchId,
+    pub is_unlogged_only: bool,
+}
+define_call!(ReadSequences => Vec<DatabaseSequences>);
+
+/// Durably advances each of the branch's sequences that is still behind its new position.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct AdvanceSequences {
     pub branch: BranchId,
-    pub sequences: Vec<DatabaseSequences>,
+    /// By database OID.
+    pub databases: BTreeMap<u32, Vec<SequenceAdvance>>,
 }
 define_call!(AdvanceSequences => ());
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct SequenceAdvance {
+    pub oid: u32,
+    pub last_value: i64,
+    pub is_called: bool,
+    pub is_ascending: bool,
+    /// The new position is in the sequence's next cycle, and applies only if `last_value` is still this value.
+    pub cycles_from: Option<i64>,
+}
 
 /// The sequences of one PostgreSQL database.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct DatabaseSequences {
     pub oid: u32,
-    /// In the serialized form of [`CatalogText`].
-    pub name: String,
+    pub name: CatalogText,
     pub sequences: Vec<Sequence>,
+    /// An unfinished `DROP DATABASE` keeps its sequences from being read.
+    pub is_invalid: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -93,15 +116,25 @@ pub struct Sequence {
     pub oid: u32,
     /// Of the schema-qualified name, which need not be valid in any encoding.
     pub name_hash: i64,
-    /// Changes when the sequence is restarted.
+    /// Changes when the sequence is restarted or altered.
     pub file_number: u32,
     pub last_value: i64,
     /// `last_value` was issued. Otherwise it is the next value.
     pub is_called: bool,
-    pub is_ascending: bool,
-    /// The last value before the sequence is exhausted or cycles.
-    pub limit: i64,
+    pub increment: i64,
+    pub min_value: i64,
+    pub max_value: i64,
+    pub is_cyclic: bool,
+    pub is_unlogged: bool,
 }
+
+/// Does nothing if no transaction with this XID is prepared.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct RollBackPrepared {
+    pub branch: BranchId,
+    pub xid: u32,
+}
+define_call!(RollBackPrepared => ());
 
 /// Gives the superuser the password of the database's latest rotation, unless the branch already had that rotation.
 #[derive(Debug, Serialize, Deserialize)]

@@ -15,13 +15,27 @@ pub struct CountCommits {
 }
 define_call!(CountCommits => u64);
 
-/// Returns the furthest position from which `setval` moved each sequence backwards after `after_lsn`.
+/// Returns the positions that the branch's sequences have lost after `shared_end`, or through a transaction that was open there.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct ListSequenceRewinds {
     pub branch: BranchId,
-    pub after_lsn: Lsn,
+    /// A fork point in the history of `branch`, as a log and an LSN.
+    pub shared_end: (BranchId, Lsn),
+    /// The database and previous value of each `SETVAL` that committed after `shared_end`. They identify the rewinds that an
+    /// earlier release logged without an XID.
+    pub committed_setvals: Vec<(String, i64)>,
 }
-define_call!(ListSequenceRewinds => Vec<SequenceRewind>);
+define_call!(ListSequenceRewinds => SequenceRewinds);
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct SequenceRewinds {
+    /// For each sequence and each of its names, the furthest position in either direction.
+    pub positions: Vec<SequenceRewind>,
+    /// The database OID and number of each file whose last position is among `positions`.
+    pub removed_files: Vec<(u32, u32)>,
+    /// The OID counter at `shared_end`.
+    pub first_unshared_oid: u32,
+}
 
 /// Returns the 64-bit form of each XID, as `pg_current_xact_id()` prints it.
 #[derive(Debug, Serialize, Deserialize)]
@@ -29,6 +43,11 @@ pub struct WidenXids {
     pub xids: Vec<LoggedXid>,
 }
 define_call!(WidenXids => Vec<u64>);
+
+/// Returns the transaction that is prepared at `lsn` and has the XID, as its own or as a subtransaction's.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct FindPreparedXid(pub LoggedXid);
+define_call!(FindPreparedXid => Option<u32>);
 
 /// The XID of a commit record in the own log of `branch`.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

@@ -12,7 +12,9 @@ pub struct Subscription {
     pub name: String,
     pub slot_name: Option<String>,
     pub is_enabled: bool,
-    /// The publisher's LSN of the last transaction that the branch has applied.
+    /// A hash of the options that select which changes the publisher sends.
+    pub filter_hash: i64,
+    /// The publisher's LSN of the last transaction that the branch has received, even if it skipped every change.
     pub applied_lsn: Lsn,
     /// A table's initial copy has a slot of its own on the publisher.
     pub is_copying_table: bool,

@@ -23,8 +23,6 @@ declare_postgres_interface! {
         SEQRELID: c_int = 61;
         Anum_pg_sequence_seqincrement: AttrNumber = 4;
         F_PG_SEQUENCE_LAST_VALUE: Oid = 4032;
-        F_PG_GET_SEQUENCE_DATA: Oid = 6427;
-        ROLE_PG_READ_ALL_DATA: Oid = 6181;
         ACL_EXECUTE: AclMode = 128;
         OBJECT_FUNCTION: ObjectType = 19;
         ACL_UPDATE: AclMode = 4;
@@ -40,6 +38,7 @@ declare_postgres_interface! {
         B_CHECKPOINTER: BackendType = 11;
         B_STARTUP: BackendType = 13;
         B_WAL_RECEIVER: BackendType = 14;
+        BUFFER_LOCK_EXCLUSIVE: c_int = 2;
         BUFFER_LOCK_SHARE: c_int = 1;
         BM_DIRTY: u32 = 1 << 23;
         BM_VALID: u32 = 1 << 24;
@@ -72,6 +71,7 @@ declare_postgres_interface! {
         PGC_SUSET: GucContext = 5;
         PGC_S_ARGV: GucSource = 4;
         PGC_S_SESSION: GucSource = 13;
+        RBM_ZERO_ON_ERROR: c_uint = 3;
         RM_XLOG_ID: RmgrId = 0;
         RM_MIN_CUSTOM_ID: usize = 128;
         RM_MAX_CUSTOM_ID: usize = 255;
@@ -104,6 +104,7 @@ declare_postgres_interface! {
         NONDEFAULT_LINK_OFFSET = 88 => "offsetof(struct config_generic, nondef_link)";
         PORT_CLIENT_ADDRESS_OFFSET = 152 => "offsetof(Port, raddr.addr)";
         STATUS_CLIENT_ADDRESS_OFFSET = 56 => "offsetof(PgBackendStatus, st_clientaddr.addr)";
+        LOCATOR_SIZE = 12 => "sizeof(RelFileLocator)";
         RELATION_LOCATOR_OFFSET = 0 => "offsetof(RelationData, rd_locator)";
         RELATION_NAME_OFFSET = 4 => "offsetof(FormData_pg_class, relname)";
         SLOT_DATA_OFFSET = 24 => "offsetof(ReplicationSlot, data)";
@@ -191,6 +192,7 @@ declare_postgres_interface! {
 
     variables {
         ActivePortal: *mut PortalData;
+        BufferBlocks: *mut c_char;
         BufferDescriptors: *mut BufferDescPadded;
         ClientAuthInProgress: bool;
         ClientAuthentication_hook: ClientAuthentication_hook_type;
@@ -228,6 +230,7 @@ declare_postgres_interface! {
         my_wait_event_info: *mut u32;
         pgstat_track_counts: bool;
         proc_exit_inprogress: bool;
+        replorigin_session_origin_lsn: XLogRecPtr;
         shmem_request_hook: shmem_request_hook_type;
         synchronous_commit: c_int;
     }
@@ -264,6 +267,7 @@ declare_postgres_interface! {
         fn GetFlushRecPtr(timeline: *mut TimeLineID) -> XLogRecPtr;
         fn GetRedoRecPtr() -> XLogRecPtr;
         fn GetRunningTransactionData() -> *mut RunningTransactionsData;
+        fn GetTopTransactionId() -> TransactionId;
         fn GetTopTransactionIdIfAny() -> TransactionId;
         fn GetUserIdAndSecContext(role: *mut Oid, flags: *mut c_int);
         fn GetUserNameFromId(role: Oid, is_missing_allowed: bool) -> *mut c_char;
@@ -274,11 +278,13 @@ declare_postgres_interface! {
         fn LockBuffer(buffer: c_int, mode: c_int);
         fn LockRelationOid(relation: Oid, mode: c_int);
         fn LogStandbySnapshot() -> XLogRecPtr;
+        fn MarkBufferDirty(buffer: c_int);
         fn RecoveryInProgress() -> bool;
         fn RegisterSubXactCallback(callback: SubXactCallback, argument: *mut c_void);
         fn RegisterXactCallback(callback: XactCallback, argument: *mut c_void);
         fn RelationClose(relation: *mut RelationData);
         fn RelationIdGetRelation(relation: Oid) -> *mut RelationData;
+        fn RelidByRelfilenumber(tablespace: Oid, file_number: Oid) -> Oid;
         fn ReplicationSlotCreate(
             name: *const c_char, is_logical: bool, persistency: ReplicationSlotPersistency, is_two_phase: bool,
             is_failover: bool, is_synced: bool
@@ -332,6 +338,8 @@ declare_postgres_interface! {
             relation: *mut RelFileLocator, fork: ForkNumber, block: BlockNumber, page: *mut c_char, is_standard: bool
         ) -> XLogRecPtr;
         fn object_aclcheck(class: Oid, object: Oid, role: Oid, mode: AclMode) -> AclResult;
+        fn log_newpage_buffer(buffer: c_int, is_standard: bool) -> XLogRecPtr;
+        fn log_smgrcreate(relation: *const RelFileLocator, fork: ForkNumber);
         fn on_proc_exit(callback: pg_on_exit_callback, argument: Datum);
         fn pg_class_aclcheck(relation: Oid, role: Oid, mode: AclMode) -> AclResult;
         fn pgstat_before_server_shutdown(exit_code: c_int, argument: Datum);
@@ -340,10 +348,12 @@ declare_postgres_interface! {
         fn pstrdup(text: *const c_char) -> *mut c_char;
         fn pnstrdup(text: *const c_char, length: usize) -> *mut c_char;
         fn quote_qualified_identifier(qualifier: *const c_char, name: *const c_char) -> *mut c_char;
+        fn replorigin_session_get_progress(should_flush: bool) -> XLogRecPtr;
         fn set_config_option(
             name: *const c_char, value: *const c_char, context: GucContext, source: GucSource, action: GucAction,
             should_change: bool, level: c_int, is_reload: bool
         ) -> c_int;
+        fn smgrGetPendingDeletes(is_commit: bool, files: *mut *mut RelFileLocator) -> c_int;
         fn standard_ExecutorStart(query: *mut QueryDesc, flags: c_int);
         fn standard_ProcessUtility(
             statement: *mut PlannedStmt, text: *const c_char, is_tree_read_only: bool, context: ProcessUtilityContext,

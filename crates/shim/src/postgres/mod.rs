@@ -2,6 +2,7 @@
 
 #![allow(unsafe_code)]
 
+mod buffer;
 mod running;
 pub mod sys;
 
@@ -10,8 +11,9 @@ use std::ptr;
 
 use branchline_compute_shared::Backend;
 use branchline_postgres_format::{Page, Xid};
-use branchline_types::{Key, Lsn};
+use branchline_types::{Key, Lsn, RelationId};
 
+pub use self::buffer::LockedBuffer;
 use crate::errors::raise_storage_error;
 use crate::startup::get_server;
 
@@ -111,6 +113,22 @@ pub fn iterate_written_tables() -> impl Iterator<Item = *mut sys::PgStat_TableXa
         let get_next =
             |entry: &ptr::NonNull<_>| ptr::NonNull::new(sys::PgStat_TableXactStatus::next.read_value(entry.as_ptr()));
         std::iter::successors(ptr::NonNull::new(first), get_next).map(ptr::NonNull::as_ptr)
+    }
+}
+
+/// Yields each file that the transaction's commit, or else its abort, removes. Temporary relations are not included.
+pub fn iterate_removed_files(is_commit: bool) -> impl Iterator<Item = RelationId> {
+    let mut files = ptr::null_mut();
+    // SAFETY: the result is the length of the array, which is allocated in the current memory context.
+    unsafe {
+        (0..sys::smgrGetPendingDeletes(is_commit, &mut files) as usize).map(move |index| {
+            let file = files.byte_add(index * sys::LOCATOR_SIZE);
+            RelationId {
+                tablespace: sys::RelFileLocator::spcOid.read_value(file),
+                database: sys::RelFileLocator::dbOid.read_value(file),
+                number: sys::RelFileLocator::relNumber.read_value(file),
+            }
+        })
     }
 }
 

@@ -1,17 +1,12 @@
 //! Exclusive access to the shared buffer of a sequence.
 
-use std::ffi::c_int;
-
-use branchline_postgres_format::{Page, SequenceTuple};
-use branchline_types::PAGE_SIZE;
+use branchline_postgres_format::SequenceTuple;
+use branchline_types::{Fork, RelationFork, RelationId};
 
 use super::sys::{self, Oid};
+use crate::postgres::LockedBuffer;
 
-/// It has no destructor, because an error releases the buffer.
-pub struct SequenceBuffer {
-    buffer: c_int,
-    is_logged: bool,
-}
+pub struct SequenceBuffer(LockedBuffer);
 
 impl SequenceBuffer {
     /// # Safety
@@ -23,38 +18,28 @@ impl SequenceBuffer {
             let relation = sys::RelationIdGetRelation(sequence);
             let buffer = sys::ReadBuffer(relation, 0);
             sys::RelationClose(relation);
-            sys::LockBuffer(buffer, sys::BUFFER_LOCK_EXCLUSIVE);
-            Self { buffer, is_logged }
+            Self(LockedBuffer::lock_pinned(buffer, is_logged))
         }
     }
 
-    fn locate_page(&self) -> *mut Page {
-        // SAFETY: the buffer is a shared one, and the array lives as long as the process.
-        unsafe { sys::BufferBlocks.add((self.buffer as usize - 1) * PAGE_SIZE).cast() }
+    /// # Safety
+    /// `relation` belonged to a sequence with this persistence, and the transaction has dropped or replaced it.
+    pub unsafe fn lock_removed_file(relation: RelationId, is_logged: bool) -> Self {
+        // SAFETY: the file exists until the commit.
+        Self(unsafe { LockedBuffer::lock_block(RelationFork { relation, fork: Fork::Main }, 0, is_logged) })
     }
 
     /// Returns `None` if the page is corrupt, which PostgreSQL reports at the sequence's next use.
     pub fn read_tuple(&self) -> Option<SequenceTuple> {
-        // SAFETY: the buffer is pinned and locked.
-        SequenceTuple::parse(unsafe { &*self.locate_page() })
+        SequenceTuple::parse(self.0.get_page())
     }
 
     /// Stores and logs a position, after which the next `nextval` writes WAL. [`Self::read_tuple`] must have succeeded.
-    pub fn write_position(&self, last_value: i64, is_called: bool) {
-        // SAFETY: the buffer is pinned and locked exclusively, and the server is a primary.
-        unsafe {
-            sys::CritSectionCount += 1;
-            SequenceTuple { last_value, log_count: 0, is_called }.write_to_page(&mut *self.locate_page());
-            sys::MarkBufferDirty(self.buffer);
-            if self.is_logged {
-                sys::log_newpage_buffer(self.buffer, true);
-            }
-            sys::CritSectionCount -= 1;
-        }
+    pub fn write_position(&mut self, last_value: i64, is_called: bool) {
+        self.0.change_page(true, |page| SequenceTuple { last_value, log_count: 0, is_called }.write_to_page(page));
     }
 
     pub fn release_buffer(self) {
-        // SAFETY: the buffer is pinned and locked.
-        unsafe { sys::UnlockReleaseBuffer(self.buffer) };
+        self.0.release_buffer();
     }
 }

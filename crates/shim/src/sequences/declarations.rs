@@ -4,11 +4,26 @@ declare_postgres_interface! {
     integers {}
 
     constants {
-        BUFFER_LOCK_EXCLUSIVE: c_int = 2;
+        Anum_pg_class_oid: AttrNumber = 1;
+        Anum_pg_class_relname: AttrNumber = 2;
+        Anum_pg_class_relnamespace: AttrNumber = 3;
+        Anum_pg_class_relfilenode: AttrNumber = 8;
+        Anum_pg_class_reltablespace: AttrNumber = 9;
+        Anum_pg_class_relpersistence: AttrNumber = 17;
+        Anum_pg_class_relkind: AttrNumber = 18;
+        Anum_pg_namespace_oid: AttrNumber = 1;
+        Anum_pg_namespace_nspname: AttrNumber = 2;
+        Anum_pg_sequence_seqmax: AttrNumber = 5;
+        Anum_pg_sequence_seqmin: AttrNumber = 6;
+        ClassTblspcRelfilenodeIndexId: Oid = 3455;
+        NAMESPACEOID: c_int = 38;
+        NamespaceOidIndexId: Oid = 2685;
+        RELOID: c_int = 57;
     }
 
     expressions {
-        LOCATOR_SIZE = 12 => "sizeof(RelFileLocator)";
+        TUPLE_HEADER_POINTER_OFFSET = 16 => "offsetof(HeapTupleData, t_data)";
+        XMAX_OFFSET = 4 => "offsetof(HeapTupleHeaderData, t_choice.t_heap.t_xmax)";
     }
 
     structures {}
@@ -16,16 +31,16 @@ declare_postgres_interface! {
     callbacks {}
 
     variables {
-        BufferBlocks: *mut c_char;
+        MyDatabaseTableSpace: Oid;
+        SnapshotAnyData: SnapshotData;
     }
 
     arrays {}
 
     functions {
-        fn MarkBufferDirty(buffer: c_int);
-        fn RelidByRelfilenumber(tablespace: Oid, file_number: Oid) -> Oid;
-        fn log_newpage_buffer(buffer: c_int, is_standard: bool) -> XLogRecPtr;
-        fn smgrGetPendingDeletes(is_commit: bool, files: *mut *mut RelFileLocator) -> c_int;
+        fn IsInParallelMode() -> bool;
+        fn TransactionIdIsCurrentTransactionId(xid: TransactionId) -> bool;
+        fn heap_copytuple(row: *mut HeapTupleData) -> *mut HeapTupleData;
     }
 
     variadic_functions {}

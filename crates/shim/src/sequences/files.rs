@@ -1,11 +1,16 @@
-//! Logs the sequences to which a transaction has given new files, just before it commits or prepares.
+//! Logs the sequences whose files a transaction has created, replaced or dropped, just before it commits or prepares.
+//!
+//! PostgreSQL's own lists of files to remove name them, whichever command was the cause.
 
-use std::ffi::c_void;
-use std::{ptr, slice};
+use std::ffi::{c_char, c_void};
+use std::ptr;
+
+use branchline_types::RelationId;
 
 use super::buffer::SequenceBuffer;
 use super::sys::{self, Oid};
-use crate::postgres::has_transaction_id;
+use super::{SequenceName, log_rewind};
+use crate::postgres::{has_transaction_id, iterate_removed_files};
 
 pub fn install_callback() {
     // SAFETY: the callback ignores its argument.
@@ -14,37 +19,103 @@ pub fn install_callback() {
 
 extern "C" fn handle_transaction_event(event: sys::XactEvent, _: *mut c_void) {
     if matches!(event, sys::XACT_EVENT_PRE_COMMIT | sys::XACT_EVENT_PRE_PREPARE) && has_transaction_id() {
-        list_removed_files(false).iter().for_each(log_new_file);
-    }
-}
-
-/// Returns the tablespace, database and number of each file that the transaction's commit, or else its abort, removes.
-/// Temporary relations are not included. The list lives as long as the transaction.
-fn list_removed_files(is_commit: bool) -> &'static [[Oid; 3]] {
-    const { assert!(size_of::<[Oid; 3]>() == sys::LOCATOR_SIZE) };
-    let mut files = ptr::null_mut();
-    // SAFETY: the result is the length of the array, which is allocated in the current memory context.
-    unsafe {
-        match sys::smgrGetPendingDeletes(is_commit, &mut files) {
-            0 => &[],
-            count => slice::from_raw_parts(files.cast(), count as usize),
-        }
+        iterate_removed_files(true).for_each(log_removed_file);
+        iterate_removed_files(false).for_each(log_new_file);
     }
 }
 
 /// A rewrite can copy a `log_count` that only the old file's WAL covers. Only this transaction has used the new file, so
 /// its current position covers every value that was issued.
-fn log_new_file(&[tablespace, _, number]: &[Oid; 3]) {
+fn log_new_file(RelationId { tablespace, number, .. }: RelationId) {
     // SAFETY: the transaction is in progress, and has locked each relation for which it created a file.
     unsafe {
         let relation = sys::RelidByRelfilenumber(tablespace, number);
         if sys::get_rel_relkind(relation) as u8 != b'S' || sys::get_rel_persistence(relation) as u8 != b'p' {
             return;
         }
-        let buffer = SequenceBuffer::lock_sequence(relation);
+        let mut buffer = SequenceBuffer::lock_sequence(relation);
         if let Some(tuple) = buffer.read_tuple().filter(|tuple| tuple.log_count > 0) {
             buffer.write_position(tuple.last_value, tuple.is_called);
         }
         buffer.release_buffer();
+    }
+}
+
+/// The transaction's lock has kept other sessions from the sequence, so the file's position is final.
+fn log_removed_file(file @ RelationId { tablespace, number, .. }: RelationId) {
+    // SAFETY: the transaction is in progress, and each column has the type to which it is converted.
+    unsafe {
+        let tablespace = if tablespace == sys::MyDatabaseTableSpace { 0 } else { tablespace };
+        let read_column = |row, column| sys::SysCacheGetAttrNotNull(sys::RELOID, row, column);
+        let get_persistence = |row| read_column(row, sys::Anum_pg_class_relpersistence) as u8;
+        // A temporary relation can have the number of another relation's file.
+        let is_sequence =
+            |row| read_column(row, sys::Anum_pg_class_relkind) as u8 == b'S' && get_persistence(row) != b't';
+        let conditions = [(sys::Anum_pg_class_reltablespace, tablespace), (sys::Anum_pg_class_relfilenode, number)];
+        let index = sys::ClassTblspcRelfilenodeIndexId;
+        let Some(row) = find_row_version(sys::RelationRelationId, index, &conditions, is_sequence) else { return };
+        let name = SequenceName::new(
+            read_column(row, sys::Anum_pg_class_oid) as Oid,
+            find_schema_name(read_column(row, sys::Anum_pg_class_relnamespace) as Oid),
+            ptr::with_exposed_provenance(read_column(row, sys::Anum_pg_class_relname)),
+        );
+        let buffer = SequenceBuffer::lock_removed_file(file, get_persistence(row) == b'p');
+        let tuple = buffer.read_tuple();
+        buffer.release_buffer();
+        if let Some(tuple) = tuple {
+            log_rewind(&name.build_rewind(tuple.last_value, tuple.is_called, true), Some(number));
+        }
+    }
+}
+
+/// Also finds a schema that the transaction has dropped.
+unsafe fn find_schema_name(schema: Oid) -> *const c_char {
+    // SAFETY: the caller's transaction is in progress.
+    unsafe {
+        let name = sys::get_namespace_name(schema);
+        if !name.is_null() {
+            return name;
+        }
+        let conditions = [(sys::Anum_pg_namespace_oid, schema)];
+        let read_name = |row| sys::SysCacheGetAttrNotNull(sys::NAMESPACEOID, row, sys::Anum_pg_namespace_nspname);
+        find_row_version(sys::NamespaceRelationId, sys::NamespaceOidIndexId, &conditions, |_| true)
+            .map_or(ptr::null(), |row| ptr::with_exposed_provenance(read_name(row)))
+    }
+}
+
+/// Returns a copy of a catalog row that the transaction has deleted or replaced.
+///
+/// # Safety
+/// A transaction is in progress, and `conditions` name OID columns of `index`.
+unsafe fn find_row_version(
+    catalog: Oid,
+    index: Oid,
+    conditions: &[(sys::AttrNumber, Oid)],
+    is_match: impl Fn(*mut sys::HeapTupleData) -> bool,
+) -> Option<*mut sys::HeapTupleData> {
+    // SAFETY: the caller guarantees it. A row is valid until the next one is read.
+    unsafe {
+        let keys: *mut sys::ScanKeyData = sys::palloc0(conditions.len() * sys::SCAN_KEY_SIZE).cast();
+        for (key_index, &(column, value)) in conditions.iter().enumerate() {
+            let key = keys.byte_add(key_index * sys::SCAN_KEY_SIZE);
+            sys::ScanKeyInit(key, column, sys::BTEqualStrategyNumber, sys::F_OIDEQ, value as sys::Datum);
+        }
+        let table = sys::table_open(catalog, sys::AccessShareLock);
+        let snapshot = &raw mut sys::SnapshotAnyData;
+        let scan = sys::systable_beginscan(table, index, true, snapshot, conditions.len() as i32, keys);
+        let is_own_deletion = |row: *mut sys::HeapTupleData| {
+            let header = row.byte_add(sys::TUPLE_HEADER_POINTER_OFFSET).cast::<*const u8>().read();
+            sys::TransactionIdIsCurrentTransactionId(header.byte_add(sys::XMAX_OFFSET).cast::<u32>().read())
+        };
+        let mut result = None;
+        // A row that was also locked has a multixact as its `xmax`, so any other version is the fallback.
+        for row in std::iter::repeat_with(|| sys::systable_getnext(scan)).take_while(|row| !row.is_null()) {
+            if is_match(row) && (result.is_none() || is_own_deletion(row)) {
+                result = Some(sys::heap_copytuple(row));
+            }
+        }
+        sys::systable_endscan(scan);
+        sys::table_close(table, sys::AccessShareLock);
+        result
     }
 }

@@ -4,6 +4,59 @@
 
 mod buffer;
 mod files;
-mod sys;
+pub mod sys;
 
+use std::ffi::{c_char, c_int};
+
+use branchline_page_protocol::encode_sequence_rewind;
+use branchline_types::{RewindCause, SequenceRewind};
+
+pub use self::buffer::SequenceBuffer;
 pub use self::files::install_callback;
+use crate::postgres::{borrow_text, insert_noop_record, read_global};
+
+/// What identifies a sequence on another branch.
+#[derive(Clone, Copy)]
+pub struct SequenceName {
+    oid: sys::Oid,
+    name_hash: i64,
+    database_name: &'static [u8],
+}
+
+impl SequenceName {
+    /// The result lives as long as the current memory context.
+    ///
+    /// # Safety
+    /// A transaction is open, `name` is a C string, and `schema` is null or a C string.
+    pub unsafe fn new(oid: sys::Oid, schema: *const c_char, name: *const c_char) -> Self {
+        // SAFETY: the caller guarantees it.
+        unsafe {
+            let name = borrow_text(sys::quote_qualified_identifier(schema, name));
+            Self {
+                oid,
+                name_hash: sys::hash_bytes_extended(name.as_ptr(), name.len() as c_int, 0) as i64,
+                database_name: borrow_text(sys::get_database_name(read_global!(MyDatabaseId))),
+            }
+        }
+    }
+
+    /// It reads no catalog, so the caller can hold a buffer lock.
+    pub fn build_rewind(self, last_value: i64, is_called: bool, is_ascending: bool) -> SequenceRewind {
+        SequenceRewind {
+            database_oid: read_global!(MyDatabaseId),
+            database_name: String::from_utf8_lossy(self.database_name).into_owned(),
+            sequence_oid: self.oid,
+            name_hash: self.name_hash,
+            last_value,
+            is_called,
+            is_ascending,
+        }
+    }
+}
+
+/// Logs a position that the sequence is about to lose, so that a move of `writes` can continue after it.
+pub fn log_rewind(rewind: &SequenceRewind, removed_file: Option<u32>) {
+    // SAFETY: it only reads a variable.
+    let xid = unsafe { sys::GetTopTransactionIdIfAny() };
+    insert_noop_record(&encode_sequence_rewind(rewind, RewindCause { xid, removed_file }));
+}

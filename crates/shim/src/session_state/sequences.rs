@@ -85,7 +85,6 @@ pub fn read_sequences() -> StateChange {
 ///
 /// # Safety
 /// `sequence` is a sequence that the transaction has locked.
-#[allow(dead_code)]
 pub unsafe fn record_setval(sequence: Oid, value: i64, is_called: bool) {
     // SAFETY: the first call creates the table and the entry. It needs no privilege.
     unsafe {

@@ -1,0 +1,194 @@
+//! Matches the sequences of other branches with those of a move's target, and decides where each continues.
+
+use std::collections::{BTreeMap, HashMap};
+
+use branchline_rpc::calls::endpoint_state::{DatabaseSequences, Sequence, SequenceAdvance};
+use branchline_types::CatalogText;
+
+/// The OID counter wraps around, so only this many OIDs after a fork's counter count as newer than the fork.
+const MAX_UNSHARED_OID_COUNT: u32 = 1 << 30;
+/// A new server starts a sequence at most this many steps after its last value.
+const MAX_LOGGED_STEP_COUNT: i128 = 32;
+
+/// The OIDs of a database and of a sequence on the target.
+pub type SequenceKey = (u32, u32);
+/// `last_value` and `is_called`.
+pub type Position = (i64, bool);
+
+pub struct TargetSequences {
+    sequences: BTreeMap<SequenceKey, Sequence>,
+    database_names: HashMap<u32, CatalogText>,
+    databases_by_name: HashMap<CatalogText, u32>,
+    /// By database and name hash.
+    sequences_by_name: HashMap<(u32, i64), u32>,
+}
+
+impl TargetSequences {
+    pub fn new(databases: Vec<DatabaseSequences>) -> Self {
+        let (sequences, database_names, databases_by_name, sequences_by_name) = Default::default();
+        let mut target = Self { sequences, database_names, databases_by_name, sequences_by_name };
+        for database in databases {
+            for sequence in database.sequences {
+                target.sequences_by_name.insert((database.oid, sequence.name_hash), sequence.oid);
+                target.sequences.insert((database.oid, sequence.oid), sequence);
+            }
+            target.databases_by_name.insert(database.name.clone(), database.oid);
+            target.database_names.insert(database.oid, database.name);
+        }
+        target
+    }
+
+    pub fn iterate_sequences(&self) -> impl Iterator<Item = (SequenceKey, &Sequence)> {
+        self.sequences.iter().map(|(key, sequence)| (*key, sequence))
+    }
+
+    pub fn get_position(&self, key: SequenceKey) -> Option<Position> {
+        self.sequences.get(&key).map(|sequence| (sequence.last_value, sequence.is_called))
+    }
+
+    pub fn describe_sequence(&self, (database, oid): SequenceKey) -> String {
+        format!("the sequence with OID {oid} in database {}", self.database_names[&database])
+    }
+
+    /// Returns the advance to `position`, if any. `follows_cycle` tells whether the source's position counts for a `CYCLE`
+    /// sequence however far behind it is.
+    pub fn build_advance(&self, key: SequenceKey, position: Position, follows_cycle: bool) -> Option<SequenceAdvance> {
+        let sequence = &self.sequences[&key];
+        let is_ascending = sequence.increment > 0;
+        let current = (sequence.last_value, sequence.is_called);
+        let limit = (if is_ascending { sequence.max_value } else { sequence.min_value }, true);
+        let (last_value, is_called) = std::cmp::min_by_key(position, limit, |value| get_progress(sequence, *value));
+        let advance = SequenceAdvance { oid: sequence.oid, last_value, is_called, is_ascending, cycles_from: None };
+        if get_progress(sequence, (last_value, is_called)) > get_progress(sequence, current) {
+            return Some(advance);
+        }
+        // The target may have issued values itself. As for XIDs, the shorter way around the cycle tells which is ahead.
+        let distance = i128::from(sequence.last_value.abs_diff(last_value));
+        let has_cycled = sequence.is_cyclic
+            && (sequence.min_value..=sequence.max_value).contains(&last_value)
+            && distance > MAX_LOGGED_STEP_COUNT * i128::from(sequence.increment).abs()
+            && (follows_cycle || 2 * distance > sequence.max_value.abs_diff(sequence.min_value).into());
+        has_cycled.then_some(SequenceAdvance { cycles_from: Some(sequence.last_value), ..advance })
+    }
+}
+
+fn get_progress(sequence: &Sequence, (last_value, is_called): Position) -> (i128, bool) {
+    (i128::from(sequence.increment.signum()) * i128::from(last_value), is_called)
+}
+
+/// The furthest position that one source has had for each of the target's sequences.
+pub struct SourcePositions<'a> {
+    pub target: &'a TargetSequences,
+    /// The OID counter at the fork. Without it, only names match.
+    pub first_unshared_oid: Option<u32>,
+    pub positions: HashMap<SequenceKey, Position>,
+}
+
+impl SourcePositions<'_> {
+    /// Both branches allocate the same OIDs after their fork, for unrelated objects.
+    pub fn is_shared_oid(&self, oid: u32) -> bool {
+        self.first_unshared_oid.is_some_and(|first_oid| oid.wrapping_sub(first_oid) >= MAX_UNSHARED_OID_COUNT)
+    }
+
+    /// A database or a sequence of the source corresponds to the one with its name, and to the one with its shared OID.
+    pub fn list_counterparts(&self, database: (u32, &CatalogText), oid: u32, name_hash: i64) -> Vec<SequenceKey> {
+        let same_database = Some(database.0).filter(|oid| self.is_shared_oid(*oid));
+        let databases = same_database.into_iter().chain(self.target.databases_by_name.get(database.1).copied());
+        let find_by_name = |database| Some((database, *self.target.sequences_by_name.get(&(database, name_hash))?));
+        let same_sequence = same_database.map(|database| (database, oid)).filter(|_| self.is_shared_oid(oid));
+        databases
+            .filter_map(find_by_name)
+            .chain(same_sequence.filter(|key| self.target.sequences.contains_key(key)))
+            .collect()
+    }
+
+    /// Yields each of the source's `databases`' sequences with each of its counterparts.
+    pub fn iterate_matches<'b>(
+        &'b self,
+        databases: &'b [DatabaseSequences],
+    ) -> impl Iterator<Item = (SequenceKey, u32, Sequence)> + 'b {
+        databases.iter().flat_map(move |database| {
+            database.sequences.iter().flat_map(move |sequence| {
+                let keys = self.list_counterparts((database.oid, &database.name), sequence.oid, sequence.name_hash);
+                keys.into_iter().map(move |key| (key, database.oid, *sequence))
+            })
+        })
+    }
+
+    pub fn add_position(&mut self, key: SequenceKey, position: Position) {
+        let furthest = self.positions.entry(key).or_insert(position);
+        *furthest =
+            std::cmp::max_by_key(*furthest, position, |value| get_progress(&self.target.sequences[&key], *value));
+    }
+
+    /// Adds the positions of a branch that `writes` left earlier. For a `CYCLE` sequence, the latest branch counts.
+    pub fn add_earlier_source(&mut self, earlier: SourcePositions) {
+        for (key, position) in earlier.positions {
+            if !self.target.sequences[&key].is_cyclic || !self.positions.contains_key(&key) {
+                self.add_position(key, position);
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn build_target(sequence: Sequence) -> TargetSequences {
+        let database = DatabaseSequences { oid: 5, name: "sales".into(), sequences: vec![sequence], is_invalid: false };
+        TargetSequences::new(vec![database])
+    }
+
+    #[test]
+    fn sequence_moves_only_forward_and_stops_at_its_limit() {
+        for (increment, position, expected) in [
+            (1, (10, false), None),
+            (1, (10, true), Some((10, true))),
+            (1, (9, true), None),
+            (1, (-90, true), None),
+            (1, (50, false), Some((50, false))),
+            (1, (101, false), Some((100, true))),
+            (-1, (11, true), None),
+            (-1, (i64::MIN, true), Some((-100, true))),
+        ] {
+            let sequence =
+                Sequence { oid: 1, last_value: 10, increment, min_value: -100, max_value: 100, ..Default::default() };
+            let advance = build_target(sequence).build_advance((5, 1), position, true);
+            assert_eq!(advance.map(|advance| (advance.last_value, advance.is_called)), expected, "{position:?}");
+        }
+    }
+
+    #[test]
+    fn cyclic_sequence_follows_a_source_that_has_cycled() {
+        let sequence =
+            Sequence { oid: 1, last_value: 900, increment: 1, max_value: 999, is_cyclic: true, ..Default::default() };
+        for (value, follows_cycle, has_cycled) in
+            [(20, false, true), (800, false, false), (800, true, true), (868, true, false), (-1, true, false)]
+        {
+            let advance = build_target(sequence).build_advance((5, 1), (value, true), follows_cycle);
+            assert_eq!(advance.map(|advance| advance.cycles_from), has_cycled.then_some(Some(900)), "value={value}");
+        }
+    }
+
+    #[test]
+    fn oid_matches_only_if_it_is_older_than_the_fork() {
+        let target = build_target(Sequence { oid: 20_000, name_hash: 1, ..Default::default() });
+        for (first_unshared_oid, database, name_hash, is_match) in [
+            (20_001, (5, "renamed"), 2, true),
+            (20_000, (5, "sales"), 2, false),
+            (20_000, (5, "renamed"), 1, true),
+            (20_001, (30_000, "sales"), 2, false),
+            (20_001, (30_000, "sales"), 1, true),
+            (u32::MAX, (5, "sales"), 2, false),
+        ] {
+            let source = SourcePositions {
+                target: &target,
+                first_unshared_oid: Some(first_unshared_oid),
+                positions: HashMap::new(),
+            };
+            let keys = source.list_counterparts((database.0, &database.1.into()), 20_000, name_hash);
+            assert_eq!(!keys.is_empty(), is_match, "{first_unshared_oid} {database:?} {name_hash}");
+        }
+    }
+}

@@ -1,0 +1,288 @@
+//! Finds each sequence's high-water mark on the branches that `writes` has pointed to since the target forked.
+//!
+//! A branch's mark is the furthest of its head's position and of the positions that the sequence has lost, which the shim
+//! logs. A step that fails leaves an error, and the other steps still run, so that a forced move carries over all it can.
+
+use std::collections::{BTreeMap, HashMap};
+use std::time::Duration;
+
+use branchline_log::MAX_CLOCK_SKEW;
+use branchline_metadata::records::{BranchRecord, DatabaseRecord};
+use branchline_rpc::calls::endpoint_state::{
+    AdvanceSequences, DatabaseSequences, ReadSequences, ReadWriteState, WriteState,
+};
+use branchline_rpc::calls::history::ListSequenceRewinds;
+use branchline_types::{BranchId, Error, ErrorKind, Lsn, Result, ResultExt, Timestamp};
+
+use super::reader::{BranchReader, call_server};
+use super::replaced_sequences::FileSearch;
+use super::sequence_positions::{SequenceKey, SourcePositions, TargetSequences};
+use crate::api::{HistoryEntry, HistoryQuery, Target};
+use crate::controller::Controller;
+use crate::preconditions::Preconditions;
+use crate::{computes, history, names, targets};
+
+/// The source reads a page for each sequence, and opens a session in each database.
+const HEDGE_DELAY: Duration = Duration::from_secs(2);
+const UNLOGGED_TIMEOUT: Duration = Duration::from_secs(10);
+/// In a forced move, a step that hangs must leave time for the others.
+const FORCED_STEP_TIMEOUT: Duration = Duration::from_secs(4);
+
+pub async fn read_write_state(source: &BranchReader<'_>) -> Result<WriteState> {
+    source.read_head(HEDGE_DELAY, |branch| ReadWriteState { branch, is_temporary: branch != source.branch }).await
+}
+
+pub async fn read_target_sequences(controller: &Controller, branch: BranchId) -> Result<TargetSequences> {
+    let databases = call_server(controller, branch, &ReadSequences { branch, is_unlogged_only: false }).await;
+    databases.map(TargetSequences::new).add_context(|| "reading the new branch's sequences")
+}
+
+/// Returns the source's notable commits after `after_lsn`, newest first.
+async fn list_commits(
+    source: &BranchReader<'_>,
+    record: &BranchRecord,
+    after_lsn: Lsn,
+    since: Option<Timestamp>,
+) -> Result<Vec<HistoryEntry>> {
+    let mut commits: Vec<HistoryEntry> = Vec::new();
+    let mut query = HistoryQuery { since, limit: Some(history::MAX_LIMIT), ..Default::default() };
+    loop {
+        let page = history::search_history(source.controller, source.database, record, query.clone()).await?;
+        let has_reached_start = page.transactions.last().is_some_and(|entry| entry.lsn <= after_lsn);
+        // A page repeats the commits at the time of its end.
+        let end_lsn = commits.last().map_or(Lsn::MAX, |entry| entry.lsn);
+        commits.extend(page.transactions.into_iter().filter(|entry| after_lsn < entry.lsn && entry.lsn < end_lsn));
+        if has_reached_start || page.continue_until.is_none() {
+            return Ok(commits);
+        }
+        if page.continue_until == query.until {
+            return Err(Error::internal(format!("over {} notable commits have the same time", history::MAX_LIMIT)));
+        }
+        query.until = page.continue_until;
+    }
+}
+
+pub struct SequenceTransfer<'a> {
+    controller: &'a Controller,
+    database: &'a DatabaseRecord,
+    target: BranchId,
+    is_forced: bool,
+    marks: SourcePositions<'a>,
+    /// The target has a sequence that the head of one of the sources so far lacks.
+    has_missing_sequence: bool,
+    /// Why some sequence may issue a value again.
+    pub first_error: Option<Error>,
+}
+
+impl<'a> SequenceTransfer<'a> {
+    pub fn new(source: &BranchReader<'a>, target: BranchId, sequences: &'a TargetSequences, is_forced: bool) -> Self {
+        let BranchReader { controller, database, .. } = *source;
+        let marks = SourcePositions { target: sequences, first_unshared_oid: None, positions: HashMap::new() };
+        Self { controller, database, target, is_forced, marks, has_missing_sequence: false, first_error: None }
+    }
+
+    fn record_error(&mut self, result: Result<()>) {
+        if let Err(error) = result {
+            tracing::warn!(%error, target = %self.target, "a sequence's position is unknown");
+            self.first_error.get_or_insert(error);
+        }
+    }
+
+    /// Adds a branch whose `head` was read before this call, newest branch first. An earlier pass has searched its commits
+    /// up to `searched_lsn`.
+    pub async fn add_source(
+        &mut self,
+        branch: BranchId,
+        head: Vec<DatabaseSequences>,
+        is_temporary: bool,
+        searched_lsn: Option<Lsn>,
+    ) {
+        if self.marks.target.iterate_sequences().next().is_none() {
+            return;
+        }
+        let source = BranchReader { controller: self.controller, database: self.database, branch };
+        let mut positions =
+            SourcePositions { target: self.marks.target, first_unshared_oid: None, positions: HashMap::new() };
+        let history = self.add_history(&source, &head, searched_lsn, &mut positions);
+        let history_result = match searched_lsn.filter(|_| self.is_forced) {
+            Some(_) => tokio::time::timeout(FORCED_STEP_TIMEOUT, history).await.map_err(Error::unavailable).flatten(),
+            None => history.await,
+        };
+        let head_result = self.add_head(branch, &head, is_temporary, &mut positions).await;
+        self.record_error(history_result.add_context(|| "reading the history of the sequences"));
+        self.record_error(head_result);
+        self.marks.add_earlier_source(positions);
+    }
+
+    async fn add_head(
+        &mut self,
+        branch: BranchId,
+        head: &[DatabaseSequences],
+        is_temporary: bool,
+        positions: &mut SourcePositions<'_>,
+    ) -> Result<()> {
+        let target = positions.target;
+        let matches: Vec<_> = positions.iterate_matches(head).collect();
+        let present_sequences: HashMap<_, _> = matches.iter().map(|(key, _, sequence)| (*key, sequence)).collect();
+        self.has_missing_sequence |= target.iterate_sequences().any(|(key, _)| !present_sequences.contains_key(&key));
+        for (key, _, sequence) in &matches {
+            positions.add_position(*key, (sequence.last_value, sequence.is_called));
+        }
+        // A temporary branch starts with empty unlogged relations.
+        if let Some((key, ..)) = matches.iter().find(|(_, _, sequence)| sequence.is_unlogged && is_temporary) {
+            let timeout = if self.is_forced { FORCED_STEP_TIMEOUT } else { UNLOGGED_TIMEOUT };
+            let request = ReadSequences { branch, is_unlogged_only: true };
+            let state = computes::call_started_server(self.controller, branch, &request, timeout).await;
+            let state =
+                state.add_context(|| format!("reading {}, which is unlogged", target.describe_sequence(*key)))?;
+            for (key, _, sequence) in positions.iterate_matches(&state).collect::<Vec<_>>() {
+                positions.add_position(key, (sequence.last_value, sequence.is_called));
+            }
+        }
+        let is_needed = |database: &&DatabaseSequences| {
+            database.is_invalid
+                && positions.is_shared_oid(database.oid)
+                && target.iterate_sequences().any(|(key, _)| key.0 == database.oid)
+        };
+        match head.iter().find(is_needed) {
+            Some(database) => {
+                Err(Error::internal(format!("database {} has an unfinished DROP DATABASE", database.name)))
+            }
+            None => Ok(()),
+        }
+    }
+
+    async fn add_history(
+        &self,
+        source: &BranchReader<'_>,
+        head: &[DatabaseSequences],
+        searched_lsn: Option<Lsn>,
+        positions: &mut SourcePositions<'_>,
+    ) -> Result<()> {
+        let controller = self.controller;
+        let (source_record, target_record) = tokio::try_join!(
+            names::get_live_branch(controller, source.branch),
+            names::get_live_branch(controller, self.target)
+        )?;
+        let shared_end = history::find_shared_end(&source_record, Lsn::MAX, &target_record)?;
+        let mut forks = source_record.ancestry.iter().chain(&target_record.ancestry);
+        let fork = forks.find(|fork| (fork.branch, fork.position.lsn) == shared_end);
+        let fork_time = fork.map(|fork| fork.position.commit_time);
+        let since = fork_time.map(|time| time - MAX_CLOCK_SKEW);
+        let commits =
+            list_commits(source, &source_record, searched_lsn.unwrap_or(shared_end.1).max(shared_end.1), since).await?;
+
+        let list_setvals = |commit: &HistoryEntry| -> Vec<_> {
+            let values = commit.changes.iter().filter_map(|change| change.previous_value);
+            values.map(|value| (commit.database.clone().unwrap_or_default(), value)).collect()
+        };
+        let committed_setvals = commits.iter().flat_map(list_setvals).collect();
+        let request = ListSequenceRewinds { branch: source.branch, shared_end, committed_setvals };
+        let rewinds = history::call_first_shard(controller, self.database.id, &request).await?;
+        positions.first_unshared_oid = Some(rewinds.first_unshared_oid);
+        for rewind in rewinds.positions {
+            let database = (rewind.database_oid, &rewind.database_name.as_str().into());
+            for key in positions.list_counterparts(database, rewind.sequence_oid, rewind.name_hash) {
+                positions.add_position(key, (rewind.last_value, rewind.is_called));
+            }
+        }
+
+        let oldest_time = targets::get_oldest_restorable_time(self.database, controller.clock.get_time());
+        let has_all_commits = searched_lsn.is_some() || fork_time.is_some_and(|time| time >= oldest_time);
+        let logged_files = rewinds.removed_files.into_iter().collect();
+        FileSearch { source, commits: &commits, has_all_commits, logged_files }.add_positions(positions, head).await
+    }
+
+    /// Adds the branches that `writes` left before `latest_source`, which are listed oldest first.
+    pub async fn add_earlier_sources(&mut self, latest_source: BranchId, branches: &[BranchId]) -> Result<()> {
+        let target = names::get_live_branch(self.controller, self.target).await?;
+        let get_index = |branch| branches.iter().chain([&latest_source]).position(|other| *other == branch);
+        // The production branch from which the target descends, and the time of that fork.
+        let ancestors = target.ancestry.iter().map(|fork| (fork.branch, Some(fork.position.commit_time)));
+        let origin = [(target.id, None)]
+            .into_iter()
+            .chain(ancestors)
+            .find_map(|(branch, time)| Some((get_index(branch)?, time)));
+        for (index, &branch) in branches.iter().enumerate().rev().filter(|(_, branch)| **branch != target.id) {
+            // The origin received the positions of the branches before it, so the target has those that precede its fork.
+            let inherited_until = origin.filter(|(origin_index, _)| index < *origin_index).map(|(_, time)| time);
+            let result = self.add_earlier_source(branch, inherited_until).await;
+            self.record_error(
+                result.add_context(|| format!("reading branch {branch}, to which the endpoint pointed earlier")),
+            );
+        }
+        Ok(())
+    }
+
+    /// `inherited_until` is `Some(None)` if the target has all positions of `branch`.
+    async fn add_earlier_source(&mut self, branch: BranchId, inherited_until: Option<Option<Timestamp>>) -> Result<()> {
+        if self.marks.target.iterate_sequences().next().is_none() || inherited_until == Some(None) {
+            return Ok(());
+        }
+        match names::get_live_branch(self.controller, branch).await {
+            // Each later branch has received the positions of the sequences that it has.
+            Err(error)
+                if error.kind == ErrorKind::NotFound && (inherited_until.is_some() || !self.has_missing_sequence) =>
+            {
+                return Ok(());
+            }
+            result => result?,
+        };
+        if let Some(Some(fork_time)) = inherited_until
+            && self.controller.log.get_head(branch).await?.commit_time < fork_time
+        {
+            return Ok(());
+        }
+        let head =
+            read_write_state(&BranchReader { controller: self.controller, database: self.database, branch }).await?;
+        self.add_source(branch, head.sequences, head.is_temporary, None).await;
+        Ok(())
+    }
+
+    /// Tells whether it matters for some sequence that the target may have issued values itself.
+    fn has_ambiguous_cycle(&self) -> bool {
+        let target = self.marks.target;
+        self.marks.positions.iter().any(|(&key, &position)| {
+            target.build_advance(key, position, true).is_some() != target.build_advance(key, position, false).is_some()
+        })
+    }
+
+    /// Returns the target's sequences as they were at its fork, if a `CYCLE` sequence needs them.
+    pub async fn read_initial_sequences(&mut self) -> Option<TargetSequences> {
+        if !self.has_ambiguous_cycle() {
+            return None;
+        }
+        let reader = BranchReader { controller: self.controller, database: self.database, branch: self.target };
+        let read_state = async {
+            let record = names::get_live_branch(reader.controller, reader.branch).await?;
+            let lsn = record.ancestry.first().map(|fork| fork.position.lsn).unwrap_or_default();
+            reader.read_target(Target::Lsn(lsn), |branch| ReadWriteState { branch, is_temporary: true }).await
+        };
+        match read_state.await.add_context(|| "deciding whether a CYCLE sequence has cycled") {
+            Ok(state) => Some(TargetSequences::new(state.sequences)),
+            Err(error) => {
+                self.record_error(Err(error));
+                None
+            }
+        }
+    }
+
+    /// `follows_cycle` tells whether the target has issued no value of a sequence since the sources got its position.
+    pub async fn advance_target(
+        &self,
+        follows_cycle: impl Fn(SequenceKey) -> bool,
+        preconditions: &Preconditions,
+    ) -> Result<()> {
+        let mut databases = BTreeMap::<_, Vec<_>>::new();
+        for (&key, &position) in &self.marks.positions {
+            if let Some(advance) = self.marks.target.build_advance(key, position, follows_cycle(key)) {
+                databases.entry(key.0).or_default().push(advance);
+            }
+        }
+        if databases.is_empty() {
+            return Ok(());
+        }
+        let request = preconditions.wrap_call(AdvanceSequences { branch: self.target, databases });
+        call_server(self.controller, self.target, &request).await
+    }
+}
