@@ -34,6 +34,7 @@ mod files;
 mod history;
 mod huge_pages;
 mod index_prefetch;
+mod init_forks;
 mod interception;
 mod library_loading;
 mod login_origin;

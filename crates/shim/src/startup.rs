@@ -66,6 +66,7 @@ extern "C" fn attach_postmaster() {
     history::install_hooks();
     crate::sequences::install_callback();
     crate::database_copy::install_hooks();
+    crate::init_forks::install_callback();
     crate::apply_progress::install_callback();
     session_state::install_hooks();
     tasks::define_task_setting();

@@ -129,7 +129,7 @@ impl LocalState {
 
 pub(super) fn extract_local_state(key: &Key, page: &Page, is_xid_running: impl Fn(Xid) -> bool) -> LocalState {
     // The free-space map may be stale, and redo reproduces every bit of the visibility map.
-    if key.fork != Fork::Main as u8 || page.is_new() {
+    if ![Fork::Main as u8, Fork::Init as u8].contains(&key.fork) || page.is_new() {
         return LocalState::None;
     }
     if page.get_lsn() <= MAX_UNLOGGED_LSN {

@@ -213,7 +213,9 @@ impl ClusterIngester {
         let status = SlruEntry::Status(if completion.is_commit { COMMITTED_STATUS } else { ABORTED_STATUS });
         writer.write_entries(iterate_xids().map(|xid| (xid, status)));
         if has_timestamp {
-            let time = completion.origin_progress.as_ref().map_or(completion.time, |progress| progress.time);
+            // The primary replaces an origin's missing time only after it has logged the record.
+            let origin_time = completion.origin_progress.as_ref().map(|progress| progress.time);
+            let time = origin_time.filter(|time| time.0 != 0 && record.origin != u16::MAX).unwrap_or(completion.time);
             writer.write_entries(
                 iterate_xids().map(|xid| (xid, SlruEntry::CommitTimestamp { time: time.0, origin: record.origin })),
             );

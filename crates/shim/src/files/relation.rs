@@ -162,6 +162,9 @@ impl RelationFile {
         if blocks.end > block_count {
             fs::ftruncate(file, u64::from(blocks.end) * PAGE_BYTES)?;
             request_background_flush();
+            if self.path.file.fork == Fork::Init {
+                crate::init_forks::record_extension(self.path.file.relation);
+            }
         }
         Ok(pages.len() * PAGE_SIZE)
     }

@@ -1,0 +1,85 @@
+//! Logs the init forks of unlogged relations that stock PostgreSQL leaves to its data directory.
+
+#![allow(unsafe_code)]
+
+use std::cell::RefCell;
+use std::ffi::c_void;
+use std::mem::ManuallyDrop;
+use std::{fs, ptr};
+
+use branchline_postgres_format::{PageHeader, RelationPath};
+use branchline_types::{Fork, Lsn, PAGE_SIZE, RelationFork, RelationId};
+
+use crate::postgres::{LockedBuffer, has_transaction_id, iterate_removed_files, read_global, sys};
+
+thread_local! {
+    /// The relations whose init forks the current transaction has extended. Exit callbacks can commit, so it has no destructor.
+    static EXTENDED_RELATIONS: ManuallyDrop<RefCell<Vec<RelationId>>> = const { ManuallyDrop::new(RefCell::new(Vec::new())) };
+}
+
+pub fn install_callback() {
+    // SAFETY: the callback ignores its argument.
+    unsafe { sys::RegisterXactCallback(Some(handle_transaction_event), ptr::null_mut()) };
+}
+
+pub fn record_extension(relation: RelationId) {
+    if has_transaction_id() {
+        EXTENDED_RELATIONS.with(|relations| {
+            let mut relations = relations.borrow_mut();
+            if relations.last() != Some(&relation) {
+                relations.push(relation);
+            }
+        });
+    }
+}
+
+extern "C" fn handle_transaction_event(event: sys::XactEvent, _: *mut c_void) {
+    match event {
+        sys::XACT_EVENT_PRE_COMMIT | sys::XACT_EVENT_PRE_PREPARE if has_transaction_id() => {
+            while let Some(relation) = EXTENDED_RELATIONS.with(|relations| relations.borrow_mut().pop()) {
+                log_unlogged_pages(relation);
+            }
+            iterate_removed_files(false).for_each(log_missing_fork);
+        }
+        sys::XACT_EVENT_ABORT => EXTENDED_RELATIONS.with(|relations| relations.borrow_mut().clear()),
+        _ => {}
+    }
+}
+
+/// Returns `None` if the relation has no init fork.
+fn count_blocks(relation: RelationId) -> Option<u32> {
+    let path = RelationPath { file: RelationFork { relation, fork: Fork::Init }, segment: 0 };
+    fs::metadata(path.to_string()).ok().map(|metadata| (metadata.len() / PAGE_SIZE as u64) as u32)
+}
+
+/// Generic WAL, which `bloom` uses, logs nothing for an unlogged relation, not even its init fork.
+fn log_unlogged_pages(relation: RelationId) {
+    // `CREATE DATABASE` logs all that it copies.
+    if relation.database != read_global!(MyDatabaseId) {
+        return;
+    }
+    for block in 0..count_blocks(relation).unwrap_or(0) {
+        // SAFETY: the block exists, and this transaction has created its file.
+        let mut buffer = unsafe { LockedBuffer::lock_block(RelationFork { relation, fork: Fork::Init }, block, true) };
+        if !buffer.get_page().is_new() && buffer.get_page().get_lsn() == Lsn(0) {
+            buffer.change_page(false, |_| {});
+        }
+        buffer.release_buffer();
+    }
+}
+
+/// `CREATE INDEX CONCURRENTLY` commits an index before it builds the init fork. If the build never ends, only an init fork
+/// in the WAL makes the next server create the index's file.
+fn log_missing_fork(relation: RelationId) {
+    // SAFETY: the transaction is in progress, and a `RelFileLocator` is these three OIDs.
+    unsafe {
+        let oid = sys::RelidByRelfilenumber(relation.tablespace, relation.number);
+        if sys::get_rel_relkind(oid) as u8 == b'i'
+            && sys::get_rel_persistence(oid) as u8 == b'u'
+            && count_blocks(relation).is_none()
+        {
+            let locator = [relation.tablespace, relation.database, relation.number];
+            sys::log_smgrcreate(locator.as_ptr().cast(), Fork::Init as sys::ForkNumber);
+        }
+    }
+}
