@@ -12,7 +12,7 @@ use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use branchline_metadata::records::{ArchiveRecord, LogCursor, LogRecord, NodeRecord, NodeRole};
+use branchline_metadata::records::{ArchiveRecord, Epoch, LogCursor, LogRecord, NodeRecord, NodeRole};
 use branchline_metadata::{Metadata, TableCache, Versioned, pins};
 use branchline_node::NodeContext;
 use branchline_types::{BranchId, Error, Lsn, NodeName, Result, Timestamp};
@@ -135,6 +135,15 @@ impl LogClient {
         Ok((log, archive.map(|archive| archive.value)))
     }
 
+    /// Returns the open epoch, and the closed ones that the archive is not known to cover.
+    pub(crate) fn iterate_unarchived_epochs<'a>(
+        &self,
+        log: &'a LogRecord,
+    ) -> impl Iterator<Item = &'a Epoch> + use<'a> {
+        let archived_lsn = self.get_archived_cursor(log.branch).get_lsn().max(log.start.lsn);
+        log.epochs.iter().filter(move |epoch| epoch.end.is_none_or(|end| end.get_lsn() > archived_lsn))
+    }
+
     /// Counts the branches that have an open epoch or unarchived WAL on each server, according to the caches.
     pub fn count_branches_by_server(&self) -> HashMap<NodeName, usize> {
         self.list_branches_by_server().into_iter().map(|(server, branches)| (server, branches.len())).collect()
@@ -143,10 +152,8 @@ impl LogClient {
     pub fn list_branches_by_server(&self) -> HashMap<NodeName, Vec<BranchId>> {
         let mut branches: HashMap<_, Vec<_>> = HashMap::new();
         for log in self.0.logs.list_records(&()).iter().filter(|log| !log.epochs.is_empty()) {
-            let archived_lsn = self.get_archived_cursor(log.branch).get_lsn().max(log.start.lsn);
-            let unarchived = log.epochs.iter().filter(|epoch| epoch.end.is_none_or(|end| end.get_lsn() > archived_lsn));
-            let servers: HashSet<_> =
-                unarchived.flat_map(|epoch| &epoch.replicas).map(|replica| &replica.node).collect();
+            let replicas = self.iterate_unarchived_epochs(log).flat_map(|epoch| &epoch.replicas);
+            let servers: HashSet<_> = replicas.map(|replica| &replica.node).collect();
             servers.into_iter().for_each(|server| branches.entry(server.clone()).or_default().push(log.branch));
         }
         branches

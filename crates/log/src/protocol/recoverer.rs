@@ -50,12 +50,18 @@ impl<N: Network> Recoverer<'_, N> {
     /// Returns once a safe quorum has answered, or every call has ended.
     pub async fn survey_replicas(&self, should_seal: bool) -> Survey {
         let mut survey = Survey::new(self.epoch, self.archived);
+        self.extend_survey(&mut survey, should_seal, |survey| survey.check_quorum().is_ok()).await;
+        survey
+    }
+
+    /// Asks the replicas that have no status yet, until `is_sufficient` holds or every call has ended.
+    async fn extend_survey(&self, survey: &mut Survey, should_seal: bool, is_sufficient: fn(&Survey) -> bool) {
         let mut calls = FuturesUnordered::new();
-        for (index, replica) in self.epoch.replicas.iter().enumerate() {
+        for (index, replica) in self.epoch.replicas.iter().enumerate().filter(|(index, _)| !survey.has_status(*index)) {
             let address = ReplicaAddress::new(self.branch, self.epoch, index);
             calls.push(self.network.get_status(&replica.node, address, should_seal).map(move |result| (index, result)));
         }
-        while survey.check_quorum().is_err()
+        while !is_sufficient(survey)
             && let Some((index, result)) = calls.next().await
         {
             match result {
@@ -63,7 +69,6 @@ impl<N: Network> Recoverer<'_, N> {
                 Err(error) => tracing::debug!(branch = %self.branch, %error, "a replica did not report its status"),
             }
         }
-        survey
     }
 
     /// Seals the epoch, and returns the end that the caller may record in etcd if the epoch is still open.
@@ -88,8 +93,14 @@ impl<N: Network> Recoverer<'_, N> {
                             get_node(source)
                         )));
                     }
-                    let status = self.network.write_chunks(get_node(target), get_address(target), chunks).await?;
-                    survey.record_status(target, status, self.network.get_time());
+                    match self.network.write_chunks(get_node(target), get_address(target), chunks).await {
+                        Ok(status) => survey.record_status(target, status, self.network.get_time()),
+                        // A server with a failed disk still answers, and often sooner than the intact third one.
+                        Err(_) if survey.record_failed_copy(target) => {
+                            self.extend_survey(&mut survey, true, |_| false).await;
+                        }
+                        Err(error) => return Err(error),
+                    }
                 }
                 RecoveryStep::RecordEnd { end, lease_expiry } => {
                     match lease_expiry.get_duration_since(self.network.get_time()) {

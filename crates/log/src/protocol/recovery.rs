@@ -12,6 +12,8 @@ use crate::clock::BootTime;
 pub struct Survey {
     replicas: Vec<EpochReplica>,
     statuses: Vec<Option<ReplicaStatus>>,
+    /// The indexes of the replicas to which a copy has failed.
+    failed_targets: Vec<usize>,
     /// The later of the epoch's start and the archive's end. The log is durable up to it.
     base: LogCursor,
     /// On the local clock, no replica that answered has granted a lease beyond this time.
@@ -30,7 +32,13 @@ impl Survey {
     pub fn new(epoch: &Epoch, archived: LogCursor) -> Self {
         let replicas = epoch.replicas.clone();
         let base = epoch.start.select_later(archived);
-        Self { statuses: vec![None; replicas.len()], replicas, base, lease_expiry: BootTime::ZERO }
+        Self {
+            statuses: vec![None; replicas.len()],
+            replicas,
+            failed_targets: Vec::new(),
+            base,
+            lease_expiry: BootTime::ZERO,
+        }
     }
 
     pub fn get_base_lsn(&self) -> Lsn {
@@ -45,6 +53,17 @@ impl Survey {
         self.lease_expiry = self.lease_expiry.max(now + status.remaining_lease);
         self.statuses[replica_index] =
             Some(ReplicaStatus { durable_lsn: status.durable_lsn.max(self.get_base_lsn()), ..status });
+    }
+
+    pub fn has_status(&self, replica_index: usize) -> bool {
+        self.statuses[replica_index].is_some()
+    }
+
+    /// Makes later plans prefer another target. Returns false if a copy to this replica has failed before.
+    pub fn record_failed_copy(&mut self, target: usize) -> bool {
+        let is_first_failure = !self.failed_targets.contains(&target);
+        self.failed_targets.push(target);
+        is_first_failure
     }
 
     fn iterate_statuses(&self) -> impl Iterator<Item = (usize, &ReplicaStatus)> {
@@ -108,7 +127,9 @@ impl Survey {
         let mut ranked: Vec<_> = self.iterate_statuses().map(|(index, status)| (index, status.durable_lsn)).collect();
         ranked.sort_by_key(|&(_, durable_lsn)| std::cmp::Reverse(durable_lsn));
         match ranked[..] {
-            [(source, _), (target, from), ..] if from < end.get_lsn() => {
+            [(source, _), second, ..] if second.1 < end.get_lsn() => {
+                let usable = ranked[1..].iter().find(|(index, _)| !self.failed_targets.contains(index));
+                let (target, from) = usable.copied().unwrap_or(second);
                 RecoveryStep::CopyChunks { source, target, from }
             }
             _ => RecoveryStep::RecordEnd { end, lease_expiry: self.lease_expiry },

@@ -96,6 +96,11 @@ impl<L> Replica<L> {
         recorded_end.unwrap_or(self.commit_lsn).min(self.cursor.get_lsn())
     }
 
+    /// Tells whether this copy has all of a closed epoch up to `recorded_end`, or still stores an open epoch's WAL.
+    pub fn is_complete(&self, recorded_end: Option<Lsn>) -> bool {
+        recorded_end.map_or(self.write_error.is_none() && !self.has_lost_chunks, |end| self.durable_lsn >= end)
+    }
+
     pub fn get_lease_expiry(&self) -> BootTime {
         self.lease_expiry
     }

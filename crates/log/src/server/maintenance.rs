@@ -13,10 +13,10 @@ use tokio::sync::Semaphore;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::archiver::archive_wal;
+use super::redundancy::count_degraded_epochs;
 use super::store::{Branch, Store};
 use super::{Config, decoded::DecodedWal};
 use crate::clock::BootTime;
-use crate::protocol::REPLICA_COUNT;
 use crate::protocol::messages::ReplicaAddress;
 use crate::{LogClient, run_blocking};
 
@@ -85,7 +85,6 @@ pub async fn maintain_branches(client: &LogClient, store: &Store, config: Config
                 due_since: None,
                 job: None,
                 unarchived_bytes: 0,
-                is_degraded: false,
             });
             maintainer.run_tick(now, archive_interval);
             (id, maintainer)
@@ -96,10 +95,7 @@ pub async fn maintain_branches(client: &LogClient, store: &Store, config: Config
             .metrics
             .unarchived_bytes
             .set(maintainers.values().map(|maintainer| maintainer.unarchived_bytes as i64).sum());
-        store
-            .metrics
-            .degraded_epochs
-            .set(maintainers.values().filter(|maintainer| maintainer.is_degraded).count() as i64);
+        store.metrics.degraded_epochs.set(count_degraded_epochs(client, store) as i64);
         tokio::time::sleep(TICK_INTERVAL).await;
     }
 }
@@ -121,7 +117,6 @@ struct Maintainer {
     due_since: Option<BootTime>,
     job: Option<AbortOnDropHandle<()>>,
     unarchived_bytes: u64,
-    is_degraded: bool,
 }
 
 impl Maintainer {
@@ -140,8 +135,6 @@ impl Maintainer {
             (self.archived, self.waiting_since, self.due_since) = (archived, None, None);
         }
         self.release_replicas(&log, now);
-        self.is_degraded =
-            log.get_open_epoch().is_some_and(|epoch| self.count_reachable_replicas(epoch) < REPLICA_COUNT);
         self.schedule_archiving(&log, now, archive_interval);
         self.close_abandoned_epoch(&log, now);
     }
@@ -165,11 +158,6 @@ impl Maintainer {
             replicas.trim_replicas(archived);
         }
         replicas.follow_log(log);
-    }
-
-    fn count_reachable_replicas(&self, epoch: &Epoch) -> usize {
-        let nodes = epoch.replicas.iter().filter_map(|replica| self.client.get_nodes().get_record(&replica.node));
-        nodes.filter(|node| node.is_reachable).count()
     }
 
     /// Returns this server's replica of `epoch`, and how many replicas act before it. Readers prefer the first replica,

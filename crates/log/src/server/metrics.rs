@@ -30,7 +30,10 @@ impl Metrics {
             journal_bytes: register_gauge("journal_bytes", "Size of the journal segments that are in use"),
             max_journal_bytes: register_gauge("max_journal_bytes", "Size of the journal at which appends fail"),
             unarchived_bytes: register_gauge("unarchived_bytes", "Committed WAL on this server that the archive lacks"),
-            degraded_epochs: register_gauge("degraded_epochs", "Open epochs with fewer than three reachable servers"),
+            degraded_epochs: register_gauge(
+                "degraded_epochs",
+                "Unarchived epochs of this server with fewer than three copies",
+            ),
         };
         registry.register("written_bytes", "Bytes written to the journal", metrics.written_bytes.clone());
         registry.register("failed_writes", "Batches of appends that were not stored", metrics.failed_writes.clone());

@@ -7,6 +7,7 @@ mod journal;
 mod maintenance;
 mod metrics;
 mod reads;
+mod redundancy;
 mod segment;
 mod store;
 #[cfg(test)]

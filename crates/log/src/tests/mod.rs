@@ -6,6 +6,7 @@ mod faults;
 mod formats;
 mod model;
 mod reading;
+mod recovery;
 mod rollbacks;
 mod send_policy;
 mod simulation;
