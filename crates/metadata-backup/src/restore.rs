@@ -14,6 +14,7 @@ use crate::format::{Backup, have_equal_sequences, list_backups};
 
 /// etcd allows 128 operations and 1.5 MB in a transaction.
 const KEYS_PER_TRANSACTION: usize = 64;
+const BYTES_PER_TRANSACTION: usize = 1 << 20;
 const RETRY_DELAY: Duration = Duration::from_millis(250);
 const NOT_EMPTY_MESSAGE: &str = "etcd already holds a cluster's metadata; restore only into an empty etcd";
 
@@ -83,24 +84,35 @@ impl MetadataSnapshot {
     /// Fills an etcd that has lost the cluster's metadata. An interrupted restore can be repeated.
     pub async fn restore_into(&self, metadata: &Metadata) -> Result<RestoredMetadata> {
         let Backup { restore_count, created_at, ref entries, .. } = self.0;
-        let build_put = |(key, value): (&String, &Option<String>)| {
-            Some(Operation::Put { key: key.clone(), value: value.clone()?.into_bytes() })
-        };
-        let puts: Vec<_> = entries.iter().filter_map(build_put).collect();
+        let mut batches: Vec<Vec<Operation>> = Vec::new();
+        let mut batch_bytes = 0;
+        for (key, value) in entries.iter().filter_map(|(key, value)| Some((key, value.as_ref()?))) {
+            let put = Operation::Put { key: key.clone(), value: value.clone().into_bytes() };
+            batch_bytes += key.len() + value.len();
+            match batches.last_mut() {
+                Some(batch) if batch.len() < KEYS_PER_TRANSACTION && batch_bytes <= BYTES_PER_TRANSACTION => {
+                    batch.push(put)
+                }
+                _ => {
+                    batches.push(vec![put]);
+                    batch_bytes = key.len() + value.len();
+                }
+            }
+        }
 
         // Nodes may have registered in the empty etcd. The cluster's record comes last, and marks the restore as complete.
         let cluster_key = format_key::<ClusterRecord>(&());
         let deletion = [Operation::DeletePrefix { prefix: KEY_ROOT.into() }];
         let value = serde_json::to_vec(&ClusterRecord { restore_count: restore_count + 1 }).map_err(Error::internal)?;
         let completion = [Operation::Put { key: cluster_key.clone(), value }];
-        for operations in [&deletion[..]].into_iter().chain(puts.chunks(KEYS_PER_TRANSACTION)).chain([&completion[..]])
+        for operations in [&deletion[..]].into_iter().chain(batches.iter().map(Vec::as_slice)).chain([&completion[..]])
         {
             let is_empty = vec![Condition::HasRevision { key: cluster_key.clone(), revision: 0 }];
             if metadata.get_store().commit_transaction(is_empty, operations.to_vec()).await?.is_none() {
                 return Err(Error::refused(NOT_EMPTY_MESSAGE));
             }
         }
-        Ok(RestoredMetadata { record_count: puts.len() + 1, backup_time: created_at })
+        Ok(RestoredMetadata { record_count: batches.iter().map(Vec::len).sum::<usize>() + 1, backup_time: created_at })
     }
 }
 

@@ -14,6 +14,7 @@ use futures::{FutureExt, StreamExt, TryStreamExt};
 
 use super::StepRunner;
 use crate::controller::Controller;
+use crate::endpoints::WRITES_ENDPOINT;
 use crate::records::HorizonAdvanceRecord;
 use crate::time_barrier::close_and_resolve_time;
 
@@ -48,7 +49,7 @@ impl CleanupReconciler {
                 self.last_step_times.insert(database.id, Instant::now());
                 self.steps.start_step(database.id, |controller| async move {
                     advance_horizons(&controller, &database, now, MIN_ADVANCE_BYTES).await?;
-                    delete_archived_wal(&controller, database.id).await
+                    delete_archived_wal(&controller, &database).await
                 });
             }
         }
@@ -68,12 +69,14 @@ pub(super) async fn advance_horizons(
 ) -> Result<()> {
     let time = now - database.get_cleanup_retention(now) - get_step(database) - MAX_CLOCK_SKEW;
     let horizons = controller.metadata.list_records::<HorizonRecord>(&database.id).await?;
-    let horizon_lsns: HashMap<_, _> = horizons.iter().map(|horizon| (horizon.branch, horizon.lsn)).collect();
+    let horizons: HashMap<_, _> = horizons.iter().map(|horizon| (horizon.branch, horizon.value.clone())).collect();
     let logs = controller.metadata.list_records::<LogRecord>(&database.id).await?;
     let advance_horizon = |log: Versioned<LogRecord>| {
-        let current_lsn = horizon_lsns.get(&log.branch).copied().unwrap_or(log.start.lsn);
+        let current = horizons.get(&log.branch);
+        let current_lsn = current.map_or(log.start.lsn, |horizon| horizon.lsn);
         async move {
-            if time < log.start.commit_time {
+            // After an import or a longer retention, `time` precedes the horizon, and its WAL may be deleted.
+            if time < log.start.commit_time || current.is_some_and(|horizon| time <= horizon.time) {
                 return Ok(());
             }
             let head = match log.get_open_epoch() {
@@ -101,14 +104,30 @@ pub(super) async fn advance_horizons(
 }
 
 /// WAL stays while a restore target, a reader, or a shard that must ingest it again can need it.
-pub(super) async fn delete_archived_wal(controller: &Controller, database: DatabaseId) -> Result<()> {
-    let limits = pins::load_cleanup_limits(&controller.metadata, database).await?;
-    let wal_pins = wal_pins::load_wal_pins(&controller.metadata, database).await?;
-    for (branch, limit) in limits {
-        // The commit record that ends at the horizon is the answer for the oldest restorable time, so it stays.
-        let needed_lsn = Lsn(limit.horizon.0.saturating_sub(1));
-        let needed_lsn = wal_pins.get(&branch).map_or(needed_lsn, |pin| needed_lsn.min(*pin));
-        ignore_purged(controller.log.delete_wal_below(branch, needed_lsn).await)?;
+pub(super) async fn delete_archived_wal(controller: &Controller, database: &DatabaseRecord) -> Result<()> {
+    let metadata = &controller.metadata;
+    let limits = pins::load_cleanup_limits(metadata, database.id).await?;
+    let wal_pins = wal_pins::load_wal_pins(metadata, database.id).await?;
+    // The commit record that ends at a horizon is the answer for the oldest restorable time, so it stays. So does its
+    // whole segment, because a branch's archiver and WAL senders deliver the segment of its fork.
+    let get_needed_lsn = |horizon: Lsn| {
+        let last_lsn = horizon.0.saturating_sub(1);
+        Lsn(last_lsn - last_lsn % u64::from(database.wal_segment_bytes))
+    };
+    let mut needed_lsns: HashMap<_, _> =
+        limits.iter().map(|(branch, limit)| (*branch, get_needed_lsn(limit.horizon))).collect();
+    // That segment of the production branch can begin in its ancestors' logs.
+    if let Some(writes) = metadata.get_record::<EndpointRecord>(&(database.id, WRITES_ENDPOINT.to_owned())).await? {
+        let ancestry = &metadata.get_required::<BranchRecord>(&writes.branch).await?.value.ancestry;
+        let fork_lsn = ancestry.first().map_or(Lsn::ZERO, |fork| fork.position.lsn);
+        let lsn = get_needed_lsn(limits.get(&writes.branch).map_or(fork_lsn, |limit| limit.horizon.max(fork_lsn)));
+        for fork in ancestry.iter().filter(|fork| lsn < fork.position.lsn) {
+            needed_lsns.entry(fork.branch).and_modify(|needed_lsn| *needed_lsn = lsn.min(*needed_lsn));
+        }
+    }
+    for branch in limits.keys() {
+        let needed_lsn = wal_pins.get(branch).map_or(needed_lsns[branch], |pin| needed_lsns[branch].min(*pin));
+        ignore_purged(controller.log.delete_wal_below(*branch, needed_lsn).await)?;
     }
     Ok(())
 }

@@ -32,7 +32,7 @@ pub async fn collect_garbage(controller: &Controller, database: &Versioned<Datab
         let get_revision =
             || async { Ok(controller.metadata.get_required::<ShardMapRecord>(&database.id).await?.revision) };
         retry_while_shards_move(get_revision, || clean_up_shards(controller, database.id)).await?;
-        cleanup::delete_archived_wal(controller, database.id).await?;
+        cleanup::delete_archived_wal(controller, database).await?;
         expiry::sweep_purged(controller, &database.id, now).await
     };
     tokio::select! {
