@@ -41,8 +41,7 @@ A history file whose last timeline ends at `FFFFFFFF/FFFFFFFF` makes recovery st
   number that other branches hold would put one `fopen` for each of them in the pause. The standby's target is an alias
   just below its allocated number instead.
 
-A stock standby that both streams and reads this archive can pick an alias as its target, which is above the primary's
-timeline. It then follows only the archive until the next swap.
+A stock standby can pick an alias as its target, so later histories name it (bug-705-replica-at-swap.md).
 
 ## Unknown outcomes
 

@@ -19,7 +19,7 @@ use tokio::task::JoinSet;
 use tokio_util::task::AbortOnDropHandle;
 use tracing::Instrument;
 
-use crate::archiving::ArchiveQueue;
+use crate::archiving::{ArchiveQueue, format_history_path};
 use crate::directory::{ServerDirectory, get_socket_path};
 use crate::segment_reader::SegmentReader;
 use crate::slots::pin::publish_pins;
@@ -41,6 +41,8 @@ struct Handler {
     server: Arc<SharedServer>,
     directory: Arc<ServerDirectory>,
     archive_queue: ArchiveQueue,
+    /// The timeline on which the server writes. After a promotion, other branches may hold numbers since `origin`.
+    archive_timeline: Option<u32>,
     /// The local files that contain `origin.start_lsn`, and whose earlier bytes are real by now.
     completed_names: Mutex<HashSet<String>>,
 }
@@ -67,6 +69,7 @@ impl WalService {
         let reader = Arc::new(SegmentReader::new(log.clone(), metadata.clone(), branch, origin.identity));
         let handler = Arc::new(Handler {
             archive_queue: ArchiveQueue::new(metadata, &reader, server, directory, archive_timeline)?,
+            archive_timeline,
             origin,
             reader,
             server: server.clone(),
@@ -86,11 +89,16 @@ impl WalService {
     }
 
     /// For a standby, call it only after PostgreSQL has started. Its fabricated checkpoint can lie before the start of its
-    /// timeline, so it starts with a history that names no earlier one.
+    /// timeline, so it starts with histories that name no earlier one.
     pub fn write_timeline_history(&self) -> Result<()> {
-        let WalOrigin { identity, history, .. } = &self.handler.origin;
-        let path = format!("pg_wal/{}", TimelineHistory::format_file_name(identity.timeline));
-        if identity.timeline > 1 { self.handler.directory.replace_file(&path, &history.encode_file()) } else { Ok(()) }
+        let Handler { origin: WalOrigin { identity, history, .. }, directory, archive_timeline, .. } = &*self.handler;
+        // A promotion's history file begins with that of the recovery target, which can be an alias.
+        let alias = archive_timeline.map(|timeline| timeline - 1).filter(|alias| *alias > identity.timeline);
+        for timeline in [identity.timeline].into_iter().chain(alias).filter(|timeline| *timeline > 1) {
+            let contents = history.derive_history(identity.timeline, timeline).encode_file();
+            directory.replace_file(&format_history_path(timeline), &contents)?;
+        }
+        Ok(())
     }
 
     pub fn get_archive_queue(&self) -> &ArchiveQueue {
@@ -117,18 +125,32 @@ impl Handler {
     async fn serve_request(self: Arc<Self>, mut socket: UnixStream) -> std::io::Result<()> {
         let mut request = String::new();
         (&mut socket).take(MAX_REQUEST_BYTES).read_to_string(&mut request).await?;
-        let WalOrigin { identity, history, .. } = &self.origin;
         let reply = if !self.server.is_primary() {
             Ok(None)
         } else if let Some(archived_name) = request.strip_prefix(ARCHIVE_REQUEST) {
             Ok(self.archive_queue.prepare_next_file(archived_name).await.map(String::into_bytes))
-        } else if let Some((_, lsn)) = identity.segment_size.parse_file_name(&request) {
+        } else if let Some((_, lsn)) = self.origin.identity.segment_size.parse_file_name(&request) {
             self.restore_segment(request, lsn).await
         } else {
-            let timeline = TimelineHistory::parse_file_name(&request).filter(|timeline| *timeline < identity.timeline);
-            Ok(timeline.map(|timeline| history.derive_history(identity.timeline, timeline).encode_file()))
+            TimelineHistory::parse_file_name(&request).map_or(Ok(None), |timeline| self.build_history_file(timeline))
         };
         socket.write_all(&encode_wal_service_reply(reply)).await
+    }
+
+    /// A WAL receiver fetches a file for every number up to the server's timeline. Returns `None` for a local file.
+    fn build_history_file(&self, timeline: u32) -> Result<Option<Vec<u8>>> {
+        let WalOrigin { identity, history, .. } = &self.origin;
+        if timeline < identity.timeline {
+            return Ok(Some(history.derive_history(identity.timeline, timeline).encode_file()));
+        }
+        let Some(own_timeline) = self.archive_timeline.filter(|own_timeline| timeline < *own_timeline) else {
+            return Ok(None);
+        };
+        if self.directory.has_file(&format_history_path(timeline))? {
+            return Ok(None);
+        }
+        let own_history = TimelineHistory::parse_file(&self.directory.read_file(&format_history_path(own_timeline))?)?;
+        Ok(Some(own_history.derive_history(own_timeline, timeline).encode_file()))
     }
 
     /// Returns `None` if the local file is correct, or is absent because no log holds the segment at `lsn`.

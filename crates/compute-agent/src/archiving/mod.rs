@@ -22,7 +22,7 @@ use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep};
 
 use self::schedule::{LogPart, Schedule};
-pub use self::timelines::{allocate_timeline, configure_promotion};
+pub use self::timelines::{allocate_timeline, configure_promotion, format_history_path};
 use crate::directory::ServerDirectory;
 use crate::segment_reader::SegmentReader;
 
@@ -213,8 +213,8 @@ impl ArchiveQueue {
     /// Also returns a transaction that requires the schedule's records to be unchanged.
     async fn load_schedule(&self) -> Result<(Schedule, Transaction)> {
         let timeline = self.timeline.ok_or_else(|| Error::internal("the server has no timeline for archiving"))?;
-        let history_path = format!("pg_wal/{}", TimelineHistory::format_file_name(timeline));
-        let history_file = if timeline > 1 { self.directory.read_file(&history_path)? } else { Vec::new() };
+        let history_file =
+            if timeline > 1 { self.directory.read_file(&format_history_path(timeline))? } else { Vec::new() };
         let history = TimelineHistory::parse_file(&history_file)?;
         let committed_lsn = self.server.get_committed_lsn();
         // After a crash at this point, the branch would continue on the previous timeline.
@@ -244,13 +244,15 @@ impl ArchiveQueue {
             let (branch, lsn) = match file {
                 WalFile::Segment { branch, lsn, .. } => (branch, lsn),
                 WalFile::History { timeline } => {
-                    return Ok(Some((
-                        file,
-                        schedule.history.derive_history(schedule.timeline, timeline).encode_file(),
-                    )));
+                    return Ok(Some((file, schedule.build_history(timeline).encode_file())));
                 }
             };
             if let Some(segment) = self.reader.read_segment(lsn..lsn + schedule.segment_size.get_byte_count()).await? {
+                // Without this file, recovery would read an ancestor's copy, which continues past the fork.
+                if segment.first_lsn > lsn {
+                    let first_lsn = segment.first_lsn;
+                    tracing::warn!(%branch, %lsn, %first_lsn, "base backups from before this segment end at its start");
+                }
                 return Ok(Some((file, segment.bytes)));
             }
             // Cleanup keeps unarchived WAL only in the ancestry of the target of `writes`.

@@ -102,17 +102,38 @@ impl Schedule {
 
     /// Stock recovery follows the last of the consecutive history files. So the numbers that other branches have taken
     /// get files too, and an alias is added if the last file leads to another branch.
+    ///
+    /// They are archived in descending order. A standby that found only some of them would choose the last as its
+    /// target, and refuse the real timeline for not being its child.
     fn take_history_file(&mut self) -> Option<WalFile> {
         let archiving = &mut self.archiving;
-        if archiving.recovery_timeline == self.timeline {
-            return None;
+        if archiving.remaining_history_timelines.is_empty() && archiving.recovery_timeline != self.timeline {
+            let mut last_timeline = self.timeline;
+            if last_timeline <= archiving.last_history_timeline || archiving.may_have_history_file(last_timeline) {
+                // No branch has this number, so no segment will.
+                archiving.last_timeline += 1;
+                last_timeline = archiving.last_timeline;
+                self.parts.last_mut()?.cursor.aliases.push(last_timeline);
+            }
+            archiving.remaining_history_timelines = archiving.last_history_timeline + 1..last_timeline + 1;
+            archiving.last_history_timeline = last_timeline;
+            archiving.recovery_timeline = self.timeline;
         }
-        let timeline = archiving.last_history_timeline + 1;
-        archiving.last_history_timeline = timeline;
-        archiving.last_timeline = archiving.last_timeline.max(timeline);
-        let is_last_file = timeline >= self.timeline && !archiving.may_have_history_file(timeline);
-        archiving.recovery_timeline = if is_last_file { self.timeline } else { 0 };
-        Some(WalFile::History { timeline })
+        archiving.remaining_history_timelines.next_back().map(|timeline| WalFile::History { timeline })
+    }
+
+    /// Returns the archive's history of `timeline`. It names the earlier aliases of its branches, because a standby that
+    /// has chosen one as its target follows only that alias's children.
+    pub fn build_history(&self, timeline: u32) -> TimelineHistory {
+        let mut history = self.history.derive_history(self.timeline, timeline);
+        for LogPart { cursor, .. } in &self.parts {
+            for &alias in cursor.aliases.iter().filter(|alias| **alias < timeline) {
+                history.insert_alias(alias, |previous| {
+                    cursor.timelines.contains(&previous) || cursor.aliases.contains(&previous)
+                });
+            }
+        }
+        history
     }
 
     /// A segment has the name of the timeline on which it ends.
@@ -155,6 +176,7 @@ mod tests {
             let cursor = ArchivingCursorRecord {
                 branch,
                 timelines: vec![timeline],
+                aliases: Vec::new(),
                 next_lsn: Lsn(index * MEGABYTE),
                 rewound_from_lsn: Lsn::ZERO,
             };
@@ -167,6 +189,7 @@ mod tests {
             last_timeline: 3,
             last_history_timeline: 1,
             recovery_timeline: 1,
+            remaining_history_timelines: 0..0,
             pending_files: Vec::new(),
             lost_timelines: Vec::new(),
         };
@@ -185,8 +208,23 @@ mod tests {
     }
 
     fn list_expected_files() -> Vec<WalFile> {
-        let histories = [2, 3].map(|timeline| WalFile::History { timeline });
+        let histories = [3, 2].map(|timeline| WalFile::History { timeline });
         [&histories[..], &[build_segment(1, 1)], &[2, 3, 4].map(|index| build_segment(3, index))].concat()
+    }
+
+    #[test]
+    fn alias_has_an_unused_number_and_is_in_later_histories() {
+        let mut schedule = build_schedule();
+        // Timeline 4 has been the target of `writes`, and a test branch has timeline 5.
+        schedule.archiving.last_history_timeline = 4;
+        schedule.archiving.recovery_timeline = 4;
+        schedule.archiving.last_timeline = 5;
+        assert_eq!(run_attempts(&mut schedule, |_| true)[..2], [6, 5].map(|timeline| WalFile::History { timeline }));
+        schedule.history.add_entry(3, Lsn(5 * MEGABYTE));
+        schedule.timeline = 7;
+        let mut expected = schedule.history.clone();
+        expected.add_entry(6, Lsn(5 * MEGABYTE));
+        assert_eq!(schedule.build_history(7), expected);
     }
 
     #[test]

@@ -6,6 +6,11 @@ use branchline_page_protocol::{ClusterState, SmallFile};
 use branchline_postgres_format::{ControlFile, TimelineHistory};
 use branchline_types::{BranchId, Lsn, Result};
 
+/// The path is relative to the data directory.
+pub fn format_history_path(timeline: u32) -> String {
+    format!("pg_wal/{}", TimelineHistory::format_file_name(timeline))
+}
+
 /// Returns the timeline on which a server that starts from `control` at `lsn` must write.
 pub async fn allocate_timeline(
     metadata: &Metadata,
@@ -32,7 +37,8 @@ pub async fn allocate_timeline(
         let fork = branch_record.ancestry.first().filter(|_| may_have_archived);
         let next_lsn = control.segment_size.get_segment_start(fork.map_or(lsn, |fork| fork.position.lsn));
         let rewound_from_lsn = if may_have_archived { lsn } else { Lsn::ZERO };
-        let new_cursor = ArchivingCursorRecord { branch, timelines: Vec::new(), next_lsn, rewound_from_lsn };
+        let new_cursor =
+            ArchivingCursorRecord { branch, timelines: Vec::new(), aliases: Vec::new(), next_lsn, rewound_from_lsn };
         let mut cursor = stored_cursor.map_or(new_cursor, |cursor| cursor.value);
         if cursor.rewound_from_lsn == Lsn::MAX {
             cursor.rewound_from_lsn = lsn;
@@ -49,6 +55,7 @@ pub async fn allocate_timeline(
             last_timeline: current_timeline,
             last_history_timeline: current_timeline,
             recovery_timeline: current_timeline,
+            remaining_history_timelines: 0..0,
             pending_files: Vec::new(),
             lost_timelines: Vec::new(),
         };
@@ -68,13 +75,14 @@ pub async fn allocate_timeline(
 
 /// Returns the setting, and adds the file to `state`, that make a standby's promotion begin `timeline`.
 ///
-/// PostgreSQL chooses the successor of its recovery target, so the target is an alias of the current timeline.
+/// PostgreSQL chooses the successor of its recovery target, so the target is an alias of the current timeline. The
+/// file serves only for the start, after which `WalService::write_timeline_history` replaces it.
 pub fn configure_promotion(state: &mut ClusterState, timeline: u32) -> (&'static str, String) {
     let current_timeline = state.control.checkpoint.timeline;
     let target_timeline = timeline - 1;
     if target_timeline > current_timeline {
         state.files.push(SmallFile {
-            path: format!("pg_wal/{}", TimelineHistory::format_file_name(target_timeline)),
+            path: format_history_path(target_timeline),
             contents: TimelineHistory::default().derive_history(current_timeline, target_timeline).encode_file(),
         });
     }

@@ -24,7 +24,17 @@ const CATCH_UP_TIMEOUT: Duration = Duration::from_millis(200);
 const MIN_RESTART_LAG: Duration = Duration::from_secs(10);
 const LOG_CONNECTION_LIFETIME: Duration = Duration::from_secs(branchline_log::IDLE_TIMEOUT.as_secs() / 3);
 
-const STANDBY_SETTINGS: [(&str, &str); 9] = [
+const STANDBY_SETTINGS: [(&str, &str); 17] = [
+    // A stock primary never runs these commands. Here they would act on production's archive, also from a test branch.
+    ("archive_cleanup_command", ""),
+    ("recovery_end_command", ""),
+    ("restore_command", ""),
+    // `ALTER SYSTEM` or an imported configuration can have a target, at which replay would stop.
+    ("recovery_target", ""),
+    ("recovery_target_lsn", ""),
+    ("recovery_target_name", ""),
+    ("recovery_target_time", ""),
+    ("recovery_target_xid", ""),
     ("hot_standby", "on"),
     ("primary_slot_name", ""),
     ("recovery_min_apply_delay", "0"),

@@ -1,6 +1,6 @@
 //! What replication slots and `archive_command` need of a branch's WAL. Compute agents write these records.
 
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 
 use branchline_types::{BranchId, DatabaseId, Lsn};
 use serde::{Deserialize, Serialize};
@@ -21,6 +21,9 @@ pub struct ArchivingCursorRecord {
     pub branch: BranchId,
     /// The timelines under whose names the branch may archive. No other branch has any of them.
     pub timelines: Vec<u32>,
+    /// The numbers whose history files have led recovery back to the branch. They hold no WAL.
+    #[serde(default)]
+    pub aliases: Vec<u32>,
     /// The start of the first segment that has never been in `ArchivingRecord::pending_files`.
     pub next_lsn: Lsn,
     /// A restore of etcd has rewound `next_lsn`, so the archive may hold any segment that starts below this LSN. It is
@@ -56,8 +59,10 @@ pub struct ArchivingRecord {
     pub database: DatabaseId,
     /// The highest timeline that a branch or a history file has taken.
     pub last_timeline: u32,
-    /// Every history file up to this one is archived or pending.
+    /// Every history file up to this one is archived, pending or in `remaining_history_timelines`.
     pub last_history_timeline: u32,
+    #[serde(default)]
+    pub remaining_history_timelines: Range<u32>,
     /// The timeline to which the last history file leads recovery, or 0 if it leads to none in particular.
     pub recovery_timeline: u32,
     pub pending_files: Vec<PendingWalFile>,
