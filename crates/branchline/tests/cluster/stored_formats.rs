@@ -1,6 +1,7 @@
 //! Opens the durable state that each release wrote with `scripts/write-format-fixture`.
 
 use std::fs;
+use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::process::Command;
 
@@ -65,12 +66,42 @@ async fn check_fixture(path: &Path) {
         .env("BRANCHLINE_TOKEN", read_expected("reader-token"));
     assert_eq!(capture_output(&mut command).await.exit_code, Some(0));
 
+    // The first release had none of these.
+    if directory.path().join("expected/slots").exists() {
+        check_ledger(&cluster, read_expected).await;
+    }
+
     // Compaction merges the release's layers with new ones.
     cluster.run_sql("shop", "ROLLBACK PREPARED 'pending'; UPDATE items SET note = note").await;
     let expected = cluster.run_sql("shop", &query).await;
     cluster.run_json(&["gc", "shop"]).await;
     cluster.run_json(&["branch", "create", "shop/compacted"]).await;
     assert_eq!(cluster.run_sql("shop/compacted", &query).await, expected);
+}
+
+async fn check_ledger(cluster: &TestCluster, read_expected: impl Fn(&str) -> String) {
+    assert_eq!(cluster.run_sql("ledger", &read_expected("slot-query.sql")).await, read_expected("slots"));
+    assert_eq!(cluster.run_sql("ledger/stopped", "SELECT sum(id) FROM scratch").await, read_expected("unlogged"));
+    let rules = cluster.run_command(&["database", "access-rules", "ledger"]).await;
+    assert_eq!(rules.stdout.trim(), read_expected("access-rules"));
+    let has_standby = async || cluster.run_json(&["database", "show", "ledger"]).await["standbys"][0]["ready"] == true;
+    wait_until("the standby is ready", has_standby).await;
+
+    let query = "SELECT current_user, count(*), pg_has_role('pg_maintain', 'member') FROM entries";
+    let mut command = cluster.build_command(&["psql", "ledger/owned", "--", "-XqAt", "-c", query]);
+    command
+        .env("BRANCHLINE_API", cluster.get_node("controller-1").url)
+        .env("BRANCHLINE_TOKEN", read_expected("bot-token"));
+    let output = capture_output(&mut command).await;
+    assert_eq!(output.stdout.trim(), "branch_owner|25|f", "{}", output.stderr);
+
+    let archive = tempfile::tempdir().unwrap();
+    fs::set_permissions(&archive, fs::Permissions::from_mode(0o777)).unwrap();
+    let setting = format!("ALTER SYSTEM SET archive_command = 'cp %p {}/%f'", archive.path().display());
+    cluster.run_sql("ledger", &setting).await;
+    cluster.run_sql("ledger", "SELECT pg_reload_conf()").await;
+    let segment_path = archive.path().join(read_expected("unarchived-segment"));
+    wait_until("the backlog is archived", async || segment_path.exists()).await;
 }
 
 /// A later release may add fields.
