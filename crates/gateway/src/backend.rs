@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use branchline_session_protocol::{
-    BlockingReason, REPORT_TAG, REPORT_TOKEN_SETTING, SessionKey, SessionState, StateChange, decode_message,
+    BlockingReason, ErrorMark, REPORT_TAG, REPORT_TOKEN_SETTING, STANDBY_LOGIN_SETTING, SessionKey, SessionState,
+    StateChange, decode_message,
 };
 use branchline_socket_loan::{ANNOUNCEMENT_TAG, Announcement, Lender};
 use socket2::SockRef;
@@ -100,10 +101,12 @@ impl InternalRequests {
 
 #[derive(Default)]
 pub struct InternalResult {
-    /// Bodies of `ParameterDescription` and `RowDescription` messages, one after the other.
-    pub descriptions: Vec<u8>,
+    /// The values of rows that have one column.
+    pub values: Vec<String>,
     pub errors: Vec<SqlError>,
     pub has_executed: bool,
+    /// How many of `errors` have [`ErrorMark::RefusedUnexecuted`].
+    pub refusal_count: usize,
     pub is_in_failed_transaction: bool,
 }
 
@@ -126,6 +129,8 @@ pub struct Backend {
     pub state: SessionState,
     /// The bodies of the report messages since then.
     pub partial_report: Vec<u8>,
+    /// Where the responses to the oldest pending batch start in this backend's stream.
+    pub ready_position: u64,
     /// Present if the backend can borrow its client's socket.
     pub lender: Option<Lender>,
 }
@@ -138,10 +143,16 @@ pub struct ChallengedBackend {
 }
 
 impl ChallengedBackend {
-    pub async fn open(target: Target, parameters: &StartupParameters, connector: &BackendConnector) -> SqlResult<Self> {
+    /// Without `accepts_standby`, a server refuses a login that begins before its promotion, with SQLSTATE 57P03.
+    pub async fn open(
+        target: Target,
+        parameters: &StartupParameters,
+        connector: &BackendConnector,
+        accepts_standby: bool,
+    ) -> SqlResult<Self> {
         let address = target.server.address.clone();
         let grant = connector.upstream.authorize_backend(&target, parameters).await?;
-        let startup_packet = encode_startup_packet(parameters, &grant);
+        let startup_packet = encode_startup_packet(parameters, &grant, accepts_standby);
         let (stream, channel_binding) = connector.tls.negotiate_stream(connect_socket(&address).await?).await?;
         let mut backend = Backend {
             peer: Peer::new(stream),
@@ -152,6 +163,7 @@ impl ChallengedBackend {
             session_key: grant.session_key,
             state: SessionState { blocking_reason: Some(BlockingReason::UnreportedState), ..Default::default() },
             partial_report: Vec::new(),
+            ready_position: 0,
             lender: None,
         };
         backend.peer.send_messages(&startup_packet).await?;
@@ -191,8 +203,23 @@ impl ChallengedBackend {
 }
 
 impl Backend {
+    /// Its login has read the catalogs of a primary.
     pub async fn open(target: Target, login: &Login) -> SqlResult<Self> {
-        ChallengedBackend::open(target, &login.parameters, &login.connector).await?.complete_login(&login.keys).await
+        match Self::log_in(target.clone(), login, false).await {
+            // A standby delays this answer until its promotion.
+            Err(error) if error.has_code(sqlstate::CANNOT_CONNECT_NOW) => Self::log_in(target, login, false).await,
+            result => result,
+        }
+    }
+
+    /// For a client that has already logged in. A restoration must wait for the promotion before any of its requests.
+    pub async fn open_spare(target: Target, login: &Login) -> SqlResult<Self> {
+        Self::log_in(target, login, true).await
+    }
+
+    async fn log_in(target: Target, login: &Login, accepts_standby: bool) -> SqlResult<Self> {
+        let backend = ChallengedBackend::open(target, &login.parameters, &login.connector, accepts_standby).await?;
+        backend.complete_login(&login.keys).await
     }
 
     /// Returns `None` unless the backend is on this host, with neither TLS nor a proxy in between.
@@ -234,6 +261,7 @@ impl Backend {
     #[inline]
     pub fn apply_report(&mut self) -> SqlResult<bool> {
         let mut affects_swaps = false;
+        self.ready_position = self.peer.get_accepted_position();
         if !self.partial_report.is_empty() {
             let changes: Vec<StateChange> = decode_message(&std::mem::take(&mut self.partial_report))
                 .map_err(SqlError::create_protocol_violation)?;
@@ -257,7 +285,12 @@ impl Backend {
         while remaining_batches > 0 {
             let message = self.peer.exchange_message(&requests.messages, &mut sent_bytes, remaining_bytes).await;
             // A backend exits after the error of a restoration.
-            let (tag, body) = message.map_err(|error| last_error.take().unwrap_or(error))?;
+            let (tag, mut body) = message.map_err(|error| last_error.take().unwrap_or(error))?;
+            if tag == response::ERROR {
+                let (mark, fields) = ErrorMark::split_from(&body);
+                result.refusal_count += usize::from(mark == Some(ErrorMark::RefusedUnexecuted));
+                body = fields.to_vec();
+            }
             if matches!(tag, response::ERROR | response::READY_FOR_QUERY) {
                 last_error = (tag == response::ERROR).then(|| SqlError(body.clone()));
             }
@@ -274,8 +307,10 @@ impl Backend {
                 response::READY_FOR_QUERY => return Err(SqlError::create_protocol_violation("a transaction is open")),
                 response::ERROR if is_fatal_error(&body) => return Err(SqlError(body)),
                 response::ERROR => result.errors.push(SqlError(body)),
-                response::PARAMETER_DESCRIPTION | response::ROW_DESCRIPTION => result.descriptions.extend(body),
                 _ => {
+                    if let (response::DATA_ROW, [0, 1, _, _, _, _, value @ ..]) = (tag, &body[..]) {
+                        result.values.push(String::from_utf8_lossy(value).into_owned());
+                    }
                     result.has_executed |= tag != REPORT_TAG && !response::precedes_execution(tag);
                     self.record_asynchronous_message(tag, &body)?;
                 }
@@ -296,8 +331,9 @@ impl Backend {
 }
 
 /// PostgreSQL applies `options` first and then the parameters in order, so the route's settings come last.
-fn encode_startup_packet(parameters: &StartupParameters, grant: &BackendGrant) -> Messages {
+fn encode_startup_packet(parameters: &StartupParameters, grant: &BackendGrant, accepts_standby: bool) -> Messages {
     let pairs = (parameters.iter().map(|(name, value)| (&name[..], &value[..])))
+        .chain([(STANDBY_LOGIN_SETTING.to_bytes(), if accepts_standby { &b"on"[..] } else { b"off" })])
         .chain(grant.settings.iter().map(|(name, value)| (name.as_bytes(), value.as_bytes())))
         .chain([(REPORT_TOKEN_SETTING.to_bytes(), grant.proof.as_bytes())]);
     let fields = pairs.flat_map(|(name, value)| [name, b"\0", value, b"\0"]).collect::<Vec<_>>().concat();

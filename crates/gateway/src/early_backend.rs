@@ -44,7 +44,7 @@ impl Gateway {
         tokio::spawn(async move {
             let deadline = Instant::now() + CLAIM_TIMEOUT;
             let handover = async {
-                let backend = ChallengedBackend::open(target, &parameters, &connector).await.ok()?;
+                let backend = ChallengedBackend::open(target, &parameters, &connector, false).await.ok()?;
                 claim_receiver.await.ok()?;
                 backend_sender.send(backend).ok()
             };

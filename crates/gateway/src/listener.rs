@@ -5,7 +5,9 @@ use std::os::fd::OwnedFd;
 use std::sync::Arc;
 use std::time::Duration;
 
+use branchline_rpc::isolate_panic;
 use branchline_types::Result;
+use futures::FutureExt;
 use tokio::net::{TcpListener, TcpStream, UnixListener};
 use tokio::sync::Semaphore;
 use tokio_util::sync::CancellationToken;
@@ -64,7 +66,10 @@ impl Gateway {
             threads.spawn_connection(self.metrics.accepted_connections.inc() as usize, async move {
                 if let Ok(socket) = TcpStream::from_std(socket) {
                     gateway.metrics.open_connections.inc();
-                    gateway.serve_socket(socket, address).await;
+                    // After a panic the client sees its socket close, which claims nothing about a pending request.
+                    if let Err(error) = isolate_panic(gateway.serve_socket(socket, address).map(Ok)).await {
+                        tracing::error!(client = %address, %error, "a connection has ended");
+                    }
                     gateway.metrics.open_connections.dec();
                 }
                 drop(permit);

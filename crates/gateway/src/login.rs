@@ -137,20 +137,10 @@ impl Gateway {
         };
 
         let login = Login { parameters, keys, connector: self.backend_connector.clone() };
-        let target = self.directory.find_target(&route)?;
-        let mut was_promoting = target.is_some_and(|target| self.directory.may_be_standby(&target));
         let mut backend = match self.claim_early_backend(early_backend, &route, &login).await {
             Some(result) => result?,
             None => self.run_with_retries(&route, |target| Backend::open(target, &login)).await?,
         };
-        // A swap announces its new server before the promotion.
-        while !is_replication(&login.parameters)
-            && (was_promoting || self.directory.may_be_standby(&backend.target))
-            && self.run_attempt(&route, &backend.target.clone(), backend.wait_for_promotion()).await.is_err()
-        {
-            was_promoting = false;
-            backend = self.run_with_retries(&route, |target| Backend::open(target, &login)).await?;
-        }
         let application_name = get_parameter(&login.parameters, "application_name").unwrap_or_default();
         let handle = Arc::new(SessionHandle {
             activity: self.registry.create_activity((route.get_database(), &role, &application_name)),

@@ -141,6 +141,7 @@ impl Peer {
     /// Makes the messages from `position` on unread again.
     pub fn rewind_to(&mut self, position: u64) {
         assert!(position >= self.base, "position {position} precedes the buffer at {}", self.base);
+        assert!(position <= self.received, "position {position} follows the buffer's end at {}", self.received);
         self.accepted = position;
         self.forwarded = self.forwarded.min(position);
     }
@@ -266,6 +267,16 @@ impl Peer {
     pub async fn send_messages(&mut self, messages: &Messages) -> io::Result<()> {
         self.stream.write_all(&messages.0).await?;
         self.stream.flush().await
+    }
+
+    /// Removes from `messages` what it has written. The next `poll_forward` to this peer flushes it.
+    pub fn poll_send(&mut self, context: &mut Context<'_>, messages: &mut Messages) -> Poll<io::Result<()>> {
+        while !messages.0.is_empty() {
+            let byte_count = ready!(Pin::new(&mut self.stream).poll_write(context, &messages.0))?;
+            messages.0.drain(..byte_count);
+            self.is_flush_pending = true;
+        }
+        Poll::Ready(Ok(()))
     }
 
     /// Ends the sending direction without sending a byte, not even TLS's closing alert.

@@ -4,6 +4,7 @@
 
 use std::fmt::{self, Display};
 
+use branchline_session_protocol::encode_error;
 use branchline_types::{Error, ErrorKind};
 use serde::{Deserialize, Serialize};
 
@@ -38,7 +39,9 @@ pub mod response {
     pub const BIND_COMPLETE: u8 = b'2';
     pub const CLOSE_COMPLETE: u8 = b'3';
     pub const COMMAND_COMPLETE: u8 = b'C';
+    pub const COPY_BOTH: u8 = b'W';
     pub const COPY_IN: u8 = b'G';
+    pub const COPY_OUT: u8 = b'H';
     pub const DATA_ROW: u8 = b'D';
     pub const EMPTY_QUERY: u8 = b'I';
     pub const ERROR: u8 = b'E';
@@ -75,6 +78,7 @@ pub mod sqlstate {
     pub const CONNECTION_FAILURE: &str = "08006";
     pub const CRASH_SHUTDOWN: &str = "57P02";
     pub const FEATURE_NOT_SUPPORTED: &str = "0A000";
+    pub const IN_FAILED_TRANSACTION: &str = "25P02";
     pub const INVALID_AUTHORIZATION: &str = "28000";
     pub const INVALID_CATALOG_NAME: &str = "3D000";
     pub const INVALID_PASSWORD: &str = "28P01";
@@ -82,12 +86,12 @@ pub mod sqlstate {
     pub const PROTOCOL_VIOLATION: &str = "08P01";
     pub const PROGRAM_LIMIT_EXCEEDED: &str = "54000";
     pub const QUERY_CANCELED: &str = "57014";
+    pub const READ_ONLY_TRANSACTION: &str = "25006";
     pub const SERIALIZATION_FAILURE: &str = "40001";
     /// The shim refused to start a transaction, because the backend's route version is superseded.
     pub const STALE_ROUTE: &str = "BL001";
     pub const TOO_MANY_CONNECTIONS: &str = "53300";
     pub const TRANSACTION_RESOLUTION_UNKNOWN: &str = "08007";
-    pub const UNDEFINED_PREPARED_STATEMENT: &str = "26000";
 }
 
 pub type SqlResult<T> = Result<T, SqlError>;
@@ -98,8 +102,7 @@ pub struct SqlError(pub Vec<u8>);
 
 impl SqlError {
     pub fn new(severity: &str, code: &str, message: impl Display) -> Self {
-        let message = message.to_string().replace('\0', " ");
-        Self(format!("S{severity}\0V{severity}\0C{code}\0M{message}\0\0").into_bytes())
+        Self(encode_error(severity, code, &message.to_string()))
     }
 
     pub fn create_fatal(code: &str, message: impl Display) -> Self {
@@ -110,6 +113,12 @@ impl SqlError {
         Self::create_fatal(sqlstate::PROTOCOL_VIOLATION, message)
     }
 
+    /// For a connection that ends for `reason` while one of its requests may commit.
+    pub fn create_unknown_outcome(reason: impl Display) -> Self {
+        let message = format!("{reason}, and the outcome of its last request is unknown");
+        Self::create_fatal(sqlstate::TRANSACTION_RESOLUTION_UNKNOWN, message)
+    }
+
     pub fn add_hint(mut self, hint: &str) -> Self {
         self.0.pop();
         self.0.extend(format!("H{}\0\0", hint.replace('\0', " ")).bytes());
@@ -118,6 +127,11 @@ impl SqlError {
 
     pub fn has_code(&self, code: &str) -> bool {
         has_error_code(&self.0, code)
+    }
+
+    /// Tells whether the backend exits outside a commit, and reads no further request. A `PANIC` can interrupt a commit.
+    pub fn is_orderly_exit(&self) -> bool {
+        find_error_field(&self.0, b'V') == b"FATAL"
     }
 
     /// Tells whether the error is about the server's availability, so that another attempt can succeed.

@@ -3,20 +3,25 @@
 //! One task serves both directions, so a request costs one read and one write each way, and no thread hand-off.
 
 mod admission;
+mod errors;
 mod replay;
+mod unnamed;
 
 use std::future::poll_fn;
+use std::io::ErrorKind;
 use std::task::{Context, Poll};
 
-use branchline_session_protocol::{BlockingReason, REPLACEMENT_MESSAGE, REPORT_TAG, encode_forced_rollback_error};
+use branchline_session_protocol::{BlockingReason, ErrorMark, REPORT_TAG};
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
+pub use self::errors::build_stale_route_error;
+use self::unnamed::UnnamedRestoration;
 use crate::activity::compute_signature;
 use crate::backend::Backend;
 use crate::hold::Hold;
 use crate::peer::Peer;
-use crate::protocol::{Fields, SqlError, SqlResult, has_error_code, is_fatal_error, request, response, sqlstate};
+use crate::protocol::{Fields, SqlError, SqlResult, request, response, sqlstate};
 use crate::registry::SessionHandle;
 use crate::tracker::RequestTracker;
 
@@ -33,6 +38,8 @@ pub enum RelayExit {
     ClientClosed,
     /// It carries the backend's last error, which the client has not received.
     BackendClosed(Option<SqlError>),
+    /// The gateway ends the connection with this error.
+    Failed(SqlError),
     /// The next response refuses a request for its route version, or because the server has been replaced.
     StaleRoute,
     /// The session must choose the backend for the client's next batch.
@@ -64,12 +71,14 @@ pub struct Relay {
     pub tracker: RequestTracker,
     /// The batches of a restoration that precede the client's requests, and whose responses the client must not get.
     pub restoration_batch_count: usize,
-    /// The error in the current one of those batches.
+    /// The backend has answered one of those batches with this error, and stated that it reads no further request.
     pub restoration_error: Option<SqlError>,
     /// The gateway has sent a cancel request for the pending requests.
     pub is_cancelling: bool,
     /// The gateway has rolled back the transaction that the client takes to be open.
     pub is_rolled_back: bool,
+    /// The modes of that transaction, in the syntax of `BEGIN`.
+    pub rolled_back_modes: String,
     /// The client has received part of a message, so no error can be appended to its stream.
     pub is_mid_response: bool,
     /// The client has sent `Terminate`, and still gets the responses to its earlier requests.
@@ -83,8 +92,9 @@ pub struct Relay {
     max_message_bytes: usize,
     /// For the next unit of work, from a hold's concurrency limit.
     permit: Option<oneshot::Receiver<()>>,
-    /// Where the responses to the oldest pending batch start in the backend's stream.
-    ready_position: u64,
+    unnamed_restoration: UnnamedRestoration,
+    /// The client has ended its sending direction.
+    is_input_closed: bool,
     /// Takes effect once the client has received the responses that precede it.
     exit: Option<RelayExit>,
 }
@@ -98,6 +108,7 @@ impl Relay {
             restoration_error: None,
             is_cancelling: false,
             is_rolled_back: false,
+            rolled_back_modes: String::new(),
             is_mid_response: false,
             is_terminated: false,
             routed_position: None,
@@ -105,7 +116,8 @@ impl Relay {
             replayed_time: None,
             max_message_bytes,
             permit: None,
-            ready_position: 0,
+            unnamed_restoration: UnnamedRestoration::default(),
+            is_input_closed: false,
             exit: None,
         }
     }
@@ -150,9 +162,6 @@ impl Relay {
         handle: &SessionHandle,
         mode: RelayMode<'_>,
     ) -> SqlResult<RelayExit> {
-        if self.tracker.is_idle() && self.is_flushed(backend) {
-            self.ready_position = backend.peer.get_accepted_position();
-        }
         poll_fn(|context| {
             if handle.signal.poll_signal(context).is_ready() {
                 return Poll::Ready(Ok(RelayExit::Signalled));
@@ -162,13 +171,7 @@ impl Relay {
                 if self.exit.is_none() {
                     match backend.peer.poll_receive(context, u64::MAX) {
                         Poll::Ready(Ok(())) => has_received = true,
-                        Poll::Ready(Err(error)) => {
-                            // A backend answers a restoration before it runs a later request. Only a reset can lose that answer.
-                            if self.restoration_batch_count > 0 && error.kind() == std::io::ErrorKind::UnexpectedEof {
-                                self.restoration_error.get_or_insert(error.into());
-                            }
-                            self.exit = Some(RelayExit::BackendClosed(None));
-                        }
+                        Poll::Ready(Err(_)) => self.exit = Some(RelayExit::BackendClosed(None)),
                         Poll::Pending => {}
                     }
                     if self.restoration_batch_count > 0 {
@@ -191,13 +194,20 @@ impl Relay {
                 }
                 match self.client.poll_receive(context, self.tracker.get_answered_position()) {
                     Poll::Ready(Ok(())) => has_received = true,
+                    Poll::Ready(Err(error)) if error.kind() == ErrorKind::UnexpectedEof => self.is_input_closed = true,
                     Poll::Ready(Err(_)) => return Poll::Ready(Ok(RelayExit::ClientClosed)),
                     Poll::Pending => {}
                 }
                 if self.exit.is_none() {
-                    self.accept_requests(handle, mode, backend.state.has_restartable_transaction(), context)?;
+                    // A backend reports a moved transaction only with its answer to the restoration.
+                    let is_restartable =
+                        backend.state.has_restartable_transaction() || self.restoration_batch_count > 0;
+                    self.accept_requests(handle, mode, is_restartable, context)?;
                     // After a write error the read side reports the closure, with the backend's last responses.
-                    drop(self.client.poll_forward(context, &mut backend.peer));
+                    if self.client.poll_forward(context, &mut backend.peer).is_ready() {
+                        has_received |= self.send_unnamed_restoration(backend, context);
+                        self.forward_end_of_input(backend)?;
+                    }
                 }
                 if self.is_terminated && !self.tracker.has_pending_requests() && backend.peer.is_forwarded() {
                     return Poll::Ready(Ok(RelayExit::ClientClosed));
@@ -221,6 +231,17 @@ impl Relay {
         .await
     }
 
+    /// As with a direct connection, the client still gets the responses, and the backend can notice that it has left.
+    fn forward_end_of_input(&mut self, backend: &Backend) -> SqlResult<()> {
+        if self.is_input_closed && !self.is_terminated && self.client.peek_message()?.is_none() {
+            self.is_terminated = true;
+            if self.tracker.has_pending_requests() {
+                drop(backend.peer.shut_down_writes());
+            }
+        }
+        Ok(())
+    }
+
     fn accept_requests(
         &mut self,
         handle: &SessionHandle,
@@ -228,12 +249,18 @@ impl Relay {
         is_restartable: bool,
         context: &mut Context<'_>,
     ) -> SqlResult<()> {
-        while let Some(message) = self.client.peek_message()? {
+        // An error in an earlier request can end the wait for a restoration that is partly written.
+        while !self.is_sending_unnamed_restoration()
+            && let Some(message) = self.client.peek_message()?
+        {
             let tag = message.tag;
             let size = message.size;
             if size > self.max_message_bytes {
                 let message = format!("a message of {size} bytes exceeds max_message_bytes={}", self.max_message_bytes);
-                return Err(SqlError::create_fatal(sqlstate::PROGRAM_LIMIT_EXCEEDED, message));
+                // The earlier batches get their own results first.
+                let error = SqlError::create_fatal(sqlstate::PROGRAM_LIMIT_EXCEEDED, message);
+                self.exit = (!self.tracker.has_complete_batch()).then_some(RelayExit::Failed(error));
+                break;
             }
             if matches!(mode, RelayMode::RollBack) && self.tracker.is_between_batches() {
                 break;
@@ -243,6 +270,10 @@ impl Relay {
             {
                 let is_answered = !self.tracker.has_pending_requests() && self.restoration_batch_count == 0;
                 self.exit = (is_answered && self.client.is_forwarded()).then_some(RelayExit::UnroutedBatch);
+                break;
+            }
+            let needs_unnamed_restoration = self.tracker.needs_unnamed_restoration(message);
+            if needs_unnamed_restoration && (self.tracker.may_change_unnamed() || self.restoration_batch_count > 0) {
                 break;
             }
             if self.tracker.may_start_unit(tag, is_restartable) {
@@ -255,6 +286,10 @@ impl Relay {
                     self.exit = Some(RelayExit::RolledBackTransaction);
                     break;
                 }
+            }
+            if needs_unnamed_restoration {
+                self.start_unnamed_restoration();
+                break;
             }
             let message = self.client.peek_message()?.expect("no message was accepted meanwhile");
             self.tracker.record_request(message, self.client.get_accepted_position() + size as u64);
@@ -275,11 +310,19 @@ impl Relay {
             let body = message.body.to_vec();
             backend.peer.remove_message(message.size);
             match tag {
-                response::ERROR => self.restoration_error = Some(SqlError(body)),
+                response::ERROR => {
+                    let (mark, fields) = ErrorMark::split_from(&body);
+                    let error = SqlError(fields.to_vec());
+                    if mark == Some(ErrorMark::FailedRestoration) || error.is_orderly_exit() {
+                        self.restoration_error = Some(error);
+                    }
+                }
+                response::READY_FOR_QUERY if body == b"E" => {
+                    let message = "terminating connection: its transaction failed on the server that it moved to";
+                    return Err(SqlError::create_fatal(sqlstate::ADMIN_SHUTDOWN, message));
+                }
                 response::READY_FOR_QUERY => {
                     backend.apply_report()?;
-                    // After an error in any other part of the state, the backend exits without this message.
-                    self.tracker.unnamed_statement.is_lost |= self.restoration_error.take().is_some();
                     self.restoration_batch_count -= 1;
                 }
                 _ => backend.record_asynchronous_message(tag, &body)?,
@@ -305,9 +348,17 @@ impl Relay {
                 backend.peer.remove_message(size);
                 continue;
             }
+            if self.is_unnamed_restoration_response(message) {
+                if let Err(error) = self.check_unnamed_restoration(message) {
+                    self.exit = Some(RelayExit::Failed(error));
+                    break;
+                }
+                backend.peer.remove_message(size);
+                continue;
+            }
             let is_batch_end = message.tag == response::READY_FOR_QUERY;
-            if is_batch_end || self.tracker.is_idle() {
-                self.ready_position = backend.peer.get_accepted_position() + size as u64;
+            if !self.tracker.has_pending_requests() {
+                backend.ready_position = backend.peer.get_accepted_position() + size as u64;
             }
             match message.tag {
                 response::PARAMETER_STATUS if message.is_whole() => {
@@ -320,13 +371,7 @@ impl Relay {
                     if let Some(exit) = self.classify_error(backend, message.tag, message.body) {
                         // Responses to the refused batch that are still buffered must not reach the client.
                         if matches!(exit, RelayExit::StaleRoute) {
-                            if !(self.tracker.can_resend_pending() || self.can_restart_pending(backend))
-                                || backend.peer.get_forwarded_position() > self.ready_position
-                            {
-                                self.exit = Some(RelayExit::BackendClosed(Some(build_stale_route_error())));
-                                break;
-                            }
-                            backend.peer.rewind_to(self.ready_position);
+                            backend.peer.rewind_to(backend.ready_position);
                         } else if matches!(exit, RelayExit::ReplacedError(_)) {
                             self.tracker.record_response(message);
                             backend.peer.remove_message(size);
@@ -372,52 +417,4 @@ impl Relay {
         }
         Ok(())
     }
-
-    /// Tells whether the pending requests have had no effect, and a restarted transaction can run them instead.
-    fn can_restart_pending(&self, backend: &Backend) -> bool {
-        backend.target.is_read_only()
-            && backend.state.get_restartable_transaction().is_some_and(|transaction| transaction.cursors.is_empty())
-            && self.tracker.is_continuing_transaction()
-            && self.tracker.is_between_batches()
-    }
-
-    /// Returns `None` for an error or a notice that is only forwarded.
-    fn classify_error(&self, backend: &Backend, tag: u8, body: &[u8]) -> Option<RelayExit> {
-        let has_code = |code| has_error_code(body, code);
-        let is_replacement = || {
-            has_code(sqlstate::SERIALIZATION_FAILURE)
-                && body
-                    .split(|&byte| byte == 0)
-                    .any(|field| field.strip_prefix(b"M") == Some(REPLACEMENT_MESSAGE.as_bytes()))
-        };
-        if tag == response::NOTICE {
-            // An immediate shutdown sends only this warning.
-            let is_shutdown = has_code(sqlstate::ADMIN_SHUTDOWN) || has_code(sqlstate::CRASH_SHUTDOWN);
-            (is_shutdown && self.tracker.is_idle()).then_some(RelayExit::BackendClosed(None))
-        } else if is_fatal_error(body) {
-            Some(RelayExit::BackendClosed(Some(SqlError(body.to_vec()))))
-        } else if self.is_cancelling && has_code(sqlstate::QUERY_CANCELED) {
-            Some(RelayExit::ReplacedError(SqlError(encode_forced_rollback_error())))
-        } else if has_code(sqlstate::STALE_ROUTE) && self.tracker.is_continuing_transaction() {
-            // `COMMIT AND CHAIN` has opened the transaction that the server refuses.
-            let error = SqlError::new("ERROR", sqlstate::SERIALIZATION_FAILURE, SqlError(body.to_vec()));
-            Some(RelayExit::ReplacedError(error))
-        } else if has_code(sqlstate::STALE_ROUTE) || (is_replacement() && self.can_restart_pending(backend)) {
-            Some(RelayExit::StaleRoute)
-        } else if self.tracker.unnamed_statement.is_lost
-            && has_code(sqlstate::UNDEFINED_PREPARED_STATEMENT)
-            && !body.contains(&b'"')
-        {
-            // The message for any other statement quotes its name.
-            let message = format!("terminating connection: {} on the server that it moved to", SqlError(body.to_vec()));
-            Some(RelayExit::BackendClosed(Some(SqlError::create_fatal(sqlstate::ADMIN_SHUTDOWN, message))))
-        } else {
-            None
-        }
-    }
-}
-
-pub fn build_stale_route_error() -> SqlError {
-    let message = "terminating connection: its endpoint points to another branch, and its request cannot be sent again";
-    SqlError::create_fatal(sqlstate::ADMIN_SHUTDOWN, message)
 }

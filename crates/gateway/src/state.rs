@@ -8,7 +8,6 @@ use branchline_session_protocol::{
 
 use crate::backend::{Backend, InternalRequests};
 use crate::protocol::{SqlResult, request};
-use crate::tracker::UnnamedStatement;
 
 impl Backend {
     /// Returns no request if the backend has `state` already. If a request fails, the backend exits.
@@ -56,10 +55,6 @@ impl Backend {
         requests
     }
 
-    pub async fn wait_for_promotion(&mut self) -> SqlResult<()> {
-        self.run_requests(&self.append_changes(InternalRequests::default(), Vec::new(), true)).await?.check_success()
-    }
-
     pub async fn restore_state(&mut self, state: &SessionState) -> SqlResult<()> {
         self.run_requests(&self.build_restoration(state, false)).await?.check_success()
     }
@@ -72,24 +67,5 @@ impl Backend {
         // The connection can move again before this backend reports a profile.
         self.state.cache_profile = state.cache_profile.clone();
         self.run_requests(&self.append_changes(InternalRequests::default(), changes, false)).await?.check_success()
-    }
-
-    /// Returns false if this server cannot reproduce `statement` as it was described to the client.
-    pub async fn restore_unnamed_statement(&mut self, statement: &UnnamedStatement) -> SqlResult<bool> {
-        let mut requests = InternalRequests::default();
-        requests.messages.put_message(request::PARSE, &[&statement.definition]).put_describe(b"");
-        requests.end_batch();
-        let result = self.run_requests(&requests).await?;
-        if let Some(error) = result.errors.iter().find(|error| error.is_transient()) {
-            return Err(error.clone());
-        }
-        let is_as_described = statement.description.is_empty() || statement.description == result.descriptions;
-        if result.errors.is_empty() && is_as_described {
-            return Ok(true);
-        }
-        let mut requests = InternalRequests::default();
-        requests.messages.put_close(b"");
-        requests.end_batch();
-        self.run_requests(&requests).await.map(|_| false)
     }
 }

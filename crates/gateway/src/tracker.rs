@@ -11,8 +11,11 @@ use crate::protocol::{request, response};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum PendingRequest {
-    /// A `Parse`, `Bind`, `Describe`, `Execute` or `Close`. Each has one final response.
+    /// A `Parse`, `Bind`, `Describe` or `Close`. Each has one final response, as the next four have.
     Extended,
+    Execute,
+    /// The gateway's `Parse` or `Describe` of an absent unnamed statement.
+    UnnamedRestoration,
     /// A `Parse` or a `Close` of the unnamed statement, with the length of its entry in `pending_definitions`.
     UnnamedReplacement(usize),
     UnnamedDescribe,
@@ -31,13 +34,17 @@ pub struct UnnamedStatement {
     pub definition: Vec<u8>,
     /// The bodies of its `ParameterDescription` and `RowDescription`, or empty if the client did not ask for them.
     pub description: Vec<u8>,
-    /// The connection has moved to a server that cannot reproduce it.
-    pub is_lost: bool,
+    /// The backend does not have it. Its analysis takes a snapshot and locks, and can fail, so it waits for its next use.
+    pub is_absent: bool,
 }
 
 impl UnnamedStatement {
+    pub fn record_backend_change(&mut self) {
+        self.is_absent = !self.definition.is_empty();
+    }
+
     pub fn clear(&mut self) {
-        self.is_lost = false;
+        self.is_absent = false;
         self.definition.clear();
         self.description.clear();
     }
@@ -65,12 +72,14 @@ pub struct RequestTracker {
     has_replaced_unnamed: bool,
     /// The bodies of the pending `Parse` messages of the unnamed statement.
     pending_definitions: VecDeque<u8>,
-    /// The open batch has a `Bind` or an `Execute`.
-    has_open_portal: bool,
+    /// The open batch has a portal, or an unnamed statement that is too long to keep.
+    has_unmovable_state: bool,
     /// The open batch is fetching its last portal's rows in parts.
     has_suspended_portal: bool,
     /// The backend may still answer a `Sync` that was removed from `pending`.
     may_answer_dropped_sync: bool,
+    /// The oldest pending request is sending copy data.
+    is_copying_out: bool,
 }
 
 impl RequestTracker {
@@ -85,6 +94,57 @@ impl RequestTracker {
 
     pub fn has_pending_requests(&self) -> bool {
         !self.pending.is_empty() || !self.is_between_batches()
+    }
+
+    /// Tells whether an unanswered request can have committed, or can do so without further input.
+    pub fn may_commit(&self) -> bool {
+        let may_execute =
+            |request: &PendingRequest| *request == PendingRequest::Execute || request.get_batch_end().is_some();
+        !self.is_copying_in && self.pending.iter().any(may_execute)
+    }
+
+    /// Tells whether the backend will end a pending batch without further input.
+    pub fn has_complete_batch(&self) -> bool {
+        !self.is_copying_in && self.pending.iter().any(|request| request.get_batch_end().is_some())
+    }
+
+    pub fn is_copying_out(&self) -> bool {
+        self.is_copying_out
+    }
+
+    /// Tells whether the request `message` needs the unnamed statement, and the backend may not have it.
+    #[inline]
+    pub fn needs_unnamed_restoration(&self, message: MessageView<'_>) -> bool {
+        let is_use = || match message.tag {
+            request::BIND => message.body.split(|&byte| byte == 0).nth(1).is_some_and(<[u8]>::is_empty),
+            tag => tag == request::DESCRIBE && message.body == b"S\0",
+        };
+        // If an error skips a replacement in the same batch, it also skips `message`.
+        let is_replaced = || {
+            let mut open_batch = self.pending.iter().rev().take_while(|request| request.get_batch_end().is_none());
+            open_batch.any(|request| matches!(request, PendingRequest::UnnamedReplacement(_)))
+        };
+        self.unnamed_statement.is_absent
+            && !(self.is_skipping_to_sync || self.is_copying_in)
+            && is_use()
+            && !is_replaced()
+    }
+
+    /// Tells whether a pending request can replace, remove or restore the unnamed statement.
+    pub fn may_change_unnamed(&self) -> bool {
+        use PendingRequest::*;
+        self.pending.iter().any(|request| matches!(request, UnnamedReplacement(_) | UnnamedRestoration | Query(_)))
+    }
+
+    /// Records a request of the gateway's own, which becomes part of the client's batch.
+    pub fn record_unnamed_restoration(&mut self) {
+        self.has_unmovable_state &= self.is_batch_open;
+        self.is_batch_open = true;
+        self.pending.push_back(PendingRequest::UnnamedRestoration);
+    }
+
+    pub fn is_answering_unnamed_restoration(&self) -> bool {
+        self.pending.front() == Some(&PendingRequest::UnnamedRestoration)
     }
 
     pub fn is_idle(&self) -> bool {
@@ -126,7 +186,8 @@ impl RequestTracker {
     pub fn needs_sync(&self) -> bool {
         let is_waiting_for_client =
             self.pending.is_empty() && !(self.is_in_transaction || self.is_skipping_to_sync || self.is_copying_in);
-        is_waiting_for_client && if self.is_batch_open { !self.has_open_portal } else { self.may_answer_dropped_sync }
+        is_waiting_for_client
+            && if self.is_batch_open { !self.has_unmovable_state } else { self.may_answer_dropped_sync }
     }
 
     pub fn may_answer_dropped_sync(&self) -> bool {
@@ -168,7 +229,8 @@ impl RequestTracker {
             }
             _ if self.is_skipping_to_sync => return,
             (request::DESCRIBE, b"S\0") => PendingRequest::UnnamedDescribe,
-            (request::BIND | request::DESCRIBE | request::EXECUTE, _) => PendingRequest::Extended,
+            (request::BIND | request::DESCRIBE, _) => PendingRequest::Extended,
+            (request::EXECUTE, _) => PendingRequest::Execute,
             (request::QUERY, _) => PendingRequest::Query(end_position),
             (request::FUNCTION_CALL, _) => PendingRequest::FunctionCall(end_position),
             (request::PARSE, [0, ..]) if message.is_whole() => {
@@ -185,8 +247,12 @@ impl RequestTracker {
             }
             _ => return,
         };
-        self.has_open_portal =
-            (self.has_open_portal && self.is_batch_open) || matches!(message.tag, request::BIND | request::EXECUTE);
+        // The copy has failed, or this request makes it fail.
+        self.is_copying_in = false;
+        let is_long_unnamed = message.tag == request::PARSE && pending == PendingRequest::UnnamedReplacement(0);
+        self.has_unmovable_state = (self.has_unmovable_state && self.is_batch_open)
+            || matches!(message.tag, request::BIND | request::EXECUTE)
+            || is_long_unnamed;
         self.is_batch_open = pending.get_batch_end().is_none();
         self.has_suspended_portal &= message.tag == request::EXECUTE;
         self.pending.push_back(pending);
@@ -209,7 +275,7 @@ impl RequestTracker {
                 self.complete_extended();
             }
             COMMAND_COMPLETE | EMPTY_QUERY | PORTAL_SUSPENDED => {
-                (self.has_executed, self.has_dropped_sync) = (true, false);
+                (self.has_executed, self.has_dropped_sync, self.is_copying_out) = (true, false, false);
                 self.complete_extended();
                 match message.body {
                     b"COMMIT\0" => self.transaction_end_tag = Some("COMMIT"),
@@ -225,13 +291,17 @@ impl RequestTracker {
             }
             ERROR => self.record_error(),
             COPY_IN => self.start_copy(),
+            COPY_OUT | COPY_BOTH => (self.has_executed, self.is_copying_out) = (true, true),
             tag => self.has_executed |= !precedes_execution(tag),
         }
     }
 
     fn is_answering_extended(&self) -> bool {
         use PendingRequest::*;
-        matches!(self.pending.front(), Some(Extended | UnnamedReplacement(_) | UnnamedDescribe))
+        matches!(
+            self.pending.front(),
+            Some(Extended | Execute | UnnamedRestoration | UnnamedReplacement(_) | UnnamedDescribe)
+        )
     }
 
     fn remove_oldest_request(&mut self) {
@@ -270,7 +340,7 @@ impl RequestTracker {
     }
 
     fn record_error(&mut self) {
-        (self.is_copying_in, self.has_executed) = (false, true);
+        (self.is_copying_in, self.is_copying_out, self.has_executed) = (false, false, true);
         // A copy that fails before its first read does answer that `Sync`.
         self.may_answer_dropped_sync |= std::mem::take(&mut self.has_dropped_sync);
         if matches!(self.pending.front(), Some(PendingRequest::UnnamedReplacement(_))) {
@@ -284,15 +354,19 @@ impl RequestTracker {
         }
     }
 
-    /// The backend ignores each `Sync` that precedes the end of the data.
+    /// The backend ignores each `Sync` that precedes the end of the data. Any other request makes it exit, unless the copy
+    /// has failed before, and then it is answered as usual.
     fn start_copy(&mut self) {
         self.has_executed = true;
-        let copy_end = self.pending.iter().position(|request| *request == PendingRequest::CopyEnd);
-        self.is_copying_in = copy_end.is_none();
-        let ignored_end = copy_end.map_or(self.pending.len(), |index| index + 1);
-        let mut ignored = self.pending.drain(ignored_end.min(1)..ignored_end);
-        self.has_dropped_sync = ignored.any(|request| matches!(request, PendingRequest::Sync(_)));
-        drop(ignored);
+        self.has_dropped_sync = false;
+        while matches!(self.pending.get(1), Some(PendingRequest::Sync(_))) {
+            self.pending.remove(1);
+            self.has_dropped_sync = true;
+        }
+        self.is_copying_in = self.pending.len() <= 1;
+        if self.pending.get(1) == Some(&PendingRequest::CopyEnd) {
+            self.pending.remove(1);
+        }
         self.is_batch_open = self.pending.back().is_some_and(|request| request.get_batch_end().is_none());
     }
 }
@@ -349,6 +423,8 @@ mod tests {
             ">BESdfS <2GE <Z",
             ">BES <2GE <Z",
             ">BESdcSQ <2GEZZ <CZ",
+            ">QPS <GEZ <1 <Z",
+            ">Q <G >PS <EZ <1 <Z",
         ] {
             assert!(run_script(script).is_idle(), "{script}");
             for (index, _) in script.match_indices(' ') {
@@ -379,6 +455,15 @@ mod tests {
             (">BES <2GE <Z", true),
         ] {
             assert_eq!(run_script(script).needs_sync(), needs_sync, "{script}");
+        }
+    }
+
+    #[test]
+    fn only_an_unanswered_execution_may_commit() {
+        for (script, may_commit) in
+            [(">Q", true), (">PBE", true), (">PBES <12C", true), (">PB", false), (">Q <G", false), (">Q <CZ", false)]
+        {
+            assert_eq!(run_script(script).may_commit(), may_commit, "{script}");
         }
     }
 

@@ -13,12 +13,14 @@
 //! assert_eq!(state.list_changes_since(&SessionState::default()).len(), 1);
 //! ```
 
+mod error_mark;
 mod profile;
 mod sealing;
 mod state;
 mod ticket;
 
 use branchline_types::{BranchId, Error, Result, Secret};
+pub use error_mark::{ErrorMark, encode_error};
 pub use profile::{CacheProfile, CatalogEntry, CatalogKey, PlanHistory};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -35,14 +37,17 @@ pub const MAX_REPORT_MESSAGE_BYTES: usize = 32 << 10;
 pub const REPORT_TOKEN_SETTING: &std::ffi::CStr = c"branchline.report_token";
 /// The startup parameter for the client's `IP:PORT`. It takes effect only if a valid report token follows it.
 pub const CLIENT_ADDRESS_SETTING: &std::ffi::CStr = c"branchline.client_address";
+/// The startup parameter that is `on` for a spare backend. A standby refuses every other login.
+pub const STANDBY_LOGIN_SETTING: &std::ffi::CStr = c"branchline.accepts_standby";
 /// The postmaster's environment variable for the keys that it accepts, in hexadecimal and separated by commas.
 pub const SESSION_KEY_VARIABLE: &str = "BRANCHLINE_SESSION_KEY";
 /// `UNLISTEN` needs no snapshot and no privilege, and is allowed on a standby.
 pub const RESTORE_QUERY: &[u8] = b"/* branchline session state */ UNLISTEN *";
-/// Opens a failed transaction in place of one that a forced swap has rolled back. The client's next request in it,
-/// `COMMIT` included, fails with SQLSTATE 40001, unless it is `ROLLBACK`.
-pub const FAILED_TRANSACTION_QUERY: &[u8] = b"/* branchline session state */ BEGIN; UNLISTEN *";
-/// The message with which a server refuses a request that it has read after its handover.
+/// Fails the transaction that replaces one that a forced swap has rolled back. The client's next request in it, `COMMIT`
+/// included, fails with SQLSTATE 40001, unless it is `ROLLBACK`. The savepoint keeps the transaction's modes for a chain.
+pub const FAILED_TRANSACTION_QUERY: &[u8] =
+    b"/* branchline session state */ SAVEPOINT \"branchline.internal\"; UNLISTEN *";
+/// The message with which a server refuses a new snapshot or lock after its handover.
 pub const REPLACEMENT_MESSAGE: &str = "the server has been replaced";
 pub const FORCED_ROLLBACK_MESSAGE: &str = "the transaction was rolled back by a forced swap of its server";
 
@@ -108,5 +113,5 @@ pub fn decode_message<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
 
 /// Returns the body of the `ErrorResponse` for a transaction that a forced swap has rolled back.
 pub fn encode_forced_rollback_error() -> Vec<u8> {
-    format!("SERROR\0VERROR\0C40001\0M{FORCED_ROLLBACK_MESSAGE}\0\0").into_bytes()
+    encode_error("ERROR", "40001", FORCED_ROLLBACK_MESSAGE)
 }

@@ -16,7 +16,7 @@ use branchline_compute_shared::{PageReader, WriteFence};
 use branchline_session_protocol::REPLACEMENT_MESSAGE;
 
 use crate::errors::{
-    ADMIN_SHUTDOWN, READ_ONLY_SQL_TRANSACTION, SERIALIZATION_FAILURE, STALE_ROUTE, raise_error, take_io_error,
+    ADMIN_SHUTDOWN, READ_ONLY_SQL_TRANSACTION, SERIALIZATION_FAILURE, STALE_ROUTE, outcome, raise_error, take_io_error,
 };
 use crate::files::use_page_reader;
 use crate::pipeline;
@@ -136,16 +136,21 @@ fn is_serving_client() -> bool {
     [sys::B_BACKEND, sys::B_WAL_SENDER].contains(&read_global!(MyBackendType))
 }
 
+/// A failed transaction must be able to roll back, so it passes the checks.
+pub fn has_failed_transaction() -> bool {
+    // SAFETY: it only reads a variable.
+    unsafe { sys::IsAbortedTransactionBlockState() }
+}
+
 fn describe_stale_route() -> Option<String> {
-    // SAFETY: it only reads a variable. A failed transaction must be able to roll back.
-    if IS_ADMITTED.load(Relaxed) || !is_serving_client() || unsafe { sys::IsAbortedTransactionBlockState() } {
+    if IS_ADMITTED.load(Relaxed) || !is_serving_client() || has_failed_transaction() {
         return None;
     }
     describe_route_change()
 }
 
 fn describe_route_change() -> Option<String> {
-    if release::has_stale_input() {
+    if release::refuses_new_snapshots() {
         return Some(REPLACEMENT_MESSAGE.to_owned());
     }
     let (endpoint, version) = (ENDPOINT.lock().expect("a panic aborts"), ROUTE_VERSION.load(Relaxed));
@@ -193,10 +198,9 @@ fn admit_statement(has_old_snapshot: impl FnOnce() -> bool) {
     if HAS_UNCHECKED_INPUT.swap(false, Relaxed) {
         wait_for_lease();
     }
-    // SAFETY: it only reads a variable. A failed transaction must be able to roll back.
-    let has_failed = || unsafe { sys::IsAbortedTransactionBlockState() };
-    if release::has_stale_input() && IS_ADMITTED.load(Relaxed) && !has_failed() && !has_old_snapshot() {
-        raise_error(sys::ERROR, SERIALIZATION_FAILURE, REPLACEMENT_MESSAGE.to_owned());
+    if release::refuses_new_snapshots() && IS_ADMITTED.load(Relaxed) && !has_failed_transaction() && !has_old_snapshot()
+    {
+        release::refuse_statement();
     }
     enforce_read_only();
     if HAS_COMMITTED_INTERNALLY.load(Relaxed) {
@@ -207,12 +211,13 @@ fn admit_statement(has_old_snapshot: impl FnOnce() -> bool) {
         HAS_COMMITTED_INTERNALLY.store(false, Relaxed);
     }
     match describe_stale_route() {
-        // SAFETY: it only reads a variable. A transaction with a failed subtransaction stays admitted.
-        None if unsafe { sys::IsAbortedTransactionBlockState() } => {}
+        // A transaction with a failed subtransaction stays admitted.
+        None if has_failed_transaction() => {}
         None => IS_ADMITTED.store(true, Relaxed),
         Some(_) if is_reading_session_state() => force_read_only(),
         Some(message) => raise_error(sys::ERROR, STALE_ROUTE, message),
     }
+    outcome::record_execution();
 }
 
 /// Makes the current transaction read-only if its endpoint or the branch's fence requires it.
@@ -334,6 +339,9 @@ unsafe extern "C" fn process_utility(
         restrictions::check_utility_statement(sys::PlannedStmt::utilityStmt.read_value(statement));
         crate::history::record_statement(sys::PlannedStmt::utilityStmt.read_value(statement), context);
         let tag = sys::CreateCommandTag(sys::PlannedStmt::utilityStmt.read_value(statement));
+        if borrow_text(sys::GetCommandTagName(tag)).ends_with(b" PREPARED") {
+            outcome::record_commit();
+        }
         crate::early_release::observe_utility_statement(sys::PlannedStmt::utilityStmt.read_value(statement));
         next_hook(statement, text, is_tree_read_only, context, parameters, environment, destination, completion);
         if tag == sys::CMDTAG_CHECKPOINT {

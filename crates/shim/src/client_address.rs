@@ -9,7 +9,7 @@ use std::net::SocketAddr;
 use std::ptr;
 use std::sync::atomic::{Ordering, fence};
 
-use branchline_session_protocol::CLIENT_ADDRESS_SETTING;
+use branchline_session_protocol::{CLIENT_ADDRESS_SETTING, STANDBY_LOGIN_SETTING};
 use rustix::net::SocketAddrAny;
 
 use crate::postgres::sys::{self, PgBackendStatus, Port, SockAddr};
@@ -18,6 +18,9 @@ use crate::postgres::{define_setting, get_setting, read_global};
 pub fn define_address_setting() {
     let description = c"The address of the gateway's client.";
     define_setting(CLIENT_ADDRESS_SETTING, description, sys::PGC_BACKEND, sys::GUC_NO_SHOW_ALL, (None, None, None));
+    // `login_origin` reads it from the startup packet.
+    let description = c"Lets the connection log in to a standby, whose data can be out of date.";
+    define_setting(STANDBY_LOGIN_SETTING, description, sys::PGC_BACKEND, sys::GUC_NO_SHOW_ALL, (None, None, None));
 }
 
 /// # Safety

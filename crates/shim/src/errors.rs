@@ -2,6 +2,8 @@
 
 #![allow(unsafe_code)]
 
+pub mod outcome;
+
 use std::ffi::c_int;
 use std::panic::Location;
 use std::sync::{Mutex, OnceLock};
@@ -28,6 +30,7 @@ impl SqlState {
 }
 
 pub const ADMIN_SHUTDOWN: SqlState = SqlState::new(b"57P01");
+pub const CANNOT_CONNECT_NOW: SqlState = SqlState::new(b"57P03");
 pub const CANT_CHANGE_RUNTIME_PARAM: SqlState = SqlState::new(b"55P02");
 pub const UNABLE_TO_CONNECT: SqlState = SqlState::new(b"08001");
 pub const FEATURE_NOT_SUPPORTED: SqlState = SqlState::new(b"0A000");
@@ -38,7 +41,7 @@ pub const QUERY_CANCELED: SqlState = SqlState::new(b"57014");
 pub const SERIALIZATION_FAILURE: SqlState = SqlState::new(b"40001");
 pub const READ_ONLY_SQL_TRANSACTION: SqlState = SqlState::new(b"25006");
 const TRANSACTION_RESOLUTION_UNKNOWN: SqlState = SqlState::new(b"08007");
-/// Branchline's own code. A gateway that receives it sends the request to the endpoint's new server.
+/// Branchline's own code, for a request that must go to the endpoint's new server.
 pub const STALE_ROUTE: SqlState = SqlState::new(b"BL001");
 
 /// Why the last intercepted call failed. PostgreSQL itself sees only an `errno`.
@@ -152,7 +155,7 @@ unsafe extern "C" fn amend_report(report: *mut ErrorData) {
         {
             ErrorData::detail.write_value(report, allocate_text(reason));
         }
-        // Parse analysis precedes every hook, and fails on this branch for a table that the new branch has.
+        // As `outcome` does for a gateway, so that the log shows the refusal.
         if level == sys::ERROR
             && let Some(message) = admission::explain_stale_route()
         {

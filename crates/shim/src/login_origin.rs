@@ -9,19 +9,19 @@ use std::net::SocketAddr;
 use std::os::fd::BorrowedFd;
 use std::sync::OnceLock;
 
-use branchline_session_protocol::{REPORT_TOKEN_SETTING, SessionKey, Ticket};
+use branchline_session_protocol::{REPORT_TOKEN_SETTING, STANDBY_LOGIN_SETTING, SessionKey, Ticket};
 use branchline_types::Timestamp;
 use rustix::net::{getpeername, getsockname};
 
-use crate::errors::{INVALID_AUTHORIZATION, raise_error};
-use crate::postgres::{borrow_text, read_global};
+use crate::errors::{CANNOT_CONNECT_NOW, INVALID_AUTHORIZATION, raise_error};
+use crate::postgres::{borrow_text, is_in_recovery, read_global};
 use crate::session_state::sys::{self, Port};
 use crate::session_state::{get_session_keys, is_report_token};
 use crate::startup::find_server;
 
 enum LoginOrigin {
-    /// A gateway or the agent.
-    Node,
+    Agent,
+    Gateway,
     /// With the key that seals its session's state.
     LocalGateway(SessionKey),
     DirectClient,
@@ -29,6 +29,9 @@ enum LoginOrigin {
 
 /// Unset in a process without a connection.
 static ORIGIN: OnceLock<LoginOrigin> = OnceLock::new();
+
+/// Whether the server was a standby when the connection's first bytes arrived, before the login read any catalog.
+static WAS_STANDBY: OnceLock<bool> = OnceLock::new();
 
 /// A direct client can claim any route in its startup packet.
 pub fn is_direct_client() -> bool {
@@ -49,12 +52,39 @@ pub fn check_login(socket: c_int) {
     // SAFETY: the port lives as long as the process. It gets its `hba` line when the authentication begins.
     let is_authenticating =
         || unsafe { Port::sock.read_value(port) == socket && !Port::hba.read_value(port).is_null() };
-    if ORIGIN.get().is_some() || port.is_null() || !is_authenticating() {
+    if ORIGIN.get().is_some() || port.is_null() {
         return;
     }
-    match identify_origin(port, socket) {
-        Ok(origin) => drop(ORIGIN.set(origin)),
-        Err(message) => raise_error(sys::FATAL, INVALID_AUTHORIZATION, message.to_owned()),
+    let was_standby = *WAS_STANDBY.get_or_init(|| find_server().is_some() && is_in_recovery());
+    if !is_authenticating() {
+        return;
+    }
+    let origin = identify_origin(port, socket)
+        .unwrap_or_else(|message| raise_error(sys::FATAL, INVALID_AUTHORIZATION, message.to_owned()));
+    if was_standby && !accepts_standby(port, &origin) {
+        // The gateway's next attempt then finds a primary.
+        if !matches!(origin, LoginOrigin::DirectClient) {
+            crate::release::try_wait_for_promotion();
+        }
+        raise_error(sys::FATAL, CANNOT_CONNECT_NOW, "the login began before this server's promotion".to_owned());
+    }
+    drop(ORIGIN.set(origin));
+}
+
+/// A standby can lack acknowledged commits, such as a new password, a new database or `NOLOGIN`.
+fn accepts_standby(port: *mut Port, origin: &LoginOrigin) -> bool {
+    let name = STANDBY_LOGIN_SETTING.to_bytes();
+    match origin {
+        LoginOrigin::Agent => true,
+        LoginOrigin::DirectClient => {
+            // SAFETY: the text is null, or lives as long as the process.
+            let options = unsafe { borrow_text(Port::cmdline_options.read_value(port)) };
+            options.split(u8::is_ascii_whitespace).any(|option| option.strip_prefix(name) == Some(b"=on"))
+        }
+        // The gateway's value follows any of its client's.
+        _ => {
+            list_startup_fields(port).chunks_exact(2).rfind(|pair| pair[0] == name).is_some_and(|pair| pair[1] == b"on")
+        }
     }
 }
 
@@ -63,11 +93,11 @@ fn identify_origin(port: *mut Port, socket: c_int) -> Result<LoginOrigin, &'stat
     let socket = unsafe { BorrowedFd::borrow_raw(socket) };
     let own_address = getsockname(socket).map_err(|_| "the connection's socket has no address")?;
     // Only the agent can reach the Unix socket.
-    let Ok(own_address) = SocketAddr::try_from(own_address) else { return Ok(LoginOrigin::Node) };
+    let Ok(own_address) = SocketAddr::try_from(own_address) else { return Ok(LoginOrigin::Agent) };
     if let [settings @ .., name, proof] = &list_startup_fields(port)[..]
         && *name == REPORT_TOKEN_SETTING.to_bytes()
     {
-        return if is_report_token(proof) { Ok(LoginOrigin::Node) } else { check_ticket(port, settings, proof) };
+        return if is_report_token(proof) { Ok(LoginOrigin::Gateway) } else { check_ticket(port, settings, proof) };
     }
     let peer_address = getpeername(socket).ok().flatten().and_then(|address| SocketAddr::try_from(address).ok());
     let has_access_rules =

@@ -1,7 +1,7 @@
 //! What a primary may still do once it has given its log to a successor, and how a standby reports its promotion.
 //!
 //! Only a backend of a read-only endpoint or in a read-only transaction continues, and only with a snapshot that precedes
-//! the release or a request that arrived before it.
+//! the release. The successor may have acknowledged commits that any later one would miss.
 
 #![allow(unsafe_code)]
 
@@ -10,9 +10,11 @@ use std::ffi::c_int;
 use std::sync::Once;
 use std::time::{Duration, Instant};
 
+use branchline_session_protocol::REPLACEMENT_MESSAGE;
+
 use crate::admission::{is_read_only_endpoint, wait_for_lease};
 use crate::agent_slots::is_agent_session;
-use crate::errors::{ADMIN_SHUTDOWN, raise_error};
+use crate::errors::{ADMIN_SHUTDOWN, QUERY_CANCELED, raise_error};
 use crate::postgres::{borrow_text, is_in_recovery, read_global, sys};
 use crate::session_state::has_fixed_snapshot;
 use crate::startup::{find_server, get_server};
@@ -28,18 +30,12 @@ const MAX_ADMISSION_DELAY: Duration = Duration::from_millis(100);
 /// transactions (journal/swap-stalls.md).
 const BACKGROUND_WORK_DELAY: Duration = MAX_ADMISSION_DELAY.saturating_mul(2);
 
-/// When this backend's latest input arrived.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum InputState {
-    BeforeRelease,
-    /// After the release, in a transaction that already had its snapshot.
-    InOldSnapshot,
-    /// The successor may have acknowledged commits before the client sent it.
-    Stale,
-}
-
 thread_local! {
-    static INPUT_STATE: Cell<InputState> = const { Cell::new(InputState::BeforeRelease) };
+    /// The transaction has the snapshot of all its statements, and took it before the release.
+    static HAS_OLD_SNAPSHOT: Cell<bool> = const { Cell::new(false) };
+    static HAS_INPUT_AFTER_RELEASE: Cell<bool> = const { Cell::new(false) };
+    /// The pending cancellation is that of `refuse_statement`.
+    static IS_REFUSING: Cell<bool> = const { Cell::new(false) };
     /// The last report before the release has shown a read-only transaction with a fixed snapshot, which was still open
     /// at the release.
     static IS_SNAPSHOT_READER: Cell<bool> = const { Cell::new(false) };
@@ -50,6 +46,7 @@ thread_local! {
 pub fn record_report(is_snapshot_reader: bool) {
     if find_server().is_some_and(|server| !server.is_released()) {
         IS_SNAPSHOT_READER.set(is_snapshot_reader);
+        HAS_OLD_SNAPSHOT.set(has_fixed_snapshot());
     }
 }
 
@@ -67,14 +64,26 @@ pub fn accept_input() -> bool {
     if !get_server().is_released() {
         return false;
     }
-    if is_reader() && INPUT_STATE.get() == InputState::BeforeRelease {
-        INPUT_STATE.set(if has_fixed_snapshot() { InputState::InOldSnapshot } else { InputState::Stale });
-    }
+    HAS_INPUT_AFTER_RELEASE.set(true);
     is_reader() || is_agent_session()
 }
 
-pub fn has_stale_input() -> bool {
-    INPUT_STATE.get() == InputState::Stale
+/// Parallel workers use the snapshot of their leader.
+pub fn refuses_new_snapshots() -> bool {
+    get_server().is_released()
+        && is_reader()
+        && !HAS_OLD_SNAPSHOT.get()
+        && read_global!(MyBackendType) == sys::B_BACKEND
+}
+
+/// The client gets SQLSTATE 40001. Until then it is a cancellation, which PL/pgSQL's `WHEN OTHERS` does not catch.
+pub fn refuse_statement() -> ! {
+    IS_REFUSING.set(true);
+    raise_error(sys::ERROR, QUERY_CANCELED, REPLACEMENT_MESSAGE.to_owned())
+}
+
+pub fn take_refusal() -> bool {
+    IS_REFUSING.take()
 }
 
 /// Tells whether the utility `statement` reads only what the transaction's cursors have already fixed.
@@ -84,11 +93,18 @@ pub fn has_stale_input() -> bool {
 pub unsafe fn needs_no_new_snapshot(statement: *mut sys::Node) -> bool {
     // SAFETY: a command's name is static.
     let command = unsafe { borrow_text(sys::GetCommandTagName(sys::CreateCommandTag(statement))) };
-    matches!(command, b"COMMIT" | b"FETCH" | b"MOVE" | b"RELEASE" | b"ROLLBACK") || command.starts_with(b"CLOSE")
+    // A later request is for a transaction that has moved, and whose other backend would not have these changes.
+    let changes_only_session = matches!(command, b"DEALLOCATE" | b"RESET" | b"SAVEPOINT" | b"SET" | b"SHOW");
+    matches!(command, b"COMMIT" | b"FETCH" | b"MOVE" | b"RELEASE" | b"ROLLBACK")
+        || command.starts_with(b"CLOSE")
+        || (changes_only_session && !HAS_INPUT_AFTER_RELEASE.get())
 }
 
 pub fn begin_statement() {
     HAS_ONLY_OLD_OUTPUT.set(false);
+    if !get_server().is_released() {
+        HAS_OLD_SNAPSHOT.set(has_fixed_snapshot());
+    }
 }
 
 pub fn finish_transaction() {
@@ -97,9 +113,7 @@ pub fn finish_transaction() {
         HAS_ONLY_OLD_OUTPUT.set(true);
         IS_SNAPSHOT_READER.set(false);
     }
-    if INPUT_STATE.get() == InputState::InOldSnapshot {
-        INPUT_STATE.set(InputState::Stale);
-    }
+    HAS_OLD_SNAPSHOT.set(false);
 }
 
 /// Returns false for output that could reveal WAL which the successor does not get.
@@ -117,13 +131,18 @@ pub fn may_send(socket: c_int) -> bool {
     read_global!(MyBackendType) == sys::B_BACKEND && (HAS_ONLY_OLD_OUTPUT.get() || is_reader() || is_agent_session())
 }
 
-pub fn wait_for_promotion() {
+/// Returns false if the server is still a standby after `PROMOTION_WAIT_TIMEOUT`.
+pub fn try_wait_for_promotion() -> bool {
     let deadline = Instant::now() + PROMOTION_WAIT_TIMEOUT;
     let is_cancelled = || read_global!(ProcDiePending) != 0 || Instant::now() >= deadline;
+    !is_in_recovery() || get_server().wait_for_end_of_recovery(is_cancelled).is_ok()
+}
+
+pub fn wait_for_promotion() {
     if is_in_recovery() {
         let waiter_index = get_server().register_promotion_waiter();
         let core_count = rustix::thread::sched_getaffinity(None).map_or(1, |cores| cores.count());
-        if get_server().wait_for_end_of_recovery(is_cancelled).is_err() {
+        if !try_wait_for_promotion() {
             raise_error(sys::ERROR, ADMIN_SHUTDOWN, "this standby was not promoted".to_owned());
         }
         // Linux would otherwise run every held transaction before it resumes the first committer.

@@ -194,7 +194,7 @@ fn configure_process(has_json_logs: bool) -> Result<()> {
     // Its debug level has the text of statements, which can set passwords.
     let filter = filter.add_directive("tokio_postgres=info".parse().expect("a valid directive"));
     let logger = tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr);
-    let logger = logger.with_ansi(std::io::stderr().is_terminal());
+    let logger = logger.with_ansi(std::io::stderr().is_terminal()).log_internal_errors(false);
     if has_json_logs {
         logger.json().init()
     } else {
@@ -205,7 +205,9 @@ fn configure_process(has_json_logs: bool) -> Result<()> {
     let print_panic = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
         print_panic(panic);
-        std::process::abort();
+        if !branchline_rpc::is_panic_isolated() {
+            std::process::abort();
+        }
     }));
 
     let maximum = getrlimit(Resource::Nofile).maximum;

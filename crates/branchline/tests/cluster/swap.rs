@@ -108,7 +108,10 @@ async fn connect_to_standby(cluster: &TestCluster, primary_uri: &str) -> Client 
             servers.map(|entry| entry.path().join("data")).filter(|data| data.join("standby.signal").exists());
         let lock_file = standbys.next().and_then(|data| std::fs::read_to_string(data.join("postmaster.pid")).ok());
         if let Some(port) = lock_file.as_ref().and_then(|text| text.lines().nth(3)) {
-            client = connect_to_uri(&format!("{}:{port}/postgres", primary_uri.rsplit_once(':').unwrap().0)).await.ok();
+            let prefix = primary_uri.rsplit_once(':').unwrap().0;
+            client = connect_to_uri(&format!("{prefix}:{port}/postgres?options=-c%20branchline.accepts_standby%3Don"))
+                .await
+                .ok();
         }
         client.is_some()
     })

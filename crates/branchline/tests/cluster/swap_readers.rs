@@ -252,6 +252,9 @@ async fn report_outlasts_a_swap_of_the_branch_that_its_endpoint_has_left() {
 #[tokio::test(flavor = "multi_thread")]
 async fn transaction_ends_if_a_table_that_it_first_read_after_the_switch_was_truncated() {
     let cluster = start_cluster().await;
+    let function = "CREATE FUNCTION read_items_later() RETURNS void STABLE LANGUAGE plpgsql
+        AS 'BEGIN PERFORM pg_sleep(5); PERFORM FROM items; END'";
+    cluster.run_sql("shop", function).await;
     let report = connect_to_endpoint(&cluster, "reads").await;
     let pid = query_text(&report, "BEGIN; SELECT pg_backend_pid()").await.parse().unwrap();
     let swap = async {
@@ -260,7 +263,7 @@ async fn transaction_ends_if_a_table_that_it_first_read_after_the_switch_was_tru
         cluster.run_sql("shop", "TRUNCATE items").await;
         signal_process_tree(pid, Signal::CONT);
     };
-    tokio::join!(query_text(&report, "DO 'BEGIN PERFORM pg_sleep(5); PERFORM FROM items; END'"), swap);
+    tokio::join!(query_text(&report, "SELECT read_items_later()"), swap);
     report.batch_execute(COUNT_QUERY).await.unwrap_err();
 }
 

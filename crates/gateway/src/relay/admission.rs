@@ -65,6 +65,8 @@ impl Relay {
         let is_read_only = backend.target.is_read_only();
         match &backend.state.open_transaction {
             _ if self.tracker.is_idle() || self.restoration_batch_count > 0 => None,
+            // A backend sends no notification inside a transaction, so its pending ones would be lost.
+            _ if backend.state.is_listening() => None,
             Some(OpenTransaction::Restartable(transaction)) if !self.tracker.has_pending_requests() => {
                 Some(Continuation {
                     min_age: Duration::ZERO,
@@ -74,10 +76,15 @@ impl Relay {
             }
             Some(OpenTransaction::FixedSnapshot | OpenTransaction::Failed) => {
                 let min_age = if is_read_only { MIN_READER_AGE } else { MIN_LONG_READER_AGE };
-                (is_read_only || !(backend.state.is_listening() || self.may_have_several_statements()))
-                    .then_some(Continuation { min_age, needs_old_server: true, needs_lock_transfer: false })
+                (is_read_only || !self.may_have_several_statements()).then_some(Continuation {
+                    min_age,
+                    needs_old_server: true,
+                    needs_lock_transfer: false,
+                })
             }
             None if self.tracker.is_in_transaction() => None,
+            // The statement may rely on that state, such as an advisory lock, which the new server would not have.
+            _ if backend.state.blocking_reason.is_some() => None,
             _ if is_read_only && (self.tracker.is_between_batches() || self.tracker.has_suspended_portal()) => {
                 let can_resend = backend.state.get_cursors().is_empty() && !self.may_have_several_statements();
                 let min_age = if can_resend { MIN_READER_AGE } else { MIN_LONG_READER_AGE };

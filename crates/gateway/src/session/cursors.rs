@@ -117,8 +117,22 @@ impl Session<'_> {
         self.retain_cursors(&backend.state.remote_cursors);
         let Some(index) = self.find_cursor_backend(&backend.state) else { return Ok(ControlFlow::Continue(())) };
         let remote = &mut self.cursor_backends[index].backend;
+        // The batch must not find a statement that the client has since closed or replaced on the new server.
+        let mut closures = InternalRequests { may_open_transaction: true, ..Default::default() };
+        closures.messages.put_close(b"");
+        for (name, statement) in &remote.state.statements {
+            if backend.state.statements.get(name) != Some(statement) {
+                closures.messages.put_close(name.as_bytes());
+            }
+        }
+        closures.end_batch();
+        if remote.run_requests(&closures).await.is_err() {
+            return Err(self.build_move_error("the server of its cursors was lost"));
+        }
         let previous_state = remote.state.clone();
         self.relay.tracker.transaction_end_tag = None;
+        self.relay.tracker.unnamed_statement.record_backend_change();
+        self.handle.progress.lock().cancel_target = remote.cancel_target.clone();
         loop {
             let exit = self.relay.forward_messages(remote, self.handle, RelayMode::RemoteCursor).await;
             self.relay.is_mid_response = !remote.peer.is_forwarded();
@@ -126,13 +140,22 @@ impl Session<'_> {
                 RelayExit::Signalled => {}
                 RelayExit::Stopped | RelayExit::UnroutedBatch => break,
                 RelayExit::ClientClosed => return Ok(ControlFlow::Break(())),
-                RelayExit::BackendClosed(Some(error)) => return Err(error),
+                RelayExit::ReplacedError(error) => self.relay.send_error(&error).await?,
+                RelayExit::BackendClosed(Some(error)) | RelayExit::Failed(error) => {
+                    // No request commits a write on a replaced server.
+                    self.relay.tracker.discard_pending();
+                    return Err(error);
+                }
                 _ => return Err(self.build_move_error("the server of its cursors was lost")),
             }
         }
 
         // The new server needs the batch's effects on the session, or else a request that restarts its idle timeout.
-        let mut requests = InternalRequests { may_open_transaction: true, ..InternalRequests::create_noop() };
+        self.handle.progress.lock().cancel_target = backend.cancel_target.clone();
+        self.relay.tracker.unnamed_statement.record_backend_change();
+        let mut requests = InternalRequests { may_open_transaction: true, ..Default::default() };
+        requests.messages.put_close(b"");
+        requests.end_batch();
         let mut changes = remote.state.list_changes_since(&previous_state);
         changes.retain(|change| matches!(change, StateChange::Statement { .. }));
         requests = backend.append_changes(requests, changes, false);

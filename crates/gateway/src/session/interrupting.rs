@@ -11,6 +11,9 @@ use crate::protocol::{SqlError, SqlResult};
 
 /// A cancel request has no effect if it arrives between two statements, so it is repeated. This is also its timeout.
 pub(super) const CANCEL_INTERVAL: Duration = Duration::from_millis(250);
+/// It also shows the modes that the client's own `ROLLBACK AND CHAIN` would keep.
+const ROLLBACK_QUERY: &[u8] = b"/* branchline session state */ ROLLBACK AND CHAIN; SHOW transaction_isolation; \
+    SHOW transaction_read_only; SHOW transaction_deferrable; ROLLBACK";
 
 impl Session<'_> {
     /// The client must have no pending request.
@@ -44,9 +47,15 @@ impl Session<'_> {
     /// The client learns of the rollback from its next request.
     pub(super) async fn roll_back_transaction(&mut self, backend: &mut Backend) -> SqlResult<()> {
         let mut requests = InternalRequests::default();
-        requests.put_query(b"ROLLBACK");
-        self.run_internal_requests(backend, &requests).await?;
-        self.relay.tracker.unnamed_statement.clear();
+        requests.put_query(ROLLBACK_QUERY);
+        let result = self.run_internal_requests(backend, &requests).await?;
+        let ([isolation, read_only, deferrable], []) = (&result.values[..], &result.errors[..]) else {
+            return Err(self.build_move_error("the rollback of its transaction has failed"));
+        };
+        let access = if read_only == "on" { "READ ONLY" } else { "READ WRITE" };
+        let deferral = if deferrable == "on" { "DEFERRABLE" } else { "NOT DEFERRABLE" };
+        self.relay.rolled_back_modes = format!("ISOLATION LEVEL {isolation}, {access}, {deferral}");
+        self.relay.tracker.unnamed_statement.record_backend_change();
         self.relay.is_rolled_back = true;
         self.gateway.metrics.forced_rollbacks.inc();
         self.record_boundary();
@@ -56,11 +65,13 @@ impl Session<'_> {
     /// The client's request is not pipelined, because it would commit by itself if the transaction failed to open.
     pub(super) async fn open_failed_transaction(&mut self, backend: &mut Backend) -> SqlResult<()> {
         let mut requests = InternalRequests { may_open_transaction: true, ..Default::default() };
+        requests.put_query(format!("/* branchline session state */ BEGIN {}", self.relay.rolled_back_modes).as_bytes());
         requests.put_query(FAILED_TRANSACTION_QUERY);
         if !self.run_internal_requests(backend, &requests).await?.is_in_failed_transaction {
             return Err(SqlError::create_protocol_violation("the server did not open a failed transaction"));
         }
         self.relay.is_rolled_back = false;
+        self.relay.tracker.unnamed_statement.record_backend_change();
         self.relay.tracker.record_internal_batch(self.relay.client.get_accepted_position(), true);
         Ok(())
     }

@@ -18,12 +18,12 @@ use self::cursors::CursorBackend;
 use self::interrupting::CANCEL_INTERVAL;
 use self::spare::SpareBackend;
 use crate::Gateway;
-use crate::backend::{Backend, InternalRequests, Login};
+use crate::backend::{Backend, InternalRequests, InternalResult, Login};
 use crate::control::SwapState;
 use crate::directory::{Route, Target};
 use crate::drain::build_eviction_error;
 use crate::peer::split_message;
-use crate::protocol::{Fields, Messages, SqlError, SqlResult, request, response, sqlstate};
+use crate::protocol::{Messages, SqlError, SqlResult, request, sqlstate};
 use crate::registry::SessionHandle;
 use crate::relay::{Relay, RelayExit, RelayMode, build_stale_route_error};
 
@@ -40,8 +40,8 @@ pub struct Session<'a> {
     cursor_backends: Vec<CursorBackend>,
     /// The last departure, until the new backend has answered its pipelined restoration.
     unconfirmed_departure: Option<Departure>,
-    /// Statements that refused requests will prepare again, so they must not move.
-    resent_statement_names: Vec<Vec<u8>>,
+    /// The answered `Parse` and `Close` messages of named statements that a lost backend has not reported.
+    unreported_requests: Messages,
     /// Set once another server has replaced the backend's.
     replaced_deadline: Option<Instant>,
 }
@@ -90,13 +90,27 @@ impl<'a> Session<'a> {
             spare: None,
             cursor_backends: Vec::new(),
             unconfirmed_departure: None,
-            resent_statement_names: Vec::new(),
+            unreported_requests: Messages::default(),
             replaced_deadline: None,
         }
     }
 
     /// Returns when the client leaves, or with the error that the client must get.
-    pub async fn serve_client(mut self, mut backend: Backend) -> SqlResult<()> {
+    ///
+    /// Whatever ends the connection, a request stays pending unless its server has stated that it will not commit.
+    pub async fn serve_client(mut self, backend: Backend) -> SqlResult<()> {
+        self.follow_route(backend).await.map_err(|error| {
+            let tracker = &self.relay.tracker;
+            let is_replicating = self.handle.is_replication && tracker.is_copying_out();
+            let is_unknown = tracker.may_commit() && !is_replicating;
+            if is_unknown && !error.has_code(sqlstate::TRANSACTION_RESOLUTION_UNKNOWN) {
+                return SqlError::create_unknown_outcome(error);
+            }
+            error
+        })
+    }
+
+    async fn follow_route(&mut self, mut backend: Backend) -> SqlResult<()> {
         if self.handle.is_replication {
             backend.state.blocking_reason = Some(BlockingReason::ReplicationConnection);
         }
@@ -223,12 +237,8 @@ impl<'a> Session<'a> {
                     self.report_parameters(&departure, &mut backend).await?;
                 }
                 RelayExit::RolledBackTransaction => self.open_failed_transaction(&mut backend).await?,
-                RelayExit::ReplacedError(error) => {
-                    self.relay
-                        .client
-                        .send_messages(Messages::default().put_message(response::ERROR, &[&error.0]))
-                        .await?
-                }
+                RelayExit::ReplacedError(error) => self.relay.send_error(&error).await?,
+                RelayExit::Failed(error) => return Err(error),
                 RelayExit::ClientClosed => return Ok(None),
                 RelayExit::BackendClosed(None) if self.relay.is_terminated => return Ok(None),
                 RelayExit::StaleRoute if self.relay.tracker.is_in_transaction() => {
@@ -257,15 +267,16 @@ impl<'a> Session<'a> {
 
     fn leave_closed_backend(&mut self, backend: Backend, error: Option<SqlError>) -> SqlResult<Departure> {
         if self.relay.tracker.needs_sync() {
+            self.unreported_requests = self.list_unreported_requests()?;
             self.record_boundary();
         }
         self.relay.restoration_batch_count = 0;
-        if let Some(error) = self.relay.restoration_error.take() {
-            if !error.is_transient() {
-                return Err(self.build_move_error(format!("the new server answered: {error}")));
-            }
-            // The backend has exited before it read the requests behind the restoration.
-            self.rewind_requests().ok_or(error)?;
+        // Without this error the requests behind the restoration may have run, because its responses can be lost.
+        if let Some(error) = self.relay.restoration_error.take()
+            && !(error.is_transient() && self.rewind_requests().is_some())
+        {
+            self.relay.tracker.discard_pending();
+            return Err(self.build_move_error(format!("the new server answered: {error}")));
         }
         if !self.relay.tracker.has_pending_requests()
             && let Some(departure) = self.unconfirmed_departure.take()
@@ -281,13 +292,36 @@ impl<'a> Session<'a> {
         if (tracker.is_idle() || can_restart) && self.relay.is_flushed(&backend) && is_server_ending {
             return Ok(Departure::from_lost_backend(backend, error));
         }
+        if error.as_ref().is_some_and(SqlError::is_orderly_exit) {
+            self.relay.tracker.discard_pending();
+        }
         Err(error.unwrap_or_else(|| {
             if !self.relay.tracker.has_pending_requests() {
                 return self.build_move_error("its server was lost during a transaction, which is rolled back");
             }
-            let message = "terminating connection: its server was lost, and the outcome of its last request is unknown";
-            SqlError::create_fatal(sqlstate::TRANSACTION_RESOLUTION_UNKNOWN, message)
+            SqlError::create_unknown_outcome("terminating connection: its server was lost")
         }))
+    }
+
+    /// A backend reports its statements only at the end of a batch.
+    fn list_unreported_requests(&self) -> SqlResult<Messages> {
+        let Relay { client, tracker, .. } = &*self.relay;
+        let mut unreported = Messages::default();
+        if tracker.is_between_batches() {
+            return Ok(unreported);
+        }
+        let build_error = || self.build_move_error("its server was lost before it reported a prepared statement");
+        let mut requests = client.get_retained_bytes(tracker.get_answered_position()).ok_or_else(build_error)?;
+        while let Some(message) = split_message(requests)? {
+            let bytes = requests.split_off(..message.size).ok_or_else(build_error)?;
+            if matches!(
+                (message.tag, message.body),
+                (request::PARSE, [1..=255, ..]) | (request::CLOSE, [b'S', 1..=255, ..])
+            ) {
+                unreported.0.extend(bytes);
+            }
+        }
+        Ok(unreported)
     }
 
     /// Makes the pending requests unsent again, if the buffer still has them. Returns the number of their batches.
@@ -304,26 +338,26 @@ impl<'a> Session<'a> {
 
     /// Makes the pending requests unsent again, after the server has refused the first.
     async fn take_back_requests(&mut self, backend: &mut Backend) -> SqlResult<()> {
-        let (Route::Endpoint(key), Some(endpoint)) = (&self.handle.route, backend.target.endpoint.clone()) else {
+        let is_in_transaction = self.relay.tracker.is_in_transaction();
+        let (Route::Endpoint(key), Some(endpoint), Some(batch_count)) =
+            (&self.handle.route, backend.target.endpoint.clone(), self.rewind_requests())
+        else {
+            self.relay.tracker.discard_pending();
             return Err(build_stale_route_error());
         };
-        let Relay { client, tracker, .. } = &mut *self.relay;
-        let mut requests = client
-            .get_retained_bytes(tracker.get_answered_position())
-            .filter(|_| client.is_forwarded())
-            .unwrap_or_default();
-        while let Some(message) = split_message(requests)? {
-            if message.tag == request::PARSE {
-                self.resent_statement_names.push(Fields(message.body).take_string()?.to_vec());
-            }
-            requests = &requests[message.size..];
-        }
-        // The later batches were sent too. They may be sent again only if the server refused all of them.
-        let batch_count = self.rewind_requests().ok_or_else(build_stale_route_error)?;
+        // The later batches were sent too. They may be sent again only if the server refuses all of them.
+        let statements = backend.state.statements.clone();
         let sent = InternalRequests { batch_count, ..Default::default() };
-        if !backend.run_requests(&sent).await.is_ok_and(|result| !result.has_executed) {
+        let is_refused = |result: InternalResult| {
+            let is_skipped = |error: &&SqlError| is_in_transaction && error.has_code(sqlstate::IN_FAILED_TRANSACTION);
+            !result.has_executed
+                && result.refusal_count + result.errors.iter().filter(is_skipped).count() == result.errors.len()
+        };
+        if !backend.run_requests(&sent).await.is_ok_and(is_refused) {
             return Err(build_stale_route_error());
         }
+        // Their `Parse` and `Close` messages have taken effect, and will do so again.
+        backend.state.statements = statements;
         self.gateway.metrics.resent_batches.inc_by(sent.batch_count as u64);
         let directory = &self.gateway.directory;
         tokio::select! {

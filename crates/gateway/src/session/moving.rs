@@ -24,9 +24,10 @@ impl Session<'_> {
         // A branch without a server is started only for a connection that needs it.
         let directory = &self.gateway.directory;
         let route = &self.handle.route;
+        let is_in_transaction = self.relay.tracker.is_in_transaction();
         let mut unreachable_target = None;
         loop {
-            let must_end = || self.gateway.must_evict(self.handle);
+            let must_end = || !is_in_transaction && self.gateway.must_evict(self.handle);
             if must_end() {
                 return Err(build_eviction_error());
             }
@@ -69,7 +70,7 @@ impl Session<'_> {
         };
         let reason = match &departure.state.blocking_reason {
             Some(reason) => reason.to_string(),
-            None if departure.state.is_listening() && stays_on_branch && !is_held() => {
+            None if departure.state.is_listening() && !(stays_on_branch && is_held()) => {
                 "it could miss notifications".into()
             }
             None if departure.state.has_restartable_transaction() && !stays_on_branch => {
@@ -95,6 +96,13 @@ impl Session<'_> {
         let gateway = self.gateway;
         let handle = self.handle;
         let arrival = gateway.run_attempt(&handle.route, target, self.open_restored_backend(departure, target)).await;
+        // A server that still checks logins ended this one backend on purpose, as `pg_terminate_backend` does.
+        let is_running = !arrival.as_ref().is_err_and(|error| error.is_transient());
+        if let Some(termination) =
+            departure.termination.take_if(|_| is_running && departure.target.server == target.server)
+        {
+            return Err(termination);
+        }
         let arrival = match arrival {
             Ok(arrival) => arrival,
             Err(error) if error.is_transient() || error.has_code(sqlstate::TOO_MANY_CONNECTIONS) => {
@@ -102,10 +110,6 @@ impl Session<'_> {
             }
             Err(error) => return Err(self.build_move_error(format!("the new server answered: {error}"))),
         };
-        // A server that still accepts logins ended this one backend on purpose, as `pg_terminate_backend` does.
-        if let Some(termination) = departure.termination.take_if(|_| departure.target.server == target.server) {
-            return Err(termination);
-        }
         self.check_movable(departure, Some(target))?;
         let backend = self.complete_move(departure, arrival).await?;
         gateway.metrics.move_seconds.observe(started_at.elapsed().as_secs_f64());
@@ -114,27 +118,20 @@ impl Session<'_> {
 
     async fn open_restored_backend(&mut self, departure: &mut Departure, target: &Target) -> SqlResult<Backend> {
         let state = &mut departure.state;
-        let resent_names = std::mem::take(&mut self.resent_statement_names);
-        state.statements.retain(|name, _| !resent_names.iter().any(|resent| resent == name.as_bytes()));
         if target.branch != departure.target.branch {
             // On another branch the same value can identify another row, so `currval` must fail.
             state.sequences = Default::default();
         }
-        let unnamed = &mut self.relay.tracker.unnamed_statement;
-        let next_request = self.relay.client.peek_message()?.map(|message| (message.tag, message.body));
-        if matches!(next_request, Some((request::QUERY, _) | (request::PARSE, [0, ..]))) {
-            unnamed.clear();
-        }
+        self.relay.tracker.unnamed_statement.record_backend_change();
         let is_holding_locks = self.spare.as_ref().is_some_and(|spare| spare.is_holding_locks());
         let spare = match self.spare.take() {
             Some(spare) => spare.into_backend(target).await,
             None => None,
         };
-        // On another branch the unnamed statement can be invalid, which must not end the connection.
         let can_pipeline = spare.is_some()
             && target.branch == departure.target.branch
             && !state.is_listening()
-            && unnamed.description.is_empty();
+            && self.unreported_requests.0.is_empty();
         let mut backend = match spare {
             Some(backend) => backend,
             None => Backend::open(target.clone(), &self.login).await?,
@@ -146,15 +143,15 @@ impl Session<'_> {
         }
         if can_pipeline {
             // The client's requests follow at once, so the move adds no round trip to a swap's pause.
-            if !unnamed.definition.is_empty() {
-                requests.messages.put_message(request::PARSE, &[&unnamed.definition]);
-                requests.end_batch();
-            }
             backend.peer.send_messages(&requests.messages).await?;
             self.relay.restoration_batch_count = requests.batch_count;
         } else {
+            if !self.unreported_requests.0.is_empty() {
+                requests.messages.0.extend(&self.unreported_requests.0);
+                requests.end_batch();
+            }
             backend.run_requests(&requests).await?.check_success()?;
-            unnamed.is_lost = !unnamed.definition.is_empty() && !backend.restore_unnamed_statement(unnamed).await?;
+            self.unreported_requests = Messages::default();
         }
         Ok(backend)
     }
@@ -162,7 +159,7 @@ impl Session<'_> {
     async fn complete_move(&mut self, departure: &mut Departure, mut backend: Backend) -> SqlResult<Backend> {
         if let Some(previous) = departure.backend.as_mut().filter(|_| departure.state.is_listening()) {
             let drained = timeout(NOTIFICATION_DRAIN_TIMEOUT, previous.drain_notifications()).await;
-            if previous.target.branch == backend.target.branch && !matches!(drained, Ok(Ok(()))) {
+            if !matches!(drained, Ok(Ok(()))) {
                 return Err(self.build_move_error("it could miss notifications"));
             }
             self.relay.client.send_messages(&previous.undelivered).await?;

@@ -72,15 +72,16 @@ impl Preparation {
         }
         let _permit = if self.is_swap { self.gateway.preparation_permits.acquire().await.ok() } else { None };
         let open_backend = async {
-            let mut backend = Backend::open(target, &self.login).await?;
+            let mut backend = Backend::open_spare(target, &self.login).await?;
             backend.restore_warm_state(&state).await.map(|()| backend)
         };
         let opened = open_backend.await;
-        // A conflict with recovery cannot recur after the promotion.
-        let refusal = opened
-            .as_ref()
-            .err()
-            .filter(|error| self.is_swap && !error.is_transient() && !error.has_code(sqlstate::SERIALIZATION_FAILURE));
+        // These cannot recur after the promotion: a conflict with recovery, and a login trigger that a standby cannot run.
+        let standby_codes =
+            [sqlstate::SERIALIZATION_FAILURE, sqlstate::READ_ONLY_TRANSACTION, sqlstate::FEATURE_NOT_SUPPORTED];
+        let refusal = opened.as_ref().err().filter(|error| {
+            self.is_swap && !error.is_transient() && !standby_codes.iter().any(|code| error.has_code(code))
+        });
         self.handle.progress.lock().login_refusal = refusal.map(|error| format!("the new server answered: {error}"));
         opened
     }

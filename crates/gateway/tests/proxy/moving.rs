@@ -2,8 +2,9 @@
 
 use std::cell::Cell;
 
+use branchline_metadata::Transaction;
 use branchline_metadata::records::EndpointRecord;
-use branchline_rpc::calls::gateway::PrepareRoute;
+use branchline_rpc::calls::gateway::{HoldLimits, PrepareRoute};
 use branchline_runtime::StopMode;
 use futures::{StreamExt, stream};
 use tokio_postgres::error::SqlState;
@@ -165,35 +166,50 @@ async fn request_on_a_replaced_server_that_does_not_answer_has_an_unknown_outcom
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn refused_requests_are_sent_again_only_if_none_was_executed() {
+async fn application_error_with_the_sqlstate_of_a_refusal_reaches_its_client() {
     let setup = Setup::start().await;
-    let function = "create function check_route() returns int language plpgsql as";
-    let refusal = "$$ begin raise exception using errcode = 'BL001'; end $$";
-    setup.servers[0].run_sql(&format!("{function} {refusal}")).unwrap();
-    setup.servers[1].run_sql(&format!("{function} $$ begin return 7; end $$")).unwrap();
-    let pipelining = setup.connect().await;
-    let partial = setup.connect().await;
-    let statement = pipelining.client.prepare("select check_route()").await.unwrap();
-    let change_route = async {
-        setup.wait_for_sql(0, IS_SLEEPING).await;
-        setup.route_writes(COPY).await;
-        setup.servers[0]
-            .run_sql("select pg_cancel_backend(pid) from pg_stat_activity where wait_event = 'PgSleep'")
-            .unwrap();
-    };
-    let error = partial.client.batch_execute("insert into items values (1); commit; select check_route()").await;
-    assert_error(&error.unwrap_err(), &SqlState::ADMIN_SHUTDOWN, "cannot be sent again");
+    let connection = setup.connect().await;
+    let sql = "do $$ begin insert into items values (1); commit; raise 'no credit' using errcode = 'BL001'; end $$";
+    assert_error(&connection.client.batch_execute(sql).await.unwrap_err(), &SqlState::from_code("BL001"), "no credit");
+    setup.route_writes(COPY).await;
+    assert_eq!(connection.query_text("select count(*) from items").await, "0");
+}
 
-    let client = &pipelining.client;
-    let (_, first, second, ()) = tokio::join!(
-        biased;
-        client.batch_execute("select pg_sleep(600)"),
-        client.query_one(&statement, &[]),
-        client.query_typed_one("select check_route() + 1", &[]),
-        change_route,
-    );
-    assert_eq!((first.unwrap().get::<_, i32>(0), second.unwrap().get::<_, i32>(0)), (7, 8));
-    assert_eq!(setup.servers[1].run_sql("select count(*) from items").unwrap(), "0");
+#[tokio::test(flavor = "multi_thread")]
+async fn interrupted_request_that_has_committed_has_an_unknown_outcome() {
+    let setup = Setup::start().await;
+    let build_request = |id| format!("do 'begin insert into items values ({id}); commit; perform pg_sleep(600); end'");
+    let terminate = async {
+        setup.wait_for_sql(0, IS_SLEEPING).await;
+        let sql = "select pg_terminate_backend(pid, 60000) from pg_stat_activity where wait_event = 'PgSleep'";
+        setup.servers[0].run_sql(sql).unwrap();
+    };
+    let (connection, request) = (setup.connect().await, build_request(1));
+    let (result, ()) = tokio::join!(connection.client.batch_execute(&request), terminate);
+    assert_error(&result.unwrap_err(), &SqlState::TRANSACTION_RESOLUTION_UNKNOWN, "administrator command");
+
+    let force_swap = async {
+        setup.wait_for_sql(0, IS_SLEEPING).await;
+        setup.send_call(build_hold(HoldLimits { must_roll_back: true, ..Default::default() }, TIMEOUT)).await;
+    };
+    let (connection, request) = (setup.connect().await, build_request(2));
+    let (result, ()) = tokio::join!(connection.client.batch_execute(&request), force_swap);
+    assert_error(&result.unwrap_err(), &SqlState::TRANSACTION_RESOLUTION_UNKNOWN, "forced swap");
+    assert_eq!(setup.servers[0].run_sql("select count(*) from items").unwrap(), "2");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn request_on_a_deleted_endpoint_has_an_unknown_outcome() {
+    let setup = Setup::start().await;
+    let connection = setup.connect().await;
+    let delete_endpoint = async {
+        setup.wait_for_sql(0, IS_SLEEPING).await;
+        let deletion = Transaction::new().delete_record::<EndpointRecord>(&(DATABASE, "writes".to_owned()));
+        setup.metadata.commit_transaction(deletion).await.unwrap();
+    };
+    let request = connection.client.batch_execute("insert into items values (1); select pg_sleep(600)");
+    let (result, ()) = tokio::join!(request, delete_endpoint);
+    assert_error(&result.unwrap_err(), &SqlState::TRANSACTION_RESOLUTION_UNKNOWN, "was deleted");
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -10,6 +10,9 @@ use super::settings::list_session_settings;
 use super::sys;
 use crate::startup::find_server;
 
+/// PostgreSQL truncates a name at a character's start, and a character has up to four bytes.
+const MAX_UNTRUNCATED_NAME_BYTES: usize = sys::NAMEDATALEN - 5;
+
 static PORTALS: HashTable = HashTable::new(c"Portal hash");
 thread_local! {
     static REMOTE_CURSORS: RefCell<Vec<CString>> = const { RefCell::new(Vec::new()) };
@@ -48,7 +51,7 @@ pub fn has_held_cursors() -> bool {
     PORTALS.count_entries() > 0
 }
 
-/// Returns `None` if a cursor will outlast the transaction.
+/// Returns `None` if a cursor will outlast the transaction, or if a gateway may not find its name in a request.
 pub fn list_cursors() -> Option<Vec<CString>> {
     // SAFETY: these are the types of the two fields.
     unsafe {
@@ -56,24 +59,23 @@ pub fn list_cursors() -> Option<Vec<CString>> {
             .filter(|entry| !(entry.get_name().is_empty() && entry.read_field(sys::PORTAL_AT_END_OFFSET)))
             .map(|entry| {
                 let options: c_int = entry.read_field(sys::PORTAL_OPTIONS_OFFSET);
-                (options & sys::CURSOR_OPT_HOLD == 0).then(|| entry.get_name().into())
+                let name = entry.get_name().to_bytes();
+                (options & sys::CURSOR_OPT_HOLD == 0 && name.is_ascii() && name.len() <= MAX_UNTRUNCATED_NAME_BYTES)
+                    .then(|| entry.get_name().into())
             })
             .collect()
     }
 }
 
-/// Tells whether `query` has the snapshot of an open cursor, as a stable function's query inside that cursor does.
+/// Tells whether `query` has the snapshot of an open cursor or a running query, as a stable function's query does.
 ///
 /// # Safety
-/// `query` is live.
+/// `query` is live, and its executor has not started.
 pub unsafe fn has_cursor_snapshot(query: *mut sys::QueryDesc) -> bool {
-    // SAFETY: a portal's query is null or live.
+    // SAFETY: a query's snapshot is null or live. The query itself has registered it once.
     unsafe {
-        let get_snapshot =
-            |query: *mut sys::QueryDesc| query.byte_add(sys::QUERY_SNAPSHOT_OFFSET).cast::<usize>().read();
-        iterate_portals()
-            .map(|entry| entry.read_field::<*mut sys::QueryDesc>(sys::PORTAL_QUERY_OFFSET))
-            .any(|cursor_query| !cursor_query.is_null() && get_snapshot(cursor_query) == get_snapshot(query))
+        let snapshot = query.byte_add(sys::QUERY_SNAPSHOT_OFFSET).cast::<*const u32>().read();
+        !snapshot.is_null() && snapshot.byte_add(sys::SNAPSHOT_REGISTRATION_COUNT_OFFSET).read() > 1
     }
 }
 

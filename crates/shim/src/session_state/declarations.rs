@@ -81,9 +81,9 @@ declare_postgres_interface! {
         LOCK_COUNT_OFFSET = 40 => "offsetof(LOCALLOCK, nLocks)";
         PORTAL_AT_END_OFFSET = 193 => "offsetof(PortalData, atEnd)";
         PORTAL_OPTIONS_OFFSET = 124 => "offsetof(PortalData, cursorOptions)";
-        PORTAL_QUERY_OFFSET = 136 => "offsetof(PortalData, queryDesc)";
         PROTOCOL_METHODS_SIZE = 48 => "sizeof(PQcommMethods)";
         QUERY_SNAPSHOT_OFFSET = 24 => "offsetof(QueryDesc, snapshot)";
+        SNAPSHOT_REGISTRATION_COUNT_OFFSET = 68 => "offsetof(SnapshotData, regd_count)";
         RETURN_SET_INFO_SIZE = 56 => "sizeof(ReturnSetInfo)";
         SCAN_KEY_SIZE = 72 => "sizeof(ScanKeyData)";
         SETTING_LEVEL_OFFSET = 8 => "offsetof(GucStack, nest_level)";

@@ -7,16 +7,18 @@ use std::ffi::{c_char, c_int};
 use std::sync::OnceLock;
 
 use branchline_session_protocol::{
-    FAILED_TRANSACTION_QUERY, FORCED_ROLLBACK_MESSAGE, MAX_REPORT_MESSAGE_BYTES, REPORT_TAG, RESTORE_QUERY,
+    ErrorMark, FAILED_TRANSACTION_QUERY, FORCED_ROLLBACK_MESSAGE, MAX_REPORT_MESSAGE_BYTES, REPORT_TAG, RESTORE_QUERY,
     encode_forced_rollback_error, encode_message,
 };
 
 use super::sys::{self, PQcommMethods};
-use super::{collect_changes, is_running_query, statements};
+use super::{collect_changes, cursors, is_running_query, statements};
+use crate::errors::outcome::{self, has_field};
 use crate::errors::{ADMIN_SHUTDOWN, SERIALIZATION_FAILURE, raise_error};
 
 const PARSE_COMPLETE: u8 = b'1';
 const CLOSE_COMPLETE: u8 = b'3';
+const COMMAND_COMPLETE: u8 = b'C';
 const ERROR_RESPONSE: u8 = b'E';
 const READY_FOR_QUERY: u8 = b'Z';
 
@@ -46,6 +48,7 @@ pub fn intercept_messages() {
         PQcommMethods::putmessage.write_value(methods, Some(put_message));
         sys::PqCommMethods = methods;
     }
+    outcome::install_callback();
 }
 
 pub fn has_unreported_rollback() -> bool {
@@ -67,6 +70,10 @@ unsafe extern "C" fn put_message(tag: c_char, body: *const c_char, length: usize
     let body = if length == 0 { &[] } else { unsafe { std::slice::from_raw_parts(body.cast(), length) } };
     match tag as u8 {
         PARSE_COMPLETE | CLOSE_COMPLETE => statements::record_request_end(),
+        // The same request can open another transaction.
+        COMMAND_COMPLETE if body == b"ROLLBACK\0" && STATE.get() != OutputState::FailedRestoration => {
+            STATE.set(OutputState::Normal)
+        }
         ERROR_RESPONSE => return send_error(body),
         READY_FOR_QUERY => send_report(body),
         _ => {}
@@ -75,22 +82,23 @@ unsafe extern "C" fn put_message(tag: c_char, body: *const c_char, length: usize
 }
 
 fn send_error(body: &[u8]) -> c_int {
-    let has_field = |expected: &[u8]| body.split(|&byte| byte == 0).any(|field| field == expected);
     // SQLSTATE 3B001 says that a savepoint does not exist, which the rollback has caused.
     let is_caused_by_rollback =
-        has_unreported_rollback() || (STATE.get() == OutputState::ReportedRollback && has_field(b"C3B001"));
+        has_unreported_rollback() || (STATE.get() == OutputState::ReportedRollback && has_field(body, b"C3B001"));
     if STATE.get() == OutputState::FailedRestoration {
         // The gateway reports the last error, which must be the cause.
         return 0;
     } else if is_running_query(RESTORE_QUERY) {
         STATE.set(OutputState::FailedRestoration);
+        return send_message(ERROR_RESPONSE, &ErrorMark::FailedRestoration.prepend_to(body));
     } else if is_running_query(FAILED_TRANSACTION_QUERY) {
         STATE.set(OutputState::UnreportedRollback);
-    } else if is_caused_by_rollback && has_field(b"VERROR") {
+    } else if is_caused_by_rollback && has_field(body, b"VERROR") {
         STATE.set(OutputState::ReportedRollback);
         return send_message(ERROR_RESPONSE, &encode_forced_rollback_error());
     }
-    send_message(ERROR_RESPONSE, body)
+    let has_cursors = || cursors::list_cursors().is_none_or(|names| !names.is_empty());
+    send_message(ERROR_RESPONSE, outcome::amend_error(body, has_cursors).as_deref().unwrap_or(body))
 }
 
 fn send_report(status: &[u8]) {
@@ -111,4 +119,5 @@ fn send_report(status: &[u8]) {
             send_message(REPORT_TAG, chunk);
         }
     }
+    outcome::finish_batch();
 }

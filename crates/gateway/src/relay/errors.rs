@@ -1,0 +1,79 @@
+//! Decides what a backend's error means for the pending requests. Only an [`ErrorMark`] or the severity counts as the
+//! server's statement, because SQL can raise any SQLSTATE.
+
+use branchline_session_protocol::{ErrorMark, encode_forced_rollback_error};
+
+use super::{Relay, RelayExit};
+use crate::backend::Backend;
+use crate::protocol::{Messages, SqlError, SqlResult, has_error_code, is_fatal_error, response, sqlstate};
+
+const STALE_ROUTE_MESSAGE: &str = "terminating connection: its endpoint points to another branch";
+
+pub fn build_stale_route_error() -> SqlError {
+    SqlError::create_fatal(
+        sqlstate::ADMIN_SHUTDOWN,
+        format!("{STALE_ROUTE_MESSAGE}, and its request cannot be sent again"),
+    )
+}
+
+impl Relay {
+    /// For [`RelayExit::ReplacedError`].
+    pub async fn send_error(&mut self, error: &SqlError) -> SqlResult<()> {
+        Ok(self.client.send_messages(Messages::default().put_message(response::ERROR, &[&error.0])).await?)
+    }
+
+    /// Returns `None` for an error or a notice that is only forwarded.
+    pub(super) fn classify_error(&self, backend: &Backend, tag: u8, body: &[u8]) -> Option<RelayExit> {
+        let (mark, body) = ErrorMark::split_from(body);
+        let has_code = |code| has_error_code(body, code);
+        if tag == response::NOTICE {
+            // An immediate shutdown sends only this warning.
+            let is_shutdown = has_code(sqlstate::ADMIN_SHUTDOWN) || has_code(sqlstate::CRASH_SHUTDOWN);
+            return (is_shutdown && self.tracker.is_idle()).then_some(RelayExit::BackendClosed(None));
+        }
+        let error = SqlError(body.to_vec());
+        Some(match mark {
+            _ if is_fatal_error(body) => RelayExit::BackendClosed(Some(error)),
+            Some(ErrorMark::RefusedUnexecuted) => self.classify_refusal(backend, error),
+            // The server refuses the later batches too, so nothing commits.
+            Some(ErrorMark::RefusedUncommitted) => RelayExit::BackendClosed(Some(build_stale_route_error())),
+            Some(ErrorMark::RefusedAfterCommit) => {
+                RelayExit::Failed(SqlError::create_unknown_outcome(STALE_ROUTE_MESSAGE))
+            }
+            Some(ErrorMark::CancelledUncommitted) if self.is_cancelling => {
+                RelayExit::ReplacedError(SqlError(encode_forced_rollback_error()))
+            }
+            Some(ErrorMark::CancelledUncommitted | ErrorMark::FailedRestoration) => RelayExit::ReplacedError(error),
+            None if self.is_cancelling && has_code(sqlstate::QUERY_CANCELED) => {
+                let message =
+                    "a forced swap of its server cancelled the request, which may have committed a transaction";
+                RelayExit::ReplacedError(SqlError::new("ERROR", sqlstate::TRANSACTION_RESOLUTION_UNKNOWN, message))
+            }
+            None => return None,
+        })
+    }
+
+    /// The oldest pending batch has executed nothing.
+    fn classify_refusal(&self, backend: &Backend, error: SqlError) -> RelayExit {
+        let is_unanswered = backend.peer.get_forwarded_position() <= backend.ready_position;
+        if !self.tracker.is_in_transaction() {
+            return match is_unanswered && self.tracker.can_resend_pending() {
+                true => RelayExit::StaleRoute,
+                false => RelayExit::BackendClosed(Some(build_stale_route_error())),
+            };
+        }
+        // With a stale route, `COMMIT AND CHAIN` has opened the transaction, which cannot restart on another branch.
+        if is_unanswered && !error.has_code(sqlstate::STALE_ROUTE) && self.can_restart_pending(backend) {
+            return RelayExit::StaleRoute;
+        }
+        RelayExit::ReplacedError(SqlError::new("ERROR", sqlstate::SERIALIZATION_FAILURE, error))
+    }
+
+    /// Tells whether the pending requests have had no effect, and a restarted transaction can run them instead.
+    fn can_restart_pending(&self, backend: &Backend) -> bool {
+        backend.target.is_read_only()
+            && backend.state.get_restartable_transaction().is_some_and(|transaction| transaction.cursors.is_empty())
+            && self.tracker.is_continuing_transaction()
+            && self.tracker.is_between_batches()
+    }
+}

@@ -1,0 +1,89 @@
+//! Tells a gateway, with an error, what the client's current batch of requests has done so far.
+
+use std::cell::Cell;
+use std::ffi::c_void;
+
+use branchline_session_protocol::{ErrorMark, REPLACEMENT_MESSAGE, encode_error};
+
+use crate::postgres::{has_transaction_id, read_global, sys};
+use crate::startup::find_server;
+use crate::{admission, release};
+
+/// A gateway inspects an error of this size whole.
+const MAX_MARKED_BYTES: usize = 32 << 10;
+
+thread_local! {
+    static HAS_EXECUTED: Cell<bool> = const { Cell::new(false) };
+    static MAY_HAVE_COMMITTED: Cell<bool> = const { Cell::new(false) };
+}
+
+pub fn install_callback() {
+    extern "C" fn observe_commit(event: sys::XactEvent, _: *mut c_void) {
+        // A statement that may write can commit on a foreign server without an XID.
+        let may_write = || !read_global!(XactReadOnly) && !read_global!(debug_query_string).is_null();
+        if matches!(event, sys::XACT_EVENT_PRE_COMMIT | sys::XACT_EVENT_PRE_PREPARE)
+            && (has_transaction_id() || may_write())
+        {
+            record_commit();
+        }
+    }
+    // SAFETY: the callback ignores its argument.
+    unsafe { sys::RegisterXactCallback(Some(observe_commit), std::ptr::null_mut()) };
+}
+
+/// Runs before a statement has any effect.
+pub fn record_execution() {
+    HAS_EXECUTED.set(true);
+}
+
+/// Runs before a commit can take effect.
+pub fn record_commit() {
+    MAY_HAVE_COMMITTED.set(true);
+}
+
+/// Runs at each `ReadyForQuery`.
+pub fn finish_batch() {
+    HAS_EXECUTED.set(false);
+    MAY_HAVE_COMMITTED.set(false);
+}
+
+pub fn has_field(body: &[u8], expected: &[u8]) -> bool {
+    body.split(|&byte| byte == 0).any(|field| field == expected)
+}
+
+/// Returns what the gateway must get in place of the `ErrorResponse` with `body`. `has_cursors` tells whether the batch
+/// can have continued a portal, which passes no hook.
+pub fn amend_error(body: &[u8], has_cursors: impl FnOnce() -> bool) -> Option<Vec<u8>> {
+    if has_field(body, b"VFATAL") && has_field(body, b"C57P01") && MAY_HAVE_COMMITTED.get() {
+        let message = "terminating connection due to administrator command, and its last request may have committed";
+        return Some(encode_error("FATAL", "08007", message));
+    }
+    if !has_field(body, b"VERROR") {
+        return None;
+    }
+    if let Some(refusal) = find_server().and_then(|_| encode_refusal(body, has_cursors)) {
+        return Some(refusal);
+    }
+    (has_field(body, b"C57014") && !MAY_HAVE_COMMITTED.get() && body.len() <= MAX_MARKED_BYTES)
+        .then(|| ErrorMark::CancelledUncommitted.prepend_to(body))
+}
+
+/// Parse analysis precedes every hook, and fails here for a table that the connection's next server has. So any error of
+/// a statement that this server would not admit is a refusal.
+fn encode_refusal(body: &[u8], has_cursors: impl FnOnce() -> bool) -> Option<Vec<u8>> {
+    if let Some(message) = admission::explain_stale_route() {
+        let mark = match (HAS_EXECUTED.get(), MAY_HAVE_COMMITTED.get()) {
+            (false, _) => ErrorMark::RefusedUnexecuted,
+            (true, false) => ErrorMark::RefusedUncommitted,
+            (true, true) => ErrorMark::RefusedAfterCommit,
+        };
+        return Some(mark.prepend_to(&encode_error("ERROR", "BL001", &message)));
+    }
+    let error = encode_error("ERROR", "40001", REPLACEMENT_MESSAGE);
+    let is_refused = release::take_refusal() && has_field(body, b"C57014");
+    let is_inadmissible = || release::refuses_new_snapshots() && !admission::has_failed_transaction() && !has_cursors();
+    if !HAS_EXECUTED.get() && (is_refused || is_inadmissible()) {
+        return Some(ErrorMark::RefusedUnexecuted.prepend_to(&error));
+    }
+    is_refused.then_some(error)
+}
