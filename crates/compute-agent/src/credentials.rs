@@ -52,7 +52,6 @@ const RESET_FUNCTION_PRIVILEGES_SQL: &str = "
     AND objid = changed.oid AND deptype = 'a' AND refobjid NOT IN (SELECT grantee FROM aclexplode(initprivs))";
 /// A privilege on a setting such as `session_preload_libraries` runs code as the server's user.
 const CLEAR_SHARED_CATALOGS_SQL: &str = "
-    UPDATE pg_authid SET rolreplication = false WHERE rolreplication AND NOT rolsuper;
     UPDATE pg_subscription SET subconninfo = '', subenabled = false, subslotname = NULL;
     DELETE FROM pg_shdepend WHERE dbid = 0 AND classid = 'pg_parameter_acl'::regclass;
     DELETE FROM pg_parameter_acl";
@@ -65,7 +64,12 @@ const LIST_DATABASES_SQL: &str = "SELECT to_json(ARRAY(SELECT datname FROM pg_da
 pub async fn remove_credentials(admin: &AdminSessions, session: &Client) -> Result<()> {
     // `pg_maintain` can lock the catalogs, and refresh or reindex a relation as its owner, who can be a superuser.
     let revocation = build_membership_deletion("roleid = 'pg_maintain'::regrole");
-    session.batch_execute(&format!("{CLEAR_SHARED_CATALOGS_SQL}; {revocation}")).await.map_err(convert_sql_error)?;
+    let statements = format!(
+        "UPDATE pg_authid SET rolreplication = false WHERE rolreplication AND oid IS DISTINCT FROM {}; \
+        {CLEAR_SHARED_CATALOGS_SQL}; {revocation}",
+        admin.build_superuser_oid()
+    );
+    session.batch_execute(&statements).await.map_err(convert_sql_error)?;
     let build_option_removal = |(catalog, column)| {
         format!(
             "UPDATE {catalog} SET {column} = \

@@ -11,6 +11,7 @@ use branchline_rpc::calls::agent::{BRANCH_OWNER_ROLE, CreateOwnerRole};
 use branchline_rpc::isolate_panic;
 use branchline_types::{BranchId, Error, Result, ResultExt, Timestamp};
 use rustix::process::Signal;
+use tokio::sync::MutexGuard;
 use tokio::time::{sleep, timeout};
 use tokio_postgres::Client;
 
@@ -90,7 +91,7 @@ pub async fn create_owner_role(records: &Records, server: &Server, call: CreateO
     if records.branches.get_record(&branch).is_none_or(|record| record.owner.is_none()) {
         return Err(Error::refused(format!("no token owns branch {branch}")));
     }
-    let mut login = server.owner_login_lock.lock().await;
+    let mut login = lock_login(records, branch, server).await?;
     let marker = LoginMarker { branch, grant_id: Some(grant_id) };
     let session = server.admin.open_session().await?;
     // Setting the same password again would change its salt, and open connections could then not move.
@@ -115,6 +116,19 @@ pub async fn create_owner_role(records: &Records, server: &Server, call: CreateO
     let grants: String = query_json(&session, &DATABASE_GRANTS_QUERY.replace("{role}", BRANCH_OWNER_ROLE)).await?;
     let statements = format!("{statements}; {grants}; {}", marker.build_statements());
     server.admin.execute_with_priority(&session, &statements).await
+}
+
+/// Returns the grant ID of the token that has a login. A server that a swap has promoted knows it only from the marker.
+async fn lock_login<'a>(
+    records: &Records,
+    branch: BranchId,
+    server: &'a Server,
+) -> Result<MutexGuard<'a, Option<u64>>> {
+    let mut login = server.owner_login_lock.lock().await;
+    if login.is_none() && records.may_have_owner(branch) {
+        *login = read_marker(&server.admin).await?.and_then(|marker| marker.grant_id);
+    }
+    Ok(login)
 }
 
 async fn read_marker(admin: &AdminSessions) -> Result<Option<LoginMarker>> {
@@ -184,7 +198,7 @@ async fn revoke_login(branch: BranchId, admin: &AdminSessions) -> Result<()> {
     result.add_context(|| "revoking a token's login")
 }
 
-/// Revokes the login if its token is deleted or has expired. The decision needs no SQL, which the login could block.
+/// Revokes the login if its token is deleted or has expired. The decision needs no SQL once the login is known.
 /// If the revocation fails, this ends the server, whose next start tries again.
 pub async fn revoke_stale_login(
     records: &Records,
@@ -192,7 +206,7 @@ pub async fn revoke_stale_login(
     server: &Server,
     should_read_etcd: bool,
 ) -> Result<()> {
-    let mut login = server.owner_login_lock.lock().await;
+    let mut login = lock_login(records, branch, server).await?;
     let Some(grant_id) = *login else { return Ok(()) };
     if is_grant_valid(records, grant_id, should_read_etcd).await {
         return Ok(());
@@ -221,9 +235,6 @@ async fn prepare_logins(records: &Records, branch: BranchId, admin: &AdminSessio
     let record = records.branches.get_record(&branch);
     let record = record.ok_or_else(|| Error::unavailable(format!("the agent has no record of branch {branch}")))?;
     let marker = read_marker(admin).await?;
-    if record.owner.is_some() {
-        apply_password_rotation(records, branch, admin).await?;
-    }
     let has_stale_login = match marker {
         Some(LoginMarker { branch: marked_branch, grant_id }) if marked_branch == branch => match grant_id {
             Some(id) if !is_grant_valid(records, id, true).await => true,
@@ -233,6 +244,7 @@ async fn prepare_logins(records: &Records, branch: BranchId, admin: &AdminSessio
             let session = admin.open_unfenced_session().await?;
             // One of them could block the removal, or add a credential when the token commits it.
             roll_back_prepared_transactions(admin, &session, "true").await?;
+            apply_password_rotation(records, branch, admin).await?;
             remove_credentials(admin, &session).await?;
             true
         }
@@ -279,9 +291,9 @@ impl StartLoginCheck {
 /// Revokes the login of a token's branch once the token expires, or if the call of its deletion was lost.
 pub async fn follow_token(records: &Records, branch: BranchId, server: &Server) {
     while records.branches.get_record(&branch).is_some_and(|record| record.owner.is_some()) {
-        sleep(CHECK_INTERVAL).await;
         if let Err(error) = isolate_panic(revoke_stale_login(records, branch, server, false)).await {
             tracing::warn!(%error, "the check of a token's login failed, and will be repeated");
         }
+        sleep(CHECK_INTERVAL).await;
     }
 }

@@ -33,6 +33,11 @@ impl Routing {
         grants.any(|((granted, endpoint), version)| *granted == duty && self.is_route_current(endpoint, *version))
     }
 
+    /// Tells whether the server has the duty, or has had it since its start.
+    pub fn has_had_duty(&self, duty: Duty) -> bool {
+        self.duties.grants.keys().any(|(granted, _)| *granted == duty)
+    }
+
     pub fn may_connect_outbound(&self) -> bool {
         self.duties.allows_outbound || self.has_duty(Duty::ServeEndpoint)
     }

@@ -22,7 +22,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::{mem, ptr};
 
-use branchline_compute_shared::{Backend, PIPELINED_COMMIT_SETTING};
+use branchline_compute_shared::{Backend, Duty, PIPELINED_COMMIT_SETTING};
 use branchline_types::{Lsn, Result};
 
 use crate::errors::raise_storage_error;
@@ -154,12 +154,24 @@ pub fn finish_transaction() {
     }
 }
 
-/// Runs before the process sleeps. If it is waiting for a standby, waits for the quorum instead and returns true.
+/// Every branch has the database's `synchronous_standby_names`, but those replicas follow only the branch of `writes`. An
+/// endpoint's session can arrive before the duty, and can still commit after it.
+fn has_user_standbys() -> bool {
+    let may_serve_writes = || {
+        get_server().get_routing().ok().is_none_or(|routing| routing.has_had_duty(Duty::ReplicateExternally))
+            || !get_setting("branchline.endpoint").is_empty()
+    };
+    !is_enabled() && may_serve_writes()
+}
+
+/// Runs before the process sleeps. If it is waiting for a standby that it does not have, waits for the quorum instead and returns true.
 pub fn replace_standby_wait() -> bool {
     let process = read_global!(MyProc);
     // SAFETY: `MyProc` is null or this process's entry. Leaving the queue first keeps WAL senders from changing it.
     unsafe {
-        if !is_enabled() || process.is_null() || sys::PGPROC::syncRepState.read_value(process) != sys::SYNC_REP_WAITING
+        if process.is_null()
+            || sys::PGPROC::syncRepState.read_value(process) != sys::SYNC_REP_WAITING
+            || has_user_standbys()
         {
             return false;
         }

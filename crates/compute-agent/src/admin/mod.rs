@@ -46,7 +46,7 @@ const SESSION_OPTIONS: &str = "-c search_path=pg_catalog -c role=none -c stateme
     -c post_auth_delay=0 -c exit_on_error=off -c synchronous_commit=local -c standard_conforming_strings=on \
     -c quote_all_identifiers=off -c array_nulls=on -c transform_null_equals=off -c datestyle=ISO,MDY -c bytea_output=hex \
     -c client_min_messages=error -c jit=off -c debug_parallel_query=off -c max_parallel_workers_per_gather=0 \
-    -c restrict_nonsystem_relation_kind= -c temp_file_limit=-1 -c work_mem=4MB -c max_stack_depth=2MB \
+    -c restrict_nonsystem_relation_kind= -c temp_file_limit=-1 -c work_mem=4MB \
     -c log_min_duration_sample=-1 -c log_transaction_sample_rate=0 -c log_min_error_statement=panic";
 /// No write fence applies to the greatest route version. The timeout ends a session that its caller has abandoned.
 const UNFENCED_OPTIONS: &str = "-c branchline.endpoint=+agent -c branchline.route_version=18446744073709551615 \
