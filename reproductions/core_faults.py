@@ -79,3 +79,50 @@ def check_page_server_without_log_servers_gives_up_its_shards(context):
         node = cluster.get_registered_nodes()["page-server-1"]
     assert_true(rows == [(4,)], f"four updates of a table larger than the cache: {rows}; {node=}")
     return f"{rows=}"
+
+
+def assert_server_survives_log_partition(context, create_flags, command):
+    """Cut all compute hosts off the log servers for 6 s under load, and run command, if any, after 4 s."""
+    context.enter_context(enter_network_namespace())
+    cluster = context.start_cluster("--compute-agents", 2)
+    for name in cluster.list_nodes("compute-agent"):
+        cluster.require_command("cluster", "stop-node", name)
+        start_node_in_group(cluster, name)
+    uri = cluster.create_database("shop", *create_flags)
+    run_query(uri, "CREATE TABLE orders (id int)", "CREATE UNLOGGED TABLE carts AS SELECT 1 AS id")
+    ports = ", ".join(str(cluster.nodes[name]["data_port"]) for name in cluster.list_nodes("log-server"))
+    context.start_clients(uri, [lambda connection: connection.execute("INSERT INTO orders VALUES (1)")] * 4)
+    first_pid = cluster.get_compute("shop/main")["pid"]
+    # A round can miss, because the log servers must hold WAL whose commit was not announced to them.
+    for round_number in range(1, 4):
+        time.sleep(2)
+        with drop_packets(f"meta skgid {ISOLATED_GROUP_ID} tcp dport {{ {ports} }}"):
+            time.sleep(4)
+            if command:
+                cluster.require_command(*command)
+            time.sleep(2)
+        rows = try_query(uri, "INSERT INTO orders VALUES (2)", "SELECT id FROM carts", timeout_seconds=60)
+        pid = cluster.wait_for_compute("shop/main")["pid"]
+        assert_true(rows == [(1,)] and pid == first_pid, f"{round_number=} unlogged {rows=} {first_pid=} {pid=}")
+    return f"round_count={round_number}"
+
+
+@define_case(timeout_seconds=240)
+def check_database_show_does_not_restart_server_without_lease(context):
+    """A server keeps running, with its unlogged rows, while no compute host reaches the log servers.
+
+    Trigger: `database show` runs during that partition. Control: the same partition without the command.
+    """
+    command = ("database", "show", "shop") if context.should_inject_fault else ()
+    return assert_server_survives_log_partition(context, (), command)
+
+
+@define_case(timeout_seconds=240)
+def check_cleanup_does_not_restart_server_without_lease(context):
+    """A server keeps running, with its unlogged rows, while no compute host reaches the log servers.
+
+    Trigger: background cleanup runs during that partition, because the retention is 5 s. Control: it is 30 days.
+    """
+    return assert_server_survives_log_partition(
+        context, ("--retention", "5s" if context.should_inject_fault else "30d"), ()
+    )
