@@ -1,5 +1,6 @@
 """Faults of the log, the page servers and failover. The partition cases need root, `ip` and `nft`."""
 
+import signal
 import time
 
 from .consensus_partition import (
@@ -9,11 +10,14 @@ from .consensus_partition import (
     start_node_in_group,
 )
 from .harness import (
+    assert_equal,
     assert_true,
     define_case,
     require_condition,
     require_equal,
     run_query,
+    send_signal,
+    start_thread,
     try_query,
     wait_until,
 )
@@ -126,3 +130,35 @@ def check_cleanup_does_not_restart_server_without_lease(context):
     return assert_server_survives_log_partition(
         context, ("--retention", "5s" if context.should_inject_fault else "30d"), ()
     )
+
+
+@define_case(timeout_seconds=180)
+def check_start_waits_for_clean_stop_on_paused_agent(context):
+    """A branch that starts while its previous server is still saving its unlogged rows gets those rows.
+
+    Trigger: the previous server's agent is paused for 0.8 s, which is below the failure timeout. Control: it is not.
+    """
+    settings = {"controller.idle_timeout_seconds": 2}
+    cluster = context.start_cluster("--compute-agents", 2, settings=settings)
+    proxy = cluster.start_proxy("http", "object-store-1", cluster.list_nodes("compute-agent"))
+    cluster.create_database("shop")
+    cluster.require_command("branch", "create", "shop/test")
+    uri = cluster.get_uri("shop/test")
+    proxy.set_rules({"action": "status", "status": 503, "method": "PUT", "path": "/unlogged/"})
+    run_query(uri, "CREATE UNLOGGED TABLE carts AS SELECT 1 AS id")
+    old_node = cluster.get_compute("shop/test")["node"]
+    agent = cluster.list_processes(old_node)[:1]
+    require_condition(wait_until(lambda: proxy.get_request_counts()["status PUT"], 60), "the server did not stop")
+    # The next server must start on the other host.
+    cluster.require_command("node", "drain", old_node)
+    query = start_thread(try_query, uri, "SELECT id FROM carts", timeout_seconds=90)
+    time.sleep(3)
+    require_condition(not query.done(), "the start did not wait for the stop")
+    if context.should_inject_fault:
+        send_signal(agent, signal.SIGSTOP)
+        time.sleep(0.8)
+        send_signal(agent, signal.SIGCONT)
+    time.sleep(3)
+    proxy.set_rules()
+    assert_equal("unlogged rows", query.result(), [(1,)])
+    return f"{old_node=}"
