@@ -10,7 +10,7 @@ use branchline_rpc::calls::import::*;
 use branchline_types::{Error, NodeName, Result};
 use futures::future::try_join_all;
 
-use crate::api::{CutOver, Import, ImportStage, StartImport};
+use crate::api::{CreateDatabase, CutOver, Import, ImportStage, StartImport};
 use crate::controller::{Controller, retry_until_timeout};
 use crate::databases::{self, PendingDatabase};
 use crate::placement::{self, Priority};
@@ -63,6 +63,7 @@ pub async fn start_import(controller: &Controller, request: &RequestId, options:
             if matches!(describe_import(controller, &import).state, ImportStage::Failed { .. }) {
                 cancel_import(controller, &RequestId::generate(), name).await?;
             } else if import.source_uri == options.source_uri {
+                check_options_are_stored(controller, &import, options).await?;
                 return Ok((Transaction::new(), ()));
             } else {
                 return Err(Error::refused(format!(
@@ -78,6 +79,7 @@ pub async fn start_import(controller: &Controller, request: &RequestId, options:
             controller.call_node(&node, &InspectSource { uri: options.source_uri.clone() }, CALL_TIMEOUT).await?;
         let mut database = databases::build_database_record(controller, &options.database);
         database.wal_segment_bytes = source.wal_segment_bytes;
+        add_wal_size_defaults(&mut database);
         database.superuser = source.superuser;
         database.superuser_password = source.password.unwrap_or(database.superuser_password);
         database.access_rules = Some(load_access_rules(controller, &node, options).await?);
@@ -103,6 +105,44 @@ pub async fn start_import(controller: &Controller, request: &RequestId, options:
         Ok((transaction.put_record(&import).put_record(&creation), ()))
     };
     request.commit_once(controller, "import", build_transaction).await
+}
+
+/// A repeated request attaches to `import`, so each option that it has must be in effect already.
+async fn check_options_are_stored(controller: &Controller, import: &ImportRecord, options: &StartImport) -> Result<()> {
+    let id = import.branch.get_database();
+    let database = controller.metadata.get_required::<DatabaseRecord>(&id).await?;
+    let shard_map = controller.metadata.get_required::<ShardMapRecord>(&id).await?;
+    let CreateDatabase { name, retention_seconds, shard_count, stripe_blocks, cache_bytes, standby_count, settings } =
+        &options.database;
+    let comparisons = [
+        ("retention", retention_seconds.is_some_and(|seconds| seconds != database.retention_seconds)),
+        ("shard count", shard_count.is_some_and(|count| count as usize != shard_map.shards.len())),
+        ("stripe size", stripe_blocks.is_some_and(|count| count != shard_map.stripe_size.0.get())),
+        ("cache size", cache_bytes.is_some_and(|bytes| bytes != database.cache_bytes)),
+        ("standby count", standby_count.is_some_and(|count| count != database.standby_count)),
+        ("settings", settings.iter().any(|(name, value)| database.settings.get(name) != Some(value))),
+        ("access rules", options.access_rules.is_some() && options.access_rules != database.access_rules),
+    ];
+    let differences: Vec<_> =
+        comparisons.into_iter().filter_map(|(option, differs)| differs.then_some(option)).collect();
+    if differences.is_empty() {
+        return Ok(());
+    }
+    Err(Error::refused(format!(
+        "{name} is being imported with other options ({}); repeat the first command, or start over after `branchline \
+         database cancel-import {name}`",
+        differences.join(", ")
+    )))
+}
+
+/// PostgreSQL does not start if either setting is below two WAL segments, which its defaults can be.
+fn add_wal_size_defaults(database: &mut DatabaseRecord) {
+    let min_megabytes = 2 * (database.wal_segment_bytes >> 20);
+    for (name, default_megabytes) in [("min_wal_size", 80), ("max_wal_size", 1024)] {
+        if default_megabytes < min_megabytes && !database.settings.keys().any(|key| key.eq_ignore_ascii_case(name)) {
+            database.settings.insert(name.to_owned(), format!("{min_megabytes}MB"));
+        }
+    }
 }
 
 async fn load_access_rules(controller: &Controller, node: &NodeName, options: &StartImport) -> Result<String> {

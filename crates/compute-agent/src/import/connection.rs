@@ -25,6 +25,7 @@ const RECEIVE_TIMEOUT: Duration = Duration::from_secs(3600);
 const DEFAULT_PORT: u16 = 5432;
 const READ_BUFFER_BYTES: usize = 256 << 10;
 const MAX_MESSAGE_BYTES: i32 = 16 << 20;
+const CANNOT_CONNECT_NOW_FIELD: &[u8] = b"\0C57P03\0";
 const COPY_BOTH_RESPONSE_TAG: u8 = b'W';
 /// Overrides what the source may have set for the role or the database.
 const SESSION_OPTIONS: &str = "-c search_path=pg_catalog -c role=none -c statement_timeout=0 \
@@ -39,6 +40,13 @@ pub type Row = Vec<String>;
 pub struct SourceConnection {
     socket: Box<dyn Socket>,
     input: BytesMut,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum ConnectionKind {
+    Sql,
+    /// It takes one of the source's WAL senders, of which an import may have only one.
+    Replication,
 }
 
 pub fn parse_source_uri(uri: &Secret) -> Result<Config> {
@@ -56,25 +64,29 @@ pub fn parse_source_uri(uri: &Secret) -> Result<Config> {
 
 impl SourceConnection {
     pub async fn connect(uri: &Secret) -> Result<Self> {
-        Self::connect_with(&parse_source_uri(uri)?).await
+        Self::connect_with(&parse_source_uri(uri)?, ConnectionKind::Sql).await
     }
 
-    pub async fn connect_with(config: &Config) -> Result<Self> {
+    pub async fn connect_for_replication(uri: &Secret) -> Result<Self> {
+        Self::connect_with(&parse_source_uri(uri)?, ConnectionKind::Replication).await
+    }
+
+    pub async fn connect_with(config: &Config, kind: ConnectionKind) -> Result<Self> {
         let open_session = async {
             let mut connection = Self { socket: open_socket(config).await?, input: BytesMut::new() };
-            connection.start_session(config).await.map(|()| connection)
+            connection.start_session(config, kind).await.map(|()| connection)
         };
         let timeout_error = |_| Error::unavailable(format!("no answer within {CONNECT_TIMEOUT:?}"));
         let result = timeout(CONNECT_TIMEOUT, open_session).await.map_err(timeout_error).flatten();
         result.map_err(|error| error.add_context("cannot connect to the source"))
     }
 
-    async fn start_session(&mut self, config: &Config) -> Result<()> {
+    async fn start_session(&mut self, config: &Config, kind: ConnectionKind) -> Result<()> {
         let user = config.get_user().unwrap_or_default();
         let parameters = [
             ("user", user),
             ("database", config.get_dbname().unwrap_or("postgres")),
-            ("replication", "database"),
+            ("replication", if kind == ConnectionKind::Replication { "database" } else { "off" }),
             ("application_name", "branchline import"),
             ("client_encoding", "UTF8"),
             ("options", SESSION_OPTIONS),
@@ -182,6 +194,25 @@ impl SourceConnection {
             }
         }
     }
+}
+
+/// Tells whether a server at `uri` can be taking commits, even if it refuses this client. The probe names no real role,
+/// so it needs no TLS, whose failure would hide the server.
+pub async fn is_source_running(uri: &Secret) -> bool {
+    let send_probe = async {
+        let mut socket = open_socket(parse_source_uri(uri)?.ssl_mode(SslMode::Disable)).await?;
+        let mut request = BytesMut::new();
+        frontend::startup_message([("user", "branchline import probe")], &mut request)?;
+        socket.write_all(&request).await?;
+        let is_error = socket.read_u8().await? == b'E';
+        let mut response = Vec::new();
+        if is_error {
+            socket.take(READ_BUFFER_BYTES as u64).read_to_end(&mut response).await.ok();
+        }
+        // A server that is starting or stopping sends this SQLSTATE.
+        Ok::<_, Error>(!response.windows(CANNOT_CONNECT_NOW_FIELD.len()).any(|field| field == CANNOT_CONNECT_NOW_FIELD))
+    };
+    matches!(timeout(CONNECT_TIMEOUT, send_probe).await, Ok(Ok(true)))
 }
 
 /// With `sslmode=require`, the certificate is verified against the system's roots, as in libpq's `verify-full`.

@@ -7,7 +7,7 @@ use branchline_rpc::calls::import::{CheckDependencies, SourceDependencies};
 use branchline_runtime::{PostgresInstallation, run_command};
 use branchline_types::{Error, NodeName, Result, Secret};
 
-use super::connection::{SourceConnection, build_protocol_error, parse_source_uri};
+use super::connection::{ConnectionKind, SourceConnection, build_protocol_error, parse_source_uri};
 use crate::blocking::run_blocking;
 use crate::confinement::DATA_DIRECTORY_ALIAS;
 use crate::directory::ServerDirectory;
@@ -31,8 +31,12 @@ pub async fn list_dependencies(uri: &Secret) -> Result<SourceDependencies> {
         if inspected_oids.contains(oid) {
             continue;
         }
-        let list_libraries =
-            async { SourceConnection::connect_with(config.dbname(database)).await?.run_command(LIBRARIES_QUERY).await };
+        let list_libraries = async {
+            SourceConnection::connect_with(config.dbname(database), ConnectionKind::Sql)
+                .await?
+                .run_command(LIBRARIES_QUERY)
+                .await
+        };
         let libraries = match list_libraries.await {
             Ok(rows) => rows.into_iter().flatten(),
             Err(error) => {

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use branchline_log::{LogWriter, WriterObserver};
 use branchline_metadata::Transaction;
 use branchline_metadata::records::{FollowState, ImportState, LogRecord};
-use branchline_postgres_format::{Event, ResourceManager, SegmentSize, WalDecoder};
+use branchline_postgres_format::{Event, SegmentSize, WalDecoder};
 use branchline_types::{ComputeId, Error, LogPosition, Lsn, Result, Timestamp};
 use bytes::{Buf, BufMut, Bytes};
 use tokio::sync::watch;
@@ -15,6 +15,7 @@ use super::connection::{SourceConnection, build_protocol_error};
 use super::record::{Import, PROGRESS_INTERVAL};
 
 const MAX_UNCOMMITTED_BYTES: u64 = 32 << 20;
+const WAL_LEVEL_MINIMAL: u32 = 0;
 /// Each status update asks for a reply, so a longer silence means that the source is unreachable.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -139,13 +140,14 @@ impl Follower<'_> {
         }
         let mut input = &message[..];
         while let Some(record) = self.decoder.decode_record(&mut input)? {
-            if !matches!(record.header.resource_manager, ResourceManager::XLOG | ResourceManager::TABLESPACE) {
-                continue;
-            }
+            // This also fails for a record that page servers cannot replay, such as one of an extension's own type.
             match record.decode_event()? {
                 Event::Checkpoint { is_shutdown: true, .. } => self.shutdown_lsn = Some(record.end_lsn),
                 Event::CreateTablespace { .. } => {
                     return Err(Error::refused("the source created a tablespace, which cannot be imported"));
+                }
+                Event::ParameterChange(parameters) if parameters.wal_level == WAL_LEVEL_MINIMAL => {
+                    return Err(Error::refused("the source ran with wal_level=minimal, so its WAL can lack rows"));
                 }
                 _ => {}
             }

@@ -29,7 +29,7 @@ use branchline_types::{Error, Lsn, Result};
 use tokio_util::task::AbortOnDropHandle;
 use tracing::Instrument;
 
-use self::connection::SourceConnection;
+use self::connection::{SourceConnection, is_source_running};
 use self::record::Import;
 use crate::agent::Agent;
 use crate::cluster_client::ClusterClient;
@@ -97,7 +97,7 @@ impl Import {
 
     async fn copy_and_follow(&self) -> Result<Lsn> {
         self.update_state(ImportState::Copying { copied_bytes: 0, total_bytes: 0 }).await?;
-        let mut connection = SourceConnection::connect(&self.source_uri).await?;
+        let mut connection = SourceConnection::connect_for_replication(&self.source_uri).await?;
         let slot = follow::reserve_wal(&mut connection).await?;
         let metadata = &self.cluster.context.metadata;
         let segment_bytes =
@@ -138,6 +138,9 @@ impl Import {
             match follow_connection.await {
                 Err(error) if error.is_retryable() => state.connection_error = Some(error.message),
                 result => return result.map(|()| state.imported_lsn),
+            }
+            if state.is_source_shut_down && is_source_running(&self.source_uri).await {
+                state.is_source_shut_down = false;
             }
             self.report_progress(ImportState::Following(state.clone())).await;
             tokio::time::sleep(RETRY_INTERVAL).await;

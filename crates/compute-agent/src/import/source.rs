@@ -6,7 +6,8 @@ use branchline_rpc::calls::import::SourceDescription;
 use branchline_types::{Error, Lsn, Result, Secret};
 use postgres_protocol::escape::{escape_identifier, escape_literal};
 
-use super::connection::{SourceConnection, parse_column, parse_source_uri};
+use super::connection::{SourceConnection, is_source_running, parse_column, parse_source_uri};
+use super::follow::reserve_wal;
 use crate::admin::AdminSessions;
 
 const SUPPORTED_MAJOR_VERSION: u32 = 18;
@@ -37,6 +38,17 @@ pub async fn inspect_source(uri: &Secret) -> Result<SourceDescription> {
             "it has the tablespaces {tablespaces}; move their contents to pg_default and drop them"
         ));
     }
+    let query = "SELECT current_setting('wal_level'), \
+        current_setting('max_wal_senders')::int > (SELECT count(*) FROM pg_stat_replication), \
+        current_setting('max_replication_slots')::int > (SELECT count(*) FROM pg_replication_slots)";
+    let [wal_level, has_free_sender, has_free_slot] = connection.query_row(query).await?;
+    if wal_level == "minimal" {
+        return refuse("it has wal_level=minimal; restart it with wal_level=replica".to_owned());
+    } else if has_free_sender != "t" {
+        return refuse("it has no free WAL sender; raise max_wal_senders".to_owned());
+    } else if has_free_slot != "t" {
+        return refuse("it has no free replication slot; raise max_replication_slots".to_owned());
+    }
     let password = parse_source_uri(uri)?.get_password().map(|bytes| Secret::new(String::from_utf8_lossy(bytes)));
     let [has_password] =
         connection.query_row("SELECT rolpassword IS NOT NULL FROM pg_authid WHERE rolname = session_user").await?;
@@ -56,15 +68,19 @@ pub async fn identify_system(connection: &mut SourceConnection) -> Result<(u64, 
 
 /// Connects, and checks that the URI still leads to the history that was copied.
 pub async fn reconnect_to_source(uri: &Secret, state: &FollowState) -> Result<SourceConnection> {
-    let mut connection = SourceConnection::connect(uri).await?;
+    let mut connection = SourceConnection::connect_for_replication(uri).await?;
     let (system_identifier, timeline) = identify_system(&mut connection).await?;
+    check_identity(system_identifier, timeline, state).map(|()| connection)
+}
+
+fn check_identity(system_identifier: u64, timeline: u32, state: &FollowState) -> Result<()> {
     if (system_identifier, timeline) != (state.system_identifier, state.timeline) {
         return Err(Error::refused(format!(
             "the source is now system {system_identifier} on timeline {timeline}, but system {} on timeline {} was copied",
             state.system_identifier, state.timeline
         )));
     }
-    Ok(connection)
+    Ok(())
 }
 
 /// Returns an LSN that covers every commit that the source has acknowledged, asynchronous ones included.
@@ -74,7 +90,15 @@ pub async fn find_cutover_lsn(metadata: &Metadata, name: &String, is_forced: boo
         return Err(Error::unavailable(format!("the import of {name} is not following its source")));
     };
     let flush_wal = async {
-        let mut connection = reconnect_to_source(&import.source_uri, state).await?;
+        // The import would never reach the LSN of a source that does not let it follow again.
+        if state.connection_error.is_some() {
+            reserve_wal(&mut reconnect_to_source(&import.source_uri, state).await?).await?;
+        }
+        let mut connection = SourceConnection::connect(&import.source_uri).await?;
+        let query = "SELECT system_identifier, timeline_id \
+            FROM pg_control_system(), pg_split_walfile_name(pg_walfile_name(pg_current_wal_insert_lsn()))";
+        let rows = connection.run_command(query).await?;
+        check_identity(parse_column::<i64>(rows.first(), 0)? as u64, parse_column(rows.first(), 1)?, state)?;
         let rows =
             connection.run_command("SELECT pg_logical_emit_message(false, 'branchline.cutover', '', true)").await?;
         parse_column(rows.first(), 0)
@@ -82,9 +106,12 @@ pub async fn find_cutover_lsn(metadata: &Metadata, name: &String, is_forced: boo
     match flush_wal.await {
         Ok(lsn) => Ok(lsn),
         Err(error) if state.imported_lsn < state.consistent_lsn => Err(error),
-        Err(_) if state.is_source_shut_down || is_forced => Ok(state.imported_lsn),
+        Err(_) if is_forced => Ok(state.imported_lsn),
+        Err(_) if state.is_source_shut_down && !is_source_running(&import.source_uri).await => {
+            Ok(state.imported_lsn)
+        }
         Err(error) => Err(error.add_context(format!(
-            "the source may have commits after {}; bring it back, or pass --force to leave them behind",
+            "the source may have commits after {}; let the import connect to it again, or pass --force to leave them behind",
             state.imported_lsn
         ))),
     }

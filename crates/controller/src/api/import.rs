@@ -9,7 +9,7 @@ use utoipa::ToSchema;
 use super::CreateDatabase;
 
 /// `POST /v1/imports` returns an [`Import`] once it has begun. It returns an import of the same name and source that is
-/// in progress, and replaces one that failed.
+/// in progress, unless an option differs, and replaces one that failed.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct StartImport {
