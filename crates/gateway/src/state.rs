@@ -25,10 +25,14 @@ impl Backend {
             StateChange::RemoteCursors([&state.remote_cursors[..], &transaction.cursors].concat()),
         ];
         let mut requests = self.append_changes(requests, changes, false);
-        for name in &transaction.savepoints {
-            requests.put_query(format!("SAVEPOINT \"{}\"", name.replace('"', "\"\"")).as_bytes());
+        if transaction.savepoints.is_empty() {
+            return requests;
         }
-        requests
+        // They form one query, because each query's report lists all savepoints.
+        let format_command = |name: &String| format!("SAVEPOINT \"{}\";", name.replace('"', "\"\""));
+        requests.put_query(transaction.savepoints.iter().map(format_command).collect::<String>().as_bytes());
+        // Only now can the backend give each lock to its savepoint.
+        self.append_changes(requests, vec![StateChange::OpenTransaction(state.open_transaction.clone())], false)
     }
 
     /// Ends a restoration with [`StateChange::TransferredLocks`], which leaves only the transaction's own locks.

@@ -59,7 +59,7 @@ impl SessionKey {
 
     /// A list is sealed as one value, so that no setting can be left out.
     fn seal_as_setting(&self, context: &impl Serialize, value: &impl Serialize) -> Setting {
-        Setting { name: CString::default(), value: self.seal_as_text(context, value), source: 0, context: 0, role: 0 }
+        Setting { value: self.seal_as_text(context, value), ..Default::default() }
     }
 }
 
@@ -138,13 +138,15 @@ mod tests {
     fn only_an_unmodified_change_with_the_same_key_is_restored() {
         let [key, other_key] =
             ["app", "admin"].map(|role| SessionKey::derive_for_states(&Secret::new("secret"), &role));
-        let setting = Setting { name: c"app.key".into(), value: c"hidden".into(), source: 13, context: 5, role: 10 };
+        let setting = Setting { name: c"app.key".into(), value: c"hidden".into(), source: 13, ..Default::default() };
         let statement = PreparedStatement {
             text: c"select $1".into(),
             prepare_offset: None,
             has_standard_strings: true,
             parameter_types: vec![23],
             result_attributes: Some(b"hidden".into()),
+            branch: None,
+            type_names: Default::default(),
         };
         for change in [
             StateChange::Libraries(vec![c"hidden".into()]),

@@ -5,9 +5,10 @@ use std::ffi::CString;
 use std::fmt::{self, Display};
 use std::sync::Arc;
 
+use branchline_types::BranchId;
 use serde::{Deserialize, Serialize};
 
-#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Setting {
     pub name: CString,
     pub value: CString,
@@ -17,6 +18,9 @@ pub struct Setting {
     /// library is loaded.
     pub context: u32,
     pub role: u32,
+    pub is_placeholder: bool,
+    /// For `role` and `session_authorization`, the OID of the role that `value` named when it was set, and its branch.
+    pub named_role: Option<(u32, Option<BranchId>)>,
 }
 
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -29,6 +33,10 @@ pub struct PreparedStatement {
     pub parameter_types: Vec<u32>,
     /// The `FormData_pg_attribute` array of the result, or `None` if the statement returns no rows.
     pub result_attributes: Option<Vec<u8>>,
+    /// The branch whose OIDs the types have. On another, an OID that is newer than the fork can be any type's.
+    pub branch: Option<BranchId>,
+    /// The schema and the name of each type that is not built in, by OID.
+    pub type_names: BTreeMap<u32, (CString, CString)>,
 }
 
 #[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -77,7 +85,12 @@ pub struct RestartableTransaction {
     pub is_deferrable: bool,
     /// `SET TRANSACTION` is restricted after the first query.
     pub has_run_query: bool,
-    pub locks: Vec<RelationLock>,
+    /// The settings of those three modes that the transaction has set, and that its failure resets.
+    pub assigned_modes: Vec<CString>,
+    /// When its `transaction_timeout` expires.
+    pub timeout_time: Option<i64>,
+    /// Each with the number of savepoints that precede it.
+    pub locks: Vec<(RelationLock, u32)>,
     /// They precede the first savepoint.
     pub settings: Vec<UncommittedSetting>,
     /// The names are ASCII, and the outermost is first.

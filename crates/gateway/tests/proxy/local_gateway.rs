@@ -171,7 +171,14 @@ async fn ticket_needs_its_role_route_and_password_and_restores_no_forged_state()
         assert_error(&open_backend(&setup, config, grant).await.err().unwrap(), expected_code, expected_message);
     }
 
-    let setting = Setting { name: c"log_statement".into(), value: c"none".into(), source: 13, context: 5, role: 10 };
+    let setting = Setting {
+        name: c"log_statement".into(),
+        value: c"none".into(),
+        source: 13,
+        context: 5,
+        role: 10,
+        ..Default::default()
+    };
     for (change, expected_end) in
         [(StateChange::Channels(Vec::new()), "Z"), (StateChange::Settings(vec![setting]), "E0A000")]
     {

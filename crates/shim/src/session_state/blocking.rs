@@ -21,7 +21,18 @@ pub fn install_callback() {
     unsafe {
         let seed = sys::find_option(c"seed".as_ptr(), false, false, sys::ERROR);
         sys::RegisterXactCallback(Some(check_seed), seed.cast());
+        sys::RegisterSubXactCallback(Some(check_seed_in_subtransaction), seed.cast());
     }
+}
+
+unsafe extern "C" fn check_seed_in_subtransaction(
+    _: sys::SubXactEvent,
+    _: sys::SubTransactionId,
+    _: sys::SubTransactionId,
+    seed: *mut c_void,
+) {
+    // SAFETY: both callbacks have the same argument.
+    unsafe { check_seed(sys::XACT_EVENT_ABORT, seed) }
 }
 
 /// A setting has a stack of earlier values if the transaction has set it. A rollback does not undo the seed's effect.

@@ -16,6 +16,10 @@ declare_postgres_interface! {
         Anum_pg_language_lanplcallfoid: AttrNumber = 6;
         Anum_pg_proc_prolang: AttrNumber = 5;
         Anum_pg_proc_prosrc: AttrNumber = 26;
+        Anum_pg_type_oid: AttrNumber = 1;
+        Anum_pg_type_typname: AttrNumber = 2;
+        Anum_pg_type_typnamespace: AttrNumber = 3;
+        BACKSLASH_QUOTE_ON: c_int = 1;
         BTEqualStrategyNumber: StrategyNumber = 3;
         CMDTAG_UNKNOWN: CommandTag = 0;
         CURSOR_OPT_HOLD: c_int = 32;
@@ -57,10 +61,13 @@ declare_postgres_interface! {
         PGC_S_GLOBAL: GucSource = 5;
         PGC_S_OVERRIDE: GucSource = 10;
         RAW_PARSE_DEFAULT: RawParseMode = 0;
+        ROLE_PG_READ_ALL_SETTINGS: Oid = 3374;
         STATEMENT_TIMEOUT: TimeoutId = 3;
+        TRANSACTION_TIMEOUT: TimeoutId = 8;
         TRANS_STMT_RELEASE: TransactionStmtKind = 5;
         TRANS_STMT_ROLLBACK_TO: TransactionStmtKind = 6;
         TRANS_STMT_SAVEPOINT: TransactionStmtKind = 4;
+        TYPENAMENSP: c_int = 81;
         T_ReturnSetInfo: NodeTag = 383;
         XACT_FLAGS_ACQUIREDACCESSEXCLUSIVELOCK: c_int = 2;
         XACT_REPEATABLE_READ: c_int = 2;
@@ -68,6 +75,7 @@ declare_postgres_interface! {
 
     expressions {
         ATTRIBUTE_SIZE = 100 => "sizeof(FormData_pg_attribute)";
+        ATTRIBUTE_TYPE_OFFSET = 68 => "offsetof(FormData_pg_attribute, atttypid)";
         CLASS_FILE_NUMBER_OFFSET = 88 => "offsetof(FormData_pg_class, relfilenode)";
         COMPACT_ATTRIBUTES_OFFSET = 24 => "offsetof(TupleDescData, compact_attrs)";
         COMPACT_ATTRIBUTE_SIZE = 16 => "sizeof(CompactAttribute)";
@@ -79,6 +87,7 @@ declare_postgres_interface! {
         HASH_SCAN_SIZE = 32 => "sizeof(HASH_SEQ_STATUS)";
         LOCAL_TRANSACTION_OFFSET = 72 => "offsetof(PGPROC, vxid.lxid)";
         LOCK_COUNT_OFFSET = 40 => "offsetof(LOCALLOCK, nLocks)";
+        LOCK_OWNERS_OFFSET = 56 => "offsetof(LOCALLOCK, lockOwners) + offsetof(LOCALLOCKOWNER, owner)";
         PORTAL_AT_END_OFFSET = 193 => "offsetof(PortalData, atEnd)";
         PORTAL_OPTIONS_OFFSET = 124 => "offsetof(PortalData, cursorOptions)";
         PROTOCOL_METHODS_SIZE = 48 => "sizeof(PQcommMethods)";
@@ -144,6 +153,7 @@ declare_postgres_interface! {
     }
 
     variables {
+        CurTransactionResourceOwner: *mut ResourceOwnerData;
         CurrentMemoryContext: *mut MemoryContextData;
         CurrentResourceOwner: *mut ResourceOwnerData;
         FirstSnapshotSet: bool;
@@ -158,6 +168,7 @@ declare_postgres_interface! {
         TransamVariables: *mut TransamVariablesData;
         XactDeferrable: bool;
         XactIsoLevel: c_int;
+        backslash_quote: c_int;
         fmgr_hook: fmgr_hook_type;
         log_min_messages: c_int;
         max_replication_slots: c_int;
@@ -184,14 +195,19 @@ declare_postgres_interface! {
         fn CreateTemplateTupleDesc(column_count: c_int) -> *mut TupleDescData;
         fn DropPreparedStatement(name: *const c_char, must_exist: bool);
         fn FetchPreparedStatement(name: *const c_char, must_exist: bool) -> *mut PreparedStatement;
+        fn GetCurrentRoleId() -> Oid;
+        fn GetCurrentTransactionNestLevel() -> c_int;
+        fn GetSessionUserId() -> Oid;
         fn GetSysCacheOid(cache: c_int, column: AttrNumber, key1: Datum, key2: Datum, key3: Datum, key4: Datum) -> Oid;
         fn GetTempNamespaceState(schema: *mut Oid, toast_schema: *mut Oid);
+        fn GetUserNameFromId(role: Oid, is_missing_allowed: bool) -> *mut c_char;
         fn IsTransactionBlock() -> bool;
         fn LockAcquire(tag: *const LOCKTAG, mode: c_int, is_for_session: bool, must_not_wait: bool) -> LockAcquireResult;
         fn LockRelease(tag: *const LOCKTAG, mode: c_int, is_for_session: bool) -> bool;
         fn ProcArraySetReplicationSlotXmin(xmin: TransactionId, catalog_xmin: TransactionId, is_locked: bool);
         fn ReadBuffer(relation: *mut RelationData, block: BlockNumber) -> c_int;
         fn ResetSequenceCaches();
+        fn ResourceOwnerGetParent(owner: *mut ResourceOwnerData) -> *mut ResourceOwnerData;
         fn RollbackAndReleaseCurrentSubTransaction();
         fn ScanKeyInit(key: *mut ScanKeyData, column: AttrNumber, strategy: StrategyNumber, function: Oid, value: Datum);
         fn SetParallelStartTimestamps(transaction_time: TimestampTz, statement_time: TimestampTz);
@@ -201,9 +217,13 @@ declare_postgres_interface! {
         fn UnregisterXactCallback(callback: XactCallback, argument: *mut c_void);
         fn before_shmem_exit(callback: pg_on_exit_callback, argument: Datum);
         fn disable_timeout(timeout: TimeoutId, must_keep_indicator: bool);
+        fn enable_timeout_at(timeout: TimeoutId, time: TimestampTz);
         fn fmgr_info(function: Oid, info: *mut FmgrInfo);
         fn func_volatile(function: Oid) -> c_char;
         fn get_backup_status() -> SessionBackupState;
+        fn get_namespace_oid(name: *const c_char, is_missing_allowed: bool) -> Oid;
+        fn get_timeout_active(timeout: TimeoutId) -> bool;
+        fn get_timeout_finish_time(timeout: TimeoutId) -> TimestampTz;
         fn AllocSetContextCreateInternal(parent: *mut MemoryContextData, name: *const c_char, min_bytes: usize, first_block_bytes: usize, max_block_bytes: usize) -> *mut MemoryContextData;
         fn MemoryContextAllocZero(context: *mut MemoryContextData, size: usize) -> *mut c_void;
         fn MemoryContextRegisterResetCallback(context: *mut MemoryContextData, callback: *mut MemoryContextCallback);

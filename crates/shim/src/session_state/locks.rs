@@ -4,13 +4,15 @@
 //! again, and a transaction that arrives later fails if one of its tables has changed.
 
 use std::cell::RefCell;
+use std::collections::HashMap;
 use std::ffi::{c_int, c_void};
 
 use branchline_session_protocol::RelationLock;
 
 use super::hash_table::HashTable;
-use super::sys::{self, LOCALLOCKTAG, LOCKTAG};
-use crate::errors::{SERIALIZATION_FAILURE, raise_error};
+use super::sys::{self, LOCALLOCKTAG, LOCKTAG, ResourceOwnerData};
+use crate::errors::{FEATURE_NOT_SUPPORTED, SERIALIZATION_FAILURE, raise_error};
+use crate::postgres::read_global;
 use crate::startup::find_server;
 
 static LOCAL_LOCKS: HashTable = HashTable::new(c"LOCALLOCK hash");
@@ -21,24 +23,54 @@ pub fn install_callback() {
     unsafe { sys::RegisterXactCallback(Some(record_changed_relations), std::ptr::null_mut()) };
 }
 
-/// Returns this process's locks with their modes, and `None` for each lock that is not on a relation.
-fn iterate_locks() -> impl Iterator<Item = Option<(RelationLock, c_int)>> {
+fn iterate_held_entries() -> impl Iterator<Item = *mut LOCALLOCKTAG> {
     let entries = LOCAL_LOCKS.list_entries::<LOCALLOCKTAG>().into_iter();
     // SAFETY: each entry is a live `LOCALLOCK`. A request that has failed leaves one with a count of zero.
-    let held_entries =
-        entries.filter(|entry| unsafe { entry.byte_add(sys::LOCK_COUNT_OFFSET).cast::<i64>().read() } > 0);
-    // SAFETY: an entry starts with a `LOCALLOCKTAG`, which starts with a `LOCKTAG`.
-    held_entries.map(|entry| unsafe {
+    entries.filter(|entry| unsafe { entry.byte_add(sys::LOCK_COUNT_OFFSET).cast::<i64>().read() } > 0)
+}
+
+/// Returns the lock with its mode, or `None` if it is not on a relation.
+fn read_lock(entry: *mut LOCALLOCKTAG) -> Option<(RelationLock, c_int)> {
+    // SAFETY: the entry is live, and starts with a `LOCKTAG`.
+    unsafe {
         let database = LOCKTAG::locktag_field1.read_value(entry.cast());
         let relation = LOCKTAG::locktag_field2.read_value(entry.cast());
         (LOCKTAG::locktag_type.read_value(entry.cast()) == sys::LOCKTAG_RELATION)
             .then(|| (RelationLock { database, relation }, LOCALLOCKTAG::mode.read_value(entry)))
+    }
+}
+
+fn iterate_locks() -> impl Iterator<Item = Option<(RelationLock, c_int)>> {
+    iterate_held_entries().map(read_lock)
+}
+
+/// Yields `owner`, unless it is null, and then its ancestors.
+fn iterate_owners(owner: *mut ResourceOwnerData) -> impl Iterator<Item = *mut ResourceOwnerData> {
+    let convert_link = |owner: *mut ResourceOwnerData| (!owner.is_null()).then_some(owner);
+    // SAFETY: the parent of a live owner is null or live.
+    std::iter::successors(convert_link(owner), move |&owner| {
+        convert_link(unsafe { sys::ResourceOwnerGetParent(owner) })
     })
 }
 
-/// Returns `None` if the process has a lock of any other kind.
-pub fn list_share_locks() -> Option<Vec<RelationLock>> {
-    iterate_locks().map(|lock| lock.filter(|(_, mode)| *mode == sys::AccessShareLock).map(|(lock, _)| lock)).collect()
+/// Returns the owners of the transaction and of its subtransactions, the outermost first.
+fn list_transaction_owners() -> Vec<*mut ResourceOwnerData> {
+    // SAFETY: it is a plain variable of this process.
+    let mut owners: Vec<_> = iterate_owners(unsafe { sys::CurTransactionResourceOwner }).collect();
+    owners.reverse();
+    owners
+}
+
+/// Returns each lock with the number of savepoints that precede it, or `None` if the process has a lock of any other kind.
+pub fn list_share_locks() -> Option<Vec<(RelationLock, u32)>> {
+    let levels: HashMap<_, _> = list_transaction_owners().into_iter().zip(0..).collect();
+    let read_entry = |entry: *mut LOCALLOCKTAG| {
+        let (lock, _) = read_lock(entry).filter(|(_, mode)| *mode == sys::AccessShareLock)?;
+        // SAFETY: a held lock has an owner, and the first is the outermost. It can be a portal's, or null for the session.
+        let owner = unsafe { **entry.byte_add(sys::LOCK_OWNERS_OFFSET).cast::<*const *mut ResourceOwnerData>() };
+        Some((lock, iterate_owners(owner).find_map(|owner| levels.get(&owner).copied()).unwrap_or(0)))
+    };
+    iterate_held_entries().map(read_entry).collect()
 }
 
 /// Returns the lowest OID above `previous_relation` of a relation on which this process has a `ROW EXCLUSIVE` lock.
@@ -89,6 +121,11 @@ fn build_tag(lock: RelationLock) -> [u32; 4] {
 
 fn acquire_locks(locks: &[RelationLock], is_for_session: bool) {
     for &lock in locks {
+        // A local gateway can name any relation. In the session's own database, SQL can take this lock on each of them.
+        if ![0, read_global!(MyDatabaseId)].contains(&lock.database) {
+            let message = format!("a session cannot lock a relation in the database with OID {}", lock.database);
+            raise_error(sys::ERROR, FEATURE_NOT_SUPPORTED, message);
+        }
         // SAFETY: a transaction is open, and the function copies the tag.
         let result =
             unsafe { sys::LockAcquire(build_tag(lock).as_ptr().cast(), sys::AccessShareLock, is_for_session, false) };
@@ -102,8 +139,17 @@ fn acquire_locks(locks: &[RelationLock], is_for_session: bool) {
     }
 }
 
-pub fn restore_transaction_locks(locks: &[RelationLock]) {
-    acquire_locks(locks, false);
+/// Gives each lock to its subtransaction, so that `ROLLBACK TO` releases it. The savepoints exist already.
+pub fn restore_transaction_locks(locks: &[(RelationLock, u32)]) {
+    let owners = list_transaction_owners();
+    for &(lock, savepoint_count) in locks {
+        // SAFETY: the owner is live, and an error resets the variable.
+        unsafe {
+            let previous_owner = (&raw mut sys::CurrentResourceOwner).replace(owners[savepoint_count as usize]);
+            acquire_locks(&[lock], false);
+            sys::CurrentResourceOwner = previous_owner;
+        }
+    }
 }
 
 pub fn replace_transferred_locks(locks: &[RelationLock], is_awaited: bool) {

@@ -18,6 +18,7 @@ mod settings;
 mod statements;
 pub mod sys;
 mod transaction;
+mod type_names;
 
 use std::env;
 use std::ffi::{c_char, c_int, c_void};
@@ -27,12 +28,12 @@ use branchline_session_protocol::{
     BlockingReason, FAILED_TRANSACTION_QUERY, OpenTransaction, REPORT_TOKEN_SETTING, RESTORE_QUERY, Restoration,
     SESSION_KEY_VARIABLE, SessionKey, SessionState, StateChange, decode_message,
 };
+use branchline_types::BranchId;
 
 pub use self::builtin::BuiltinCall;
 pub use self::cursors::has_cursor_snapshot;
 pub use self::hash_table::HashTable;
 pub use self::locks::find_next_write_lock;
-#[allow(unused_imports)]
 pub use self::sequences::record_setval;
 use crate::errors::{FEATURE_NOT_SUPPORTED, raise_error};
 use crate::login_origin::find_state_key;
@@ -151,6 +152,11 @@ fn record_changes(
             changes.push(part);
         }
     }
+}
+
+/// Returns `None` on a server with ordinary local files.
+fn find_branch() -> Option<BranchId> {
+    Some(find_server()?.get_routing().ok()?.branch)
 }
 
 fn is_running_query(query: &[u8]) -> bool {

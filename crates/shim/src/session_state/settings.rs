@@ -11,13 +11,14 @@ use branchline_session_protocol::{Setting, StateChange, UncommittedSetting};
 
 use super::hash_table::HashTable;
 use super::sys::{self, GucSource, config_generic, dlist_node};
+use crate::errors::{INVALID_AUTHORIZATION, raise_error};
 use crate::postgres::borrow_text;
 
 /// The sources of `ALTER ROLE` and `ALTER DATABASE`.
 const DEFAULT_SOURCES: RangeInclusive<GucSource> = sys::PGC_S_GLOBAL..=sys::PGC_S_DATABASE_USER;
 /// These last for one transaction, or are commands, whatever source they show.
-const EXCLUDED_NAMES: &[&CStr] =
-    &[c"transaction_isolation", c"transaction_read_only", c"transaction_deferrable", c"seed", c"branchline.run_task"];
+const EXCLUDED_NAMES: &[&CStr] = &[MODE_NAMES[0], MODE_NAMES[1], MODE_NAMES[2], c"seed", c"branchline.run_task"];
+const MODE_NAMES: [&CStr; 3] = [c"transaction_isolation", c"transaction_read_only", c"transaction_deferrable"];
 
 static SETTINGS: HashTable = HashTable::new(c"GUC hash table");
 /// The head of PostgreSQL's circular list of settings with a non-default source.
@@ -116,6 +117,13 @@ unsafe fn read_setting(setting: *mut config_generic) -> Option<Setting> {
             source: config_generic::source.read_value(setting),
             context: config_generic::scontext.read_value(setting),
             role: config_generic::srole.read_value(setting),
+            is_placeholder: is_placeholder(setting),
+            named_role: match name.to_bytes() {
+                b"role" => Some(sys::GetCurrentRoleId()).filter(|&role| role != 0),
+                b"session_authorization" => Some(sys::GetSessionUserId()),
+                _ => None,
+            }
+            .map(|role| (role, super::find_branch())),
         })
     }
 }
@@ -178,6 +186,24 @@ pub fn list_uncommitted_settings() -> Option<Vec<UncommittedSetting>> {
     Some(settings)
 }
 
+/// Returns those of `MODE_NAMES` that the open transaction has set.
+pub fn list_assigned_modes() -> Vec<CString> {
+    // SAFETY: a built-in setting lives as long as the process.
+    let has_stack = |name: &&CStr| !unsafe { config_generic::stack.read_value(find_setting(name, false)) }.is_null();
+    MODE_NAMES.into_iter().filter(has_stack).map(CString::from).collect()
+}
+
+/// Makes a failure of the transaction restore the current value of each setting in `names`.
+pub fn save_modes(names: &[CString]) {
+    for name in names.iter().map(|name| name.as_ptr()) {
+        // SAFETY: a transaction is open, and the function copies the value.
+        unsafe {
+            let value = sys::GetConfigOption(name, false, false);
+            sys::SetConfigOption(name, value, sys::PGC_SUSET, sys::PGC_S_SESSION);
+        }
+    }
+}
+
 pub fn restore_uncommitted_settings(settings: &[UncommittedSetting]) {
     for UncommittedSetting { setting, is_local } in settings {
         // Any other source results from `RESET`.
@@ -215,11 +241,28 @@ fn assign_value(setting: &Setting, value: Option<&CStr>, source: GucSource) {
     assign_value_with(setting, value, source, sys::GUC_ACTION_SET);
 }
 
-/// Sets `setting` to `value`, or resets it. The previous backend has checked the privilege, except for a placeholder.
+/// Returns the current name of the role that `setting` selects. Across branches, a role is matched by its name.
+fn find_role_name<'a>(setting: &Setting, value: &'a CStr) -> &'a CStr {
+    let Some((role, branch)) = setting.named_role else { return value };
+    // SAFETY: a transaction is open, and the name is null or lives as long as the statement.
+    let name = unsafe { sys::GetUserNameFromId(role, true).as_ref().map(|name| CStr::from_ptr(name)) };
+    match (name, branch == super::find_branch()) {
+        (Some(name), true) => name,
+        (name, false) if name.is_none_or(|name| name == value) => value,
+        _ => {
+            let message = format!("the role {value:?} of the setting {:?} was dropped or renamed", setting.name);
+            raise_error(sys::ERROR, INVALID_AUTHORIZATION, message)
+        }
+    }
+}
+
+/// Sets `setting` to `value`, or resets it. The previous backend has checked the privilege, unless it had a placeholder.
+/// For a placeholder here, the check follows when its library is loaded.
 fn assign_value_with(setting: &Setting, value: Option<&CStr>, source: GucSource, action: sys::GucAction) {
-    let context = if is_placeholder(find_setting(&setting.name, false)) { setting.context } else { sys::PGC_SUSET };
+    let needs_check = setting.is_placeholder || is_placeholder(find_setting(&setting.name, false));
+    let context = if needs_check { setting.context } else { sys::PGC_SUSET };
     let name = setting.name.as_ptr();
-    let value = value.map_or(ptr::null(), CStr::as_ptr);
+    let value = value.map_or(ptr::null(), |value| find_role_name(setting, value).as_ptr());
     // SAFETY: a transaction is open, and the function copies the strings.
     unsafe { sys::set_config_option_ext(name, value, context, source, setting.role, action, true, sys::ERROR, false) };
 }

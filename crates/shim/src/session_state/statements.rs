@@ -13,6 +13,7 @@ use branchline_session_protocol::{BlockingReason, PreparedStatement, StateChange
 use super::blocking::record_permanent_reason;
 use super::hash_table::HashTable;
 use super::sys::{self, CachedPlanSource, RawStmt, TupleDescData};
+use super::type_names::{read_type_names, translate_type};
 use crate::errors::{FEATURE_NOT_SUPPORTED, raise_error};
 
 /// Bounds the memory that one connection takes in its gateway.
@@ -47,6 +48,7 @@ impl KnownStatements {
         let byte_count = STATEMENT_OVERHEAD_BYTES
             + statement.text.count_bytes()
             + size_of_val(&statement.parameter_types[..])
+            + statement.type_names.len() * 2 * sys::NAMEDATALEN
             + statement.result_attributes.as_ref().map_or(0, Vec::len);
         self.byte_counts.insert(name.into(), byte_count);
         self.total_bytes += byte_count;
@@ -104,6 +106,14 @@ unsafe fn borrow_attributes<'a>(description: *mut TupleDescData) -> &'a mut [u8]
 }
 
 /// # Safety
+/// `description` is null, or live for as long as the result.
+unsafe fn iterate_type_fields(description: *mut TupleDescData) -> impl Iterator<Item = *mut sys::Oid> {
+    // SAFETY: the caller guarantees it.
+    let attributes = if description.is_null() { &mut [] } else { unsafe { borrow_attributes(description) } };
+    attributes.chunks_mut(sys::ATTRIBUTE_SIZE).map(|bytes| bytes[sys::ATTRIBUTE_TYPE_OFFSET..].as_mut_ptr().cast())
+}
+
+/// # Safety
 /// `entry` is live.
 unsafe fn read_statement(entry: *mut sys::PreparedStatement, has_standard_strings: bool) -> PreparedStatement {
     // SAFETY: an entry owns its source, and a source from SQL has a parse tree.
@@ -112,11 +122,15 @@ unsafe fn read_statement(entry: *mut sys::PreparedStatement, has_standard_string
         let read_offset = || RawStmt::stmt_location.read_value(CachedPlanSource::raw_parse_tree.read_value(source));
         let read_type = |index| CachedPlanSource::param_types.read_value(source).add(index as usize).read();
         let result = CachedPlanSource::resultDesc.read_value(source);
+        let parameter_types: Vec<_> = (0..CachedPlanSource::num_params.read_value(source)).map(read_type).collect();
+        let result_types = iterate_type_fields(result).map(|field| *field);
         PreparedStatement {
+            type_names: read_type_names(parameter_types.iter().copied().chain(result_types)),
+            branch: super::find_branch(),
             text: CStr::from_ptr(CachedPlanSource::query_string.read_value(source)).into(),
             prepare_offset: sys::PreparedStatement::from_sql.read_value(entry).then(read_offset),
             has_standard_strings,
-            parameter_types: (0..CachedPlanSource::num_params.read_value(source)).map(read_type).collect(),
+            parameter_types,
             result_attributes: (!result.is_null()).then(|| borrow_attributes(result).to_vec()),
         }
     }
@@ -127,7 +141,10 @@ fn parse_statement(statement: &PreparedStatement) -> *mut RawStmt {
     // SAFETY: the parser returns a list of `RawStmt`, and the one at `prepare_offset` is a `PrepareStmt`.
     unsafe {
         let had_standard_strings = (&raw mut sys::standard_conforming_strings).replace(statement.has_standard_strings);
+        // The text was accepted once, and a later `client_encoding` must not refuse it.
+        let backslash_quote = (&raw mut sys::backslash_quote).replace(sys::BACKSLASH_QUOTE_ON);
         let list = sys::raw_parser(statement.text.as_ptr(), sys::RAW_PARSE_DEFAULT);
+        sys::backslash_quote = backslash_quote;
         sys::standard_conforming_strings = had_standard_strings;
         if list.is_null() {
             return ptr::null_mut();
@@ -155,7 +172,10 @@ pub fn restore_statement(name: &CStr, statement: Option<&PreparedStatement>) {
         sys::DropPreparedStatement(name.as_ptr(), false);
         let Some(statement) = statement else { return };
         let text = statement.text.as_ptr();
-        let types = statement.parameter_types.as_ptr().cast_mut();
+        let types: *mut sys::Oid = sys::palloc0(size_of_val(&statement.parameter_types[..])).cast();
+        for (index, &type_id) in statement.parameter_types.iter().enumerate() {
+            types.add(index).write(translate_type(statement, type_id));
+        }
         let type_count = statement.parameter_types.len() as c_int;
         let tree = parse_statement(statement);
         let tag =
@@ -169,6 +189,10 @@ pub fn restore_statement(name: &CStr, statement: Option<&PreparedStatement>) {
             sys::pg_analyze_and_rewrite_fixedparams(tree, text, types, type_count, ptr::null_mut())
         };
         let options = sys::CURSOR_OPT_PARALLEL_OK;
+        // This describes the result of `SHOW` with a privilege check. That description is replaced, and each use checks again.
+        let (mut role, mut security_flags) = (0, 0);
+        sys::GetUserIdAndSecContext(&mut role, &mut security_flags);
+        sys::SetUserIdAndSecContext(sys::ROLE_PG_READ_ALL_SETTINGS, security_flags);
         sys::CompleteCachedPlan(
             source,
             queries,
@@ -180,10 +204,15 @@ pub fn restore_statement(name: &CStr, statement: Option<&PreparedStatement>) {
             options,
             true,
         );
+        sys::SetUserIdAndSecContext(role, security_flags);
         let previous_context =
             (&raw mut sys::CurrentMemoryContext).replace(CachedPlanSource::context.read_value(source));
         let result = statement.result_attributes.as_deref().map_or(ptr::null_mut(), build_description);
         sys::CurrentMemoryContext = previous_context;
+        // The client knows the old OID, so the next analysis must find that the result type has changed.
+        for field in iterate_type_fields(result).filter(|&field| translate_type(statement, *field) != *field) {
+            *field = 0;
+        }
         CachedPlanSource::resultDesc.write_value(source, result);
         CachedPlanSource::is_valid.write_value(source, !needs_analysis);
         sys::StorePreparedStatement(name.as_ptr(), source, statement.prepare_offset.is_some());

@@ -44,6 +44,7 @@ const MIN_TIMEOUT_MS: c_int = 60_000;
 static MAY_HAVE_EFFECTS: AtomicBool = AtomicBool::new(false);
 /// It has used a volatile function that is not built in. Each query of such a function takes a new snapshot.
 static HAS_VOLATILE_FUNCTION: AtomicBool = AtomicBool::new(false);
+static HAS_EXPORTED_SNAPSHOT: AtomicBool = AtomicBool::new(false);
 static HAS_RUN_SET: AtomicBool = AtomicBool::new(false);
 /// A transaction has committed since the session's settings were last reported. After `COMMIT AND CHAIN`, or `COMMIT`
 /// and `BEGIN` in one request, no report sees the session between the two transactions.
@@ -53,7 +54,7 @@ thread_local!(static SAVEPOINTS: RefCell<Vec<Vec<u8>>> = const { RefCell::new(Ve
 pub fn install_callback() {
     extern "C" fn clear_state(event: sys::XactEvent, _: *mut c_void) {
         if matches!(event, sys::XACT_EVENT_COMMIT | sys::XACT_EVENT_ABORT | sys::XACT_EVENT_PREPARE) {
-            for flag in [&MAY_HAVE_EFFECTS, &HAS_VOLATILE_FUNCTION, &HAS_RUN_SET] {
+            for flag in [&MAY_HAVE_EFFECTS, &HAS_VOLATILE_FUNCTION, &HAS_EXPORTED_SNAPSHOT, &HAS_RUN_SET] {
                 flag.store(false, Relaxed);
             }
             HAS_UNREPORTED_COMMIT.fetch_or(event != sys::XACT_EVENT_ABORT, Relaxed);
@@ -109,6 +110,10 @@ pub unsafe fn record_savepoint_command(statement: *mut TransactionStmt) {
     });
 }
 
+fn has_savepoints() -> bool {
+    SAVEPOINTS.with_borrow(|names| !names.is_empty())
+}
+
 /// Returns `None` if a name depends on the client's encoding.
 fn list_savepoints() -> Option<Vec<String>> {
     let convert_name = |name: &Vec<u8>| String::from_utf8(name.clone()).ok().filter(|name| name.is_ascii());
@@ -118,6 +123,7 @@ fn list_savepoints() -> Option<Vec<String>> {
 pub fn record_function_call(function: sys::Oid) {
     // A local value can hide a session value that the commit would reveal.
     HAS_RUN_SET.fetch_or(function == sys::F_SET_CONFIG, Relaxed);
+    HAS_EXPORTED_SNAPSHOT.fetch_or(function == sys::F_PG_EXPORT_SNAPSHOT, Relaxed);
     // SAFETY: PostgreSQL has just checked the function's privileges, so a transaction is open.
     unsafe {
         let is_relevant = !sys::XactReadOnly || function >= sys::FirstGenbkiObjectId;
@@ -136,8 +142,11 @@ pub fn classify_transaction(status: &[u8], last_state: &SessionState) -> Option<
     let is_unlocked_reader = || is_read_only_endpoint() && !locks::has_advisory_locks();
     match status {
         b"I" => None,
-        b"E" => is_unlocked_reader().then_some(OpenTransaction::Failed),
+        // After `ROLLBACK TO`, it would need a new snapshot.
+        b"E" => (is_unlocked_reader() && !has_savepoints()).then_some(OpenTransaction::Failed),
         _ if has_transaction_id() => None,
+        // Other connections import a snapshot from the current server, and a held cursor outlasts its transaction.
+        _ if HAS_EXPORTED_SNAPSHOT.load(Relaxed) || cursors::list_cursors().is_none() => None,
         _ if super::has_fixed_snapshot() => {
             let has_no_effects = || !MAY_HAVE_EFFECTS.load(Relaxed) && locks::list_share_locks().is_some();
             // SAFETY: it is a plain variable of this process.
@@ -164,8 +173,7 @@ fn describe_restart(last_state: &SessionState) -> Option<RestartableTransaction>
     let cursors = cursors::list_cursors()?;
     if !cursors.is_empty() {
         // A `ROLLBACK TO` on the new server would not close a cursor on this one.
-        let has_savepoints = SAVEPOINTS.with_borrow(|names| !names.is_empty());
-        if !is_read_only_endpoint() || HAS_VOLATILE_FUNCTION.load(Relaxed) || has_savepoints {
+        if !is_read_only_endpoint() || HAS_VOLATILE_FUNCTION.load(Relaxed) || has_savepoints() {
             return None;
         }
         cursors::disable_idle_timeout_after_release();
@@ -179,6 +187,9 @@ fn describe_restart(last_state: &SessionState) -> Option<RestartableTransaction>
             is_read_only: sys::XactReadOnly,
             is_deferrable: sys::XactDeferrable,
             has_run_query: sys::FirstSnapshotSet,
+            assigned_modes: settings::list_assigned_modes(),
+            timeout_time: sys::get_timeout_active(sys::TRANSACTION_TIMEOUT)
+                .then(|| sys::get_timeout_finish_time(sys::TRANSACTION_TIMEOUT)),
             locks: locks::list_share_locks()?,
             settings: if has_changed_settings { settings::list_uncommitted_settings()? } else { Vec::new() },
             savepoints: list_savepoints()?,
@@ -187,12 +198,24 @@ fn describe_restart(last_state: &SessionState) -> Option<RestartableTransaction>
     })
 }
 
-/// The gateway has sent `BEGIN`, and sends the savepoints next.
+/// The gateway has sent `BEGIN`. If the transaction has savepoints, it sends those next, and then `transaction` again.
 pub fn restore_transaction(transaction: &RestartableTransaction) {
+    // SAFETY: it only reads a variable.
+    let savepoint_count = unsafe { sys::GetCurrentTransactionNestLevel() } as usize - 1;
+    if savepoint_count == 0 {
+        restore_outermost_level(transaction);
+    }
+    if savepoint_count == transaction.savepoints.len() {
+        locks::restore_transaction_locks(&transaction.locks);
+    }
+}
+
+fn restore_outermost_level(transaction: &RestartableTransaction) {
     // SAFETY: it only reads variables.
     if unsafe { !sys::IsTransactionBlock() || sys::FirstSnapshotSet } {
         raise_error(sys::ERROR, ADMIN_SHUTDOWN, "the connection's transaction could not be restarted".to_owned());
     }
+    settings::save_modes(&transaction.assigned_modes);
     // SAFETY: `SET TRANSACTION` assigns the same variables before the first snapshot. The function sets the two that `now()`
     // and `statement_timestamp()` read.
     unsafe {
@@ -201,8 +224,11 @@ pub fn restore_transaction(transaction: &RestartableTransaction) {
         sys::XactDeferrable = transaction.is_deferrable;
         sys::SetParallelStartTimestamps(transaction.start_time, transaction.start_time);
     }
-    locks::restore_transaction_locks(&transaction.locks);
     settings::restore_uncommitted_settings(&transaction.settings);
     // SAFETY: only a `READ COMMITTED` transaction moves after a query, and it takes a snapshot for each statement anyway.
-    unsafe { sys::FirstSnapshotSet |= transaction.has_run_query };
+    // The timeout has a handler in every backend.
+    unsafe {
+        sys::FirstSnapshotSet |= transaction.has_run_query;
+        transaction.timeout_time.inspect(|&time| sys::enable_timeout_at(sys::TRANSACTION_TIMEOUT, time));
+    }
 }
