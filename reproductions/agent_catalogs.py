@@ -10,7 +10,17 @@ from .access_support import (
     create_token_branch,
     replace_login,
 )
-from .harness import assert_equal, assert_true, define_case, run_query, run_statement, try_query, try_statement
+from .harness import (
+    assert_equal,
+    assert_true,
+    define_case,
+    run_query,
+    run_statement,
+    start_thread,
+    try_query,
+    try_statement,
+    wait_until,
+)
 
 ROLES_QUERY = """SELECT namesend(rolname), rolcanlogin, rolpassword,
     ARRAY(SELECT textsend(unnest(setconfig)) FROM pg_db_role_setting WHERE setrole = pg_authid.oid),
@@ -206,16 +216,19 @@ def check_token_deletion_ends_login_after_swap(context):
 
 @define_case(timeout_seconds=120)
 def check_late_copy_of_logins_keeps_password_rotation(context):
-    """Trigger: `--restore-logins` copies logins that precede a rotation onto a branch that has it. Control: no copy."""
+    """Trigger: a lock on the target delays a move's copy of the logins while the password is rotated. Control: no lock."""
     cluster = context.start_cluster()
     uri = cluster.create_database("shop")
     cluster.require_command("branch", "create", "shop/earlier")
-    run_query(uri, CREATE_APPLICATION_ROLE)
-    move_reads = ("endpoint", "set", "shop", "reads", "--branch", "earlier")
-    cluster.require_command(*move_reads)
-    previous_uri = cluster.get_uri("shop", "reads")
-    cluster.require_command("database", "rotate-password", "shop")
+    run_query(uri, CREATE_APPLICATION_ROLE, "GRANT pg_monitor TO app")
+    previous_uri = cluster.get_uri("shop", "writes")
+    blocker = context.open_connection(cluster.get_uri("shop/earlier"))
     if context.should_inject_fault:
-        cluster.require_command(*move_reads, "--restore-logins")
-    logins = [try_query(uri, "SELECT 1") == [(1,)] for uri in (previous_uri, cluster.get_uri("shop", "reads"))]
+        run_statement(blocker, "BEGIN; LOCK pg_auth_members IN SHARE MODE")
+    move = start_thread(move_writes, cluster, "earlier")
+    wait_until(lambda: move.done() or try_statement(blocker, "SELECT bool_and(granted) FROM pg_locks") != [(True,)], 60)
+    cluster.require_command("database", "rotate-password", "shop")
+    try_statement(blocker, "ROLLBACK")
+    move.result()
+    logins = [try_query(uri, "SELECT 1") == [(1,)] for uri in (previous_uri, cluster.get_uri("shop", "writes"))]
     assert_equal("logins with the previous and the current password", logins, [False, True])

@@ -38,6 +38,7 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(500);
 
 pub fn build_routes(agent: &Arc<Agent>) -> Router {
     RpcRouter::new(agent.clone())
+        .isolate_panics()
         .add_handler(|_, InspectSource { uri }| async move { source::inspect_source(&uri).await })
         .add_handler(|_, ReadAccessRules { uri }| async move {
             access_rules::read_access_rules(&mut SourceConnection::connect(&uri).await?).await
