@@ -52,9 +52,13 @@ impl Agent {
         let installations = Installations::new(config.postgres_directory.as_deref(), directories.clone()).await?;
         let metadata = &context.metadata;
         for status in metadata.list_records::<ComputeStatusRecord>(&()).await? {
-            if status.node == context.name {
-                let deletion = Transaction::new().delete_record::<ComputeStatusRecord>(&status.get_key());
+            // A late deletion must not remove this process's status of the same compute.
+            let mut current = Some(status).filter(|status| status.node == context.name);
+            while let Some(status) = current {
+                let key = status.get_key();
+                let deletion = Transaction::new().require_unchanged(&status).delete_record::<ComputeStatusRecord>(&key);
                 metadata.commit_transaction(deletion).await?;
+                current = metadata.get_record(&key).await?;
             }
         }
         let cluster = Arc::new(ClusterClient::connect(context.clone()).await?);
@@ -114,7 +118,12 @@ impl Agent {
             let agent = self.clone();
             let is_standing = record.standby.as_ref() == Some(spec);
             let versions = is_standing.then(|| self.servers.local_versions.follow_branch(branch));
-            let server_spec = ServerSpec { branch, compute: spec.clone(), ignored_settings: Default::default() };
+            let server_spec = ServerSpec {
+                branch,
+                compute: spec.clone(),
+                ignored_settings: Default::default(),
+                snapshot_lock: Default::default(),
+            };
             let supervise = async move {
                 let Agent { cluster, servers: factory, storage_probes, .. } = &*agent;
                 let supervisor = Supervisor { compute: &compute, spec: server_spec, factory, cluster, storage_probes };

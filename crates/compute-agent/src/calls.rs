@@ -112,10 +112,9 @@ pub fn build_routes(agent: &Arc<Agent>) -> Router {
             agent.servers.installations.open_installation(&directory).await.map(drop)
         })
         .add_handler(|agent, ProbePrimary { compute }| async move {
-            let Ok(primary) = agent.find_compute(compute).and_then(|compute| compute.get_primary()) else {
-                return Ok(false);
-            };
-            Ok(timeout(ProbePrimary::POSTMASTER_TIMEOUT, primary.server.admin.probe_postmaster()).await == Ok(Ok(())))
+            // The agent may not have seen a new assignment yet.
+            let Ok(compute) = agent.find_compute(compute) else { return Ok(PrimaryState::Starting) };
+            Ok(compute.probe_state().await)
         })
         .add_handler(|agent, call| async move { agent.servers.unlogged_stagings.stage_pages(call).await })
         .add_handler(|agent, PublishServerState { compute }| async move {

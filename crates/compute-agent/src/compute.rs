@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use branchline_rpc::calls::agent::{PromoteStandby, StandbyStatus};
+use branchline_rpc::calls::agent::{PrimaryState, ProbePrimary, PromoteStandby, StandbyStatus};
 use branchline_types::{BranchId, ComputeId, Error, Lsn, Result};
 use tokio::sync::{Mutex, mpsc, oneshot, watch};
 
@@ -87,6 +87,22 @@ impl Compute {
 
     pub fn get_primary(&self) -> Result<Arc<Primary>> {
         self.primary.borrow().clone().ok_or_else(|| Error::unavailable("the server is not running"))
+    }
+
+    pub async fn probe_state(&self) -> PrimaryState {
+        let Ok(primary) = self.get_primary() else {
+            return match self.get_role() {
+                Role::Releasing { .. } | Role::Unrecorded => PrimaryState::Switching,
+                // The server is released just before the role changes.
+                Role::Primary if self.switch_lock.try_lock().is_err() => PrimaryState::Switching,
+                Role::Primary | Role::Standby => PrimaryState::Starting,
+                Role::Replaced { .. } | Role::Stopped | Role::Superseded => PrimaryState::Unresponsive,
+            };
+        };
+        match tokio::time::timeout(ProbePrimary::POSTMASTER_TIMEOUT, primary.server.admin.probe_postmaster()).await {
+            Ok(Ok(())) => PrimaryState::Serving,
+            _ => PrimaryState::Unresponsive,
+        }
     }
 
     pub async fn wait_for_primary(&self) -> Arc<Primary> {

@@ -58,6 +58,8 @@ pub struct ServerSpec {
     pub branch: BranchId,
     pub compute: ComputeSpec,
     pub ignored_settings: IgnoredSettings,
+    /// Held by a start that has voided the saved unlogged relations. Cancelling that start would lose them.
+    pub snapshot_lock: tokio::sync::Mutex<()>,
 }
 
 /// The position in the log at which one server starts.

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use branchline_metadata::records::{BranchRecord, CacheStatus, ComputeState, ComputeStatusRecord};
-use branchline_metadata::{Metadata, Record, Transaction};
-use branchline_types::Timestamp;
+use branchline_metadata::{Metadata, Record, Transaction, Versioned};
+use branchline_types::{Result, Timestamp};
 use tokio::sync::watch;
 use tokio::task::JoinHandle;
 use tokio_util::task::AbortOnDropHandle;
@@ -88,22 +88,45 @@ impl StatusPublisher {
     }
 }
 
+/// Each write requires the revision of the previous one, because a request that timed out can still reach etcd.
 async fn publish_statuses(metadata: Metadata, mut receiver: watch::Receiver<ComputeStatusRecord>) {
+    // `None` if the record is absent.
+    let mut stored = None;
     loop {
         let is_stopped = receiver.has_changed().is_err();
         let status = receiver.borrow_and_update().clone();
-        let transaction = if is_stopped {
-            Transaction::new().delete_record::<ComputeStatusRecord>(&status.get_key())
-        } else {
-            Transaction::new().require_present::<BranchRecord>(&status.branch).put_record(&status)
-        };
-        match metadata.commit_transaction(transaction).await {
-            Ok(_) if is_stopped => return,
-            Ok(_) => drop(receiver.changed().await),
+        match write_status(&metadata, &mut stored, &status, is_stopped).await {
+            Ok(()) if is_stopped => return,
+            Ok(()) => drop(receiver.changed().await),
             Err(error) => {
                 tracing::debug!(branch = %status.branch, %error, "retrying the publication of a compute status");
                 tokio::time::sleep(RETRY_DELAY).await;
             }
+        }
+    }
+}
+
+async fn write_status(
+    metadata: &Metadata,
+    stored: &mut Option<Versioned<ComputeStatusRecord>>,
+    status: &ComputeStatusRecord,
+    should_delete: bool,
+) -> Result<()> {
+    let key = status.get_key();
+    loop {
+        let transaction = Transaction::new().require_current(&key, stored.as_ref());
+        let transaction = match should_delete {
+            true => transaction.delete_record::<ComputeStatusRecord>(&key),
+            false => transaction.require_present::<BranchRecord>(&status.branch).put_record(status),
+        };
+        if let Some(revision) = metadata.commit_transaction(transaction).await? {
+            *stored = Some(Versioned { value: status.clone(), revision });
+            return Ok(());
+        }
+        let previous = std::mem::replace(stored, metadata.get_record(&key).await?);
+        // The branch was purged.
+        if previous.map(|record| record.revision) == stored.as_ref().map(|record| record.revision) {
+            return Ok(());
         }
     }
 }

@@ -29,6 +29,7 @@ const MAX_RETRY_DELAY: Duration = Duration::from_secs(5);
 const MIN_STABLE_UPTIME: Duration = Duration::from_secs(5);
 /// After this time, a crashed server restarts on its own host.
 const STANDBY_ASSIGNMENT_TIMEOUT: Duration = Duration::from_secs(1);
+const CANCELLED_START_TIMEOUT: Duration = Duration::from_secs(20);
 const STATUS_DELETION_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long `StopCompute` waits. A predecessor's agent that takes twice as long to reply counts as failed.
 pub const STOP_POLL_INTERVAL: Duration = Duration::from_millis(150);
@@ -105,11 +106,7 @@ impl Supervisor<'_> {
                 }
                 self.spec.ignored_settings.retry_start(|| Primary::start(self.factory, &self.spec)).await
             };
-            let started = tokio::select! {
-                biased;
-                _ = self.compute.wait_for_role(Role::is_final) => break,
-                started = start => started,
-            };
+            let Some(started) = self.run_start(start).await else { break };
             match started {
                 Ok(primary) => {
                     self.factory
@@ -133,6 +130,19 @@ impl Supervisor<'_> {
         }
         self.compute.mark_stopped();
         timeout(STATUS_DELETION_TIMEOUT, status.delete_status()).await.ok();
+    }
+
+    /// Returns `None` if the end of the assignment has cancelled `start`.
+    async fn run_start(&self, start: impl Future<Output = Result<Primary>>) -> Option<Result<Primary>> {
+        let mut start = pin!(start);
+        tokio::select! {
+            biased;
+            _ = self.compute.wait_for_role(Role::is_final) => {}
+            started = &mut start => return Some(started),
+        }
+        // Such a server finishes its start and then stops cleanly, which saves the unlogged relations again.
+        let has_voided_snapshot = self.spec.snapshot_lock.try_lock().is_err();
+        if has_voided_snapshot { timeout(CANCELLED_START_TIMEOUT, start).await.ok() } else { None }
     }
 
     /// Lets the branch's previous servers release the log. Taking over at once is safe too, but it waits out their lease

@@ -1,25 +1,29 @@
-//! Probes a node's own links to etcd and the object store. Controllers collect the results with their probes.
+//! Probes a node's own links to etcd, the object store and the log servers. Controllers collect the results with their probes.
 
+use std::convert::Infallible;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
 use branchline_metadata::records::HostResources;
+use branchline_objects::PROBE_OBJECT_NAME;
 use branchline_rpc::calls::LinkStatus;
 use branchline_rpc::define_call;
-use branchline_types::Result;
+use branchline_types::{Error, Result};
 use futures::future::select_ok;
-use object_store::{ObjectStore, ObjectStoreExt};
+use object_store::{ObjectStore, ObjectStoreExt, PutPayload};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 pub const PROBE_INTERVAL: Duration = Duration::from_millis(500);
 pub const LINK_TIMEOUT: Duration = Duration::from_secs(1);
-/// No object has this name. The store's "not found" is the reply.
-const PROBED_OBJECT_NAME: &str = "health-probe";
+/// Only a write shows a read-only key, a full store or an absent bucket. It costs more, so most probes are reads.
+const WRITE_PROBE_INTERVAL: Duration = Duration::from_secs(5);
+/// A busy host can miss single probes of the log servers.
+const LOG_FAULT_DELAY: Duration = Duration::from_secs(2);
 
-/// Served by every node. Tells whether the object store answers the node within `timeout`.
+/// Served by every node. Tells whether the object store accepts a write of the node within `timeout`.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct ProbeObjectStore {
     pub timeout: Duration,
@@ -42,10 +46,27 @@ impl NodeHealth {
 
     /// It never returns.
     pub async fn monitor_object_store(self, objects: Arc<dyn ObjectStore>) {
+        let mut next_write_time = Instant::now();
         loop {
             sleep(PROBE_INTERVAL).await;
-            let is_reachable = probe_object_store(&*objects, LINK_TIMEOUT).await;
+            let should_write = Instant::now() >= next_write_time;
+            let is_reachable = probe_object_store(&*objects, should_write, LINK_TIMEOUT).await.is_ok();
+            if should_write && is_reachable {
+                next_write_time = Instant::now() + WRITE_PROBE_INTERVAL;
+            }
             self.links.lock().is_object_store_unreachable = !is_reachable;
+        }
+    }
+
+    /// `probe_log` succeeds if a quorum of log servers answers.
+    pub async fn monitor_log_servers<T>(&self, probe_log: impl AsyncFn() -> Result<T>) -> Infallible {
+        let mut last_success_time = Instant::now();
+        loop {
+            sleep(PROBE_INTERVAL).await;
+            if timeout(LINK_TIMEOUT, probe_log()).await.is_ok_and(|result| result.is_ok()) {
+                last_success_time = Instant::now();
+            }
+            self.links.lock().is_log_unreachable = last_success_time.elapsed() > LOG_FAULT_DELAY;
         }
     }
 }
@@ -58,16 +79,24 @@ pub fn get_memory_bytes() -> u64 {
 }
 
 /// A second request follows after a third of `probe_timeout`, so that one slow request is not a fault.
-pub async fn probe_object_store(objects: &dyn ObjectStore, probe_timeout: Duration) -> bool {
+pub async fn probe_object_store(objects: &dyn ObjectStore, should_write: bool, probe_timeout: Duration) -> Result<()> {
+    let path = &PROBE_OBJECT_NAME.into();
     let send_request = |delay| {
         Box::pin(async move {
             sleep(delay).await;
-            match objects.head(&PROBED_OBJECT_NAME.into()).await {
-                Ok(_) | Err(object_store::Error::NotFound { .. }) => Ok(()),
-                Err(error) => Err(error),
+            match should_write {
+                true => objects.put(path, PutPayload::new()).await.map(drop),
+                false => match objects.head(path).await {
+                    Err(object_store::Error::NotFound { .. }) => Ok(()),
+                    result => result.map(drop),
+                },
             }
         })
     };
     let requests = select_ok([Duration::ZERO, probe_timeout / 3].map(send_request));
-    timeout(probe_timeout, requests).await.is_ok_and(|result| result.is_ok())
+    let result = timeout(probe_timeout, requests).await;
+    result
+        .map_err(|_| Error::unavailable(format!("no reply in {probe_timeout:?}")))?
+        .map(drop)
+        .map_err(Error::unavailable)
 }

@@ -23,7 +23,7 @@ use branchline_rpc::{RpcClient, RpcRouter};
 use branchline_types::{Error, NodeName, Result, Secret, Timestamp};
 use branchline_wire::{Credential, NodeTls, Scope};
 pub use certificate_watch::CERTIFICATE_RELOAD_INTERVAL;
-pub use health::{LINK_TIMEOUT, NodeHealth, ProbeObjectStore, get_memory_bytes};
+pub use health::{LINK_TIMEOUT, NodeHealth, ProbeObjectStore, get_memory_bytes, probe_object_store};
 pub use metadata_relay::add_metadata_relay;
 use object_store::ObjectStore;
 use parking_lot::Mutex;
@@ -87,7 +87,7 @@ impl NodeContext {
                 })
             })
             .add_handler(|node, ProbeObjectStore { timeout }| async move {
-                Ok(health::probe_object_store(&*node.objects, timeout).await)
+                Ok(health::probe_object_store(&*node.objects, true, timeout).await.is_ok())
             });
         let routes = match self.role {
             NodeRole::Controller => {

@@ -27,6 +27,7 @@ mod absence;
 mod credentials;
 mod hedging;
 mod latency;
+mod listing;
 mod partitioned;
 #[cfg(test)]
 mod tests;
@@ -36,7 +37,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-pub use absence::classify_not_found;
+pub use absence::{PROBE_OBJECT_NAME, classify_not_found};
 use branchline_types::{Error, Result, ResultExt, Secret};
 pub use latency::LatencyProfile;
 use object_store::aws::{AmazonS3Builder, AwsAuthorizer};
@@ -92,8 +93,9 @@ fn configure_client(config: &ObjectStoreConfig, endpoint: &str, environment: Env
         .with_virtual_hosted_style_request(config.virtual_hosted_style)
         .with_bucket_name(&config.bucket)
         .with_region(&config.region)
-        // Every object carries its own checksums, so a SHA-256 of each upload would only cost CPU time.
-        .with_unsigned_payload(true)
+        // The service then refuses an upload that changed in transit, before other copies are deleted. Every S3 service
+        // verifies a signed payload, whereas some ignore checksum headers.
+        .with_unsigned_payload(false)
         .with_client_options(build_client_options(config, endpoint)?);
     add_credentials(builder, config, environment)
 }

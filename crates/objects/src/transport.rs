@@ -15,6 +15,7 @@ use prometheus_client::registry::Registry;
 
 use crate::LatencyProfile;
 use crate::hedging::HedgingService;
+use crate::listing::ListingCheck;
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct InstrumentedConnector {
@@ -44,7 +45,8 @@ impl HttpConnector for InstrumentedConnector {
         let client = ReqwestConnector::default().connect(options)?;
         let client = HttpClient::new(InstrumentedService { client, connector: self.clone() });
         let added_latency = if let LatencyProfile::Fixed(delay) = self.latency { delay } else { Duration::ZERO };
-        Ok(HttpClient::new(HedgingService::new(client, added_latency, self.hedges.clone(), self.failures.clone())))
+        let client = HedgingService::new(client, added_latency, self.hedges.clone(), self.failures.clone());
+        Ok(HttpClient::new(ListingCheck(HttpClient::new(client))))
     }
 }
 

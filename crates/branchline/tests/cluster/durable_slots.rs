@@ -139,13 +139,19 @@ async fn slot_keeps_its_wal_beyond_retention_until_it_is_dropped() {
     ServerEvent::LostHost.replace_server(&cluster, "shop").await;
     assert_eq!(consume_inserts(&cluster.connect_to_branch("shop").await).await, ["id[integer]:1"]);
 
-    cluster.run_sql("shop", "SELECT pg_drop_replication_slot('changes')").await;
-    let is_deleted = async || run_cleanup(&cluster).await.unwrap().deleted_below > archived_lsn;
-    wait_until("the WAL is deleted", is_deleted).await;
+    // Cleanup keeps the whole segment of a horizon.
+    cluster.run_sql("shop", "SELECT pg_drop_replication_slot('changes'); SELECT pg_switch_wal()").await;
+    let is_deleted = async |lsn| run_cleanup(&cluster).await.unwrap().deleted_below > lsn;
+    wait_until("the WAL is deleted", async || is_deleted(archived_lsn).await).await;
+
     // This slot begins in a segment whose start no log holds.
-    cluster.run_sql("shop", &[CREATE_SLOT, "INSERT INTO items VALUES (2);", FILL_SEGMENTS].concat()).await;
-    ServerEvent::BackendCrash.replace_server(&cluster, "shop").await;
-    assert_eq!(consume_inserts(&cluster.connect_to_branch("shop").await).await, ["id[integer]:2"]);
+    cluster.run_json(&["branch", "create", "shop/child"]).await;
+    let archived_lsn = expire_current_wal(&cluster).await;
+    cluster.run_sql("shop", "SELECT pg_switch_wal()").await;
+    wait_until("the fork's WAL is deleted", async || is_deleted(archived_lsn).await).await;
+    cluster.run_sql("shop/child", &[CREATE_SLOT, "INSERT INTO items VALUES (2);", FILL_SEGMENTS].concat()).await;
+    ServerEvent::BackendCrash.replace_server(&cluster, "shop/child").await;
+    assert_eq!(consume_inserts(&cluster.connect_to_branch("shop/child").await).await, ["id[integer]:2"]);
 }
 
 #[tokio::test]

@@ -6,7 +6,7 @@ use branchline_local_cluster::list_process_tree;
 use branchline_metadata::EtcdConfig;
 use branchline_metadata::records::{ComputeState, ComputeStatusRecord};
 use branchline_objects::ObjectStoreConfig;
-use branchline_rpc::calls::agent::ProbePrimary;
+use branchline_rpc::calls::agent::{PrimaryState, ProbePrimary};
 use branchline_types::Secret;
 use serde_json::json;
 
@@ -121,7 +121,7 @@ async fn server_has_no_node_secret_and_no_access_to_other_servers() {
         let compute = statuses.iter().find(|status| is_own(&status.state)).unwrap().id;
         let rpc = cluster.open_rpc_client();
         let address = agent.url.trim_start_matches("https://");
-        assert_eq!(rpc.send_call(address, &ProbePrimary { compute }, TIMEOUT).await, Ok(false));
+        assert_eq!(rpc.send_call(address, &ProbePrimary { compute }, TIMEOUT).await, Ok(PrimaryState::Starting));
     }
 }
 

@@ -5,11 +5,11 @@ use std::time::Duration;
 
 use branchline_metadata::records::{DatabaseRecord, NodeRole, ShardMapRecord};
 use branchline_metadata::{Revision, Versioned};
+use branchline_node::probe_object_store;
 use branchline_rpc::calls::page_server::CleanUpDatabase;
 use branchline_types::{DatabaseId, Error, ErrorKind, NodeName, Result};
 use futures::future::try_join_all;
-use object_store::ObjectStoreExt;
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
 use super::{cleanup, expiry};
 use crate::controller::{Controller, retry_until_timeout};
@@ -37,7 +37,7 @@ pub async fn collect_garbage(controller: &Controller, database: &Versioned<Datab
     };
     tokio::select! {
         result = run_steps => result,
-        error = wait_for_object_store_failure(controller, database.id) => Err(error),
+        error = wait_for_object_store_failure(controller) => Err(error),
     }
 }
 
@@ -60,20 +60,11 @@ async fn retry_while_shards_move<R: Future<Output = Result<Revision>>, F: Future
 }
 
 /// Page servers retry their uploads without a limit.
-async fn wait_for_object_store_failure(controller: &Controller, database: DatabaseId) -> Error {
-    let absent_path = database.get_object_prefix().into();
-    let probe_store = || async {
-        match controller.context.objects.head(&absent_path).await {
-            Ok(_) | Err(object_store::Error::NotFound { .. }) => Ok(()),
-            Err(error) => Err(Error::unavailable(error)),
-        }
-    };
+async fn wait_for_object_store_failure(controller: &Controller) -> Error {
+    let probe_store = || probe_object_store(&*controller.context.objects, true, OBJECT_PROBE_TIMEOUT);
     loop {
         sleep(OBJECT_PROBE_INTERVAL).await;
-        let result = timeout(OBJECT_PROBE_TIMEOUT, retry_until_timeout(OBJECT_PROBE_TIMEOUT / 2, probe_store)).await;
-        if let Err(error) =
-            result.unwrap_or_else(|_| Err(Error::unavailable(format!("no reply in {OBJECT_PROBE_TIMEOUT:?}"))))
-        {
+        if let Err(error) = retry_until_timeout(OBJECT_PROBE_TIMEOUT / 2, probe_store).await {
             return error.add_context("the object store is failing; run `branchline gc` again once it is repaired");
         }
     }

@@ -1,12 +1,13 @@
 //! Elects the controller that runs the reconcilers. It compares no clocks: a leader is dead once its record's revision
-//! has stopped changing.
+//! has stopped changing. A controller that reaches more nodes than the leader does takes over too.
 
+use std::collections::HashSet;
 use std::convert::Infallible;
 use std::time::{Duration, Instant};
 
 use branchline_metadata::records::LeaderRecord;
 use branchline_metadata::{Revision, Transaction};
-use branchline_types::Result;
+use branchline_types::{NodeName, Result};
 use parking_lot::Mutex;
 
 use crate::controller::Controller;
@@ -17,6 +18,8 @@ const LEADER_TIMEOUT: Duration = Duration::from_secs(2);
 #[derive(Default)]
 pub struct Leadership {
     renewed_at: Mutex<Option<Instant>>,
+    /// The nodes that answered the last probe of this controller.
+    reached_nodes: Mutex<HashSet<NodeName>>,
 }
 
 impl Leadership {
@@ -24,24 +27,46 @@ impl Leadership {
         self.renewed_at.lock().is_some_and(|renewed_at| renewed_at.elapsed() < LEADER_TIMEOUT)
     }
 
+    pub fn record_probe(&self, node: &NodeName, is_reached: bool) {
+        let mut reached_nodes = self.reached_nodes.lock();
+        _ = if is_reached { reached_nodes.insert(node.clone()) } else { reached_nodes.remove(node) };
+    }
+
+    /// The records hold the leader's probes. The comparison is strict, so a deposed leader does not take over again.
+    fn reaches_more_nodes(&self, controller: &Controller) -> bool {
+        let nodes = controller.nodes.list_records(&());
+        let reached_nodes = self.reached_nodes.lock();
+        nodes.iter().filter(|node| reached_nodes.contains(&node.name)).count()
+            > nodes.iter().filter(|node| node.is_reachable).count()
+    }
+
     pub async fn run_election(&self, controller: &Controller) -> Infallible {
         let mut last_change = (0, Instant::now());
+        let mut better_since = None;
         loop {
-            if let Err(error) = self.claim_leadership(controller, &mut last_change).await {
+            better_since = self.reaches_more_nodes(controller).then(|| better_since.unwrap_or_else(Instant::now));
+            let should_depose = better_since.is_some_and(|time| time.elapsed() >= LEADER_TIMEOUT);
+            if let Err(error) = self.claim_leadership(controller, &mut last_change, should_depose).await {
                 tracing::debug!(%error, "the leader election cannot reach etcd");
             }
             tokio::time::sleep(RENEWAL_INTERVAL).await;
         }
     }
 
-    async fn claim_leadership(&self, controller: &Controller, last_change: &mut (Revision, Instant)) -> Result<()> {
+    async fn claim_leadership(
+        &self,
+        controller: &Controller,
+        last_change: &mut (Revision, Instant),
+        should_depose: bool,
+    ) -> Result<()> {
         let started_at = Instant::now();
         let current = controller.metadata.get_record::<LeaderRecord>(&()).await?;
         if let Some(leader) = current.as_ref().filter(|leader| leader.controller != controller.context.name) {
+            *self.renewed_at.lock() = None;
             if leader.revision != last_change.0 {
                 *last_change = (leader.revision, Instant::now());
             }
-            if last_change.1.elapsed() < LEADER_TIMEOUT {
+            if last_change.1.elapsed() < LEADER_TIMEOUT && !should_depose {
                 return Ok(());
             }
         }

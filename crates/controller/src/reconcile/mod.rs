@@ -37,7 +37,7 @@ const SLOW_INTERVAL: Duration = Duration::from_secs(1);
 const FAILURE_DELAY: Duration = Duration::from_secs(1);
 
 pub async fn run_reconcilers(controller: Arc<Controller>) -> Infallible {
-    let leadership = Leadership::default();
+    let leadership = Arc::new(Leadership::default());
     let mut compute_reconciler = computes::ComputeReconciler::new(controller.clone());
     let mut shard_reconciler = shards::ShardReconciler::new(controller.clone());
     let mut expiry_reconciler = expiry::ExpiryReconciler::new(controller.clone());

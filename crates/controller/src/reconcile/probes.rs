@@ -25,7 +25,7 @@ const PROBE_INTERVAL: Duration = Duration::from_millis(200);
 const FAILURE_COUNT_LIMIT: u32 = 3;
 const MAX_CONCURRENT_PROBES: usize = 1024;
 
-pub async fn run_probes(controller: &Arc<Controller>, leadership: &Leadership) -> Infallible {
+pub async fn run_probes(controller: &Arc<Controller>, leadership: &Arc<Leadership>) -> Infallible {
     let probes = StepRunner::new(controller, "recording a node's health", MAX_CONCURRENT_PROBES);
     let comparisons = StepRunner::new(controller, "comparing the storage of page servers", MAX_CONCURRENT_PROBES);
     loop {
@@ -41,6 +41,7 @@ pub async fn run_probes(controller: &Arc<Controller>, leadership: &Leadership) -
                     record_health(&controller, &node, changed).await
                 });
             }
+            let leadership = leadership.clone();
             probes.start_step(node.name.clone(), |controller| async move {
                 let mut changed = NodeRecord { is_reachable: false, ..node.value.clone() };
                 if let Some(reply) = probe_node(&controller, &node.name).await {
@@ -48,7 +49,12 @@ pub async fn run_probes(controller: &Arc<Controller>, leadership: &Leadership) -
                     changed.is_reachable = true;
                     changed.faults = list_faults(reply.links, &node.faults);
                 }
-                if is_leader { record_health(&controller, &node, changed).await } else { Ok(()) }
+                leadership.record_probe(&node.name, changed.is_reachable);
+                if is_leader && leadership.is_leader() {
+                    record_health(&controller, &node, changed).await
+                } else {
+                    Ok(())
+                }
             });
         }
         sleep(PROBE_INTERVAL).await;
@@ -89,15 +95,18 @@ fn list_faults(links: LinkStatus, recorded_faults: &BTreeSet<NodeFault>) -> BTre
         (NodeFault::ObjectStoreUnreachable, links.is_object_store_unreachable),
         (
             NodeFault::ServesNoShards,
-            serves_no_shards && (links.is_object_store_unreachable || links.is_disk_unresponsive),
+            serves_no_shards
+                && (links.is_object_store_unreachable || links.is_disk_unresponsive || links.is_log_unreachable),
         ),
         (NodeFault::DiskUnresponsive, links.is_disk_unresponsive),
+        (NodeFault::LogUnreachable, links.is_log_unreachable),
     ];
     conditions.into_iter().filter_map(|(fault, is_present)| is_present.then_some(fault)).collect()
 }
 
 fn has_storage_fault(node: &NodeRecord) -> bool {
-    node.faults.contains(&NodeFault::ObjectStoreUnreachable) || node.faults.contains(&NodeFault::DiskUnresponsive)
+    let faults = [NodeFault::ObjectStoreUnreachable, NodeFault::DiskUnresponsive, NodeFault::LogUnreachable];
+    faults.iter().any(|fault| node.faults.contains(fault))
 }
 
 /// Tells whether another page server lacks the storage fault of `suspect`.
@@ -107,17 +116,27 @@ async fn is_own_fault(controller: &Controller, suspect: &NodeRecord) -> bool {
     let Some(peer) = peers.choose(&mut rand::rng()) else { return false };
     match suspect.faults.contains(&NodeFault::ObjectStoreUnreachable) {
         true => is_own_link_down(controller, &suspect.name, &peer.name).await,
-        false => is_own_disk_down(controller, &suspect.name, &peer.name).await,
+        false => {
+            // A probe of the log servers takes up to `LINK_TIMEOUT` itself.
+            let delay = LINK_TIMEOUT * if suspect.faults.contains(&NodeFault::DiskUnresponsive) { 1 } else { 3 };
+            is_own_disk_or_log_down(controller, &suspect.name, &peer.name, delay).await
+        }
     }
 }
 
 /// The delay lets `peer` notice a fault of shared storage too. A shard that moves also needs the object store.
-async fn is_own_disk_down(controller: &Controller, suspect: &NodeName, peer: &NodeName) -> bool {
-    sleep(LINK_TIMEOUT).await;
-    let is_unresponsive = |node| async move {
-        controller.call_node(node, &ProbeNode, LINK_TIMEOUT).await.map(|reply| reply.links.is_disk_unresponsive)
+async fn is_own_disk_or_log_down(
+    controller: &Controller,
+    suspect: &NodeName,
+    peer: &NodeName,
+    delay: Duration,
+) -> bool {
+    sleep(delay).await;
+    let has_fault = |node| async move {
+        let links = controller.call_node(node, &ProbeNode, LINK_TIMEOUT).await.map(|reply| reply.links);
+        links.map(|links| links.is_disk_unresponsive || links.is_log_unreachable)
     };
-    is_unresponsive(peer).await == Ok(false) && is_unresponsive(suspect).await == Ok(true)
+    has_fault(peer).await == Ok(false) && has_fault(suspect).await == Ok(true)
 }
 
 /// A shard that moves during an outage of the object store cannot open. So `peer` must reach the store both before and

@@ -6,7 +6,7 @@
 //! 4. The old server hands its log to the replacement, which is promoted, and then records itself as the primary.
 //! 5. Gateways resume on the new server.
 //!
-//! The old server's agent performs steps 2 to 5. Until that record, removing the replacement abandons the swap.
+//! The old server's agent performs steps 2 to 5. Until the handover, removing the replacement abandons the swap.
 //! Replacements expire, so a controller can fail at any step. A server that is dead or hung is fenced and restarted
 //! instead.
 
@@ -17,7 +17,7 @@ use std::time::Duration;
 
 use branchline_metadata::records::*;
 use branchline_metadata::{Transaction, Versioned};
-use branchline_rpc::calls::agent::{CheckInstallation, ProbePrimary, PublishServerState};
+use branchline_rpc::calls::agent::{CheckInstallation, PrimaryState, ProbePrimary, PublishServerState};
 use branchline_types::{BranchId, ComputeId, Error, NodeName, Result};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
@@ -25,7 +25,7 @@ use tokio::time::Instant;
 pub use self::installation::{get_default_installation, set_default_installation};
 use self::switchover::Switchover;
 use crate::api::{SwapCompute, SwapSummary};
-use crate::controller::{Controller, retry_until_timeout};
+use crate::controller::{Controller, RETRY_DELAY, retry_until_timeout};
 use crate::placement::{self, Priority};
 use crate::request::RequestId;
 use crate::resources::CacheDemand;
@@ -52,7 +52,8 @@ pub async fn swap_compute(
         if options.force && options.timeout_millis.is_none() { DEFAULT_FORCED_DRAIN_TIMEOUT } else { timeout };
     let deadline =
         Instant::now().checked_add(timeout).ok_or_else(|| Error::invalid_input("the timeout is too long"))?;
-    let (id, plan) = request.commit_once(controller, "swap", || build_assignment(controller, branch, options)).await?;
+    let build_transaction = || build_assignment(controller, branch, options, deadline);
+    let (id, plan) = request.commit_once(controller, "swap", build_transaction).await?;
     let summary = match plan {
         SwapPlan::Start => None,
         SwapPlan::Restart => Some(summarize_restart("the old server did not respond")),
@@ -84,16 +85,17 @@ async fn build_assignment(
     controller: &Controller,
     branch: BranchId,
     options: &SwapCompute,
+    deadline: Instant,
 ) -> Result<(Transaction, (ComputeId, SwapPlan))> {
+    let (current, is_serving) = wait_for_swappable_server(controller, branch, options.force, deadline).await?;
     let branch_record = names::get_live_branch(controller, branch).await?;
-    let current = controller.metadata.get_record::<ComputeRecord>(&branch).await?;
     let standby = current.as_ref().and_then(|current| find_usable_standby(controller, current));
     let old = current.as_ref().map(|current| &current.primary);
     let spec = choose_spec(controller, &branch_record, old, standby, options).await?;
     let mut id = spec.id;
     let (transaction, plan) = match &current {
-        Some(current) if is_responsive(controller, &current.primary).await => {
-            prepare_primary(controller, current).await?;
+        Some(current) if is_serving => {
+            prepare_primary(controller, current).await;
             let record = set_replacement(controller, current, spec, INITIAL_PROGRESS);
             (Transaction::new().put_record(&record), SwapPlan::Switch)
         }
@@ -105,6 +107,41 @@ async fn build_assignment(
         None => (spec.build_promotion(&controller.metadata, branch).await?, SwapPlan::Start),
     };
     Ok((transaction.require_unchanged(&branch_record).require_current(&branch, current.as_ref()), (id, plan)))
+}
+
+/// Returns the branch's record, and whether its primary is serving. If it is not, there is evidence that it has failed.
+async fn wait_for_swappable_server(
+    controller: &Controller,
+    branch: BranchId,
+    is_forced: bool,
+    deadline: Instant,
+) -> Result<(Option<Versioned<ComputeRecord>>, bool)> {
+    let start_deadline = deadline.min(Instant::now() + PREPARATION_TIMEOUT);
+    loop {
+        let Some(current) = controller.metadata.get_record::<ComputeRecord>(&branch).await? else {
+            return Ok((None, false));
+        };
+        if let Some(other) = &current.replacement
+            && (other.expires_at > controller.clock.get_time() || holds_handover(controller, &other.spec).await)
+        {
+            return Err(Error::refused("another swap of this branch is in progress"));
+        }
+        let state = probe_primary(controller, &current.primary).await;
+        let status = controller.compute_statuses.get_record(&(branch, current.primary.id));
+        let has_failed = status.is_some_and(|status| status.is_faulty());
+        let is_overdue = Instant::now() >= start_deadline;
+        match state {
+            PrimaryState::Serving => return Ok((Some(current), true)),
+            PrimaryState::Unresponsive => return Ok((Some(current), false)),
+            _ if has_failed || (is_overdue && is_forced) => return Ok((Some(current), false)),
+            _ if is_overdue => {
+                return Err(Error::refused(
+                    "the server is still starting; pass --force to restart it as after a crash",
+                ));
+            }
+            PrimaryState::Starting | PrimaryState::Switching => tokio::time::sleep(RETRY_DELAY).await,
+        }
+    }
 }
 
 fn set_replacement(
@@ -154,29 +191,30 @@ async fn check_agent(controller: &Controller, name: &str) -> Result<NodeName> {
     Ok(node.value.name)
 }
 
-/// If this returns false, the swap replaces `primary` without a drain, which ends its open transactions. So a failed
-/// call is repeated while the controllers' probes still reach the node.
-async fn is_responsive(controller: &Controller, primary: &ComputeSpec) -> bool {
-    let probe_primary = || async {
-        if !controller.nodes.get_record(&primary.node).is_some_and(|node| node.is_reachable) {
-            return Ok(false);
+/// An `Unresponsive` server is replaced without a drain, which ends its open transactions. So a failed call is repeated
+/// while the controllers' probes still reach the node.
+async fn probe_primary(controller: &Controller, primary: &ComputeSpec) -> PrimaryState {
+    let send_probe = || async {
+        if !controller.is_reachable(&primary.node) {
+            return Ok(PrimaryState::Unresponsive);
         }
         controller.call_node(&primary.node, &ProbePrimary { compute: primary.id }, PROBE_TIMEOUT).await
     };
-    retry_until_timeout(PROBE_TIMEOUT, probe_primary).await == Ok(true)
+    retry_until_timeout(PROBE_TIMEOUT, send_probe).await.unwrap_or(PrimaryState::Unresponsive)
 }
 
-async fn prepare_primary(controller: &Controller, current: &ComputeRecord) -> Result<()> {
-    if current.replacement.as_ref().is_some_and(|other| other.expires_at > controller.clock.get_time()) {
-        return Err(Error::refused("another swap of this branch is in progress"));
-    }
+/// Such a replacement serves clients before etcd names it, so removing it would be a crash.
+async fn holds_handover(controller: &Controller, replacement: &ComputeSpec) -> bool {
+    matches!(probe_primary(controller, replacement).await, PrimaryState::Serving | PrimaryState::Switching)
+}
+
+async fn prepare_primary(controller: &Controller, current: &ComputeRecord) {
     let node = &current.primary.node;
     let compute = current.primary.id;
     // This state only affects speed, and a server that cannot publish it is a reason to swap.
     if let Err(error) = controller.call_node(node, &PublishServerState { compute }, PROBE_TIMEOUT * 2).await {
         tracing::warn!(branch = %current.branch, %error, "the replacement starts from older statistics");
     }
-    Ok(())
 }
 
 /// Returns the transaction that abandons the swap in `current`. It conflicts with the replacement's promotion.
@@ -190,7 +228,9 @@ pub async fn clean_up_swaps(controller: &Controller) -> Result<()> {
     let metadata = &controller.metadata;
     let now = controller.clock.get_time();
     for compute in controller.computes.list_records(&()) {
-        if compute.replacement.as_ref().is_some_and(|replacement| replacement.expires_at < now) {
+        if let Some(replacement) = compute.replacement.as_ref().filter(|replacement| replacement.expires_at < now)
+            && !holds_handover(controller, &replacement.spec).await
+        {
             metadata.commit_transaction(build_abandonment(&compute)).await?;
         }
     }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use branchline_metadata::records::{ComputeRecord, ComputeSpec, NodeRecord, NodeRole, Replacement};
 use branchline_metadata::{TableCache, Transaction};
-use branchline_rpc::calls::agent::{AttemptSwitch, GetSwitchReport, SwitchOutcome};
+use branchline_rpc::calls::agent::{AttemptSwitch, GetSwitchReport, PrimaryState, SwitchOutcome};
 use branchline_rpc::calls::gateway::CancelSwap;
 use branchline_rpc::calls::swap_timeouts::{CALL_TIMEOUT, MAX_ATTEMPT_OVERHEAD, PROMOTION_CALL_TIMEOUT};
 use branchline_types::{BranchId, ComputeId, Error, NodeName, Result};
@@ -13,7 +13,7 @@ use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::{INITIAL_PROGRESS, build_abandonment, is_responsive, set_replacement, summarize_restart};
+use super::{INITIAL_PROGRESS, build_abandonment, holds_handover, probe_primary, set_replacement, summarize_restart};
 use crate::api::SwapSummary;
 use crate::computes;
 use crate::controller::{Controller, retry_until_timeout};
@@ -36,7 +36,7 @@ pub struct Switchover<'a> {
 }
 
 impl Switchover<'_> {
-    /// Returns once the new server is the primary. After an error, the old one is.
+    /// Returns once the new server is the primary. After a refusal, the old one is.
     pub async fn run_attempts(&self) -> Result<SwapSummary> {
         let mut summary = SwapSummary::default();
         let progress = Mutex::new(INITIAL_PROGRESS.to_owned());
@@ -48,6 +48,7 @@ impl Switchover<'_> {
         if result.is_err() && tokio::join!(self.abandon_swap(), self.cancel_at_gateways()).0? {
             result?;
         }
+        self.wait_for_recording().await?;
         computes::wait_for_compute(self.controller, self.branch).await?;
         // Only the new server knows how it began: another controller may have led the switch, or a reply may be lost.
         let request = GetSwitchReport { branch: self.branch };
@@ -65,27 +66,43 @@ impl Switchover<'_> {
 
     async fn repeat_attempts(&self, summary: &mut SwapSummary, progress: &Mutex<String>) -> Result<()> {
         let metadata = &self.controller.metadata;
+        let mut has_switched = false;
         loop {
-            let record = metadata.get_record::<ComputeRecord>(&self.branch).await?;
+            // The switch needs no etcd, so it may have happened during an outage.
+            let remaining_time = self.deadline.saturating_duration_since(Instant::now());
+            let record =
+                retry_until_timeout(remaining_time, || metadata.get_record::<ComputeRecord>(&self.branch)).await?;
             if record.as_ref().is_some_and(|record| record.primary.id == self.id) {
                 return Ok(());
             }
             let replacement = record.as_ref().and_then(|record| self.get_replacement(record));
             let (Some(record), Some(Replacement { spec, .. })) = (&record, replacement) else {
-                return Err(Error::refused(
+                // Only a stop leaves the branch as the swap found it.
+                let build_error = if record.is_none() && !has_switched { Error::refused } else { Error::internal };
+                return Err(build_error(
                     "the swap was abandoned, because the server was stopped or replaced meanwhile",
                 ));
             };
-            if !is_responsive(self.controller, &record.primary).await {
+            let state = probe_primary(self.controller, &record.primary).await;
+            // An earlier try of this request is in its pause.
+            if state == PrimaryState::Switching {
+                sleep(RETRY_DELAY).await;
+                continue;
+            }
+            if state != PrimaryState::Serving {
                 if !self.controller.is_reachable(&spec.node) {
                     return Err(Error::internal(format!("the swap failed, because node {} is unreachable", spec.node)));
                 }
-                let promotion = spec.build_promotion(metadata, self.branch).await?;
-                metadata.commit_transaction(promotion.require_unchanged(record)).await?;
+                let record_promotion = || async {
+                    let promotion = spec.build_promotion(metadata, self.branch).await?;
+                    metadata.commit_transaction(promotion.require_unchanged(record)).await
+                };
+                retry_until_timeout(remaining_time, record_promotion).await?;
                 continue;
             }
             let (description, retry_delay) = match self.attempt_switch(&record.primary, spec).await? {
                 SwitchOutcome::Switched { pause } => {
+                    has_switched = true;
                     summary.pause_micros = pause.as_micros() as u64;
                     let recording = self.controller.computes.wait_until(|computes| {
                         computes.get_record(&self.branch).filter(|record| record.primary.id == self.id)
@@ -106,6 +123,17 @@ impl Switchover<'_> {
             *progress.lock() = description;
             sleep(retry_delay).await;
         }
+    }
+
+    async fn wait_for_recording(&self) -> Result<()> {
+        let check_record = || async {
+            let record = self.controller.metadata.get_record::<ComputeRecord>(&self.branch).await?;
+            match record.as_deref().and_then(|record| self.get_replacement(record)) {
+                Some(_) => Err(Error::unavailable("the new server is serving, but has not yet recorded that in etcd")),
+                None => Ok(()),
+            }
+        };
+        retry_until_timeout(PROMOTION_CALL_TIMEOUT, check_record).await
     }
 
     /// Keeps the replacement from expiring, and publishes `progress`. A failed renewal is repeated like any other.
@@ -134,15 +162,17 @@ impl Switchover<'_> {
         record.replacement.as_ref().filter(|replacement| replacement.spec.id == self.id)
     }
 
-    /// Returns false if it is too late, because the new server is the primary.
+    /// Returns false if it is too late, because the new server has the handover.
     async fn abandon_swap(&self) -> Result<bool> {
         loop {
-            match self.controller.metadata.get_record::<ComputeRecord>(&self.branch).await? {
-                Some(record) if self.get_replacement(&record).is_some() => {
-                    self.controller.metadata.commit_transaction(build_abandonment(&record)).await?;
-                }
-                record => return Ok(record.is_none_or(|record| record.primary.id != self.id)),
+            let Some(record) = self.controller.metadata.get_record::<ComputeRecord>(&self.branch).await? else {
+                return Ok(true);
+            };
+            let Some(replacement) = self.get_replacement(&record) else { return Ok(record.primary.id != self.id) };
+            if holds_handover(self.controller, &replacement.spec).await {
+                return Ok(false);
             }
+            self.controller.metadata.commit_transaction(build_abandonment(&record)).await?;
         }
     }
 

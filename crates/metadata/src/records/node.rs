@@ -31,10 +31,10 @@ pub enum NodeFault {
     /// The node keeps working if a controller relays its requests.
     EtcdUnreachable,
     ObjectStoreUnreachable,
-    /// Controllers add it to a page server's `ObjectStoreUnreachable` or `DiskUnresponsive` if another page server lacks
-    /// that fault.
+    /// Controllers add it to a page server's fault of the object store, the disk or the log if another one lacks it.
     ServesNoShards,
     DiskUnresponsive,
+    LogUnreachable,
 }
 
 impl Display for NodeFault {
@@ -44,6 +44,7 @@ impl Display for NodeFault {
             Self::ObjectStoreUnreachable => "cannot reach the object store",
             Self::ServesNoShards => "serves no shards",
             Self::DiskUnresponsive => "disk does not answer",
+            Self::LogUnreachable => "cannot reach the log servers",
         })
     }
 }

@@ -97,10 +97,21 @@ define_call!(CheckInstallation => ());
 pub struct ProbePrimary {
     pub compute: ComputeId,
 }
-define_call!(ProbePrimary => bool);
+define_call!(ProbePrimary => PrimaryState);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum PrimaryState {
+    Serving,
+    /// It has no primary server yet. A standby has this state too.
+    Starting,
+    /// It is sending or receiving a handover.
+    Switching,
+    /// Its postmaster does not respond, or it will never serve again.
+    Unresponsive,
+}
 
 impl ProbePrimary {
-    /// The reply is false if the postmaster has not responded in this time.
+    /// The reply is `Unresponsive` if the postmaster has not responded in this time.
     pub const POSTMASTER_TIMEOUT: Duration = Duration::from_secs(4);
 }
 

@@ -41,5 +41,8 @@ pub struct LinkStatus {
     pub is_etcd_unreachable: bool,
     pub is_object_store_unreachable: bool,
     pub is_disk_unresponsive: bool,
+    /// Only page servers probe this link.
+    #[serde(default)]
+    pub is_log_unreachable: bool,
 }
 pub mod subscriptions;
