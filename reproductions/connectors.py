@@ -260,3 +260,35 @@ def check_disconnected_reader_releases_locks_after_swap(context):
     require_condition(wait_until(lambda: not run_query(uri, session_query), 30), "the backend remains after 30 s")
     result = try_query(uri, "SET lock_timeout = '10s'", "ALTER TABLE orders ADD note text")
     assert_true(result == "ALTER TABLE", f"result={result}, and pg_locks has {run_query(uri, lock_query)}")
+
+
+@define_case(timeout_seconds=400)
+def check_flush_completes_on_slow_link(context):
+    """Trigger: after a load, links carry 1,365 kB/s, which is 270 MB in the 200 s of the check. Control: 8 MB/s."""
+    settings = {"page_server.memory_layer_limit_mb": 512}
+    cluster = context.start_cluster("--link-delay", "0s", "--page-servers", "1", settings=settings)
+    uri, directory = cluster.create_database("shop", "--shards", "8"), cluster.get_data_directory("object-store-1")
+    payload = "SELECT string_agg(md5(id::text || part), '') FROM generate_series(1, 30) AS part"
+    load = f"INSERT INTO orders SELECT id, ({payload}) FROM generate_series(1, 300000) AS id"
+    run_query(uri, "CREATE TABLE orders (id int, payload text)", load, "SELECT count(*) FROM orders")
+    # About half of the table is flushed at once, and the rest after 60 s.
+    time.sleep(5)
+    cluster.require_command("cluster", "up", "--link-bandwidth", "1365kB" if context.should_inject_fault else "8MB")
+
+    def count_layer_bytes():
+        return sum(path.stat().st_size for path in directory.glob("objects/branchline/**/*.layer/*/part.*"))
+
+    initial_bytes = count_layer_bytes()
+    require_condition(initial_bytes < 220e6, f"initial_bytes={initial_bytes} were flushed before the link was slowed")
+    has_flushed = wait_until(lambda: count_layer_bytes() > initial_bytes + 40e6, 200, 2)
+    assert_true(has_flushed, f"{count_layer_bytes() - initial_bytes} bytes of layers were uploaded in 200 s")
+
+
+@define_case(timeout_seconds=180)
+def check_database_show_returns_while_object_store_is_paused(context):
+    """Trigger: the object store is paused. The command may fail, but it must return. Control: no pause."""
+    cluster = Database(context).cluster
+    if context.should_inject_fault:
+        send_signal(cluster.list_processes("object-store-1"), signal.SIGSTOP)
+    result = cluster.run_command("database", "show", "shop", timeout_seconds=90)
+    assert_true(result.exit_code is not None, f"branchline database show: {result}")
