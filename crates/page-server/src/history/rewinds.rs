@@ -163,3 +163,32 @@ pub async fn list_sequence_rewinds(
         first_unshared_oid: transactions.counters.next_oid,
     })
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn rewind_before_the_fork_counts_only_if_its_transaction_ends_after_the_fork() {
+        let fork = RewindRecorder { rewind_count: 4, open_transactions: [(800, 2)].into() };
+        let unseen_setvals = [(("sales".to_owned(), 101), 1)].into();
+        let (furthest_positions, removed_files) = Default::default();
+        let mut collector = RewindCollector { fork, unseen_setvals, furthest_positions, removed_files };
+        // An earlier release logged the first two, without XIDs.
+        for (number, xid) in [(4, Some(802)), (3, Some(801)), (2, Some(800)), (1, None), (0, None)] {
+            assert_eq!(collector.get_min_number(), if number == 0 { 2 } else { 0 });
+            let rewind = SequenceRewind {
+                database_oid: 5,
+                database_name: "sales".into(),
+                sequence_oid: number,
+                name_hash: 0,
+                last_value: 100 + i64::from(number),
+                is_called: true,
+                is_ascending: true,
+            };
+            collector.add_rewind(number.into(), rewind, xid.map(|xid| RewindCause { xid, removed_file: None }));
+        }
+        let ascending_positions = collector.furthest_positions.values().filter(|rewind| rewind.is_ascending);
+        assert_eq!(ascending_positions.map(|rewind| rewind.sequence_oid).collect::<Vec<_>>(), [1, 2, 4]);
+    }
+}
