@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use branchline_types::{BranchId, DatabaseId, Error, Lsn, Result};
 
 use crate::records::{
-    ArchiveRecord, BranchRecord, HorizonRecord, ManifestRecord, ReaderPinRecord, Shard, ShardMapRecord,
+    ArchiveRecord, BranchRecord, HorizonRecord, ManifestRecord, ReaderPinRecord, RepairRecord, Shard, ShardMapRecord,
 };
 use crate::{Metadata, Transaction};
 
@@ -92,7 +92,7 @@ pub async fn require_wal_from(
     }
 }
 
-/// Raises `ArchiveRecord::deleted_below` towards `lsn`, as far as every shard's manifest allows, and returns it.
+/// Raises `ArchiveRecord::deleted_below` towards `lsn`, as far as every shard's manifest and repair allow, and returns it.
 pub async fn advance_wal_deletion_limit(metadata: &Metadata, branch: BranchId, lsn: Lsn) -> Result<Lsn> {
     loop {
         let Some(archive) = metadata.get_record::<ArchiveRecord>(&branch).await? else { return Ok(Lsn::ZERO) };
@@ -102,10 +102,13 @@ pub async fn advance_wal_deletion_limit(metadata: &Metadata, branch: BranchId, l
         }
         let shard_map = metadata.get_record::<ShardMapRecord>(&branch.get_database()).await?;
         let manifests = metadata.list_records::<ManifestRecord>(&branch).await?;
-        let get_durable_lsn =
-            |shard: &Shard| shard.find_manifest(&manifests).map_or(Lsn::ZERO, |manifest| manifest.durable_lsn);
+        let repairs = metadata.list_records::<RepairRecord>(&branch).await?;
+        let get_needed_lsn = |shard: &Shard| match shard.find_manifest(&manifests) {
+            Some(manifest) if repairs.iter().all(|repair| repair.shard != shard.id) => manifest.durable_lsn,
+            _ => Lsn::ZERO,
+        };
         let shards = shard_map.iter().flat_map(|map| &map.shards);
-        let deleted_below = shards.map(get_durable_lsn).fold(requested_lsn, Lsn::min).max(archive.deleted_below);
+        let deleted_below = shards.map(get_needed_lsn).fold(requested_lsn, Lsn::min).max(archive.deleted_below);
         let advanced = ArchiveRecord { deleted_below, ..archive.value.clone() };
         let transaction = Transaction::new().require_unchanged(&archive).put_record(&advanced);
         if advanced == archive.value || metadata.commit_transaction(transaction).await?.is_some() {

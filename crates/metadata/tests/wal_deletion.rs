@@ -41,5 +41,11 @@ async fn a_rewind_and_the_deletion_of_its_wal_never_both_succeed() -> Result<()>
     assert!(metadata.commit_transaction(build_rewind(Lsn(30)).await?).await?.is_some());
     assert_eq!(metadata.commit_transaction(Transaction::new().require_unchanged(&archive)).await?, None);
     assert_eq!(advance_wal_deletion_limit(&metadata, BRANCH, Lsn(90)).await?, Lsn(30));
+
+    metadata.put_record(&build_manifest(Lsn(100))).await?;
+    metadata.put_record(&RepairRecord { branch: BRANCH, shard: ShardId(1) }).await?;
+    assert_eq!(advance_wal_deletion_limit(&metadata, BRANCH, Lsn(40)).await?, Lsn(40), "shard 1 is not in the map");
+    metadata.put_record(&RepairRecord { branch: BRANCH, shard: ShardId(0) }).await?;
+    assert_eq!(advance_wal_deletion_limit(&metadata, BRANCH, Lsn(90)).await?, Lsn(40));
     Ok(())
 }

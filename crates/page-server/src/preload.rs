@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use branchline_metadata::records::Shard;
 use branchline_page_store::ManifestRegistry;
-use branchline_types::{BranchId, DatabaseId};
+use branchline_types::{BranchId, DatabaseId, ErrorKind};
 
 use crate::Node;
 use crate::registry::EtcdRegistry;
@@ -31,7 +31,9 @@ pub async fn preload_attached_shard(shard: Arc<AttachedShard>) {
     // Ingest reports its own failures.
     drop(tokio::time::timeout(timeout, futures::future::join_all(catch_ups)).await);
     node.replicas.retain_database_shards(database, |replica| !is_predecessor(replica));
-    preload_shard(node, database, shard.get_record().clone()).await;
+    for branch in preload_shard(node, database, shard.get_record().clone()).await {
+        shard.request_verification(branch, true);
+    }
 }
 
 /// Returns `branches` and their ancestors, each once.
@@ -54,23 +56,31 @@ pub fn count_own_shards(node: &Node) -> usize {
     maps.iter().flat_map(|map| &map.shards).filter(|shard| shard.node == node.context.name).count()
 }
 
-/// Covers the branches that have a writer, and their ancestors, within this shard's share of the cache.
-pub async fn preload_shard(node: &Node, database: DatabaseId, shard: Shard) {
+/// Covers the branches that have a writer, and their ancestors, within this shard's share of the cache. Returns
+/// those whose published manifest names a damaged object.
+pub async fn preload_shard(node: &Node, database: DatabaseId, shard: Shard) -> Vec<BranchId> {
     let logs = node.log.get_logs().list_records(&database);
     let running_logs = logs.iter().filter(|log| log.get_open_epoch().is_some());
     let ids = list_lineages(node, running_logs.map(|log| log.branch).collect());
     let mut remaining_bytes = node.store.get_disk_cache_bytes() / (count_own_shards(node) as u64 + 1);
     let registry = EtcdRegistry::new(node, database, shard);
+    let mut damaged_branches = Vec::new();
     for branch in ids {
         let preload_branch = async {
-            match registry.load_manifest(branch).await? {
-                Some(pointer) => node.store.preload_layers(branch, &pointer, remaining_bytes).await,
-                None => Ok(0),
+            let Some(pointer) = registry.load_manifest(branch).await? else { return Ok(0) };
+            let result = node.store.preload_layers(branch, &pointer, remaining_bytes).await;
+            // The owner deletes the objects of a manifest that it has replaced.
+            if result.as_ref().is_err_and(|error| error.kind == ErrorKind::Corruption)
+                && registry.load_manifest(branch).await? == Some(pointer)
+            {
+                damaged_branches.push(branch);
             }
+            result
         };
         match preload_branch.await {
             Ok(byte_count) => remaining_bytes -= byte_count,
             Err(error) => tracing::info!(%branch, shard = %registry.shard.id, %error, "layers will load on demand"),
         }
     }
+    damaged_branches
 }

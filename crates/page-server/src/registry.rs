@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use branchline_log::LogClient;
-use branchline_metadata::records::{BranchRecord, ManifestRecord, Shard, ShardMapRecord};
+use branchline_metadata::records::{BranchRecord, ManifestRecord, RepairRecord, Shard, ShardMapRecord};
 use branchline_metadata::{Metadata, Transaction, Versioned, pins};
 use branchline_page_store::{ManifestPointer, ManifestRegistry};
 use branchline_types::{BranchId, DatabaseId, Error, ErrorKind, Result, ShardId};
@@ -53,6 +53,23 @@ impl EtcdRegistry {
             Ok(())
         };
         self.metadata.update_record(&self.database, advance_generation).await.map(drop)
+    }
+
+    /// Creates or deletes this shard's `RepairRecord`.
+    pub async fn record_repair(&self, branch: BranchId, is_pending: bool) -> Result<()> {
+        let shard = self.shard.id;
+        loop {
+            let map = self.confirm_ownership().await?;
+            self.metadata.get_required::<BranchRecord>(&branch).await?;
+            let transaction = Transaction::new().require_unchanged(&map).require_present::<BranchRecord>(&branch);
+            let transaction = match is_pending {
+                true => transaction.put_record(&RepairRecord { branch, shard }),
+                false => transaction.delete_record::<RepairRecord>(&(branch, shard)),
+            };
+            if self.metadata.commit_transaction(transaction).await?.is_some() {
+                return Ok(());
+            }
+        }
     }
 
     /// Returns the current shard map, or `Fenced` if it has no such generation of this shard.

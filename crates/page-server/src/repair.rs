@@ -1,26 +1,31 @@
 //! Rebuilding damaged layers from the last good state and the log.
 //!
-//! A `Corruption` error starts a verification of the branch's lineage, during which ingest and reads continue. If a
-//! layer is damaged, the branch is rewound to before it and ingested again. Until then, the reads that need the layer
-//! fail; afterwards they wait for ingest.
+//! The page store reports each damaged object that a read or a background job finds. That starts a verification of its
+//! branch, and any other `Corruption` error one of the lineage. Ingest and reads continue meanwhile, and a `RepairRecord`
+//! keeps the WAL. If a layer is damaged, the branch is rewound to before it and ingested again. Until then, the reads
+//! that need the layer fail; afterwards they wait for ingest.
 //!
 //! A rewind also discards the intact layers after the damaged one, so it has three preconditions: all the WAL that
 //! replaces them was read, the damage persisted meanwhile, and the rewound manifest is published in a transaction that
 //! conflicts with the deletion of that WAL (`pins::require_wal_from`).
 
+use std::collections::hash_map::Entry;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use branchline_metadata::records::{ArchiveRecord, LogRecord};
+use branchline_metadata::records::{ArchiveRecord, LogRecord, RepairRecord};
 use branchline_types::{BranchId, Error, ErrorKind, Lsn, Result, ResultExt};
+use tokio::sync::Notify;
 
 use crate::shard::{AttachedShard, ShardRole};
 
 /// A verification that repairs nothing is not repeated sooner, because it reads every layer. The error then has another
-/// cause, such as a record that redo rejects, or the WAL for a rebuild is gone.
+/// cause, such as a record that redo rejects, or the WAL for a rebuild is gone. A new report of a damaged object in an
+/// intact branch waits only for a delay that grows to this.
 const VERIFICATION_INTERVAL: Duration = Duration::from_secs(600);
 const RETRY_DELAY: Duration = Duration::from_secs(1);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(10);
 const CONFIRMATION_DELAY: Duration = Duration::from_secs(1);
 
 impl AttachedShard {
@@ -31,25 +36,78 @@ impl AttachedShard {
             return self.manifest_change.notify_one();
         }
         for id in branch.ancestry.iter().map(|fork| fork.branch).chain([branch.id]) {
-            if self.verified_branches.lock().insert(id) {
-                tokio::spawn(self.lifetime.clone().run_until_cancelled_owned(self.clone().run_verification(id)));
+            self.request_verification(id, false);
+        }
+    }
+
+    /// Continues the repairs of earlier owners, and then serves the page store's reports.
+    pub async fn receive_damage_reports(self: Arc<Self>) {
+        let repairs = loop {
+            match self.node.context.metadata.list_records::<RepairRecord>(&self.registry.database).await {
+                Ok(repairs) => break repairs,
+                Err(_) => tokio::time::sleep(RETRY_DELAY).await,
+            }
+        };
+        for repair in repairs.iter().filter(|repair| repair.shard == self.get_record().id) {
+            self.request_verification(repair.branch, true);
+        }
+        loop {
+            self.request_verification(self.store.receive_damage_report().await, true);
+        }
+    }
+
+    /// Without `has_damaged_object`, a recent verification of the branch suffices.
+    pub fn request_verification(self: &Arc<Self>, branch: BranchId, has_damaged_object: bool) {
+        match self.verified_branches.lock().entry(branch) {
+            Entry::Occupied(entry) if has_damaged_object => entry.get().notify_one(),
+            Entry::Occupied(_) => {}
+            Entry::Vacant(entry) => {
+                let verifications = self.clone().run_verifications(branch, entry.insert(Arc::default()).clone());
+                tokio::spawn(self.lifetime.clone().run_until_cancelled_owned(verifications));
             }
         }
     }
 
-    async fn run_verification(self: Arc<Self>, branch: BranchId) {
-        let delay = match self.repair_branch(branch).await {
-            Ok(true) => Duration::ZERO,
-            Ok(false) => VERIFICATION_INTERVAL,
-            Err(_) if self.node.is_branch_purged(branch).await => Duration::ZERO,
-            Err(error) => {
-                self.node.metrics.failed_repairs.inc();
-                tracing::error!(%branch, shard = %self.get_record().id, %error, "damaged layers were not rebuilt");
-                if error.is_retryable() { RETRY_DELAY } else { VERIFICATION_INTERVAL }
+    async fn run_verifications(self: Arc<Self>, branch: BranchId, damage_report: Arc<Notify>) {
+        let mut delay = RETRY_DELAY;
+        loop {
+            match self.repair_with_retained_wal(branch).await {
+                Ok(true) => break,
+                Ok(false) => {
+                    tokio::time::sleep(delay).await;
+                    if tokio::time::timeout(VERIFICATION_INTERVAL - delay, damage_report.notified()).await.is_err() {
+                        break;
+                    }
+                }
+                Err(_) if self.node.is_branch_purged(branch).await => break,
+                Err(error) => {
+                    self.node.metrics.failed_repairs.inc();
+                    tracing::error!(%branch, shard = %self.get_record().id, %error, "damaged layers were not rebuilt");
+                    if !error.is_retryable() {
+                        tokio::time::sleep(VERIFICATION_INTERVAL).await;
+                        break;
+                    }
+                    tokio::time::sleep(delay.min(MAX_RETRY_DELAY)).await;
+                }
             }
-        };
-        tokio::time::sleep(delay).await;
+            delay = VERIFICATION_INTERVAL.min(delay * 2);
+        }
         self.verified_branches.lock().remove(&branch);
+    }
+
+    /// The `RepairRecord` stays after a retryable error.
+    async fn repair_with_retained_wal(self: &Arc<Self>, branch: BranchId) -> Result<bool> {
+        self.registry.record_repair(branch, true).await?;
+        let result = self.repair_branch(branch).await;
+        if !result.as_ref().is_err_and(Error::is_retryable) {
+            while let Err(error) = self.registry.record_repair(branch, false).await {
+                if !error.is_retryable() {
+                    return Err(error);
+                }
+                tokio::time::sleep(RETRY_DELAY).await;
+            }
+        }
+        result
     }
 
     /// Succeeds if the log can deliver all of `range`.

@@ -1,6 +1,6 @@
 //! One generation of one shard: its open branches, and waiting for their ingest.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
@@ -54,9 +54,9 @@ pub struct AttachedShard {
     pub ingest: IngestTasks,
     /// Cancelled at detachment. It ends every task that holds this shard.
     pub lifetime: CancellationToken,
-    /// Branches whose layers are being verified, or recently were.
-    pub verified_branches: Mutex<HashSet<BranchId>>,
-    store: branchline_page_store::Shard,
+    /// Branches whose layers are being verified, or recently were. A notification reports a damaged object.
+    pub verified_branches: Mutex<HashMap<BranchId, Arc<Notify>>>,
+    pub store: branchline_page_store::Shard,
     branches: RwLock<HashMap<BranchId, Arc<OpenBranch>>>,
 }
 
@@ -92,6 +92,7 @@ impl AttachedShard {
         } else {
             shard.node.log.get_logs().list_records(&database).iter().for_each(|log| shard.ensure_ingest(log));
             shard.spawn_task(maintenance::run_maintenance(shard.clone()));
+            shard.spawn_task(shard.clone().receive_damage_reports());
             shard.spawn_task(preload::preload_attached_shard(shard.clone()));
         }
         shard

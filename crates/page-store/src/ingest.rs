@@ -83,7 +83,9 @@ fn build_image(state: &Arc<BranchState>, key: &Key, delta: Change<'_>, image: &m
             is_built
         }
         Ok(CachedRead::NotCached) => {
-            if let Ok(permit) = state.shard.node.prefetch_permits.clone().try_acquire_owned() {
+            if state.shard.materializer.is_value_bounded(key)
+                && let Ok(permit) = state.shard.node.prefetch_permits.clone().try_acquire_owned()
+            {
                 let reader = state.clone();
                 let key = *key;
                 let lsn = state.view.load().get_last_lsn();

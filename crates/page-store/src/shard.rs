@@ -1,14 +1,13 @@
 //! The open branches of one shard.
 
-use std::collections::HashMap;
-use std::sync::Arc;
+use std::collections::{BTreeSet, HashMap};
 use std::sync::atomic::AtomicU64;
+use std::sync::{Arc, OnceLock};
 
 use branchline_types::{BranchId, Error, ErrorKind, ForkPoint, Generation, Lsn, Result, ResultExt, ShardId};
-use futures::FutureExt;
-use futures::future::BoxFuture;
+use futures::future::try_join_all;
 use parking_lot::Mutex;
-use tokio::sync::OnceCell;
+use tokio::sync::{Notify, OnceCell};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::format::manifest::Manifest;
@@ -30,6 +29,9 @@ pub(crate) struct ShardContext {
     pub cancellation: CancellationToken,
     /// How often a repair has lowered the last LSN of a branch.
     pub rewind_count: AtomicU64,
+    /// For `Shard::receive_damage_report`.
+    damaged_branches: Mutex<BTreeSet<BranchId>>,
+    damage_reported: Notify,
 }
 
 impl ShardContext {
@@ -66,6 +68,16 @@ impl ShardContext {
         result
     }
 
+    /// Confirms corruption in the objects of `branch`, and reports it for a repair.
+    pub async fn report_corruption<T>(&self, branch: BranchId, result: Result<T>) -> Result<T> {
+        let result = self.confirm_corruption(branch, result).await;
+        if result.as_ref().is_err_and(|error| error.kind == ErrorKind::Corruption) {
+            self.damaged_branches.lock().insert(branch);
+            self.damage_reported.notify_one();
+        }
+        result
+    }
+
     pub async fn read_manifest(&self, branch: BranchId, pointer: &ManifestPointer) -> Result<Manifest> {
         let [name, copy_name] = pointer.parse_object_name()?.list_manifest_objects();
         match self.node.storage.read_record(branch, name).await {
@@ -79,13 +91,18 @@ impl ShardContext {
     }
 }
 
-type BranchSlot = Arc<OnceCell<Branch>>;
+#[derive(Default)]
+struct BranchSlot {
+    /// Concurrent calls share one load, whose result the branch then takes.
+    manifest: OnceCell<Mutex<Option<(ManifestPointer, Manifest)>>>,
+    branch: OnceLock<Branch>,
+}
 
 /// One generation of one shard. Clones share its branches.
 #[derive(Clone)]
 pub struct Shard {
     context: Arc<ShardContext>,
-    branches: Arc<Mutex<HashMap<BranchId, BranchSlot>>>,
+    branches: Arc<Mutex<HashMap<BranchId, Arc<BranchSlot>>>>,
     _cancel_on_drop: Arc<DropGuard>,
 }
 
@@ -99,7 +116,7 @@ impl Shard {
         materializer: Arc<dyn Materializer>,
     ) -> Self {
         let cancellation = CancellationToken::new();
-        let rewind_count = AtomicU64::new(0);
+        let (rewind_count, damaged_branches, damage_reported) = Default::default();
         Self {
             _cancel_on_drop: Arc::new(cancellation.clone().drop_guard()),
             context: Arc::new(ShardContext {
@@ -111,6 +128,8 @@ impl Shard {
                 materializer,
                 cancellation,
                 rewind_count,
+                damaged_branches,
+                damage_reported,
             }),
             branches: Arc::default(),
         }
@@ -124,30 +143,35 @@ impl Shard {
         if !ids.is_sorted_by(|a, b| a < b) {
             return Err(Error::invalid_input(format!("the ancestry of branch {id} has a cycle")));
         }
-        self.open_lineage(id, ancestry).await
-    }
-
-    fn open_lineage<'a>(&'a self, id: BranchId, ancestry: &'a [ForkPoint]) -> BoxFuture<'a, Result<Branch>> {
-        let open_parent = async move {
-            let Some((fork, older_forks)) = ancestry.split_first() else { return Ok(None) };
-            Ok(Some(self.open_lineage(fork.branch, older_forks).await?.state))
-        };
-        let load_branch = move || async move {
-            let (parent, manifest) = futures::try_join!(open_parent, self.load_manifest(id))?;
-            let start_lsn = ancestry.first().map_or(Lsn::ZERO, |fork| fork.position.lsn);
-            let state = BranchState::start_branch(self.context.clone(), id, parent, start_lsn, manifest);
-            Ok::<_, Error>(Branch { state })
-        };
-        let slot = self.branches.lock().entry(id).or_default().clone();
-        async move {
-            let branch = slot.get_or_try_init(load_branch).await.cloned()?;
+        // A lineage can be too deep for recursion. This lists it up to the nearest open branch.
+        let mut closed_branches = Vec::new();
+        let mut parent = None;
+        let start_lsns = ancestry.iter().map(|fork| fork.position.lsn).chain([Lsn::ZERO]);
+        for (id, start_lsn) in std::iter::once(id).chain(ancestry.iter().map(|fork| fork.branch)).zip(start_lsns) {
+            let slot = self.branches.lock().entry(id).or_default().clone();
+            if let Some(branch) = slot.branch.get() {
+                parent = Some(branch.clone());
+                break;
+            }
+            closed_branches.push((id, start_lsn, slot));
+        }
+        let loads = closed_branches.iter().map(|(id, _, slot)| {
+            slot.manifest.get_or_try_init(|| async { self.load_manifest(*id).await.map(Mutex::new) })
+        });
+        let manifests = try_join_all(Vec::from_iter(loads)).await?;
+        for ((id, start_lsn, slot), manifest) in closed_branches.iter().zip(manifests).rev() {
+            let branch = slot.branch.get_or_init(|| {
+                let parent = parent.map(|parent| parent.state);
+                let manifest = manifest.lock().take();
+                Branch { state: BranchState::start_branch(self.context.clone(), *id, parent, *start_lsn, manifest) }
+            });
             // A concurrent `close_branch` saw the slot while it was still empty.
-            if !self.branches.lock().get(&id).is_some_and(|current| Arc::ptr_eq(current, &slot)) {
+            if !self.branches.lock().get(id).is_some_and(|current| Arc::ptr_eq(current, slot)) {
                 branch.state.cancellation.cancel();
             }
-            Ok(branch)
+            parent = Some(branch.clone());
         }
-        .boxed()
+        Ok(parent.expect("a lineage includes its branch"))
     }
 
     async fn load_manifest(&self, branch: BranchId) -> Result<Option<(ManifestPointer, Manifest)>> {
@@ -157,13 +181,24 @@ impl Shard {
         Ok(Some((pointer, manifest)))
     }
 
+    /// Returns a branch in whose layers a read or a background job has found damage. It has one caller at a time.
+    pub async fn receive_damage_report(&self) -> BranchId {
+        loop {
+            if let Some(branch) = self.context.damaged_branches.lock().pop_first() {
+                return branch;
+            }
+            self.context.damage_reported.notified().await;
+        }
+    }
+
     /// Stops the branch and its open descendants, and discards their unflushed changes. They can be opened again.
     pub async fn close_branch(&self, id: BranchId) {
-        let is_closing = |branch: &BranchId, slot: &mut BranchSlot| {
-            *branch == id || slot.get().is_some_and(|open| open.state.iterate_lineage().any(|state| state.id == id))
+        let is_closing = |branch: &BranchId, slot: &mut Arc<BranchSlot>| {
+            *branch == id
+                || slot.branch.get().is_some_and(|open| open.state.iterate_lineage().any(|state| state.id == id))
         };
         let slots: Vec<_> = self.branches.lock().extract_if(is_closing).map(|(_, slot)| slot).collect();
-        let branches = || slots.iter().filter_map(|slot| slot.get());
+        let branches = || slots.iter().filter_map(|slot| slot.branch.get());
         branches().for_each(|branch| branch.state.cancellation.cancel());
         for branch in branches() {
             branch.state.tasks.close();

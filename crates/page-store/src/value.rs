@@ -4,6 +4,11 @@ use branchline_types::{BranchId, Key, Lsn, Result};
 
 /// Gives deltas their meaning.
 pub trait Materializer: Send + Sync + 'static {
+    /// False if reading the value can take so long that the store must not do so in a task of its own.
+    fn is_value_bounded(&self, _key: &Key) -> bool {
+        true
+    }
+
     /// Applies one delta in place. `value` is empty if the key has no earlier value, or if the delta is a
     /// [`ValueKind::InitializingDelta`]. The result must depend only on the arguments.
     fn apply_delta(&self, key: &Key, lsn: Lsn, delta: &[u8], value: &mut Vec<u8>) -> Result<()>;

@@ -96,3 +96,12 @@ pub struct ManifestRecord {
     pub durable_lsn: Lsn,
 }
 define_record!(ManifestRecord, "manifests", (BranchId, ShardId), |manifest| (manifest.branch, manifest.shard));
+
+/// Keeps the branch's archived WAL while the shard's owner verifies and rebuilds layers. A new owner continues that. The
+/// record of a retired shard has no effect.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RepairRecord {
+    pub branch: BranchId,
+    pub shard: ShardId,
+}
+define_record!(RepairRecord, "repairs", (BranchId, ShardId), |repair| (repair.branch, repair.shard));

@@ -36,10 +36,10 @@ impl Branch {
         });
         let view = branch.view.load_full();
         if let Some(oldest) = view.runs.first().filter(|run| run.descriptor.start_lsn < view.retention.horizon) {
-            branch.shard.confirm_corruption(branch.id, oldest.load_directory(branch.get_storage()).await).await?;
+            branch.shard.report_corruption(branch.id, oldest.load_directory(branch.get_storage()).await).await?;
         }
         drop(view);
-        if let Some(merge) = branch.wait_for_value(&branch.state_changed, || reserve_fold(branch, effort)).await? {
+        if let Some(merge) = branch.wait_for_value(&branch.state_changed, || reserve_fold(branch, effort)).await?? {
             merge.execute_merge().await?;
         }
         if effort == CleanupEffort::Full {
@@ -49,8 +49,9 @@ impl Branch {
     }
 }
 
-/// Returns `None` while a run of the fold is being merged, and `Some(None)` if no fold is due.
-fn reserve_fold(branch: &Arc<BranchState>, effort: CleanupEffort) -> Option<Option<ReservedMerge>> {
+/// Returns `None` while a run of the fold is being merged, unless that merge has failed on damaged data, and
+/// `Some(Ok(None))` if no fold is due.
+fn reserve_fold(branch: &Arc<BranchState>, effort: CleanupEffort) -> Option<Result<Option<ReservedMerge>>> {
     let mut ledger = branch.ledger.lock();
     let view = branch.view.load();
     let horizon = view.retention.horizon;
@@ -59,7 +60,7 @@ fn reserve_fold(branch: &Arc<BranchState>, effort: CleanupEffort) -> Option<Opti
         CleanupEffort::Full => run.descriptor.start_lsn < horizon,
     });
     let inputs = &view.runs[..run_count];
-    let Some((oldest, later_runs)) = inputs.split_first() else { return Some(None) };
+    let Some((oldest, later_runs)) = inputs.split_first() else { return Some(Ok(None)) };
     let later_bytes: u64 = later_runs.iter().map(|run| run.descriptor.byte_count).sum();
     let garbage_bytes =
         estimate_superseded_bytes(oldest, &view.retention) + estimate_deleted_bytes(inputs, &view.retention);
@@ -70,10 +71,13 @@ fn reserve_fold(branch: &Arc<BranchState>, effort: CleanupEffort) -> Option<Opti
         }
     };
     if !is_due {
-        return Some(None);
+        return Some(Ok(None));
+    }
+    if let Some(error) = inputs.iter().find_map(|run| ledger.merging_runs.get(&run.descriptor.directory)?.clone()) {
+        return Some(Err(error));
     }
     let is_free = !inputs.iter().any(|run| ledger.is_merging(run));
-    is_free.then(|| Some(ReservedMerge::new(branch, &mut ledger, inputs, MAX_TIER)))
+    is_free.then(|| Ok(Some(ReservedMerge::new(branch, &mut ledger, inputs, MAX_TIER))))
 }
 
 /// What a cleaned run still holds for its pins is assumed to be spread evenly over them.

@@ -5,7 +5,7 @@
 use std::collections::HashSet;
 use std::sync::Arc;
 
-use branchline_types::Result;
+use branchline_types::{ErrorKind, Result};
 
 use super::ledger::ObsoleteObjects;
 use super::{NewObjects, ObjectLedger, retry_operation, start_task};
@@ -21,10 +21,7 @@ pub(super) async fn run_compactions(branch: Arc<BranchState>) -> Result<()> {
     loop {
         branch.check_running()?;
         let merge = branch.wait_for_value(&branch.state_changed, || reserve_compaction(&branch)).await?;
-        start_task(
-            &branch,
-            async move { retry_operation(&merge.branch, "compaction", || merge.execute_merge()).await },
-        );
+        start_task(&branch, merge.retry_merge());
     }
 }
 
@@ -48,12 +45,40 @@ pub(super) struct ReservedMerge {
 impl ReservedMerge {
     /// `inputs` are consecutive runs of the current view, none of which is being merged.
     pub fn new(branch: &Arc<BranchState>, ledger: &mut ObjectLedger, inputs: &[Arc<Run>], output_tier: u8) -> Self {
-        ledger.merging_runs.extend(inputs.iter().map(|run| run.descriptor.directory));
+        ledger.merging_runs.extend(inputs.iter().map(|run| (run.descriptor.directory, None)));
         Self { branch: branch.clone(), inputs: inputs.to_vec(), output_tier }
+    }
+
+    /// Ends as soon as a repair has discarded a damaged input, so that the other inputs are free again.
+    async fn retry_merge(self) -> Result<()> {
+        let branch = &self.branch;
+        let last_input = &self.inputs[self.inputs.len() - 1];
+        let is_discarded = || {
+            let has_failed =
+                matches!(branch.ledger.lock().merging_runs.get(&last_input.descriptor.directory), Some(Some(_)));
+            (has_failed && branch.view.load().find_run(last_input).is_none()).then_some(())
+        };
+        tokio::select! {
+            result = retry_operation(branch, "compaction", || self.execute_merge()) => result,
+            result = branch.wait_for_value(&branch.state_changed, is_discarded) => result,
+        }
     }
 
     /// Does nothing if a repair has discarded an input.
     pub async fn execute_merge(&self) -> Result<()> {
+        let branch = &self.branch;
+        let result = branch.shard.report_corruption(branch.id, self.replace_inputs().await).await;
+        if let Err(error) = &result
+            && error.kind == ErrorKind::Corruption
+        {
+            let entries = self.inputs.iter().map(|run| (run.descriptor.directory, Some(error.clone())));
+            branch.ledger.lock().merging_runs.extend(entries);
+            branch.state_changed.notify_waiters();
+        }
+        result
+    }
+
+    async fn replace_inputs(&self) -> Result<()> {
         let branch = &self.branch;
         let node = &self.branch.shard.node;
         let is_short = self.output_tier <= MAX_SHORT_MERGE_TIER;
@@ -67,8 +92,8 @@ impl ReservedMerge {
         let inputs = self.inputs.clone();
         let tier = self.output_tier;
         let retention = branch.view.load().retention.clone();
-        let result = run_job(JobKind::Merge, &new_objects, move |job| merge_runs(job, &inputs, tier, &retention)).await;
-        let output = branch.shard.confirm_corruption(branch.id, result).await?;
+        let output =
+            run_job(JobKind::Merge, &new_objects, move |job| merge_runs(job, &inputs, tier, &retention)).await?;
         let output_objects = output.list_objects(&node.storage).await?;
         let kept_names: HashSet<_> = output_objects.iter().map(|object| object.name).collect();
         let mut objects = Vec::new();

@@ -1,9 +1,9 @@
 //! Tracks the objects of a branch that are not in its view: those before their first use, and those after their last.
 
-use std::collections::{HashSet, VecDeque};
+use std::collections::{HashMap, HashSet, VecDeque};
 use std::sync::{Arc, Weak};
 
-use branchline_types::Result;
+use branchline_types::{Error, Result};
 use bytes::Bytes;
 use parking_lot::Mutex;
 
@@ -30,8 +30,8 @@ pub(crate) struct ObjectLedger {
     pub(super) new_objects: HashSet<ObjectName>,
     /// Deleted in order, because a reader of an earlier entry's run can use a layer that a later entry deletes.
     pub(super) obsolete_objects: VecDeque<ObsoleteObjects>,
-    /// The directories of the runs that are being merged.
-    pub(super) merging_runs: HashSet<ObjectName>,
+    /// The directories of the runs that are being merged, with the merge's error if it has found damaged data.
+    pub(super) merging_runs: HashMap<ObjectName, Option<Error>>,
 }
 
 impl ObjectLedger {
@@ -56,7 +56,7 @@ impl ObjectLedger {
     }
 
     pub(super) fn is_merging(&self, run: &Run) -> bool {
-        self.merging_runs.contains(&run.descriptor.directory)
+        self.merging_runs.contains_key(&run.descriptor.directory)
     }
 }
 

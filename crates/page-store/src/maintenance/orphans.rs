@@ -26,7 +26,7 @@ impl Branch {
         let other_shards = shard_ids.filter(|&id| id != shard.id).collect();
         let mut names = branch.get_storage().list_objects(branch.id, &other_shards).await?;
         names.retain(|name| name.shard != shard.id || name.generation <= shard.generation);
-        let used_names = shard.confirm_corruption(branch.id, collect_used_names(branch).await).await?;
+        let used_names = shard.report_corruption(branch.id, collect_used_names(branch).await).await?;
         names.retain(|name| !used_names.contains(name));
 
         let (mut orphans, foreign_names): (Vec<_>, Vec<_>) = names.into_iter().partition(|name| name.shard == shard.id);

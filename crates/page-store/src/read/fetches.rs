@@ -109,7 +109,7 @@ impl Fetches {
             return Ok(());
         }
         for branch in BTreeSet::from_iter(runs.iter().map(|run| run.branch)) {
-            result = state.shard.confirm_corruption(branch, result).await;
+            result = state.shard.report_corruption(branch, result).await;
         }
         result
     }

@@ -79,6 +79,30 @@ async fn a_damaged_run_is_never_served_and_is_rebuilt_from_the_last_good_state()
 }
 
 #[tokio::test]
+async fn a_compaction_reports_damage_and_blocks_no_cleanup() {
+    let cluster = Cluster::default();
+    let mut config = Config::default();
+    config.tuning.fan_in = 3;
+    let (_node, root) = cluster.start_root(&config).await;
+    let good_lsn = flush_blocks(&root, 0..200, Image, 1000).await;
+    let good_object = cluster.list_objects(ROOT, "layer").await.remove(0);
+    flush_blocks(&root, 0..200, Image, 1000).await;
+    let object = cluster.list_objects(ROOT, "layer").await.into_iter().find(|object| *object != good_object).unwrap();
+    damage_object(&cluster, &object.location, &good_object.location, Damage::FlippedBit).await;
+
+    let (node, root) = cluster.start_root(&config).await;
+    let lsn = flush_blocks(&root, 0..200, Image, 1000).await;
+    let repair = async {
+        assert_eq!(node.shard.receive_damage_report().await, ROOT);
+        assert_eq!(root.clean_history(lsn, &[], CleanupEffort::Full).await.unwrap_err().kind, ErrorKind::Corruption);
+        root.discard_damage(root.find_damage().await.unwrap().unwrap(), good_lsn).await.unwrap();
+        let lsn = flush_blocks(&root, 0..200, Image, 1000).await;
+        root.clean_history(lsn, &[], CleanupEffort::Full).await.unwrap();
+    };
+    tokio::time::timeout(std::time::Duration::from_secs(120), repair).await.unwrap();
+}
+
+#[tokio::test]
 async fn a_malformed_delta_fails_only_the_reads_that_need_it() {
     let (_node, root) = Cluster::default().start_root(&Config::default()).await;
     let mut batch = WriteBatch::default();

@@ -192,3 +192,19 @@ async fn a_bulk_load_is_invisible_unless_every_writer_finishes() {
     assert!(read_blocks(&root, 0..2000, Lsn(100)).await.unwrap().iter().all(Option::is_some));
     assert!(node.store.get_metrics().reused_layer_bytes.get() > root.get_statistics().stored_bytes / 2);
 }
+
+#[tokio::test]
+async fn a_lineage_of_twice_the_controllers_limit_opens_and_closes() {
+    const DEPTH: u64 = 2000;
+    let cluster = Cluster::default();
+    let (node, root) = cluster.start_root(&Config::default()).await;
+    let lsn = flush_blocks(&root, 0..10, Image, 100).await;
+    let expected = read_blocks(&root, 0..10, lsn).await;
+    let ancestors = (1..DEPTH).rev().map(|number| BranchId::new(DATABASE, 1000 + number)).chain([ROOT]);
+    let ancestry: Vec<_> = ancestors.map(|id| build_fork_point(id, lsn)).collect();
+    let branch = node.shard.open_branch(BranchId::new(DATABASE, 1000 + DEPTH), &ancestry).await.unwrap();
+    assert_eq!(read_blocks(&branch, 0..10, lsn).await, expected);
+    node.shard.close_branch(ROOT).await;
+    // This releases the whole lineage.
+    drop(branch);
+}
