@@ -11,12 +11,18 @@ page store limits to 256 MB: beyond that, the first shard's ingest stopped under
 
 - A reply continues in the next frame whenever a frame has the maximum length.
 - A document's snapshot over 16 MB is stored in parts under its following keys. That covers the relation list and the
-  transaction state too. Changes still go to the first key, up to 128 MB for each snapshot.
+  transaction state too. Changes still go to the first key, up to 64 MB for each snapshot.
+- Documents load off the runtime's workers, and file contents serialize as byte strings.
 - A branch's first start deletes the slot files that it inherited. No server read them, and none could delete them.
 
 Splitting the whole byte stream of snapshot and changes at fixed offsets would have needed no second format. It was rejected
 before it was built: a replica, or a child of a rebuilt parent, appends its changes to a snapshot that another process chose, so
 a change must not depend on where that snapshot ends.
+
+The third item came from the upgrade test. With 290 MB of files that the previous release had written, the first version of
+this fix never started: reads of that value occupied the workers, the page servers missed their probes, and the controller moved the
+shard every few seconds. With it, that branch started 24 s after the upgrade and swapped in 3 s, in a debug build on a loaded
+machine. Branches that the previous release had stopped through bugs 401 (73 MB), 402 and 403 started within 6 s. That test was by hand.
 
 **Other limits between ingest and a start.**
 

@@ -29,6 +29,8 @@ log. The start state therefore has a flag, and only a start that has it waits fo
 `CREATE DATABASE` logs one before its abort, which is why aborts apply removals too. `DROP TABLESPACE` is also logged
 before its commit; storage keeps the empty directory.
 
+The undo applies only if the transaction has no end in the WAL; see [bug-411](bug-411-database-after-unfinished-drop.md).
+
 ## Evidence
 
 A test branches at every record of a `DROP DATABASE` before the commit, starts stock PostgreSQL on each branch, and checks

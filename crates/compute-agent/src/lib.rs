@@ -35,6 +35,7 @@ mod directory;
 mod directory_entries;
 mod duties;
 mod endpoint_state;
+mod fast_shutdown;
 mod handover;
 mod hot_set;
 mod huge_pages;

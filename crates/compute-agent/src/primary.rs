@@ -9,11 +9,11 @@ use branchline_page_protocol::{MAX_SMALL_FILE_BYTES, encode_file_change};
 use branchline_postgres_format::{ControlFile, ResourceManager, WalEncoder, build_primary_start};
 use branchline_rpc::calls::gateway::SwapReport;
 use branchline_types::{BranchId, Error, ErrorKind, LogPosition, Result, ResultExt, Timestamp};
-use rustix::process::Signal;
 use tokio::time::{sleep, timeout};
 
 use crate::cluster_client::ClusterClient;
 use crate::duties::RoutePolicy;
+use crate::fast_shutdown::run_fast_shutdown;
 use crate::hot_set::HotSetPublisher;
 use crate::metrics::Metrics;
 use crate::owner_role::StartLoginCheck;
@@ -30,7 +30,6 @@ use crate::writer::WalWriter;
 const STATISTICS_PATH: &str = "pg_stat/pgstat.stat";
 const XLOG_NOOP: u8 = 0x20;
 const FREE_SPACE_TIMEOUT: Duration = Duration::from_secs(2);
-const FAST_SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(20);
 const MIN_HUGE_PAGE_POLL_INTERVAL: Duration = Duration::from_millis(10);
 const MAX_HUGE_PAGE_POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// A barrier waits at most this long for the local clock to pass its time.
@@ -128,13 +127,8 @@ impl Primary {
         // Stale free space maps only waste space, so a failure does not prevent the shutdown.
         timeout(FREE_SPACE_TIMEOUT, self.server.admin.execute_statements(LOG_FREE_SPACE_SQL)).await.ok();
         self.server.wal_service.get_archive_queue().begin_shutdown();
-        postmaster.send_signal(Signal::INT);
         tokio::select! {
-            status = timeout(FAST_SHUTDOWN_TIMEOUT, postmaster.wait_for_exit()) => match status {
-                Ok(status) if status.success() => {}
-                Ok(_) => return Err(postmaster.wait_for_failure().await),
-                Err(_) => return Err(Error::unavailable(format!("fast shutdown took over {FAST_SHUTDOWN_TIMEOUT:?}"))),
-            },
+            result = run_fast_shutdown(postmaster, directory) => result?,
             error = self.writer.wait_for_failure() => return Err(error),
         }
         self.writer.detach_server().await;
@@ -146,12 +140,12 @@ impl Primary {
                 shutdown.lsn
             )));
         }
-        let statistics = directory.read_file(STATISTICS_PATH)?;
+        let statistics = directory.read_file_if_present(STATISTICS_PATH)?;
         let mut position = shutdown;
         for main_data in crate::slots::encode_final_states(directory, branch)? {
             position = append_noop_record(&self.writer, &control, position, &main_data)?;
         }
-        if statistics.len() <= MAX_SMALL_FILE_BYTES {
+        if let Some(statistics) = statistics.filter(|statistics| statistics.len() <= MAX_SMALL_FILE_BYTES) {
             position = append_file(&self.writer, &control, position, STATISTICS_PATH, &statistics)?;
         }
         // A deleted database's objects are purged at once, and an upload would outlive them.
@@ -210,6 +204,7 @@ async fn start_server(
     let (mut state, route_policy) =
         tokio::try_join!(prefetch.fetch_state(position.lsn), RoutePolicy::load(&context.metadata, branch))?;
     stopwatch.finish_phase("state");
+    state.remove_move_targets();
     let snapshot = Snapshot::take_from(&mut state, branch, position)?;
     let database = records.databases.wait_until(|cache| cache.get_record(&branch.get_database())).await;
     let first_lsn = position.lsn;

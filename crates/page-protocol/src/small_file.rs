@@ -19,6 +19,7 @@ const FILE_CHANGE_MAGIC: &[u8] = b"branchline file v1\0";
 pub struct SmallFile {
     /// Relative to the data directory, without `..` components.
     pub path: String,
+    #[serde(with = "serde_bytes")]
     pub contents: Vec<u8>,
 }
 

@@ -59,6 +59,7 @@ pub struct ShardStartState {
     pub directories: Vec<DirectoryListing>,
     pub cluster: Option<ClusterState>,
     pub has_interrupted_drop: bool,
+    pub move_targets: Vec<DatabaseDirectory>,
     pub subtransactions: SubtransactionRanges,
 }
 
@@ -84,10 +85,21 @@ pub struct StartState {
     /// A `DROP DATABASE` had not committed. Storage makes that database valid again when it ingests the next shutdown
     /// checkpoint, so a read-write server's lowest `not_modified_since` must be the end of its start checkpoint.
     pub has_interrupted_drop: bool,
+    /// The copies of each `ALTER DATABASE SET TABLESPACE` that had not committed.
+    move_targets: Vec<DatabaseDirectory>,
     subtransactions: SubtransactionRanges,
 }
 
 impl StartState {
+    /// A read-write start aborts every unfinished move, and storage then removes its copy.
+    pub fn remove_move_targets(&mut self) {
+        for target in std::mem::take(&mut self.move_targets) {
+            self.directories.retain(|listing| listing.directory != target);
+            let prefix = format!("{target}/");
+            self.cluster.files.retain(|file| !file.path.starts_with(&prefix));
+        }
+    }
+
     /// Returns the list that a standby's start needs.
     pub fn list_running_xids(&self) -> Result<Vec<RunningXid>> {
         let ranges = &self.cluster.running_xids;
@@ -168,6 +180,7 @@ fn receive_part(connection: &mut Connection) -> Result<ShardStartState> {
 
 fn merge_start_states(parts: Vec<ShardStartState>) -> Result<StartState> {
     let has_interrupted_drop = parts.iter().any(|part| part.has_interrupted_drop);
+    let move_targets = parts.first().map(|part| part.move_targets.clone()).unwrap_or_default();
     let mut cluster = None;
     let mut subtransactions = SubtransactionRanges::new();
     let mut forks_by_directory = BTreeMap::<_, Vec<_>>::new();
@@ -184,5 +197,5 @@ fn merge_start_states(parts: Vec<ShardStartState>) -> Result<StartState> {
         DirectoryListing { directory, forks }
     });
     let cluster = cluster.ok_or_else(|| Error::invalid_input("the shard routes do not include the first shard"))?;
-    Ok(StartState { directories: directories.collect(), cluster, has_interrupted_drop, subtransactions })
+    Ok(StartState { directories: directories.collect(), cluster, has_interrupted_drop, move_targets, subtransactions })
 }

@@ -54,5 +54,5 @@ mod visibility_map;
 pub use btree::links::{BtreePage, BtreeTuple};
 pub use check::{ConsistencyChecker, RelationSet, SELF_TEST_SQL, check_self_test_wal, compare_pages};
 pub use delta::apply_delta;
-pub use route::{Route, route_record};
+pub use route::{Route, is_database_row_update, route_record};
 pub use split::{ChangeKind, PageChange, RecordSplitter};

@@ -1,10 +1,21 @@
 //! The choice of the shards that receive a record.
 
-use branchline_postgres_format::{Event, Record, ResourceManager};
+use branchline_postgres_format::{Event, GLOBAL_TABLESPACE, Record, ResourceManager};
 use branchline_types::{Key, ShardFilter};
 
 use crate::heap;
 use crate::record_type::{find_record_type, is_access_method};
+
+const HEAP_OPCODE_MASK: u8 = 0x70;
+const HEAP_INPLACE_OPCODE: u8 = 0x70;
+
+/// `pg_database` is the only shared catalog that PostgreSQL updates in place.
+#[inline]
+pub fn is_database_row_update(record: &Record) -> bool {
+    record.header.resource_manager == ResourceManager::HEAP
+        && record.header.info & HEAP_OPCODE_MASK == HEAP_INPLACE_OPCODE
+        && record.iterate_blocks().any(|block| block.file.relation.tablespace == GLOBAL_TABLESPACE)
+}
 
 /// How much of a record a shard needs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -20,7 +31,8 @@ pub enum Route {
 pub fn route_record(record: &Record, filter: &ShardFilter) -> Route {
     let is_needed =
         if record.has_blocks() { changes_shard_page(record, filter) } else { changes_shard_state(record, filter) };
-    if is_needed {
+    // The first shard keeps transaction status for a database that an unfinished DROP DATABASE has marked.
+    if is_needed || (filter.is_first_shard() && is_database_row_update(record)) {
         Route::Whole
     } else if filter.is_first_shard() && record.header.xid != 0 {
         Route::HeaderOnly
@@ -46,7 +58,8 @@ fn changes_shard_state(record: &Record, filter: &ShardFilter) -> bool {
         // DROP DATABASE removes its files before it commits, so every shard needs to see how it ends.
         Ok(Event::Completion(completion)) if completion.is_flush_forced || !completion.is_commit => true,
         Ok(Event::Completion(completion)) => !completion.dropped_relations.is_empty(),
-        // A shutdown checkpoint ends every open transaction.
+        // A shutdown checkpoint and a promotion end every open transaction.
+        Ok(Event::EndOfRecovery { .. }) => true,
         Ok(Event::Checkpoint { is_shutdown, .. }) => is_shutdown,
         Ok(_) => matches!(manager, ResourceManager::STORAGE | ResourceManager::DATABASE | ResourceManager::TABLESPACE),
         Err(_) => true,

@@ -64,6 +64,7 @@ extern "C" fn handle_transaction_event(event: sys::XactEvent, _: *mut c_void) {
         pipeline::suspend_for_process();
     }
     check_commit(event, std::ptr::null_mut());
+    crate::time_barrier::handle_transaction_event(event);
     match event {
         sys::XACT_EVENT_PRE_COMMIT | sys::XACT_EVENT_PRE_PREPARE if has_transaction_id() => {
             if event == sys::XACT_EVENT_PRE_COMMIT {

@@ -53,6 +53,7 @@ mod socket_loan;
 mod startup;
 mod system_v_memory;
 mod tasks;
+mod time_barrier;
 mod token_confinement;
 mod unlogged;
 mod wal_sender;

@@ -10,7 +10,7 @@ use crate::admission::{check_transaction_may_write, explain_read_only, is_read_o
 use crate::commit::without_xid;
 use crate::errors::{CANT_CHANGE_RUNTIME_PARAM, FEATURE_NOT_SUPPORTED, READ_ONLY_SQL_TRANSACTION, raise_error};
 use crate::pipeline;
-use crate::postgres::{borrow_text, sys};
+use crate::postgres::{borrow_text, is_in_recovery, sys};
 
 /// Commands that write although PostgreSQL allows them in a read-only transaction.
 const WRITING_COMMANDS: &[&str] = &[
@@ -51,6 +51,10 @@ pub unsafe fn check_utility_statement(statement: *mut sys::Node) {
             "COMMIT PREPARED" | "ROLLBACK PREPARED" => {
                 check_transaction_may_write();
                 pipeline::suspend_for_transaction();
+            }
+            // Storage undoes their first records if the transaction does not commit, so those must name it.
+            "DROP DATABASE" | "ALTER DATABASE" if explain_read_only().is_none() && !is_in_recovery() => {
+                sys::GetTopTransactionId();
             }
             "LOCK TABLE" => crate::read_only::check_lock_mode(sys::LockStmt::mode.read_value(statement.cast())),
             "ALTER SYSTEM" => check_system_setting(sys::AlterSystemStmt::setstmt.read_value(statement.cast())),

@@ -7,7 +7,7 @@
 use std::io::IoSlice;
 use std::os::fd::AsFd;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use branchline_compute_shared::{LocalFile, compute_page_checksum};
 use branchline_objects::classify_not_found;
@@ -31,6 +31,8 @@ const CHUNK_PAGE_COUNT: usize = 128;
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 /// A snapshot counts as damaged after this many downloads in a row have shown it.
 const MAX_DOWNLOAD_COUNT: usize = 3;
+/// An object counts as lost once it has been missing for this long. A store can be wrong about that for a while.
+const MISSING_OBJECT_TIMEOUT: Duration = Duration::from_secs(300);
 
 type Objects = Arc<dyn ObjectStore>;
 
@@ -162,27 +164,38 @@ impl Snapshot {
 
     /// Returns `Corruption` only if the snapshot is damaged for good. After any error, `files` are unusable.
     pub async fn download_files(&self, objects: &Objects, files: &UnloggedFiles) -> Result<()> {
+        let start_time = Instant::now();
         let mut download_count = 0;
         loop {
-            download_count += 1;
             let indexes = futures::stream::iter(0..self.files.len()).map(Ok);
             let download_file = |index| self.download_file(objects, files, index);
             match indexes.try_for_each_concurrent(TRANSFER_CONCURRENCY, download_file).await {
-                Err(error) if error.kind == ErrorKind::Corruption && download_count < MAX_DOWNLOAD_COUNT => {
-                    tokio::time::sleep(RETRY_DELAY).await
+                Err(error) if error.kind == ErrorKind::NotFound => {
+                    if start_time.elapsed() > MISSING_OBJECT_TIMEOUT {
+                        return Err(Error::corruption(error.message));
+                    }
+                    tracing::warn!(%error, "the start waits up to {MISSING_OBJECT_TIMEOUT:?} for the unlogged relations");
+                }
+                Err(error) if error.kind == ErrorKind::Corruption && download_count + 1 < MAX_DOWNLOAD_COUNT => {
+                    download_count += 1
                 }
                 result => return result,
             }
+            tokio::time::sleep(RETRY_DELAY).await;
         }
     }
 
+    /// Returns `NotFound` if the object store confirms that the object is missing.
     async fn download_file(&self, objects: &Objects, files: &UnloggedFiles, index: usize) -> Result<()> {
         let name = &self.files[index];
         let object_path = self.get_object_path(name);
         let path = RelationPath::parse(name.as_bytes());
         let path = path.ok_or_else(|| Error::corruption(format!("{name:?} is not a relation file")))?;
         let mut chunks = match objects.get(&object_path).await {
-            Err(object_store::Error::NotFound { .. }) => return Err(classify_not_found(&**objects, &object_path).await),
+            Err(object_store::Error::NotFound { .. }) => {
+                let error = classify_not_found(&**objects, &object_path).await;
+                return Err(if error.kind == ErrorKind::Corruption { Error::not_found(error.message) } else { error });
+            }
             object => object.map_err(Error::unavailable)?.into_stream(),
         };
         let output = Arc::new(files.directory.create_file(name)?);

@@ -1,41 +1,37 @@
-//! Makes `DROP DATABASE` transactional.
+//! Makes `DROP DATABASE` and `ALTER DATABASE SET TABLESPACE` transactional.
 //!
 //! PostgreSQL marks the `pg_database` row as invalid in place, then removes the directories, and only then commits. A
 //! branch that excludes the commit must still have the database. So the removal waits for the end of the transaction,
 //! and the next shutdown checkpoint, with which every read-write start begins, undoes the mark. Until then the mark is
 //! stored as logged, because the running server has discarded that database's dirty buffers and must not use it.
+//!
+//! A server that outlives the transaction may discard what that database needs, so the mark then stays, as in stock
+//! PostgreSQL. The shim gives both commands an XID before their first record; a stock server's may have none.
 
 use branchline_page_store::ValueKind;
-use branchline_postgres_format::{
-    DatabaseDirectory, GLOBAL_TABLESPACE, Oid, Page, PageHeader, Record, ResourceManager, Xid,
-};
-use branchline_redo::{ChangeKind, apply_delta};
+use branchline_postgres_format::{CheckPoint, DatabaseDirectory, Event, Oid, Page, PageHeader, Record, Xid};
+use branchline_redo::ChangeKind;
 use branchline_types::{Error, Key, Lsn, PAGE_SIZE, Result};
 
 use super::Ingester;
 use crate::keys::convert_to_page;
+use crate::state::database_commands::DatabaseCommand;
 use crate::state::relations::{Invalidation, RelationChange};
 
-const HEAP_OPCODE_MASK: u8 = 0x70;
-const HEAP_INPLACE_OPCODE: u8 = 0x70;
 /// Of `t_hoff` in a heap tuple.
 const HEADER_LENGTH_OFFSET: usize = 22;
 /// Of `datconnlimit` in a `pg_database` row, which begins with the OID.
 const CONNECTION_LIMIT_OFFSET: usize = 80;
 const INVALID_CONNECTION_LIMIT: i32 = -2;
 
-/// `pg_database` is the only shared catalog that PostgreSQL updates in place.
-pub(super) fn is_database_row_update(record: &Record) -> bool {
-    record.header.resource_manager == ResourceManager::HEAP
-        && record.header.info & HEAP_OPCODE_MASK == HEAP_INPLACE_OPCODE
-        && record.iterate_blocks().any(|block| block.file.relation.tablespace == GLOBAL_TABLESPACE)
-}
-
 /// Returns the OID and the bytes of `datconnlimit`, or `None` if the item is not such a row.
 fn find_database_row(page: &mut Page, offset_number: u16) -> Option<(Oid, &mut [u8; 4])> {
     let tuple = page.get_item_mut(offset_number).ok()?;
     let header_length = usize::from(*tuple.get(HEADER_LENGTH_OFFSET)?);
-    let row = tuple.get_mut(header_length..)?;
+    parse_database_row(tuple.get_mut(header_length..)?)
+}
+
+fn parse_database_row(row: &mut [u8]) -> Option<(Oid, &mut [u8; 4])> {
     Some((Oid::from_le_bytes(*row.first_chunk()?), row.get_mut(CONNECTION_LIMIT_OFFSET..)?.first_chunk_mut()?))
 }
 
@@ -54,33 +50,65 @@ impl Ingester {
         };
         let key = Key::for_page(block.file, block.block);
         let offset_number = u16::from_le_bytes(offset_bytes);
-        if !self.filter.contains_page(&key) || self.coverage.is_some() {
-            return Ok(());
-        }
-        let mut value = self.read_page(&key).await?;
-        let page = convert_to_page(&key, &mut value)?;
-        let read_row = |page: &mut Page| {
-            find_database_row(page, offset_number).map(|(oid, limit)| (oid, i32::from_le_bytes(*limit)))
-        };
-        let old_row = read_row(page);
+        let decode_row = |(oid, limit): (Oid, &mut [u8; 4])| (oid, i32::from_le_bytes(*limit));
+        // The record holds either the new row or an image of its page.
+        let mut new_row = parse_database_row(&mut block.data.to_vec()).map(decode_row);
         self.splitter.split_record(
             record,
             |changed_key| *changed_key == key,
-            |change| match change.kind {
-                ChangeKind::Image => {
-                    page.copy_from_slice(change.bytes);
-                    Ok(())
+            |change| {
+                if change.kind == ChangeKind::Image {
+                    let mut image = change.bytes.to_vec();
+                    new_row = find_database_row(convert_to_page(&key, &mut image)?, offset_number).map(decode_row);
                 }
-                _ => apply_delta(page, &key, record.end_lsn, change.bytes),
+                Ok(())
             },
         )?;
-        if let (Some((database, connection_limit)), Some((_, INVALID_CONNECTION_LIMIT))) = (old_row, read_row(page))
-            && connection_limit != INVALID_CONNECTION_LIMIT
-        {
+        let Some((database, INVALID_CONNECTION_LIMIT)) = new_row.filter(|_| self.coverage.is_none()) else {
+            return Ok(());
+        };
+        let mut old_row = None;
+        if self.filter.contains_page(&key) {
+            let mut value = self.read_page(&key).await?;
+            old_row = find_database_row(convert_to_page(&key, &mut value)?, offset_number).map(decode_row);
+        }
+        if record.header.xid != 0 {
+            self.commands.record_change((record.header.xid, Some(DatabaseCommand::Drop(database))));
+        }
+        if let Some((_, connection_limit)) = old_row.filter(|(_, limit)| *limit != INVALID_CONNECTION_LIMIT) {
             let invalidation = Invalidation { page: key, offset_number, connection_limit };
             self.relations.record_change(RelationChange::Invalidate(database, invalidation));
         }
         Ok(())
+    }
+
+    /// `VACUUM` ignores a marked database when it discards old transaction status, but that database may return. The
+    /// next truncation and the next checkpoint make up for the omitted ones.
+    pub(super) fn omit_status_truncation<'a>(&self, event: Event<'a>) -> Event<'a> {
+        match (event, &self.cluster) {
+            (
+                Event::TruncateXact { .. } | Event::TruncateCommitTimestamps { .. } | Event::TruncateMultixacts { .. },
+                _,
+            ) => Event::None,
+            (Event::Checkpoint { checkpoint, is_shutdown: false }, Some(cluster)) => {
+                let counters = &cluster.transactions.counters;
+                let checkpoint = CheckPoint {
+                    oldest_xid: counters.oldest_xid,
+                    oldest_multixact: counters.oldest_multixact,
+                    oldest_commit_timestamp_xid: counters.oldest_commit_timestamp_xid,
+                    ..checkpoint
+                };
+                Event::Checkpoint { checkpoint, is_shutdown: false }
+            }
+            (event, _) => event,
+        }
+    }
+
+    /// Call it for every file copy. Only a move keeps the database's OID.
+    pub(super) fn begin_move(&mut self, source: DatabaseDirectory, target: DatabaseDirectory, xid: Xid) {
+        if source.database == target.database && xid != 0 {
+            self.commands.record_change((xid, Some(DatabaseCommand::Move { source, target })));
+        }
     }
 
     /// `xid` is zero when `ALTER DATABASE SET TABLESPACE` removes the old directory after its commit.
@@ -92,14 +120,38 @@ impl Ingester {
     }
 
     /// An abort removes the directories too: it ends a failed `CREATE DATABASE`, or leaves the database invalid.
-    pub(super) fn finish_drops(&mut self, xid: Xid, lsn: Lsn) {
+    pub(super) fn finish_command(&mut self, xid: Xid, is_commit: bool, lsn: Lsn) {
+        if let Some(&command) = self.commands.0.get(&xid) {
+            self.commands.record_change((xid, None));
+            match command {
+                DatabaseCommand::Drop(database) => {
+                    self.relations.record_change(RelationChange::ForgetInvalidation(database))
+                }
+                // PostgreSQL logs the removal of `source` only after the commit, and never that of `target`.
+                DatabaseCommand::Move { source, target } => {
+                    self.drop_directory(if is_commit { source } else { target }, lsn)
+                }
+            }
+        }
         while let Some((&directory, _)) = self.relations.pending_drops.iter().find(|(_, owner)| **owner == xid) {
             self.drop_directory(directory, lsn);
             self.relations.record_change(RelationChange::ForgetInvalidation(directory.database));
         }
     }
 
+    /// A promoted standby has replayed the commands' records, and continues as if their transactions had aborted.
+    pub(super) fn abort_commands(&mut self, lsn: Lsn) {
+        let xids: Vec<_> = self.commands.0.keys().chain(self.relations.pending_drops.values()).copied().collect();
+        xids.into_iter().for_each(|xid| self.finish_command(xid, false, lsn));
+    }
+
     pub(super) async fn cancel_drops(&mut self, lsn: Lsn) -> Result<()> {
+        self.restore_database_rows(lsn).await?;
+        self.abort_commands(lsn);
+        Ok(())
+    }
+
+    async fn restore_database_rows(&mut self, lsn: Lsn) -> Result<()> {
         if self.relations.pending_drops.is_empty() && self.relations.invalidations.is_empty() {
             return Ok(());
         }

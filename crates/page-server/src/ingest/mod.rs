@@ -18,12 +18,13 @@ use std::sync::Arc;
 use branchline_log::ShardRecord;
 use branchline_page_store::{Branch, WriteBatch};
 use branchline_postgres_format::{Event, Record, RecordHeader, SegmentSize};
-use branchline_redo::RecordSplitter;
+use branchline_redo::{RecordSplitter, is_database_row_update};
 use branchline_types::{Lsn, PAGE_SIZE, Result, ResultExt, ShardFilter};
 
 use self::cluster::ClusterIngester;
 use crate::blocking::poll_computation;
 use crate::partial::Coverage;
+use crate::state::database_commands::DatabaseCommands;
 use crate::state::document::VersionedDocument;
 use crate::state::relations::Relations;
 
@@ -36,6 +37,7 @@ pub struct Ingester {
     last_lsn: Lsn,
     splitter: RecordSplitter,
     relations: VersionedDocument<Relations>,
+    commands: VersionedDocument<DatabaseCommands>,
     /// Present on the first shard.
     cluster: Option<ClusterIngester>,
     /// Present in a partial store, which holds only these pages.
@@ -66,9 +68,13 @@ impl Ingester {
                 false => Ok(None),
             }
         };
-        let (relations, cluster) = tokio::try_join!(VersionedDocument::load_document(&branch, last_lsn), load_cluster)?;
+        let (relations, commands, cluster) = tokio::try_join!(
+            VersionedDocument::load_document(&branch, last_lsn),
+            VersionedDocument::load_document(&branch, last_lsn),
+            load_cluster
+        )?;
         let (batch, splitter) = Default::default();
-        Ok(Self { branch, filter, batch, last_lsn, splitter, relations, cluster, coverage })
+        Ok(Self { branch, filter, batch, last_lsn, splitter, relations, commands, cluster, coverage })
     }
 
     pub fn get_last_lsn(&self) -> Lsn {
@@ -124,6 +130,7 @@ impl Ingester {
         for record in records {
             self.apply_record(record).await.add_context(|| format!("WAL record at {}", record.start_lsn))?;
             self.relations.write_changes(&mut self.batch, record.end_lsn);
+            self.commands.write_changes(&mut self.batch, record.end_lsn);
             if let Some(cluster) = &mut self.cluster {
                 cluster.write_changes(&mut self.batch, record.end_lsn);
             }
@@ -140,14 +147,19 @@ impl Ingester {
             return Ok(());
         }
         let record = Record::parse(record.bytes, record.start_lsn, record.end_lsn)?;
-        let event = record.decode_event()?;
+        let mut event = record.decode_event()?;
+        if self.commands.has_drop() {
+            event = self.omit_status_truncation(event);
+        }
         // These rare steps read stored pages. Boxing keeps the future of the common path small.
         match event {
             Event::CreateDatabase { directory, copy_from: Some(source) } => {
+                self.begin_move(source, directory, record.header.xid);
                 return Box::pin(self.copy_directory(source, directory, record.end_lsn)).await;
             }
             Event::Checkpoint { is_shutdown: true, .. } => Box::pin(self.cancel_drops(record.end_lsn)).await?,
-            _ if database_drop::is_database_row_update(&record) => Box::pin(self.track_invalidation(&record)).await?,
+            Event::EndOfRecovery { .. } => self.abort_commands(record.end_lsn),
+            _ if is_database_row_update(&record) => Box::pin(self.track_invalidation(&record)).await?,
             _ => {}
         }
         self.apply_page_changes(&record)?;

@@ -23,7 +23,11 @@ impl Ingester {
                     return Err(Error::corruption(format!("{key:?} is not a valid page")));
                 };
                 if relations.get_size(file).is_none_or(|block_count| block_count < min_block_count) {
-                    if !change.extends_fork {
+                    // The server logs a free-space page when it writes it, which can follow the commit of a drop.
+                    let main_file = RelationFork { fork: Fork::Main, ..file };
+                    if !change.extends_fork
+                        || (file.fork == Fork::FreeSpaceMap && relations.get_size(main_file).is_none())
+                    {
                         return Ok(());
                     }
                     relations.record_change(RelationChange::SetSize(file, min_block_count));
@@ -51,7 +55,7 @@ impl Ingester {
             Event::TruncateRelation(ref truncation) => self.truncate_relation(truncation, lsn),
             Event::Completion(ref completion) => {
                 completion.dropped_relations.iter().for_each(|relation| self.drop_relation(relation, lsn));
-                self.finish_drops(completion.xid, lsn);
+                self.finish_command(completion.xid, completion.is_commit, lsn);
             }
             Event::CreateDatabase { directory, copy_from: None } => {
                 if self.relations.has_directory(directory) {
@@ -152,6 +156,7 @@ impl Ingester {
         drop(source_keys);
         self.relations.record_change(RelationChange::CreateDirectory { directory: target, copy_from: Some(source) });
         self.relations.take_snapshot().add_to_load(&mut writer).await?;
+        self.commands.take_snapshot().add_to_load(&mut writer).await?;
         if let Some(cluster) = &mut self.cluster {
             cluster.copy_directory(source, target).add_to_load(&mut writer).await?;
         }

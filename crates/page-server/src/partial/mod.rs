@@ -35,6 +35,10 @@ impl Materializer for PartialMaterializer {
     }
 
     /// Merges therefore drop the pages that have left the coverage. One that returns has a new base.
+    fn is_value_bounded(&self, key: &Key) -> bool {
+        key.kind != RELATIONS_KEY.kind
+    }
+
     fn is_key_owned(&self, key: &Key) -> bool {
         key.kind == RELATIONS_KEY.kind || self.0.get_base(key).is_some()
     }

@@ -9,6 +9,7 @@ use branchline_types::{Lsn, Result, ShardFilter};
 
 use crate::attachment::Attachments;
 use crate::blocking::run_computation;
+use crate::state::database_commands::DatabaseCommands;
 use crate::state::document::{Document, VersionedDocument};
 use crate::state::files::{Files, FilesChange};
 use crate::state::relations::Relations;
@@ -44,14 +45,18 @@ async fn load_start_state(branch: &Branch, filter: &ShardFilter, lsn: Lsn) -> Re
             Ok(Some((build_cluster_state(&transactions, files.into_document())?, subtransactions.0)))
         })
     };
-    let (relations, cluster) =
-        tokio::try_join!(VersionedDocument::<Relations>::load_document(branch, lsn), load_cluster)?;
+    let (relations, commands, cluster) = tokio::try_join!(
+        VersionedDocument::<Relations>::load_document(branch, lsn),
+        VersionedDocument::<DatabaseCommands>::load_document(branch, lsn),
+        load_cluster
+    )?;
     let (cluster, subtransactions) = cluster.unzip();
     run_computation(relations.get_stored_bytes(), move || {
         Ok(ShardStartState {
             directories: relations.list_forks(),
             cluster,
             has_interrupted_drop: !relations.invalidations.is_empty(),
+            move_targets: commands.list_move_targets(),
             subtransactions: subtransactions.unwrap_or_default(),
         }
         .limit_xid_ranges())

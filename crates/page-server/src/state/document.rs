@@ -18,14 +18,14 @@ use branchline_types::{Error, Key, Lsn, Result};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::blocking::run_computation;
+use crate::blocking::poll_computation;
 
 const FORMAT_VERSION: u8 = 1;
 const MULTIPART_FORMAT_VERSION: u8 = 2;
 const MAX_PART_BYTES: usize = 16 << 20;
 const MIN_CHANGE_BYTES_PER_SNAPSHOT: usize = 2048;
-/// Keeps a snapshot's first value, with its changes, within the page store's limit.
-const MAX_CHANGE_BYTES_PER_SNAPSHOT: usize = 128 << 20;
+/// Each memory layer gets an image of a snapshot's first value with its changes, which must leave it room for more.
+const MAX_CHANGE_BYTES_PER_SNAPSHOT: usize = 64 << 20;
 /// A record whose changes exceed this fraction of the snapshot gets a new one. It may have emptied the document, as the
 /// commit of many subtransactions does, and later reads must not pay for the former size.
 const LARGE_CHANGE_DIVISOR: usize = 8;
@@ -96,16 +96,14 @@ async fn read_parts(branch: &Branch, key: Key, lsn: Lsn, value: &[u8]) -> Result
         .map_err(|error| Error::corruption(format!("the part list of {key:?} at {lsn} is malformed: {error}")))?;
     let keys: Vec<_> = (1..=list.count).map(|number| get_part_key(key, number)).collect();
     let parts = futures::future::try_join_all(keys.iter().map(|key| branch.read_value(key, lsn))).await?;
-    run_computation(MAX_PART_BYTES, || {
-        let mut bytes = Vec::with_capacity(parts.len() * MAX_PART_BYTES + changes.len());
-        parts.into_iter().flatten().for_each(|part| bytes.extend_from_slice(&part.bytes));
-        // Between the reads, a replica can adopt the owner's layers, whose snapshot may be of another LSN.
-        if compute_crc32c(&bytes) != list.checksum {
-            return Err(Error::unavailable(format!("the parts of document {key:?} at {lsn} do not match their list")));
-        }
-        bytes.extend_from_slice(changes);
-        Ok(bytes)
-    })
+    let mut bytes = Vec::with_capacity(parts.len() * MAX_PART_BYTES + changes.len());
+    parts.into_iter().flatten().for_each(|part| bytes.extend_from_slice(&part.bytes));
+    // Between the reads, a replica can adopt the owner's layers, whose snapshot may be of another LSN.
+    if compute_crc32c(&bytes) != list.checksum {
+        return Err(Error::unavailable(format!("the parts of document {key:?} at {lsn} do not match their list")));
+    }
+    bytes.extend_from_slice(changes);
+    Ok(bytes)
 }
 
 /// A document at one LSN, which ingest advances.
@@ -131,6 +129,11 @@ impl<D> Deref for VersionedDocument<D> {
 
 impl<D: Document> VersionedDocument<D> {
     pub async fn load_document(branch: &Branch, lsn: Lsn) -> Result<Self> {
+        // Only the read itself shows the size, and it decompresses and copies the value without yielding.
+        poll_computation(usize::MAX, Self::read_document(branch, lsn)).await
+    }
+
+    async fn read_document(branch: &Branch, lsn: Lsn) -> Result<Self> {
         let value = branch.read_value(&D::KEY, lsn).await?;
         if let (None, Some(document)) = (&value, D::INITIAL_VALUE) {
             let (pending_changes, snapshot_length, change_length, has_stored_parts) = Default::default();
@@ -145,7 +148,7 @@ impl<D: Document> VersionedDocument<D> {
             let version = value.first();
             return Err(Error::corruption(format!("document {:?} has unknown format version {version:?}", D::KEY)));
         };
-        run_computation(bytes.len(), || Self::decode_value(bytes, has_stored_parts))
+        Self::decode_value(bytes, has_stored_parts)
             .map_err(|error| Error::corruption(format!("document {:?} at {lsn} is malformed: {error}", D::KEY)))
     }
 

@@ -5,7 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use branchline_page_protocol::{SLRU_SEGMENT_PAGES, SlruSegment};
 use branchline_postgres_format::{CONTROL_FILE_PATH, ControlFile, Oid, Slru};
 use branchline_types::{Error, Key, Result};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use serde_bytes::{ByteBuf, Bytes};
 
 use super::document::Document;
 use crate::keys::FILES_KEY;
@@ -13,15 +14,26 @@ use crate::keys::FILES_KEY;
 #[derive(Default, Serialize, Deserialize)]
 pub struct Files {
     /// By path relative to the data directory.
+    #[serde(serialize_with = "serialize_contents", deserialize_with = "deserialize_contents")]
     pub contents: BTreeMap<String, Vec<u8>>,
     /// Page counts by SLRU and segment number.
     slru_segments: BTreeMap<(Slru, u32), u32>,
     pub tablespaces: BTreeSet<Oid>,
 }
 
+/// Gives the same encoding as the default, which goes byte by byte and would exceed a start's timeout for large files.
+fn serialize_contents<S: Serializer>(contents: &BTreeMap<String, Vec<u8>>, serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.collect_map(contents.iter().map(|(path, contents)| (path, Bytes::new(contents))))
+}
+
+fn deserialize_contents<'a, D: Deserializer<'a>>(deserializer: D) -> Result<BTreeMap<String, Vec<u8>>, D::Error> {
+    let contents = BTreeMap::<String, ByteBuf>::deserialize(deserializer)?;
+    Ok(contents.into_iter().map(|(path, contents)| (path, contents.into_vec())).collect())
+}
+
 #[derive(Serialize, Deserialize)]
 pub enum FilesChange {
-    WriteFile(String, Vec<u8>),
+    WriteFile(String, #[serde(with = "serde_bytes")] Vec<u8>),
     /// Deletes a file, or every file under a directory.
     DeletePath(String),
     AddSlruPage(Slru, u32),

@@ -1,5 +1,6 @@
 //! The stored form of everything but relation pages. A start reads it in four look-ups, at any LSN.
 
+pub mod database_commands;
 pub mod document;
 pub mod files;
 pub mod relations;

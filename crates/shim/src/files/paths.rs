@@ -63,6 +63,9 @@ pub fn locate_directory(path: DataPath<'_>) -> CallResult<&CStr> {
     if path.relative == "pg_snapshots" {
         crate::slots::hold_xid_horizon();
     }
+    if path.relative == "pg_wal" {
+        crate::time_barrier::mark_backup_end();
+    }
     materialize_directory(path)?;
     Ok(wal_directory::redirect_listing(path.relative)?.unwrap_or(path.original))
 }
@@ -201,6 +204,9 @@ pub fn log_replacement(source: DataPath, target: DataPath) -> CallResult<()> {
     }
     let contents = std::fs::read(source.relative).add_context(|| source.relative)?;
     log_noop_record(&encode_file_change(target.relative, Some(&contents))?);
+    if !is_statistics {
+        crate::time_barrier::log_time_barrier(branchline_types::Timestamp::now());
+    }
     Ok(())
 }
 
