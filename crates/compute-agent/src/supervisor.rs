@@ -31,7 +31,9 @@ const MIN_STABLE_UPTIME: Duration = Duration::from_secs(5);
 const STANDBY_ASSIGNMENT_TIMEOUT: Duration = Duration::from_secs(1);
 const CANCELLED_START_TIMEOUT: Duration = Duration::from_secs(20);
 const STATUS_DELETION_TIMEOUT: Duration = Duration::from_secs(5);
-/// How long `StopCompute` waits. A predecessor's agent that takes twice as long to reply counts as failed.
+/// A predecessor whose agent is silent for this long has lost its lease.
+const PREDECESSOR_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long `StopCompute` waits.
 pub const STOP_POLL_INTERVAL: Duration = Duration::from_millis(150);
 
 pub struct Supervisor<'a> {
@@ -157,10 +159,23 @@ impl Supervisor<'_> {
             if Assignment::from_record(record.as_deref(), status.id) == Assignment::Superseded {
                 let rpc = &self.cluster.context.rpc;
                 let request = StopCompute { compute: status.id };
-                // A server that is cut off from storage may be unable to close its epoch.
-                while rpc.send_call(&node.control_address, &request, STOP_POLL_INTERVAL * 2).await == Ok(false)
-                    && status.storage_fault.is_none()
-                {}
+                let mut last_reply_time = Instant::now();
+                loop {
+                    match rpc.send_call(&node.control_address, &request, STOP_POLL_INTERVAL * 2).await {
+                        Ok(true) => break,
+                        Ok(false) => last_reply_time = Instant::now(),
+                        Err(_) => sleep(MIN_RETRY_DELAY).await,
+                    }
+                    let is_reachable =
+                        self.cluster.records.nodes.get_record(&node.name).is_some_and(|node| node.is_reachable);
+                    // A server that is cut off from storage may be unable to close its epoch.
+                    if !is_reachable
+                        || last_reply_time.elapsed() > PREDECESSOR_TIMEOUT
+                        || status.storage_fault.is_some()
+                    {
+                        break;
+                    }
+                }
             }
         }
         Ok(())

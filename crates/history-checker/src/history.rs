@@ -57,6 +57,16 @@ pub enum Event {
         slot: String,
     },
     ConsumerFailure(ConsumerFailure),
+    /// The request that would have committed the transaction got an error which says that it did not.
+    Rejection {
+        id: TransactionId,
+        error: ClientError,
+    },
+    /// A line of a node's log that shows a defect, whatever the faults.
+    NodeCrash {
+        node: String,
+        line: String,
+    },
     HotUpdate(HotUpdate),
     HotOutput(HotOutput),
     /// After all clients have stopped.
@@ -369,6 +379,16 @@ impl ClientError {
     pub fn new(code: &str, message: impl ToString) -> Self {
         Self { code: code.to_owned(), message: message.to_string() }
     }
+
+    /// Tells whether the error proves that its request committed nothing. As on a stock server, PostgreSQL's own
+    /// termination of a backend can follow a commit.
+    pub fn is_definite(&self) -> bool {
+        match self.code.as_str() {
+            "40001" | "25006" => true,
+            "57P01" => !self.message.starts_with("terminating connection due to"),
+            _ => false,
+        }
+    }
 }
 
 /// Appends events to a file. Its clock is monotonic, and starts at the system time.
@@ -402,6 +422,13 @@ impl Recorder {
     pub fn record_event(&self, event: Event) {
         let line = serde_json::to_string(&event).expect("events have only string keys");
         writeln!(self.file.lock(), "{line}").expect("writing the history");
+    }
+
+    /// `result` is that of the request that commits transaction `id`.
+    pub fn record_rejection(&self, id: TransactionId, result: &Result<(), ClientError>) {
+        if let Some(error) = result.as_ref().err().filter(|error| error.is_definite()) {
+            self.record_event(Event::Rejection { id, error: error.clone() });
+        }
     }
 
     pub fn record_failure(&self, operation: &str, error: ClientError) {

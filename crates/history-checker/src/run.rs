@@ -157,6 +157,9 @@ pub async fn record_history(options: RunOptions, faults: Faults) -> Result<()> {
         clients.record_appended_rows(&clients.move_database, &branch).await;
     }
     record_final_state(&clients, &kept_branches, consumers).await.ok();
+    if let Faults::Injected { nodes, .. } = &faults {
+        nodes.record_crashes(&clients.recorder)?;
+    }
     Ok(())
 }
 

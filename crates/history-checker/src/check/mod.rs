@@ -11,12 +11,13 @@ mod slots;
 #[cfg(test)]
 mod tests;
 
+use std::collections::HashSet;
 use std::time::Duration;
 
 use self::branches::Branches;
 use self::commit_order::CommitOrder;
 pub use self::report::{Guarantee, Report, Violation};
-use crate::history::{ConnectionPath, Event, Interval, Micros, Outcome, Read, Snapshot, format_time};
+use crate::history::{ConnectionPath, Event, Interval, Micros, Outcome, Read, Snapshot, TransactionId, format_time};
 
 /// PostgreSQL's `data_corrupted`, `index_corrupted` and `unique_violation`, and the command line's code. The workload
 /// causes none of them on correct storage.
@@ -47,10 +48,12 @@ pub fn check_history(events: &[Event], clock_skew: Duration) -> Report {
                 let expected = check.expected;
                 report.add_violation(Guarantee::Sessions, format!("at {time}: {actual:?}, expected {expected:?}"));
             }
+            Event::NodeCrash { node, line } => report.add_violation(Guarantee::Recovery, format!("{node}: {line}")),
             Event::QuorumOutage(outage) => check_quorum_outage(events, *outage, &mut report),
             _ => {}
         }
     }
+    check_rejections(events, &mut report);
     slots::check_consumer_failures(events, &mut report);
     hot_rows::check_hot_rows(events, &mut report);
     sequences::check_sequences(events, &mut report);
@@ -89,6 +92,26 @@ fn check_repeatable_read(order: &CommitOrder, first_read: &Read, snapshot: &Snap
         return Err("its counters differ from those of the transaction's first read".to_owned());
     }
     order.check_snapshot(snapshot).map_err(|(_, problem)| problem)
+}
+
+fn check_rejections(events: &[Event], report: &mut Report) {
+    let mut saved_ids = HashSet::<TransactionId>::new();
+    for event in events {
+        match event {
+            Event::FinalEntries(entries) => saved_ids.extend(entries.iter().flatten()),
+            Event::FinalHotRows(rows) => saved_ids.extend(rows.iter().flat_map(|row| &row.entries)),
+            Event::AppendedRows(rows) => saved_ids.extend(&rows.ids),
+            _ => {}
+        }
+    }
+    for event in events {
+        if let Event::Rejection { id, error } = event
+            && saved_ids.contains(id)
+        {
+            let message = format!("transaction {id} is saved after the error {}: {}", error.code, error.message);
+            report.add_violation(Guarantee::AtMostOnce, message);
+        }
+    }
 }
 
 fn check_quorum_outage(events: &[Event], outage: Interval, report: &mut Report) {

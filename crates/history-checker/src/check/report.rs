@@ -73,7 +73,9 @@ impl Report {
                 Event::Failure { error, .. } | Event::ConsumerFailure(ConsumerFailure { error, .. }) => {
                     format!("errors, {}", error.code)
                 }
+                Event::Rejection { .. } => "commits, definitely failed".to_owned(),
                 Event::AppendedRows(_)
+                | Event::NodeCrash { .. }
                 | Event::QuorumOutage(_)
                 | Event::CorruptWal(_)
                 | Event::Setup { .. }

@@ -498,3 +498,17 @@ fn output_reveals_only_commits_that_survive() {
         assert_violations([build_hot_row_history(&[11, 12]), vec![Event::HotOutput(output)]].concat(), expected);
     }
 }
+
+#[test]
+fn definite_error_is_not_followed_by_a_commit() {
+    let rejection = Event::Rejection { id: 12, error: ClientError::new("57P01", "the server was replaced") };
+    for (saved_ids, expected) in [(&[11][..], &[][..]), (&[11, 12], &[AtMostOnce])] {
+        assert_violations([build_hot_row_history(saved_ids), vec![rejection.clone()]].concat(), expected);
+    }
+}
+
+#[test]
+fn panic_of_a_node_is_a_violation() {
+    let crash = Event::NodeCrash { node: "gateway-1".to_owned(), line: "panicked at peer.rs".to_owned() };
+    assert_violations([build_hot_row_history(&[11]), vec![crash]].concat(), &[Recovery]);
+}

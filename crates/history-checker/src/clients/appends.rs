@@ -52,6 +52,7 @@ impl Clients {
             Err(_) => Outcome::Unknown,
         };
         self.recorder.record_event(Event::Append(Append { id, path, interval, outcome }));
+        self.recorder.record_rejection(id, &result);
         if outcome == Outcome::Refused { connection.execute_sql("ROLLBACK").await } else { result }
     }
 

@@ -60,6 +60,7 @@ impl Clients {
         self.pending_hot_updates.lock().remove(&id);
         let update = HotUpdate { id, row_index, interval, is_acknowledged: result.is_ok() };
         self.recorder.record_event(Event::HotUpdate(update));
+        self.recorder.record_rejection(id, &result);
         result
     }
 

@@ -127,6 +127,7 @@ impl Clients {
         let updates = [(first_index, first_value), (second_index, second_value)];
         let commit = Commit { id, xid, updates, update_time, update_lsn, interval, is_acknowledged: result.is_ok() };
         self.recorder.record_event(Event::Commit(commit.clone()));
+        self.recorder.record_rejection(id, &result);
         result?;
         self.recent_commits.send_modify(|commits| commits.add_commit(commit));
         Ok(())

@@ -13,6 +13,7 @@ use tokio::process::Command;
 use super::disks::Mount;
 use super::network::Network;
 use crate::clients::command_line::CommandLine;
+use crate::history::{Event, Recorder};
 
 pub(super) const POLL_INTERVAL: Duration = Duration::from_millis(10);
 
@@ -45,6 +46,18 @@ impl Nodes {
             network: None,
             mounts: Vec::new(),
         })
+    }
+
+    /// Records the panics of nodes, and the segmentation faults of PostgreSQL's processes.
+    pub fn record_crashes(&self, recorder: &Recorder) -> Result<()> {
+        for node in &self.nodes {
+            let log = std::fs::read(&node.log_file).with_context(|| format!("reading {}", node.log_file.display()))?;
+            let is_crash = |line: &&str| line.contains("panicked at") || line.contains("terminated by signal 11");
+            for line in String::from_utf8_lossy(&log).lines().filter(is_crash) {
+                recorder.record_event(Event::NodeCrash { node: node.name.clone(), line: line.to_owned() });
+            }
+        }
+        Ok(())
     }
 
     /// Restarts each Branchline node in its own network namespace, and those with data on a tmpfs. The nodes stop and
