@@ -1,0 +1,44 @@
+# 304: After `writes` moved, sequences issued committed IDs again
+
+**Found by** model-run tests of the incident runbook, of client histories and of command outcomes. The move exited with 0 and
+no warning, and the next ID was 133 after 1,100 had been issued, or 2,014 after 3,000. Once, an unrelated `integer` sequence
+was set to its limit.
+
+**Cause.** The move read the old branch's head, and then searched its history for the files that the head lacked. Each of these
+escaped: a file that was replaced and then dropped, a drop during the move, a two-phase drop, a closed database, an earlier
+branch of `writes`, a `setval` whose transaction spanned the fork, and a `nextval` between the shim's read and the `setval`.
+OIDs were matched although both branches allocate the same ones after a fork.
+
+**Fix.** A sequence's high-water mark on a branch is the furthest of its head's position and of the positions that it has lost
+since the fork. The shim logs every lost position, and the first shard indexes them.
+
+- Before a commit or a `PREPARE`, the shim logs the position of each sequence file that PostgreSQL is going to remove. No list
+  of commands is involved, and unlogged sequences are covered.
+- The shim performs `setval` itself, so that reading and changing the position take one hold of the buffer lock.
+- The index has the transactions that are open at each LSN, so a position that one of them lost before the fork counts too.
+- Both passes of a move use the marks. The first also reads each earlier branch of `writes` whose values the target may lack.
+- An OID matches only if it is older than the fork. A `CYCLE` sequence follows the latest branch.
+- `DROP DATABASE` logs no positions, and cb91853 logged only `setval`. For a file that has gone without a record, the search
+  remains. It now follows a sequence through all of its files, and rolls back prepared transactions on its temporary branches.
+- An unknown position fails the move. With `--force` the other positions are carried over, and the command gives the reason.
+- The agent's advisory lock is gone (bug 311). Each advance checks the position again, and a transaction has at most 250.
+
+|Rejected option|Reason|
+|---|---|
+|One mark for each sequence, for all time|A move would undo a deliberate restart from before the fork, and could exhaust the sequence|
+|Marks from PostgreSQL's own sequence records|They name a file and no sequence, go to the page's shard, and omit unlogged sequences|
+|Scan the WAL during the move|The time grows with all WAL since the fork|
+|A stronger lock in `setval`|It would wait for every transaction that has called `nextval`, and add deadlocks|
+
+**Not covered in older history.** In history that cb91853 wrote, the search does not see a file that one transaction created
+and replaced, a sequence that was created again under its name and dropped again, or a value that raced `setval`. The first
+0.1.0 build recorded no `setval` at all.
+
+**Cost.** A commit does one catalog look-up for each file that it removes, and reads each dropped sequence's page. While
+gateways hold the endpoint, the move also reads the target's sequences and asks the first shard. An unlogged sequence makes a
+move need `--force` if the old branch's server hangs. On a loaded machine, three alternating moves with 200 used sequences
+took 0.6 to 0.7 s with a development build of the fix and 0.4 to 0.6 s with cb91853. One with 20,000 took 13.5 s and 11.4 s.
+
+**Tests.** The cases of `incidents_sequences`, `histories_sequences` and `sequences`, `writes_move_keeps_unrelated_sequence`,
+and the unit tests of `sequence_positions.rs` and `rewinds.rs`. Nine of those cases also passed in a manual run in which cb91853
+ran everything before the last move.
