@@ -227,10 +227,12 @@ async fn start_server(
     let start_point = StartPoint { state, start_files: start.files, state_lsn: first_lsn, read_lsn, is_standby: false };
     let prepared = factory.prepare_server(spec, start_point).await?;
     let login_check = StartLoginCheck::begin(records, branch, &prepared.directory)?;
+    let mut _snapshot_guard = None;
     if let Some(snapshot) = &snapshot {
         match snapshot.download_files(&context.objects, &prepared.get_unlogged_files()).await {
             Err(error) if error.kind != ErrorKind::Corruption => return Err(error),
             result => {
+                _snapshot_guard = Some(spec.snapshot_lock.lock().await);
                 writer.append_wal(first_lsn, &initial_wal)?;
                 result.add_context(|| "the saved unlogged relations are damaged, so the next start empties them")?;
             }
