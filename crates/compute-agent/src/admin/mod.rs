@@ -81,7 +81,8 @@ pub fn build_comment_change(role_oid: &str, comment: Option<&[u8]>) -> String {
 pub fn build_membership_deletion(condition: &str) -> String {
     format!(
         "DELETE FROM pg_shdepend WHERE dbid = 0 AND classid = 'pg_auth_members'::regclass \
-        AND objid IN (SELECT oid FROM pg_auth_members WHERE {condition}); DELETE FROM pg_auth_members WHERE {condition}"
+        AND objid = ANY (ARRAY(SELECT oid FROM pg_auth_members WHERE {condition})); \
+        DELETE FROM pg_auth_members WHERE {condition}"
     )
 }
 

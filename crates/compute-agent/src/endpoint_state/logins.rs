@@ -17,6 +17,8 @@ use crate::admin::{
 use crate::agent::Agent;
 use crate::superuser_password::ROTATION_COMMENT_PREFIX;
 
+/// The catalogs' statistics can be outdated, and a scan in each statement would take quadratic time.
+const PLANNER_SETTINGS: &str = "SET LOCAL enable_seqscan = off; SET LOCAL enable_indexscan = on";
 const DATABASES_QUERY: &str = "SELECT to_json(ARRAY(SELECT json_build_array(datname, oid::int8) FROM pg_database))";
 
 /// Tells which roles of the source and the target are the same role.
@@ -87,7 +89,7 @@ pub async fn replace_logins(
     if statements.is_empty() {
         return Ok(());
     }
-    admin.execute_with_priority(session, &statements.join(";")).await
+    admin.execute_with_priority(session, &format!("{PLANNER_SETTINGS}; {}", statements.join(";"))).await
 }
 
 /// Maps the OID of each expected role that the target already has to its OID there.
@@ -222,11 +224,14 @@ impl Replacement<'_> {
             merged.has_set |= grant.has_set;
         }
         let expected_grants = expected_grants.into_values().collect();
-        let build_deletion = |Membership { role, member, grantor, .. }: &Membership| {
-            build_membership_deletion(&format!("roleid = {role} AND member = {member} AND grantor = {grantor}"))
-        };
-        let deletions = self.current.memberships.difference(&expected_grants).map(build_deletion);
-        deletions.chain(expected_grants.difference(&self.current.memberships).map(build_grant)).collect()
+        let revocation = format_grants(self.current.memberships.difference(&expected_grants)).map(|rows| {
+            // `IS TRUE` makes PostgreSQL hash the rows, whatever it estimates for the catalog.
+            build_membership_deletion(&format!(
+                "((roleid, member, grantor) IN (SELECT column1, column2, column3 FROM (VALUES {rows}))) IS TRUE"
+            ))
+        });
+        let insertion = format_grants(expected_grants.difference(&self.current.memberships));
+        revocation.into_iter().chain(insertion.as_deref().map(build_grant_insertion)).collect()
     }
 }
 
@@ -242,12 +247,20 @@ fn build_assignments(role: &Role) -> String {
     )
 }
 
-/// As with `GRANT`, the membership depends on its grantor, unless that role cannot be dropped.
-fn build_grant(Membership { role, member, grantor, has_admin, has_inherit, has_set }: &Membership) -> String {
+/// Returns the rows of a `VALUES` list, or `None` if there are no `grants`.
+fn format_grants<'a>(grants: impl Iterator<Item = &'a Membership>) -> Option<String> {
+    let format_row = |Membership { role, member, grantor, has_admin, has_inherit, has_set }: &Membership| {
+        format!("({role}::oid, {member}::oid, {grantor}::oid, {has_admin}, {has_inherit}, {has_set})")
+    };
+    Some(grants.map(format_row).collect::<Vec<_>>().join(",")).filter(|rows| !rows.is_empty())
+}
+
+/// As with `GRANT`, a membership depends on its grantor, unless that role cannot be dropped.
+fn build_grant_insertion(rows: &str) -> String {
     format!(
-        "WITH inserted AS (INSERT INTO pg_auth_members VALUES (\
-        pg_nextoid('pg_auth_members', 'oid', 'pg_auth_members_oid_index'), \
-        {role}, {member}, {grantor}, {has_admin}, {has_inherit}, {has_set}) RETURNING oid, grantor) \
+        "WITH inserted AS (INSERT INTO pg_auth_members \
+        SELECT pg_nextoid('pg_auth_members', 'oid', 'pg_auth_members_oid_index'), * FROM (VALUES {rows}) \
+        RETURNING oid, grantor) \
         INSERT INTO pg_shdepend SELECT 0, 'pg_auth_members'::regclass, oid, 0, 'pg_authid'::regclass, grantor, 'a' \
         FROM inserted WHERE grantor <> {BOOTSTRAP_SUPERUSER_OID}"
     )
