@@ -59,7 +59,7 @@ impl NodeHealth {
     }
 
     /// `probe_log` succeeds if a quorum of log servers answers.
-    pub async fn monitor_log_servers<T>(&self, probe_log: impl AsyncFn() -> Result<T>) -> Infallible {
+    pub async fn monitor_log_servers<T, F: Future<Output = Result<T>>>(&self, probe_log: impl Fn() -> F) -> Infallible {
         let mut last_success_time = Instant::now();
         loop {
             sleep(PROBE_INTERVAL).await;

@@ -100,7 +100,7 @@ pub async fn run_service(context: NodeContext, listeners: Listeners, config: Con
     let attachments = Arc::new(Attachments::new(node.clone()));
     tokio::select! {
         () = attachments.follow_metadata() => unreachable!("the node owns the metadata caches"),
-        never = context.health.monitor_log_servers(async || node.log.get_cluster_time().await) => match never {},
+        never = context.health.monitor_log_servers(|| node.log.get_cluster_time()) => match never {},
         never = secondary::follow_secondary_shards(node.clone()) => match never {},
         result = serve::accept_connections(attachments.clone(), listeners.data) => result,
         result = context.serve_control(listeners.control, control::build_routes(attachments.clone())) => result,
