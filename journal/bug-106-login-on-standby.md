@@ -11,6 +11,9 @@ the login with 57P03, for a gateway after waiting up to 1 s for the promotion. T
 agent and logins with `branchline.accepts_standby=on` are exempt. A gateway sets that for spare backends, whose clients have
 logged in before, and overrides a client's own value.
 
+The gateway also asked the old server's agent for the role's verifier and memberships until etcd named the new one. It now
+asks the agent of the server that it is about to use, and an agent does not answer from a released server.
+
 We rejected waiting for etcd to name the new primary, which would stop logins while etcd is down.
 
 **Cost.** A login during the pause starts two backends.

@@ -1,12 +1,16 @@
 """What a client is told about requests that a swap or an endpoint move interrupts."""
 
+import signal
 import time
+
+import psutil
 
 from .clients import swap_unless_refused
 from .clients_support import (
     SYNC,
     Database,
     encode_bind,
+    encode_close,
     encode_describe,
     encode_execute,
     encode_parse,
@@ -16,7 +20,16 @@ from .clients_support import (
     list_rows,
     open_wire_client,
 )
-from .harness import assert_equal, assert_true, define_case, require_condition, run_query, run_statement, wait_until
+from .harness import (
+    assert_equal,
+    assert_true,
+    define_case,
+    require_condition,
+    run_query,
+    run_statement,
+    send_signal,
+    wait_until,
+)
 
 FAST_STORAGE_FLAGS = ("--object-latency", "none")
 
@@ -118,3 +131,55 @@ def check_chain_after_forced_swap_keeps_transaction_modes(context):
     database.require_swap("--force", "--timeout", "1s")
     responses = client.run_query("ROLLBACK AND CHAIN; SHOW transaction_isolation; SHOW transaction_read_only; COMMIT")
     assert_equal("modes and errors", list_rows(responses) + list_errors(responses), ["serializable", "on"])
+
+
+@define_case(timeout_seconds=90)
+def check_cursor_that_cannot_be_routed_blocks_swap_or_gets_40001(context):
+    """Trigger: a swap beside each cursor of reads that the gateway cannot find by its requests. Control: no swap."""
+    function = """CREATE FUNCTION fetch_id(source refcursor) RETURNS int STABLE LANGUAGE plpgsql AS $$
+        DECLARE id int; BEGIN FETCH source INTO id; RETURN id; END $$"""
+    database = Database(context, function, cluster_flags=FAST_STORAGE_FLAGS)
+    reader = open_wire_client(context, database.reads_uri, client_encoding="LATIN1")
+    for name in (b"r" * 70, b"r\xe9sultat"):
+        reader.require_query("BEGIN", b"DECLARE " + name + b" CURSOR FOR SELECT 1")
+        swap_unless_refused(database)
+        assert_equal(f"errors with {name=}", list_errors(reader.run_query(b"FETCH 1 FROM " + name)), [])
+        reader.require_query("COMMIT")
+    reader.exchange_messages(encode_parse("FETCH 1 FROM report", "fetch") + SYNC)
+    reader.require_query("BEGIN", "DECLARE report CURSOR FOR SELECT 1")
+    database.require_swap()
+    responses = reader.exchange_messages(encode_close("fetch") + SYNC)
+    responses += reader.exchange_messages(encode_parse("FETCH 1 FROM report", "fetch") + SYNC)
+    assert_equal("errors of a statement that is prepared again", list_errors(responses), [])
+    expected_errors = ["E:40001"] if context.should_inject_fault else []
+    assert_equal("errors of a function", list_errors(reader.run_query("SELECT fetch_id('report')")), expected_errors)
+
+
+@define_case(timeout_seconds=150)
+def check_reader_ends_if_its_lock_holder_is_terminated_between_swaps(context):
+    """Trigger: between two swaps, the backend with a running reader's locks is terminated, and its table is truncated.
+
+    Control: neither happens.
+    """
+    database = Database(context, "CREATE TABLE orders AS SELECT 1 AS id", cluster_flags=FAST_STORAGE_FLAGS)
+    reader = open_wire_client(context, database.reads_uri, timeout_seconds=60)
+    reader_pid = int(list_rows(reader.run_query("BEGIN; SELECT pg_backend_pid() FROM orders"))[0])
+    reader.send_messages(encode_query("SELECT pg_sleep(5)"))
+    is_sleeping = "SELECT 1 FROM pg_stat_activity WHERE wait_event = 'PgSleep'"
+    require_condition(wait_until(lambda: run_query(database.writes_uri, is_sleeping), 30, 0.01), "no statement sleeps")
+    backend = [psutil.Process(reader_pid)]
+    send_signal(backend, signal.SIGSTOP)
+    context.callback(send_signal, backend, signal.SIGCONT)
+    database.cluster.require_command("swap", "shop")
+    holders = "FROM pg_locks WHERE relation = 'orders'::regclass"
+    require_condition(
+        wait_until(lambda: run_query(database.writes_uri, f"SELECT 1 {holders}"), 30), "no lock has moved"
+    )
+    if context.should_inject_fault:
+        run_query(database.writes_uri, f"SELECT pg_terminate_backend(pid, 30000) {holders}")
+        run_query(database.writes_uri, "SET lock_timeout = '20s'", "TRUNCATE orders")
+    database.cluster.require_command("swap", "shop")
+    send_signal(backend, signal.SIGCONT)
+    responses = reader.receive_responses() + reader.run_query("SELECT count(*) FROM orders")
+    expected = "FATAL:57P01" if context.should_inject_fault else "D:1"
+    assert_true(expected in responses, f"{responses=} lack {expected=}")

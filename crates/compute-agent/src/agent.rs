@@ -153,8 +153,18 @@ impl Agent {
 
     /// Returns the branch's read-write server on this host, waiting briefly if it is starting.
     pub async fn get_primary(&self, branch: BranchId) -> Result<Arc<Primary>> {
-        let computes: Vec<_> =
-            self.computes.lock().values().filter(|compute| compute.branch == branch).cloned().collect();
+        self.select_primary(branch, |_| true).await
+    }
+
+    /// Like `get_primary`, for a read that must see every acknowledged commit.
+    pub async fn get_unreleased_primary(&self, branch: BranchId) -> Result<Arc<Primary>> {
+        let is_released = |primary: Arc<Primary>| primary.server.shared.is_released();
+        self.select_primary(branch, |compute| !compute.get_primary().is_ok_and(is_released)).await
+    }
+
+    async fn select_primary(&self, branch: BranchId, is_eligible: impl Fn(&Compute) -> bool) -> Result<Arc<Primary>> {
+        let mut computes: Vec<_> = self.computes.lock().values().cloned().collect();
+        computes.retain(|compute| compute.branch == branch && is_eligible(compute));
         let build_error =
             || Error::unavailable(format!("node {} runs no server of branch {branch}", self.cluster.context.name));
         if computes.is_empty() {

@@ -63,10 +63,10 @@ pub fn build_routes(agent: &Arc<Agent>) -> Router {
         .add_handler(|agent, call| async move { Ok(agent.storage_probes.find_storage_fault(call).await) })
         .add_handler(|agent, call| async move { Ok(agent.servers.server_logs.read_lines(call)) })
         .add_handler(|agent, ListRoleMemberships { branch, role }| async move {
-            agent.get_primary(branch).await?.server.admin.list_role_memberships(&role).await
+            agent.get_unreleased_primary(branch).await?.server.admin.list_role_memberships(&role).await
         })
         .add_handler(|agent, GetRoleVerifier { branch, role }| async move {
-            let server = &agent.get_primary(branch).await?.server;
+            let server = &agent.get_unreleased_primary(branch).await?.server;
             if role == BRANCH_OWNER_ROLE {
                 revoke_stale_login(&agent.cluster.records, branch, server, false).await?;
             }

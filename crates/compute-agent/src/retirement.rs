@@ -7,6 +7,7 @@ use branchline_metadata::records::{ComputeRecord, ReaderPinRecord};
 use branchline_metadata::{Metadata, Transaction, pins};
 use branchline_types::Result;
 use tokio::time::sleep;
+use tokio_postgres::types::Type;
 
 /// Gateways move their clients at once, and then close the old backends gradually.
 const MIN_LIFETIME: Duration = Duration::from_millis(3500);
@@ -21,6 +22,17 @@ pub async fn record_reader_pin(metadata: &Metadata, pin: &ReaderPinRecord) -> Re
             return Ok(());
         }
         metadata.get_required::<ComputeRecord>(&pin.branch).await?;
+    }
+}
+
+/// Does what the stop of a replaced server without readers does. A direct connection could otherwise block a reader.
+pub async fn terminate_other_clients(session: tokio_postgres::Client, reader_pids: Vec<i32>) {
+    const QUERY: &str = "SELECT pg_terminate_backend(pid) FROM pg_stat_get_activity(NULL)
+        WHERE client_addr IS NOT NULL AND pid <> ALL ($1)";
+    sleep(MIN_LIFETIME).await;
+    // It fails if the readers have finished, and the server has stopped.
+    if let Err(error) = session.query_typed(QUERY, &[(&reader_pids, Type::INT4_ARRAY)]).await {
+        tracing::debug!(%error, "terminating the connections of a replaced server failed");
     }
 }
 

@@ -27,6 +27,7 @@ pub(crate) struct ReleaseState {
     has_left_recovery: AtomicU32,
     recovery_end: Notifier,
     promotion_waiter_count: AtomicU32,
+    has_notified: AtomicU32,
 }
 
 /// What the controllers have told a primary about its branch's endpoints.
@@ -104,6 +105,15 @@ impl SharedServer {
 
     pub fn has_promotion_waiters(&self) -> bool {
         self.get_header().release.promotion_waiter_count.load(SeqCst) > 0
+    }
+
+    pub fn record_notification(&self) {
+        self.get_header().release.has_notified.store(1, SeqCst);
+    }
+
+    /// Tells whether a transaction with a notification has committed on this server.
+    pub fn has_notified(&self) -> bool {
+        self.get_header().release.has_notified.load(SeqCst) != 0
     }
 
     /// Returns once a promoted standby accepts writes.

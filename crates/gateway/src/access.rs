@@ -69,8 +69,10 @@ impl Gateway {
         let role_name = &*String::from_utf8_lossy(role);
         let mut memberships = Vec::new();
         if rules.uses_memberships() {
-            let fetch_memberships = |Target { branch, .. }| async move {
-                Ok(cluster.call_agent(branch, &ListRoleMemberships { branch, role: role_name.into() }).await?)
+            let fetch_memberships = |target: Target| async move {
+                Ok(cluster
+                    .call_agent(&target, &ListRoleMemberships { branch: target.branch, role: role_name.into() })
+                    .await?)
             };
             memberships = self.run_with_retries(route, fetch_memberships).await?;
         }

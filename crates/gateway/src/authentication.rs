@@ -96,8 +96,8 @@ impl Gateway {
         parameters: &StartupParameters,
     ) -> SqlResult<Verifier> {
         let role = &*String::from_utf8_lossy(get_login_names(parameters).0);
-        let fetch = |Target { branch, .. }| async move {
-            Ok(cluster.call_agent(branch, &GetRoleVerifier { branch, role: role.to_owned() }).await?)
+        let fetch = |target: Target| async move {
+            Ok(cluster.call_agent(&target, &GetRoleVerifier { branch: target.branch, role: role.to_owned() }).await?)
         };
         let verifier = self.run_with_retries(route, fetch).await?;
         Ok(verifier.and_then(|text| Verifier::parse_text(text.expose_value())).unwrap_or_else(|| {

@@ -131,6 +131,8 @@ pub struct Backend {
     pub partial_report: Vec<u8>,
     /// Where the responses to the oldest pending batch start in this backend's stream.
     pub ready_position: u64,
+    /// Refused requests may have changed its prepared statements, which `state` does not show.
+    pub has_refused_requests: bool,
     /// Present if the backend can borrow its client's socket.
     pub lender: Option<Lender>,
 }
@@ -164,6 +166,7 @@ impl ChallengedBackend {
             state: SessionState { blocking_reason: Some(BlockingReason::UnreportedState), ..Default::default() },
             partial_report: Vec::new(),
             ready_position: 0,
+            has_refused_requests: false,
             lender: None,
         };
         backend.peer.send_messages(&startup_packet).await?;

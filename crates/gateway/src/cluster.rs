@@ -18,7 +18,7 @@ use futures::{Stream, StreamExt};
 use rand::seq::SliceRandom;
 use tokio::time::timeout;
 
-use crate::directory::{LOOKUP_TIMEOUT, Route};
+use crate::directory::{LOOKUP_TIMEOUT, Route, Target};
 use crate::route::RouteName;
 use crate::upstream::{BranchServers, EndpointState};
 
@@ -157,9 +157,13 @@ impl Cluster {
         calls.collect::<FuturesUnordered<_>>().any(async |answer| answer == Ok(true)).await;
     }
 
-    /// Calls the compute agent of the branch's primary server.
-    pub async fn call_agent<C: Call>(&self, branch: BranchId, call: &C) -> Result<C::Response> {
-        let agent = self.computes.get_record(&branch).and_then(|compute| self.nodes.get_record(&compute.primary.node));
+    /// Calls the compute agent of the target's server, which a swap promotes before the metadata names it as the primary.
+    pub async fn call_agent<C: Call>(&self, target: &Target, call: &C) -> Result<C::Response> {
+        let agent = self.computes.get_record(&target.branch).and_then(|record| {
+            let replacement = record.replacement.as_ref().map(|replacement| &replacement.spec);
+            let spec = replacement.filter(|spec| spec.id == target.server.compute).unwrap_or(&record.primary);
+            self.nodes.get_record(&spec.node)
+        });
         let agent = agent.ok_or_else(|| Error::unavailable("the branch has no compute agent"))?;
         self.rpc.send_call(&agent.control_address, call, LOOKUP_TIMEOUT).await
     }

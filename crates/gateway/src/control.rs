@@ -8,11 +8,11 @@ use std::time::Duration;
 
 use branchline_rpc::RpcRouter;
 use branchline_rpc::calls::gateway::{
-    AttachListeners, CancelQuery, CancelSwap, PREPARE_TIMEOUT, PrepareRoute, PrepareSwap, ResumeConnections,
-    ServerAddress, SwapReport, SyncRoute, TransferReaderLocks,
+    AttachListeners, CancelQuery, CancelSwap, ConnectionReport, PREPARE_TIMEOUT, PrepareRoute, PrepareSwap,
+    ResumeConnections, ServerAddress, SwapReport, SyncRoute, TransferReaderLocks,
 };
 use branchline_session_protocol::RelationLock;
-use branchline_types::{BranchId, Error, Result};
+use branchline_types::{BranchId, Result};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep_until};
 
@@ -190,17 +190,29 @@ impl Gateway {
         }
     }
 
-    async fn attach_listeners(self: Arc<Self>, AttachListeners { branch, server }: AttachListeners) -> Result<()> {
+    async fn attach_listeners(self: Arc<Self>, call: AttachListeners) -> Result<Vec<ConnectionReport>> {
+        let AttachListeners { branch, server } = call;
+        // The swap has listed the others already.
+        let is_movable = |progress: &Progress| progress.blocking_reason.is_none() && progress.login_refusal.is_none();
+        let mut listeners = self.list_branch_sessions(branch);
+        listeners.retain(|handle| {
+            let progress = handle.progress.lock();
+            progress.is_listening && is_movable(&progress)
+        });
+        let reason = "it could miss notifications";
+        let reports: Vec<_> = listeners.iter().map(|handle| handle.build_report(reason.to_owned())).collect();
         self.follow_promotion(branch, &server);
         self.registry.signal_sessions(branch.get_database());
         let is_pending = |_: &SessionHandle, Progress { is_listening, target, .. }: &Progress| {
             *is_listening && target.as_ref().is_none_or(|target| target.branch == branch && target.server != server)
         };
         let deadline = Instant::now() + ATTACH_TIMEOUT;
-        match self.registry.wait_for_sessions(branch.get_database(), deadline, is_pending).await.len() {
-            0 => Ok(()),
-            count => Err(Error::unavailable(format!("{count} listeners did not move within {ATTACH_TIMEOUT:?}"))),
-        }
+        self.registry.wait_for_sessions(branch.get_database(), deadline, is_pending).await;
+        let has_ended = |handle: &SessionHandle| {
+            let progress = handle.progress.lock();
+            progress.has_failed || is_pending(handle, &progress)
+        };
+        Ok(listeners.iter().zip(reports).filter(|(handle, _)| has_ended(handle)).map(|(_, report)| report).collect())
     }
 
     async fn resume_connections(self: Arc<Self>, call: ResumeConnections) -> Result<()> {

@@ -14,7 +14,7 @@ use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep_until, timeout_at};
 
 use crate::Gateway;
-use crate::activity::{Activity, OpenWork};
+use crate::activity::{Activity, Continuation, OpenWork};
 use crate::concurrency_limit::ConcurrencyLimit;
 use crate::overruns::Overruns;
 use crate::registry::SessionHandle;
@@ -182,10 +182,15 @@ impl Gateway {
         let generation = self.update_hold(&call, start_time);
         let find_open_work = |handle: &SessionHandle| {
             let progress = handle.progress.lock();
-            // A reader can still be on the server of an earlier swap.
             let is_replaced = progress.target.as_ref().is_some_and(|target| self.is_replaced(target));
-            if handle.is_replication || !progress.is_on_branch(call.branch) || is_replaced {
+            if handle.is_replication || !progress.is_on_branch(call.branch) {
                 return None;
+            }
+            if is_replaced {
+                // A reader on the server of an earlier swap needs only its locks on each new one.
+                drop(progress);
+                let reader = handle.activity.lock().continuation.filter(|reader| reader.needs_lock_transfer)?;
+                return Some(OpenWork::Reader(Continuation { needs_old_server: false, ..reader }));
             }
             // A session that has not seen the hold can still start a transaction.
             let unconfirmed = OpenWork::Blocker { age: Duration::ZERO, predicted_duration: Duration::ZERO };

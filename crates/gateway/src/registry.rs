@@ -62,6 +62,8 @@ pub struct Progress {
     pub reader_locks: Option<Vec<RelationLock>>,
     /// Why the last replacement server refused the session's login or state.
     pub login_refusal: Option<String>,
+    /// The session has ended with an error.
+    pub has_failed: bool,
 }
 
 impl Progress {

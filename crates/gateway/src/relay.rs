@@ -7,6 +7,7 @@ mod errors;
 mod replay;
 mod unnamed;
 
+use std::ffi::CString;
 use std::future::poll_fn;
 use std::io::ErrorKind;
 use std::task::{Context, Poll};
@@ -85,6 +86,8 @@ pub struct Relay {
     pub is_terminated: bool,
     /// Set while the transaction has cursors on other backends. Only a batch at this position in the client's stream may start.
     pub routed_position: Option<u64>,
+    /// The names of those cursors.
+    pub remote_cursors: Vec<CString>,
     /// The batches to forward before the client's socket is lent, or `None` if it must not be.
     pub batches_until_loan: Option<u32>,
     /// While a loan's transcript is replayed, the time of its current entry.
@@ -112,6 +115,7 @@ impl Relay {
             is_mid_response: false,
             is_terminated: false,
             routed_position: None,
+            remote_cursors: Vec::new(),
             batches_until_loan: None,
             replayed_time: None,
             max_message_bytes,

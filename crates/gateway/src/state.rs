@@ -7,6 +7,7 @@ use branchline_session_protocol::{
 };
 
 use crate::backend::{Backend, InternalRequests};
+use crate::directory::Target;
 use crate::protocol::{SqlResult, request};
 
 impl Backend {
@@ -57,6 +58,23 @@ impl Backend {
             requests.messages.put_message(request::COPY_DATA, &[&restoration]);
         }
         requests
+    }
+
+    /// Returns the route version of `target` if nothing else differs from this backend's, and the backend can adopt it.
+    pub fn find_adoptable_version(&self, target: &Target) -> Option<u64> {
+        let is_same_server = (self.target.branch, &self.target.server) == (target.branch, &target.server);
+        let (current, next) = self.target.endpoint.as_ref().zip(target.endpoint.as_ref())?;
+        let is_later = current.version < next.version && current.is_read_only == next.is_read_only;
+        (is_same_server && is_later && self.session_key.is_some() && !self.has_refused_requests).then_some(next.version)
+    }
+
+    /// The transaction block keeps the `LISTEN` registrations.
+    pub async fn adopt_route_version(&mut self, version: u64) -> SqlResult<()> {
+        let mut requests = InternalRequests { may_open_transaction: true, ..Default::default() };
+        requests.put_query(b"/* branchline session state */ BEGIN");
+        let mut requests = self.append_changes(requests, vec![StateChange::RouteVersion(version)], false);
+        requests.put_query(b"/* branchline session state */ COMMIT");
+        self.run_requests(&requests).await?.check_success()
     }
 
     pub async fn restore_state(&mut self, state: &SessionState) -> SqlResult<()> {

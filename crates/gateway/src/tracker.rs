@@ -190,6 +190,11 @@ impl RequestTracker {
             && if self.is_batch_open { !self.has_unmovable_state } else { self.may_answer_dropped_sync }
     }
 
+    /// Tells whether the backend has answered every request, and waits for more of a batch inside a transaction block.
+    pub fn is_waiting_in_batch(&self) -> bool {
+        self.pending.is_empty() && self.is_batch_open && self.is_in_transaction && !self.is_skipping_to_sync
+    }
+
     pub fn may_answer_dropped_sync(&self) -> bool {
         self.may_answer_dropped_sync
     }

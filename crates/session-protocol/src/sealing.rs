@@ -126,6 +126,8 @@ impl StateChange {
             | Self::OpenTransaction(None | Some(OpenTransaction::FixedSnapshot | OpenTransaction::Failed))
             | Self::RemoteCursors(_)
             | Self::TransferredLocks { .. } => self,
+            // It would lift the fence of a branch that the endpoint has left.
+            Self::RouteVersion(_) => return None,
         })
     }
 }

@@ -169,6 +169,8 @@ pub enum StateChange {
         locks: Vec<RelationLock>,
         is_awaited: bool,
     },
+    /// Only in a restoration. This later version of the connection's route points to the backend's branch again.
+    RouteVersion(u64),
     /// In a restoration, it makes the backend warm its caches before it answers.
     CacheProfile(Arc<[u8]>),
 }
@@ -231,7 +233,7 @@ impl SessionState {
             StateChange::BlockingReason(reason) => self.blocking_reason == *reason,
             StateChange::OpenTransaction(transaction) => self.open_transaction == *transaction,
             StateChange::RemoteCursors(names) => self.remote_cursors == *names,
-            StateChange::TransferredLocks { .. } => false,
+            StateChange::TransferredLocks { .. } | StateChange::RouteVersion(_) => false,
         }
     }
 
@@ -251,7 +253,7 @@ impl SessionState {
             StateChange::BlockingReason(reason) => self.blocking_reason = reason,
             StateChange::OpenTransaction(transaction) => self.open_transaction = transaction,
             StateChange::RemoteCursors(names) => self.remote_cursors = names,
-            StateChange::TransferredLocks { .. } => {}
+            StateChange::TransferredLocks { .. } | StateChange::RouteVersion(_) => {}
         }
     }
 

@@ -1,7 +1,7 @@
 //! Decides whether a client may run a request on this server: the lease, the route version, read-only endpoints
 //! and the fence of a branch that the read-write endpoint has left.
 //!
-//! A gateway describes a connection's route in startup settings, which cannot change later. A direct connection has
+//! A gateway describes a connection's route in startup settings, which SQL cannot change. A direct connection has
 //! none of them.
 
 #![allow(unsafe_code)]
@@ -79,6 +79,12 @@ pub fn install_hooks() {
         IS_NEW_GATEWAY_CONNECTION.store(true, Relaxed)
     });
     define_route_setting!(
+        c"branchline.direct_branch_id",
+        c"The branch that a direct client expects.",
+        check_branch_id,
+        |()| ()
+    );
+    define_route_setting!(
         c"branchline.endpoint",
         c"The endpoint through which the client connected.",
         |text: &str| Ok::<_, String>(text.to_owned()),
@@ -88,7 +94,7 @@ pub fn install_hooks() {
         c"branchline.route_version",
         c"The version of the endpoint's route.",
         |text: &str| text.parse::<u64>().map_err(|_| format!("{text:?} is not a route version")),
-        |version| ROUTE_VERSION.store(version, Relaxed)
+        set_route_version
     );
     define_route_setting!(c"branchline.read_only", c"Whether the endpoint refuses writes.", parse_switch, |value| {
         IS_READ_ONLY.store(value, Relaxed)
@@ -250,6 +256,10 @@ fn get_write_fence() -> WriteFence {
     get_server().get_routing().map_or(WriteFence::AllTransactions, |routing| routing.get_write_fence(route_version))
 }
 
+pub fn set_route_version(version: u64) {
+    ROUTE_VERSION.store(version, Relaxed);
+}
+
 pub fn is_gateway_connection() -> bool {
     IS_GATEWAY_CONNECTION.load(Relaxed)
 }
@@ -312,7 +322,7 @@ pub fn finish_transaction() {
 
 unsafe extern "C" fn start_executor(query: *mut sys::QueryDesc, flags: c_int) {
     // SAFETY: the query is PostgreSQL's.
-    admit_statement(|| unsafe { crate::session_state::has_cursor_snapshot(query) });
+    admit_statement(|| unsafe { crate::session_state::has_shared_snapshot(query) });
     let next_hook = NEXT_HOOKS.get().and_then(|hooks| hooks.0).unwrap_or(sys::standard_ExecutorStart);
     // SAFETY: the arguments are PostgreSQL's.
     unsafe {

@@ -15,8 +15,8 @@ use branchline_session_protocol::REPLACEMENT_MESSAGE;
 use crate::admission::{is_read_only_endpoint, wait_for_lease};
 use crate::agent_slots::is_agent_session;
 use crate::errors::{ADMIN_SHUTDOWN, QUERY_CANCELED, raise_error};
-use crate::postgres::{borrow_text, is_in_recovery, read_global, sys};
-use crate::session_state::has_fixed_snapshot;
+use crate::postgres::{borrow_text, get_wait_event, is_in_recovery, read_global};
+use crate::session_state::{has_fixed_snapshot, sys};
 use crate::startup::{find_server, get_server};
 
 /// After the error, the gateway knows that no request has run, and tries again. It must come before the old server can
@@ -30,11 +30,17 @@ const MAX_ADMISSION_DELAY: Duration = Duration::from_millis(100);
 /// transactions (journal/swap-stalls.md).
 const BACKGROUND_WORK_DELAY: Duration = MAX_ADMISSION_DELAY.saturating_mul(2);
 
+/// It outlasts the direct connections of a released server, whose locks end with them.
+const RELEASED_WAIT_TIMEOUT: Duration = Duration::from_secs(5);
+const RELEASE_POLL_MILLIS: c_int = 1000;
+
 thread_local! {
+    /// When the statement first waited for another transaction after the release.
+    static WAIT_START_TIME: Cell<Option<Instant>> = const { Cell::new(None) };
     /// The transaction has the snapshot of all its statements, and took it before the release.
     static HAS_OLD_SNAPSHOT: Cell<bool> = const { Cell::new(false) };
     static HAS_INPUT_AFTER_RELEASE: Cell<bool> = const { Cell::new(false) };
-    /// The pending cancellation is that of `refuse_statement`.
+    /// The pending cancellation is a refusal.
     static IS_REFUSING: Cell<bool> = const { Cell::new(false) };
     /// The last report before the release has shown a read-only transaction with a fixed snapshot, which was still open
     /// at the release.
@@ -82,6 +88,31 @@ pub fn refuse_statement() -> ! {
     raise_error(sys::ERROR, QUERY_CANCELED, REPLACEMENT_MESSAGE.to_owned())
 }
 
+pub fn is_waiting_for_lock() -> bool {
+    const WAIT_CLASS_MASK: u32 = 0xFF00_0000;
+    get_wait_event() & WAIT_CLASS_MASK == sys::PG_WAIT_LOCK
+}
+
+/// Runs before the process sleeps, and returns the sleep's new timeout. A prepared transaction ends only on the successor,
+/// so a reader that waits for it here is refused.
+pub fn limit_reader_wait(timeout_millis: c_int) -> c_int {
+    if !is_reader() || !(is_waiting_for_lock() || get_wait_event() == sys::WAIT_EVENT_SAFE_SNAPSHOT) {
+        return timeout_millis;
+    }
+    if get_server().is_released() {
+        let start_time = WAIT_START_TIME.get().unwrap_or_else(Instant::now);
+        let has_timed_out = start_time.elapsed() >= RELEASED_WAIT_TIMEOUT;
+        WAIT_START_TIME.set((!has_timed_out).then_some(start_time));
+        if has_timed_out {
+            IS_REFUSING.set(true);
+            // SAFETY: this is what the handler of a cancel request does. Both waits check for interrupts when they wake.
+            unsafe { (sys::QueryCancelPending, sys::InterruptPending) = (1, 1) };
+            return 0;
+        }
+    }
+    if timeout_millis < 0 { RELEASE_POLL_MILLIS } else { timeout_millis }
+}
+
 pub fn take_refusal() -> bool {
     IS_REFUSING.take()
 }
@@ -102,6 +133,7 @@ pub unsafe fn needs_no_new_snapshot(statement: *mut sys::Node) -> bool {
 
 pub fn begin_statement() {
     HAS_ONLY_OLD_OUTPUT.set(false);
+    WAIT_START_TIME.set(None);
     if !get_server().is_released() {
         HAS_OLD_SNAPSHOT.set(has_fixed_snapshot());
     }

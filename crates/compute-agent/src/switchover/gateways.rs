@@ -31,9 +31,10 @@ impl Gateways<'_> {
     }
 
     /// For calls that a gateway can do without, because its holds expire and it follows the metadata.
-    pub async fn send_notification(&self, request: &impl Call, timeout: Duration) {
-        for error in self.send_calls(request, timeout).await.into_iter().filter_map(Result::err) {
-            tracing::warn!(%error, "a gateway missed a step of a swap");
-        }
+    /// Returns the responses that have arrived.
+    pub async fn send_notification<C: Call>(&self, request: &C, timeout: Duration) -> Vec<C::Response> {
+        let log_error = |error: &_| tracing::warn!(%error, "a gateway missed a step of a swap");
+        let results = self.send_calls(request, timeout).await;
+        results.into_iter().filter_map(|result| result.inspect_err(log_error).ok()).collect()
     }
 }

@@ -28,6 +28,7 @@ use crate::admin::convert_sql_error;
 use crate::compute::Compute;
 use crate::handover::ServerHandover;
 use crate::primary::Primary;
+use crate::retirement::terminate_other_clients;
 use crate::role::{Assignment, Role};
 use crate::unlogged::CommitHold;
 
@@ -184,8 +185,11 @@ impl Attempt<'_> {
             Ok(())
         };
         let ((release_time, promotion_time), ()) = tokio::try_join!(promote_replacement, resume_early)?;
+        let mut ended_listeners = Vec::new();
         if has_listeners {
-            self.gateways.send_notification(&AttachListeners { branch, server }, CALL_TIMEOUT).await;
+            // A gateway waits for its listeners for as long as `CALL_TIMEOUT`.
+            let attachment = AttachListeners { branch, server };
+            ended_listeners = self.gateways.send_notification(&attachment, CALL_TIMEOUT * 5 / 4).await.concat();
             self.gateways.send_notification(&resumption, CALL_TIMEOUT).await;
         }
         let pause = start_time.elapsed();
@@ -197,7 +201,8 @@ impl Attempt<'_> {
             });
             let transfer = TransferReaderLocks { branch, previous_compute: self.call.compute, locks };
             self.gateways.send_notification(&transfer, CALL_TIMEOUT).await;
+            tokio::spawn(terminate_other_clients(session, reader_pids.clone()));
         }
-        Ok(SwitchOutcome::Switched { pause })
+        Ok(SwitchOutcome::Switched { pause, ended_listeners })
     }
 }

@@ -56,9 +56,10 @@ impl Switchover<'_> {
         let Some(report) = retry_until_timeout(PROMOTION_CALL_TIMEOUT, get_report).await?.flatten() else {
             return Ok(summarize_restart("a server failed during the swap"));
         };
+        let ended_connections = report.blockers.iter().chain(&report.unmovable).map(ToString::to_string);
         Ok(SwapSummary {
             connection_count: report.connection_count,
-            ended_connections: report.blockers.iter().chain(&report.unmovable).map(ToString::to_string).collect(),
+            ended_connections: ended_connections.chain(summary.ended_connections).collect(),
             ended_replication_count: report.unmovable.iter().filter(|ended| ended.is_replication).count(),
             ..summary
         })
@@ -101,7 +102,8 @@ impl Switchover<'_> {
                 continue;
             }
             let (description, retry_delay) = match self.attempt_switch(&record.primary, spec).await? {
-                SwitchOutcome::Switched { pause } => {
+                SwitchOutcome::Switched { pause, ended_listeners } => {
+                    summary.ended_connections = ended_listeners.iter().map(ToString::to_string).collect();
                     has_switched = true;
                     summary.pause_micros = pause.as_micros() as u64;
                     let recording = self.controller.computes.wait_until(|computes| {

@@ -130,6 +130,17 @@ impl ForwardedCall for PrepareSwap {
     }
 }
 
+impl ForwardedCall for AttachListeners {
+    fn get_scope(&self) -> (DatabaseId, Duration) {
+        (self.branch.get_database(), ATTACH_TIMEOUT)
+    }
+
+    fn merge_response(&self, total: &mut Self::Response, source: &Attachment, response: Result<Self::Response>) {
+        let report = SwapReport { unmovable: response.unwrap_or_default(), ..Default::default() };
+        total.extend(source.limit_report(report).unmovable);
+    }
+}
+
 macro_rules! forward_notifications {
     ($($call:ty: |$value:ident| $scope:expr;)*) => {
         $(impl ForwardedCall for $call {
@@ -144,7 +155,6 @@ macro_rules! forward_notifications {
 forward_notifications! {
     PrepareRoute: |call| (call.current_branch.get_database(), PREPARE_TIMEOUT);
     SyncRoute: |call| (call.database, ROUTE_DRAIN_TIMEOUT);
-    AttachListeners: |call| (call.branch.get_database(), ATTACH_TIMEOUT);
     ResumeConnections: |call| (call.branch.get_database(), Duration::ZERO);
     TransferReaderLocks: |call| (call.branch.get_database(), Duration::ZERO);
     CancelSwap: |call| (call.branch.get_database(), Duration::ZERO);

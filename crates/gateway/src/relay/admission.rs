@@ -85,6 +85,7 @@ impl Relay {
             None if self.tracker.is_in_transaction() => None,
             // The statement may rely on that state, such as an advisory lock, which the new server would not have.
             _ if backend.state.blocking_reason.is_some() => None,
+            _ if self.may_open_unmovable_cursor(backend) => None,
             _ if is_read_only && (self.tracker.is_between_batches() || self.tracker.has_suspended_portal()) => {
                 let can_resend = backend.state.get_cursors().is_empty() && !self.may_have_several_statements();
                 let min_age = if can_resend { MIN_READER_AGE } else { MIN_LONG_READER_AGE };
@@ -92,6 +93,37 @@ impl Relay {
             }
             _ => None,
         }
+    }
+
+    /// Tells whether the pending requests seem to leave a cursor beside a savepoint, or one `WITH HOLD`. After a wrong `false`
+    /// the transaction fails with an error.
+    fn may_open_unmovable_cursor(&self, backend: &Backend) -> bool {
+        let mut requests = self.client.get_retained_bytes(self.tracker.get_answered_position()).unwrap_or_default();
+        let mut has_savepoint =
+            backend.state.get_restartable_transaction().is_some_and(|transaction| !transaction.savepoints.is_empty());
+        let mut has_cursor = false;
+        while let Ok(Some(message)) = split_message(requests) {
+            let text = match message.tag {
+                request::QUERY => message.body,
+                request::PARSE => message.body.split(|&byte| byte == 0).nth(1).unwrap_or_default(),
+                _ => &[],
+            };
+            for statement in text.split(|&byte| byte == b';') {
+                let mut words = statement.split(u8::is_ascii_whitespace).filter(|word| !word.is_empty());
+                let command = words.next().unwrap_or_default();
+                has_savepoint |= command.eq_ignore_ascii_case(b"savepoint");
+                if command.eq_ignore_ascii_case(b"declare") {
+                    has_cursor = true;
+                    if words.any(|word| word.eq_ignore_ascii_case(b"hold")) {
+                        return true;
+                    }
+                }
+            }
+            // The last field is the row limit.
+            has_cursor |= message.tag == request::EXECUTE && !message.body.ends_with(&[0; 4]);
+            requests = requests.get(message.size..).unwrap_or_default();
+        }
+        has_cursor && has_savepoint
     }
 
     /// Returns false only if the pending requests execute at most one statement.

@@ -1,6 +1,8 @@
 //! Decides what a backend's error means for the pending requests. Only an [`ErrorMark`] or the severity counts as the
 //! server's statement, because SQL can raise any SQLSTATE.
 
+use std::ffi::CString;
+
 use branchline_session_protocol::{ErrorMark, encode_forced_rollback_error};
 
 use super::{Relay, RelayExit};
@@ -49,8 +51,19 @@ impl Relay {
                     "a forced swap of its server cancelled the request, which may have committed a transaction";
                 RelayExit::ReplacedError(SqlError::new("ERROR", sqlstate::TRANSACTION_RESOLUTION_UNKNOWN, message))
             }
+            None if has_code(sqlstate::INVALID_CURSOR_NAME) && self.names_remote_cursor(&error) => {
+                let message =
+                    format!("{error} on the new server, where only FETCH, MOVE and CLOSE by themselves reach it");
+                RelayExit::ReplacedError(SqlError::new("ERROR", sqlstate::SERIALIZATION_FAILURE, message))
+            }
             None => return None,
         })
+    }
+
+    /// The first statement inside a transaction block cannot have committed.
+    fn names_remote_cursor(&self, error: &SqlError) -> bool {
+        let is_named = |name: &CString| error.to_string().contains(&format!("\"{}\"", name.to_string_lossy()));
+        self.tracker.is_continuing_transaction() && self.remote_cursors.iter().any(is_named)
     }
 
     /// The oldest pending batch has executed nothing.

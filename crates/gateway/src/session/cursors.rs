@@ -107,6 +107,7 @@ impl Session<'_> {
             remote.names.retain(|name| names.contains(name) && remote.backend.state.get_cursors().contains(name));
             !remote.names.is_empty()
         });
+        self.relay.remote_cursors = self.cursor_backends.iter().flat_map(|remote| remote.names.clone()).collect();
         self.relay.routed_position.take_if(|_| self.cursor_backends.is_empty());
     }
 

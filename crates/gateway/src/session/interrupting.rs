@@ -6,7 +6,7 @@ use branchline_session_protocol::FAILED_TRANSACTION_QUERY;
 use tokio::time::timeout;
 
 use super::Session;
-use crate::backend::{Backend, InternalRequests, InternalResult};
+use crate::backend::{Backend, INTERNAL_STATEMENT, InternalRequests, InternalResult};
 use crate::protocol::{SqlError, SqlResult};
 
 /// A cancel request has no effect if it arrives between two statements, so it is repeated. This is also its timeout.
@@ -42,6 +42,18 @@ impl Session<'_> {
     pub(super) async fn cancel_requests(&mut self, backend: &Backend) {
         self.relay.is_cancelling = true;
         drop(timeout(CANCEL_INTERVAL, backend.cancel_target.send_cancel()).await);
+    }
+
+    /// A backend that waits for its client ignores cancel requests, and a `Sync` alone would commit an implicit transaction.
+    pub(super) async fn abort_open_batch(&mut self, backend: &mut Backend) -> SqlResult<()> {
+        let mut requests = InternalRequests { may_open_transaction: true, ..Default::default() };
+        requests.messages.put_describe(INTERNAL_STATEMENT);
+        requests.end_batch();
+        if !self.run_internal_requests(backend, &requests).await?.is_in_failed_transaction {
+            return Err(self.build_move_error("a forced swap has rolled back its open batch"));
+        }
+        self.relay.tracker.record_internal_batch(self.relay.client.get_accepted_position(), true);
+        Ok(())
     }
 
     /// The client learns of the rollback from its next request.

@@ -16,7 +16,7 @@ use tokio::time::{Instant, sleep, timeout_at};
 
 use self::cursors::CursorBackend;
 use self::interrupting::CANCEL_INTERVAL;
-use self::spare::SpareBackend;
+use self::spare::{SpareBackend, Succession};
 use crate::Gateway;
 use crate::backend::{Backend, InternalRequests, InternalResult, Login};
 use crate::control::SwapState;
@@ -36,6 +36,7 @@ pub struct Session<'a> {
     login: Arc<Login>,
     relay: &'a mut Relay,
     spare: Option<SpareBackend>,
+    succession: Succession,
     /// The oldest is first.
     cursor_backends: Vec<CursorBackend>,
     /// The last departure, until the new backend has answered its pipelined restoration.
@@ -88,6 +89,7 @@ impl<'a> Session<'a> {
             login: Arc::new(login),
             relay,
             spare: None,
+            succession: Succession::default(),
             cursor_backends: Vec::new(),
             unconfirmed_departure: None,
             unreported_requests: Messages::default(),
@@ -100,6 +102,7 @@ impl<'a> Session<'a> {
     /// Whatever ends the connection, a request stays pending unless its server has stated that it will not commit.
     pub async fn serve_client(mut self, backend: Backend) -> SqlResult<()> {
         self.follow_route(backend).await.map_err(|error| {
+            self.handle.progress.lock().has_failed = true;
             let tracker = &self.relay.tracker;
             let is_replicating = self.handle.is_replication && tracker.is_copying_out();
             let is_unknown = tracker.may_commit() && !is_replicating;
@@ -143,6 +146,7 @@ impl<'a> Session<'a> {
     /// Returns when the connection must move, or `None` when the client has left.
     async fn use_backend(&mut self, mut backend: Backend) -> SqlResult<Option<Departure>> {
         self.replaced_deadline = None;
+        self.succession = Succession::default();
         self.relay.batches_until_loan = None;
         loop {
             // `ResumeConnections` relies on this order of the two reads.
@@ -161,6 +165,9 @@ impl<'a> Session<'a> {
                 (activity.continuation.is_some(), activity.find_continuation(Instant::now()).is_some())
             };
             let is_replaced = self.gateway.is_replaced(&backend.target);
+            if let Some(server) = self.gateway.directory.find_server(backend.target.branch).filter(|_| is_replaced) {
+                self.record_successor(server);
+            }
             let mode = match hold {
                 _ if is_replaced && is_reader => RelayMode::Leave,
                 // The metadata can name the new compute before it has that server's address.
@@ -214,6 +221,10 @@ impl<'a> Session<'a> {
             if matches!(mode, RelayMode::RollBack) {
                 if is_idle_in_transaction && can_interrupt {
                     self.roll_back_transaction(&mut backend).await?;
+                    continue;
+                }
+                if self.relay.tracker.is_waiting_in_batch() && can_interrupt {
+                    self.abort_open_batch(&mut backend).await?;
                     continue;
                 }
                 if self.relay.tracker.has_pending_requests() {
@@ -296,7 +307,7 @@ impl<'a> Session<'a> {
             self.relay.tracker.discard_pending();
         }
         Err(error.unwrap_or_else(|| {
-            if !self.relay.tracker.has_pending_requests() {
+            if !self.relay.tracker.may_commit() {
                 return self.build_move_error("its server was lost during a transaction, which is rolled back");
             }
             SqlError::create_unknown_outcome("terminating connection: its server was lost")
@@ -358,6 +369,7 @@ impl<'a> Session<'a> {
         }
         // Their `Parse` and `Close` messages have taken effect, and will do so again.
         backend.state.statements = statements;
+        backend.has_refused_requests = true;
         self.gateway.metrics.resent_batches.inc_by(sent.batch_count as u64);
         let directory = &self.gateway.directory;
         tokio::select! {

@@ -76,6 +76,9 @@ impl Session<'_> {
             None if departure.state.has_restartable_transaction() && !stays_on_branch => {
                 "its open transaction began on another branch".into()
             }
+            None if self.may_have_lost_locks(&departure.state) => {
+                "a table that its transaction has read was not locked on an intermediate server".into()
+            }
             None => return Ok(()),
         };
         let move_error = self.build_move_error(reason);
@@ -89,6 +92,17 @@ impl Session<'_> {
     /// The inner error is a failure after which another attempt can succeed.
     async fn try_target(&mut self, departure: &mut Departure, target: &Target) -> SqlResult<SqlResult<Backend>> {
         if let Some(backend) = departure.backend.take_if(|backend| backend.target == *target) {
+            return Ok(Ok(backend));
+        }
+        // A refused move of an endpoint leaves it on its branch, with a later version.
+        if let Some(version) = departure.backend.as_ref().and_then(|backend| backend.find_adoptable_version(target))
+            && !self.relay.tracker.is_in_transaction()
+            && let Some(mut backend) = departure.backend.take()
+            && self.gateway.run_attempt(&self.handle.route, target, backend.adopt_route_version(version)).await.is_ok()
+        {
+            backend.target = target.clone();
+            self.relay.tracker.unnamed_statement.record_backend_change();
+            self.report_parameters(departure, &mut backend).await?;
             return Ok(Ok(backend));
         }
         self.check_movable(departure, Some(target))?;

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use branchline_rpc::calls::gateway::ServerAddress;
 use branchline_session_protocol::{BlockingReason, RelationLock, SessionState};
 use futures::FutureExt;
 use tokio::time::Instant;
@@ -42,6 +43,15 @@ impl SpareBackend {
         // An unused backend sends nothing but its last error.
         backend.peer.receive_bytes().now_or_never().is_none().then_some(backend)
     }
+}
+
+/// The servers that have followed the one on which a reader still runs.
+#[derive(Default)]
+pub struct Succession {
+    latest_server: Option<ServerAddress>,
+    /// The locks that the session has held on each earlier successor, or `None` if there is none. A server knows only the DDL
+    /// that it has run itself.
+    continuous_locks: Option<Vec<RelationLock>>,
 }
 
 /// Counts in the session's `preparation_count` until it is dropped.
@@ -153,6 +163,29 @@ impl Session<'_> {
         }
         let task = tokio::spawn(preparation.prepare_backend(previous, target.clone(), state));
         self.spare = Some(SpareBackend { target, purpose, task: AbortOnDropHandle::new(task) });
+    }
+
+    /// `server` is the branch's current one, and has replaced the backend's.
+    pub(super) fn record_successor(&mut self, server: ServerAddress) {
+        let Some(previous) =
+            self.succession.latest_server.replace(server.clone()).filter(|previous| *previous != server)
+        else {
+            return;
+        };
+        let holder = self.spare.take_if(|spare| spare.is_holding_locks() && spare.target.server == previous);
+        let was_held = holder.is_some_and(|holder| {
+            let target = holder.target.clone();
+            holder.into_backend(&target).now_or_never().flatten().is_some()
+        });
+        let reader_locks = || self.handle.progress.lock().reader_locks.clone();
+        let locks = self.succession.continuous_locks.take().or_else(reader_locks);
+        self.succession.continuous_locks = Some(locks.filter(|_| was_held).unwrap_or_default());
+    }
+
+    /// Tells whether DDL can have changed, unnoticed, a table that the transaction in `state` has locked.
+    pub(super) fn may_have_lost_locks(&self, state: &SessionState) -> bool {
+        let locks = state.get_restartable_transaction().map_or(&[][..], |transaction| &transaction.locks);
+        self.succession.continuous_locks.as_ref().is_some_and(|held| locks.iter().any(|(lock, _)| !held.contains(lock)))
     }
 
     /// Starts giving the spare backend on `target` the session's `reader_locks`, once the old server's agent has sent them.

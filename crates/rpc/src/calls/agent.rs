@@ -7,7 +7,7 @@ use std::time::Duration;
 use branchline_types::{BranchId, ComputeId, LogPosition, Lsn, NodeName, Secret, Timestamp};
 use serde::{Deserialize, Serialize};
 
-use super::gateway::SwapReport;
+use super::gateway::{ConnectionReport, SwapReport};
 use crate::define_call;
 
 /// Runs `initdb` and stores the result in the page servers as the first state of a root branch.
@@ -142,7 +142,7 @@ define_call!(AttemptSwitch => SwitchOutcome);
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum SwitchOutcome {
     /// The replacement accepts writes. Gateways held all connections for `pause`.
-    Switched { pause: Duration },
+    Switched { pause: Duration, ended_listeners: Vec<ConnectionReport> },
     /// No connection was held. The text describes the replacement's progress.
     NotReady(String),
     /// Connections were held and have resumed. The text names the cause.

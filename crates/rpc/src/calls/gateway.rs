@@ -117,7 +117,8 @@ pub struct AttachListeners {
     pub branch: BranchId,
     pub server: ServerAddress,
 }
-define_call!(AttachListeners => ());
+// The response has the listeners that did not move in time, and therefore end.
+define_call!(AttachListeners => Vec<ConnectionReport>);
 
 /// Ends the hold. With `server`, connections move to it without waiting for the metadata watch, and those that are
 /// still in a transaction end with SQLSTATE 57P01.

@@ -6,9 +6,8 @@ declare_postgres_interface! {
     }
 
     constants {
-        LOCKTAG_OBJECT: u8 = 8;
+        CLIENT_CONNECTION_CHECK_TIMEOUT: TimeoutId = 11;
         LOCKTAG_TRANSACTION: u32 = 5;
-        PG_WAIT_LOCK: u32 = 0x0300_0000;
         RESOURCE_RELEASE_AFTER_LOCKS: ResourceReleasePhase = 3;
         T_CopyStmt: NodeTag = 157;
         WAIT_EVENT_CLIENT_READ: u32 = 0x0600_0000;
@@ -28,14 +27,16 @@ declare_postgres_interface! {
         fn ResourceReleaseCallback(phase: ResourceReleasePhase, is_commit: bool, is_top_level: bool, argument: *mut c_void);
     }
 
-    variables {}
+    variables {
+        client_connection_check_interval: c_int;
+    }
 
     arrays {}
 
     functions {
         fn GetAwaitedLock() -> *mut LOCALLOCK;
         fn IsTransactionOrTransactionBlock() -> bool;
-        fn LockHeldByMe(tag: *const LOCKTAG, mode: c_int, may_be_stronger: bool) -> bool;
+        fn enable_timeout_after(timeout: TimeoutId, delay_ms: c_int);
         fn RegisterResourceReleaseCallback(callback: ResourceReleaseCallback, argument: *mut c_void);
     }
 

@@ -54,7 +54,6 @@ pub fn install_hooks() -> Result<()> {
 
 /// Runs before the process sleeps on its latch or a socket. Returns the sleep's new timeout.
 pub fn prepare_sleep(timeout_millis: c_int) -> c_int {
-    const WAIT_CLASS_MASK: u32 = 0xFF00_0000;
     const WAIT_EVENT_TRANSACTION_LOCK: u32 = sys::PG_WAIT_LOCK | sys::LOCKTAG_TRANSACTION;
     if !IS_ENABLED.get() {
         return timeout_millis;
@@ -67,7 +66,7 @@ pub fn prepare_sleep(timeout_millis: c_int) -> c_int {
         WAIT_EVENT_TRANSACTION_LOCK => request_awaited_lock(),
         _ => {}
     }
-    if get_wait_event() & WAIT_CLASS_MASK == sys::PG_WAIT_LOCK
+    if crate::release::is_waiting_for_lock()
         && let Some(hold_time) = output::get_remaining_hold_time()
     {
         // A lock wait has no timeout of its own, and sleeps again after this one.
@@ -107,17 +106,14 @@ pub fn try_early_commit(commit_lsn: Lsn) -> bool {
 
 /// Catalog changes and notifications make other processes act, so they become visible only when they are durable.
 fn has_only_row_changes() -> bool {
-    let lock_kind = u32::from_ne_bytes([0, 0, sys::LOCKTAG_OBJECT, sys::DEFAULT_LOCKMETHOD]);
-    let notification_lock: [u32; 4] = [0, sys::DatabaseRelationId, 0, lock_kind];
-    // SAFETY: the array has the layout of the `LOCKTAG` that `PreCommit_Notify` locks. The entries live until the
-    // transaction has ended.
+    // SAFETY: the entries live until the transaction has ended.
     unsafe {
         let read_oid = |entry: *mut _| {
             sys::PgStat_TableStatus::id.read_value(sys::PgStat_TableXactStatus::parent.read_value(entry))
         };
         read_global!(pgstat_track_counts)
             && iterate_written_tables().map(read_oid).all(|oid| oid >= sys::FirstNormalObjectId)
-            && !sys::LockHeldByMe(notification_lock.as_ptr().cast(), sys::AccessExclusiveLock, false)
+            && !crate::session_state::has_queued_notifications()
     }
 }
 

@@ -1,7 +1,7 @@
 //! Delays messages until the quorum has every visible commit.
 //!
 //! A client can send `UPDATE` and `COMMIT` at once, each with its own `Sync`. Waiting to send the first reply would keep
-//! the row locked for a round trip, so that reply is held until the process sends again or sleeps.
+//! the row locked for a round trip, so that reply is held until the process sends again, sleeps or has run for `MAX_HOLD_TIME`.
 
 use std::cell::Cell;
 use std::ffi::c_int;
@@ -16,7 +16,7 @@ use crate::postgres::{read_global, wait_for_commit};
 use crate::startup::get_server;
 
 const MAX_HELD_BYTES: usize = 8192;
-const MAX_HOLD_TIME_IN_LOCK_WAIT: Duration = Duration::from_millis(100);
+const MAX_HOLD_TIME: Duration = Duration::from_millis(100);
 const FULL_SOCKET_POLL_INTERVAL: Duration = Duration::from_millis(1);
 
 pub type SendFunction = fn(c_int, &[u8]) -> Result<usize>;
@@ -26,6 +26,8 @@ struct HeldReplies {
     bytes: Vec<u8>,
     send_bytes: SendFunction,
     start_time: Instant,
+    /// The session's `client_connection_check_interval`.
+    check_interval_ms: c_int,
 }
 
 thread_local! {
@@ -116,12 +118,34 @@ pub fn send_when_durable(socket: c_int, bytes: &[u8], send_bytes: SendFunction) 
     send_bytes(socket, bytes)
 }
 
+/// The next statement can wait, without sleeping, for what its client does after a held reply. PostgreSQL's periodic check
+/// of the connection polls the socket outside any signal handler, which counts as a sleep. Returns the check's previous
+/// interval.
+fn start_hold_timer() -> c_int {
+    let interval_ms = MAX_HOLD_TIME.as_millis() as c_int;
+    // SAFETY: every backend has registered the timeout, whose handler only sets a flag.
+    unsafe {
+        sys::enable_timeout_after(sys::CLIENT_CONNECTION_CHECK_TIMEOUT, interval_ms);
+        (&raw mut sys::client_connection_check_interval).replace(interval_ms)
+    }
+}
+
+fn stop_hold_timer(previous_interval_ms: c_int) {
+    // SAFETY: the variable is this process's. A different value is that of a `SET` since the timer's start.
+    unsafe {
+        if sys::client_connection_check_interval == MAX_HOLD_TIME.as_millis() as c_int {
+            sys::client_connection_check_interval = previous_interval_ms;
+        }
+    }
+}
+
 fn try_hold_reply(socket: c_int, bytes: &[u8], send_bytes: SendFunction) -> bool {
-    let mut replies = HELD_REPLIES.take().unwrap_or(HeldReplies {
+    let mut replies = HELD_REPLIES.take().unwrap_or_else(|| HeldReplies {
         socket,
         bytes: Vec::new(),
         send_bytes,
         start_time: Instant::now(),
+        check_interval_ms: start_hold_timer(),
     });
     let has_capacity = replies.bytes.len() + bytes.len() <= MAX_HELD_BYTES;
     replies.bytes.extend(if has_capacity { bytes } else { &[] });
@@ -132,7 +156,7 @@ fn try_hold_reply(socket: c_int, bytes: &[u8], send_bytes: SendFunction) -> bool
 /// Returns how much longer a lock wait may keep the replies held. Sending them would stall the lock's queue.
 pub fn get_remaining_hold_time() -> Option<Duration> {
     let replies = HELD_REPLIES.take()?;
-    let remaining_time = MAX_HOLD_TIME_IN_LOCK_WAIT.checked_sub(replies.start_time.elapsed());
+    let remaining_time = MAX_HOLD_TIME.checked_sub(replies.start_time.elapsed());
     HELD_REPLIES.set(Some(replies));
     remaining_time
 }
@@ -140,6 +164,7 @@ pub fn get_remaining_hold_time() -> Option<Duration> {
 /// After an error the unsent bytes stay held, so no later output overtakes them.
 pub fn send_held_replies() -> Result<()> {
     let Some(mut replies) = HELD_REPLIES.take() else { return Ok(()) };
+    stop_hold_timer(replies.check_interval_ms);
     let is_exiting = || read_global!(ProcDiePending) != 0 || read_global!(proc_exit_inprogress);
     let mut result = wait_for_visible_commits();
     while result.is_ok() && !replies.bytes.is_empty() {

@@ -349,7 +349,7 @@ export_functions! {
         if pipeline::replace_standby_wait() {
             0
         } else {
-            let timeout = early_release::prepare_sleep(timeout);
+            let timeout = crate::release::limit_reader_wait(early_release::prepare_sleep(timeout));
             syscall(libc::SYS_epoll_pwait, descriptor, events, max_count, timeout, no_mask, 0)
         }
     }

@@ -1,6 +1,6 @@
 //! A session's `LISTEN` registrations.
 
-use std::ffi::{CStr, CString};
+use std::ffi::{CStr, CString, c_void};
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -8,8 +8,33 @@ use branchline_session_protocol::StateChange;
 
 use super::builtin::BuiltinCall;
 use super::sys;
+use crate::errors::{FEATURE_NOT_SUPPORTED, raise_error};
+use crate::startup::find_server;
 
 static MAY_HAVE_CHANGED: AtomicBool = AtomicBool::new(false);
+
+/// The `LOCKTAG` that `PreCommit_Notify` locks, from before it queues notifications until the transaction has ended.
+const NOTIFICATION_LOCK: [u32; 4] =
+    [0, sys::DatabaseRelationId, 0, u32::from_ne_bytes([0, 0, sys::LOCKTAG_OBJECT, sys::DEFAULT_LOCKMETHOD])];
+
+/// Tells whether the committing transaction has notifications.
+pub fn has_queued_notifications() -> bool {
+    // SAFETY: the array has the layout of a `LOCKTAG`.
+    unsafe { sys::LockHeldByMe(NOTIFICATION_LOCK.as_ptr().cast(), sys::AccessExclusiveLock, false) }
+}
+
+pub fn install_callback() {
+    extern "C" fn observe_commit(event: sys::XactEvent, _: *mut c_void) {
+        if let Some(server) = find_server().filter(|server| event == sys::XACT_EVENT_COMMIT && !server.has_notified())
+            && crate::postgres::has_transaction_id()
+            && has_queued_notifications()
+        {
+            server.record_notification();
+        }
+    }
+    // SAFETY: the callback ignores its argument.
+    unsafe { sys::RegisterXactCallback(Some(observe_commit), std::ptr::null_mut()) };
+}
 
 pub fn record_change() {
     MAY_HAVE_CHANGED.store(true, Relaxed);
@@ -24,7 +49,15 @@ pub fn read_channels(is_idle: bool) -> Option<StateChange> {
     })
 }
 
+/// Only the server knows whether another gateway has resumed its connections meanwhile.
 pub fn restore_channels(channels: &[CString]) {
+    if let Some(server) = find_server().filter(|_| !channels.is_empty()) {
+        // SAFETY: a transaction is open, and the function copies the tag. The lock outlasts the registration at the commit.
+        unsafe { sys::LockAcquire(NOTIFICATION_LOCK.as_ptr().cast(), sys::AccessShareLock, false, false) };
+        if server.has_notified() {
+            raise_error(sys::ERROR, FEATURE_NOT_SUPPORTED, "the connection could have missed notifications".to_owned());
+        }
+    }
     // SAFETY: a transaction is open, and the function copies the name.
     channels.iter().for_each(|channel| unsafe { sys::Async_Listen(channel.as_ptr()) });
 }

@@ -71,7 +71,7 @@ pub fn list_cursors() -> Option<Vec<CString>> {
 ///
 /// # Safety
 /// `query` is live, and its executor has not started.
-pub unsafe fn has_cursor_snapshot(query: *mut sys::QueryDesc) -> bool {
+pub unsafe fn has_shared_snapshot(query: *mut sys::QueryDesc) -> bool {
     // SAFETY: a query's snapshot is null or live. The query itself has registered it once.
     unsafe {
         let snapshot = query.byte_add(sys::QUERY_SNAPSHOT_OFFSET).cast::<*const u32>().read();

@@ -2,6 +2,7 @@
 
 declare_postgres_interface! {
     integers {
+        LOCKMETHODID = u16;
         ExprDoneCond = c_uint; FmgrHookEventType = c_uint; HASHACTION = c_uint; NodeTag = c_uint;
         RawParseMode = c_uint; RepOriginId = u16; SessionBackupState = c_uint; StrategyNumber = u16; TimeoutId = c_uint;
         GucStackState = c_uint; LockAcquireResult = c_uint; TransactionStmtKind = c_uint;
@@ -62,6 +63,10 @@ declare_postgres_interface! {
         PGC_S_OVERRIDE: GucSource = 10;
         RAW_PARSE_DEFAULT: RawParseMode = 0;
         ROLE_PG_READ_ALL_SETTINGS: Oid = 3374;
+        IDLE_SESSION_TIMEOUT: TimeoutId = 9;
+        LOCKTAG_OBJECT: u8 = 8;
+        PG_WAIT_LOCK: u32 = 0x0300_0000;
+        WAIT_EVENT_SAFE_SNAPSHOT: u32 = 0x0800_0033;
         STATEMENT_TIMEOUT: TimeoutId = 3;
         TRANSACTION_TIMEOUT: TimeoutId = 8;
         TRANS_STMT_RELEASE: TransactionStmtKind = 5;
@@ -215,6 +220,8 @@ declare_postgres_interface! {
         fn StorePreparedStatement(name: *const c_char, source: *mut CachedPlanSource, is_from_sql: bool);
         fn SysCacheGetAttrNotNull(cache: c_int, row: *mut HeapTupleData, column: AttrNumber) -> Datum;
         fn UnregisterXactCallback(callback: XactCallback, argument: *mut c_void);
+        fn LockHeldByMe(tag: *const LOCKTAG, mode: c_int, may_be_stronger: bool) -> bool;
+        fn LockReleaseSession(method: LOCKMETHODID);
         fn before_shmem_exit(callback: pg_on_exit_callback, argument: Datum);
         fn disable_timeout(timeout: TimeoutId, must_keep_indicator: bool);
         fn enable_timeout_at(timeout: TimeoutId, time: TimestampTz);

@@ -6,6 +6,7 @@
 use std::cell::RefCell;
 use std::collections::HashMap;
 use std::ffi::{c_int, c_void};
+use std::sync::Once;
 
 use branchline_session_protocol::RelationLock;
 
@@ -153,6 +154,14 @@ pub fn restore_transaction_locks(locks: &[(RelationLock, u32)]) {
 }
 
 pub fn replace_transferred_locks(locks: &[RelationLock], is_awaited: bool) {
+    extern "C" fn release_at_exit(_: c_int, _: sys::Datum) {
+        // SAFETY: shared memory is still attached.
+        unsafe { sys::LockReleaseSession(sys::DEFAULT_LOCKMETHOD.into()) };
+    }
+    // An idle backend's exit releases only the session's advisory locks, so these would stay without an owner.
+    static REGISTRATION: Once = Once::new();
+    // SAFETY: the callback ignores its arguments.
+    REGISTRATION.call_once(|| unsafe { sys::before_shmem_exit(Some(release_at_exit), 0) });
     acquire_locks(locks, true);
     for lock in TRANSFERRED_LOCKS.replace(locks.to_vec()) {
         // SAFETY: the previous call has acquired the lock.
@@ -160,5 +169,13 @@ pub fn replace_transferred_locks(locks: &[RelationLock], is_awaited: bool) {
     }
     if let Some(server) = find_server().filter(|_| is_awaited) {
         server.get_lock_transfers().complete_transfer();
+    }
+}
+
+/// The session is not idle while its statement runs on the previous server.
+pub fn disable_idle_timeout_of_holder() {
+    if TRANSFERRED_LOCKS.with_borrow(|locks| !locks.is_empty()) {
+        // SAFETY: PostgreSQL has just started the timeout, if it is set.
+        unsafe { sys::disable_timeout(sys::IDLE_SESSION_TIMEOUT, false) };
     }
 }

@@ -30,8 +30,8 @@ use branchline_session_protocol::{
 };
 use branchline_types::BranchId;
 
-pub use self::builtin::BuiltinCall;
-pub use self::cursors::has_cursor_snapshot;
+pub use self::channels::has_queued_notifications;
+pub use self::cursors::has_shared_snapshot;
 pub use self::hash_table::HashTable;
 pub use self::locks::find_next_write_lock;
 pub use self::sequences::record_setval;
@@ -56,6 +56,7 @@ pub fn install_hooks() {
     crate::client_address::define_address_setting();
     settings::initialize_postmaster();
     locks::install_callback();
+    channels::install_callback();
     NEXT_HOOKS.get_or_init(|| (read_global!(object_access_hook), read_global!(ProcessUtility_hook)));
     // SAFETY: the postmaster has one thread.
     unsafe {
@@ -210,6 +211,7 @@ fn restore_state() {
             }
             StateChange::RemoteCursors(names) => cursors::set_remote_cursors(names),
             StateChange::TransferredLocks { locks, is_awaited } => locks::replace_transferred_locks(locks, *is_awaited),
+            StateChange::RouteVersion(version) => crate::admission::set_route_version(*version),
             StateChange::CacheProfile(profile) => warming::request_warming(profile),
             StateChange::BlockingReason(_) | StateChange::OpenTransaction(_) => {}
         }

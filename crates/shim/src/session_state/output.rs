@@ -107,6 +107,7 @@ fn send_report(status: &[u8]) {
     }
     if status == b"I" {
         STATE.set(OutputState::Normal);
+        super::locks::disable_idle_timeout_of_holder();
         crate::warming::run_requested_warming();
     }
     if let Some(announcement) = crate::socket_loan::open_borrower() {

@@ -1,0 +1,19 @@
+# A refused move of writes ended connections, and a swap did not list a listener that it ended
+
+**Found by** a model-run test of the clients.
+
+**Symptom.** Connections with `LISTEN`, a temporary table or an advisory lock ended although their server never changed. A
+listener that was behind in reading ended without being listed.
+
+**Cause.** The endpoint's return raises its route version, which a backend could not change. The swap's list preceded the
+move of the listeners.
+
+**Fix.** A backend adopts a later version that points to its own server. A local gateway cannot ask for that, because any
+role could then lift a branch's fence, so such connections through it still end. So do those whose request was refused
+meanwhile.
+
+`AttachListeners` returns the listeners that did not move, and the swap lists them.
+
+**Cost.** A stalled gateway extends a pause with listeners by 2.5 s instead of 2 s.
+
+**Tests.** `refused_endpoint_move_keeps_connections` and `swap_lists_listener_that_it_ends`.
