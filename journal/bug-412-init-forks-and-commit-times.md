@@ -11,6 +11,10 @@
 The init fork is logged and not created locally, because PostgreSQL would then skip building it. Logging the main fork instead
 would mark the index as logged.
 
+The first fix tracked init forks only in a transaction with an XID. The comparison of written pages with storage's versions
+(`written_pages.rs`) showed that it missed `CREATE INDEX CONCURRENTLY`. Under the regression and isolation suites, that comparison
+found no other difference than the free-space hints in SP-GiST's metapage, which PostgreSQL verifies before it uses them.
+
 **Cost.** One more catalog look-up for each file that a transaction creates. Not measured. `REINDEX` repairs an index that an
 earlier release created.
 

@@ -52,7 +52,9 @@ mod tests;
 mod visibility_map;
 
 pub use btree::links::{BtreePage, BtreeTuple};
-pub use check::{ConsistencyChecker, RelationSet, SELF_TEST_SQL, check_self_test_wal, compare_pages};
+pub use check::{
+    ConsistencyChecker, RelationSet, SELF_TEST_SQL, check_self_test_wal, compare_pages, compare_written_page,
+};
 pub use delta::apply_delta;
 pub use route::{Route, is_database_row_update, route_record};
 pub use split::{ChangeKind, PageChange, RecordSplitter};

@@ -10,7 +10,7 @@ use std::{fs, ptr};
 use branchline_postgres_format::{PageHeader, RelationPath};
 use branchline_types::{Fork, Lsn, PAGE_SIZE, RelationFork, RelationId};
 
-use crate::postgres::{LockedBuffer, has_transaction_id, iterate_removed_files, read_global, sys};
+use crate::postgres::{LockedBuffer, has_transaction_id, is_in_recovery, iterate_removed_files, read_global, sys};
 
 thread_local! {
     /// The relations whose init forks the current transaction has extended. Exit callbacks can commit, so it has no destructor.
@@ -23,7 +23,8 @@ pub fn install_callback() {
 }
 
 pub fn record_extension(relation: RelationId) {
-    if has_transaction_id() {
+    // `CREATE INDEX CONCURRENTLY` has no XID yet.
+    if !is_in_recovery() {
         EXTENDED_RELATIONS.with(|relations| {
             let mut relations = relations.borrow_mut();
             if relations.last() != Some(&relation) {
@@ -35,11 +36,13 @@ pub fn record_extension(relation: RelationId) {
 
 extern "C" fn handle_transaction_event(event: sys::XactEvent, _: *mut c_void) {
     match event {
-        sys::XACT_EVENT_PRE_COMMIT | sys::XACT_EVENT_PRE_PREPARE if has_transaction_id() => {
+        sys::XACT_EVENT_PRE_COMMIT | sys::XACT_EVENT_PRE_PREPARE => {
             while let Some(relation) = EXTENDED_RELATIONS.with(|relations| relations.borrow_mut().pop()) {
                 log_unlogged_pages(relation);
             }
-            iterate_removed_files(false).for_each(log_missing_fork);
+            if has_transaction_id() {
+                iterate_removed_files(false).for_each(log_missing_fork);
+            }
         }
         sys::XACT_EVENT_ABORT => EXTENDED_RELATIONS.with(|relations| relations.borrow_mut().clear()),
         _ => {}

@@ -84,4 +84,5 @@ mod tls;
 mod unlogged;
 mod visibility_map;
 mod wal_archiving;
+mod written_pages;
 mod xid_limit;

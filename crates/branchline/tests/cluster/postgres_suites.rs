@@ -10,7 +10,10 @@ use branchline_runtime::{create_postgres_temp_directory, install_postgres, run_c
 use crate::cold_branch::check_cold_branch;
 use crate::harness::TestCluster;
 use crate::server_library::compile_server_library;
+use crate::written_pages::check_written_pages;
 
+/// Holds every page that a suite writes.
+const NORMAL_CACHE_SIZE: &str = "1GB";
 const SOURCE_VARIABLE: &str = "BRANCHLINE_POSTGRES_SOURCE";
 
 #[derive(Clone, Copy)]
@@ -70,12 +73,15 @@ async fn run_suite(suite: Suite, cache_size: &str, connection: ConnectionKind) {
     let differences = fs::read(directory.path().join("regression.diffs")).unwrap_or_default();
     assert!(output.status.success(), "{report}{:.40000}", String::from_utf8_lossy(&differences));
     eprintln!("{} passed {} tests", suite.driver, report.lines().filter(|line| line.starts_with("ok ")).count());
+    if cache_size == NORMAL_CACHE_SIZE {
+        check_written_pages(&cluster, "suite/main", "suite/stored", suite.database).await;
+    }
     check_cold_branch(&cluster, "suite/main", "suite/cold", suite.database).await;
 }
 
 #[tokio::test]
 async fn regression_suite_passes_with_a_normal_cache() {
-    run_suite(REGRESSION, "1GB", ConnectionKind::Direct).await;
+    run_suite(REGRESSION, NORMAL_CACHE_SIZE, ConnectionKind::Direct).await;
 }
 
 #[tokio::test]
@@ -85,7 +91,7 @@ async fn regression_suite_passes_with_a_small_cache() {
 
 #[tokio::test]
 async fn isolation_suite_passes_with_a_normal_cache() {
-    run_suite(ISOLATION, "1GB", ConnectionKind::Direct).await;
+    run_suite(ISOLATION, NORMAL_CACHE_SIZE, ConnectionKind::Direct).await;
 }
 
 #[tokio::test]
@@ -95,5 +101,5 @@ async fn isolation_suite_passes_with_a_small_cache() {
 
 #[tokio::test]
 async fn regression_suite_passes_through_a_gateway() {
-    run_suite(REGRESSION, "1GB", ConnectionKind::Gateway).await;
+    run_suite(REGRESSION, NORMAL_CACHE_SIZE, ConnectionKind::Gateway).await;
 }

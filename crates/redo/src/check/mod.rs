@@ -5,12 +5,14 @@
 
 mod mask;
 mod relation_set;
+mod written_page;
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use branchline_postgres_format::{BlockReference, Page, PageHeader, Record, ResourceManager, SegmentSize, WalDecoder};
 use branchline_types::{Error, Fork, Key, Lsn, PAGE_SIZE, Result, ResultExt};
 pub use relation_set::RelationSet;
+pub use written_page::compare_written_page;
 
 use crate::record_type::{BlockRole, find_record_type, get_record_types};
 use crate::split::RecordSplitter;
