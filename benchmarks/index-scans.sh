@@ -14,7 +14,8 @@ source "$(dirname "$0")/stock.sh"
 start_cluster "$@"
 "$BRANCHLINE" database create shop --cache-size "${cache_mb}MB" &>/dev/null
 add_clients_to_path shop
-declare -A uris=([prefetch]=$(get_compute shop direct_uri) [stock]=$BRANCHLINE_BENCH_BASELINE_URI)
+# The URI's options would override PGOPTIONS.
+declare -A uris=([prefetch]=$(get_compute shop direct_uri | cut -d '?' -f 1) [stock]=$BRANCHLINE_BENCH_BASELINE_URI)
 uris[no_prefetch]=${uris[prefetch]}
 export PGOPTIONS="-c enable_seqscan=off -c enable_bitmapscan=off -c enable_sort=off -c jit=off -c max_parallel_workers_per_gather=0"
 

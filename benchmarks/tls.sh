@@ -40,7 +40,7 @@ declare -A client_options=([plaintext]="" [tls]="&sslmode=verify-full&sslrootcer
 for _ in 1 2 3; do
   for mode in plaintext tls; do
     BRANCHLINE_CLUSTER_DIR=$parent/$mode
-    measure_run "$mode, direct" "$("$BRANCHLINE" --json branch show shop | jq -r .compute.direct_uri)?sslmode=disable"
+    measure_run "$mode, direct" "$("$BRANCHLINE" --json branch show shop | jq -r .compute.direct_uri)&sslmode=disable"
     measure_run "$mode, gateway" "$("$BRANCHLINE" uri shop)${client_options[$mode]}"
   done
 done

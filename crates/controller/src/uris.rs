@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 
 use branchline_gateway::RouteName;
 use branchline_metadata::records::{DatabaseRecord, NodeRole};
-use branchline_types::{Error, Result, Secret};
+use branchline_types::{BranchId, Error, Result, Secret};
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, PercentEncode, utf8_percent_encode};
 
 use crate::api::{Uri, UriFormat, UriQuery};
@@ -29,8 +29,12 @@ fn format_credentials(role: &str, password: Option<&str>) -> String {
     format!("{}{}", encode_text(role), password.unwrap_or_default())
 }
 
-pub fn format_direct_uri((role, password): Login<'_>, address: &str) -> String {
-    format!("postgresql://{}@{address}/{DEFAULT_DATABASE}", format_credentials(role, Some(password.expose_value())))
+/// The URI names `branch`, because another branch's server can get the port later, and accepts the same password.
+pub fn format_direct_uri((role, password): Login<'_>, address: &str, branch: BranchId) -> String {
+    let credentials = format_credentials(role, Some(password.expose_value()));
+    format!(
+        "postgresql://{credentials}@{address}/{DEFAULT_DATABASE}?options=-c%20branchline.direct_branch_id%3D{branch}"
+    )
 }
 
 /// Returns the host, without the brackets of an IPv6 address, and the port.

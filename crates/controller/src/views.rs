@@ -114,6 +114,7 @@ pub async fn list_branches(
                 direct_uri: format_direct_uri(
                     (&database.superuser, branch.get_superuser_password(database)),
                     &compute.address,
+                    branch.id,
                 ),
                 started_at: compute.started_at,
                 postgres_version: compute.postgres_version.clone(),

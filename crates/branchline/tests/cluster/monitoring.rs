@@ -118,8 +118,7 @@ async fn server_shows_the_address_of_the_client() {
     wait_until(&line, async || cluster.run_command(&["logs", "shop"]).await.stdout.contains(&line)).await;
 
     let direct_uri = cluster.get_compute("shop").await.unwrap().direct_uri;
-    let client =
-        connect_to_uri(&format!("{direct_uri}?options=-cbranchline.client_address%3D127.0.0.9:1")).await.unwrap();
+    let client = connect_to_uri(&format!("{direct_uri}%20-cbranchline.client_address%3D127.0.0.9:1")).await.unwrap();
     assert!(client.query_one(query, &[]).await.unwrap().get::<_, &str>(0).starts_with("127.0.0.1 "));
 }
 
