@@ -1,5 +1,8 @@
 """The agent's own SQL, with unusual names, settings and locks in the catalogs."""
 
+import shutil
+from pathlib import Path
+
 from psycopg.conninfo import make_conninfo
 
 from .access_support import (
@@ -11,6 +14,7 @@ from .access_support import (
     replace_login,
 )
 from .harness import (
+    REFUSED_EXIT_CODE,
     assert_equal,
     assert_true,
     define_case,
@@ -21,6 +25,7 @@ from .harness import (
     try_statement,
     wait_until,
 )
+from .incidents_support import run_postgres_program
 
 ROLES_QUERY = """SELECT namesend(rolname), rolcanlogin, rolpassword,
     ARRAY(SELECT textsend(unnest(setconfig)) FROM pg_db_role_setting WHERE setrole = pg_authid.oid),
@@ -232,3 +237,20 @@ def check_late_copy_of_logins_keeps_password_rotation(context):
     move.result()
     logins = [try_query(uri, "SELECT 1") == [(1,)] for uri in (previous_uri, cluster.get_uri("shop", "writes"))]
     assert_equal("logins with the previous and the current password", logins, [False, True])
+
+
+@define_case(timeout_seconds=120)
+def check_writes_moves_to_server_without_setting_only_with_force(context):
+    """Trigger: a preloaded library is missing when the target's server starts. Control: it exists."""
+    cluster = context.start_cluster()
+    library_path = cluster.directory / "auto_explain.so"
+    shutil.copy(Path(run_postgres_program("pg_config", "--pkglibdir").strip(), library_path.name), library_path)
+    cluster.create_database("shop", "--set", f"shared_preload_libraries={library_path}")
+    if context.should_inject_fault:
+        library_path.unlink()
+    cluster.require_command("branch", "create", "shop/earlier")
+    move = ("endpoint", "set", "shop", "writes", "--branch", "earlier")
+    exit_codes = [cluster.run_command(*move, *flags).exit_code for flags in ((), ("--force",))]
+    actual = (exit_codes, cluster.get_compute("shop/earlier").get("ignored_settings"))
+    expected = ([REFUSED_EXIT_CODE, 0], ["shared_preload_libraries"]) if context.should_inject_fault else ([0, 0], [])
+    assert_equal("(exit codes without and with --force, ignored_settings)", actual, expected)

@@ -57,6 +57,12 @@ impl IgnoredSettings {
         }
     }
 
+    pub fn list_names(&self) -> Vec<String> {
+        let ignored = self.0.lock();
+        let names: BTreeSet<_> = ignored.iter().map(|line| settings::get_assigned_name(line).into_owned()).collect();
+        names.into_iter().collect()
+    }
+
     pub fn remove_assignments(&self, directory: &ServerDirectory) -> Result<()> {
         let ignored = self.0.lock().clone();
         for path in CONFIGURATION_PATHS.into_iter().filter(|_| !ignored.is_empty()) {

@@ -64,6 +64,7 @@ async fn report_state(server: &Server, status: &StatusPublisher) {
         is_warm: server.warmer.get_progress().is_complete,
         started_at,
         postgres_version: server.admin.get_server_version(),
+        ignored_settings: server.ignored_settings.clone(),
     };
     let mut last_lease_time = Instant::now();
     loop {

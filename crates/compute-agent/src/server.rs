@@ -68,6 +68,8 @@ pub struct Server {
     pub wal_service: WalService,
     /// The database's settings at the start.
     pub user_settings: Settings,
+    /// The names of the settings without which the server had to start.
+    pub ignored_settings: Vec<String>,
     /// The grant ID of the token that has a login. It is held while that login is created or revoked.
     pub owner_login_lock: tokio::sync::Mutex<Option<u64>>,
     /// Held from the check of a conditional call until its end.

@@ -248,6 +248,7 @@ impl PreparedServer<'_> {
             wal_service,
             huge_pages: HugePages::new(shared_buffer_bytes),
             user_settings: database.settings,
+            ignored_settings: ignored_settings.list_names(),
             owner_login_lock: Default::default(),
             conditional_call_lock: Default::default(),
             warmer,

@@ -24,14 +24,26 @@ pub struct RunningCompute {
     pub is_warm: bool,
     pub started_at: Timestamp,
     pub postgres_version: String,
+    pub ignored_settings: Vec<String>,
 }
 
 impl RunningCompute {
     pub fn from_state(spec: &ComputeSpec, state: &ComputeState) -> Option<Self> {
-        let ComputeState::Running { address, pid, is_warm, started_at, postgres_version } = state.clone() else {
+        let ComputeState::Running { address, pid, is_warm, started_at, postgres_version, ignored_settings } =
+            state.clone()
+        else {
             return None;
         };
-        Some(Self { id: spec.id, node: spec.node.clone(), address, pid, is_warm, started_at, postgres_version })
+        Some(Self {
+            id: spec.id,
+            node: spec.node.clone(),
+            address,
+            pid,
+            is_warm,
+            started_at,
+            postgres_version,
+            ignored_settings,
+        })
     }
 }
 

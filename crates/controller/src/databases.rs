@@ -1,5 +1,6 @@
 //! Creates and updates databases.
 
+use std::collections::{BTreeMap, HashSet};
 use std::num::NonZeroU32;
 use std::time::Duration;
 
@@ -44,6 +45,22 @@ fn validate_database(database: &DatabaseRecord) -> Result<()> {
     check_range("retention_seconds", database.retention_seconds, 1..=MAX_RETENTION_SECONDS)?;
     check_range("standby_count", database.standby_count.into(), 0..=crate::standbys::MAX_STANDBY_COUNT)?;
     validate_cache_bytes(database.cache_bytes)
+}
+
+/// PostgreSQL ignores the case of a name, so an assignment replaces every other spelling.
+pub fn assign_settings<'a>(
+    settings: &mut BTreeMap<String, String>,
+    assignments: impl IntoIterator<Item = (&'a String, &'a String)>,
+) -> Result<()> {
+    let mut assigned_names = HashSet::new();
+    for (name, value) in assignments {
+        if !assigned_names.insert(name.to_ascii_lowercase()) {
+            return Err(Error::invalid_input(format!("setting {name:?} is given twice, in different letter cases")));
+        }
+        settings.retain(|previous_name, _| !previous_name.eq_ignore_ascii_case(name));
+        settings.insert(name.clone(), value.clone());
+    }
+    Ok(())
 }
 
 pub fn validate_cache_bytes(cache_bytes: u64) -> Result<()> {
@@ -102,6 +119,7 @@ pub fn build_database_record(controller: &Controller, options: &CreateDatabase) 
 impl PendingDatabase {
     pub async fn create(controller: &Controller, database: DatabaseRecord, options: &CreateDatabase) -> Result<Self> {
         validate_database(&database)?;
+        assign_settings(&mut BTreeMap::new(), &options.settings)?;
         let shard_map = build_shard_map(controller, database.id, options)?;
         check_name_is_free(controller, &database.name).await?;
         let root = BranchRecord {
@@ -204,12 +222,9 @@ pub async fn update_database(
         database.retention_seconds = changes.retention_seconds.unwrap_or(database.retention_seconds);
         database.cache_bytes = changes.cache_bytes.unwrap_or(database.cache_bytes);
         database.standby_count = changes.standby_count.unwrap_or(database.standby_count);
-        for (setting, value) in &changes.settings {
-            match value {
-                Some(value) => database.settings.insert(setting.clone(), value.clone()),
-                None => database.settings.remove(setting),
-            };
-        }
+        let assignments = changes.settings.iter().filter_map(|(name, value)| Some((name, value.as_ref()?)));
+        database.settings.retain(|name, _| !changes.settings.keys().any(|changed| changed.eq_ignore_ascii_case(name)));
+        assign_settings(&mut database.settings, assignments)?;
         validate_database(&database)?;
         if !changes.settings.is_empty() {
             let agent = placement::choose_compute_agent(controller, Priority::Production, None)?;

@@ -165,7 +165,8 @@ async fn check_dependencies(
     database: &DatabaseRecord,
     dependencies: SourceDependencies,
 ) -> Result<()> {
-    let call = CheckDependencies { dependencies, library_path: database.settings.get("dynamic_library_path").cloned() };
+    let library_path = database.settings.iter().find(|(name, _)| name.eq_ignore_ascii_case("dynamic_library_path"));
+    let call = CheckDependencies { dependencies, library_path: library_path.map(|(_, path)| path.clone()) };
     let mut agents = controller.nodes.list_records(&());
     agents.retain(|node| node.role == NodeRole::ComputeAgent && node.is_reachable && !node.is_draining);
     try_join_all(agents.iter().map(|agent| controller.call_node(&agent.name, &call, CALL_TIMEOUT))).await.map(drop)
@@ -213,10 +214,8 @@ async fn add_settings(controller: &Controller, name: &String, options: &CutOver)
         controller
             .call_node(&import.node, &ValidateSettings { settings: options.settings.clone() }, CALL_TIMEOUT)
             .await?;
-        let extend_settings = |database: &mut DatabaseRecord| {
-            database.settings.extend(options.settings.clone());
-            Ok(())
-        };
+        let extend_settings =
+            |database: &mut DatabaseRecord| databases::assign_settings(&mut database.settings, &options.settings);
         controller.metadata.update_record(&import.branch.get_database(), extend_settings).await?;
     }
     Ok(())

@@ -9,11 +9,13 @@ use branchline_metadata::{Transaction, define_record};
 use branchline_types::{DatabaseId, Error, Result, Timestamp};
 use futures::{StreamExt, TryStreamExt};
 use serde::{Deserialize, Serialize};
+use tokio::time::timeout;
 
 use crate::controller::Controller;
 
 /// Two pages of an S3 listing.
 const MAX_INLINE_OBJECTS: usize = 2000;
+const INLINE_LISTING_TIMEOUT: Duration = Duration::from_secs(10);
 const PASS_INTERVAL: Duration = Duration::from_secs(600);
 /// A measurement stays valid for this long per object, so a database costs one listing request in 10 s at any size.
 const VALIDITY_PER_OBJECT: Duration = Duration::from_millis(10);
@@ -44,12 +46,18 @@ async fn sum_objects(controller: &Controller, database: DatabaseId, max_count: u
 
 /// Returns the bytes and the time of their measurement. Without a time, they are a lower bound.
 pub async fn get_storage_size(controller: &Controller, database: DatabaseId) -> Result<(u64, Option<Timestamp>)> {
-    let listed = sum_objects(controller, database, MAX_INLINE_OBJECTS).await?;
-    if listed.object_count < MAX_INLINE_OBJECTS {
-        return Ok((listed.byte_count, Some(listed.measured_at)));
-    }
+    // The size is only informational, so an outage of the object store must not fail or delay a command for long.
+    let listing = timeout(INLINE_LISTING_TIMEOUT, sum_objects(controller, database, MAX_INLINE_OBJECTS)).await;
+    let listed_bytes = match listing.map_err(Error::unavailable).flatten() {
+        Ok(size) if size.object_count < MAX_INLINE_OBJECTS => return Ok((size.byte_count, Some(size.measured_at))),
+        Ok(size) => size.byte_count,
+        Err(error) => {
+            tracing::warn!(%database, %error, "the size of the database's objects was not measured");
+            0
+        }
+    };
     let stored = controller.metadata.get_record::<StorageSizeRecord>(&database).await?;
-    Ok(stored.map_or((listed.byte_count, None), |size| (size.byte_count, Some(size.measured_at))))
+    Ok(stored.map_or((listed_bytes, None), |size| (size.byte_count, Some(size.measured_at))))
 }
 
 /// Lists all of the database's objects.

@@ -118,6 +118,7 @@ pub async fn list_branches(
                 ),
                 started_at: compute.started_at,
                 postgres_version: compute.postgres_version.clone(),
+                ignored_settings: compute.ignored_settings.clone(),
                 backpressure: backpressure.clone(),
             }),
             swap_progress: replacements.get(&branch.id).map(|replacement| replacement.progress.clone()),

@@ -57,8 +57,12 @@ pub fn configure_mode() {
     }
     // A standby with this name would receive only committed WAL, so its replies could not end a wait early.
     let (name, value) = (c"synchronous_standby_names".as_ptr(), c"branchline_log_servers".as_ptr());
-    // SAFETY: both are C strings.
-    unsafe { sys::SetConfigOption(name, value, sys::PGC_POSTMASTER, sys::PGC_S_ARGV) };
+    // SAFETY: both are C strings, and the setting exists.
+    unsafe {
+        sys::SetConfigOption(name, value, sys::PGC_POSTMASTER, sys::PGC_S_ARGV);
+        // A reload cannot end this mode, so PostgreSQL must report a user's later value as pending a restart.
+        sys::config_generic::context.write_value(sys::find_option(name, false, false, sys::FATAL), sys::PGC_POSTMASTER);
+    }
     IS_ENABLED.store(true, Relaxed);
 }
 

@@ -134,7 +134,14 @@ impl Agent {
         let address = String::new();
         let postgres_version = String::new();
         let started_at = Timestamp::now();
-        status.set_state(ComputeState::Running { address, pid: 0, is_warm: true, started_at, postgres_version });
+        status.set_state(ComputeState::Running {
+            address,
+            pid: 0,
+            is_warm: true,
+            started_at,
+            postgres_version,
+            ignored_settings: Vec::new(),
+        });
         let idle_time = Instant::now() + MAX_ACTIVE_DURATION.mul_f64(rand::random());
         while self.oracle.lock().is_root(record.branch) || Instant::now() < idle_time {
             writer.write_transaction(Some(PageChange::generate())).await?;

@@ -41,7 +41,8 @@ pub struct TransferArguments {
     /// Keep the branch's own roles and passwords instead of copying the current ones, as when the mistake was in the roles
     #[arg(long)]
     pub restore_logins: bool,
-    /// Move writes even if that strands prepared transactions, or its logins and sequences cannot be carried over
+    /// Move writes even if that strands prepared transactions, its logins and sequences cannot be carried over, or the
+    /// new server lacks a setting
     #[arg(long)]
     pub force: bool,
 }

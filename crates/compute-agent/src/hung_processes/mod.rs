@@ -82,19 +82,22 @@ pub async fn wait_for_hung_process(primary: &Primary, health: &NodeHealth, statu
         if find_blocked(&observations, WaitingForLock).is_none() {
             write_probe = None;
         }
+        let mut is_write_blocked = || write_probe.get_or_insert_with(|| WriteProbe::start(primary)).record_poll();
         let description = match diagnose_processes(&observations) {
             Diagnosis::Stop(pid) => format!("process {pid} is stopped"),
-            Diagnosis::Deadlock(pid) => format!("process {pid} waits for a lock, and no process runs"),
-            Diagnosis::Spin(pid) if write_probe.get_or_insert_with(|| WriteProbe::start(primary)).record_poll() => {
+            Diagnosis::Deadlock(pid) if is_write_blocked() => {
+                format!("process {pid} waits for a lock, no process runs, and nothing can commit")
+            }
+            Diagnosis::Spin(pid) if is_write_blocked() => {
                 format!("process {pid} spins, other processes wait for a lock, and nothing can commit")
             }
-            Diagnosis::Spin(_) | Diagnosis::Healthy => continue,
+            Diagnosis::Deadlock(_) | Diagnosis::Spin(_) | Diagnosis::Healthy => continue,
         };
         return Error::unavailable(format!("the server hangs: {description}"));
     }
 }
 
-/// A user's query can hold a buffer's lock through a long computation. Unlike a hang, that lets other sessions write.
+/// A user's query can hold a buffer's lock through a long computation or sleep. Unlike a hang, that lets other sessions write.
 struct WriteProbe {
     task: AbortOnDropHandle<()>,
     poll_count: u32,
@@ -107,7 +110,7 @@ impl WriteProbe {
         Self { task: AbortOnDropHandle::new(task), poll_count: 0 }
     }
 
-    /// Call it for each `Diagnosis::Spin`, which implies that the probe's backend does not run. Returns true for a hang.
+    /// Call it for each `Deadlock` or `Spin`, which imply that the probe's backend does not run. Returns true for a hang.
     fn record_poll(&mut self) -> bool {
         self.poll_count += 1;
         self.poll_count > MAX_WRITE_PROBE_POLL_COUNT && !self.task.is_finished()

@@ -116,6 +116,8 @@ pub struct Compute {
     #[schema(value_type = String, format = DateTime)]
     pub started_at: Timestamp,
     pub postgres_version: String,
+    /// The names of the settings that prevented the server's start or every login, and which it runs without.
+    pub ignored_settings: Vec<String>,
     /// Why the server's writes are being slowed, or null.
     pub backpressure: Option<String>,
 }

@@ -76,7 +76,7 @@ pub struct Database {
     /// Size of all of the database's objects in the object store.
     pub storage_bytes: u64,
     /// A database with 2,000 objects or more is measured periodically, and by `gc`. Until its first measurement this is
-    /// null, and `storage_bytes` is a lower bound.
+    /// null, and `storage_bytes` is a lower bound. The same can hold for any database while the object store is down.
     #[schema(value_type = Option<String>, format = DateTime)]
     pub storage_measured_at: Option<Timestamp>,
     #[serde(flatten)]
@@ -143,7 +143,8 @@ pub struct SetEndpoint {
     /// The branch keeps its own roles, instead of getting those of the branch that `writes` points to.
     #[serde(default)]
     pub restore_logins: bool,
-    /// Moves a read-write endpoint even if that strands prepared transactions, or its branch cannot be read.
+    /// Moves a read-write endpoint even if that strands prepared transactions, its branch cannot be read, or the new
+    /// server runs without one of the database's settings.
     #[serde(default)]
     pub force: bool,
 }

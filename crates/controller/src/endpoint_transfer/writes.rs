@@ -42,6 +42,23 @@ pub async fn check_source(controller: &Controller, database: &DatabaseRecord, so
 }
 
 /// Runs the first pass, and stores in `transfer` what the second needs from it.
+/// The database's settings worked when they were set, so the target's host lacks something, such as a library. A fatal
+/// `ALTER SYSTEM` value is part of the branch's history, and must not prevent its restore.
+async fn check_target_settings(controller: &Controller, database: &DatabaseRecord, target: BranchId) -> Result<()> {
+    let server = crate::computes::ensure_production_server(controller, target).await?;
+    let mut names = server.ignored_settings;
+    names.retain(|name| database.settings.contains_key(name));
+    if names.is_empty() {
+        return Ok(());
+    }
+    Err(Error::refused(format!(
+        "the branch's server on {} could start only without {}; see `branchline logs`, correct the host or the setting and \
+        swap the branch, or pass --force",
+        server.node,
+        names.join(", ")
+    )))
+}
+
 pub async fn prepare_transfer(
     controller: &Controller,
     database: &DatabaseRecord,
@@ -49,6 +66,9 @@ pub async fn prepare_transfer(
     target: BranchId,
     preconditions: &Preconditions,
 ) -> Result<()> {
+    if !transfer.is_forced {
+        check_target_settings(controller, database, target).await?;
+    }
     let reader = BranchReader { controller, database, branch: transfer.source };
     let preparation = async {
         transfer.searched_lsn = Some(controller.log.get_head(transfer.source).await.add_context(|| FORCE_HINT)?.lsn);

@@ -93,8 +93,14 @@ fn create_node(name: &str, role: NodeRole, metadata: &Metadata) -> (NodeContext,
 pub async fn assign_server(metadata: &Metadata, branch: BranchId, server: ServerAddress) {
     let ServerAddress { compute: id, address, pid } = server;
     let primary = ComputeSpec { id, node: "agent".into(), postgres_directory: None, is_test_branch: false };
-    let state =
-        ComputeState::Running { address, pid, is_warm: true, started_at: Timestamp(0), postgres_version: "18".into() };
+    let state = ComputeState::Running {
+        address,
+        pid,
+        is_warm: true,
+        started_at: Timestamp(0),
+        postgres_version: "18".into(),
+        ignored_settings: Vec::new(),
+    };
     let status = ComputeStatusRecord {
         branch,
         id,

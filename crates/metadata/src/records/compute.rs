@@ -54,7 +54,16 @@ pub enum ComputeState {
     /// The server is starting, restarting or stopping, or is still a standby.
     Starting,
     /// The postmaster with process ID `pid` accepts connections at `address` (`HOST:PORT`).
-    Running { address: String, pid: u32, is_warm: bool, started_at: Timestamp, postgres_version: String },
+    Running {
+        address: String,
+        pid: u32,
+        is_warm: bool,
+        started_at: Timestamp,
+        postgres_version: String,
+        /// The names of the settings without which the server had to start.
+        #[serde(default)]
+        ignored_settings: Vec<String>,
+    },
     /// The server has lost its lease, and serves nothing until it regains it.
     WithoutLease,
     /// The last start failed. The agent keeps trying.
