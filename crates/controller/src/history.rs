@@ -7,7 +7,7 @@ use branchline_log::{CommitLocation, MAX_CLOCK_SKEW};
 use branchline_metadata::records::{BranchRecord, DatabaseRecord, ShardMapRecord};
 use branchline_rpc::Call;
 use branchline_rpc::calls::history::{
-    BatchRun, CommitRate, CountCommits, HistoryPage, LoggedXid, NotableCommit, SearchHistory, WidenXids,
+    BatchRun, CommitRate, CountCommits, HistoryPage, ListRunCommits, LoggedXid, NotableCommit, SearchHistory, WidenXids,
 };
 use branchline_types::{BranchId, DatabaseId, Error, ErrorKind, Lsn, Result, TableChange};
 
@@ -38,20 +38,35 @@ pub async fn search_history(
     let commit_times = query.since.map_or(oldest_time, |since| since.clamp(oldest_time, latest_time.max(oldest_time)))
         ..=query.until.map_or(latest_time, |until| until.min(latest_time));
     let logged_xid = query.xid.map(|xid| xid as u32);
-    let search = SearchHistory { branch: branch.id, commit_times, table: query.table, xid: logged_xid, max_count };
+    let has_filter = query.since.is_some() || query.until.is_some() || query.table.is_some() || query.xid.is_some();
+    if query.run.is_some() && (has_filter || query.limit.is_some()) {
+        return Err(Error::invalid_input("run cannot be combined with another parameter"));
+    }
+    let search =
+        SearchHistory { branch: branch.id, commit_times, oldest_time, table: query.table, xid: logged_xid, max_count };
+    let read_rate = async || {
+        let search = SearchHistory { xid: None, table: None, max_count: 0, ..search.clone() };
+        call_first_shard(controller, database.id, &search).await.map(|page| convert_rate(page.rate))
+    };
+    if let Some(xid) = query.run {
+        let transactions = list_run_entries(controller, database, branch, xid).await?;
+        return Ok(History {
+            transactions,
+            continue_until: None,
+            incomplete_until: None,
+            commit_rate: read_rate().await?,
+        });
+    }
     let Some(xid) = query.xid else {
-        let HistoryPage { commits, runs, continue_until, rate } =
+        let HistoryPage { commits, runs, continue_until, incomplete_until, rate } =
             call_first_shard(controller, database.id, &search).await?;
         let mut entries = merge_entries(commits, runs);
         // The state before a commit at `oldest_time` is not retained.
         entries.retain(|(commit, _)| commit.commit_time > oldest_time);
         let continue_until = entries.get(max_count).map(|(commit, _)| commit.commit_time).or(continue_until);
         entries.truncate(max_count);
-        let xids =
-            widen_xids(controller, entries.iter().map(|(commit, _)| locate_xid(branch, commit)).collect()).await?;
-        let transactions =
-            std::iter::zip(entries, xids).map(|((commit, run), xid)| convert_commit(commit, run, xid)).collect();
-        return Ok(History { transactions, continue_until, commit_rate: convert_rate(rate) });
+        let transactions = convert_entries(controller, branch, entries).await?;
+        return Ok(History { transactions, continue_until, incomplete_until, commit_rate: convert_rate(rate) });
     };
 
     // The log's index finds any XID, and its commit time then locates the summary.
@@ -80,11 +95,35 @@ pub async fn search_history(
             }),
         }
     }
-    let rate =
-        call_first_shard(controller, database.id, &SearchHistory { xid: None, table: None, max_count: 0, ..search })
-            .await?
-            .rate;
-    Ok(History { transactions, continue_until: None, commit_rate: convert_rate(rate) })
+    Ok(History { transactions, continue_until: None, incomplete_until: None, commit_rate: read_rate().await? })
+}
+
+/// Returns the transaction `xid` and the batches that continue it, newest first.
+async fn list_run_entries(
+    controller: &Controller,
+    database: &DatabaseRecord,
+    branch: &BranchRecord,
+    xid: u64,
+) -> Result<Vec<HistoryEntry>> {
+    let mut commits = Vec::new();
+    if let Some(CommitLocation { end, .. }) = targets::find_commit(controller, database, branch, xid).await? {
+        let commit_times = end.commit_time - MAX_CLOCK_SKEW..=end.commit_time;
+        let call = ListRunCommits { branch: branch.id, xid: xid as u32, commit_times };
+        commits = call_first_shard(controller, database.id, &call).await?;
+    }
+    if commits.is_empty() {
+        return Err(Error::not_found(format!("the history of {} has no batch with XID {xid}", branch.name)));
+    }
+    convert_entries(controller, branch, merge_entries(commits, Vec::new())).await
+}
+
+async fn convert_entries(
+    controller: &Controller,
+    branch: &BranchRecord,
+    entries: Vec<(NotableCommit, Option<HistoryRun>)>,
+) -> Result<Vec<HistoryEntry>> {
+    let xids = widen_xids(controller, entries.iter().map(|(commit, _)| locate_xid(branch, commit)).collect()).await?;
+    Ok(std::iter::zip(entries, xids).map(|((commit, run), xid)| convert_commit(commit, run, xid)).collect())
 }
 
 /// Returns the commits and the runs' first commits, newest first.

@@ -6,7 +6,8 @@
 
 #![allow(unsafe_code)]
 
-use std::ffi::{c_char, c_int, c_void};
+use std::ffi::{c_char, c_int, c_uint, c_void};
+use std::mem::ManuallyDrop;
 use std::ptr;
 use std::sync::{Mutex, MutexGuard, OnceLock};
 
@@ -18,8 +19,7 @@ use crate::postgres::{borrow_text, get_setting, has_transaction_id, iterate_writ
 const LARGE_ROW_COUNT: i64 = TransactionSummary::NOTABLE_ROW_COUNT as i64;
 /// A transaction that updates and deletes this many rows of one table is notable if they are at least half of it.
 const MIN_ROW_COUNT: i64 = 100;
-/// Any other transaction that updates and deletes this many rows of one table is a batch. Page servers add batches up.
-const MIN_BATCH_ROW_COUNT: i64 = 20;
+const MIN_BATCH_ROW_COUNT: i64 = TransactionSummary::BATCH_ROW_COUNT as i64;
 /// Applies separately to changes that lose rows and to other DDL, so that the latter cannot displace the former.
 const MAX_CHANGES: usize = 100;
 const MAX_SEQUENCE_CHANGES: usize = 1000;
@@ -36,19 +36,18 @@ struct Collector {
     /// The tag of the DDL statement that is running, or else of the last one.
     command: &'static str,
     changes: Vec<Change>,
+    /// The name of each partition that DDL has changed, with that of a table above it.
+    partitions: Vec<(String, String)>,
     is_incomplete: bool,
 }
 
-static COLLECTOR: Mutex<Collector> = Mutex::new(Collector { command: "", changes: Vec::new(), is_incomplete: false });
+static COLLECTOR: Mutex<Collector> =
+    Mutex::new(Collector { command: "", changes: Vec::new(), partitions: Vec::new(), is_incomplete: false });
 static NEXT_ACCESS_HOOK: OnceLock<sys::object_access_hook_type> = OnceLock::new();
 
 /// The guard must not live across a call that can raise an error.
 fn lock_collector() -> MutexGuard<'static, Collector> {
     COLLECTOR.lock().expect("a panic aborts")
-}
-
-fn is_destructive(action: &str) -> bool {
-    matches!(action, "DROP TABLE" | "TRUNCATE" | "UPDATE" | "DELETE")
 }
 
 impl Collector {
@@ -59,7 +58,8 @@ impl Collector {
             .changes
             .iter()
             .filter(|change| {
-                change.action != TableChange::SETVAL_ACTION && is_destructive(change.action) == is_destructive(action)
+                change.action != TableChange::SETVAL_ACTION
+                    && TableChange::is_destructive(change.action) == TableChange::is_destructive(action)
             })
             .count();
         // An existing entry is at least as old, so it is rolled back only together with this change.
@@ -72,6 +72,25 @@ impl Collector {
         } else {
             self.is_incomplete = true;
         }
+    }
+
+    /// Lets a search for a partitioned table find the DDL on its partitions.
+    fn list_partition_changes(&self) -> Vec<TableChange> {
+        let mut changes = Vec::new();
+        for (partition, table) in &self.partitions {
+            let list_actions = |table| {
+                let changes = self.changes.iter().filter(move |change| change.table.as_ref() == Some(table));
+                changes.map(|change| change.action)
+            };
+            for action in list_actions(partition).filter(|&action| list_actions(table).all(|other| other != action)) {
+                let action = format!("{action}{}", TableChange::PARTITION_SUFFIX);
+                let change = TableChange { action, table: Some(table.clone()), row_count: None };
+                if !changes.contains(&change) {
+                    changes.push(change);
+                }
+            }
+        }
+        changes
     }
 
     /// Removes the entry without a table that the running statement added at its start.
@@ -108,6 +127,15 @@ pub unsafe fn record_statement(statement: *mut sys::Node, context: sys::ProcessU
             let mut collector = lock_collector();
             collector.command = command;
             collector.add_change(command, None, None);
+        }
+        // Some subcommands, such as `DETACH PARTITION` and `DROP CONSTRAINT`, report no relation to the access hook.
+        if command == "ALTER TABLE" && *statement.cast::<c_uint>() == sys::T_AlterTableStmt {
+            let name = sys::AlterTableStmt::relation.read_value(statement.cast());
+            let table = sys::RangeVarGetRelidExtended(name, sys::NoLock, sys::RVR_MISSING_OK, None, ptr::null_mut());
+            // The statement has no lock yet, without which only the catalog cache is safe to read.
+            if b"rp".contains(&(sys::get_rel_relkind(table) as u8)) && sys::get_rel_persistence(table) as u8 != b't' {
+                record_change(command, table, read_name(table));
+            }
         }
     }
 }
@@ -168,16 +196,51 @@ unsafe fn record_relation(access: sys::ObjectAccessType, relation: sys::Oid, col
         if is_temporary {
             lock_collector().remove_statement_entry();
         } else if is_subject {
-            let row_count =
-                Some(estimate_row_count(relation) as u64).filter(|count| *count > 0 && is_destructive(action));
-            let schema = sys::get_namespace_name(schema_id);
-            let mut collector = lock_collector();
-            if action == command {
-                collector.remove_statement_entry();
-            }
-            collector.add_change(action, Some(format_table(schema, name)), row_count);
+            record_change(action, relation, (sys::get_namespace_name(schema_id), name));
         }
     }
+}
+
+/// # Safety
+/// `schema` and `name` are those of `relation`, and null or C strings.
+unsafe fn record_change(action: &'static str, relation: sys::Oid, (schema, name): (*const c_char, *const c_char)) {
+    // SAFETY: the caller guarantees it, and `read_name` returns the same kind of names.
+    let format_name = |(schema, name)| unsafe { format_table(schema, name) };
+    let row_count =
+        Some(estimate_row_count(relation) as u64).filter(|count| *count > 0 && TableChange::is_destructive(action));
+    let mut collector = lock_collector();
+    if action == collector.command {
+        collector.remove_statement_entry();
+    }
+    collector.add_change(action, Some(format_name((schema, name))), row_count);
+    // An incomplete summary matches every table.
+    let is_incomplete = collector.is_incomplete;
+    drop(collector);
+    for table_name in iterate_ancestors(relation).filter(|_| !is_incomplete).map(read_name) {
+        let names = (format_name((schema, name)), format_name(table_name));
+        let partitions = &mut lock_collector().partitions;
+        if !partitions.contains(&names) {
+            partitions.push(names);
+        }
+    }
+}
+
+/// Yields the partitioned tables above `relation`, the root last. A partition that is being created has none yet.
+fn iterate_ancestors(relation: sys::Oid) -> impl Iterator<Item = sys::Oid> {
+    // SAFETY: a transaction is in progress. The list is null, or has OIDs and lives as long as the statement.
+    unsafe {
+        let is_partition = sys::get_rel_relispartition(relation);
+        let list = if is_partition { sys::get_partition_ancestors(relation) } else { ptr::null_mut() };
+        let length = if list.is_null() { 0 } else { sys::List::length.read_value(list) as usize };
+        (0..length)
+            .map(move |index| sys::List::elements.read_value(list).cast::<usize>().add(index).cast::<sys::Oid>().read())
+    }
+}
+
+/// Returns the names of the schema and the relation, each of which can be null.
+fn read_name(relation: sys::Oid) -> (*const c_char, *const c_char) {
+    // SAFETY: a transaction is in progress.
+    unsafe { (sys::get_namespace_name(sys::get_rel_namespace(relation)), sys::get_rel_name(relation)) }
 }
 
 /// Records that `sequence`, on which the transaction has a lock, has moved back from `previous_value`.
@@ -225,9 +288,21 @@ struct RowCounts {
     deleted: i64,
 }
 
+/// The changes of a table, which for a partitioned one are those of all its partitions.
+struct TableCounts {
+    counts: RowCounts,
+    /// Of the partitions that have changed.
+    estimated_row_count: i64,
+    has_mostly_changed_partition: bool,
+}
+
 impl RowCounts {
     fn get_total(self) -> i64 {
         self.updated + self.deleted
+    }
+
+    fn is_most_of(self, table_row_count: i64) -> bool {
+        self.get_total() >= MIN_ROW_COUNT && 2 * self.get_total() >= table_row_count
     }
 
     /// Excludes catalogs, TOAST tables, temporary tables, and tables that the transaction has dropped.
@@ -260,71 +335,85 @@ enum ChangeSize {
     Notable,
 }
 
-fn classify_row_counts() -> ChangeSize {
-    let is_batch = |counts: RowCounts| counts.get_total() >= MIN_BATCH_ROW_COUNT;
-    // An ordinary transaction returns here, before any catalog look-up.
-    if !iterate_row_counts().any(is_batch)
-        && iterate_row_counts().map(RowCounts::get_total).sum::<i64>() < LARGE_ROW_COUNT
-    {
-        return ChangeSize::Ordinary;
+/// Returns nothing for a transaction that is too small to be a batch, and then needs no catalog look-up. An error leaks the list.
+fn sum_row_counts() -> ManuallyDrop<Vec<TableCounts>> {
+    let mut tables = ManuallyDrop::new(Vec::<TableCounts>::new());
+    if iterate_row_counts().map(RowCounts::get_total).sum::<i64>() < MIN_BATCH_ROW_COUNT {
+        return tables;
     }
-    let tables = iterate_row_counts().filter(|counts| counts.is_user_table());
-    let is_most_of_table = |counts: RowCounts| {
-        counts.get_total() >= MIN_ROW_COUNT && 2 * counts.get_total() >= estimate_row_count(counts.table)
-    };
-    if tables.clone().map(RowCounts::get_total).sum::<i64>() >= LARGE_ROW_COUNT || tables.clone().any(is_most_of_table)
-    {
+    for counts in iterate_row_counts().filter(|counts| counts.is_user_table()) {
+        // Users know a partition's rows by the name of the partitioned table.
+        let root = iterate_ancestors(counts.table).last().unwrap_or(counts.table);
+        let index = tables.iter().position(|table| table.counts.table == root).unwrap_or_else(|| {
+            let counts = RowCounts { table: root, updated: 0, deleted: 0 };
+            tables.push(TableCounts { counts, estimated_row_count: 0, has_mostly_changed_partition: false });
+            tables.len() - 1
+        });
+        let table = &mut tables[index];
+        table.counts.updated += counts.updated;
+        table.counts.deleted += counts.deleted;
+        if root != counts.table || counts.get_total() >= MIN_ROW_COUNT {
+            let row_count = estimate_row_count(counts.table);
+            table.estimated_row_count += row_count;
+            table.has_mostly_changed_partition |= counts.is_most_of(row_count);
+        }
+    }
+    tables
+}
+
+fn classify_row_counts(tables: &[TableCounts]) -> ChangeSize {
+    let mut totals = tables.iter().map(|table| table.counts.get_total());
+    let is_mostly_changed =
+        |table: &TableCounts| table.has_mostly_changed_partition || table.counts.is_most_of(table.estimated_row_count);
+    if totals.clone().sum::<i64>() >= LARGE_ROW_COUNT || tables.iter().any(is_mostly_changed) {
         ChangeSize::Notable
-    } else if tables.clone().any(is_batch) {
+    } else if totals.any(|total| total >= MIN_BATCH_ROW_COUNT) {
         ChangeSize::Batch
     } else {
         ChangeSize::Ordinary
     }
 }
 
-fn record_row_counts() {
-    for RowCounts { mut table, updated, deleted } in iterate_row_counts().filter(|counts| counts.is_user_table()) {
-        // SAFETY: the transaction is still in progress, and has a lock on the table.
-        unsafe {
-            // Users know a partition's rows by the name of the partitioned table.
-            while sys::get_rel_relispartition(table) {
-                table = sys::get_partition_parent(table, true);
-            }
-            let (schema, name) = (sys::get_namespace_name(sys::get_rel_namespace(table)), sys::get_rel_name(table));
-            for (action, row_count) in
-                [("UPDATE", updated), ("DELETE", deleted)].into_iter().filter(|(_, count)| *count > 0)
-            {
-                lock_collector().add_change(action, Some(format_table(schema, name)), Some(row_count as u64));
-            }
+fn record_row_counts(tables: &[TableCounts]) {
+    for RowCounts { table, updated, deleted } in tables.iter().map(|table| table.counts) {
+        let (schema, name) = read_name(table);
+        for (action, row_count) in
+            [("UPDATE", updated), ("DELETE", deleted)].into_iter().filter(|(_, count)| *count > 0)
+        {
+            // SAFETY: the names are null or C strings.
+            lock_collector().add_change(action, Some(unsafe { format_table(schema, name) }), Some(row_count as u64));
         }
     }
 }
 
 fn log_summary() {
     let has_ddl = !lock_collector().changes.is_empty();
-    let size = classify_row_counts();
+    let tables = sum_row_counts();
+    let size = classify_row_counts(&tables);
+    if !matches!(size, ChangeSize::Ordinary) {
+        record_row_counts(&tables);
+    }
+    drop(ManuallyDrop::into_inner(tables));
     let encode_summary = match size {
         ChangeSize::Ordinary if !has_ddl => return,
         ChangeSize::Batch if !has_ddl => encode_batch_summary,
         _ => encode_transaction_summary,
     };
-    if !matches!(size, ChangeSize::Ordinary) {
-        record_row_counts();
-    }
     // SAFETY: the transaction has an XID, so the process can write WAL. The record's data outlives its insertion, and
     // the commit's flush covers it.
     unsafe {
         let record = encode_summary(&take_summary(sys::get_database_name(read_global!(MyDatabaseId))));
-        let record = std::mem::ManuallyDrop::new(record);
+        let record = ManuallyDrop::new(record);
         sys::XLogBeginInsert();
         sys::XLogRegisterData(record.as_ptr().cast(), record.len() as u32);
         sys::XLogInsert(sys::RM_XLOG_ID, sys::XLOG_NOOP);
-        drop(std::mem::ManuallyDrop::into_inner(record));
+        drop(ManuallyDrop::into_inner(record));
     }
 }
 
 unsafe fn take_summary(database: *const c_char) -> TransactionSummary {
     let mut collector = lock_collector();
+    let partition_changes = collector.list_partition_changes();
     let convert_change =
         |Change { action, table, row_count, .. }| TableChange { action: action.to_owned(), table, row_count };
     TransactionSummary {
@@ -332,7 +421,7 @@ unsafe fn take_summary(database: *const c_char) -> TransactionSummary {
         database: unsafe { copy_text(database) },
         role: get_setting("session_authorization"),
         application_name: get_setting("application_name"),
-        changes: collector.changes.drain(..).map(convert_change).collect(),
+        changes: collector.changes.drain(..).map(convert_change).chain(partition_changes).collect(),
         is_incomplete: collector.is_incomplete,
     }
 }
@@ -341,7 +430,8 @@ extern "C" fn handle_transaction_event(event: sys::XactEvent, _: *mut c_void) {
     match event {
         sys::XACT_EVENT_PRE_COMMIT | sys::XACT_EVENT_PRE_PREPARE if has_transaction_id() => log_summary(),
         sys::XACT_EVENT_COMMIT | sys::XACT_EVENT_ABORT | sys::XACT_EVENT_PREPARE => {
-            *lock_collector() = Collector { command: "", changes: Vec::new(), is_incomplete: false };
+            *lock_collector() =
+                Collector { command: "", changes: Vec::new(), partitions: Vec::new(), is_incomplete: false };
         }
         _ => {}
     }

@@ -29,11 +29,20 @@ pub struct TableChange {
 impl TableChange {
     /// A call of `setval` that moved a sequence backwards.
     pub const SETVAL_ACTION: &str = "SETVAL";
+    /// Follows the action of DDL on a partition, in a change that names its partitioned table.
+    pub const PARTITION_SUFFIX: &str = " (partition)";
+
+    /// Tells whether `action` loses rows or their values.
+    pub fn is_destructive(action: &str) -> bool {
+        matches!(action.trim_end_matches(Self::PARTITION_SUFFIX), "DROP TABLE" | "TRUNCATE" | "UPDATE" | "DELETE")
+    }
 }
 
 impl TransactionSummary {
     /// A transaction, or a run of batches, that updates and deletes this many rows is notable.
     pub const NOTABLE_ROW_COUNT: u64 = 1000;
+    /// Any other transaction that updates and deletes this many rows of one table is a batch. Page servers add batches up.
+    pub const BATCH_ROW_COUNT: u64 = 20;
 
     /// `name` may omit the schema, and its case is ignored. An incomplete summary matches every name.
     pub fn may_change_table(&self, name: &str) -> bool {

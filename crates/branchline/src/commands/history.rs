@@ -28,6 +28,9 @@ pub struct HistoryArguments {
     /// Only this transaction; it shows the commit time of any transaction
     #[arg(long)]
     xid: Option<u64>,
+    /// List this transaction and the later batches of its run one by one
+    #[arg(long, value_name = "XID", conflicts_with_all = ["since", "until", "table", "xid", "limit"])]
+    run: Option<u64>,
     /// Most transactions to list [default: 50]
     #[arg(long, value_name = "COUNT")]
     limit: Option<usize>,
@@ -37,7 +40,14 @@ impl HistoryArguments {
     pub async fn run_command(self, session: &Session) -> Result<()> {
         let client = session.location.create_api_client()?;
         let table = self.table.map(|table| table.trim().replace('"', ""));
-        let query = HistoryQuery { since: self.since, until: self.until, table, xid: self.xid, limit: self.limit };
+        let query = HistoryQuery {
+            since: self.since,
+            until: self.until,
+            table,
+            xid: self.xid,
+            run: self.run,
+            limit: self.limit,
+        };
         let path = self.branch.build_path(&["history"]);
         let search = client.send_request(Method::GET, &path, |request| request.query(&query));
         let history: History = show_spinner(format!("Searching {}", self.branch), search).await?;
@@ -56,6 +66,9 @@ fn format_history(branch: &BranchName, history: &History) -> String {
     sections.extend(
         history.continue_until.map(|time| format!("There are older transactions. Continue with --until {time}")),
     );
+    sections.extend(history.incomplete_until.map(|time| {
+        format!("The list can lack batches that committed until {time}. Check the data, or restore with --at TIME.")
+    }));
     sections.extend(format_chart(&history.commit_rate));
     if !history.transactions.is_empty() {
         sections.push(format!(

@@ -38,7 +38,8 @@ async fn history_lists_exactly_the_committed_notable_changes() {
         ("CREATE INDEX by_order ON lines (id)", "CREATE INDEX public.by_order"),
         ("INSERT INTO orders SELECT generate_series(1, 5000); INSERT INTO lines SELECT id FROM orders", ""),
         ("SELECT pg_stat_force_next_flush(); ANALYZE; VACUUM FULL orders", ""),
-        ("UPDATE orders SET note = 'small' WHERE id <= 999", ""),
+        // The batch would be listed beside the same application's notable changes of the table.
+        ("SET application_name = other; UPDATE orders SET note = 'small' WHERE id <= 999; RESET application_name", ""),
         ("UPDATE orders SET note = 'confidential' WHERE id <= 1000", "UPDATE public.orders 1000"),
         ("DELETE FROM orders WHERE id <= 600", "DELETE public.lines 600, DELETE public.orders 600"),
         ("BEGIN; DROP TABLE lines; UPDATE orders SET note = ''; ROLLBACK", ""),
@@ -164,8 +165,9 @@ async fn run_of_batches_is_one_entry_with_its_first_xid() {
     // More clients than there are open runs commit one batch each, which closes the listed run.
     let build_client =
         |index| format!("SET application_name = client_{index}; UPDATE orders SET views = 0 WHERE id < 30;");
-    cluster.run_sql("shop", &(0..150).map(build_client).collect::<String>()).await;
+    cluster.run_sql("shop", &(0..1050).map(build_client).collect::<String>()).await;
     assert_eq!(list_transactions(&cluster, &arguments).await, entries);
+    assert!(cluster.run_command(&["history", "shop"]).await.stdout.contains("can lack batches"));
 }
 
 #[tokio::test]

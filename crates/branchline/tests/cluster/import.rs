@@ -185,19 +185,19 @@ async fn import_survives_a_crash_of_its_source_and_cuts_over_after_a_clean_shutd
 #[tokio::test]
 async fn failed_cutover_is_not_finished_unnoticed_without_the_later_commits() {
     let cluster = TestCluster::start().await;
-    let source = start_source(&[]);
+    let source = start_source(&["--wal-segsize=16"]);
     source
         .run_sql("CREATE TABLE notes (id int); BEGIN; INSERT INTO notes VALUES (1); PREPARE TRANSACTION 'early'")
         .unwrap();
     let uri = source.get_uri();
-    let import =
-        ["database", "import", "shop", "--from", &uri, "--cache-size=32MB", "--set=max_prepared_transactions=0"];
+    // Only a server with the source's larger WAL segments refuses this value.
+    let import = ["database", "import", "shop", "--from", &uri, "--cache-size=32MB", "--set=min_wal_size=2MB"];
     cluster.run_json(&import).await;
-    assert!(cluster.expect_failure(1, &["database", "cutover", "shop"]).await.contains("max_prepared_transactions"));
+    assert!(cluster.expect_failure(1, &["database", "cutover", "shop"]).await.contains("min_wal_size"));
     assert_eq!(cluster.run_json(&["database", "list"]).await, serde_json::json!([]));
 
     source.run_sql("INSERT INTO notes VALUES (2)").unwrap();
-    let cutover = ["database", "cutover", "shop", "--set=max_prepared_transactions=1", "--force"];
+    let cutover = ["database", "cutover", "shop", "--set=min_wal_size=80MB", "--force"];
     assert!(cluster.expect_failure(3, &cutover[..4]).await.contains("--force"));
     cluster.run_json(&cutover).await;
     assert_eq!(cluster.run_sql("shop", "COMMIT PREPARED 'early'; TABLE notes").await, "1");

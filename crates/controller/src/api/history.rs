@@ -19,6 +19,8 @@ pub struct HistoryQuery {
     pub table: Option<String>,
     /// Selects the transaction with this 64-bit ID, whether or not it is notable.
     pub xid: Option<u64>,
+    /// Lists this transaction and the later batches of its run one by one. It excludes the other parameters.
+    pub run: Option<u64>,
     /// Defaults to 50, and is at most 1000.
     pub limit: Option<usize>,
 }
@@ -30,6 +32,9 @@ pub struct History {
     /// If present, older transactions may match too. Pass it as `until` to continue.
     #[schema(value_type = Option<String>, format = DateTime)]
     pub continue_until: Option<Timestamp>,
+    /// If present, batches that committed up to this time can be missing, so the oldest entry may not be a mistake's first.
+    #[schema(value_type = Option<String>, format = DateTime)]
+    pub incomplete_until: Option<Timestamp>,
     pub commit_rate: CommitRateChart,
 }
 

@@ -17,6 +17,9 @@
 //! | 6 | 1 | The number of the first rewind of each transaction that has not ended, by XID |
 //! | 7 | A sequence number, modulo `REWIND_CAPACITY` | The LSN of a `SequenceRewind`, and the rewind |
 //! | 8 | The same | That rewind's `Option<RewindCause>`. Earlier releases stored none |
+//! | 9 | 0 | The number of commits that have row counts |
+//! | 9 | 1 | The latest batch's time among the runs that were discarded |
+//! | 10 | A sequence number, modulo `COMMIT_CAPACITY` | The `NotableCommit` of each batch, notable or not, in log order |
 
 mod recorder;
 mod rewinds;
@@ -28,7 +31,7 @@ use branchline_page_store::{Branch, ReadClass, ValueKind, WriteBatch};
 use branchline_types::{BranchId, Error, Key, KeyKind, Lsn, Result, Timestamp};
 pub use recorder::HistoryRecorder;
 pub use rewinds::list_sequence_rewinds;
-pub use search::{count_commits, search_history};
+pub use search::{count_commits, list_run_commits, search_history};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 pub use xids::{find_prepared_xid, widen_xids};
@@ -45,6 +48,7 @@ const MICROS_PER_SECOND: i64 = 1_000_000;
 const COUNTERS_KEY: Key = build_key(0, 0);
 const PENDING_KEY: Key = build_key(0, 1);
 const PENDING_BATCHES_KEY: Key = build_key(0, 2);
+const BATCH_COUNT_KEY: Key = build_key(9, 0);
 
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 struct Counters {
@@ -68,6 +72,10 @@ const fn build_key(relation: u32, block: u32) -> Key {
 
 fn get_commit_key(sequence_number: u64) -> Key {
     build_key(1, (sequence_number % COMMIT_CAPACITY) as u32)
+}
+
+fn get_batch_key(sequence_number: u64) -> Key {
+    build_key(10, (sequence_number % COMMIT_CAPACITY) as u32)
 }
 
 fn get_interval_key(level: usize, number: i64) -> Key {

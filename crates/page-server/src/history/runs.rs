@@ -1,19 +1,19 @@
 //! Adds up batches, so that a mistake that is split into many small transactions is listed as one entry.
 //!
 //! Runs are identified by names and not by sessions, so they continue across connections, swaps and crashes. A batch
-//! rewrites one value. See journal/history.md.
+//! is stored, and rewrites its run's value. See journal/history.md.
 
 use std::time::Duration;
 
-use branchline_rpc::calls::history::{BatchRun, NotableCommit};
+use branchline_rpc::calls::history::{BatchRun, NotableCommit, NotableShare};
 use branchline_types::{TableChange, TransactionSummary};
 
 use super::*;
 
 /// A longer pause between two batches starts a new run.
-const MAX_BATCH_INTERVAL: Duration = Duration::from_secs(60);
+pub const MAX_BATCH_INTERVAL: Duration = Duration::from_secs(60);
 /// A new run closes the least recently extended one if this many are open.
-const OPEN_RUN_CAPACITY: usize = 128;
+const OPEN_RUN_CAPACITY: usize = 1024;
 /// Each search reads all closed runs.
 const CLOSED_RUN_CAPACITY: u64 = 4096;
 /// From this many transactions on, a run's entry replaces the entries of those that are notable by themselves.
@@ -22,6 +22,7 @@ const LONG_RUN_LENGTH: u64 = 10;
 const OUTLIER_FACTOR: u64 = 4;
 const MAX_RUN_CHANGES: usize = 100;
 const CLOSED_COUNT_KEY: Key = build_key(0, 3);
+const DISCARD_TIME_KEY: Key = build_key(9, 1);
 
 fn get_open_key(index: usize) -> Key {
     build_key(0, 4 + index as u32)
@@ -35,22 +36,46 @@ fn is_same_target(left: &TableChange, right: &TableChange) -> bool {
     left.action == right.action && left.table == right.table
 }
 
-/// Cascades and triggers change other tables in some batches only, so only the batch's largest change must be in the run.
-fn is_continuation(run: &BatchRun, commit: &NotableCommit) -> bool {
-    let total = &run.first_commit.summary;
-    let batch = &commit.summary;
-    let largest_change = batch.changes.iter().max_by_key(|change| change.row_count);
+/// Tells whether the client of `run` has committed `commit` soon enough to continue it.
+fn is_in_succession(run: &BatchRun, commit: &NotableCommit) -> bool {
+    let (total, batch) = (&run.first_commit.summary, &commit.summary);
     commit.commit_time <= run.last_commit_time + MAX_BATCH_INTERVAL
         && (&total.database, &total.role, &total.application_name)
             == (&batch.database, &batch.role, &batch.application_name)
-        && largest_change.is_some_and(|largest| total.changes.iter().any(|change| is_same_target(change, largest)))
 }
 
-fn extend_run(run: &mut BatchRun, commit: NotableCommit) {
-    run.last_commit_time = commit.commit_time;
-    run.transaction_count += 1;
-    run.max_row_count = run.max_row_count.max(count_rows(&commit));
-    let total = &mut run.first_commit.summary;
+fn has_target(run: &BatchRun, change: &TableChange) -> bool {
+    run.first_commit.summary.changes.iter().any(|existing| is_same_target(existing, change))
+}
+
+/// Cascades and triggers change other tables in some batches only, so one of the batch's large changes in the run suffices.
+pub fn is_continuation(run: &BatchRun, commit: &NotableCommit) -> bool {
+    let changes = commit.summary.changes.iter().filter(|change| is_row_change(change));
+    let max_row_count = changes.clone().filter_map(|change| change.row_count).max();
+    let min_row_count = max_row_count.min(Some(TransactionSummary::BATCH_ROW_COUNT));
+    is_in_succession(run, commit)
+        && changes.filter(|change| change.row_count >= min_row_count).any(|change| has_target(run, change))
+}
+
+pub fn build_run(first_commit: NotableCommit, is_notable_alone: bool) -> BatchRun {
+    BatchRun {
+        last_commit_time: first_commit.commit_time,
+        max_row_count: count_rows(&first_commit),
+        first_commit,
+        transaction_count: 1,
+        notable_commits: if is_notable_alone { NotableShare::All } else { NotableShare::None },
+    }
+}
+
+/// `addition` began after `run`.
+pub fn extend_run(run: &mut BatchRun, addition: BatchRun) {
+    run.last_commit_time = run.last_commit_time.max(addition.last_commit_time);
+    run.transaction_count += addition.transaction_count;
+    run.max_row_count = run.max_row_count.max(addition.max_row_count);
+    if run.notable_commits != addition.notable_commits {
+        run.notable_commits = NotableShare::Part;
+    }
+    let (total, commit) = (&mut run.first_commit.summary, addition.first_commit);
     total.is_incomplete |= commit.summary.is_incomplete;
     for change in commit.summary.changes {
         if let Some(existing) = total.changes.iter_mut().find(|existing| is_same_target(existing, &change)) {
@@ -68,13 +93,27 @@ fn count_rows(commit: &NotableCommit) -> u64 {
     commit.summary.changes.iter().filter_map(|change| change.row_count).fold(0, u64::saturating_add)
 }
 
-fn has_ddl(commit: &NotableCommit) -> bool {
-    commit.summary.changes.iter().any(|change| !matches!(&*change.action, "UPDATE" | "DELETE"))
+fn is_row_change(change: &TableChange) -> bool {
+    matches!(&*change.action, "UPDATE" | "DELETE")
 }
 
+fn has_ddl(commit: &NotableCommit) -> bool {
+    !commit.summary.changes.iter().all(is_row_change)
+}
+
+/// Beside a transaction that is listed, the smaller ones are listed too. Otherwise a restore before it would keep them.
 fn is_notable(run: &BatchRun) -> bool {
-    count_rows(&run.first_commit) >= TransactionSummary::NOTABLE_ROW_COUNT
-        && (!run.has_notable_commit || run.transaction_count >= LONG_RUN_LENGTH)
+    let is_large = count_rows(&run.first_commit) >= TransactionSummary::NOTABLE_ROW_COUNT;
+    match run.notable_commits {
+        NotableShare::None => is_large,
+        NotableShare::Part => true,
+        NotableShare::All => is_large && run.transaction_count >= LONG_RUN_LENGTH,
+    }
+}
+
+/// Tells whether no entry shows the run's transactions.
+fn is_unlisted(run: &BatchRun) -> bool {
+    run.notable_commits == NotableShare::None && !is_notable(run)
 }
 
 /// A mistake must not disappear into the run of a regular job that has the same role and application name.
@@ -86,56 +125,94 @@ fn is_outlier(run: &BatchRun, commit: &NotableCommit) -> bool {
 
 /// Tells whether the entry of `run` stands for `commit`.
 pub fn is_part_of_run(run: &BatchRun, commit: &NotableCommit) -> bool {
-    commit.lsn >= run.first_commit.lsn
-        && commit.commit_time <= run.last_commit_time
-        && count_rows(commit) <= run.max_row_count
-        && !has_ddl(commit)
-        && is_continuation(run, commit)
+    commit.lsn == run.first_commit.lsn
+        || (run.transaction_count >= LONG_RUN_LENGTH
+            && commit.lsn > run.first_commit.lsn
+            && commit.commit_time <= run.last_commit_time
+            && count_rows(commit) <= run.max_row_count
+            && !has_ddl(commit)
+            && is_continuation(run, commit))
 }
 
 pub struct RunTable {
     /// Element `index` is stored at `get_open_key(index)`. None is ever removed, so those keys have no gaps.
     open_runs: Vec<BatchRun>,
     closed_count: u64,
+    batch_count: u64,
 }
 
 impl RunTable {
     pub async fn load(branch: &Branch, lsn: Lsn) -> Result<Self> {
         let keys: Vec<_> = (0..OPEN_RUN_CAPACITY).map(get_open_key).collect();
-        let (open_runs, closed_count) = tokio::try_join!(
+        let (open_runs, closed_count, batch_count) = tokio::try_join!(
             read_values::<BatchRun>(branch, &keys, lsn),
-            read_or_default(branch, CLOSED_COUNT_KEY, lsn)
+            read_or_default(branch, CLOSED_COUNT_KEY, lsn),
+            read_or_default(branch, BATCH_COUNT_KEY, lsn)
         )?;
-        Ok(Self { open_runs: open_runs.into_iter().flatten().collect(), closed_count })
+        Ok(Self { open_runs: open_runs.into_iter().flatten().collect(), closed_count, batch_count })
     }
 
     pub fn add_commit(&mut self, commit: NotableCommit, is_notable_alone: bool, writes: &mut WriteBatch) {
-        if has_ddl(&commit) {
-            return;
-        }
         let lsn = commit.lsn;
-        let index =
-            match self.open_runs.iter().position(|run| is_continuation(run, &commit) && !is_outlier(run, &commit)) {
-                Some(index) => {
-                    extend_run(&mut self.open_runs[index], commit);
-                    index
-                }
-                None => self.open_run(commit, writes),
-            };
-        self.open_runs[index].has_notable_commit |= is_notable_alone;
-        put_value(writes, get_open_key(index), lsn, &self.open_runs[index]);
+        if commit.summary.changes.iter().any(is_row_change) {
+            put_value(writes, get_batch_key(self.batch_count), lsn, &commit);
+            self.batch_count += 1;
+            put_value(writes, BATCH_COUNT_KEY, lsn, &self.batch_count);
+        }
+        let changed_indexes = match has_ddl(&commit) {
+            true => self.mark_runs_before_ddl(&commit),
+            false => self.add_batch(build_run(commit, is_notable_alone), writes),
+        };
+        for index in changed_indexes {
+            put_value(writes, get_open_key(index), lsn, &self.open_runs[index]);
+        }
     }
 
-    /// Returns the new run's index in `open_runs`.
-    fn open_run(&mut self, first_commit: NotableCommit, writes: &mut WriteBatch) -> usize {
-        let lsn = first_commit.lsn;
-        let run = BatchRun {
-            last_commit_time: first_commit.commit_time,
-            max_row_count: count_rows(&first_commit),
-            first_commit,
-            transaction_count: 1,
-            has_notable_commit: false,
+    /// Makes the runs notable whose table `commit` goes on to empty or change in bulk. Returns their indexes.
+    fn mark_runs_before_ddl(&mut self, commit: &NotableCommit) -> Vec<usize> {
+        let shares_table = |run: &BatchRun| {
+            let changes = commit.summary.changes.iter();
+            let mut losses = changes.filter(|change| TableChange::is_destructive(&change.action));
+            losses.any(|loss| run.first_commit.summary.changes.iter().any(|change| change.table == loss.table))
         };
+        let indexes = self.find_runs(|run| is_unlisted(run) && is_in_succession(run, commit) && shares_table(run));
+        indexes.iter().for_each(|&index| self.open_runs[index].notable_commits = NotableShare::Part);
+        indexes
+    }
+
+    /// Returns the indexes of the matching runs, the oldest run first.
+    fn find_runs(&self, is_match: impl Fn(&BatchRun) -> bool) -> Vec<usize> {
+        let mut indexes: Vec<_> = (0..self.open_runs.len()).filter(|&index| is_match(&self.open_runs[index])).collect();
+        indexes.sort_by_key(|&index| self.open_runs[index].first_commit.lsn);
+        indexes
+    }
+
+    /// Extends the oldest run that `batch` continues, and returns the indexes of the runs that have changed.
+    fn add_batch(&mut self, batch: BatchRun, writes: &mut WriteBatch) -> Vec<usize> {
+        let commit = &batch.first_commit;
+        let mut indexes = self.find_runs(|run| is_continuation(run, commit) && !is_outlier(run, commit));
+        let Some(&oldest_index) = indexes.first() else { return vec![self.open_run(batch, writes)] };
+        // A batch that changes the tables of several runs joins them, so that their rows count towards one total.
+        let oldest_run = &self.open_runs[oldest_index];
+        let is_disjoint =
+            |run: &BatchRun| !run.first_commit.summary.changes.iter().all(|change| has_target(oldest_run, change));
+        indexes.retain(|&index| {
+            index == oldest_index || (is_unlisted(&self.open_runs[index]) && is_disjoint(&self.open_runs[index]))
+        });
+        for &index in &indexes[1..] {
+            let addition = self.open_runs[index].clone();
+            extend_run(&mut self.open_runs[oldest_index], addition);
+            // Nothing continues such a run, and it is the first to be replaced.
+            self.open_runs[index].first_commit.summary.changes.clear();
+            self.open_runs[index].last_commit_time = Timestamp::default();
+        }
+        extend_run(&mut self.open_runs[oldest_index], batch);
+        indexes
+    }
+
+    /// Returns the index of `run` in `open_runs`.
+    fn open_run(&mut self, run: BatchRun, writes: &mut WriteBatch) -> usize {
+        let (lsn, time) = (run.first_commit.lsn, run.last_commit_time);
         if self.open_runs.len() < OPEN_RUN_CAPACITY {
             self.open_runs.push(run);
             return self.open_runs.len() - 1;
@@ -147,15 +224,23 @@ impl RunTable {
             put_value(writes, get_closed_key(self.closed_count), lsn, &closed_run);
             self.closed_count += 1;
             put_value(writes, CLOSED_COUNT_KEY, lsn, &self.closed_count);
+        } else if is_unlisted(&closed_run) && time <= closed_run.last_commit_time + MAX_BATCH_INTERVAL {
+            put_value(writes, DISCARD_TIME_KEY, lsn, &Some(closed_run.last_commit_time));
         }
         index
     }
 }
 
-/// Returns the open and the closed notable runs, in no order.
-pub async fn read_notable_runs(branch: &Branch, lsn: Lsn) -> Result<Vec<BatchRun>> {
-    let RunTable { open_runs, closed_count } = RunTable::load(branch, lsn).await?;
+/// Returns the open and the closed notable runs in no order, and the time up to which others can have been discarded.
+pub async fn read_notable_runs(branch: &Branch, lsn: Lsn) -> Result<(Vec<BatchRun>, Option<Timestamp>)> {
+    let (RunTable { open_runs, closed_count, .. }, discard_time) = tokio::try_join!(
+        RunTable::load(branch, lsn),
+        read_or_default::<Option<Timestamp>>(branch, DISCARD_TIME_KEY, lsn)
+    )?;
     let keys: Vec<_> = (0..closed_count.min(CLOSED_RUN_CAPACITY)).map(get_closed_key).collect();
-    let closed_runs = read_values::<BatchRun>(branch, &keys, lsn).await?;
-    Ok(open_runs.into_iter().filter(is_notable).chain(closed_runs.into_iter().flatten()).collect())
+    let closed_runs: Vec<BatchRun> = read_values(branch, &keys, lsn).await?.into_iter().flatten().collect();
+    // Runs are closed in the order of their last commits.
+    let overwrite_time =
+        closed_runs.iter().map(|run| run.last_commit_time).min().filter(|_| closed_count > CLOSED_RUN_CAPACITY);
+    Ok((open_runs.into_iter().filter(is_notable).chain(closed_runs).collect(), discard_time.max(overwrite_time)))
 }

@@ -4,7 +4,9 @@ use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
 use branchline_page_store::Branch;
-use branchline_rpc::calls::history::{BatchRun, CommitRate, CountCommits, HistoryPage, NotableCommit, SearchHistory};
+use branchline_rpc::calls::history::{
+    BatchRun, CommitRate, CountCommits, HistoryPage, ListRunCommits, NotableCommit, NotableShare, SearchHistory,
+};
 use branchline_types::{BranchId, Error, Lsn, Result, Timestamp};
 
 use super::*;
@@ -15,6 +17,8 @@ const FIRST_SCAN_LENGTH: u64 = 64;
 const MAX_SCAN_LENGTH: u64 = 16_384;
 /// A search for a table that matches rarely stops after this many commits.
 const MAX_SCANNED_COMMITS: u64 = 100_000;
+const MAX_RUN_COMMITS: usize = 10_000;
+const RUN_SCAN_LENGTH: usize = 1024;
 const MAX_CHART_INTERVALS: i64 = 60;
 const MAX_READ_INTERVALS: i64 = 3600;
 
@@ -25,6 +29,18 @@ pub async fn search_history(attachments: Arc<Attachments>, request: SearchHistor
 
 pub async fn count_commits(attachments: Arc<Attachments>, CountCommits { branch, lsn }: CountCommits) -> Result<u64> {
     Ok(Index::open(&attachments, branch, lsn).await?.counters.commit_count)
+}
+
+pub async fn list_run_commits(attachments: Arc<Attachments>, request: ListRunCommits) -> Result<Vec<NotableCommit>> {
+    let lsn = attachments.node.log.get_head(request.branch).await?.lsn;
+    Index::open(&attachments, request.branch, lsn).await?.find_run_commits(&request).await
+}
+
+/// A table of commits in log order.
+#[derive(Clone, Copy)]
+struct CommitRing {
+    get_key: fn(u64) -> Key,
+    count: u64,
 }
 
 fn is_match(request: &SearchHistory, commit: &NotableCommit) -> bool {
@@ -46,41 +62,84 @@ impl Index {
     }
 
     async fn build_page(&self, request: &SearchHistory) -> Result<HistoryPage> {
-        let (mut runs, rate) = tokio::try_join!(self.find_runs(request), self.read_commit_rate(&request.commit_times))?;
+        let ((mut runs, incomplete_until), rate) =
+            tokio::try_join!(self.find_runs(request), self.read_commit_rate(&request.commit_times))?;
         let (commits, continue_until) = self.find_commits(request, &runs).await?;
         runs.retain(|run| continue_until.is_none_or(|time| run.first_commit.commit_time > time));
         runs.truncate(request.max_count + 1);
-        Ok(HistoryPage { commits, runs, continue_until, rate })
+        Ok(HistoryPage { commits, runs, continue_until, incomplete_until, rate })
     }
 
-    async fn find_runs(&self, request: &SearchHistory) -> Result<Vec<BatchRun>> {
-        let mut runs = runs::read_notable_runs(&self.branch, self.lsn).await?;
+    /// Also returns `HistoryPage::incomplete_until`.
+    async fn find_runs(&self, request: &SearchHistory) -> Result<(Vec<BatchRun>, Option<Timestamp>)> {
+        let (mut runs, discard_time) = runs::read_notable_runs(&self.branch, self.lsn).await?;
         runs.retain(|run| {
             run.first_commit.commit_time <= *request.commit_times.end()
                 && run.last_commit_time >= *request.commit_times.start()
                 && is_match(request, &run.first_commit)
         });
         runs.sort_by_key(|run| std::cmp::Reverse(run.first_commit.lsn));
-        Ok(runs)
+        // No restore precedes such a run, so it must not stand for its transactions. Its small ones have no entry.
+        let expired_runs = runs.extract_if(.., |run| run.first_commit.commit_time <= request.oldest_time);
+        let expired_runs = expired_runs.filter(|run| run.notable_commits != NotableShare::All);
+        let incomplete_until = expired_runs.map(|run| run.last_commit_time).max().max(discard_time);
+        Ok((runs, incomplete_until.filter(|time| time >= request.commit_times.start())))
     }
 
-    async fn read_commits(&self, sequence_numbers: impl Iterator<Item = u64>) -> Result<Vec<NotableCommit>> {
-        let keys: Vec<_> = sequence_numbers.map(get_commit_key).collect();
+    async fn find_run_commits(&self, request: &ListRunCommits) -> Result<Vec<NotableCommit>> {
+        let count = read_or_default(&self.branch, BATCH_COUNT_KEY, self.lsn).await?;
+        let ring = CommitRing { get_key: get_batch_key, count };
+        let first_number = self.find_range_until(ring, Timestamp(request.commit_times.start().0 - 1)).await?.end;
+        let mut members = Vec::new();
+        let mut run: Option<BatchRun> = None;
+        'scan: for start in (first_number..count).step_by(RUN_SCAN_LENGTH) {
+            for commit in self.read_commits(ring, (start..count).take(RUN_SCAN_LENGTH)).await? {
+                let end_time = run
+                    .as_ref()
+                    .map_or(*request.commit_times.end(), |run| run.last_commit_time + runs::MAX_BATCH_INTERVAL);
+                match &mut run {
+                    _ if commit.commit_time > end_time => break 'scan,
+                    None if commit.xid == request.xid => run = Some(runs::build_run(commit.clone(), false)),
+                    Some(run) if runs::is_continuation(run, &commit) => {
+                        runs::extend_run(run, runs::build_run(commit.clone(), false))
+                    }
+                    _ => continue,
+                }
+                members.push(commit);
+            }
+            if members.len() > MAX_RUN_COMMITS {
+                break;
+            }
+        }
+        if members.len() > MAX_RUN_COMMITS {
+            return Err(Error::refused(format!("the run has over {MAX_RUN_COMMITS} transactions")));
+        }
+        Ok(members)
+    }
+
+    async fn read_commits(
+        &self,
+        ring: CommitRing,
+        sequence_numbers: impl Iterator<Item = u64>,
+    ) -> Result<Vec<NotableCommit>> {
+        let keys: Vec<_> = sequence_numbers.map(ring.get_key).collect();
         let commits = read_values(&self.branch, &keys, self.lsn).await?.into_iter().collect::<Option<_>>();
         commits.ok_or_else(|| Error::corruption(format!("the history lacks a commit near {:?}", keys.first())))
     }
 
     /// Returns the sequence numbers of the stored commits up to `time`.
-    async fn find_range_until(&self, time: Timestamp) -> Result<Range<u64>> {
-        let first_number = self.counters.notable_count.saturating_sub(COMMIT_CAPACITY);
-        let count = self.counters.notable_count;
+    async fn find_range_until(&self, ring: CommitRing, time: Timestamp) -> Result<Range<u64>> {
+        let first_number = ring.count.saturating_sub(COMMIT_CAPACITY);
+        let count = ring.count;
         // Every commit before `unknown` is at or before `time`, and every one after it is later.
         let mut unknown = if time >= self.counters.commit_time { count..count } else { first_number..count };
         while !unknown.is_empty() {
             let step = (unknown.end - unknown.start).div_ceil(PROBES_PER_ROUND);
             let numbers: Vec<u64> = unknown.clone().step_by(step as usize).collect();
-            let index =
-                self.read_commits(numbers.iter().copied()).await?.partition_point(|commit| commit.commit_time <= time);
+            let index = self
+                .read_commits(ring, numbers.iter().copied())
+                .await?
+                .partition_point(|commit| commit.commit_time <= time);
             let start = index.checked_sub(1).map_or(unknown.start, |previous| numbers[previous] + 1);
             unknown = start..numbers.get(index).copied().unwrap_or(unknown.end);
         }
@@ -96,12 +155,13 @@ impl Index {
         let is_listed = |commit: &NotableCommit| {
             is_match(request, commit) && !runs.iter().any(|run| runs::is_part_of_run(run, commit))
         };
-        let mut remaining = self.find_range_until(*request.commit_times.end()).await?.rev();
+        let ring = CommitRing { get_key: get_commit_key, count: self.counters.notable_count };
+        let mut remaining = self.find_range_until(ring, *request.commit_times.end()).await?.rev();
         let mut matches = Vec::new();
         let mut scan_length = FIRST_SCAN_LENGTH;
         let mut scanned_count = 0;
         loop {
-            let commits = self.read_commits(remaining.by_ref().take(scan_length as usize)).await?;
+            let commits = self.read_commits(ring, remaining.by_ref().take(scan_length as usize)).await?;
             if commits.is_empty() {
                 return Ok((matches, None));
             }

@@ -63,6 +63,8 @@ pub struct LoggedXid {
 pub struct SearchHistory {
     pub branch: BranchId,
     pub commit_times: RangeInclusive<Timestamp>,
+    /// The state before a commit at or before this time is not retained.
+    pub oldest_time: Timestamp,
     pub table: Option<String>,
     pub xid: Option<u32>,
     pub max_count: usize,
@@ -78,8 +80,19 @@ pub struct HistoryPage {
     pub runs: Vec<BatchRun>,
     /// The search stopped early, at a commit of this time that it did not return.
     pub continue_until: Option<Timestamp>,
+    /// Batches in the searched times, up to this one, can be missing.
+    pub incomplete_until: Option<Timestamp>,
     pub rate: CommitRate,
 }
+
+/// Returns the transaction `xid`, which committed in `commit_times`, and the later batches that continue it, oldest first.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListRunCommits {
+    pub branch: BranchId,
+    pub xid: u32,
+    pub commit_times: RangeInclusive<Timestamp>,
+}
+define_call!(ListRunCommits => Vec<NotableCommit>);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct NotableCommit {
@@ -99,8 +112,15 @@ pub struct BatchRun {
     pub transaction_count: u64,
     /// The row count of the largest transaction.
     pub max_row_count: u64,
-    /// One of the transactions is notable by itself.
-    pub has_notable_commit: bool,
+    pub notable_commits: NotableShare,
+}
+
+/// Which of a run's transactions are notable by themselves. Earlier releases stored `None` and `All` as a `bool`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum NotableShare {
+    None,
+    All,
+    Part,
 }
 
 /// Counts of all write transactions' commits, in consecutive intervals that cover the searched times.

@@ -66,6 +66,7 @@ declare_postgres_interface! {
         OAT_POST_ALTER: ObjectAccessType = 2;
         OAT_TRUNCATE: ObjectAccessType = 5;
         OAT_FUNCTION_EXECUTE: ObjectAccessType = 4;
+        NoLock: c_int = 0;
         PGC_POSTMASTER: GucContext = 1;
         PGC_BACKEND: GucContext = 4;
         PGC_SUSET: GucContext = 5;
@@ -75,12 +76,14 @@ declare_postgres_interface! {
         RM_XLOG_ID: RmgrId = 0;
         RM_MIN_CUSTOM_ID: usize = 128;
         RM_MAX_CUSTOM_ID: usize = 255;
+        RVR_MISSING_OK: u32 = 1;
         RS_PERSISTENT: ReplicationSlotPersistency = 0;
         SUBXIDS_IN_ARRAY: c_uint = 0;
         SYNCHRONOUS_COMMIT_OFF: c_int = 0;
         SYNCHRONOUS_COMMIT_REMOTE_FLUSH: c_int = 3;
         SYNC_REP_WAITING: c_int = 1;
         SYNC_REP_WAIT_COMPLETE: c_int = 2;
+        T_AlterTableStmt: c_uint = 146;
         WAIT_EVENT_ARCHIVER_MAIN: u32 = 0x0500_0000;
         XACT_EVENT_COMMIT: XactEvent = 0;
         XACT_EVENT_ABORT: XactEvent = 2;
@@ -114,6 +117,7 @@ declare_postgres_interface! {
 
     structures {
         AlterSystemStmt { setstmt: *mut VariableSetStmt = 8 }
+        AlterTableStmt { relation: *mut RangeVar = 8 }
         BufferDescPadded {}
         BufferTag { spcOid: u32 = 0, dbOid: u32 = 4, relNumber: u32 = 8, forkNum: ForkNumber = 12, blockNum: u32 = 16 }
         CreateTableSpaceStmt { location: *mut c_char = 24 }
@@ -160,6 +164,7 @@ declare_postgres_interface! {
             xcnt: c_int = 0, subxcnt: c_int = 4, subxid_status: c_uint = 8, nextXid: TransactionId = 12,
             oldestRunningXid: TransactionId = 16, xids: *mut TransactionId = 32
         }
+        RangeVar {}
         SockAddr { salen: u32 = 128 }
         VariableSetStmt { name: *mut c_char = 8 }
         GucStack {}
@@ -182,6 +187,7 @@ declare_postgres_interface! {
             parameters: *mut ParamListInfoData, environment: *mut QueryEnvironment, destination: *mut DestReceiver,
             completion: *mut QueryCompletion
         );
+        fn RangeVarGetRelidCallback(name: *const RangeVar, relation: Oid, previous_relation: Oid, argument: *mut c_void);
         fn SubXactCallback(event: SubXactEvent, id: SubTransactionId, parent: SubTransactionId, argument: *mut c_void);
         fn XactCallback(event: XactEvent, argument: *mut c_void);
         fn emit_log_hook_type(error: *mut ErrorData);
@@ -279,6 +285,9 @@ declare_postgres_interface! {
         fn LockRelationOid(relation: Oid, mode: c_int);
         fn LogStandbySnapshot() -> XLogRecPtr;
         fn MarkBufferDirty(buffer: c_int);
+        fn RangeVarGetRelidExtended(
+            name: *const RangeVar, mode: c_int, flags: u32, callback: RangeVarGetRelidCallback, argument: *mut c_void
+        ) -> Oid;
         fn RecoveryInProgress() -> bool;
         fn RegisterSubXactCallback(callback: SubXactCallback, argument: *mut c_void);
         fn RegisterXactCallback(callback: XactCallback, argument: *mut c_void);
@@ -325,7 +334,7 @@ declare_postgres_interface! {
         fn get_database_name(database: Oid) -> *mut c_char;
         fn get_func_name(function: Oid) -> *mut c_char;
         fn get_namespace_name(schema: Oid) -> *mut c_char;
-        fn get_partition_parent(partition: Oid, is_detach_ignored: bool) -> Oid;
+        fn get_partition_ancestors(partition: Oid) -> *mut List;
         fn get_rel_name(relation: Oid) -> *mut c_char;
         fn get_rel_namespace(relation: Oid) -> Oid;
         fn get_rel_persistence(relation: Oid) -> c_char;

@@ -250,7 +250,7 @@ fn find_role_name<'a>(setting: &Setting, value: &'a CStr) -> &'a CStr {
         (Some(name), true) => name,
         (name, false) if name.is_none_or(|name| name == value) => value,
         _ => {
-            let message = format!("the role {value:?} of the setting {:?} was dropped or renamed", setting.name);
+            let message = format!("the session's role {value:?} does not exist, or its name is now another role's");
             raise_error(sys::ERROR, INVALID_AUTHORIZATION, message)
         }
     }
