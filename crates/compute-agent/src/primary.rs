@@ -24,11 +24,11 @@ use crate::state_prefetch::StatePrefetch;
 use crate::stopwatch::Stopwatch;
 use crate::superuser_password::apply_password_rotation;
 use crate::unlogged::{SNAPSHOT_PATH, Snapshot, UnloggedFiles};
-use crate::wal_setup::begin_branch_timeline;
+use crate::wal_setup::prepare_initial_wal;
 use crate::writer::WalWriter;
 
 const STATISTICS_PATH: &str = "pg_stat/pgstat.stat";
-const XLOG_NOOP: u8 = 0x20;
+pub const XLOG_NOOP: u8 = 0x20;
 const FREE_SPACE_TIMEOUT: Duration = Duration::from_secs(2);
 const MIN_HUGE_PAGE_POLL_INTERVAL: Duration = Duration::from_millis(10);
 const MAX_HUGE_PAGE_POLL_INTERVAL: Duration = Duration::from_millis(500);
@@ -209,8 +209,10 @@ async fn start_server(
     let database = records.databases.wait_until(|cache| cache.get_record(&branch.get_database())).await;
     let first_lsn = position.lsn;
     let mut initial_wal = Vec::new();
+    let incarnation = writer.get_incarnation();
     if let Some((wal, end)) =
-        begin_branch_timeline(&context.metadata, branch, &database.settings, &mut state.cluster, position).await?
+        prepare_initial_wal(&context.metadata, branch, &database.settings, &mut state.cluster, position, incarnation)
+            .await?
     {
         initial_wal = wal;
         position = end;

@@ -2,21 +2,26 @@
 
 use std::sync::Arc;
 
-use branchline_compute_shared::SharedServer;
+use branchline_compute_shared::{SharedServer, SlotLog};
 use branchline_log::LogClient;
 use branchline_metadata::Metadata;
+use branchline_metadata::records::Incarnation;
 use branchline_page_protocol::{ClusterState, SmallFile, TIMELINE_HISTORY_PATH};
-use branchline_postgres_format::{TimelineHistory, switch_timeline};
+use branchline_postgres_format::{ResourceManager, TimelineHistory, WalEncoder, switch_timeline};
 use branchline_types::{BranchId, LogPosition, Lsn, Result};
 
 use crate::archiving::{allocate_timeline, configure_promotion};
 use crate::blocking::run_blocking;
 use crate::directory::ServerDirectory;
 use crate::ignored_settings::read_configuration;
+use crate::primary::XLOG_NOOP;
 use crate::required_settings::StateRequirements;
 use crate::settings::{AUTO_CONFIGURATION_PATH, Settings};
 use crate::slots::LoggedSlots;
 use crate::wal_service::{WalOrigin, WalService};
+
+/// Without an archiver, no record has the timelines that swaps began in lost WAL, so their numbers are skipped.
+const SKIPPED_TIMELINES_PER_INCARNATION: u32 = 64;
 
 /// Returns the value that `ALTER SYSTEM`, or else the database's settings, give to the enum `name`.
 fn find_setting<'a>(settings: &'a Settings, state: &'a ClusterState, name: &str) -> Option<&'a str> {
@@ -39,20 +44,49 @@ fn take_history(state: &mut ClusterState) -> Result<TimelineHistory> {
     TimelineHistory::parse_file(&file.map(|file| file.contents).unwrap_or_default())
 }
 
-/// Moves the `state` of a primary with an archiver to a timeline of its own branch, unless it is on one. Returns the WAL
-/// to append at `position`, and the position after it.
-pub async fn begin_branch_timeline(
+/// Returns the WAL that a primary must append at `position` before its own, and the position after it. It applies that
+/// WAL to `state`.
+///
+/// After a forced recovery, consumers can be ahead of the log, and would skip the commits up to their positions. So the
+/// first start drops their slots and begins a timeline. The caller appends this WAL as one chunk, which is atomic.
+pub async fn prepare_initial_wal(
     metadata: &Metadata,
     branch: BranchId,
     settings: &Settings,
     state: &mut ClusterState,
     position: LogPosition,
+    incarnation: Incarnation,
 ) -> Result<Option<(Vec<u8>, LogPosition)>> {
-    if !has_archiver(settings, state) {
-        return Ok(None);
+    if !incarnation.starts_at(position.lsn) {
+        if !has_archiver(settings, state) {
+            return Ok(None);
+        }
+        let timeline = allocate_timeline(metadata, branch, &state.control, position.lsn, false).await?;
+        return begin_timeline(state, position, timeline);
     }
+    // A backup that has the lost WAL's epochs could not be continued with this writer's.
+    metadata.wait_for_backup().await?;
+    let timeline = match has_archiver(settings, state) {
+        true => allocate_timeline(metadata, branch, &state.control, position.lsn, true).await?,
+        false => state.control.checkpoint.timeline + incarnation.number * SKIPPED_TIMELINES_PER_INCARNATION,
+    };
+    let (wal, position) = begin_timeline(state, position, timeline)?.unwrap_or((Vec::new(), position));
+    let slots = LoggedSlots::take_from(&mut state.files, branch);
+    let slot_count = slots.list_states()?.len();
+    tracing::warn!(slot_count, timeline, "dropping the replication slots after a forced recovery");
+    let mut encoder = WalEncoder::new(state.control.get_wal_identity(), position);
+    let deletion = SlotLog(branch).encode_deletion_of_all_slots()?;
+    let end = encoder.append_record(ResourceManager::XLOG, XLOG_NOOP, 0, &deletion);
+    Ok(Some(([wal, encoder.take_bytes()].concat(), end)))
+}
+
+/// Returns `None` if `state` is on `timeline` already.
+fn begin_timeline(
+    state: &mut ClusterState,
+    position: LogPosition,
+    timeline: u32,
+) -> Result<Option<(Vec<u8>, LogPosition)>> {
     let previous_timeline = state.control.checkpoint.timeline;
-    let timeline = allocate_timeline(metadata, branch, &state.control, position.lsn, false).await?;
     if timeline == previous_timeline {
         return Ok(None);
     }

@@ -10,6 +10,7 @@ use std::time::Duration;
 use branchline_compute_shared::SharedServer;
 use branchline_log::{Handover, LogClient, LogWriter, SourceEvent, Successor, WalSource, WriterObserver};
 use branchline_metadata::Transaction;
+use branchline_metadata::records::Incarnation;
 use branchline_types::{BranchId, ComputeId, Error, LogPosition, Lsn, Result};
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -171,6 +172,10 @@ impl WalWriter {
 
     pub fn get_start(&self) -> LogPosition {
         self.log_writer.get_start()
+    }
+
+    pub fn get_incarnation(&self) -> Incarnation {
+        self.log_writer.get_incarnation()
     }
 
     pub fn get_rate_limit(&self) -> &RateLimit {

@@ -55,6 +55,11 @@ impl SlotLog {
             .collect()
     }
 
+    /// Returns one record that deletes every slot of the branch.
+    pub fn encode_deletion_of_all_slots(self) -> Result<Vec<u8>> {
+        encode_file_change(&format!("{SLOT_LOG_PREFIX}{}", self.0), None)
+    }
+
     pub fn encode_mapping(self, path: &str, contents: Option<&[u8]>) -> Result<Records> {
         self.encode_file(MAPPING_GROUP, path, contents)
     }

@@ -13,7 +13,9 @@
 use std::time::Duration;
 
 pub use branchline_gateway::WRITES_ENDPOINT;
-use branchline_metadata::records::{BranchRecord, DatabaseRecord, EndpointRecord, NodeRole, PendingTransfer, Transfer};
+use branchline_metadata::records::{
+    BranchRecord, ComputeRecord, DatabaseRecord, EndpointRecord, LogRecord, NodeRole, PendingTransfer, Transfer,
+};
 use branchline_metadata::{Record, Transaction, Versioned};
 use branchline_rpc::Call;
 use branchline_rpc::calls::agent::AllowWrites;
@@ -81,6 +83,9 @@ pub async fn set_endpoint(
     options: &SetEndpoint,
     login_policy: LoginPolicy,
 ) -> Result<Option<DivergedCommits>> {
+    if let Some(diverged) = leave_lost_branch(controller, request, database, name, options).await? {
+        return Ok(Some(diverged));
+    }
     let build_transaction =
         || retry_while_fenced(|| build_route_change(controller, database, name, options, login_policy));
     let (previous_branch, endpoint) =
@@ -98,6 +103,65 @@ pub async fn set_endpoint(
         warning,
         ..describe_diverged_commits(controller, previous_branch, endpoint.branch).await?
     }))
+}
+
+/// Makes a forced move from a branch that forks from lost WAL to the ancestor that lost it. Returns `None` for any
+/// other move.
+///
+/// Neither branch can run a server, so nothing is carried over or fenced. The ancestor's recovery requires the deletion
+/// of the branch, and so must follow this move.
+async fn leave_lost_branch(
+    controller: &Controller,
+    request: &RequestId,
+    database: &DatabaseRecord,
+    name: &str,
+    options: &SetEndpoint,
+) -> Result<Option<DivergedCommits>> {
+    if !options.force {
+        return Ok(None);
+    }
+    let metadata = &controller.metadata;
+    let build_transaction = || async {
+        let current = find_endpoint(controller, database, name).await?;
+        let target = names::find_branch(controller, database, &options.branch).await?;
+        let source = metadata.get_required::<BranchRecord>(&current.branch).await?;
+        let source_log = metadata.get_required::<LogRecord>(&source.id).await?;
+        let Some(fork) = source.ancestry.iter().find(|fork| fork.branch == target.id) else {
+            return Ok((Transaction::new(), None));
+        };
+        if controller.log.find_missing_ancestor_wal(&[*fork]).await?.is_none() {
+            return Ok((Transaction::new(), None));
+        }
+        crate::tokens::check_unowned(database, &target)?;
+        if controller.log.has_writer_with_lease(&source_log).await {
+            return Err(Error::unavailable(format!("branch {} forks from lost WAL, but has not stopped", source.name)));
+        }
+        let mut endpoint = EndpointRecord { transfer: None, commit_deadline: None, ..current.value.clone() };
+        (endpoint.branch, endpoint.version) = (target.id, current.version + 1);
+        endpoint.unfenced_branches.retain(|branch| *branch != target.id);
+        if !endpoint.is_read_only {
+            endpoint.read_only_branches.retain(|branch| *branch != target.id);
+            endpoint.read_only_branches.push(source.id);
+        }
+        // If the WAL returns, only servers that have read the new route may run.
+        let transaction = Transaction::new()
+            .require_unchanged(&current)
+            .require_unchanged(&target)
+            .require_unchanged(&source_log)
+            .put_record(&endpoint)
+            .put_record(&BranchRecord { expires_at: None, ..target.value.clone() })
+            .delete_record::<ComputeRecord>(&source.id)
+            .delete_record::<ComputeRecord>(&target.id);
+        let warning = format!(
+            "branch {} forks from WAL that {} has lost, so its logins and sequences were not carried over",
+            source.name, target.name
+        );
+        let branch = source.value.name;
+        let diverged =
+            DivergedCommits { warning: Some(warning), branch, commit_count: None, disabled_subscriptions: Vec::new() };
+        Ok((transaction, Some(diverged)))
+    };
+    request.commit_once(controller, &format!("leave-{name}"), build_transaction).await
 }
 
 /// Prepares the new branch. The outcome is the endpoint's previous branch and its new record.

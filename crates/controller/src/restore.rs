@@ -139,11 +139,7 @@ pub async fn recover_log(
     if !options.accept_data_loss {
         return Err(Error::refused("a forced recovery can lose acknowledged commits; pass --accept-data-loss"));
     }
-    let force_recovery = || async {
-        let end = controller.log.force_recovery(branch).await?;
-        tracing::warn!(%branch, ?end, "an operator forced the recovery of a log");
-        Ok((Transaction::new(), ()))
-    };
+    let force_recovery = || async { controller.log.force_recovery(branch).await.map(|_| (Transaction::new(), ())) };
     request.commit_once(controller, "recover", force_recovery).await?;
     computes::assign_compute(controller, branch, Priority::Production).await?;
     computes::wait_for_compute(controller, branch).await.map(drop)

@@ -6,7 +6,7 @@
 //! - A position that [`WriterObserver::report_commit`] reported is fsynced on two servers, and every later epoch
 //!   starts at or after it.
 //! - Once a successor's [`LogWriter::open`] returns, the previous writer can neither commit nor hold a lease.
-//! - Readers get only whole records that can never be discarded.
+//! - Readers get only whole records that only a forced recovery can discard, and that ends their subscriptions.
 //! - [`LogClient::resolve_time`] answers only for a time at or before which no further commit can arrive.
 //!
 //! ```no_run
@@ -43,7 +43,7 @@ mod writer;
 pub use archive::verify_archive;
 pub use batch::{RecordBatch, ShardRecord, WalBatch};
 use branchline_types::{Error, Result};
-pub use client::{FetchPace, GetWriterCommit, LogClient, Subscription};
+pub use client::{FetchPace, GetWriterCommit, LogClient, MissingWal, Subscription};
 pub use protocol::{LEASE_DURATION, MAX_CLOCK_SKEW};
 pub use request::IDLE_TIMEOUT;
 pub use scan::CommitLocation;

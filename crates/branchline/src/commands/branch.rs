@@ -52,7 +52,7 @@ pub enum BranchCommand {
     /// Make a branch writable again after two of its three log disks were lost
     Recover {
         branch: BranchName,
-        /// Confirm that commits which were only on the lost disks are lost
+        /// Confirm that commits which were only on the lost disks are lost, and that replication slots are dropped
         #[arg(long)]
         accept_data_loss: bool,
     },

@@ -11,13 +11,14 @@ pub fn format_history_path(timeline: u32) -> String {
     format!("pg_wal/{}", TimelineHistory::format_file_name(timeline))
 }
 
-/// Returns the timeline on which a server that starts from `control` at `lsn` must write.
+/// Returns the timeline on which a server that starts from `control` at `lsn` must write. With
+/// `needs_new_timeline`, it is one that no server has used.
 pub async fn allocate_timeline(
     metadata: &Metadata,
     branch: BranchId,
     control: &ControlFile,
     lsn: Lsn,
-    is_standby: bool,
+    needs_new_timeline: bool,
 ) -> Result<u32> {
     let database = branch.get_database();
     let current_timeline = control.checkpoint.timeline;
@@ -45,11 +46,11 @@ pub async fn allocate_timeline(
             metadata.commit_transaction(transaction.put_record(&cursor)).await?;
             continue;
         }
-        if !is_standby && cursor.timelines.contains(&current_timeline) {
+        if !needs_new_timeline && cursor.timelines.contains(&current_timeline) {
             return Ok(current_timeline);
         }
         // A root branch that is the first to archive shares its timeline with no ancestor and no other archiver.
-        let keeps_timeline = !is_standby && stored_archiving.is_none() && branch_record.ancestry.is_empty();
+        let keeps_timeline = !needs_new_timeline && stored_archiving.is_none() && branch_record.ancestry.is_empty();
         let new_archiving = ArchivingRecord {
             database,
             last_timeline: current_timeline,

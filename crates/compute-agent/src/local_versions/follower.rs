@@ -8,7 +8,7 @@ use branchline_log::{RecordBatch, Subscription};
 use branchline_node::NodeContext;
 use branchline_page_protocol::{MAX_BATCH_PAGES, ReadRequest};
 use branchline_page_server::{PartialStore, PartialWriter, Seeding};
-use branchline_types::{BranchId, Key, Result, ShardFilter};
+use branchline_types::{BranchId, Error, Key, Result, ShardFilter};
 use futures::FutureExt;
 use tokio::sync::{SetOnce, mpsc, watch};
 use tokio::time::{Instant, interval, sleep, sleep_until, timeout};
@@ -50,6 +50,7 @@ async fn run_store(
     branch: BranchId,
     progress: &watch::Sender<Progress>,
 ) -> Result<Infallible> {
+    let incarnation = cluster.log.get_incarnation(branch);
     let lsn = cluster.wait_for_committed_lsn(branch).await;
     let state = cluster.fetch_start_state(branch, lsn).await?;
     let get_limits = || Limits::from_cache_bytes(cluster.records.get_cache_bytes(branch).unwrap_or(0));
@@ -58,12 +59,21 @@ async fn run_store(
     let (pages, writer) =
         PartialStore::create(&directory.get_data_path(), (branch, lsn), &state, memory_mb, page_count).await?;
     drop(state);
-    let store = Arc::new(VersionStore { pages, damage: SetOnce::new(), _directory: VersionDirectory::new(directory) });
+    let subscription = cluster.log.subscribe_records(branch, lsn, ShardFilter::ALL);
+    if subscription.get_incarnation() != incarnation {
+        return Err(Error::unavailable(format!("a forced recovery changed the log before ingest started at {lsn}")));
+    }
+    let store = Arc::new(VersionStore {
+        pages,
+        incarnation,
+        damage: SetOnce::new(),
+        _directory: VersionDirectory::new(directory),
+    });
     progress.send_modify(|progress| (progress.store, progress.ingested_lsn) = (Some(store.clone()), lsn));
     let follower = Follower {
         branch,
         progress,
-        subscription: cluster.log.subscribe_records(branch, lsn, ShardFilter::ALL),
+        subscription,
         remote: Arc::new(RemoteReader::new(cluster.routes.clone(), cluster.context.issue_node_credential())),
         missing_keys: Vec::new(),
         next_seeding_time: Instant::now(),

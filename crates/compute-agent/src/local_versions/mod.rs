@@ -15,7 +15,7 @@ use std::collections::HashMap;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use branchline_metadata::records::BranchRecord;
+use branchline_metadata::records::{BranchRecord, LogRecord};
 use branchline_types::{BranchId, Lsn};
 use parking_lot::Mutex;
 use tokio::sync::watch;
@@ -77,9 +77,14 @@ impl VersionRegistry {
     /// Returns the local state of `branch` at `lsn`, if it has enough hot pages to be worth the detour of the misses.
     pub async fn find_snapshot(&self, branch: &BranchRecord, lsn: Lsn) -> Option<Snapshot> {
         let parent = branch.ancestry.first().filter(|fork| fork.position.lsn == lsn);
-        let versions = self.entries.lock().get(&parent.map_or(branch.id, |fork| fork.branch))?.upgrade()?;
+        let followed_branch = parent.map_or(branch.id, |fork| fork.branch);
+        let versions = self.entries.lock().get(&followed_branch)?.upgrade()?;
         let hot_keys = versions.progress.borrow().hot_keys.clone().filter(|keys| !keys.is_empty())?;
-        let snapshot = versions.open_snapshot(lsn).await?;
+        // The follower learns of a forced recovery from a cache, which can lag.
+        let load_log = self.cluster.context.metadata.get_required::<LogRecord>(&followed_branch);
+        let (snapshot, log) = tokio::join!(versions.open_snapshot(lsn), load_log);
+        let incarnation = log.ok()?.incarnation;
+        let snapshot = snapshot.filter(|snapshot| snapshot.store.incarnation == incarnation)?;
         let sample: Vec<_> = hot_keys.iter().copied().step_by(hot_keys.len().div_ceil(SAMPLE_PAGE_COUNT)).collect();
         let hit_count = timeout(INGEST_TIMEOUT, snapshot.read_pages(&sample)).await.ok()?.iter().flatten().count();
         tracing::info!(hit_count, sample_size = sample.len(), "sampled the local versions");

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use branchline_metadata::records::Incarnation;
 use branchline_page_server::PartialStore;
 use branchline_postgres_format::Page;
 use branchline_types::{Error, Key, Lsn};
@@ -11,6 +12,8 @@ use super::deletion::VersionDirectory;
 
 pub struct VersionStore {
     pub(super) pages: PartialStore,
+    /// Of the log that it ingests.
+    pub(super) incarnation: Incarnation,
     /// The follower replaces a store that a read found damaged.
     pub(super) damage: SetOnce<Error>,
     pub(super) _directory: VersionDirectory,

@@ -46,6 +46,14 @@ impl Standby {
         let end = writer.get_start();
         feed.finish_with(WalTail { end_lsn: end.lsn, bytes: Bytes::new() });
         let promote_postgres = async {
+            // Replay can have applied discarded WAL, and only an ordinary start begins an incarnation.
+            let incarnation = writer.get_incarnation();
+            if incarnation != self.incarnation || incarnation.starts_at(end.lsn) {
+                return Err(Error::unavailable(format!(
+                    "a forced recovery ended the log at {}",
+                    incarnation.start_lsn
+                )));
+            }
             let load_policy = RoutePolicy::load(&records.metadata, branch);
             tokio::try_join!(load_policy, feed.wait_for_replay(end.lsn))?.0.apply_to_server(&server.shared)?;
             // Replay can have ended the session that the standby opened at its start.

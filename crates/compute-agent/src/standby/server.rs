@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use branchline_compute_shared::LOAD_STATUS_FILES_SQL;
 use branchline_log::LogClient;
-use branchline_metadata::records::ReaderPinRecord;
+use branchline_metadata::records::{Incarnation, ReaderPinRecord};
 use branchline_postgres_format::{ServerParameters, build_standby_start};
 use branchline_rpc::calls::agent::StandbyStatus;
 use branchline_types::{BranchId, Error, Lsn, PAGE_SIZE, Result};
@@ -84,6 +84,8 @@ pub struct Standby {
     /// From the start until the cache was warm, which is what a restart would cost.
     pub(super) warming_time: Option<Duration>,
     pub(super) start_lsn: Lsn,
+    /// Of the log at `start_lsn`, or an earlier one.
+    pub(super) incarnation: Incarnation,
     pub(super) lag_marker: LagMarker,
 }
 
@@ -92,6 +94,7 @@ impl Standby {
     pub async fn start(factory: &ServerFactory, spec: &ServerSpec, is_standing: bool) -> Result<Self> {
         let started_at = Instant::now();
         let cluster = &factory.cluster;
+        let incarnation = cluster.log.get_incarnation(spec.branch);
         let start = cluster.log.get_head(spec.branch).await?;
         let pin = ReaderPinRecord { branch: spec.branch, holder: spec.compute.id, lsn: start.lsn };
         record_reader_pin(&cluster.context.metadata, &pin).await?;
@@ -126,6 +129,9 @@ impl Standby {
         let shared = server.shared.clone();
         let directory = server.directory.clone();
         let subscription = cluster.log.subscribe_wal(spec.branch, start.lsn);
+        if subscription.get_incarnation() != incarnation {
+            return Err(Error::unavailable("a forced recovery changed the log while the standby was starting"));
+        }
         let feed = WalFeed::start(
             listener,
             FeedSource { subscription, control, start, shared, directory, follows_one_primary: is_standing },
@@ -142,6 +148,7 @@ impl Standby {
             started_at,
             warming_time: None,
             start_lsn: start.lsn,
+            incarnation,
             lag_marker: LagMarker::new(start.lsn),
         })
     }

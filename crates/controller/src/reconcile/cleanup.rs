@@ -87,6 +87,8 @@ pub(super) async fn advance_horizons(
                 return Ok(());
             }
             let lsn = close_and_resolve_time(controller, log.branch, time).await?.lsn;
+            // A forced recovery can end the log anywhere after the archive's end, and a horizon never moves back.
+            controller.log.archive_wal_up_to(log.branch, lsn).await?;
             let horizon = HorizonRecord { branch: log.branch, lsn, time };
             if let Some(transaction) = pins::build_horizon_advance(&controller.metadata, &horizon).await? {
                 // The retention may have been lengthened since `time` was computed.

@@ -10,40 +10,56 @@ use std::time::Duration;
 
 use branchline_metadata::records::*;
 use branchline_rpc::calls::page_server::{GetIngestStatus, GetReplicaLsn};
-use branchline_types::{BranchId, Error, LogPosition, Lsn, Result, ResultExt};
+use branchline_types::{BranchId, Error, LogPosition, Lsn, NodeName, Result, ResultExt};
 use futures::future::{join_all, try_join_all};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use super::LogClient;
 use crate::WriterObserver;
+use crate::clock::BootTime;
 
 const PAGE_SERVER_TIMEOUT: Duration = Duration::from_secs(3);
 const AGENT_TIMEOUT: Duration = Duration::from_secs(1);
 
-/// Served by compute agents. Returns the end of the writer's last commit, or zero if it was not in the called process.
+/// Served by compute agents. The reply is the default if the writer was not in the called process.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct GetWriterCommit {
     branch: BranchId,
     tag: WriterTag,
 }
-branchline_rpc::define_call!(GetWriterCommit => Lsn);
+branchline_rpc::define_call!(GetWriterCommit => WriterStatus);
 
-/// The last writer that this process opened for each branch, with its committed LSN. An entry outlives the writer.
-pub type LocalWriters = Mutex<HashMap<BranchId, (WriterTag, Arc<AtomicU64>)>>;
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct WriterStatus {
+    commit_lsn: Lsn,
+    pub(super) is_running: bool,
+    pub(super) has_lease: bool,
+}
 
+#[derive(Default)]
+pub struct WriterProgress {
+    commit_lsn: AtomicU64,
+    lease_expiry: AtomicU64,
+}
+
+/// The last writer that this process opened for each branch. An entry outlives the writer.
+pub type LocalWriters = Mutex<HashMap<BranchId, (WriterTag, Arc<WriterProgress>)>>;
+
+/// The writer's I/O thread drops it when it ends.
 struct CommitTracker {
     observer: Arc<dyn WriterObserver>,
-    commit_lsn: Arc<AtomicU64>,
+    progress: Arc<WriterProgress>,
 }
 
 impl WriterObserver for CommitTracker {
     fn report_commit(&self, durable_lsn: Lsn, position: LogPosition) {
-        self.commit_lsn.store(position.lsn.0, Ordering::Release);
+        self.progress.commit_lsn.store(position.lsn.0, Ordering::Release);
         self.observer.report_commit(durable_lsn, position);
     }
 
     fn report_lease(&self, expiry_nanos: u64) {
+        self.progress.lease_expiry.store(expiry_nanos, Ordering::Release);
         self.observer.report_lease(expiry_nanos);
     }
 
@@ -60,7 +76,7 @@ impl LogClient {
         tag: WriterTag,
         observer: Arc<dyn WriterObserver>,
     ) -> Arc<dyn WriterObserver> {
-        let commit_lsn = Arc::<AtomicU64>::default();
+        let progress = Arc::<WriterProgress>::default();
         let mut writers = self.0.local_writers.lock();
         // Purged branches are removed only before the table grows, which costs constant time on average.
         if writers.len() == writers.capacity() {
@@ -68,14 +84,18 @@ impl LogClient {
             let writer_count = writers.len();
             writers.reserve(writer_count);
         }
-        writers.insert(branch, (tag, commit_lsn.clone()));
-        Arc::new(CommitTracker { observer, commit_lsn })
+        writers.insert(branch, (tag, progress.clone()));
+        Arc::new(CommitTracker { observer, progress })
     }
 
-    pub fn get_writer_commit(&self, request: &GetWriterCommit) -> Lsn {
+    pub fn get_writer_commit(&self, request: &GetWriterCommit) -> WriterStatus {
         let writers = self.0.local_writers.lock();
         let writer = writers.get(&request.branch).filter(|(tag, _)| *tag == request.tag);
-        writer.map_or(Lsn::ZERO, |(_, commit_lsn)| Lsn(commit_lsn.load(Ordering::Acquire)))
+        writer.map_or_else(WriterStatus::default, |(_, progress)| WriterStatus {
+            commit_lsn: Lsn(progress.commit_lsn.load(Ordering::Acquire)),
+            is_running: Arc::strong_count(progress) > 1,
+            has_lease: BootTime::now() < BootTime(progress.lease_expiry.load(Ordering::Acquire)),
+        })
     }
 
     fn list_reachable_nodes(&self, role: NodeRole) -> Vec<NodeRecord> {
@@ -85,15 +105,20 @@ impl LogClient {
 
     /// Asks every agent, because the branch may have been assigned to another since. A takeover usually follows the
     /// loss of the writer's host, so a silent agent is no error.
-    async fn ask_compute_agents(&self, branch: BranchId, epoch: &Epoch) -> Vec<CommitEvidence> {
+    pub(super) async fn ask_compute_agents(&self, branch: BranchId, epoch: &Epoch) -> Vec<(NodeName, WriterStatus)> {
         let request = &GetWriterCommit { branch, tag: WriterTag::from_nonce(epoch.nonce) };
         let calls = self.list_reachable_nodes(NodeRole::ComputeAgent).into_iter().map(|node| async move {
-            let lsn = self.get_context().rpc.send_call(&node.control_address, request, AGENT_TIMEOUT).await.ok()?;
-            Some((node.name, lsn))
+            let status = self.get_context().rpc.send_call(&node.control_address, request, AGENT_TIMEOUT).await.ok()?;
+            Some((node.name, status))
         });
         let local_reply = (self.get_context().name.clone(), self.get_writer_commit(request));
-        let replies = join_all(calls).await.into_iter().flatten().chain([local_reply]);
-        replies.map(|(node, lsn)| CommitEvidence { lsn, source: format!("the last writer on {node}") }).collect()
+        join_all(calls).await.into_iter().flatten().chain([local_reply]).collect()
+    }
+
+    /// Tells whether a reachable agent has the writer of the open epoch, and that writer holds its lease.
+    pub async fn has_writer_with_lease(&self, log: &LogRecord) -> bool {
+        let Some(epoch) = log.get_open_epoch() else { return false };
+        self.ask_compute_agents(log.branch, epoch).await.iter().any(|(_, writer)| writer.has_lease)
     }
 
     pub(super) async fn ask_page_servers(&self, branch: BranchId) -> Result<Vec<CommitEvidence>> {
@@ -146,7 +171,11 @@ impl LogClient {
             self.ask_page_servers(branch),
             self.ask_compute_agents(branch, epoch)
         );
-        Ok([records?, page_servers?, agents].concat())
+        let build_evidence = |(node, writer): (NodeName, WriterStatus)| CommitEvidence {
+            lsn: writer.commit_lsn,
+            source: format!("the last writer on {node}"),
+        };
+        Ok([records?, page_servers?, agents.into_iter().map(build_evidence).collect()].concat())
     }
 }
 

@@ -2,7 +2,9 @@
 
 mod evidence;
 mod fetch_pace;
+mod forced_recovery;
 mod missed_epochs;
+mod missing_wal;
 mod pool;
 mod resolution;
 mod subscription;
@@ -12,7 +14,7 @@ use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use branchline_metadata::records::{ArchiveRecord, Epoch, LogCursor, LogRecord, NodeRecord, NodeRole};
+use branchline_metadata::records::{ArchiveRecord, Epoch, Incarnation, LogCursor, LogRecord, NodeRecord, NodeRole};
 use branchline_metadata::{Metadata, TableCache, Versioned, pins};
 use branchline_node::NodeContext;
 use branchline_types::{BranchId, Error, Lsn, NodeName, Result, Timestamp};
@@ -20,6 +22,7 @@ pub use evidence::GetWriterCommit;
 pub use fetch_pace::FetchPace;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+pub use missing_wal::MissingWal;
 pub use subscription::Subscription;
 use tokio::time::Instant;
 
@@ -126,6 +129,11 @@ impl LogClient {
     /// Returns a lower bound of the archive's end, whose LSN is zero if nothing is known to be archived.
     pub fn get_archived_cursor(&self, branch: BranchId) -> LogCursor {
         self.0.archives.get_record(&branch).map(|archive| archive.end).unwrap_or_default()
+    }
+
+    /// Returns the incarnation in the cache, which can be an earlier one.
+    pub fn get_incarnation(&self, branch: BranchId) -> Incarnation {
+        self.0.logs.get_record(&branch).map(|log| log.incarnation).unwrap_or_default()
     }
 
     /// Reads linearizably, the log first. The archive then covers every epoch that was removed from the log.

@@ -7,7 +7,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use branchline_metadata::records::{ArchiveRecord, Epoch, LogRecord};
+use branchline_metadata::records::{ArchiveRecord, Epoch, Incarnation, LogRecord};
 use branchline_postgres_format::SegmentSize;
 use branchline_types::{BranchId, Error, Lsn, Result, ShardFilter};
 use tokio::sync::mpsc;
@@ -32,6 +32,9 @@ const MAX_STALL_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Prefetches in a task, which stops when the subscription is dropped.
 pub struct Subscription<B> {
+    client: LogClient,
+    branch: BranchId,
+    incarnation: Incarnation,
     batches: mpsc::Receiver<Result<B>>,
     _follower: AbortOnDropHandle<()>,
 }
@@ -40,10 +43,23 @@ impl<B> Subscription<B> {
     /// Waits until the log has grown. Cancellation loses nothing.
     ///
     /// Transient failures are retried without limit, so an error is final: `NotFound` for a purged branch, `Refused`
-    /// for deleted WAL, or `Corruption`.
+    /// for deleted WAL, `Fenced` after a forced recovery, or `Corruption`.
     pub async fn receive_batch(&mut self) -> Result<B> {
-        self.batches.recv().await.unwrap_or_else(|| Err(Error::internal("the subscription has ended")))
+        let batch = self.batches.recv().await.unwrap_or_else(|| Err(Error::internal("the subscription has ended")))?;
+        // The batch can have waited in the channel since before the recovery.
+        check_incarnation(self.incarnation, self.client.get_incarnation(self.branch)).map(|()| batch)
     }
+
+    pub fn get_incarnation(&self) -> Incarnation {
+        self.incarnation
+    }
+}
+
+fn check_incarnation(expected: Incarnation, current: Incarnation) -> Result<()> {
+    if current.number > expected.number {
+        return Err(Error::fenced(format!("a forced recovery has discarded the WAL after {}", current.start_lsn)));
+    }
+    Ok(())
 }
 
 enum Batch {
@@ -54,6 +70,7 @@ enum Batch {
 struct Follower {
     client: LogClient,
     branch: BranchId,
+    incarnation: Incarnation,
     filter: Option<ShardFilter>,
     pace: Option<Arc<FetchPace>>,
     /// The record boundary up to which batches were returned.
@@ -80,6 +97,7 @@ impl Follower {
             client.get_metadata().get_required::<LogRecord>(&branch).await?;
             return Err(Error::unavailable("the cache has not seen the branch yet"));
         };
+        check_incarnation(self.incarnation, log.incarnation)?;
         if self.lsn < log.start.lsn {
             return Err(Error::invalid_input(format!("LSN {} is before the log's start, {}", self.lsn, log.start.lsn)));
         }
@@ -228,9 +246,11 @@ impl LogClient {
         B: Send + 'static,
         F: Future<Output = Result<B>> + Send,
     {
+        let incarnation = self.get_incarnation(branch);
         let follower = Follower {
             client: self.clone(),
             branch,
+            incarnation,
             filter,
             pace,
             lsn: from,
@@ -244,7 +264,7 @@ impl LogClient {
                 sender.send(Err(error.add_context(format!("reading the log of branch {branch}")))).await.ok();
             }
         });
-        Subscription { batches, _follower: AbortOnDropHandle::new(task) }
+        Subscription { client: self.clone(), branch, incarnation, batches, _follower: AbortOnDropHandle::new(task) }
     }
 
     /// Follows the records that `filter` needs, from the record boundary `from` of the branch's own log. A batch comes

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use branchline_metadata::records::{CommitEvidence, Epoch, LogCursor, LogRecord, ShardMapRecord};
+use branchline_metadata::records::{CommitEvidence, Epoch, LogCursor, LogRecord};
 use branchline_metadata::{Transaction, Versioned};
 use branchline_types::{BranchId, Error, LogPosition, Lsn, Result, ResultExt, Timestamp};
 
@@ -10,8 +10,8 @@ use super::evidence::find_later_commit;
 use super::pool::ServerPool;
 use super::{Backoff, LogClient};
 use crate::clock::BootTime;
+use crate::protocol::MAX_CLOCK_SKEW;
 use crate::protocol::recoverer::Recoverer;
-use crate::protocol::{GRANTED_LEASE_DURATION, MAX_CLOCK_SKEW};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum RecoveryMode {
@@ -71,7 +71,7 @@ impl LogClient {
     }
 
     /// Recovers and records `log`, and returns its end.
-    async fn take_over_log(&self, log: &Versioned<LogRecord>) -> Result<LogCursor> {
+    pub(super) async fn take_over_log(&self, log: &Versioned<LogRecord>) -> Result<LogCursor> {
         let closed = self.recover_log(log).await?;
         self.replace_log(log, &closed).await.map(|()| closed.get_closed_cursor())
     }
@@ -147,66 +147,6 @@ impl LogClient {
         let mut closed = self.recover_log(&log).await?;
         closed.time_floor = closed.time_floor.max(time);
         self.replace_log(&log, &closed).await
-    }
-
-    /// Closes the open epoch at the longest replica that answers, even without a safe quorum.
-    ///
-    /// Commits that only the other replicas hold are lost. The operator must ensure that the old writer has stopped.
-    pub async fn force_recovery(&self, branch: BranchId) -> Result<LogPosition> {
-        let (log, archive) = self.load_records(branch).await?;
-        let mut closed = log.value.clone();
-        if let Some(epoch) = log.get_open_epoch() {
-            let archived = archive.map(|archive| archive.end).unwrap_or_default();
-            let recoverer = Recoverer { archived, ..self.create_recoverer(branch, epoch) };
-            let survey = recoverer.survey_replicas(true).await;
-            // The replicas that did not answer may have granted a lease until now.
-            tokio::time::sleep(GRANTED_LEASE_DURATION).await;
-            closed.close_epoch(recoverer.finish_recovery(survey).await?);
-        }
-        if log.may_lack_epochs {
-            self.append_missed_epochs(&log, &mut closed, RecoveryMode::AcceptDataLoss).await?;
-        }
-        let end = closed.get_closed_end();
-        if log.get_open_epoch().is_some() {
-            if let Some(CommitEvidence { lsn, source }) =
-                find_later_commit(self.load_dependent_records(branch).await?, end.lsn)
-            {
-                return Err(Error::refused(format!(
-                    "the log would end at {}, but {source} needs it up to {lsn}: bring back a log server that has that \
-                     WAL, delete a branch that needs it, or create a branch at an earlier time",
-                    end.lsn
-                )));
-            }
-            self.discard_ingested_wal(branch, end.lsn).await?;
-            tracing::warn!(%branch, end = %end.lsn, "an operator forced the recovery of an epoch");
-        }
-        self.replace_log(&log, &closed).await.map(|()| end)
-    }
-
-    /// Makes the page servers forget the lost WAL after `end_lsn`, whose LSNs the next writer uses again. A new
-    /// generation of a shard starts from its manifest, which is never ahead of the archive.
-    async fn discard_ingested_wal(&self, branch: BranchId, end_lsn: Lsn) -> Result<()> {
-        let check_page_servers = || async {
-            let (mut evidence, replica_evidence) =
-                tokio::try_join!(self.ask_page_servers(branch), self.ask_shard_replicas(branch))?;
-            evidence.extend(replica_evidence);
-            find_later_commit(evidence, end_lsn).map_or(Ok(()), |commit| {
-                Err(Error::unavailable(format!("{} still holds WAL after {end_lsn}", commit.source)))
-            })
-        };
-        if check_page_servers().await.is_ok() {
-            return Ok(());
-        }
-        let advance_generations = |map: &mut ShardMapRecord| {
-            map.shards.iter_mut().for_each(|shard| shard.assign_to(shard.node.clone()));
-            Ok(())
-        };
-        self.get_metadata().update_record(&branch.get_database(), advance_generations).await?;
-        let mut backoff = Backoff::new();
-        while let Err(error) = check_page_servers().await {
-            backoff.absorb_error(error).await?;
-        }
-        Ok(())
     }
 
     /// Closes the open epoch of `log` if a safe quorum confirms that its lease has expired.

@@ -202,6 +202,12 @@ impl Replication {
         self.get_quorum_value(|replica| replica.acknowledged_lsn)
     }
 
+    /// Returns the LSN below which three servers have acknowledged the WAL.
+    pub fn get_fully_replicated_lsn(&self) -> Lsn {
+        let lsns = self.replicas.iter().map(|replica| replica.acknowledged_lsn);
+        lsns.min().filter(|_| self.replicas.len() == REPLICA_COUNT).unwrap_or_default()
+    }
+
     pub fn get_lease_expiry(&self) -> BootTime {
         self.get_quorum_value(|replica| replica.lease_expiry)
     }

@@ -72,10 +72,18 @@ fn get_archived_lsn(log: &LogRecord, record: &Option<Versioned<ArchiveRecord>>) 
     record.as_ref().map_or(log.start.lsn, |record| record.end.get_lsn())
 }
 
-/// Makes an uploaded object the archive's last. Returns false if the archive does not end at the object's start.
+/// Makes an uploaded object the archive's last. Returns false if the archive does not end at the object's start, or
+/// if a purge or a forced recovery has discarded the WAL of `log`.
 async fn record_upload(metadata: &Metadata, log: &LogRecord, upload: &Upload) -> Result<bool> {
+    // A deletion of old WAL or a new epoch makes an attempt fail too, and does not invalidate the object.
     loop {
-        let previous = metadata.get_record::<ArchiveRecord>(&log.branch).await?;
+        let (current_log, previous) = tokio::try_join!(
+            metadata.get_record::<LogRecord>(&log.branch),
+            metadata.get_record::<ArchiveRecord>(&log.branch)
+        )?;
+        let Some(current_log) = current_log.filter(|current| current.incarnation == log.incarnation) else {
+            return Ok(false);
+        };
         if get_archived_lsn(log, &previous) != upload.start_lsn {
             return Ok(false);
         }
@@ -83,15 +91,11 @@ async fn record_upload(metadata: &Metadata, log: &LogRecord, upload: &Upload) ->
         let record =
             ArchiveRecord { branch: log.branch, end: upload.end, root: upload.root_extent.clone(), deleted_below };
         let transaction = Transaction::new()
-            .require_present::<LogRecord>(&log.branch)
+            .require_unchanged(&current_log)
             .require_current(&log.branch, previous.as_ref())
             .put_record(&record);
         if metadata.commit_transaction(transaction).await?.is_some() {
             return Ok(true);
-        }
-        // A deletion of old WAL changes the record too, and does not invalidate the object. A purge does.
-        if metadata.get_record::<LogRecord>(&log.branch).await?.is_none() {
-            return Ok(false);
         }
     }
 }

@@ -4,6 +4,7 @@ mod cluster;
 mod etcd;
 mod faults;
 mod formats;
+mod lost_wal;
 mod model;
 mod reading;
 mod recovery;

@@ -14,7 +14,7 @@ use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 use std::time::Duration;
 
-use branchline_metadata::records::{ComputeRecord, LogRecord, WriterTag};
+use branchline_metadata::records::{ComputeRecord, Incarnation, LogRecord, WriterTag};
 use branchline_metadata::{Transaction, Versioned};
 use branchline_postgres_format::SegmentSize;
 use branchline_types::{BranchId, ComputeId, Error, ErrorKind, LogPosition, Lsn, NodeName, Result, Timestamp};
@@ -156,6 +156,7 @@ impl Drop for StopOnDrop {
 /// Dropping it revokes the lease and leaves the epoch open for a recoverer.
 pub struct LogWriter {
     start: LogPosition,
+    incarnation: Incarnation,
     transport: StopOnDrop,
     /// Locked while a replacement is undecided.
     recorder: Arc<Mutex<Recorder>>,
@@ -165,7 +166,7 @@ pub struct LogWriter {
 impl LogWriter {
     fn start_supervisor(start: LogPosition, transport: StopOnDrop, recorder: Recorder, connector: Connector) -> Self {
         let client = recorder.client.clone();
-        let branch = recorder.log.branch;
+        let LogRecord { branch, incarnation, .. } = recorder.log.value;
         let recorder = Arc::new(Mutex::new(recorder));
         let supervisor = Supervisor {
             client,
@@ -176,7 +177,7 @@ impl LogWriter {
             failed_servers: HashMap::new(),
         };
         let supervisor = AbortOnDropHandle::new(tokio::spawn(supervisor.supervise_epochs()));
-        Self { start, transport, recorder, _supervisor: supervisor }
+        Self { start, incarnation, transport, recorder, _supervisor: supervisor }
     }
 
     /// Takes over the branch's log. It returns once the lease is reported and the clock has passed the time floor.
@@ -213,7 +214,8 @@ impl LogWriter {
             let authority = load_authority().await?;
             let attempt = async {
                 let preparation = PreparedWriter::connect(client, branch, compute, &[], observer.clone());
-                let (closed, prepared) = tokio::try_join!(client.recover_log(&log), preparation)?;
+                let (closed, prepared, ()) =
+                    tokio::try_join!(client.recover_log(&log), preparation, client.require_earlier_wal(&log))?;
                 prepared.open_epoch(log, closed, authority).await
             };
             match attempt.await {
@@ -229,6 +231,10 @@ impl LogWriter {
     /// Returns where the first append begins. Its commit time includes the time floor.
     pub fn get_start(&self) -> LogPosition {
         self.start
+    }
+
+    pub fn get_incarnation(&self) -> Incarnation {
+        self.incarnation
     }
 
     /// Sends raw WAL from the calling thread, without blocking. `lsn` is the end of the previous append, and `bytes`
@@ -282,11 +288,16 @@ impl LogWriter {
         let transport = &self.transport.0;
         let end_lsn = transport.state.lock().protocol.get_appended_cursor().get_lsn();
         let is_committed = |state: &State| state.protocol.get_commit_state().commit.get_lsn() >= end_lsn;
-        self.wait_for_quorum("the last commits", |state| is_committed(state).then_some(())).await?;
+        let last_commits = self.wait_for_quorum("the last commits", |state| is_committed(state).then_some(())).await;
         let mut recorder = self.lock_recorder().await?;
         if transport.state.lock().protocol.has_handed_over() {
             return Err(Error::fenced("the epoch belongs to a successor"));
         }
+        // The writer's chunks end with it. If WAL is missing, the next writer refuses to start.
+        if let Some(missing) = recorder.confirm_commits(transport).await {
+            tracing::warn!(branch = %recorder.log.branch, error = %missing.error, "the last commits are unconfirmed");
+        }
+        last_commits?;
         self.stop_io_thread().await?;
         let end = transport.state.lock().protocol.get_commit_state().commit;
         let mut closed = recorder.log.value.clone();

@@ -9,8 +9,9 @@ use tokio::time::timeout;
 
 use super::transport::{State, Transport};
 use crate::LogClient;
-use crate::client::Backoff;
+use crate::client::{Backoff, MissingWal};
 use crate::clock::BootTime;
+use crate::protocol::QUORUM_SIZE;
 
 /// A proposal that gets no lease in this time is withdrawn.
 const PROPOSAL_TIMEOUT: Duration = Duration::from_secs(1);
@@ -61,6 +62,20 @@ impl Recorder {
                 Err(error) => backoff.absorb_error(error).await?,
             }
         }
+    }
+
+    /// Returns `None` once a replica of the open epoch has all of its commits, which it resends if necessary.
+    pub async fn confirm_commits(&self, transport: &Transport) -> Option<MissingWal> {
+        let epoch = self.log.get_open_epoch()?;
+        let (commit_lsn, chunks) = {
+            let (protocol, now) = (&transport.state.lock().protocol, BootTime::now());
+            // Every quorum includes a replica that has acknowledged the last commit.
+            if protocol.get_replicas().iter().filter(|replica| replica.is_healthy(now)).count() >= QUORUM_SIZE {
+                return None;
+            }
+            (protocol.get_commit_state().commit.get_lsn(), Vec::from(protocol.get_chunks().clone()))
+        };
+        self.client.confirm_epoch(self.log.branch, epoch, commit_lsn, &chunks).await
     }
 
     /// Moves to an epoch on the replicas that `select_replicas` returns, if any. Commits continue meanwhile.

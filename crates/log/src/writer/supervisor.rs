@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use branchline_metadata::records::{EpochReplica, LogRecord, NodeRecord};
-use branchline_types::{BranchId, NodeName, Result};
+use branchline_types::{BranchId, Error, NodeName, Result};
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -22,6 +22,8 @@ use crate::protocol::writer::ReplicaState;
 /// The supervisor looks for better log servers at this interval, and soon after a failure.
 const REPAIR_INTERVAL: Duration = Duration::from_millis(250);
 const MIN_REPAIR_INTERVAL: Duration = Duration::from_millis(20);
+/// At this interval, it checks that the unarchived WAL before the open epoch still exists.
+const WAL_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// A server that refused appends is not chosen for this long, unless the quorum needs it.
 const FAILED_SERVER_DELAY: Duration = Duration::from_secs(10);
 
@@ -58,10 +60,42 @@ fn find_better_replicas(state: &State, ranked: &[&NodeRecord]) -> Option<Vec<Epo
     (replicas.len() >= QUORUM_SIZE && score > current_score).then_some(replicas)
 }
 
+/// Returns once WAL before the open epoch is lost, or stays unconfirmed while the writer can commit.
+async fn wait_for_missing_wal(client: &LogClient, branch: BranchId, transport: &Transport) -> Error {
+    let has_lease = || BootTime::now() < transport.state.lock().protocol.get_commit_state().lease_expiry;
+    let mut ancestry = None;
+    let mut was_unconfirmed = false;
+    loop {
+        sleep(WAL_CHECK_INTERVAL).await;
+        if ancestry.is_none() {
+            ancestry = client.load_ancestry(branch).await.ok();
+        }
+        let Some(log) = client.get_logs().get_record(&branch) else { continue };
+        match client.find_missing_earlier_wal(&log, ancestry.as_deref().unwrap_or_default()).await {
+            // The first failure can be the end of this host's own partition.
+            Ok(Some(missing)) if missing.is_proven || (was_unconfirmed && has_lease()) => return missing.error,
+            result => was_unconfirmed = matches!(result, Ok(Some(_))) && has_lease(),
+        }
+    }
+}
+
 impl Supervisor {
     /// Returns once the writer has stopped.
     pub async fn supervise_epochs(mut self) {
+        let (client, branch, transport) = (self.client.clone(), self.branch, self.transport.clone());
+        tokio::select! {
+            biased;
+            () = self.repair_epochs() => {}
+            error = wait_for_missing_wal(&client, branch, &transport) => {
+                transport.update_state(|state| state.protocol.record_failure(error));
+            }
+        }
+    }
+
+    async fn repair_epochs(&mut self) {
         while self.transport.state.lock().protocol.get_failure().is_none() {
+            let archived_lsn = self.client.get_archived_cursor(self.branch).get_lsn();
+            self.transport.state.lock().protocol.set_archived_lsn(archived_lsn);
             if let Err(error) = self.repair_epoch().await {
                 tracing::warn!(branch = %self.branch, %error, "cannot move to other log servers");
             }
@@ -125,7 +159,24 @@ impl Supervisor {
             return Ok(());
         }
         // While a proposal is undecided, commits need two quorums. Make none if etcd could not decide it.
-        self.client.get_metadata().get_record::<LogRecord>(&self.branch).await?;
-        self.recorder.lock().await.replace_epoch(transport, |state| find_better_replicas(state, &ranked)).await
+        let log = self.client.get_metadata().get_required::<LogRecord>(&self.branch).await?;
+        let mut recorder = self.recorder.lock().await;
+        let stop_writer = |error: Error| transport.update_state(|state| state.protocol.record_failure(error));
+        if log.revision > recorder.log.revision {
+            stop_writer(Error::fenced(format!("another process has changed the log of branch {}", self.branch)));
+            return Ok(());
+        }
+        let missing = match recorder.confirm_commits(transport).await {
+            None => self.client.find_missing_wal(self.branch, log.get_closed_end().lsn).await?,
+            missing => missing,
+        };
+        if let Some(missing) = missing {
+            // While a server may return, the writer keeps its chunks for it.
+            if missing.is_proven {
+                stop_writer(missing.error.clone());
+            }
+            return Err(missing.error);
+        }
+        recorder.replace_epoch(transport, |state| find_better_replicas(state, &ranked)).await
     }
 }

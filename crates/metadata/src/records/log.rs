@@ -77,6 +77,26 @@ pub struct CommitEvidence {
     pub source: String,
 }
 
+/// Changes with each forced recovery, after which LSNs from `start_lsn` can name other WAL than before.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Incarnation {
+    /// Counts the forced recoveries.
+    pub number: u32,
+    /// Where the last of them ended the log.
+    pub start_lsn: Lsn,
+}
+
+impl Incarnation {
+    pub fn is_first(&self) -> bool {
+        self.number == 0
+    }
+
+    /// Tells whether a forced recovery has ended the log at `lsn`.
+    pub fn starts_at(&self, lsn: Lsn) -> bool {
+        !self.is_first() && self.start_lsn == lsn
+    }
+}
+
 /// Created by a controller together with the branch, and afterwards written only by the log crate and by a restore.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct LogRecord {
@@ -94,6 +114,8 @@ pub struct LogRecord {
     /// A commit of the open epoch that a takeover did not find on the log servers. It outlives the node that knew it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub missing_commit: Option<CommitEvidence>,
+    #[serde(default, skip_serializing_if = "Incarnation::is_first")]
+    pub incarnation: Incarnation,
 }
 define_record!(LogRecord, "logs", BranchId, |log| log.branch);
 
@@ -107,6 +129,7 @@ impl LogRecord {
             time_floor,
             may_lack_epochs: false,
             missing_commit: None,
+            incarnation: Incarnation::default(),
         }
     }
 

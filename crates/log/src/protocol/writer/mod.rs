@@ -41,8 +41,11 @@ pub struct CommitState {
 pub struct WriterState {
     branch: BranchId,
     scanner: WalScanner,
-    /// Contiguous up to `end_lsn`, from the committed position or the slowest replica that has not failed.
+    /// Contiguous up to `end_lsn`, from the committed position or the slowest replica that has not failed. Up to
+    /// `MAX_LAG_BYTES`, it also has the unarchived WAL that is on only two disks, which can then be resent if both are lost.
     chunks: VecDeque<Chunk>,
+    /// A lower bound of the archive's end.
+    archived_lsn: Lsn,
     end_lsn: Lsn,
     clock_guard: ClockGuard,
     /// The last epoch that is known to be recorded in etcd. It is absent until the first proposal is recorded.
@@ -66,6 +69,7 @@ impl WriterState {
             branch,
             scanner: WalScanner::new(start, segment_size),
             chunks: VecDeque::new(),
+            archived_lsn: Lsn::ZERO,
             end_lsn: start_lsn,
             clock_guard: ClockGuard::new(start_lsn),
             current: None,
@@ -94,6 +98,14 @@ impl WriterState {
     /// Returns the cursor after the last whole record that was appended.
     pub fn get_appended_cursor(&self) -> LogCursor {
         self.scanner.get_cursor()
+    }
+
+    pub fn get_chunks(&self) -> &VecDeque<Chunk> {
+        &self.chunks
+    }
+
+    pub fn set_archived_lsn(&mut self, archived_lsn: Lsn) {
+        self.archived_lsn = archived_lsn;
     }
 
     /// Returns the replicas of the recorded epoch.
@@ -222,7 +234,9 @@ impl WriterState {
 
     fn release_chunks(&mut self) {
         let commit_lsn = self.commit_state.commit.get_lsn();
-        let mut needed_lsn = commit_lsn;
+        let replicated_lsn = self.current.as_ref().map_or(commit_lsn, Replication::get_fully_replicated_lsn);
+        let oldest_lsn = Lsn(commit_lsn.0.saturating_sub(MAX_LAG_BYTES));
+        let mut needed_lsn = replicated_lsn.max(self.archived_lsn).clamp(oldest_lsn, commit_lsn);
         for replica in self.iterate_replicas().filter(|replica| replica.state != ReplicaState::Failed) {
             if replica.acknowledged_lsn + MAX_LAG_BYTES < commit_lsn {
                 replica.set_state(ReplicaState::Failed);

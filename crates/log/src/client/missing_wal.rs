@@ -1,0 +1,152 @@
+//! Checks that a log server still has the committed WAL that the archive lacks.
+//!
+//! A commit is readable only while all WAL before it exists, also in the logs of the branch's ancestors. So a writer
+//! starts, and changes its log servers, only after this check. It is repeated until that WAL is archived.
+
+use branchline_metadata::records::{BranchRecord, Epoch, LogRecord};
+use branchline_types::{BranchId, Error, ForkPoint, Lsn, Result};
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+
+use super::LogClient;
+use crate::protocol::messages::{Chunk, ReplicaAddress};
+use crate::protocol::recoverer::Network;
+
+const MAX_RESENT_BATCH_BYTES: u64 = 2 << 20;
+
+/// Committed WAL of which no log server has confirmed a copy.
+#[derive(Debug)]
+pub struct MissingWal {
+    /// Every server that could have it has answered.
+    pub is_proven: bool,
+    pub error: Error,
+}
+
+impl LogClient {
+    /// Returns the end of one replica, after sending it the part of `chunks` that it lacks below `end_lsn`.
+    async fn complete_replica(
+        &self,
+        branch: BranchId,
+        (epoch, index): (&Epoch, usize),
+        end_lsn: Lsn,
+        chunks: &[Chunk],
+    ) -> Result<Lsn> {
+        let (pool, node) = (&self.0.pool, &epoch.replicas[index].node);
+        let mut address = ReplicaAddress::new(branch, epoch, index);
+        let mut durable_lsn = pool.get_status(node, address, false).await?.durable_lsn;
+        // A higher base also trims the replica before its subscribers have caught up, so it is not the first choice.
+        address.base_lsn = address.base_lsn.max(self.get_archived_cursor(branch).get_lsn());
+        if durable_lsn < address.base_lsn.min(end_lsn) {
+            durable_lsn = pool.get_status(node, address, false).await?.durable_lsn;
+        }
+        while durable_lsn < end_lsn {
+            let later_chunks = &chunks[chunks.partition_point(|chunk| chunk.get_end_lsn() <= durable_lsn)..];
+            if later_chunks.first().is_none_or(|chunk| chunk.start_lsn > durable_lsn) {
+                break;
+            }
+            let limit = end_lsn.min(durable_lsn + MAX_RESENT_BATCH_BYTES);
+            let batch = later_chunks.iter().take_while(|chunk| chunk.start_lsn < limit).cloned().collect();
+            let status = pool.write_chunks(node, address, batch).await?;
+            if status.durable_lsn <= durable_lsn {
+                break;
+            }
+            durable_lsn = status.durable_lsn;
+        }
+        Ok(durable_lsn)
+    }
+
+    /// Returns `None` once one replica has `epoch` up to the committed `end_lsn`. `chunks` are contiguous chunks of the
+    /// epoch's writer, with which it completes the replicas that end inside them.
+    pub(crate) async fn confirm_epoch(
+        &self,
+        branch: BranchId,
+        epoch: &Epoch,
+        end_lsn: Lsn,
+        chunks: &[Chunk],
+    ) -> Option<MissingWal> {
+        if end_lsn <= epoch.start.get_lsn().max(self.get_archived_cursor(branch).get_lsn()) {
+            return None;
+        }
+        let ask_replica =
+            |index| async move { (index, self.complete_replica(branch, (epoch, index), end_lsn, chunks).await) };
+        let mut calls: FuturesUnordered<_> = (0..epoch.replicas.len()).map(ask_replica).collect();
+        let (mut states, mut is_proven) = (Vec::new(), true);
+        while let Some((index, result)) = calls.next().await {
+            is_proven &= result.is_ok();
+            states.push(match result {
+                Ok(lsn) if lsn >= end_lsn => return None,
+                Ok(lsn) => format!("{} ends at {lsn}", epoch.replicas[index].node),
+                Err(error) => error.message,
+            });
+        }
+        states.sort_unstable();
+        let error = Error::unavailable(format!(
+            "no safe quorum of log servers has the WAL of branch {branch} up to {end_lsn} ({}); start the missing \
+             servers or, if their disks are gone, run `branchline branch recover BRANCH --accept-data-loss`",
+            states.join(", ")
+        ));
+        Some(MissingWal { is_proven, error })
+    }
+
+    async fn confirm_epochs(&self, log: &LogRecord, archived_lsn: Lsn, end_lsn: Lsn) -> Option<MissingWal> {
+        if log.get_open_epoch().is_none() && log.get_closed_end().lsn < end_lsn {
+            let error = Error::unavailable(format!("the log of branch {} ends before {end_lsn}", log.branch));
+            return Some(MissingWal { is_proven: true, error });
+        }
+        for epoch in &log.epochs {
+            let end_lsn = epoch.end.map_or(end_lsn, |end| end.get_lsn().min(end_lsn));
+            if end_lsn > archived_lsn
+                && let Some(missing) = self.confirm_epoch(log.branch, epoch, end_lsn, &[]).await
+            {
+                return Some(missing);
+            }
+        }
+        None
+    }
+
+    /// Checks the branch's own log up to the committed `end_lsn`. It needs etcd only if the cached records fail.
+    pub(crate) async fn find_missing_wal(&self, branch: BranchId, end_lsn: Lsn) -> Result<Option<MissingWal>> {
+        if let Some(log) = self.0.logs.get_record(&branch)
+            && self.confirm_epochs(&log, self.get_archived_cursor(branch).get_lsn(), end_lsn).await.is_none()
+        {
+            return Ok(None);
+        }
+        let (log, archive) = self.load_records(branch).await?;
+        Ok(self.confirm_epochs(&log, archive.map_or(Lsn::ZERO, |archive| archive.end.get_lsn()), end_lsn).await)
+    }
+
+    /// An import has a log before it has a `BranchRecord`.
+    pub(crate) async fn load_ancestry(&self, branch: BranchId) -> Result<Vec<ForkPoint>> {
+        let record = self.get_metadata().get_record::<BranchRecord>(&branch).await?;
+        Ok(record.map(|record| record.value.ancestry).unwrap_or_default())
+    }
+
+    /// Checks the ancestors' logs up to the forks in `ancestry`.
+    pub async fn find_missing_ancestor_wal(&self, ancestry: &[ForkPoint]) -> Result<Option<MissingWal>> {
+        for fork in ancestry {
+            if let Some(missing) = self.find_missing_wal(fork.branch, fork.position.lsn).await? {
+                let error = missing.error.add_context("the branch forks from WAL that its ancestor may have lost");
+                return Ok(Some(MissingWal { error, ..missing }));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Checks all WAL on which the next commit of `log` depends, apart from its open epoch.
+    pub(crate) async fn find_missing_earlier_wal(
+        &self,
+        log: &LogRecord,
+        ancestry: &[ForkPoint],
+    ) -> Result<Option<MissingWal>> {
+        let (ancestors, own) = tokio::try_join!(
+            self.find_missing_ancestor_wal(ancestry),
+            self.find_missing_wal(log.branch, log.get_closed_end().lsn)
+        )?;
+        Ok(ancestors.or(own))
+    }
+
+    pub(crate) async fn require_earlier_wal(&self, log: &LogRecord) -> Result<()> {
+        let ancestry = self.load_ancestry(log.branch).await?;
+        self.find_missing_earlier_wal(log, &ancestry).await?.map_or(Ok(()), |missing| Err(missing.error))
+    }
+}

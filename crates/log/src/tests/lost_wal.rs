@@ -1,0 +1,134 @@
+//! The loss of both disks that held committed WAL, and forced recoveries.
+
+use std::time::Duration;
+
+use branchline_metadata::records::{BranchRecord, LogRecord};
+use branchline_types::{BranchId, DatabaseId, ErrorKind, ForkPoint, LogPosition, Timestamp};
+use object_store::throttle::ThrottleConfig;
+
+use super::cluster::{Cluster, limit_time, wait_until};
+use super::workload::{SEGMENT_SIZE, START, TestWriter};
+
+/// Returns a writer whose last commits are only on servers 0 and 1, and the end of the WAL that server 2 has.
+async fn commit_without_third_server(cluster: &mut Cluster, branch: BranchId) -> (TestWriter, LogPosition) {
+    let mut writer = cluster.open_writer(branch).await;
+    let replicated_end = writer.commit_transactions(3, 100).await;
+    let mut members = cluster.list_members(branch).await;
+    members.sort_unstable();
+    assert_eq!(members, [0, 1, 2]);
+    wait_until(async || cluster.get_status(branch, 2, false).await.durable_lsn == replicated_end.lsn).await;
+    cluster.stop_server(2).await;
+    writer.commit_transactions(3, 100).await;
+    (writer, replicated_end)
+}
+
+/// No moment has one of the old disks together with another running server.
+async fn replace_two_disks(cluster: &mut Cluster) {
+    for index in 0..2 {
+        cluster.stop_server(index).await;
+        std::fs::remove_dir_all(cluster.get_directory(index)).unwrap();
+    }
+    for index in [2, 0, 1] {
+        cluster.start_server(index).await;
+    }
+}
+
+fn stall_archiving(cluster: &Cluster) {
+    cluster.objects.config_mut(|config: &mut ThrottleConfig| config.wait_put_per_call = Duration::from_secs(3600));
+}
+
+async fn create_child(cluster: &Cluster, branch: BranchId, position: LogPosition) -> BranchId {
+    let id = BranchId::new(DatabaseId(1), rand::random());
+    let record = BranchRecord {
+        id,
+        name: "child".into(),
+        parent: Some(branch),
+        parent_time: None,
+        ancestry: vec![ForkPoint { branch, position }],
+        created_at: Timestamp::now(),
+        expires_at: None,
+        is_protected: false,
+        allows_outbound: false,
+        owner: None,
+        password_suffix: None,
+        postgres_directory: None,
+        cache_bytes: None,
+        deleted_at: None,
+    };
+    let log = LogRecord::new(id, position, SEGMENT_SIZE.get_byte_count() as u32, Timestamp(0));
+    cluster.context.metadata.put_record(&record).await.unwrap();
+    cluster.context.metadata.put_record(&log).await.unwrap();
+    id
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn surviving_writer_resends_the_wal_of_two_lost_disks() {
+    let mut cluster = Cluster::start(3).await;
+    let branch = cluster.create_branch().await;
+    let (mut writer, _) = commit_without_third_server(&mut cluster, branch).await;
+    replace_two_disks(&mut cluster).await;
+    writer.commit_transactions(3, 100).await;
+    cluster.verify_wal(branch, &writer.wal).await;
+    cluster.client.force_recovery(branch).await.unwrap();
+    assert!(cluster.get_log(branch).await.incarnation.is_first());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn recovery_does_not_change_a_healthy_log() {
+    let cluster = Cluster::start(3).await;
+    let branch = cluster.create_branch().await;
+    let mut writer = cluster.open_writer(branch).await;
+    cluster.client.force_recovery(branch).await.unwrap();
+    writer.commit_transactions(3, 100).await;
+    let end = writer.writer.close().await.unwrap();
+    let log = cluster.get_log(branch).await;
+    assert_eq!(cluster.client.force_recovery(branch).await.unwrap(), end);
+    assert_eq!(cluster.get_log(branch).await, log);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn gap_in_a_closed_epoch_stops_writers_until_a_recovery_truncates_it() {
+    let mut cluster = Cluster::start(3).await;
+    let branch = cluster.create_branch().await;
+    stall_archiving(&cluster);
+    let (first_writer, replicated_end) = commit_without_third_server(&mut cluster, branch).await;
+    let mut subscription = cluster.client.subscribe_wal(branch, START.lsn);
+    let lost_end = first_writer.writer.close().await.unwrap();
+    cluster.verify_wal(branch, &first_writer.wal).await;
+    let mut second_writer = cluster.try_open_writer(branch).await.unwrap();
+    second_writer.commit_transactions(3, 100).await;
+    replace_two_disks(&mut cluster).await;
+
+    let failure = second_writer.wait_for(|observed| observed.failure.is_some()).await.failure.unwrap();
+    assert!(failure.message.contains(&format!("up to {}", lost_end.lsn)), "{failure}");
+    assert!(cluster.try_open_writer(branch).await.is_err());
+    assert_eq!(cluster.client.force_recovery(branch).await.unwrap(), replicated_end);
+    assert!(cluster.get_log(branch).await.incarnation.starts_at(replicated_end.lsn));
+    wait_until(async || !cluster.client.get_incarnation(branch).is_first()).await;
+    assert_eq!(limit_time(subscription.receive_batch()).await.err().unwrap().kind, ErrorKind::Fenced);
+
+    let mut writer = cluster.open_writer(branch).await;
+    writer.commit_transactions(10, 300).await;
+    let kept_wal = &first_writer.wal[..(replicated_end.lsn - START.lsn) as usize];
+    cluster.verify_wal(branch, &[kept_wal, &writer.wal].concat()).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn branch_does_not_commit_above_lost_wal_of_its_parent() {
+    let mut cluster = Cluster::start(3).await;
+    let parent = cluster.create_branch().await;
+    let (parent_writer, replicated_end) = commit_without_third_server(&mut cluster, parent).await;
+    let child = create_child(&cluster, parent, parent_writer.get_observed().commit).await;
+    let intact_child = create_child(&cluster, parent, replicated_end).await;
+    drop(parent_writer);
+    let writer = cluster.try_open_writer(child).await.unwrap();
+    replace_two_disks(&mut cluster).await;
+
+    let failure = writer.wait_for(|observed| observed.failure.is_some()).await.failure.unwrap();
+    assert!(failure.message.contains("forks from WAL"), "{failure}");
+    assert!(cluster.try_open_writer(child).await.is_err());
+    for branch in [child, parent] {
+        assert_eq!(cluster.client.force_recovery(branch).await.unwrap_err().kind, ErrorKind::Refused);
+    }
+    cluster.open_writer(intact_child).await.commit_transactions(1, 100).await;
+}

@@ -1,0 +1,35 @@
+# 601: A server acknowledged commits above lost WAL
+
+**Found by** model-run tests of storage, of consensus and of the operator's tools. One log server was down during some
+commits, and the other two got empty disks while PostgreSQL kept running. It continued on the new disks. After a restart of
+the page servers the branch never started again, and `branch recover` did not help.
+
+**Cause.** The writer closed its epoch at its own committed position, without asking whether a server still had that WAL.
+A takeover and `branch recover` looked only at the open epoch.
+
+**Fix.** One check, in `client/missing_wal.rs`: some replica must confirm each unarchived epoch up to its end.
+
+- A writer runs it before it opens or replaces an epoch, and every second while an earlier epoch is unarchived. The last
+  covers a loss of servers that the open epoch does not use.
+- It includes the ancestors' logs up to the forks. A child had the same bug with its parent's WAL.
+- The writer keeps the unarchived WAL that fewer than three servers have, up to 64 MB, and resends it. The reported
+  scenario therefore loses nothing.
+- `branch recover` ends the log at the first gap, also in a closed epoch. An empty epoch uses up the later epochs' numbers,
+  which the servers have sealed.
+
+A clean stop still records the writer's committed position when that WAL is missing. The record is then the evidence that
+stops the next writer. Only etcd's archive record and the replicas' answers decide about a gap, never the object store's.
+
+**Not saved: what only a page server holds.** It keeps page deltas of its own shard, not WAL bytes, so it cannot fill the
+log. Publishing its layers above a gap would break searches by time, slots and the repair of damaged layers.
+
+**Remaining window.** If the servers of an earlier, unarchived epoch are lost while the open epoch uses others, the writer
+commits until its next check fails. That takes about 1 s if the servers answer with empty disks or refuse connections, and
+up to about 25 s if they time out. `branch recover` discards those commits.
+
+**Cost.** A start reads one more record, and asks the log servers about unarchived epochs, in parallel with the takeover. A
+branch stops while no holder of its earlier unarchived WAL answers, although the page servers could still serve it. A writer
+with a failed replica holds its unarchived WAL in memory.
+
+**Tests.** `writer_does_not_continue_after_lost_wal`, `branch_is_recoverable_when_its_server_outlives_two_log_disks`,
+`commits_after_loss_of_two_log_disks_are_readable`, and `crates/log/src/tests/lost_wal.rs`.
