@@ -9,6 +9,7 @@ from .harness import (
     assert_true,
     define_case,
     require_condition,
+    require_equal,
     run_query,
     start_thread,
     try_statement,
@@ -90,3 +91,20 @@ def check_forced_rollback_reports_restored_parameters(context):
     connection.execute("INSERT INTO cities VALUES (%s)", ["Zürich"])
     actual = run_query(database.writes_uri, "TABLE cities"), connection.info.parameter_status("TimeZone")
     assert_equal("rows and TimeZone", actual, ([("Zürich",)], try_statement(connection, "SHOW TimeZone")[0][0]))
+
+
+@define_case(timeout_seconds=90)
+def check_prepared_statement_keeps_renamed_type_across_branches(context):
+    """Trigger: a parameter's type is renamed, and the endpoint moves to a branch that has the same type.
+
+    Control: the type keeps its name.
+    """
+    database = Database(context, "CREATE TYPE status AS ENUM ('open'); CREATE TABLE orders AS SELECT 'open'::status s")
+    connection = context.open_connection(database.reads_uri)
+    connection.execute("PREPARE count_orders AS SELECT count(*) FROM orders WHERE s = $1")
+    if context.should_inject_fault:
+        run_query(database.writes_uri, "ALTER TYPE status RENAME TO order_status")
+    require_equal("rows before the move", try_statement(connection, "EXECUTE count_orders('open')"), [(1,)])
+    database.cluster.require_command("branch", "create", "shop/copy")
+    database.cluster.require_command("endpoint", "set", "shop", "reads", "--branch=copy")
+    assert_equal("rows after the move", try_statement(connection, "EXECUTE count_orders('open')"), [(1,)])
