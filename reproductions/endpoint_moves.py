@@ -2,6 +2,8 @@
 
 import time
 
+from psycopg.conninfo import make_conninfo
+
 from .access_support import CREATE_APPLICATION_ROLE, create_token, create_token_branch
 from .harness import assert_equal, assert_true, define_case, run_query, try_query
 from .incidents_support import CREATE_ORDERS, Shop
@@ -116,3 +118,22 @@ def check_locked_sequence_on_target_does_not_block_move(context):
     assert_true(
         next_id > last_issued_id, f"next_id={next_id} last_issued_id={last_issued_id} after {result}: {result.value}"
     )
+
+
+@define_case(timeout_seconds=90)
+def check_corrected_sequence_stays_corrected_at_next_move(context):
+    """A mistake exhausts a sequence, `writes` moves, and the operator corrects the sequence. Later `writes` moves again.
+
+    Trigger: a password rotation commits on the first branch after the second fork. Control: no rotation.
+    """
+    shop = start_shop(context, CREATE_ORDERS)
+    shop.run_writes("SELECT setval('orders_id_seq', 2147483647)")
+    move_without_warning(shop)
+    shop.run_writes("SELECT setval('orders_id_seq', 100)")
+    shop.insert_orders(10)
+    shop.cluster.require_command("branch", "create", "shop/second")
+    if context.should_inject_fault:
+        shop.cluster.require_command("database", "rotate-password", "shop")
+    move_without_warning(shop, "second")
+    writes_uri = make_conninfo(shop.cluster.get_uri("shop", "writes"), dbname="sales")
+    assert_equal("result of an insertion", try_query(writes_uri, "INSERT INTO orders DEFAULT VALUES"), "INSERT 0 1")
