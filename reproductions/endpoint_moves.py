@@ -5,8 +5,8 @@ import time
 from psycopg.conninfo import make_conninfo
 
 from .access_support import CREATE_APPLICATION_ROLE, create_token, create_token_branch
-from .harness import assert_equal, assert_true, define_case, run_query, try_query
-from .incidents_support import CREATE_ORDERS, Shop
+from .harness import assert_equal, assert_true, define_case, run_query, start_thread, try_query
+from .incidents_support import CREATE_ORDERS, Shop, wait_for_writes_branch
 from .sequences import get_next_values, move_without_warning, start_shop, take_values
 
 
@@ -137,3 +137,31 @@ def check_corrected_sequence_stays_corrected_at_next_move(context):
     move_without_warning(shop, "second")
     writes_uri = make_conninfo(shop.cluster.get_uri("shop", "writes"), dbname="sales")
     assert_equal("result of an insertion", try_query(writes_uri, "INSERT INTO orders DEFAULT VALUES"), "INSERT 0 1")
+
+
+@define_case(timeout_seconds=90)
+def check_sequence_continues_after_second_drop_of_database(context):
+    """Trigger: a database is dropped, created again, used and dropped again. Control: no second drop."""
+    shop = start_shop(context, CREATE_ORDERS)
+    run_query(shop.admin_uri, "DROP DATABASE sales WITH (FORCE)", "CREATE DATABASE sales")
+    shop.run_writes(CREATE_ORDERS)
+    last_issued_id = shop.insert_orders(1000)
+    if context.should_inject_fault:
+        run_query(shop.admin_uri, "DROP DATABASE sales WITH (FORCE)")
+    return shop.assert_next_id_is_new(shop.move_writes("before"), last_issued_id)
+
+
+@define_case(timeout_seconds=120)
+def check_rewritten_sequence_on_target_starts_no_server_while_writes_are_held(context):
+    """Trigger: the target has restarted a sequence, and production keeps truncating another table. Control: no restart."""
+    shop = start_shop(context, CREATE_ORDERS, "CREATE TABLE staging (id int)")
+    restart = "ALTER SEQUENCE orders_id_seq RESTART" if context.should_inject_fault else "SELECT"
+    run_query(shop.get_branch_uri("before"), restart)
+    context.start_clients(shop.writes_uri, [lambda connection: connection.execute("TRUNCATE staging")], 0.02)
+    move = start_thread(move_without_warning, shop)
+    wait_for_writes_branch(shop, "before")
+    names = set()
+    while not move.done():
+        names |= {branch["name"] for branch in shop.cluster.require_command("branch", "list", "shop")}
+    move.result()
+    assert_equal("temporary branches of the second pass", names - {"main", "before"}, set())
