@@ -5,6 +5,7 @@
 //! corresponds to a crash or a point-in-time recovery, after which stock PostgreSQL also empties unlogged relations.
 
 use std::io::IoSlice;
+use std::ops::Range;
 use std::os::fd::AsFd;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -14,6 +15,7 @@ use branchline_objects::classify_not_found;
 use branchline_page_protocol::StartState;
 use branchline_postgres_format::{ControlFile, Page, RelationPath, compute_crc32c};
 use branchline_types::{BranchId, Error, ErrorKind, LogPosition, Lsn, PAGE_SIZE, Result};
+use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
 use object_store::buffered::BufWriter;
 use object_store::path::Path;
@@ -28,6 +30,10 @@ use crate::blocking::run_blocking;
 pub const SNAPSHOT_PATH: &str = "branchline/unlogged-v1.json";
 const TRANSFER_CONCURRENCY: usize = 8;
 const CHUNK_PAGE_COUNT: usize = 128;
+/// Each request must finish within the object store's request timeout, also on a slow link, and is buffered whole.
+const RANGE_BYTES: u64 = 2 << 20;
+const RANGE_CONCURRENCY: usize = 2;
+const MAX_RANGE_ATTEMPT_COUNT: usize = 5;
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 /// A snapshot counts as damaged after this many downloads in a row have shown it.
 const MAX_DOWNLOAD_COUNT: usize = 3;
@@ -77,6 +83,17 @@ fn get_unlogged_lsn_bound() -> Lsn {
 
 fn get_prefix(branch: BranchId) -> String {
     format!("{}/unlogged", branch.get_object_prefix())
+}
+
+/// Repeats a failed request, because its error makes the whole download start again.
+async fn read_range(objects: &Objects, path: &Path, range: Range<u64>) -> Result<Bytes> {
+    for _ in 1..MAX_RANGE_ATTEMPT_COUNT {
+        match objects.get_range(path, range.clone()).await {
+            Ok(bytes) => return Ok(bytes),
+            Err(_) => tokio::time::sleep(RETRY_DELAY).await,
+        }
+    }
+    objects.get_range(path, range).await.map_err(Error::unavailable)
 }
 
 impl Snapshot {
@@ -191,17 +208,20 @@ impl Snapshot {
         let object_path = self.get_object_path(name);
         let path = RelationPath::parse(name.as_bytes());
         let path = path.ok_or_else(|| Error::corruption(format!("{name:?} is not a relation file")))?;
-        let mut chunks = match objects.get(&object_path).await {
+        let byte_count = match objects.head(&object_path).await {
             Err(object_store::Error::NotFound { .. }) => {
                 let error = classify_not_found(&**objects, &object_path).await;
                 return Err(if error.kind == ErrorKind::Corruption { Error::not_found(error.message) } else { error });
             }
-            object => object.map_err(Error::unavailable)?.into_stream(),
+            object => object.map_err(Error::unavailable)?.size,
         };
+        let starts = futures::stream::iter((0..byte_count).step_by(RANGE_BYTES as usize));
+        let read_chunk = |start| read_range(objects, &object_path, start..byte_count.min(start + RANGE_BYTES));
+        let mut chunks = starts.map(read_chunk).buffered(RANGE_CONCURRENCY);
         let output = Arc::new(files.directory.create_file(name)?);
         let mut digest = FileDigest::default();
         let mut buffer = Vec::new();
-        while let Some(chunk) = chunks.try_next().await.map_err(Error::unavailable)? {
+        while let Some(chunk) = chunks.try_next().await? {
             buffer.extend_from_slice(&chunk);
             let partial_page = buffer.split_off(buffer.len() - buffer.len() % PAGE_SIZE);
             let pages = std::mem::replace(&mut buffer, partial_page);

@@ -47,6 +47,10 @@ impl LocalFile {
         Self::new(&path.to_string(), LocalFileKind::Unlogged)
     }
 
+    pub fn is_slru(self) -> bool {
+        self.kind == LocalFileKind::Slru
+    }
+
     /// Recognizes an SLRU segment or a file of a temporary relation. `path` is relative to the data directory.
     pub fn parse(path: &str) -> Option<Self> {
         let (directory, name) = path.rsplit_once('/')?;

@@ -20,6 +20,8 @@ pub enum Descriptor {
     Wal(Lsn),
     /// A rewrite mapping for logical decoding, which a sync logs.
     RewriteMapping,
+    /// A file that a statement can do without, so it must leave the disk's reserve free.
+    Temporary,
     /// Any other file in the data directory. It needs no sync, because a crash discards the directory.
     Disposable,
 }

@@ -15,6 +15,7 @@ use rustix::io::Errno;
 use rustix::net::SendFlags;
 
 use super::descriptors::{Descriptor, get_descriptor, remove_descriptor};
+use super::disk_reserve::check_growth;
 use super::paths::{self, DataPath};
 use super::{CallResult, slot_files, wal, wal_directory};
 use crate::admission::check_lease;
@@ -206,16 +207,21 @@ export_functions! {
             Some(Descriptor::Local(local_file)) => {
                 let file = BorrowedFd::borrow_raw(descriptor);
                 let buffers = &[IoSlice::new(slice::from_raw_parts(buffer.cast(), count))];
-                convert_result(transfer_at_cursor(file, |offset| get_server().write_local_pages(local_file, file, buffers, offset)))
+                convert_result(transfer_at_cursor(file, |offset| super::write_local_file(local_file, file, buffers, offset)))
             }
             Some(Descriptor::Wal(_)) => refuse_wal_write(),
+            // These writes append.
+            Some(Descriptor::Temporary) => {
+                let permission = check_growth(BorrowedFd::borrow_raw(descriptor), u64::MAX, count as u64);
+                continue_call(permission, || syscall(libc::SYS_write, descriptor, buffer, count))
+            }
             _ => syscall(libc::SYS_write, descriptor, buffer, count),
         }
     }
 
     fn [pwrite, pwrite64] (descriptor: c_int, buffer: *const c_void, count: usize, offset: off_t) -> isize {
         match get_descriptor(descriptor) {
-            Some(Descriptor::Relation(_) | Descriptor::Local(_)) => {
+            Some(Descriptor::Relation(_) | Descriptor::Local(_) | Descriptor::Temporary) => {
                 pwritev(descriptor, &iovec { iov_base: buffer.cast_mut(), iov_len: count }, 1, offset) as c_long
             }
             Some(Descriptor::Wal(segment_lsn)) => {
@@ -234,9 +240,14 @@ export_functions! {
             }
             Some(Descriptor::Local(local_file)) => {
                 let buffers = slice::from_raw_parts(vectors.cast::<IoSlice>(), count as usize);
-                convert_result(get_server().write_local_pages(local_file, BorrowedFd::borrow_raw(descriptor), buffers, offset as u64))
+                convert_result(super::write_local_file(local_file, BorrowedFd::borrow_raw(descriptor), buffers, offset as u64))
             }
             Some(Descriptor::Wal(_)) => refuse_wal_write(),
+            Some(Descriptor::Temporary) => {
+                let byte_count = slice::from_raw_parts(vectors, count as usize).iter().map(|vector| vector.iov_len as u64).sum();
+                let permission = check_growth(BorrowedFd::borrow_raw(descriptor), offset as u64, byte_count);
+                continue_call(permission, || syscall(libc::SYS_pwritev, descriptor, vectors, count, offset, 0))
+            }
             _ => syscall(libc::SYS_pwritev, descriptor, vectors, count, offset, 0),
         }
     }
@@ -246,6 +257,10 @@ export_functions! {
             Some(Descriptor::Relation(relation)) => {
                 let result = relation.allocate_pages(BorrowedFd::borrow_raw(descriptor), offset as u64, length as u64);
                 convert_result(result.map(|()| 0))
+            }
+            Some(Descriptor::Local(_)) => {
+                let permission = check_growth(BorrowedFd::borrow_raw(descriptor), offset as u64, length as u64);
+                continue_call(permission, || syscall(libc::SYS_fallocate, descriptor, 0, offset, length))
             }
             _ => syscall(libc::SYS_fallocate, descriptor, 0, offset, length),
         })

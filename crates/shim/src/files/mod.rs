@@ -4,6 +4,7 @@
 //! kernel. The shim's own system calls on tracked files go through `rustix`, which does not use libc.
 
 mod descriptors;
+mod disk_reserve;
 mod exports;
 pub mod misses;
 mod paths;
@@ -14,6 +15,7 @@ mod wal;
 mod wal_directory;
 
 use std::cell::Cell;
+use std::io::IoSlice;
 use std::mem::ManuallyDrop;
 use std::os::fd::BorrowedFd;
 
@@ -42,6 +44,13 @@ fn convert_error(error: FileError) -> Errno {
             Errno::IO
         }
     }
+}
+
+fn write_local_file(local_file: LocalFile, file: BorrowedFd, buffers: &[IoSlice], offset: u64) -> CallResult<usize> {
+    if !local_file.is_slru() {
+        disk_reserve::check_growth(file, offset, buffers.iter().map(|buffer| buffer.len() as u64).sum())?;
+    }
+    get_server().write_local_pages(local_file, file, buffers, offset)
 }
 
 fn truncate_local_file(local_file: LocalFile, file: BorrowedFd, new_size: u64) -> CallResult<()> {

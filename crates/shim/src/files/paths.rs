@@ -117,6 +117,7 @@ pub fn open_file(path: DataPath, flags: OFlags, mode: Mode) -> CallResult<OwnedF
             Descriptor::Wal(lsn)
         }
         _ if slot_files::is_new_mapping(path.relative) => Descriptor::RewriteMapping,
+        _ if super::disk_reserve::is_temporary_file(path.relative) => Descriptor::Temporary,
         _ => LocalFile::parse(path.relative).map_or(Descriptor::Disposable, Descriptor::Local),
     };
     set_descriptor(file.as_raw_fd(), descriptor);

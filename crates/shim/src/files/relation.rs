@@ -143,7 +143,7 @@ impl RelationFile {
         buffers.iter().try_for_each(|buffer| convert_to_blocks(0, buffer.len() as u64).map(drop))?;
         let pages: Vec<&Page> = buffers.iter().flat_map(|buffer| buffer.as_chunks().0).collect();
         let Some(block_count) = self.inspect_file(file, |_| pages.iter().any(|page| !page.is_new()))? else {
-            return get_server().write_local_pages(self.get_local_file(), file, buffers, offset);
+            return super::write_local_file(self.get_local_file(), file, buffers, offset);
         };
         let blocks = convert_to_blocks(offset, pages.len() as u64 * PAGE_BYTES)?;
         for (key, page) in blocks.clone().map(|block| self.get_key(block)).zip(&pages) {
@@ -171,6 +171,7 @@ impl RelationFile {
 
     pub fn allocate_pages(self, file: BorrowedFd, offset: u64, byte_count: u64) -> CallResult<()> {
         let Some(block_count) = self.inspect_file(file, |_| false)? else {
+            super::disk_reserve::check_growth(file, offset, byte_count)?;
             return Ok(fs::fallocate(file, FallocateFlags::empty(), offset, byte_count)?);
         };
         let blocks = convert_to_blocks(offset, byte_count)?;
