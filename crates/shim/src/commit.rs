@@ -55,6 +55,7 @@ extern "C" fn check_commit(event: sys::XactEvent, _: *mut c_void) {
             HAS_PASSED_CHECK.store(true, Relaxed);
         }
     }
+    crate::errors::outcome::observe_commit(event, std::ptr::null_mut());
 }
 
 extern "C" fn handle_transaction_event(event: sys::XactEvent, _: *mut c_void) {

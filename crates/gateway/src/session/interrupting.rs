@@ -23,12 +23,13 @@ impl Session<'_> {
         requests: &InternalRequests,
     ) -> SqlResult<InternalResult> {
         let target = backend.target.clone();
+        let known_parameters = backend.parameters.clone();
         let result = tokio::select! {
             result = backend.run_requests(requests) => result?,
             error = self.gateway.wait_for_replacement(self.handle, &target) => return Err(error),
         };
         self.handle.publish_state(&backend.state);
-        self.relay.client.send_messages(&std::mem::take(&mut backend.undelivered)).await?;
+        self.report_parameters(&known_parameters, backend).await?;
         Ok(result)
     }
 

@@ -245,7 +245,7 @@ impl<'a> Session<'a> {
                 RelayExit::Lendable => self.lend_socket(&mut backend).await?,
                 RelayExit::Restored => {
                     let departure = self.unconfirmed_departure.take().expect("a restoration follows a departure");
-                    self.report_parameters(&departure, &mut backend).await?;
+                    self.report_parameters(&departure.parameters, &mut backend).await?;
                 }
                 RelayExit::RolledBackTransaction => self.open_failed_transaction(&mut backend).await?,
                 RelayExit::ReplacedError(error) => self.relay.send_error(&error).await?,

@@ -1,5 +1,6 @@
 //! Moves a connection that is between transactions to its route's current server.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep, timeout};
@@ -102,7 +103,7 @@ impl Session<'_> {
         {
             backend.target = target.clone();
             self.relay.tracker.unnamed_statement.record_backend_change();
-            self.report_parameters(departure, &mut backend).await?;
+            self.report_parameters(&departure.parameters, &mut backend).await?;
             return Ok(Ok(backend));
         }
         self.check_movable(departure, Some(target))?;
@@ -190,7 +191,7 @@ impl Session<'_> {
             });
         }
         if self.relay.restoration_batch_count == 0 {
-            self.report_parameters(departure, &mut backend).await?;
+            self.report_parameters(&departure.parameters, &mut backend).await?;
         } else {
             self.unconfirmed_departure = Some(Departure {
                 backend: None,
@@ -203,12 +204,16 @@ impl Session<'_> {
         Ok(backend)
     }
 
-    /// Tells the client what differs on the restored `backend`.
-    pub(super) async fn report_parameters(&mut self, departure: &Departure, backend: &mut Backend) -> SqlResult<()> {
+    /// Tells the client how `backend` differs from `known_parameters`, and gives it the undelivered messages.
+    pub(super) async fn report_parameters(
+        &mut self,
+        known_parameters: &BTreeMap<Vec<u8>, Vec<u8>>,
+        backend: &mut Backend,
+    ) -> SqlResult<()> {
         let mut messages: Messages = std::mem::take(&mut backend.undelivered);
         // A backend that was opened before the promotion reports its end with the next response.
         for (name, value) in backend.parameters.iter().filter(|(name, _)| *name != b"in_hot_standby") {
-            if departure.parameters.get(name) != Some(value) {
+            if known_parameters.get(name) != Some(value) {
                 messages.put_parameter_status(name, value);
             }
         }

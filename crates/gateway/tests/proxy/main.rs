@@ -4,6 +4,7 @@
 mod connecting;
 mod draining;
 mod harness;
+mod interrupted_sessions;
 mod lending;
 mod local_gateway;
 mod moving;

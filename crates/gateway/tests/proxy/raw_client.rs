@@ -30,12 +30,16 @@ impl RawClient {
         Self::connect_to(setup, &setup.gateway.data_address).await
     }
 
-    /// `tokio_postgres` logs in on a duplicate of the socket.
     pub async fn connect_to(setup: &Setup, address: &str) -> Self {
+        Self::connect_with(&setup.build_config(WRITES_OPTION), address).await
+    }
+
+    /// `tokio_postgres` logs in on a duplicate of the socket.
+    pub async fn connect_with(config: &tokio_postgres::Config, address: &str) -> Self {
         let socket = TcpStream::connect(address).await.unwrap();
         socket.set_nodelay(true).unwrap();
         let duplicate = socket.as_fd().try_clone_to_owned().unwrap();
-        drop(setup.build_config(WRITES_OPTION).connect_raw(socket, tokio_postgres::NoTls).await.unwrap());
+        drop(config.connect_raw(socket, tokio_postgres::NoTls).await.unwrap());
         Self(TcpStream::from_std(duplicate.into()).unwrap())
     }
 

@@ -17,18 +17,20 @@ thread_local! {
     static MAY_HAVE_COMMITTED: Cell<bool> = const { Cell::new(false) };
 }
 
+/// A server without an agent has no other callback that calls `observe_commit`.
 pub fn install_callback() {
-    extern "C" fn observe_commit(event: sys::XactEvent, _: *mut c_void) {
-        // A statement that may write can commit on a foreign server without an XID.
-        let may_write = || !read_global!(XactReadOnly) && !read_global!(debug_query_string).is_null();
-        if matches!(event, sys::XACT_EVENT_PRE_COMMIT | sys::XACT_EVENT_PRE_PREPARE)
-            && (has_transaction_id() || may_write())
-        {
-            record_commit();
-        }
-    }
     // SAFETY: the callback ignores its argument.
     unsafe { sys::RegisterXactCallback(Some(observe_commit), std::ptr::null_mut()) };
+}
+
+/// Must precede the callback of `postgres_fdw`, which commits a write without a local XID.
+pub extern "C" fn observe_commit(event: sys::XactEvent, _: *mut c_void) {
+    let may_write = || HAS_EXECUTED.get() && !read_global!(XactReadOnly);
+    if matches!(event, sys::XACT_EVENT_PRE_COMMIT | sys::XACT_EVENT_PRE_PREPARE)
+        && (has_transaction_id() || may_write())
+    {
+        record_commit();
+    }
 }
 
 /// Runs before a statement has any effect.
