@@ -60,10 +60,14 @@ const CLEAR_SHARED_CATALOGS_SQL: &str = "
 const LIST_DATABASES_SQL: &str = "SELECT to_json(ARRAY(SELECT datname FROM pg_database \
     WHERE (datallowconn OR (oid, datname) <> (4, 'template0')) AND datconnlimit <> -2))";
 
+/// The roles that reach the server's files or programs, or can lock the catalogs. The token can make a member's
+/// `SECURITY DEFINER` function or foreign key run its code, so it is not enough that it does not inherit from them.
+pub const PRIVILEGED_ROLES_QUERY: &str = "SELECT oid FROM pg_authid WHERE rolsuper OR rolname IN \
+    ('pg_read_server_files', 'pg_write_server_files', 'pg_execute_server_program', 'pg_maintain')";
+
 /// The caller removes the roles' passwords.
 pub async fn remove_credentials(admin: &AdminSessions, session: &Client) -> Result<()> {
-    // `pg_maintain` can lock the catalogs, and refresh or reindex a relation as its owner, who can be a superuser.
-    let revocation = build_membership_deletion("roleid = 'pg_maintain'::regrole");
+    let revocation = build_membership_deletion(&format!("roleid IN ({PRIVILEGED_ROLES_QUERY})"));
     let statements = format!(
         "UPDATE pg_authid SET rolreplication = false WHERE rolreplication AND oid IS DISTINCT FROM {}; \
         {CLEAR_SHARED_CATALOGS_SQL}; {revocation}",

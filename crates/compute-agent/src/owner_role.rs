@@ -19,7 +19,7 @@ use crate::admin::{
     AdminSessions, BOOTSTRAP_SUPERUSER_OID, build_comment_change, build_membership_deletion, convert_sql_error,
     query_json, roll_back_prepared_transactions,
 };
-use crate::credentials::remove_credentials;
+use crate::credentials::{PRIVILEGED_ROLES_QUERY, remove_credentials};
 use crate::directory::ServerDirectory;
 use crate::records::Records;
 use crate::server::Server;
@@ -44,8 +44,7 @@ const CREATE_ROLE_SQL: &str = "
         WHERE rolname = '{role}';
     {membership_deletion};
     WITH RECURSIVE excluded(oid) AS (
-        SELECT oid FROM pg_authid WHERE rolsuper OR rolname IN
-            ('{role}', 'pg_read_server_files', 'pg_write_server_files', 'pg_execute_server_program', 'pg_maintain')
+        {privileged_roles} UNION SELECT '{role}'::regrole::oid
         UNION SELECT member FROM pg_auth_members JOIN excluded ON roleid = excluded.oid)
     INSERT INTO pg_auth_members
     SELECT pg_nextoid('pg_auth_members', 'oid', 'pg_auth_members_oid_index'), oid, '{role}'::regrole, {grantor},
@@ -110,6 +109,7 @@ pub async fn create_owner_role(records: &Records, server: &Server, call: CreateO
     let owner_oid = build_owner_oid();
     let statements = CREATE_ROLE_SQL
         .replace("{role}", BRANCH_OWNER_ROLE)
+        .replace("{privileged_roles}", PRIVILEGED_ROLES_QUERY)
         .replace("{grantor}", &BOOTSTRAP_SUPERUSER_OID.to_string())
         .replace("{membership_deletion}", &build_membership_deletion(&format!("{owner_oid} IN (roleid, member)")))
         .replace("{verifier}", &postgres_protocol::password::scram_sha_256(password.expose_value().as_bytes()));

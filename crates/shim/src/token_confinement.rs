@@ -12,6 +12,7 @@ use std::sync::OnceLock;
 
 use branchline_types::TOKEN_ROLE_SETTING;
 
+use crate::errors::{FEATURE_NOT_SUPPORTED, raise_error};
 use crate::postgres::{get_setting, read_global};
 use crate::warming::sys;
 
@@ -51,12 +52,11 @@ fn get_next_hooks() -> &'static Hooks {
     NEXT_HOOKS.get().expect("the previous hooks are saved first")
 }
 
-/// Returns the new identity if it has replaced a superuser's.
-fn replace_superuser() -> Option<sys::Oid> {
+/// Returns the token's role if the process has a superuser's identity outside a superuser's session.
+fn find_replacement() -> Option<sys::Oid> {
     // SAFETY: the catalogs are read only inside a transaction, in which the identities are set.
     unsafe {
-        // The script of a trusted extension runs as a superuser, and only the host's administrator can install one.
-        if !sys::IsTransactionState() || read_global!(creating_extension) || !sys::superuser() {
+        if !sys::IsTransactionState() || !sys::superuser() {
             return None;
         }
         // A parallel worker has its leader's identities.
@@ -64,11 +64,57 @@ fn replace_superuser() -> Option<sys::Oid> {
         if has_client && sys::superuser_arg(sys::GetAuthenticatedUserId()) {
             return None;
         }
-        let (mut role, mut flags) = (0, 0);
-        sys::GetUserIdAndSecContext(&mut role, &mut flags);
         // The role exists from the first login of a token, which can neither rename nor drop it.
-        let owner = sys::get_role_oid(OWNER_ROLE_NAME.get()?.as_ptr(), true);
-        (owner != 0).then(|| sys::SetUserIdAndSecContext(owner, flags)).map(|()| owner)
+        Some(sys::get_role_oid(OWNER_ROLE_NAME.get()?.as_ptr(), true)).filter(|owner| *owner != 0)
+    }
+}
+
+/// Returns the new identity if it has replaced a superuser's.
+fn replace_superuser() -> Option<sys::Oid> {
+    // The script of a trusted extension runs as a superuser, and only the host's administrator can install one.
+    let owner = find_replacement().filter(|_| !read_global!(creating_extension))?;
+    let (mut role, mut flags) = (0, 0);
+    // SAFETY: they only access variables.
+    unsafe {
+        sys::GetUserIdAndSecContext(&mut role, &mut flags);
+        sys::SetUserIdAndSecContext(owner, flags);
+    }
+    Some(owner)
+}
+
+/// An event trigger would run with the script's identity, and can use the token's objects. PostgreSQL restores the setting
+/// at the end of the script.
+fn disable_event_triggers_in_script() {
+    if read_global!(creating_extension) && find_replacement().is_some() {
+        let (name, value) = (c"event_triggers".as_ptr(), c"off".as_ptr());
+        // SAFETY: both are C strings.
+        unsafe {
+            sys::set_config_option(
+                name,
+                value,
+                sys::PGC_SUSET,
+                sys::PGC_S_SESSION,
+                sys::GUC_ACTION_SAVE,
+                true,
+                0,
+                false,
+            )
+        };
+    }
+}
+
+/// A script can resolve a name to a function that the token has created in the extension's schema.
+fn refuse_token_function_in_script(class: sys::Oid, function: sys::Oid) {
+    // An owner, and each role that inherits from it, always has the grant option.
+    const EXECUTE_GRANT_OPTION: sys::AclMode = sys::ACL_EXECUTE << 32;
+    if read_global!(creating_extension)
+        && let Some(owner) = find_replacement()
+        // SAFETY: a transaction is open.
+        && unsafe { sys::object_aclcheck(class, function, owner, EXECUTE_GRANT_OPTION) } == sys::ACLCHECK_OK
+    {
+        let message =
+            format!("an extension's script cannot run function {function} of an ordinary role on a token's branch");
+        raise_error(sys::ERROR, FEATURE_NOT_SUPPORTED, message);
     }
 }
 
@@ -79,6 +125,9 @@ unsafe extern "C" fn observe_access(
     column: c_int,
     argument: *mut c_void,
 ) {
+    if access == sys::OAT_FUNCTION_EXECUTE {
+        refuse_token_function_in_script(class, object);
+    }
     // SAFETY: the arguments are PostgreSQL's, and a transaction is open.
     unsafe {
         // PostgreSQL has checked the privilege of the previous identity.
@@ -126,6 +175,7 @@ unsafe extern "C" fn process_utility(
     completion: *mut sys::QueryCompletion,
 ) {
     replace_superuser();
+    disable_event_triggers_in_script();
     let next_hook = get_next_hooks().utility.unwrap_or(sys::standard_ProcessUtility);
     // SAFETY: the arguments are PostgreSQL's.
     unsafe { next_hook(statement, text, is_tree_read_only, context, parameters, environment, destination, completion) }

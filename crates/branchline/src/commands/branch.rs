@@ -165,7 +165,9 @@ pub fn format_branch(branch: &Branch) -> String {
 fn format_server(branch: &Branch) -> String {
     branch.compute.as_ref().map_or("stopped".to_owned(), |compute| {
         let backpressure = compute.backpressure.as_ref().map(|cause| format!(", writes slowed by {cause}"));
-        format!("{}, PID {}{}", compute.node, compute.pid, backpressure.unwrap_or_default())
+        let names = compute.ignored_settings.join(", ");
+        let ignored = if names.is_empty() { names } else { format!(", RUNNING WITHOUT {names}") };
+        format!("{}, PID {}{}{ignored}", compute.node, compute.pid, backpressure.unwrap_or_default())
     })
 }
 
