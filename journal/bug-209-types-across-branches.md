@@ -10,7 +10,6 @@
 gets the type of that name, as the statement's tables do, and its use fails if there is none. A result type whose OID differs
 fails with 0A000, because the client has the old OID.
 
-**Cost.** Preparing a statement looks up the names of its user-defined types. A type that was renamed between the
-preparation and the fork makes the statement fail on the other branch.
+**Cost.** Preparing a statement looks up the names of its user-defined types. bug-1064-renamed-type.md covers renamed types.
 
 **Tests.** `prepared_parameter_keeps_type_across_branches` and `prepared_statements_find_their_types_on_another_branch`.

@@ -35,8 +35,8 @@ pub struct PreparedStatement {
     pub result_attributes: Option<Vec<u8>>,
     /// The branch whose OIDs the types have. On another, an OID that is newer than the fork can be any type's.
     pub branch: Option<BranchId>,
-    /// The schema and the name of each type that is not built in, by OID.
-    pub type_names: BTreeMap<u32, (CString, CString)>,
+    /// The schemas and names that each type that is not built in has had, by OID. The current one is last.
+    pub type_names: BTreeMap<u32, Vec<(CString, CString)>>,
 }
 
 #[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -3,6 +3,7 @@
 //! `nextval` and a change of a foreign table show as `ROW EXCLUSIVE` locks, which the session cannot release before the
 //! transaction ends. A notification gets its XID only after the pre-commit callbacks.
 
+use std::mem::ManuallyDrop;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -11,7 +12,7 @@ use branchline_types::Lsn;
 
 use crate::admission::is_read_only_endpoint;
 use crate::postgres::{CurrentProcess, read_global};
-use crate::session_state::{find_next_write_lock, sys};
+use crate::session_state::{list_write_locks, sys};
 
 static WAS_WRITABLE: AtomicBool = AtomicBool::new(false);
 static HAS_RECORDED_WRITE: AtomicBool = AtomicBool::new(false);
@@ -37,37 +38,40 @@ pub fn was_writable() -> bool {
     WAS_WRITABLE.load(Relaxed) || !(read_global!(XactReadOnly) || is_read_only_endpoint())
 }
 
-/// Yields the relations that the transaction may have written, each with its `relkind`. Reading a page can raise an
-/// error, so it keeps no list.
-fn iterate_written_relations() -> impl Iterator<Item = (sys::Oid, u8)> {
-    let first_relation = was_writable().then(|| find_next_write_lock(0)).flatten();
-    // SAFETY: a transaction is open.
-    std::iter::successors(first_relation, |&relation| find_next_write_lock(relation))
-        .map(|relation| (relation, unsafe { sys::get_rel_relkind(relation) } as u8))
+/// Calls `visit` with each sequence and foreign table that the transaction may have written, and that is not temporary.
+fn visit_written_relations(mut visit: impl FnMut(sys::Oid)) {
+    // An error leaks the list.
+    let relations = ManuallyDrop::new(if was_writable() { list_write_locks() } else { Vec::new() });
+    for &relation in relations.iter() {
+        // SAFETY: a transaction is open, and the relation is locked.
+        if unsafe {
+            b"Sf".contains(&(sys::get_rel_relkind(relation) as u8)) && sys::get_rel_persistence(relation) as u8 != b't'
+        } {
+            visit(relation);
+        }
+    }
+    drop(ManuallyDrop::into_inner(relations));
 }
 
 pub fn has_writes() -> bool {
-    // SAFETY: the relation is locked.
-    let is_temporary = |relation| unsafe { sys::get_rel_persistence(relation) } as u8 == b't';
-    HAS_RECORDED_WRITE.load(Relaxed)
-        || iterate_written_relations().any(|(relation, kind)| matches!(kind, b'S' | b'f') && !is_temporary(relation))
+    let mut has_writes = HAS_RECORDED_WRITE.load(Relaxed);
+    visit_written_relations(|_| has_writes = true);
+    has_writes
 }
 
 /// Makes the sequence values that the transaction has taken durable. One WAL record covers 32 values, and another
 /// session's open transaction may have written it. After a crash they would be issued again.
 pub fn flush_used_sequences() {
-    for (sequence, kind) in iterate_written_relations() {
-        // SAFETY: the relation is locked, and a sequence has one page.
-        unsafe {
-            if kind == b'S' && sys::get_rel_persistence(sequence) as u8 == b'p' {
-                let relation = sys::RelationIdGetRelation(sequence);
-                let buffer = sys::ReadBuffer(relation, 0);
-                sys::LockBuffer(buffer, sys::BUFFER_LOCK_SHARE);
-                let page_lsn = Lsn(sys::BufferGetLSNAtomic(buffer));
-                sys::UnlockReleaseBuffer(buffer);
-                sys::RelationClose(relation);
-                CurrentProcess.flush_wal(page_lsn);
-            }
+    // SAFETY: the relation is locked, and a sequence has one page.
+    visit_written_relations(|sequence| unsafe {
+        if sys::get_rel_relkind(sequence) as u8 == b'S' && sys::get_rel_persistence(sequence) as u8 == b'p' {
+            let relation = sys::RelationIdGetRelation(sequence);
+            let buffer = sys::ReadBuffer(relation, 0);
+            sys::LockBuffer(buffer, sys::BUFFER_LOCK_SHARE);
+            let page_lsn = Lsn(sys::BufferGetLSNAtomic(buffer));
+            sys::UnlockReleaseBuffer(buffer);
+            sys::RelationClose(relation);
+            CurrentProcess.flush_wal(page_lsn);
         }
-    }
+    });
 }

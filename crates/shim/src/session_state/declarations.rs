@@ -55,6 +55,7 @@ declare_postgres_interface! {
         LOG: c_int = 15;
         LOCKTAG_RELATION: u8 = 0;
         NAMEDATALEN: usize = 64;
+        NAMESPACENAME: c_int = 37;
         NamespaceRelationId: Oid = 2615;
         PGC_REAL: c_uint = 2;
         PGC_S_DATABASE_USER: GucSource = 8;
@@ -153,6 +154,7 @@ declare_postgres_interface! {
         fn PGFunction(call: *mut FunctionCallInfoBaseData) -> Datum;
         fn ParserSetupHook(state: *mut ParseState, argument: *mut c_void);
         fn PutMessageMethod(tag: c_char, body: *const c_char, length: usize) -> c_int;
+        fn SyscacheCallbackFunction(argument: Datum, cache: c_int, hash: u32);
         fn fmgr_hook_type(event: FmgrHookEventType, function: *mut FmgrInfo, argument: *mut Datum);
         fn needs_fmgr_hook_type(function: Oid) -> bool;
     }
@@ -188,6 +190,7 @@ declare_postgres_interface! {
         fn Async_Listen(channel: *const c_char);
         fn BeginInternalSubTransaction(name: *const c_char);
         fn BufferGetLSNAtomic(buffer: c_int) -> XLogRecPtr;
+        fn CacheRegisterSyscacheCallback(cache: c_int, callback: SyscacheCallbackFunction, argument: Datum);
         fn CommitTransactionCommand();
         fn CompleteCachedPlan(
             source: *mut CachedPlanSource, queries: *mut List, context: *mut MemoryContextData, parameter_types: *mut Oid,

@@ -48,8 +48,8 @@ fn iterate_locks() -> impl Iterator<Item = Option<(RelationLock, c_int)>> {
 /// Yields `owner`, unless it is null, and then its ancestors.
 fn iterate_owners(owner: *mut ResourceOwnerData) -> impl Iterator<Item = *mut ResourceOwnerData> {
     let convert_link = |owner: *mut ResourceOwnerData| (!owner.is_null()).then_some(owner);
-    // SAFETY: the parent of a live owner is null or live.
     std::iter::successors(convert_link(owner), move |&owner| {
+        // SAFETY: the parent of a live owner is null or live.
         convert_link(unsafe { sys::ResourceOwnerGetParent(owner) })
     })
 }
@@ -74,12 +74,12 @@ pub fn list_share_locks() -> Option<Vec<(RelationLock, u32)>> {
     iterate_held_entries().map(read_entry).collect()
 }
 
-/// Returns the lowest OID above `previous_relation` of a relation on which this process has a `ROW EXCLUSIVE` lock.
-pub fn find_next_write_lock(previous_relation: sys::Oid) -> Option<sys::Oid> {
+/// Returns the relations on which this process has a `ROW EXCLUSIVE` lock.
+pub fn list_write_locks() -> Vec<sys::Oid> {
     // Every process creates the table at its start and keeps it, so its absence must not pass for having no locks.
     LOCAL_LOCKS.get_table();
     let write_locks = iterate_locks().flatten().filter(|(_, mode)| *mode == sys::RowExclusiveLock);
-    write_locks.map(|(lock, _)| lock.relation).filter(|&relation| relation > previous_relation).min()
+    write_locks.map(|(lock, _)| lock.relation).collect()
 }
 
 /// No transaction that has written may be open.

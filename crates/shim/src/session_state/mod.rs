@@ -33,7 +33,7 @@ use branchline_types::BranchId;
 pub use self::channels::has_queued_notifications;
 pub use self::cursors::has_shared_snapshot;
 pub use self::hash_table::HashTable;
-pub use self::locks::find_next_write_lock;
+pub use self::locks::list_write_locks;
 pub use self::sequences::record_setval;
 use crate::errors::{FEATURE_NOT_SUPPORTED, raise_error};
 use crate::login_origin::find_state_key;

@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, HashMap};
 use std::ffi::{CStr, CString, c_int};
+use std::mem::ManuallyDrop;
 use std::sync::{Arc, LazyLock, Mutex, MutexGuard};
 use std::{ptr, slice};
 
@@ -13,7 +14,7 @@ use branchline_session_protocol::{BlockingReason, PreparedStatement, StateChange
 use super::blocking::record_permanent_reason;
 use super::hash_table::HashTable;
 use super::sys::{self, CachedPlanSource, RawStmt, TupleDescData};
-use super::type_names::{read_type_names, translate_type};
+use super::type_names::{self, read_type_names, translate_type};
 use crate::errors::{FEATURE_NOT_SUPPORTED, raise_error};
 
 /// Bounds the memory that one connection takes in its gateway.
@@ -28,6 +29,8 @@ struct KnownStatements {
     /// The size in a gateway of each statement that existed at the last `record_changes`.
     byte_counts: HashMap<CString, usize>,
     total_bytes: usize,
+    /// Those that have `type_names`.
+    typed_statements: HashMap<CString, Arc<PreparedStatement>>,
     unreported: BTreeMap<CString, Option<Arc<PreparedStatement>>>,
     /// `standard_conforming_strings` at the end of the last request, and so when the current one was parsed.
     has_standard_strings: bool,
@@ -41,6 +44,7 @@ fn lock_known_statements() -> MutexGuard<'static, KnownStatements> {
 impl KnownStatements {
     fn remove_statement(&mut self, name: &CStr) {
         self.total_bytes -= self.byte_counts.remove(name).unwrap_or_default();
+        self.typed_statements.remove(name);
         self.unreported.insert(name.into(), None);
     }
 
@@ -48,12 +52,16 @@ impl KnownStatements {
         let byte_count = STATEMENT_OVERHEAD_BYTES
             + statement.text.count_bytes()
             + size_of_val(&statement.parameter_types[..])
-            + statement.type_names.len() * 2 * sys::NAMEDATALEN
+            + statement.type_names.values().map(Vec::len).sum::<usize>() * 2 * sys::NAMEDATALEN
             + statement.result_attributes.as_ref().map_or(0, Vec::len);
         self.byte_counts.insert(name.into(), byte_count);
         self.total_bytes += byte_count;
         if self.total_bytes <= MAX_STATEMENT_BYTES {
-            self.unreported.insert(name.into(), Some(Arc::new(statement)));
+            let statement = Arc::new(statement);
+            if !statement.type_names.is_empty() {
+                self.typed_statements.insert(name.into(), statement.clone());
+            }
+            self.unreported.insert(name.into(), Some(statement));
         } else {
             record_permanent_reason(BlockingReason::OversizedStatements);
         }
@@ -87,6 +95,23 @@ pub fn record_changes() {
             }
         }
     }
+}
+
+/// Runs before each commit, so that the gateway learns the new name of a renamed type.
+pub fn update_type_names() {
+    if !type_names::take_change() {
+        return;
+    }
+    // An error leaks the copy.
+    let statements = ManuallyDrop::new(lock_known_statements().typed_statements.clone());
+    for (name, statement) in statements.iter() {
+        if let Some(statement) = type_names::add_current_names(statement) {
+            let mut known = lock_known_statements();
+            known.remove_statement(name);
+            known.add_statement(name, statement);
+        }
+    }
+    drop(ManuallyDrop::into_inner(statements));
 }
 
 pub fn take_changes() -> impl Iterator<Item = StateChange> {

@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use branchline_session_protocol::{OpenTransaction, RestartableTransaction, SessionState, Setting};
 
 use super::sys::{self, TransactionStmt};
-use super::{blocking, cursors, libraries, locks, settings};
+use super::{blocking, cursors, libraries, locks, settings, statements, type_names};
 use crate::admission::is_read_only_endpoint;
 use crate::errors::{ADMIN_SHUTDOWN, raise_error};
 use crate::postgres::{borrow_text, has_transaction_id};
@@ -52,7 +52,10 @@ static HAS_UNREPORTED_COMMIT: AtomicBool = AtomicBool::new(false);
 thread_local!(static SAVEPOINTS: RefCell<Vec<Vec<u8>>> = const { RefCell::new(Vec::new()) });
 
 pub fn install_callback() {
-    extern "C" fn clear_state(event: sys::XactEvent, _: *mut c_void) {
+    extern "C" fn handle_transaction_event(event: sys::XactEvent, _: *mut c_void) {
+        if event == sys::XACT_EVENT_PRE_COMMIT {
+            statements::update_type_names();
+        }
         if matches!(event, sys::XACT_EVENT_COMMIT | sys::XACT_EVENT_ABORT | sys::XACT_EVENT_PREPARE) {
             for flag in [&MAY_HAVE_EFFECTS, &HAS_VOLATILE_FUNCTION, &HAS_EXPORTED_SNAPSHOT, &HAS_RUN_SET] {
                 flag.store(false, Relaxed);
@@ -63,7 +66,8 @@ pub fn install_callback() {
         }
     }
     // SAFETY: the callback ignores its argument.
-    unsafe { sys::RegisterXactCallback(Some(clear_state), std::ptr::null_mut()) };
+    unsafe { sys::RegisterXactCallback(Some(handle_transaction_event), std::ptr::null_mut()) };
+    type_names::install_callback();
 }
 
 pub fn record_complete_report() {

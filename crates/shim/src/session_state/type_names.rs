@@ -1,14 +1,49 @@
 //! Finds a prepared statement's types on another branch by their names, as its next analysis finds its tables.
 
 use std::collections::BTreeMap;
-use std::ffi::{CStr, CString};
+use std::ffi::{CStr, CString, c_int};
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 
 use branchline_session_protocol::PreparedStatement;
 
 use crate::warming::sys::{self, Oid};
 
+static MAY_HAVE_CHANGED: AtomicBool = AtomicBool::new(false);
+
+pub fn install_callback() {
+    extern "C" fn record_change(_: sys::Datum, _: c_int, _: u32) {
+        MAY_HAVE_CHANGED.store(true, Relaxed);
+    }
+    for cache in [sys::TYPEOID, sys::NAMESPACENAME] {
+        // SAFETY: the callback ignores its arguments.
+        unsafe { sys::CacheRegisterSyscacheCallback(cache, Some(record_change), 0) };
+    }
+}
+
+/// Tells whether a type or a schema can have been renamed since the last call.
+pub fn take_change() -> bool {
+    MAY_HAVE_CHANGED.swap(false, Relaxed)
+}
+
+/// Returns `statement` with the new names of its types, if any has one. A transaction is open.
+pub fn add_current_names(statement: &PreparedStatement) -> Option<PreparedStatement> {
+    let mut new_names = read_type_names(statement.type_names.keys().copied());
+    new_names.retain(|type_id, names| statement.type_names[type_id].last() != names.last());
+    if new_names.is_empty() || statement.branch != super::find_branch() {
+        return None;
+    }
+    let mut statement = statement.clone();
+    for (type_id, current_names) in new_names {
+        let names = statement.type_names.entry(type_id).or_default();
+        names.retain(|name| !current_names.contains(name));
+        names.extend(current_names);
+    }
+    Some(statement)
+}
+
 /// Omits the built-in types, and those that do not exist.
-pub fn read_type_names(types: impl Iterator<Item = Oid>) -> BTreeMap<Oid, (CString, CString)> {
+pub fn read_type_names(types: impl Iterator<Item = Oid>) -> BTreeMap<Oid, Vec<(CString, CString)>> {
     // SAFETY: a transaction is open. The names are copied before the row is released.
     let read_name = |type_id: Oid| unsafe {
         let row = sys::SearchSysCache1(sys::TYPEOID, type_id as sys::Datum).as_mut()?;
@@ -17,7 +52,7 @@ pub fn read_type_names(types: impl Iterator<Item = Oid>) -> BTreeMap<Oid, (CStri
         let schema = sys::get_namespace_name(schema as Oid).as_ref();
         let names = schema.map(|schema| (CStr::from_ptr(schema).into(), CStr::from_ptr(name as _).into()));
         sys::ReleaseSysCache(row);
-        Some((type_id, names?))
+        Some((type_id, vec![names?]))
     };
     // SAFETY: it only reads a variable. A failed transaction can prepare its `ROLLBACK`.
     let may_read_catalog = unsafe { sys::IsTransactionState() };
@@ -30,8 +65,11 @@ pub fn translate_type(statement: &PreparedStatement, type_id: Oid) -> Oid {
         return type_id;
     }
     // SAFETY: a transaction is open, and the cache accepts a C string as a name.
-    statement.type_names.get(&type_id).map_or(0, |(schema, name)| unsafe {
+    let find_type = |(schema, name): &(CString, CString)| unsafe {
         let schema = sys::get_namespace_oid(schema.as_ptr(), true) as sys::Datum;
         sys::GetSysCacheOid(sys::TYPENAMENSP, sys::Anum_pg_type_oid, name.as_ptr() as sys::Datum, schema, 0, 0)
-    })
+    };
+    let names = statement.type_names.get(&type_id).map_or(&[][..], Vec::as_slice);
+    // The fork can precede a renaming.
+    if names.iter().any(|name| find_type(name) == type_id) { type_id } else { names.last().map_or(0, find_type) }
 }
