@@ -80,6 +80,7 @@ mod switchover;
 mod tls;
 mod trial_server;
 mod unlogged;
+mod wal_repair;
 mod wal_service;
 mod wal_setup;
 mod writer;

@@ -18,8 +18,8 @@ const LIST_SQL: &str = "
     LEFT JOIN pg_replication_origin_status ON external_id = 'pg_' || sub.oid ORDER BY datname, subname))";
 
 pub async fn list_subscriptions(admin: &AdminSessions) -> Result<Vec<Subscription>> {
-    let rows: Vec<(u32, CatalogText, Option<String>, bool, u64, bool, i64)> =
-        query_json(&admin.open_session().await?, LIST_SQL).await?;
+    type Row = (u32, CatalogText, Option<String>, bool, u64, bool, i64);
+    let rows: Vec<Row> = query_json(&admin.open_session().await?, LIST_SQL).await?;
     let subscriptions =
         rows.into_iter().map(|(oid, name, slot_name, is_enabled, applied_lsn, is_copying_table, filter_hash)| {
             Subscription {

@@ -2,10 +2,10 @@
 //!
 //! They are read from the log when a process opens them, so a start does not depend on how much WAL is retained.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use branchline_compute_shared::{ARCHIVE_REQUEST, SharedServer, WAL_SERVICE_PORT, encode_wal_service_reply};
 use branchline_log::LogClient;
@@ -23,9 +23,13 @@ use crate::archiving::{ArchiveQueue, format_history_path};
 use crate::directory::{ServerDirectory, get_socket_path};
 use crate::segment_reader::SegmentReader;
 use crate::slots::pin::publish_pins;
+use crate::wal_repair::LocalWal;
 
 const MAX_REQUEST_BYTES: u64 = 256;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+
+/// A consumer can open one segment for each of its pages or polls.
+const VERIFICATION_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The WAL before a server's start.
 pub struct WalOrigin {
@@ -45,6 +49,8 @@ struct Handler {
     archive_timeline: Option<u32>,
     /// The local files that contain `origin.start_lsn`, and whose earlier bytes are real by now.
     completed_names: Mutex<HashSet<String>>,
+    /// When each recently opened local file was found to be valid.
+    verification_times: Mutex<HashMap<String, Instant>>,
 }
 
 /// Dropping it stops the service.
@@ -75,6 +81,7 @@ impl WalService {
             server: server.clone(),
             directory: directory.clone(),
             completed_names: Mutex::default(),
+            verification_times: Mutex::default(),
         });
         let task_handler = handler.clone();
         let metadata = metadata.clone();
@@ -129,8 +136,8 @@ impl Handler {
             Ok(None)
         } else if let Some(archived_name) = request.strip_prefix(ARCHIVE_REQUEST) {
             Ok(self.archive_queue.prepare_next_file(archived_name).await.map(String::into_bytes))
-        } else if let Some((_, lsn)) = self.origin.identity.segment_size.parse_file_name(&request) {
-            self.restore_segment(request, lsn).await
+        } else if let Some((timeline, lsn)) = self.origin.identity.segment_size.parse_file_name(&request) {
+            self.restore_segment(request, timeline, lsn).await
         } else {
             TimelineHistory::parse_file_name(&request).map_or(Ok(None), |timeline| self.build_history_file(timeline))
         };
@@ -153,8 +160,26 @@ impl Handler {
         Ok(Some(own_history.derive_history(own_timeline, timeline).encode_file()))
     }
 
+    /// After a failure the consumer reads the file as it is, because the damage may lie outside what it needs.
+    async fn verify_segment(&self, name: String, timeline: u32, lsn: Lsn) {
+        self.verification_times.lock().retain(|_, time| time.elapsed() < VERIFICATION_INTERVAL);
+        if self.verification_times.lock().contains_key(&name) {
+            return;
+        }
+        let local_wal = LocalWal {
+            directory: self.directory.clone(),
+            segment_size: self.origin.identity.segment_size,
+            timeline,
+            range: self.origin.start_lsn..self.server.get_committed_lsn(),
+        };
+        match local_wal.repair_segment(&self.reader, lsn).await {
+            Ok(()) => _ = self.verification_times.lock().insert(name, Instant::now()),
+            Err(error) => tracing::warn!(%error, name, "a corrupt WAL segment was not repaired"),
+        }
+    }
+
     /// Returns `None` if the local file is correct, or is absent because no log holds the segment at `lsn`.
-    async fn restore_segment(&self, name: String, lsn: Lsn) -> Result<Option<Vec<u8>>> {
+    async fn restore_segment(&self, name: String, timeline: u32, lsn: Lsn) -> Result<Option<Vec<u8>>> {
         let start_lsn = self.origin.start_lsn;
         let end_lsn = lsn + self.origin.identity.segment_size.get_byte_count();
         let path = format!("pg_wal/{name}");
@@ -164,8 +189,9 @@ impl Handler {
                 if let Some(segment) = self.reader.read_segment(lsn..start_lsn).await? {
                     self.directory.open_for_update(&path)?.write_all_at(&segment.bytes, 0)?;
                 }
-                self.completed_names.lock().insert(name);
+                self.completed_names.lock().insert(name.clone());
             }
+            self.verify_segment(name, timeline, lsn).await;
             return Ok(None);
         }
         // An unfinished segment without a local file belongs to a timeline that ended before `start_lsn`.

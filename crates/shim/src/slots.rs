@@ -10,13 +10,36 @@ use std::sync::atomic::AtomicI64;
 use std::sync::atomic::Ordering::Relaxed;
 
 use branchline_compute_shared::Backend;
+use branchline_types::Result;
 
-use crate::postgres::{CurrentProcess, insert_noop_record, is_in_recovery, read_global};
+use crate::interception::builtins::intercept_builtins;
+use crate::interception::{Call, Interception, define_interceptions};
+use crate::postgres::{CurrentProcess, get_setting, insert_noop_record, is_in_recovery, read_global};
 use crate::session_state::sys;
 use crate::startup::get_server;
 
 /// The start time of the last statement that called [`save_slots`]. Unlike a flag, it needs no reset after an error.
 static SAVE_STATEMENT_TIME: AtomicI64 = AtomicI64::new(i64::MIN);
+
+static BUILTINS: &[Interception] =
+    define_interceptions! { create_physical_slot => [pg_create_physical_replication_slot] };
+
+pub fn install_hooks() -> Result<()> {
+    intercept_builtins(BUILTINS)
+}
+
+/// A physical slot reserves WAL from the last checkpoint, which can be older than the WAL that the log retains.
+fn create_physical_slot(call: Call) -> usize {
+    // SAFETY: the function is strict, and its second argument is `immediately_reserve`.
+    unsafe {
+        let mut role = 0;
+        sys::GetUserIdAndSecContext(&mut role, &mut 0);
+        if *call.locate_sql_argument(1) != 0 && !is_in_recovery() && sys::has_rolreplication(role) {
+            sys::RequestCheckpoint(sys::CHECKPOINT_IMMEDIATE | sys::CHECKPOINT_FORCE | sys::CHECKPOINT_WAIT);
+        }
+    }
+    call.run_original()
+}
 
 fn get_statement_time() -> i64 {
     // SAFETY: it only reads a variable.
@@ -70,6 +93,11 @@ pub fn restore_slot(text: &[u8]) -> Result<(), String> {
     hex::decode_to_slice(text, &mut data).map_err(|error| format!("the slot's state is malformed: {error}"))?;
     if !data.contains(&0) {
         return Err("the slot's name is not terminated".into());
+    }
+    // The slot can be newer than this server's settings. An ordinary start raises them.
+    let is_logical = data[sys::SLOT_DATABASE_OFFSET..][..size_of::<sys::Oid>()].iter().any(|byte| *byte != 0);
+    if is_logical && get_setting("wal_level") != "logical" {
+        return Err("a logical slot needs wal_level=logical".into());
     }
     // SAFETY: the data starts with the name. This process owns the slot until it releases it, and an error releases it
     // too. `hold_xid_horizon` protects the slot's XIDs until the promotion has ended.

@@ -216,3 +216,19 @@ pub fn find_last_whole_record(start: LogPosition, segment_size: SegmentSize, mut
     while let Ok(Some(_)) = decoder.decode_record(&mut bytes) {}
     decoder.get_position()
 }
+
+/// Returns the first record boundary in `bytes`, which are whole pages from `start_lsn` on.
+pub fn find_first_record(bytes: &[u8], start_lsn: Lsn, segment_size: SegmentSize) -> Result<Option<Lsn>> {
+    for (index, page) in (0..).zip(bytes.as_chunks::<PAGE_SIZE>().0) {
+        let page_lsn = start_lsn + index * PAGE_SIZE as u64;
+        let header_size = segment_size.get_page_header_size(page_lsn);
+        let offset = match parse_page_header(&page[..header_size], page_lsn, segment_size)? {
+            PageStart::Continuation(length) => header_size + align_to_eight(length),
+            PageStart::NewRecord | PageStart::AbandonedRecord => 0,
+        };
+        if offset < PAGE_SIZE {
+            return Ok(Some(page_lsn + offset as u64));
+        }
+    }
+    Ok(None)
+}

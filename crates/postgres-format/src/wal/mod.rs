@@ -13,7 +13,7 @@ mod segment;
 mod tests;
 
 pub use block::{BlockImage, BlockReference, ImageCompression};
-pub use decoder::{WalDecoder, find_last_whole_record};
+pub use decoder::{WalDecoder, find_first_record, find_last_whole_record};
 pub use encoder::{RecordBuilder, WalEncoder};
 pub(crate) use record::MAX_RECORD_LENGTH;
 pub use record::{RECORD_HEADER_SIZE, Record, RecordHeader, TIME_BARRIER_NAME};

@@ -12,6 +12,9 @@ declare_postgres_interface! {
     }
 
     constants {
+        CHECKPOINT_FORCE: c_int = 8;
+        CHECKPOINT_IMMEDIATE: c_int = 4;
+        CHECKPOINT_WAIT: c_int = 0x20;
         Anum_pg_proc_probin: AttrNumber = 27;
         BOOTSTRAP_SUPERUSERID: Oid = 10;
         CMDTAG_CHECKPOINT: CommandTag = 48;
@@ -95,6 +98,7 @@ declare_postgres_interface! {
     }
 
     expressions {
+        SLOT_DATABASE_OFFSET = 64 => "offsetof(ReplicationSlotPersistentData, database)";
         XID_GEN_LOCK_INDEX = 3 => "(LWLockPadded *) XidGenLock - MainLWLockArray";
         PROC_ARRAY_LOCK_INDEX = 4 => "(LWLockPadded *) ProcArrayLock - MainLWLockArray";
         BOOLEAN_SHOW_HOOK_OFFSET = 176 => "offsetof(struct config_bool, show_hook)";
@@ -303,6 +307,7 @@ declare_postgres_interface! {
         fn ReplicationSlotSave();
         fn ReplicationSlotsComputeRequiredLSN();
         fn ReplicationSlotsComputeRequiredXmin(is_locked: bool);
+        fn RequestCheckpoint(flags: c_int);
         fn SetConfigOption(name: *const c_char, value: *const c_char, context: GucContext, source: GucSource);
         fn SetUserIdAndSecContext(role: Oid, flags: c_int);
         fn ShmemInitStruct(name: *const c_char, size: usize, exists: *mut bool) -> *mut c_void;
@@ -341,6 +346,7 @@ declare_postgres_interface! {
         fn get_rel_relispartition(relation: Oid) -> bool;
         fn get_rel_relkind(relation: Oid) -> c_char;
         fn get_role_oid(name: *const c_char, is_missing_allowed: bool) -> Oid;
+        fn has_rolreplication(role: Oid) -> bool;
         fn hash_bytes_extended(bytes: *const u8, length: c_int, seed: u64) -> u64;
         fn load_file(path: *const c_char, is_restricted: bool);
         fn log_newpage(
