@@ -30,8 +30,19 @@ since the fork. The shim logs every lost position, and the first shard indexes t
 |Scan the WAL during the move|The time grows with all WAL since the fork|
 |A stronger lock in `setval`|It would wait for every transaction that has called `nextval`, and add deadlocks|
 
+**The first fix had six faults,** which an independent model-run test found. Each has a case in `endpoint_moves`.
+
+|Number|Fault|Fix|
+|---|---|---|
+|1087, new|An earlier branch counted as left after the fork if it had any later commit, and the agent commits there. Its exhausted sequence then overrode the operator's correction|The endpoint records when it left each branch|
+|1084, new|The OID counter is logged ahead, so a parent's later sequences looked like lost files of the fork. Beyond the retention that was an error|The first shard says which files the fork had|
+|1088, new|A sequence that the target had rewritten made the second pass search, and hold writes for 3 to 4 s|That pass reads a past state only before a relevant `DROP DATABASE`|
+|1083|A database that was created after the fork and dropped again was never read|The shim logs the name of each dropped database|
+|1085|One locked sequence on the target failed the read of all|Locked sequences are skipped, and named in the error|
+|1086|The position before any `ALTER SEQUENCE` hid a `CYCLE` sequence's next cycle|A position that the new file keeps does not count for such a sequence|
+
 **Not covered in older history.** In history that cb91853 wrote, the search does not see a file that one transaction created
-and replaced, a sequence that was created again under its name and dropped again, or a value that raced `setval`. The first
+and replaced, a sequence or database that was created again under its name and dropped again, or a value that raced `setval`. The first
 0.1.0 build recorded no `setval` at all.
 
 **Cost.** A commit does one catalog look-up for each file that it removes, and reads each dropped sequence's page. While

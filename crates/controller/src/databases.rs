@@ -161,6 +161,7 @@ impl PendingDatabase {
             version: 1,
             unfenced_branches: Vec::new(),
             read_only_branches: Vec::new(),
+            departure_times: Default::default(),
             commit_deadline: None,
             transfer: None,
         };

@@ -191,10 +191,12 @@ async fn build_route_change(
             searched_lsn: None,
             warning: None,
         };
-        endpoint_transfer::prepare_transfer(controller, database, &mut transfer, branch.id, &preconditions).await?;
+        endpoint_transfer::prepare_transfer(controller, database, &endpoint, &mut transfer, branch.id, &preconditions)
+            .await?;
         let timeout = options.timeout_millis.map_or(DEFAULT_COMMIT_TIMEOUT, Duration::from_millis);
         endpoint.transfer = Some(Transfer::Pending(transfer));
         endpoint.read_only_branches.push(endpoint.branch);
+        endpoint.departure_times.insert(endpoint.branch, controller.clock.get_time());
         endpoint.read_only_branches.retain(|read_only| *read_only != branch.id);
         endpoint.commit_deadline = Some(controller.clock.get_time() + timeout.min(MAX_COMMIT_TIMEOUT));
     }

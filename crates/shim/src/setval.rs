@@ -46,7 +46,7 @@ fn run_setval(call: Call) -> usize {
         let is_rewind = rewind.is_past(value, is_called);
         // The record precedes the page's, so no crash keeps the change without it.
         if is_rewind {
-            log_rewind(&rewind, None);
+            log_rewind(&rewind, None, false);
         }
         drop(rewind);
         buffer.write_position(value, is_called);

@@ -65,7 +65,7 @@ extern "C" fn attach_postmaster() {
     admission::install_hooks();
     commit::install_callback();
     history::install_hooks();
-    crate::sequences::install_callback();
+    crate::sequences::install_hooks();
     crate::database_copy::install_hooks();
     crate::init_forks::install_callback();
     crate::apply_progress::install_callback();

@@ -55,7 +55,8 @@ impl TransactionSummary {
 }
 
 /// A position that a sequence has lost: `setval` moved it backwards, or its file was dropped or replaced.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// A `sequence_oid` of zero stands for the drop of the whole database, and has no position.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SequenceRewind {
     pub database_oid: u32,
     pub database_name: String,
@@ -76,6 +77,8 @@ pub struct RewindCause {
     pub xid: u32,
     /// The file that the transaction's commit removes. `None` for `setval`.
     pub removed_file: Option<u32>,
+    /// The sequence's new file has the same position.
+    pub is_position_kept: bool,
 }
 
 impl SequenceRewind {

@@ -44,9 +44,9 @@ pub fn build_routes(agent: &Arc<Agent>) -> Router {
         .add_handler(|agent, ReadWriteState { branch, is_temporary }| async move {
             read_write_state(&*get_admin(&agent, branch).await?, is_temporary).await
         })
-        .add_handler(|agent, ReadSequences { branch, is_unlogged_only }| async move {
+        .add_handler(|agent, ReadSequences { branch, mode }| async move {
             let admin = get_admin(&agent, branch).await?;
-            sequences::read_sequences(&admin, &admin.open_unfenced_session().await?, is_unlogged_only).await
+            sequences::read_sequences(&admin, &admin.open_unfenced_session().await?, mode).await
         })
         .add_handler(|agent, RollBackPrepared { branch, xid }| async move {
             let admin = get_admin(&agent, branch).await?;
@@ -85,8 +85,10 @@ async fn read_write_state(admin: &AdminSessions, is_temporary: bool) -> Result<W
     if is_temporary && !prepared_transactions.is_empty() {
         roll_back_prepared_transactions(admin, &session, "true").await?;
     }
-    let (sequences, logins) =
-        tokio::try_join!(sequences::read_sequences(admin, &session, false), logins::read_logins(&session))?;
+    let (sequences, logins) = tokio::try_join!(
+        sequences::read_sequences(admin, &session, SequenceReadMode::All),
+        logins::read_logins(&session)
+    )?;
     // The history must have each `setval` that `sequences` reflect, also of a transaction that never commits.
     session.batch_execute("SET branchline.run_task = flush_wal").await.map_err(convert_sql_error)?;
     let prepared_transactions = prepared_transactions.iter().map(CatalogText::to_string).collect();

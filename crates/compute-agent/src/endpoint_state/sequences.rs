@@ -1,8 +1,9 @@
 //! Reads the positions of a branch's sequences, and advances them.
 
 use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
 
-use branchline_rpc::calls::endpoint_state::{DatabaseSequences, SequenceAdvance};
+use branchline_rpc::calls::endpoint_state::{DatabaseSequences, Sequence, SequenceAdvance, SequenceReadMode};
 use branchline_types::{CatalogText, Error, Result};
 use futures::{StreamExt, TryStreamExt};
 use tokio_postgres::Client;
@@ -15,6 +16,11 @@ const MAX_CONCURRENT_SESSIONS: usize = 3;
 const ADVANCES_PER_TRANSACTION: usize = 250;
 /// A closed `template0` has no sequences, and a session there would delay `CREATE DATABASE`.
 const DATABASES_QUERY: &str = "SELECT to_json(ARRAY(SELECT json_build_array(oid::int8, datname) FROM pg_database WHERE datallowconn OR oid <> 4))";
+const LOCK_TIMEOUT: Duration = Duration::from_secs(1);
+const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(100);
+const LOCK_CONDITION: &str = "oid IN (SELECT relation FROM pg_locks
+    WHERE locktype = 'relation' AND database = (SELECT oid FROM pg_database WHERE datname = current_database())
+        AND mode IN ('ShareLock', 'ShareRowExclusiveLock', 'ExclusiveLock', 'AccessExclusiveLock'))";
 /// Clients of the branch can take values meanwhile, so each row reads the position again just before it changes it.
 const ADVANCE_STATEMENT: &str = "
     SELECT count(setval(oid, advance.last_value, advance.is_called))
@@ -24,29 +30,43 @@ const ADVANCE_STATEMENT: &str = "
         WHEN is_ascending THEN (actual.last_value, actual.is_called) < (advance.last_value, advance.is_called)
         ELSE (advance.last_value, actual.is_called) < (actual.last_value, advance.is_called) END";
 
-fn build_sequences_query(is_unlogged_only: bool) -> String {
-    let persistences = if is_unlogged_only { "'u'" } else { "'u', 'p'" };
+fn build_sequences_query(mode: SequenceReadMode) -> String {
+    let persistences = if mode == SequenceReadMode::UnloggedOnly { "'u'" } else { "'u', 'p'" };
+    let lock_condition = if mode == SequenceReadMode::SkipLocked { LOCK_CONDITION } else { "false" };
     format!(
         "WITH definitions AS MATERIALIZED (
             SELECT oid::int8, hashtextextended(oid::regclass::text, 0) AS name_hash, relfilenode::int8 AS file_number,
                 seqincrement AS increment, seqmin AS min_value, seqmax AS max_value, seqcycle AS is_cyclic,
-                relpersistence = 'u' AS is_unlogged
+                relpersistence = 'u' AS is_unlogged, {lock_condition} AS is_locked
             FROM pg_sequence JOIN pg_class ON oid = seqrelid WHERE relpersistence IN ({persistences}))
         SELECT to_json(ARRAY(SELECT to_json(sequences) FROM (
-            SELECT * FROM definitions, pg_get_sequence_data(oid::regclass) WHERE last_value IS NOT NULL) sequences))"
+            SELECT definitions.*, coalesce(last_value, 0) AS last_value, is_called IS TRUE AS is_called
+            FROM definitions LEFT JOIN pg_get_sequence_data(CASE WHEN NOT is_locked THEN oid::regclass END) ON true
+            WHERE last_value IS NOT NULL OR is_locked) sequences))"
     )
+}
+
+async fn query_sequences(session: &Client, query: &str) -> Result<Vec<Sequence>> {
+    let start_time = Instant::now();
+    loop {
+        let sequences: Vec<Sequence> = query_json(session, query).await?;
+        if start_time.elapsed() > LOCK_TIMEOUT || !sequences.iter().any(|sequence| sequence.is_locked) {
+            return Ok(sequences);
+        }
+        tokio::time::sleep(LOCK_POLL_INTERVAL).await;
+    }
 }
 
 pub async fn read_sequences(
     admin: &AdminSessions,
     session: &Client,
-    is_unlogged_only: bool,
+    mode: SequenceReadMode,
 ) -> Result<Vec<DatabaseSequences>> {
     let databases: Vec<(u32, CatalogText)> = query_json(session, DATABASES_QUERY).await?;
-    let query = &build_sequences_query(is_unlogged_only);
+    let query = &build_sequences_query(mode);
     let read_database = |(oid, name): (u32, CatalogText)| async move {
         let sequences = match admin.open_unfenced_session_in(&name).await? {
-            Some(session) => Some(query_json(&session, query).await?),
+            Some(session) => Some(query_sequences(&session, query).await?),
             None => None,
         };
         Ok::<_, Error>(DatabaseSequences {

@@ -40,6 +40,8 @@ pub struct FileSearch<'a> {
     pub has_all_commits: bool,
     /// The files whose last positions the log has. It then has those of their successors too, until a `DROP DATABASE`.
     pub logged_files: HashSet<(u32, u32)>,
+    /// Those of the target's files that the source's head lacks and the fork had.
+    pub shared_files: HashSet<(u32, u32)>,
 }
 
 fn has_ddl(commit: &HistoryEntry) -> bool {
@@ -58,12 +60,56 @@ impl FileSearch<'_> {
         older
     }
 
+    async fn read_state(&self, lsn: Lsn) -> Result<Vec<DatabaseSequences>> {
+        let build_call = |branch| ReadWriteState { branch, is_temporary: true };
+        Ok(self.source.read_target(Target::Lsn(lsn), build_call).await?.sequences)
+    }
+
+    /// Adds the databases that the source created under the name of one of the target's, and dropped again. `drops` has the XID,
+    /// OID and name of each attempt.
+    pub async fn add_replacement_databases(
+        &self,
+        positions: &mut SourcePositions<'_>,
+        drops: Vec<(u32, u32, String)>,
+    ) -> Result<()> {
+        let mut result = Ok(());
+        for (xid, oid, name) in drops {
+            if !positions.target.has_sequences_in(&name.as_str().into()) {
+                continue;
+            }
+            let build_error = |reason| Err(Error::internal(format!("the dropped database {name} {reason}")));
+            let Some(commit) = self.commits.iter().find(|commit| commit.xid as u32 == xid) else {
+                if !self.has_all_commits {
+                    result = build_error("is older than the retained history");
+                }
+                continue;
+            };
+            // The search has covered the target's own databases.
+            if positions.target.iterate_sequences().any(|(key, _)| key.0 == oid) && positions.is_shared_oid(oid) {
+                continue;
+            }
+            let mut state = self.read_state(Lsn(commit.lsn.0 - 1)).await?;
+            state.retain(|database| database.oid == oid);
+            for (key, _, sequence) in positions.iterate_matches(&state).collect::<Vec<_>>() {
+                positions.add_position(key, (sequence.last_value, sequence.is_called));
+                if sequence.is_unlogged {
+                    result = build_error("had an unlogged sequence, whose position is not in the log");
+                }
+            }
+        }
+        result
+    }
+
     /// Adds all positions that it finds, also if it returns an error about another.
     pub async fn add_positions(&self, positions: &mut SourcePositions<'_>, head: &[DatabaseSequences]) -> Result<()> {
         let target = positions.target;
         let is_shared =
             |(database, oid): SequenceKey| positions.is_shared_oid(database) && positions.is_shared_oid(oid);
-        let shared_sequences = target.iterate_sequences().filter(|(key, _)| is_shared(*key));
+        // The OID counter is logged ahead, so the later sequences of a target that is the parent have shared OIDs too.
+        let is_from_fork = |key: SequenceKey, file| file != key.1 || self.shared_files.contains(&(key.0, file));
+        let shared_sequences = target
+            .iterate_sequences()
+            .filter(|(key, sequence)| is_shared(*key) && is_from_fork(*key, sequence.file_number));
         let fork_files =
             shared_sequences.map(|(key, sequence)| (key, [(key.0, sequence.file_number)].into())).collect();
         let lsns: Vec<_> =
@@ -80,18 +126,16 @@ impl FileSearch<'_> {
                 continue;
             }
             let (newer_lsns, [lsn, older_lsns @ ..]) = lsns.split_at(lsns.len() / 2) else {
-                // With all commits, a file that no state has is one that the target created itself.
-                let is_from_fork = |files: &BTreeSet<_>| files.iter().any(|&(_, file)| positions.is_shared_oid(file));
+                let has_shared_file = |files: &BTreeSet<_>| files.iter().any(|file| self.shared_files.contains(file));
                 if starts_at_fork
                     && !self.has_all_commits
-                    && let Some((key, _)) = removed_files.iter().find(|(_, files)| is_from_fork(files))
+                    && let Some((key, _)) = removed_files.iter().find(|(_, files)| has_shared_file(files))
                 {
                     report_sequence(*key, "is older than the retained history");
                 }
                 continue;
             };
-            let build_call = |branch| ReadWriteState { branch, is_temporary: true };
-            let state = self.source.read_target(Target::Lsn(*lsn), build_call).await?.sequences;
+            let state = self.read_state(*lsn).await?;
             let matches = positions.iterate_matches(&state).filter(|(key, ..)| removed_files.contains_key(key));
             for (key, _, sequence) in matches.collect::<Vec<_>>() {
                 positions.add_position(key, (sequence.last_value, sequence.is_called));

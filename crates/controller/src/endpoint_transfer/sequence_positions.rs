@@ -42,6 +42,17 @@ impl TargetSequences {
         self.sequences.iter().map(|(key, sequence)| (*key, sequence))
     }
 
+    pub fn get_sequence(&self, key: SequenceKey) -> &Sequence {
+        &self.sequences[&key]
+    }
+
+    /// Tells whether the database with this name has any sequence.
+    pub fn has_sequences_in(&self, name: &CatalogText) -> bool {
+        self.databases_by_name
+            .get(name)
+            .is_some_and(|&oid| self.sequences.range((oid, 0)..=(oid, u32::MAX)).next().is_some())
+    }
+
     pub fn get_position(&self, key: SequenceKey) -> Option<Position> {
         self.sequences.get(&key).map(|sequence| (sequence.last_value, sequence.is_called))
     }
@@ -53,7 +64,7 @@ impl TargetSequences {
     /// Returns the advance to `position`, if any. `follows_cycle` tells whether the source's position counts for a `CYCLE`
     /// sequence however far behind it is.
     pub fn build_advance(&self, key: SequenceKey, position: Position, follows_cycle: bool) -> Option<SequenceAdvance> {
-        let sequence = &self.sequences[&key];
+        let sequence = self.sequences.get(&key).filter(|sequence| !sequence.is_locked)?;
         let is_ascending = sequence.increment > 0;
         let current = (sequence.last_value, sequence.is_called);
         let limit = (if is_ascending { sequence.max_value } else { sequence.min_value }, true);

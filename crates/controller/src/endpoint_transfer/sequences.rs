@@ -3,13 +3,13 @@
 //! A branch's mark is the furthest of its head's position and of the positions that the sequence has lost, which the shim
 //! logs. A step that fails leaves an error, and the other steps still run, so that a forced move carries over all it can.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::time::Duration;
 
 use branchline_log::MAX_CLOCK_SKEW;
-use branchline_metadata::records::{BranchRecord, DatabaseRecord};
+use branchline_metadata::records::{BranchRecord, DatabaseRecord, EndpointRecord};
 use branchline_rpc::calls::endpoint_state::{
-    AdvanceSequences, DatabaseSequences, ReadSequences, ReadWriteState, WriteState,
+    AdvanceSequences, DatabaseSequences, ReadSequences, ReadWriteState, SequenceReadMode, WriteState,
 };
 use branchline_rpc::calls::history::ListSequenceRewinds;
 use branchline_types::{BranchId, Error, ErrorKind, Lsn, Result, ResultExt, Timestamp};
@@ -33,7 +33,8 @@ pub async fn read_write_state(source: &BranchReader<'_>) -> Result<WriteState> {
 }
 
 pub async fn read_target_sequences(controller: &Controller, branch: BranchId) -> Result<TargetSequences> {
-    let databases = call_server(controller, branch, &ReadSequences { branch, is_unlogged_only: false }).await;
+    let databases =
+        call_server(controller, branch, &ReadSequences { branch, mode: SequenceReadMode::SkipLocked }).await;
     databases.map(TargetSequences::new).add_context(|| "reading the new branch's sequences")
 }
 
@@ -111,6 +112,13 @@ impl<'a> SequenceTransfer<'a> {
         let head_result = self.add_head(branch, &head, is_temporary, &mut positions).await;
         self.record_error(history_result.add_context(|| "reading the history of the sequences"));
         self.record_error(head_result);
+        let target = positions.target;
+        if let Some(&key) = positions.positions.keys().find(|key| target.get_sequence(**key).is_locked) {
+            let sequence = target.describe_sequence(key);
+            self.record_error(Err(Error::internal(format!(
+                "an open or prepared transaction on the new branch has locked {sequence}"
+            ))));
+        }
         self.marks.add_earlier_source(positions);
     }
 
@@ -131,7 +139,7 @@ impl<'a> SequenceTransfer<'a> {
         // A temporary branch starts with empty unlogged relations.
         if let Some((key, ..)) = matches.iter().find(|(_, _, sequence)| sequence.is_unlogged && is_temporary) {
             let timeout = if self.is_forced { FORCED_STEP_TIMEOUT } else { UNLOGGED_TIMEOUT };
-            let request = ReadSequences { branch, is_unlogged_only: true };
+            let request = ReadSequences { branch, mode: SequenceReadMode::UnloggedOnly };
             let state = computes::call_started_server(self.controller, branch, &request, timeout).await;
             let state =
                 state.add_context(|| format!("reading {}, which is unlogged", target.describe_sequence(*key)))?;
@@ -169,7 +177,7 @@ impl<'a> SequenceTransfer<'a> {
         let fork = forks.find(|fork| (fork.branch, fork.position.lsn) == shared_end);
         let fork_time = fork.map(|fork| fork.position.commit_time);
         let since = fork_time.map(|time| time - MAX_CLOCK_SKEW);
-        let commits =
+        let mut commits =
             list_commits(source, &source_record, searched_lsn.unwrap_or(shared_end.1).max(shared_end.1), since).await?;
 
         let list_setvals = |commit: &HistoryEntry| -> Vec<_> {
@@ -177,26 +185,50 @@ impl<'a> SequenceTransfer<'a> {
             values.map(|value| (commit.database.clone().unwrap_or_default(), value)).collect()
         };
         let committed_setvals = commits.iter().flat_map(list_setvals).collect();
-        let request = ListSequenceRewinds { branch: source.branch, shared_end, committed_setvals };
+        let target = positions.target;
+        let head_files = head
+            .iter()
+            .flat_map(|database| database.sequences.iter().map(|sequence| (database.oid, sequence.file_number)));
+        let head_files: HashSet<_> = head_files.collect();
+        let target_files = target.iterate_sequences().map(|(key, sequence)| (key.0, sequence.file_number));
+        let files = target_files.filter(|file| !head_files.contains(file)).collect();
+        let request = ListSequenceRewinds { branch: source.branch, shared_end, committed_setvals, files };
         let rewinds = history::call_first_shard(controller, self.database.id, &request).await?;
         positions.first_unshared_oid = Some(rewinds.first_unshared_oid);
-        for rewind in rewinds.positions {
+        for (rewind, is_position_kept) in rewinds.positions {
             let database = (rewind.database_oid, &rewind.database_name.as_str().into());
             for key in positions.list_counterparts(database, rewind.sequence_oid, rewind.name_hash) {
-                positions.add_position(key, (rewind.last_value, rewind.is_called));
+                // A `CYCLE` sequence can have gone on from a kept position to a lower one.
+                if !(is_position_kept && target.get_sequence(key).is_cyclic) {
+                    positions.add_position(key, (rewind.last_value, rewind.is_called));
+                }
             }
         }
 
         let oldest_time = targets::get_oldest_restorable_time(self.database, controller.clock.get_time());
         let has_all_commits = searched_lsn.is_some() || fork_time.is_some_and(|time| time >= oldest_time);
         let logged_files = rewinds.removed_files.into_iter().collect();
-        FileSearch { source, commits: &commits, has_all_commits, logged_files }.add_positions(positions, head).await
+        let mut drops = rewinds.dropped_databases;
+        drops.retain(|(_, oid, name)| {
+            let is_relevant = target.has_sequences_in(&name.as_str().into())
+                || target.iterate_sequences().any(|(key, _)| key.0 == *oid);
+            is_relevant && !head.iter().any(|database| database.oid == *oid)
+        });
+        // Since the earlier pass, the shim has logged every other removal. Gateways hold the endpoint during a search.
+        if searched_lsn.is_some() {
+            commits.retain(|commit| drops.iter().any(|(xid, ..)| *xid == commit.xid as u32));
+        }
+        let shared_files = rewinds.shared_files.into_iter().collect();
+        let search = FileSearch { source, commits: &commits, has_all_commits, logged_files, shared_files };
+        let result = search.add_positions(positions, head).await;
+        search.add_replacement_databases(positions, drops).await.and(result)
     }
 
-    /// Adds the branches that `writes` left before `latest_source`, which are listed oldest first.
-    pub async fn add_earlier_sources(&mut self, latest_source: BranchId, branches: &[BranchId]) -> Result<()> {
+    /// Adds the branches that `endpoint` left before its current one.
+    pub async fn add_earlier_sources(&mut self, endpoint: &EndpointRecord) -> Result<()> {
         let target = names::get_live_branch(self.controller, self.target).await?;
-        let get_index = |branch| branches.iter().chain([&latest_source]).position(|other| *other == branch);
+        let branches = &endpoint.read_only_branches;
+        let get_index = |branch| branches.iter().chain([&endpoint.branch]).position(|other| *other == branch);
         // The production branch from which the target descends, and the time of that fork.
         let ancestors = target.ancestry.iter().map(|fork| (fork.branch, Some(fork.position.commit_time)));
         let origin = [(target.id, None)]
@@ -204,35 +236,27 @@ impl<'a> SequenceTransfer<'a> {
             .chain(ancestors)
             .find_map(|(branch, time)| Some((get_index(branch)?, time)));
         for (index, &branch) in branches.iter().enumerate().rev().filter(|(_, branch)| **branch != target.id) {
-            // The origin received the positions of the branches before it, so the target has those that precede its fork.
-            let inherited_until = origin.filter(|(origin_index, _)| index < *origin_index).map(|(_, time)| time);
-            let result = self.add_earlier_source(branch, inherited_until).await;
-            self.record_error(
-                result.add_context(|| format!("reading branch {branch}, to which the endpoint pointed earlier")),
-            );
+            // The origin has received the positions of the branches before it, and may have corrected them since.
+            let is_inherited = origin.is_some_and(|(origin_index, fork_time)| {
+                let times = endpoint.departure_times.get(&branch).zip(fork_time);
+                index < origin_index && times.is_none_or(|(departure_time, fork_time)| *departure_time <= fork_time)
+            });
+            if !is_inherited && self.marks.target.iterate_sequences().next().is_some() {
+                let result = self.add_earlier_source(branch).await;
+                self.record_error(
+                    result.add_context(|| format!("reading branch {branch}, to which the endpoint pointed earlier")),
+                );
+            }
         }
         Ok(())
     }
 
-    /// `inherited_until` is `Some(None)` if the target has all positions of `branch`.
-    async fn add_earlier_source(&mut self, branch: BranchId, inherited_until: Option<Option<Timestamp>>) -> Result<()> {
-        if self.marks.target.iterate_sequences().next().is_none() || inherited_until == Some(None) {
-            return Ok(());
-        }
+    async fn add_earlier_source(&mut self, branch: BranchId) -> Result<()> {
         match names::get_live_branch(self.controller, branch).await {
             // Each later branch has received the positions of the sequences that it has.
-            Err(error)
-                if error.kind == ErrorKind::NotFound && (inherited_until.is_some() || !self.has_missing_sequence) =>
-            {
-                return Ok(());
-            }
+            Err(error) if error.kind == ErrorKind::NotFound && !self.has_missing_sequence => return Ok(()),
             result => result?,
         };
-        if let Some(Some(fork_time)) = inherited_until
-            && self.controller.log.get_head(branch).await?.commit_time < fork_time
-        {
-            return Ok(());
-        }
         let head =
             read_write_state(&BranchReader { controller: self.controller, database: self.database, branch }).await?;
         self.add_source(branch, head.sequences, head.is_temporary, None).await;

@@ -7,7 +7,7 @@
 use std::fmt::Display;
 use std::time::Duration;
 
-use branchline_metadata::records::{DatabaseRecord, PendingTransfer, Transfer};
+use branchline_metadata::records::{DatabaseRecord, EndpointRecord, PendingTransfer, Transfer};
 use branchline_rpc::calls::endpoint_state::WriteState;
 use branchline_types::{BranchId, Error, Result, ResultExt};
 
@@ -41,7 +41,6 @@ pub async fn check_source(controller: &Controller, database: &DatabaseRecord, so
     check_prepared_transactions(&state.add_context(|| FORCE_HINT)?)
 }
 
-/// Runs the first pass, and stores in `transfer` what the second needs from it.
 /// The database's settings worked when they were set, so the target's host lacks something, such as a library. A fatal
 /// `ALTER SYSTEM` value is part of the branch's history, and must not prevent its restore.
 async fn check_target_settings(controller: &Controller, database: &DatabaseRecord, target: BranchId) -> Result<()> {
@@ -59,9 +58,11 @@ async fn check_target_settings(controller: &Controller, database: &DatabaseRecor
     )))
 }
 
+/// Runs the first pass, and stores in `transfer` what the second needs from it. `endpoint` has not changed yet.
 pub async fn prepare_transfer(
     controller: &Controller,
     database: &DatabaseRecord,
+    endpoint: &EndpointRecord,
     transfer: &mut PendingTransfer,
     target: BranchId,
     preconditions: &Preconditions,
@@ -76,7 +77,9 @@ pub async fn prepare_transfer(
         if !transfer.is_forced {
             check_prepared_transactions(&state)?;
         }
-        carry_over_history(&reader, state, transfer, target, preconditions).await.add_context(|| FORCE_HINT)
+        carry_over_history(&reader, state, endpoint, transfer.is_forced, target, preconditions)
+            .await
+            .add_context(|| FORCE_HINT)
     };
     match preparation.await {
         Err(error) if transfer.is_forced => {
@@ -97,16 +100,17 @@ fn describe_sequence_error(reason: impl Display) -> String {
 async fn carry_over_history(
     source: &BranchReader<'_>,
     state: WriteState,
-    transfer: &PendingTransfer,
+    endpoint: &EndpointRecord,
+    is_forced: bool,
     target: BranchId,
     preconditions: &Preconditions,
 ) -> Result<()> {
     let target_sequences = read_target_sequences(source.controller, target).await?;
-    let mut sequences = SequenceTransfer::new(source, target, &target_sequences, transfer.is_forced);
+    let mut sequences = SequenceTransfer::new(source, target, &target_sequences, is_forced);
     sequences.add_source(source.branch, state.sequences, state.is_temporary, None).await;
-    sequences.add_earlier_sources(source.branch, &transfer.previous_read_only_branches).await?;
+    sequences.add_earlier_sources(endpoint).await?;
     // A branch that the endpoint has left has issued no value since.
-    let was_production = transfer.previous_read_only_branches.contains(&target);
+    let was_production = endpoint.read_only_branches.contains(&target);
     let initial_sequences = if was_production { None } else { sequences.read_initial_sequences().await };
     let follows_cycle = |key| {
         was_production
@@ -114,7 +118,7 @@ async fn carry_over_history(
                 .as_ref()
                 .is_some_and(|initial| initial.get_position(key) == target_sequences.get_position(key))
     };
-    if transfer.is_forced || sequences.first_error.is_none() {
+    if is_forced || sequences.first_error.is_none() {
         sequences.advance_target(follows_cycle, preconditions).await?;
     }
     sequences.first_error.map_or(Ok(()), Err)

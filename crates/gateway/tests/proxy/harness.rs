@@ -196,6 +196,7 @@ impl Setup {
             version: 1,
             unfenced_branches: Vec::new(),
             read_only_branches: Vec::new(),
+            departure_times: Default::default(),
             commit_deadline: None,
             transfer: None,
         };

@@ -6,10 +6,11 @@ use std::sync::Arc;
 use branchline_page_protocol::decode_sequence_rewind;
 use branchline_postgres_format::{Event, Record, ResourceManager, Xid};
 use branchline_rpc::calls::history::{ListSequenceRewinds, SequenceRewinds};
-use branchline_types::{RewindCause, SequenceRewind};
+use branchline_types::{Fork, RelationFork, RelationId, RewindCause, SequenceRewind};
 
 use super::*;
 use crate::state::document::VersionedDocument;
+use crate::state::relations::Relations;
 use crate::state::transactions::Transactions;
 
 const REWIND_CAPACITY: u64 = 1 << 24;
@@ -76,8 +77,9 @@ struct RewindCollector {
     fork: RewindRecorder,
     /// Counts the committed calls of `setval` whose rewinds have not been seen, by database and previous value.
     unseen_setvals: HashMap<(String, i64), usize>,
-    /// By database, sequence, name and direction.
-    furthest_positions: BTreeMap<(u32, u32, i64, bool), SequenceRewind>,
+    /// By database, sequence, name, direction and `is_position_kept`.
+    furthest_positions: BTreeMap<(u32, u32, i64, bool, bool), SequenceRewind>,
+    dropped_databases: Vec<(u32, u32, String)>,
     removed_files: Vec<(u32, u32)>,
 }
 
@@ -99,7 +101,7 @@ impl RewindCollector {
 
     fn add_rewind(&mut self, number: u64, rewind: SequenceRewind, cause: Option<RewindCause>) {
         let removed_file = cause.and_then(|cause| cause.removed_file);
-        let is_committed_setval = removed_file.is_none() && self.take_setval(&rewind);
+        let is_committed_setval = removed_file.is_none() && rewind.sequence_oid != 0 && self.take_setval(&rewind);
         let is_from_open_transaction = match cause {
             Some(cause) => self.fork.open_transactions.get(&cause.xid).is_some_and(|first| number >= *first),
             None => is_committed_setval,
@@ -107,11 +109,17 @@ impl RewindCollector {
         if number < self.fork.rewind_count && !is_from_open_transaction {
             return;
         }
+        if rewind.sequence_oid == 0 {
+            return self
+                .dropped_databases
+                .extend(cause.map(|cause| (cause.xid, rewind.database_oid, rewind.database_name)));
+        }
+        let is_position_kept = cause.is_some_and(|cause| cause.is_position_kept);
         self.removed_files.extend(removed_file.map(|file| (rewind.database_oid, file)));
         // The other branch's definition of the sequence decides which direction counts.
         for is_ascending in [false, true] {
             let rewind = SequenceRewind { is_ascending, ..rewind.clone() };
-            let key = (rewind.database_oid, rewind.sequence_oid, rewind.name_hash, is_ascending);
+            let key = (rewind.database_oid, rewind.sequence_oid, rewind.name_hash, is_ascending, is_position_kept);
             if self.furthest_positions.get(&key).is_none_or(|other| rewind.is_past(other.last_value, other.is_called)) {
                 self.furthest_positions.insert(key, rewind);
             }
@@ -119,9 +127,17 @@ impl RewindCollector {
     }
 }
 
+/// Every shard knows of every fork. An unlogged relation has only its init fork in storage.
+fn has_file(relations: &Relations, (database, number): (u32, u32)) -> bool {
+    relations.iterate_directories().filter(|directory| directory.database == database).any(|directory| {
+        let relation = RelationId { tablespace: directory.tablespace, database, number };
+        [Fork::Main, Fork::Init].into_iter().any(|fork| relations.get_size(RelationFork { relation, fork }).is_some())
+    })
+}
+
 pub async fn list_sequence_rewinds(
     attachments: Arc<Attachments>,
-    ListSequenceRewinds { branch, shared_end: (shared_log, shared_lsn), committed_setvals }: ListSequenceRewinds,
+    ListSequenceRewinds { branch, shared_end: (shared_log, shared_lsn), committed_setvals, mut files }: ListSequenceRewinds,
 ) -> Result<SequenceRewinds> {
     let head_lsn = attachments.node.log.get_head(branch).await?.lsn;
     let (branch, shared_branch) = tokio::try_join!(
@@ -134,8 +150,8 @@ pub async fn list_sequence_rewinds(
         VersionedDocument::<Transactions>::load_document(&shared_branch, shared_lsn)
     )?;
     let oldest_number = rewind_count.saturating_sub(REWIND_CAPACITY);
-    let (unseen_setvals, furthest_positions, removed_files) = Default::default();
-    let mut collector = RewindCollector { fork, unseen_setvals, furthest_positions, removed_files };
+    let (unseen_setvals, furthest_positions, dropped_databases, removed_files) = Default::default();
+    let mut collector = RewindCollector { fork, unseen_setvals, furthest_positions, dropped_databases, removed_files };
     if collector.get_min_number() < oldest_number {
         return Err(Error::refused(format!("sequences have lost over {REWIND_CAPACITY} positions since {shared_lsn}")));
     }
@@ -157,8 +173,14 @@ pub async fn list_sequence_rewinds(
             collector.add_rewind(number, rewind, cause.flatten());
         }
     }
+    if !files.is_empty() {
+        let relations = VersionedDocument::<Relations>::load_document(&shared_branch, shared_lsn).await?;
+        files.retain(|&file| has_file(&relations, file));
+    }
     Ok(SequenceRewinds {
-        positions: collector.furthest_positions.into_values().collect(),
+        positions: collector.furthest_positions.into_iter().map(|(key, rewind)| (rewind, key.4)).collect(),
+        dropped_databases: collector.dropped_databases,
+        shared_files: files,
         removed_files: collector.removed_files,
         first_unshared_oid: transactions.counters.next_oid,
     })
@@ -172,23 +194,28 @@ mod tests {
     fn rewind_before_the_fork_counts_only_if_its_transaction_ends_after_the_fork() {
         let fork = RewindRecorder { rewind_count: 4, open_transactions: [(800, 2)].into() };
         let unseen_setvals = [(("sales".to_owned(), 101), 1)].into();
-        let (furthest_positions, removed_files) = Default::default();
-        let mut collector = RewindCollector { fork, unseen_setvals, furthest_positions, removed_files };
+        let (furthest_positions, dropped_databases, removed_files) = Default::default();
+        let mut collector =
+            RewindCollector { fork, unseen_setvals, furthest_positions, dropped_databases, removed_files };
         // An earlier release logged the first two, without XIDs.
         for (number, xid) in [(4, Some(802)), (3, Some(801)), (2, Some(800)), (1, None), (0, None)] {
             assert_eq!(collector.get_min_number(), if number == 0 { 2 } else { 0 });
             let rewind = SequenceRewind {
                 database_oid: 5,
                 database_name: "sales".into(),
-                sequence_oid: number,
+                sequence_oid: number + 10,
                 name_hash: 0,
                 last_value: 100 + i64::from(number),
                 is_called: true,
                 is_ascending: true,
             };
-            collector.add_rewind(number.into(), rewind, xid.map(|xid| RewindCause { xid, removed_file: None }));
+            collector.add_rewind(
+                number.into(),
+                rewind,
+                xid.map(|xid| RewindCause { xid, removed_file: None, is_position_kept: false }),
+            );
         }
         let ascending_positions = collector.furthest_positions.values().filter(|rewind| rewind.is_ascending);
-        assert_eq!(ascending_positions.map(|rewind| rewind.sequence_oid).collect::<Vec<_>>(), [1, 2, 4]);
+        assert_eq!(ascending_positions.map(|rewind| rewind.sequence_oid).collect::<Vec<_>>(), [11, 12, 14]);
     }
 }

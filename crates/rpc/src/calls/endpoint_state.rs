@@ -75,10 +75,18 @@ pub struct WriteState {
     pub is_temporary: bool,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum SequenceReadMode {
+    All,
+    UnloggedOnly,
+    /// A sequence that stays locked against `setval` is returned with `is_locked`.
+    SkipLocked,
+}
+
 #[derive(Debug, Serialize, Deserialize)]
 pub struct ReadSequences {
     pub branch: BranchId,
-    pub is_unlogged_only: bool,
+    pub mode: SequenceReadMode,
 }
 define_call!(ReadSequences => Vec<DatabaseSequences>);
 
@@ -126,6 +134,8 @@ pub struct Sequence {
     pub max_value: i64,
     pub is_cyclic: bool,
     pub is_unlogged: bool,
+    /// The position was not read.
+    pub is_locked: bool,
 }
 
 /// Does nothing if no transaction with this XID is prepared.

@@ -24,13 +24,20 @@ pub struct ListSequenceRewinds {
     /// The database and previous value of each `SETVAL` that committed after `shared_end`. They identify the rewinds that an
     /// earlier release logged without an XID.
     pub committed_setvals: Vec<(String, i64)>,
+    /// The database OID and number of each file to look up at `shared_end`.
+    pub files: Vec<(u32, u32)>,
 }
 define_call!(ListSequenceRewinds => SequenceRewinds);
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct SequenceRewinds {
-    /// For each sequence and each of its names, the furthest position in either direction.
-    pub positions: Vec<SequenceRewind>,
+    /// For each sequence and each of its names, the furthest position in either direction. The flag marks those that a new
+    /// file has kept.
+    pub positions: Vec<(SequenceRewind, bool)>,
+    /// The XID, OID and name of each database whose drop has begun.
+    pub dropped_databases: Vec<(u32, u32, String)>,
+    /// Those of the requested files that exist at `shared_end`.
+    pub shared_files: Vec<(u32, u32)>,
     /// The database OID and number of each file whose last position is among `positions`.
     pub removed_files: Vec<(u32, u32)>,
     /// The OID counter at `shared_end`.

@@ -39,6 +39,13 @@ impl SequenceBuffer {
         self.0.change_page(true, |page| SequenceTuple { last_value, log_count: 0, is_called }.write_to_page(page));
     }
 
+    /// Releases the buffer, and returns its `last_value` and `is_called`.
+    pub fn take_position(self) -> Option<(i64, bool)> {
+        let tuple = self.read_tuple();
+        self.release_buffer();
+        tuple.map(|tuple| (tuple.last_value, tuple.is_called))
+    }
+
     pub fn release_buffer(self) {
         self.0.release_buffer();
     }

@@ -54,17 +54,17 @@ fn log_removed_file(file @ RelationId { tablespace, number, .. }: RelationId) {
         let conditions = [(sys::Anum_pg_class_reltablespace, tablespace), (sys::Anum_pg_class_relfilenode, number)];
         let index = sys::ClassTblspcRelfilenodeIndexId;
         let Some(row) = find_row_version(sys::RelationRelationId, index, &conditions, is_sequence) else { return };
+        let oid = read_column(row, sys::Anum_pg_class_oid) as Oid;
         let name = SequenceName::new(
-            read_column(row, sys::Anum_pg_class_oid) as Oid,
+            oid,
             find_schema_name(read_column(row, sys::Anum_pg_class_relnamespace) as Oid),
             ptr::with_exposed_provenance(read_column(row, sys::Anum_pg_class_relname)),
         );
         let buffer = SequenceBuffer::lock_removed_file(file, get_persistence(row) == b'p');
-        let tuple = buffer.read_tuple();
-        buffer.release_buffer();
-        if let Some(tuple) = tuple {
-            log_rewind(&name.build_rewind(tuple.last_value, tuple.is_called, true), Some(number));
-        }
+        let Some(position @ (last_value, is_called)) = buffer.take_position() else { return };
+        let is_position_kept = sys::get_rel_relkind(oid) as u8 == b'S'
+            && SequenceBuffer::lock_sequence(oid).take_position() == Some(position);
+        log_rewind(&name.build_rewind(last_value, is_called, true), Some(number), is_position_kept);
     }
 }
 

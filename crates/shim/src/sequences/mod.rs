@@ -3,6 +3,7 @@
 #![allow(unsafe_code)]
 
 mod buffer;
+mod databases;
 mod files;
 pub mod sys;
 
@@ -12,8 +13,12 @@ use branchline_page_protocol::encode_sequence_rewind;
 use branchline_types::{RewindCause, SequenceRewind};
 
 pub use self::buffer::SequenceBuffer;
-pub use self::files::install_callback;
 use crate::postgres::{borrow_text, insert_noop_record, read_global};
+
+pub fn install_hooks() {
+    databases::install_hook();
+    files::install_callback();
+}
 
 /// What identifies a sequence on another branch.
 #[derive(Clone, Copy)]
@@ -55,8 +60,8 @@ impl SequenceName {
 }
 
 /// Logs a position that the sequence is about to lose, so that a move of `writes` can continue after it.
-pub fn log_rewind(rewind: &SequenceRewind, removed_file: Option<u32>) {
+pub fn log_rewind(rewind: &SequenceRewind, removed_file: Option<u32>, is_position_kept: bool) {
     // SAFETY: it only reads a variable.
     let xid = unsafe { sys::GetTopTransactionIdIfAny() };
-    insert_noop_record(&encode_sequence_rewind(rewind, RewindCause { xid, removed_file }));
+    insert_noop_record(&encode_sequence_rewind(rewind, RewindCause { xid, removed_file, is_position_kept }));
 }
