@@ -20,16 +20,17 @@ Earlier records have none, which reads as 0.
 |`archive_command`|The transaction lowers the cursor and removes the pending lost segments|
 |Horizons|They advance only to archived LSNs. Lowering one would invalidate the limits that page servers have cached|
 |Deleted descendants|Their undelete window ends, so they are purged|
+|A branch that is being created|A log server must confirm its fork's WAL, and the recovery conflicts with its transaction|
 
 Slots are dropped, not invalidated, because one record does that atomically. The first start is recognized by its LSN, and
 its records are one chunk, so a crash cannot separate them.
 
-**Remaining windows.** Page reads do not carry the incarnation. A page server that is unreachable during the recovery can
-answer from discarded WAL between its return and its next event from etcd, if a server still has a route to it. A branch
-whose creation from lost WAL commits in the one round trip between the recovery's last check and its transaction is not noticed.
+**Remaining window.** Page reads do not carry the incarnation. A page server that is unreachable during the recovery can
+answer from discarded WAL between its return and its next event from etcd, if a server still has a route to it.
 
 **Cost.** Every forced recovery drops the slots, because it cannot know what consumers have received. It restarts the ingest of
-all branches of the database. An archive upload reads one more record. A horizon waits for the object store.
+all branches of the database. An archive upload reads one more record. A fork in unarchived WAL takes one more round trip.
+A horizon waits for the object store.
 
 **Tests.** `restore_ignores_local_versions_of_discarded_wal`, `page_server_discards_prefetched_wal_after_recover`,
 `subscriber_receives_commits_after_branch_recover`, `stock_replica_detects_the_fork_of_branch_recover`,

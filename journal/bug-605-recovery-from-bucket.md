@@ -16,4 +16,4 @@ Letting `branch recover` delete the branch was rejected: a command that names on
 **Cost.** That move carries over no logins or sequences, and says so.
 
 **Tests.** `bucket_restore_succeeds_with_a_closed_epoch_that_is_not_archived`,
-`bucket_restore_succeeds_after_a_recent_restore_of_writes`.
+`stopped_branch_with_lost_wal_has_no_child_until_its_recovery`, `bucket_restore_succeeds_after_a_recent_restore_of_writes`.

@@ -60,6 +60,10 @@ pub async fn build_creation(
     if ancestry.len() > MAX_ANCESTOR_COUNT {
         return Err(Error::refused(format!("a branch can have at most {MAX_ANCESTOR_COUNT} ancestors")));
     }
+    // Such a branch could not start, and a concurrent forced recovery would give its fork's LSN to other WAL.
+    if let Some(missing) = controller.log.find_missing_ancestor_wal(&ancestry).await? {
+        return Err(if missing.is_proven { Error::refused(missing.error.message) } else { missing.error });
+    }
     let fork = ancestry[0];
     if !source.ancestry.contains(&fork) {
         transaction = pins::require_retained(&controller.metadata, transaction, fork.branch, fork.position.lsn).await?;
