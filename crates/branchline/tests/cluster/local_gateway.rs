@@ -42,7 +42,8 @@ impl LocalGateway {
         let mut process = build_serve_command(cluster, token_argument, port).await.kill_on_drop(true).spawn().unwrap();
         wait_until("the local gateway listens", async || {
             assert_eq!(process.try_wait().unwrap(), None);
-            cluster.get_directory().join(format!(".s.PGSQL.{port}")).exists()
+            // The file exists before the socket listens.
+            std::os::unix::net::UnixStream::connect(cluster.get_directory().join(format!(".s.PGSQL.{port}"))).is_ok()
         })
         .await;
         Self { process, port }

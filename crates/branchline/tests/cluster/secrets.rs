@@ -121,7 +121,7 @@ async fn server_has_no_node_secret_and_no_access_to_other_servers() {
         let compute = statuses.iter().find(|status| is_own(&status.state)).unwrap().id;
         let rpc = cluster.open_rpc_client();
         let address = agent.url.trim_start_matches("https://");
-        assert_eq!(rpc.send_call(address, &ProbePrimary { compute }, TIMEOUT).await, Ok(PrimaryState::Starting));
+        assert_eq!(rpc.send_call(address, &ProbePrimary { compute }, TIMEOUT).await, Ok(PrimaryState::Unresponsive));
     }
 }
 
