@@ -16,6 +16,16 @@ const BARRIER_CALL_TIMEOUT: Duration = Duration::from_secs(1);
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub async fn close_and_resolve_time(controller: &Controller, branch: BranchId, time: Timestamp) -> Result<LogPosition> {
+    resolve_closed_time(controller, branch, time, true).await
+}
+
+/// Without `may_fence`, it fails if the branch has a server that writes no barrier, also once its lease has expired.
+pub async fn resolve_closed_time(
+    controller: &Controller,
+    branch: BranchId,
+    time: Timestamp,
+    may_fence: bool,
+) -> Result<LogPosition> {
     let attempt = || async {
         if let Some(position) = controller.log.resolve_time(branch, time).await? {
             return Ok(position);
@@ -23,6 +33,7 @@ pub async fn close_and_resolve_time(controller: &Controller, branch: BranchId, t
         match computes::call_agent(controller, branch, &WriteTimeBarrier { branch, time }, BARRIER_CALL_TIMEOUT).await {
             Ok(Some(())) => {}
             Ok(None) => controller.log.close_time(branch, time).await?,
+            Err(barrier_error) if !may_fence => return Err(barrier_error),
             Err(barrier_error) => controller
                 .log
                 .close_time(branch, time)

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use branchline_metadata::records::*;
 use branchline_metadata::{RecordKey, Versioned};
-use branchline_rpc::calls::page_server::GetLogicalSize;
-use branchline_types::{BranchId, Error, Result};
+use branchline_rpc::calls::page_server::{EstimateLogicalSize, GetLogicalSize};
+use branchline_types::{BranchId, Error, ErrorKind, Result};
 
 use crate::computes::RunningCompute;
 use crate::controller::{Controller, retry_until_timeout};
@@ -49,7 +49,13 @@ pub async fn build_database(controller: &Controller, database: &DatabaseRecord) 
     let branch = endpoints::find_endpoint(controller, database, endpoints::WRITES_ENDPOINT).await?.branch;
     let get_logical_size = || async {
         let page_server = Candidates::load(controller, NodeRole::PageServer).choose_page_server(&[])?;
-        controller.call_node(&page_server, &GetLogicalSize { branch }, SIZE_TIMEOUT).await
+        match controller.call_node(&page_server, &GetLogicalSize { branch }, SIZE_TIMEOUT).await {
+            // The log's head is not decided.
+            Err(error) if error.kind == ErrorKind::Refused => {
+                crate::history::call_first_shard(controller, database.id, &EstimateLogicalSize { branch }).await
+            }
+            result => result,
+        }
     };
     let (logical_bytes, (storage_bytes, storage_measured_at)) = tokio::try_join!(
         retry_until_timeout(SIZE_TIMEOUT, get_logical_size),

@@ -51,7 +51,10 @@ async fn get_logical_size(attachments: Arc<Attachments>, branch: BranchId) -> Re
     });
     let routes = ShardRoutes { stripe_size: map.stripe_size, shards: routes.collect::<Result<_>>()? };
     let credential = node.context.issue_node_credential();
-    let lsn = node.log.get_head(branch).await?.lsn;
+    let head = node.log.get_decided_head(branch).await?;
+    let lsn = head
+        .ok_or_else(|| Error::refused(format!("the server of branch {branch} is waiting for the log servers")))?
+        .lsn;
     let state = tokio::task::spawn_blocking(move || fetch_start_state(&routes, &credential, branch, lsn));
     match state.await.map_err(Error::internal)? {
         Ok(state) => Ok(sum_fork_bytes(&state.directories)),
@@ -108,7 +111,8 @@ async fn flush_database(attachments: Arc<Attachments>, database: DatabaseId) -> 
     let written_logs =
         logs.iter().filter(|log| log.get_open_epoch().is_some() || log.get_closed_end().lsn > log.start.lsn);
     visit_branches(node, written_logs.map(|log| log.branch).collect(), |branch| async move {
-        let head = node.log.get_head(branch).await?;
+        // The log keeps the WAL that is not flushed.
+        let Some(head) = node.log.get_decided_head(branch).await? else { return Ok(()) };
         try_join_all(shards.iter().map(|shard| shard.run_while_attached(shard.flush_branch(branch, head.lsn))))
             .await
             .map(drop)

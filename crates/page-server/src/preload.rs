@@ -22,7 +22,8 @@ pub async fn preload_attached_shard(shard: Arc<AttachedShard>) {
     let (shard, node, database) = (&shard, &shard.node, shard.registry.database);
     let logs = node.log.get_logs().list_records(&database);
     let catch_ups = logs.iter().filter(|log| log.get_open_epoch().is_some()).map(|log| async move {
-        let (branch, head) = tokio::try_join!(shard.open_branch(log.branch), node.log.get_head(log.branch))?;
+        let (branch, head) = tokio::try_join!(shard.open_branch(log.branch), node.log.get_decided_head(log.branch))?;
+        let Some(head) = head else { return Ok(()) };
         shard.wait_for_lsn(&branch, head.lsn).await
     });
     let is_predecessor = |replica: &AttachedShard| replica.get_record().id == shard.get_record().id;

@@ -16,7 +16,7 @@ use super::StepRunner;
 use crate::controller::Controller;
 use crate::endpoints::WRITES_ENDPOINT;
 use crate::records::HorizonAdvanceRecord;
-use crate::time_barrier::close_and_resolve_time;
+use crate::time_barrier::resolve_closed_time;
 
 /// Background cleanup leaves a branch alone until this much WAL is above its horizon.
 const MIN_ADVANCE_BYTES: u64 = 1 << 20;
@@ -80,13 +80,15 @@ pub(super) async fn advance_horizons(
                 return Ok(());
             }
             let head = match log.get_open_epoch() {
-                Some(_) => controller.log.get_head(log.branch).await?,
-                None => log.get_closed_end(),
+                // Resolving a time could close the epoch, and so restart a server that is only waiting for the log servers.
+                Some(_) if controller.log.get_remaining_lease(&log).await?.is_zero() => None,
+                Some(_) => controller.log.get_decided_head(log.branch).await?,
+                None => Some(log.get_closed_end()),
             };
-            if head.lsn < current_lsn + min_bytes {
+            if head.is_none_or(|head| head.lsn < current_lsn + min_bytes) {
                 return Ok(());
             }
-            let lsn = close_and_resolve_time(controller, log.branch, time).await?.lsn;
+            let lsn = resolve_closed_time(controller, log.branch, time, false).await?.lsn;
             // A forced recovery can end the log anywhere after the archive's end, and a horizon never moves back.
             controller.log.archive_wal_up_to(log.branch, lsn).await?;
             let horizon = HorizonRecord { branch: log.branch, lsn, time };

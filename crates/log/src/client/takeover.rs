@@ -171,12 +171,33 @@ impl LogClient {
         }
     }
 
+    /// Like `get_head`, but it returns `None` instead of closing an epoch. That would restart a server that is only waiting
+    /// for the log servers, so every caller that can do without the head uses this.
+    pub async fn get_decided_head(&self, branch: BranchId) -> Result<Option<LogPosition>> {
+        let mut backoff = Backoff::new();
+        loop {
+            let log = self.get_metadata().get_required::<LogRecord>(&branch).await;
+            match async { self.find_decided_head(&log?).await }.await {
+                Ok(head) => return Ok(head.map(|head| head.position)),
+                Err(error) => backoff.absorb_error(error).await?,
+            }
+        }
+    }
+
     /// `log` must have been read linearizably, after the commits that the head must cover.
     pub(crate) async fn find_head(&self, log: &Versioned<LogRecord>) -> Result<LogCursor> {
-        if log.may_lack_epochs {
-            return self.take_over_log(log).await;
+        match self.find_decided_head(log).await? {
+            Some(head) => Ok(head),
+            None => self.take_over_log(log).await,
         }
-        let Some(epoch) = log.get_open_epoch() else { return Ok(log.get_closed_cursor()) };
+    }
+
+    /// Returns `None` if a writer without a lease has left records whose fate is open.
+    async fn find_decided_head(&self, log: &Versioned<LogRecord>) -> Result<Option<LogCursor>> {
+        if log.may_lack_epochs {
+            return self.take_over_log(log).await.map(Some);
+        }
+        let Some(epoch) = log.get_open_epoch() else { return Ok(Some(log.get_closed_cursor())) };
         // It keeps its view of the archive, because a later view can cover bytes that replaced this epoch's tail.
         let recoverer = self.create_recoverer(log.branch, epoch);
         let mut backoff = Backoff::new();
@@ -186,7 +207,7 @@ impl LogClient {
             survey.check_quorum()?;
             // Such an epoch can commit nothing more, and only a takeover detects old disks.
             if !survey.has_intact_quorum() && survey.get_lease_expiry() <= BootTime::now() {
-                return self.take_over_log(log).await;
+                return self.take_over_log(log).await.map(Some);
             }
             // The longest replica covers every acknowledged commit, but its tail counts only once it is committed.
             let is_first_survey = head.is_none();
@@ -201,10 +222,10 @@ impl LogClient {
                 )));
             }
             if survey.has_intact_quorum() && survey.get_commit_lsn() >= head.get_lsn() {
-                return Ok(head);
+                return Ok(Some(head));
             }
             if survey.get_lease_expiry() <= BootTime::now() {
-                return self.take_over_log(log).await;
+                return Ok(None);
             }
             let has_changed = self.0.logs.get_record(&log.branch).is_some_and(|cached| cached.revision > log.revision);
             if has_changed || backoff.has_timed_out() {

@@ -20,7 +20,8 @@ pub struct EstimateLogicalSize {
 }
 define_call!(EstimateLogicalSize => u64);
 
-/// Returns once the published manifests hold every commit that was acknowledged before the call.
+/// Returns once the published manifests hold every commit that was acknowledged before the call, except on a branch whose
+/// writer is without a lease and has undecided records.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct FlushDatabase {
     pub database: DatabaseId,
