@@ -7,9 +7,9 @@ token's trigger on that table read a file.
 
 **Cause.** `branch_owner` did not inherit from such members, but the shim replaces only a superuser's identity.
 
-**Fix.** A token's branch loses all memberships in superusers and in the roles for files and programs, as it did for `pg_maintain`.
-Their former members are then ordinary roles.
+**Fix.** A token's branch loses every option of the memberships in superusers and in the roles for files and programs.
+We first deleted those memberships, but `branch_owner` could then act as their members, which an existing test forbids.
 
-**Cost.** A loader that reads server files does not work on a token's branch, and the token can alter its objects.
+**Cost.** A loader that reads server files does not work on a token's branch.
 
 **Test.** `function_of_role_with_file_access_gives_token_no_server_file`.

@@ -7,7 +7,7 @@ use branchline_rpc::calls::agent::BRANCH_OWNER_ROLE;
 use branchline_types::{CatalogText, Result, ResultExt, TOKEN_ROLE_SETTING};
 use tokio_postgres::Client;
 
-use crate::admin::{AdminSessions, build_membership_deletion, convert_sql_error, query_json};
+use crate::admin::{AdminSessions, BOOTSTRAP_SUPERUSER_OID, build_membership_deletion, convert_sql_error, query_json};
 
 /// The settings of a token's branch. The login can read the empty ones, and a command or a connection string often has a key.
 pub const CLEARED_SETTINGS: &[(&str, &str)] = &[
@@ -65,9 +65,24 @@ const LIST_DATABASES_SQL: &str = "SELECT to_json(ARRAY(SELECT datname FROM pg_da
 pub const PRIVILEGED_ROLES_QUERY: &str = "SELECT oid FROM pg_authid WHERE rolsuper OR rolname IN \
     ('pg_read_server_files', 'pg_write_server_files', 'pg_execute_server_program', 'pg_maintain')";
 
+/// A membership in a privileged role stays without any option, so that the token still cannot act as its member. Its
+/// grantor can lose the ADMIN option, so the bootstrap superuser takes that role. Members of `pg_maintain` become ordinary.
+fn build_privilege_revocation() -> String {
+    let is_privileged = format!("roleid IN ({PRIVILEGED_ROLES_QUERY})");
+    let deletion = build_membership_deletion(&format!(
+        "roleid = 'pg_maintain'::regrole OR {is_privileged} AND grantor <> {BOOTSTRAP_SUPERUSER_OID}"
+    ));
+    format!(
+        "INSERT INTO pg_auth_members SELECT pg_nextoid('pg_auth_members', 'oid', 'pg_auth_members_oid_index'), \
+        roleid, member, {BOOTSTRAP_SUPERUSER_OID}, false, false, false FROM pg_auth_members WHERE {is_privileged} \
+        GROUP BY roleid, member HAVING bool_and(grantor <> {BOOTSTRAP_SUPERUSER_OID}); {deletion}; \
+        UPDATE pg_auth_members SET admin_option = false, inherit_option = false, set_option = false WHERE {is_privileged}"
+    )
+}
+
 /// The caller removes the roles' passwords.
 pub async fn remove_credentials(admin: &AdminSessions, session: &Client) -> Result<()> {
-    let revocation = build_membership_deletion(&format!("roleid IN ({PRIVILEGED_ROLES_QUERY})"));
+    let revocation = build_privilege_revocation();
     let statements = format!(
         "UPDATE pg_authid SET rolreplication = false WHERE rolreplication AND oid IS DISTINCT FROM {}; \
         {CLEAR_SHARED_CATALOGS_SQL}; {revocation}",
