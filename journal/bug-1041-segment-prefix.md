@@ -11,7 +11,12 @@ delivered the same zeros to a consumer without a slot.
 For a fork that is older than the retention, the manual still requires a new base backup, and the archiver logs the segment.
 Omitting it was rejected: recovery would read the parent's copy, which continues past the fork.
 
+The simulation's logs are shorter than a segment, so this rule stopped all their deletions, and a seeded defect went unnoticed.
+The simulation therefore keeps deleting up to the horizon, which is the harder case. Keeping segments only with `archive_mode`
+was rejected, because a WAL receiver without a slot needs them too.
+
 **Cost.** Up to one segment for each branch. A former production branch keeps its later WAL until its successor's horizon
 has left its first segment.
 
-**Test.** `base_backup_recovers_after_restore_in_segment_older_than_retention`.
+**Tests.** `base_backup_recovers_after_restore_in_segment_older_than_retention` and
+`wal_receiver_keeps_segment_older_than_retention`.
