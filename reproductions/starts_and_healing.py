@@ -1,0 +1,79 @@
+"""Variants of full disks, time targets and start states. The disk cases mount a tmpfs, so they require root."""
+
+import shutil
+import time
+
+from .harness import assert_equal, define_case, format_time, require_condition, run_query, run_statement, try_statement
+from .infrastructure_support import OrderWriters, enter_mount_namespace, mount_small_disk, retry_query
+
+NO_LATENCY = ("--object-latency", "none")
+
+
+def assert_production_survives(context, use_disk):
+    """Run use_disk(cluster, free_bytes) on the branch shop/test, whose server shares a 400 MB disk with production."""
+    enter_mount_namespace()
+    cluster = context.start_cluster(*NO_LATENCY, "--compute-agents", 1)
+    directory = mount_small_disk(context, cluster, "compute-agent-1", 400)
+    uri = cluster.create_database("shop")
+    run_query(uri, "CREATE UNLOGGED TABLE sessions AS SELECT generate_series(1, 1000) id", "CHECKPOINT")
+    writers = OrderWriters(context, uri, think_seconds=0.002, padding_bytes=1000)
+    cluster.require_command("branch", "create", "shop/test")
+    run_query(cluster.get_uri("shop/test"), "SELECT 1")
+    server_pid = cluster.get_compute("shop/main")["pid"]
+    result = use_disk(cluster, shutil.disk_usage(directory).free)
+    assert_equal("missing IDs", writers.find_missing_ids(uri), [])
+    unlogged_rows = retry_query(uri, "SELECT count(*) FROM sessions", 20)
+    actual = {"is_same_server": cluster.get_compute("shop/main")["pid"] == server_pid, "unlogged_rows": unlogged_rows}
+    expected = {"is_same_server": True, "unlogged_rows": [(1000,)]}
+    assert_equal(f"production after result={result} and failures={writers.clients.failures[:1]}", actual, expected)
+    return f"result={result}"
+
+
+@define_case(timeout_seconds=180)
+def check_swap_of_unlogged_table_leaves_disk_reserve(context):
+    """Trigger: a test branch whose unlogged table takes 60% of the free disk is swapped. Control: it takes 10%."""
+
+    def swap_test_branch(cluster, free_bytes):
+        row_count = free_bytes * (6 if context.should_inject_fault else 1) // 10 // 1170
+        statement = f"CREATE UNLOGGED TABLE staging AS SELECT repeat('x', 1000), generate_series(1, {row_count})"
+        run_query(cluster.get_uri("shop/test"), statement)
+        return cluster.run_command("swap", "shop/test", "--timeout", "20s")
+
+    return assert_production_survives(context, swap_test_branch)
+
+
+@define_case(timeout_seconds=180)
+def check_notification_queue_leaves_disk_reserve(context):
+    """Trigger: a test branch sends notifications while its listener is idle in a transaction. Control: it is idle."""
+
+    def send_notifications(cluster, free_bytes):
+        uri = cluster.get_uri("shop/test")
+        listener, sender = context.open_connection(uri), context.open_connection(uri)
+        run_statement(listener, "LISTEN jobs")
+        run_statement(listener, "BEGIN")
+        statement = "SELECT count(pg_notify('jobs', id || repeat('x', 7900))) FROM generate_series(1, 1000) id"
+        for _ in range(free_bytes // 8000000 + 5 if context.should_inject_fault else 3):
+            if not isinstance(result := try_statement(sender, statement), list):
+                break
+        time.sleep(2)
+        listener.close()
+        return result
+
+    return assert_production_survives(context, send_notifications)
+
+
+@define_case(timeout_seconds=120)
+def check_time_target_keeps_origin_progress(context):
+    """Trigger: no commit follows pg_replication_origin_advance before the target. Control: one does."""
+    cluster = context.start_cluster(*NO_LATENCY)
+    uri = cluster.create_database("shop")
+    run_query(uri, "SELECT pg_replication_origin_create('feed')", "SELECT pg_replication_origin_advance('feed', '1/0')")
+    if not context.should_inject_fault:
+        run_query(uri, "CREATE TABLE orders ()")
+    time.sleep(2)
+    target = format_time(time.time())
+    time.sleep(1)
+    cluster.require_command("branch", "create", "shop/past", "--at", target)
+    query = "SELECT pg_replication_origin_progress('feed', false)::text"
+    require_condition(run_query(uri, query) == [("1/0",)], "the parent lacks the progress")
+    assert_equal("the origin's progress on the branch", run_query(cluster.get_uri("shop/past"), query), [("1/0",)])
