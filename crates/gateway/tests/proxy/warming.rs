@@ -140,8 +140,14 @@ async fn functions_keep_the_types_that_only_a_real_call_determines() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn warming_skips_locked_and_dropped_tables() {
-    let (setup, mut connection) = start_with_schema("create table locked (); create table dropped ()").await;
-    connection.run_sql("prepare a as table locked; prepare b as table dropped; prepare c as table items").await;
+    let (setup, mut connection) = start_with_schema(
+        "create table locked (); create table dropped (); insert into items values (1);
+        create table orders (item int references items) with (autovacuum_enabled = off)",
+    )
+    .await;
+    connection
+        .run_sql("prepare a as table locked; prepare b as table dropped; prepare c as insert into orders values (1)")
+        .await;
     connection.run_sql("set default_transaction_isolation = serializable").await;
     repeat_sql(&connection, "execute a; execute b; execute c").await;
     let locker = Connection::open(&setup.servers[0].get_uri().parse().unwrap()).await.unwrap();
@@ -153,6 +159,7 @@ async fn warming_skips_locked_and_dropped_tables() {
         "0"
     );
     switch_servers(&setup, &connection, &spare_pid).await;
+    // The foreign key's check, which is warmed after all relations, would add two runs.
     assert_eq!(count_planner_runs(&mut connection, "execute c").await, 1);
     assert_eq!(count_planner_runs(&mut connection, "execute a").await, 1);
 }
