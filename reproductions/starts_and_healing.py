@@ -3,7 +3,17 @@
 import shutil
 import time
 
-from .harness import assert_equal, define_case, format_time, require_condition, run_query, run_statement, try_statement
+from .harness import (
+    assert_equal,
+    define_case,
+    format_time,
+    require_condition,
+    run_query,
+    run_statement,
+    start_thread,
+    try_statement,
+    wait_until,
+)
 from .infrastructure_support import OrderWriters, enter_mount_namespace, mount_small_disk, retry_query
 
 NO_LATENCY = ("--object-latency", "none")
@@ -77,3 +87,43 @@ def check_time_target_keeps_origin_progress(context):
     query = "SELECT pg_replication_origin_progress('feed', false)::text"
     require_condition(run_query(uri, query) == [("1/0",)], "the parent lacks the progress")
     assert_equal("the origin's progress on the branch", run_query(cluster.get_uri("shop/past"), query), [("1/0",)])
+
+
+def assert_swap_causes_no_crash(context, settings, statements):
+    """Apply settings, and run statements in a transaction that a swap waits for, after the replacement has started."""
+    cluster = context.start_cluster(*NO_LATENCY)
+    uri = cluster.create_database("shop")
+    run_query(uri, "CREATE TABLE orders (id int)", "CREATE UNLOGGED TABLE sessions AS SELECT 1")
+    if context.should_inject_fault:
+        run_query(uri, *(f"ALTER SYSTEM SET {setting}" for setting in settings))
+    connection = context.open_connection(uri)
+    run_statement(connection, "BEGIN; INSERT INTO orders VALUES (1)")
+    directories = [cluster.get_data_directory(name) for name in cluster.list_nodes("compute-agent")]
+    swap = start_thread(cluster.run_command, "swap", "shop/main", "--timeout", "40s")
+    has_standby = wait_until(lambda: any(any(path.glob("*/*/data/standby.signal")) for path in directories), 30)
+    require_condition(has_standby, "the replacement did not start")
+    time.sleep(3)
+    run_statement(connection, statements)
+    result = swap.result()
+    assert_equal(f"unlogged rows after a swap with {result}", retry_query(uri, "TABLE sessions", 30), [(1,)])
+    return f"swap: {result}"
+
+
+@define_case(timeout_seconds=150)
+def check_swap_survives_prepare_above_lowered_limit(context):
+    """Trigger: a swap applies max_prepared_transactions = 0 while a client prepares. Control: the limit stays."""
+    return assert_swap_causes_no_crash(context, ["max_prepared_transactions = 0"], "PREPARE TRANSACTION 'order'")
+
+
+@define_case(timeout_seconds=150)
+def check_swap_survives_prepared_locks_above_lowered_limit(context):
+    """Trigger: a swap shrinks the lock table while a client prepares with 10,000 locks. Control: it keeps its size."""
+    statements = "SELECT pg_advisory_xact_lock(id) FROM generate_series(1, 10000) id; PREPARE TRANSACTION 'order'"
+    return assert_swap_causes_no_crash(context, ["max_locks_per_transaction = 10", "max_connections = 20"], statements)
+
+
+@define_case(timeout_seconds=150)
+def check_swap_survives_slots_above_lowered_limit(context):
+    """Trigger: a swap applies max_replication_slots = 1 while a client creates two slots. Control: the limit stays."""
+    statements = "SELECT pg_create_physical_replication_slot('replica_' || id) FROM generate_series(1, 2) id; COMMIT"
+    return assert_swap_causes_no_crash(context, ["max_replication_slots = 1"], statements)
