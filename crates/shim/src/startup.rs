@@ -49,6 +49,7 @@ extern "C" fn attach_postmaster() {
     let attachment = (check_configuration().and_then(|()| open_server()))
         // This wrapper replaces its functions, so any other wrapper of them must run before it.
         .and_then(|()| crate::setval::install_hooks())
+        .and_then(|()| crate::time_barrier::install_hooks())
         .and_then(|()| crate::slots::install_hooks())
         .and_then(|()| crate::advisory_locks::install_hooks())
         .and_then(|()| crate::read_only::install_hooks())

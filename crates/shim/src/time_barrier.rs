@@ -1,7 +1,8 @@
 //! Marks the time of the changes that no commit record follows.
 //!
 //! A time target resolves to the last commit, abort or barrier before it. Without a barrier, a branch would lack a
-//! `PREPARE TRANSACTION`, an `ALTER SYSTEM` or the end of a base backup until the next commit.
+//! `PREPARE TRANSACTION`, an `ALTER SYSTEM`, a replication origin's progress or the end of a base backup until the next
+//! commit.
 
 #![allow(unsafe_code)]
 
@@ -9,14 +10,30 @@ use std::cell::Cell;
 
 use branchline_compute_shared::Backend;
 use branchline_postgres_format::{Packed, TIME_BARRIER_NAME};
-use branchline_types::{Lsn, Timestamp};
+use branchline_types::{Lsn, Result, Timestamp};
 
+use crate::interception::builtins::intercept_builtins;
+use crate::interception::{Call, Interception, define_interceptions};
 use crate::postgres::{CurrentProcess, has_transaction_id, is_in_recovery, read_global, sys};
 
 const XLOG_RESTORE_POINT: u8 = 0x70;
 const RESTORE_POINT_NAME_BYTES: usize = 64;
 
 thread_local!(static PREPARE_TIME: Cell<Timestamp> = const { Cell::new(Timestamp(0)) });
+
+static BUILTINS: &[Interception] = define_interceptions! { advance_origin => [pg_replication_origin_advance] };
+
+pub fn install_hooks() -> Result<()> {
+    intercept_builtins(BUILTINS)
+}
+
+fn advance_origin(call: Call) -> usize {
+    let result = call.run_original();
+    if !has_transaction_id() {
+        log_time_barrier(Timestamp::now());
+    }
+    result
+}
 
 /// Returns once the barrier and all earlier WAL are committed. An abort record cannot serve here, because it would
 /// name the current transaction.

@@ -10,7 +10,7 @@ use std::os::fd::AsFd;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use branchline_compute_shared::{LocalFile, compute_page_checksum};
+use branchline_compute_shared::{DiskReserve, LocalFile, compute_page_checksum};
 use branchline_objects::classify_not_found;
 use branchline_page_protocol::StartState;
 use branchline_postgres_format::{ControlFile, Page, RelationPath, compute_crc32c};
@@ -229,6 +229,10 @@ impl Snapshot {
             let output = output.clone();
             digest = run_blocking(move || {
                 let offset = u64::from(digest.block_count) * PAGE_SIZE as u64;
+                let remaining_bytes = byte_count.saturating_sub(offset);
+                if !DiskReserve::Half.has_space(output.as_fd(), remaining_bytes).map_err(std::io::Error::from)? {
+                    return Err(Error::unavailable("the host's disk has no space for the saved unlogged relations"));
+                }
                 let local_file = LocalFile::for_unlogged_relation(path);
                 shared.write_local_pages(local_file, output.as_fd(), &[IoSlice::new(&pages)], offset)?;
                 Ok(digest.add_pages(pages.as_chunks().0))

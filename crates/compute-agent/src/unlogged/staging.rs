@@ -8,7 +8,7 @@ use std::os::fd::AsFd;
 use std::sync::{Arc, Weak};
 
 use base64::prelude::{BASE64_STANDARD, Engine};
-use branchline_compute_shared::{LocalFile, STAGING_DIRECTORY, format_staged_name};
+use branchline_compute_shared::{DiskReserve, LocalFile, STAGING_DIRECTORY, format_staged_name};
 use branchline_postgres_format::{Page, RelationPath};
 use branchline_rpc::calls::unlogged::{CopyRound, StageUnloggedPages};
 use branchline_types::{BranchId, Error, PAGE_SIZE, Result};
@@ -89,6 +89,12 @@ impl Staging {
             };
             contents.paths.insert(path);
             let file = self.resize_file(path, block_count)?;
+            let byte_count = (change.changed_blocks.len() * PAGE_SIZE) as u64;
+            if byte_count > 0
+                && !DiskReserve::Whole.has_space(file.as_fd(), byte_count).map_err(std::io::Error::from)?
+            {
+                return Err(Error::refused("the replacement's disk has no space for the unlogged relations"));
+            }
             let local_file = LocalFile::for_unlogged_relation(path);
             for &block in &change.changed_blocks {
                 let page = (pages.next().filter(|_| block < block_count))

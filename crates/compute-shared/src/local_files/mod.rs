@@ -4,6 +4,7 @@
 //! in [`checksums`], and every read verifies it. System calls go through `rustix`, which the shim does not intercept.
 
 pub(crate) mod checksums;
+mod reserve;
 #[cfg(test)]
 mod tests;
 
@@ -19,6 +20,7 @@ use crc_fast::crc64_nvme;
 use rustix::io::Errno;
 
 use self::checksums::MAX_CHUNK_COUNT;
+pub use self::reserve::DiskReserve;
 use crate::SharedServer;
 
 /// The SLRUs that PostgreSQL empties at every start.
@@ -27,6 +29,8 @@ const TRANSIENT_SLRU_DIRECTORIES: [&str; 3] = ["pg_notify", "pg_serial", "pg_sub
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum LocalFileKind {
     Slru,
+    /// The SLRU whose size a client decides, and whose failed write is only an error.
+    NotificationQueue,
     Unlogged,
     Temporary,
 }
@@ -47,8 +51,13 @@ impl LocalFile {
         Self::new(&path.to_string(), LocalFileKind::Unlogged)
     }
 
-    pub fn is_slru(self) -> bool {
-        self.kind == LocalFileKind::Slru
+    /// Returns the reserve that the file's growth must leave free.
+    pub fn get_disk_reserve(self) -> Option<DiskReserve> {
+        match self.kind {
+            LocalFileKind::Slru => None,
+            LocalFileKind::NotificationQueue => Some(DiskReserve::Half),
+            LocalFileKind::Unlogged | LocalFileKind::Temporary => Some(DiskReserve::Whole),
+        }
     }
 
     /// Recognizes an SLRU segment or a file of a temporary relation. `path` is relative to the data directory.
@@ -56,7 +65,8 @@ impl LocalFile {
         let (directory, name) = path.rsplit_once('/')?;
         let mut slru_directories = Slru::ALL.into_iter().map(Slru::get_directory).chain(TRANSIENT_SLRU_DIRECTORIES);
         if slru_directories.any(|known| known == directory) {
-            return u64::from_str_radix(name, 16).is_ok().then(|| Self::new(path, LocalFileKind::Slru));
+            let kind = if directory == "pg_notify" { LocalFileKind::NotificationQueue } else { LocalFileKind::Slru };
+            return u64::from_str_radix(name, 16).is_ok().then(|| Self::new(path, kind));
         }
         name.strip_prefix('t')?.split_once('_')?.0.parse::<u32>().ok()?;
         DatabaseDirectory::parse(directory.as_bytes()).map(|_| Self::new(path, LocalFileKind::Temporary))
@@ -124,7 +134,8 @@ impl SharedServer {
             let checksum = if index < byte_count / PAGE_SIZE { compute_page_checksum(page) } else { 0 };
             let expected_checksum = self.lock_checksums(file.id, block)?.get_checksum(block);
             if checksum != expected_checksum && self.is_page_corrupt(file, descriptor, block, page)? {
-                self.needs_restart.fetch_or(file.kind == LocalFileKind::Slru, Relaxed);
+                let is_slru = matches!(file.kind, LocalFileKind::Slru | LocalFileKind::NotificationQueue);
+                self.needs_restart.fetch_or(is_slru, Relaxed);
                 return Err(Error::corruption(format!("block {block} on the compute's disk fails its checksum")).into());
             }
         }

@@ -47,8 +47,8 @@ fn convert_error(error: FileError) -> Errno {
 }
 
 fn write_local_file(local_file: LocalFile, file: BorrowedFd, buffers: &[IoSlice], offset: u64) -> CallResult<usize> {
-    if !local_file.is_slru() {
-        disk_reserve::check_growth(file, offset, buffers.iter().map(|buffer| buffer.len() as u64).sum())?;
+    if let Some(reserve) = local_file.get_disk_reserve() {
+        disk_reserve::check_reserve(reserve, file, offset, buffers.iter().map(|buffer| buffer.len() as u64).sum())?;
     }
     get_server().write_local_pages(local_file, file, buffers, offset)
 }
