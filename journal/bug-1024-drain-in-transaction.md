@@ -8,6 +8,9 @@
 
 **Fix.** It checks only between transactions.
 
+**Left.** If `reads` moves to another branch instead, such a transaction still ends with 57P01
+(`endpoint_move_keeps_transaction_that_spans_swap`).
+
 **Cost.** None.
 
 **Tests.** `gateway_drain_keeps_transaction_that_spans_swap`.

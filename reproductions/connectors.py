@@ -24,6 +24,7 @@ from .harness import (
     assert_equal,
     assert_true,
     define_case,
+    is_running,
     kill_processes,
     require_condition,
     require_equal,
@@ -96,7 +97,10 @@ def check_listener_gets_notification_of_moved_transaction(context):
 
 
 def notify_beside_paused_gateway(context, database, paused_processes):
-    """Swap, pause paused_processes while the listener moves, and notify. Return the listener's responses."""
+    """Swap, pause paused_processes while the listener moves, and notify. Return the listener's responses.
+
+    Return None if the agent restarted the new server, as it does when a backend is stopped for 2 s without a commit.
+    """
     cluster = database.cluster
     agents = [cluster.list_processes(name)[0] for name in cluster.list_nodes("compute-agent")]
     previous_pid = cluster.wait_for_compute("shop/main")["pid"]
@@ -114,17 +118,21 @@ def notify_beside_paused_gateway(context, database, paused_processes):
     context.callback(send_signal, [spare, *paused_processes], signal.SIGCONT)
     send_signal([spare], signal.SIGSTOP)
     notifier.require_query("COMMIT")
-    cluster.wait_for_compute("shop/main", previous_pid)
+    server = psutil.Process(cluster.wait_for_compute("shop/main", previous_pid)["pid"])
     send_signal(paused_processes, signal.SIGSTOP)
-    notifier.require_query("NOTIFY jobs, '1'")
+    notifier_errors = list_errors(notifier.run_query("NOTIFY jobs, '1'"))
     send_signal([spare], signal.SIGCONT)
     time.sleep(0.3)
     send_signal(paused_processes, signal.SIGCONT)
-    require_equal("exit code of the swap", swap.result().exit_code, 0)
+    swap_exit_code = swap.result().exit_code
     responses = listener.run_query("SELECT pg_sleep(1)")
     for client in (listener, notifier, reader):
         client.close()
     wait_until(lambda: not psutil.pid_exists(previous_pid), 30)
+    if not is_running(server) and "FATAL:08007" in notifier_errors + responses:
+        return None
+    require_equal("errors of the notifier", notifier_errors, [])
+    require_equal("exit code of the swap", swap_exit_code, 0)
     return responses
 
 
@@ -138,7 +146,8 @@ def check_listener_on_paused_gateway_misses_no_notification_silently(context):
     database = Database(context, *statements, cluster_flags=("--gateways", "2"))
     paused_processes = database.cluster.list_processes("gateway-2") if context.should_inject_fault else []
     for attempt in range(8):
-        responses = notify_beside_paused_gateway(context, database, paused_processes)
+        responses = wait_until(lambda: notify_beside_paused_gateway(context, database, paused_processes), 120)
+        require_condition(responses, "the server was restarted in every attempt")
         assert_true("A:jobs:1" in responses or "FATAL:57P01" in responses, f"attempt={attempt}: responses={responses}")
 
 
