@@ -127,3 +127,18 @@ def check_swap_survives_slots_above_lowered_limit(context):
     """Trigger: a swap applies max_replication_slots = 1 while a client creates two slots. Control: the limit stays."""
     statements = "SELECT pg_create_physical_replication_slot('replica_' || id) FROM generate_series(1, 2) id; COMMIT"
     return assert_swap_causes_no_crash(context, ["max_replication_slots = 1"], statements)
+
+
+@define_case(timeout_seconds=150)
+def check_swap_applies_every_lowered_limit(context):
+    """Trigger: a swap lowers every limit that its pause checks, and the state fits. Control: the limits stay."""
+    cluster = context.start_cluster(*NO_LATENCY)
+    uri = cluster.create_database("shop", "--set", "wal_level=logical")
+    run_query(uri, "CREATE TABLE orders (id int)", "BEGIN", "INSERT INTO orders VALUES (1)", "PREPARE TRANSACTION 'a'")
+    limits = ["max_prepared_transactions", "max_active_replication_origins", "max_replication_slots"]
+    settings = [f"{name} = 1" for name in limits] + ["max_connections = 50", "wal_level = replica"]
+    if context.should_inject_fault:
+        run_query(uri, *(f"ALTER SYSTEM SET {setting}" for setting in settings))
+    assert_equal("the swap's exit code", cluster.run_command("swap", "shop/main").exit_code, 0)
+    actual = run_query(uri, "COMMIT PREPARED 'a'", "SHOW max_prepared_transactions")
+    assert_equal("max_prepared_transactions", actual, [("1" if context.should_inject_fault else "50",)])

@@ -69,6 +69,7 @@ mod socket_filter;
 mod spawn;
 mod standby;
 mod start_queue;
+mod state_limits;
 mod state_prefetch;
 mod status;
 mod stopwatch;

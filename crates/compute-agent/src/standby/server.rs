@@ -79,6 +79,7 @@ pub struct Standby {
     pub(super) writer: PreparedWalWriter,
     /// Opened in advance, for the promotion.
     pub(super) session: tokio_postgres::Client,
+    capacities: Vec<i64>,
     writer_connected_at: Instant,
     started_at: Instant,
     /// From the start until the cache was warm, which is what a restart would cost.
@@ -100,7 +101,7 @@ impl Standby {
         record_reader_pin(&cluster.context.metadata, &pin).await?;
         let mut state = cluster.fetch_start_state(spec.branch, start.lsn).await?;
         // A standby refuses limits below those in its control file, but a swap is how a lowered limit takes effect. If
-        // the primary really exceeds one, the standby fails and the swap is abandoned.
+        // the primary really exceeds one, the swap is abandoned before the handover (`state_limits`).
         state.cluster.control.parameters = ServerParameters {
             max_connections: 0,
             max_worker_processes: 0,
@@ -125,6 +126,7 @@ impl Standby {
         let server = prepared.start_postgres(&settings).await?;
         // Replay would end a starting session that conflicts with it, so the feed starts last.
         let session = server.admin.open_session().await?;
+        let capacities = crate::state_limits::read_capacities(&session).await?;
         let writer = PreparedWalWriter::connect(&cluster.log, spec.branch).await?;
         let shared = server.shared.clone();
         let directory = server.directory.clone();
@@ -144,6 +146,7 @@ impl Standby {
             feed,
             writer,
             session,
+            capacities,
             writer_connected_at: Instant::now(),
             started_at,
             warming_time: None,
@@ -201,6 +204,7 @@ impl Standby {
             return Err(Error::internal(format!("the replacement server failed: {}", self.wait_for_failure().await)));
         }
         Ok(StandbyStatus {
+            capacities: self.capacities.clone(),
             address: self.server.address.clone(),
             pid: self.server.postmaster.get_pid(),
             writer_id: self.writer.get_id(),

@@ -7,11 +7,12 @@ use branchline_rpc::calls::agent::{AttemptSwitch, GetStandbyStatus, StandbyStatu
 use branchline_rpc::calls::gateway::ServerAddress;
 use branchline_rpc::calls::swap_timeouts::{CALL_TIMEOUT, HOLD_LIFETIME};
 use branchline_types::{Error, Result};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::locks::{LockWaits, sample_lock_waits};
 use crate::primary::Primary;
 use crate::slots;
+use crate::state_limits::LoweredLimits;
 use crate::unlogged::{Destination, UnloggedCopy};
 
 /// The pause includes the rest of replay, so the replacement must reach the log's head this quickly, apart from the
@@ -31,6 +32,7 @@ pub struct Replacement<'a> {
 pub struct Readiness<'a> {
     pub has_slots: bool,
     pub writer_id: u64,
+    pub lowered_limits: LoweredLimits,
     /// On the primary.
     pub lock_waits: LockWaits,
     /// On the primary, for its last flush.
@@ -71,8 +73,32 @@ impl<'a> Replacement<'a> {
             return Err(Error::unavailable("the replacement has restarted"));
         }
         let unlogged_copy = self.copy_unlogged_relations(server).await?;
+        let lowered_limits = timeout(CALL_TIMEOUT, LoweredLimits::find_limits(&session, &status.capacities)).await;
+        let lowered_limits = lowered_limits.map_err(Error::unavailable)?.map_err(Error::unavailable)?;
         let lock_waits = sample_lock_waits(&session).await?;
-        Ok(Readiness { has_slots, writer_id: status.writer_id, lock_waits, session, unlogged_copy })
+        Ok(Readiness { has_slots, writer_id: status.writer_id, lowered_limits, lock_waits, session, unlogged_copy })
+    }
+
+    /// Call it in the pause. Only a replacement with a lowered limit can fail on the old server's last changes.
+    pub async fn check_limits(
+        &self,
+        server: &ServerAddress,
+        limits: &LoweredLimits,
+        session: &tokio_postgres::Client,
+    ) -> Result<()> {
+        if limits.is_empty() {
+            return Ok(());
+        }
+        let check_state = async {
+            limits.check_use(session).await?;
+            // Replay also fails on a transaction that was prepared and has ended since.
+            match self.wait_for_standby(CALL_TIMEOUT / 2).await? {
+                status if status.pid == server.pid => Ok(()),
+                _ => Err(Error::unavailable("the replacement has restarted")),
+            }
+        };
+        let result = timeout(CALL_TIMEOUT / 2, check_state).await;
+        result.map_err(|_| Error::unavailable("the replacement's lowered limits were not checked in time"))?
     }
 
     /// Returns once the replacement is warm and current.

@@ -160,6 +160,8 @@ define_call!(GetStandbyStatus => StandbyStatus);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct StandbyStatus {
+    /// For prepared transactions, locks, slots and origins. Only compute agents interpret them.
+    pub capacities: Vec<i64>,
     pub address: String,
     pub pid: u32,
     /// Only the log writer with this ID can use a handover that names it.
