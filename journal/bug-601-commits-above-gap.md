@@ -23,6 +23,14 @@ stops the next writer. Only etcd's archive record and the replicas' answers deci
 **Not saved: what only a page server holds.** It keeps page deltas of its own shard, not WAL bytes, so it cannot fill the
 log. Publishing its layers above a gap would break searches by time, slots and the repair of damaged layers.
 
+**A regression of the first version,** found by a model-run fuzzer. While the object store was down, one server missed a
+commit, a second lost its disk, and the third was killed. The writer stopped although two servers ran, because only the archive
+restored a closed epoch's redundancy. A server now also copies what its replica of such an epoch lacks from the others.
+
+If both holders stop before that copy, the branch still stops until one returns, because a stopped server cannot be told from
+a lost disk. With five log servers and two down at a time, the fuzzer saw that in 4 of 71 rounds before the copy existed, and
+in 0 of 33 on the earlier release. Nothing was lost.
+
 **Remaining window.** If the servers of an earlier, unarchived epoch are lost while the open epoch uses others, the writer
 commits until its next check fails. That takes about 1 s if the servers answer with empty disks or refuse connections, and
 up to about 25 s if they time out. `branch recover` discards those commits.
@@ -32,4 +40,5 @@ branch stops while no holder of its earlier unarchived WAL answers, although the
 with a failed replica holds its unarchived WAL in memory.
 
 **Tests.** `writer_does_not_continue_after_lost_wal`, `branch_is_recoverable_when_its_server_outlives_two_log_disks`,
-`commits_after_loss_of_two_log_disks_are_readable`, and `crates/log/src/tests/lost_wal.rs`.
+`commits_after_loss_of_two_log_disks_are_readable`, `commits_continue_with_two_log_servers_during_object_store_outage`,
+and `crates/log/src/tests/lost_wal.rs`.

@@ -12,6 +12,7 @@ or has fewer than three reachable servers. The alert uses the same metric. `node
 Archiving many short epochs can still take 3 to 6 s for each, when the preferred archiver lacks them. The metric stays above
 0 for that time.
 
-**Cost.** A pass over the cached log records every 200 ms. A replacement waits for the object store.
+**Cost.** A pass over the cached log records every 200 ms. A replacement waits for the object store, or for a copy from
+another replica.
 
 **Test.** `documented_replacement_of_log_servers_loses_no_commit`.

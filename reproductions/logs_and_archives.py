@@ -1,8 +1,10 @@
 """The log's recovery, WAL archives and timelines."""
 
 import signal
+import time
 
 from .harness import assert_equal, define_case, require_condition, run_query, send_signal, try_query, wait_until
+from .infrastructure import count_degraded_epochs
 from .operators_support import CLUSTER_FLAGS
 
 
@@ -35,6 +37,9 @@ def check_commits_continue_with_two_log_servers_during_object_store_outage(conte
     cluster.kill_node("log-server-3")
     connection.execute("INSERT INTO orders VALUES (3)")
     restart_log_server(cluster, "log-server-3")
+    # The metric is updated every 200 ms. The next fault follows also if it stays above 0.
+    time.sleep(1)
+    wait_until(lambda: count_degraded_epochs(cluster) == 0, 20)
     (cluster.erase_node if context.should_inject_fault else cluster.kill_node)("log-server-1")
     restart_log_server(cluster, "log-server-1")
     cluster.kill_node("log-server-2")

@@ -88,6 +88,21 @@ impl LogClient {
         Some(MissingWal { is_proven, error })
     }
 
+    /// Returns chunks from the one that holds `from`, out of any replica of `epoch` on another node.
+    pub(crate) async fn read_peer_chunks(&self, branch: BranchId, epoch: &Epoch, from: Lsn) -> Result<Vec<Chunk>> {
+        let pool = &self.0.pool;
+        for index in pool.rank_replicas(epoch) {
+            let node = &epoch.replicas[index].node;
+            if *node != self.get_context().name
+                && let Ok(chunks) = pool.read_chunks(node, ReplicaAddress::new(branch, epoch, index), from).await
+                && !chunks.is_empty()
+            {
+                return Ok(chunks);
+            }
+        }
+        Err(Error::unavailable(format!("no other replica of epoch {} has the WAL at {from}", epoch.number)))
+    }
+
     async fn confirm_epochs(&self, log: &LogRecord, archived_lsn: Lsn, end_lsn: Lsn) -> Option<MissingWal> {
         if log.get_open_epoch().is_none() && log.get_closed_end().lsn < end_lsn {
             let error = Error::unavailable(format!("the log of branch {} ends before {end_lsn}", log.branch));

@@ -13,7 +13,7 @@ use tokio::sync::Semaphore;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::archiver::archive_wal;
-use super::redundancy::count_degraded_epochs;
+use super::redundancy::{complete_local_replica, count_degraded_epochs};
 use super::store::{Branch, Store};
 use super::{Config, decoded::DecodedWal};
 use crate::clock::BootTime;
@@ -24,6 +24,8 @@ const TICK_INTERVAL: Duration = Duration::from_millis(200);
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 /// Each further replica of an epoch steps in when the archive has been overdue for this much longer.
 const BACKUP_ARCHIVER_DELAY: Duration = Duration::from_secs(3);
+/// The archive normally restores a closed epoch's redundancy. After this time, a replica also copies what it lacks.
+const COPY_DELAY: Duration = Duration::from_millis(500);
 /// An epoch whose lease expired this long ago is closed, so that its last records are archived.
 const ABANDONED_EPOCH_TIMEOUT: Duration = Duration::from_secs(60);
 /// A quiet branch's chunks keep whole segments in use. Once this fraction of the journal's limit is in use, they are
@@ -63,7 +65,7 @@ pub async fn maintain_journal(metadata: &Metadata, store: &Arc<Store>) -> Infall
     }
 }
 
-pub async fn maintain_branches(client: &LogClient, store: &Store, config: Config) -> Infallible {
+pub async fn maintain_branches(client: &LogClient, store: &Arc<Store>, config: Config) -> Infallible {
     let archive_permits = Arc::new(Semaphore::new(MAX_ARCHIVE_JOBS));
     let mut maintainers: HashMap<BranchId, Maintainer> = HashMap::new();
     loop {
@@ -84,9 +86,11 @@ pub async fn maintain_branches(client: &LogClient, store: &Store, config: Config
                 waiting_since: None,
                 due_since: None,
                 job: None,
+                copy_job: None,
                 unarchived_bytes: 0,
             });
             maintainer.run_tick(now, archive_interval);
+            maintainer.schedule_copying(store);
             (id, maintainer)
         };
         maintainers = store.list_branches().into_iter().map(tick_branch).collect();
@@ -116,6 +120,8 @@ struct Maintainer {
     waiting_since: Option<BootTime>,
     due_since: Option<BootTime>,
     job: Option<AbortOnDropHandle<()>>,
+    /// Separate from `job`, which can wait for the object store.
+    copy_job: Option<AbortOnDropHandle<()>>,
     unarchived_bytes: u64,
 }
 
@@ -192,6 +198,33 @@ impl Maintainer {
                 archive_wal(&client, branch, &log, address, archived_lsn..readable_lsn).await
             });
         }
+    }
+
+    /// Completes this server's replicas of the closed, unarchived epochs.
+    fn schedule_copying(&mut self, store: &Arc<Store>) {
+        self.copy_job.take_if(|job| job.is_finished());
+        let Some(log) = self.client.get_logs().get_record(&self.id).filter(|_| self.copy_job.is_none()) else { return };
+        let find_incomplete_replica = |epoch: &Epoch| {
+            let (end, (address, _)) = (epoch.end?, self.find_local_replica(epoch)?);
+            let replica = self.branch.lock_replica(&address);
+            // A disk that has failed in this epoch is not tried again.
+            (replica.is_complete(None) && !replica.is_complete(Some(end.get_lsn()))).then(|| (address, epoch.clone()))
+        };
+        let replicas: Vec<_> =
+            self.client.iterate_unarchived_epochs(&log).filter_map(find_incomplete_replica).collect();
+        if replicas.is_empty() {
+            return;
+        }
+        let (client, store, branch) = (self.client.clone(), store.clone(), self.id);
+        self.copy_job = Some(AbortOnDropHandle::new(tokio::spawn(async move {
+            tokio::time::sleep(COPY_DELAY).await;
+            for (address, epoch) in replicas {
+                if let Err(error) = complete_local_replica(&client, &store, address, &epoch).await {
+                    tracing::warn!(%branch, %error, "copying a closed epoch failed");
+                    tokio::time::sleep(RETRY_DELAY).await;
+                }
+            }
+        })));
     }
 
     fn close_abandoned_epoch(&mut self, log: &Arc<Versioned<LogRecord>>, now: BootTime) {

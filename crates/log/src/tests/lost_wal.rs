@@ -6,8 +6,10 @@ use branchline_metadata::records::{BranchRecord, LogRecord};
 use branchline_types::{BranchId, DatabaseId, ErrorKind, ForkPoint, LogPosition, Timestamp};
 use object_store::throttle::ThrottleConfig;
 
-use super::cluster::{Cluster, limit_time, wait_until};
+use super::cluster::{Cluster, format_server_name, limit_time, wait_until};
 use super::workload::{SEGMENT_SIZE, START, TestWriter};
+use crate::protocol::messages::ReplicaAddress;
+use crate::protocol::recoverer::Network;
 
 /// Returns a writer whose last commits are only on servers 0 and 1, and the end of the WAL that server 2 has.
 async fn commit_without_third_server(cluster: &mut Cluster, branch: BranchId) -> (TestWriter, LogPosition) {
@@ -71,6 +73,25 @@ async fn surviving_writer_resends_the_wal_of_two_lost_disks() {
     cluster.verify_wal(branch, &writer.wal).await;
     cluster.client.force_recovery(branch).await.unwrap();
     assert!(cluster.get_log(branch).await.incarnation.is_first());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn returning_server_copies_a_closed_epoch_while_archiving_stalls() {
+    let mut cluster = Cluster::start(3).await;
+    let branch = cluster.create_branch().await;
+    stall_archiving(&cluster);
+    let (writer, _) = commit_without_third_server(&mut cluster, branch).await;
+    let end = writer.writer.close().await.unwrap();
+    cluster.start_server(2).await;
+    cluster.stop_server(0).await;
+    let epoch = cluster.get_log(branch).await.epochs.pop().unwrap();
+    let index = epoch.replicas.iter().position(|replica| replica.node == format_server_name(2)).unwrap();
+    let network = cluster.client.create_recoverer(branch, &epoch).network;
+    let get_status =
+        || network.get_status(&epoch.replicas[index].node, ReplicaAddress::new(branch, &epoch, index), false);
+    wait_until(async || get_status().await.is_ok_and(|status| status.durable_lsn == end.lsn)).await;
+    cluster.stop_server(1).await;
+    cluster.verify_wal(branch, &writer.wal).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
