@@ -10,6 +10,10 @@ that was not the alias's child.
 aliases, as timelines without WAL. An alias now takes a number that no branch has, so that recovery never finds another
 branch's segment under it.
 
+The first version failed its case in about a third of the runs under load. The archiver's history file replaces the server's
+own, so a WAL sender then opened the switch's segment under the alias's name, and got zeros after the standby's start. Such a
+segment is now read up to the committed position.
+
 **Rejected.** Naming every skipped number in each history would grow the archive quadratically in the test branches.
 
 **Left.** A replica whose connection breaks while it fetches these files can choose one as its target, and needs a restart.
@@ -17,5 +21,5 @@ That is from reading, and was not reproduced.
 
 **Cost.** A field in the archiving cursor.
 
-**Tests.** `stock_replica_follows_a_swap_after_test_branches`, `replica_with_restore_command_keeps_streaming_after_an_alias`
-and `alias_has_an_unused_number_and_is_in_later_histories`.
+**Tests.** `stock_replica_follows_a_swap_after_test_branches`, `replica_with_restore_command_keeps_streaming_after_an_alias`,
+`replica_catches_up_after_history_with_an_alias_is_archived` and `alias_has_an_unused_number_and_is_in_later_histories`.

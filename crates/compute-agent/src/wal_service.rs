@@ -194,8 +194,14 @@ impl Handler {
             self.verify_segment(name, timeline, lsn).await;
             return Ok(None);
         }
-        // An unfinished segment without a local file belongs to a timeline that ended before `start_lsn`.
-        let read_end_lsn = if end_lsn <= self.server.get_committed_lsn() { end_lsn } else { start_lsn };
+        // An unfinished segment without a local file belongs to a timeline that ended before `start_lsn`, or to an alias
+        // that ended at this server's promotion. The archiver's history file names such aliases.
+        let identity = &self.origin.identity;
+        let is_alias = identity.segment_size.parse_file_name(&name).is_some_and(|(timeline, _)| {
+            timeline > identity.timeline && self.archive_timeline.is_some_and(|own_timeline| timeline < own_timeline)
+        });
+        let committed_lsn = self.server.get_committed_lsn();
+        let read_end_lsn = if end_lsn <= committed_lsn || is_alias { end_lsn.min(committed_lsn) } else { start_lsn };
         if read_end_lsn <= lsn {
             return Ok(None);
         }

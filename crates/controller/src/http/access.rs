@@ -90,6 +90,10 @@ pub async fn serve_request(
     let caller = authenticate_caller(&controller, cluster_token_hash, bearer).await?;
     let body =
         Bytes::from_request(Request::new(body), &()).await.map_err(|error| Error::invalid_input(error.body_text()))?;
+    // Serde would accept an array as a request's fields in order, but the audit log needs their names.
+    if body.trim_ascii_start().starts_with(b"[") {
+        return Err(Error::invalid_input("the request's body must be a JSON object, not an array").into());
+    }
     let status_sender = (!parts.method.is_safe() || can_reveal_password(&caller, route.as_str())).then(|| {
         let entry = AuditEntry {
             time: controller.clock.get_time(),
