@@ -148,6 +148,7 @@ mod tests {
             parameter_types: vec![23],
             result_attributes: Some(b"hidden".into()),
             branch: None,
+            type_definitions: Default::default(),
             type_names: Default::default(),
         };
         for change in [

@@ -37,6 +37,8 @@ pub struct PreparedStatement {
     pub branch: Option<BranchId>,
     /// The schemas and names that each type that is not built in has had, by OID. The current one is last.
     pub type_names: BTreeMap<u32, Vec<(CString, CString)>>,
+    /// The `typtype`, `typbasetype` and `typtypmod` of each of those types, which a renaming keeps.
+    pub type_definitions: BTreeMap<u32, [u32; 3]>,
 }
 
 #[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -71,6 +71,8 @@ pub struct SequenceTransfer<'a> {
     marks: SourcePositions<'a>,
     /// The target has a sequence that the head of one of the sources so far lacks.
     has_missing_sequence: bool,
+    /// Whether the latest source that has a sequence has that very one, logged. Only then is a lower position a new cycle.
+    is_identical: HashMap<SequenceKey, bool>,
     /// Why some sequence may issue a value again.
     pub first_error: Option<Error>,
 }
@@ -79,7 +81,16 @@ impl<'a> SequenceTransfer<'a> {
     pub fn new(source: &BranchReader<'a>, target: BranchId, sequences: &'a TargetSequences, is_forced: bool) -> Self {
         let BranchReader { controller, database, .. } = *source;
         let marks = SourcePositions { target: sequences, first_unshared_oid: None, positions: HashMap::new() };
-        Self { controller, database, target, is_forced, marks, has_missing_sequence: false, first_error: None }
+        Self {
+            controller,
+            database,
+            target,
+            is_forced,
+            marks,
+            has_missing_sequence: false,
+            is_identical: HashMap::new(),
+            first_error: None,
+        }
     }
 
     fn record_error(&mut self, result: Result<()>) {
@@ -133,7 +144,10 @@ impl<'a> SequenceTransfer<'a> {
         let matches: Vec<_> = positions.iterate_matches(head).collect();
         let present_sequences: HashMap<_, _> = matches.iter().map(|(key, _, sequence)| (*key, sequence)).collect();
         self.has_missing_sequence |= target.iterate_sequences().any(|(key, _)| !present_sequences.contains_key(&key));
-        for (key, _, sequence) in &matches {
+        for (key, database, sequence) in &matches {
+            let is_identical =
+                *key == (*database, sequence.oid) && positions.is_shared_oid(sequence.oid) && !sequence.is_unlogged;
+            self.is_identical.entry(*key).or_insert(is_identical);
             positions.add_position(*key, (sequence.last_value, sequence.is_called));
         }
         // A temporary branch starts with empty unlogged relations.
@@ -271,15 +285,14 @@ impl<'a> SequenceTransfer<'a> {
         })
     }
 
-    /// Returns the target's sequences as they were at its fork, if a `CYCLE` sequence needs them.
-    pub async fn read_initial_sequences(&mut self) -> Option<TargetSequences> {
+    /// Returns the target's sequences where its history parts from that of `source`, if a `CYCLE` sequence needs them.
+    pub async fn read_initial_sequences(&mut self, source: BranchId) -> Option<TargetSequences> {
         if !self.has_ambiguous_cycle() {
             return None;
         }
         let reader = BranchReader { controller: self.controller, database: self.database, branch: self.target };
         let read_state = async {
-            let record = names::get_live_branch(reader.controller, reader.branch).await?;
-            let lsn = record.ancestry.first().map(|fork| fork.position.lsn).unwrap_or_default();
+            let (_, lsn) = reader.find_shared_end(source).await?;
             reader.read_target(Target::Lsn(lsn), |branch| ReadWriteState { branch, is_temporary: true }).await
         };
         match read_state.await.add_context(|| "deciding whether a CYCLE sequence has cycled") {
@@ -299,7 +312,8 @@ impl<'a> SequenceTransfer<'a> {
     ) -> Result<()> {
         let mut databases = BTreeMap::<_, Vec<_>>::new();
         for (&key, &position) in &self.marks.positions {
-            if let Some(advance) = self.marks.target.build_advance(key, position, follows_cycle(key)) {
+            let follows_cycle = self.is_identical.get(&key) != Some(&false) && follows_cycle(key);
+            if let Some(advance) = self.marks.target.build_advance(key, position, follows_cycle) {
                 databases.entry(key.0).or_default().push(advance);
             }
         }

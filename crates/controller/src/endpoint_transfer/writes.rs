@@ -111,7 +111,7 @@ async fn carry_over_history(
     sequences.add_earlier_sources(endpoint).await?;
     // A branch that the endpoint has left has issued no value since.
     let was_production = endpoint.read_only_branches.contains(&target);
-    let initial_sequences = if was_production { None } else { sequences.read_initial_sequences().await };
+    let initial_sequences = if was_production { None } else { sequences.read_initial_sequences(source.branch).await };
     let follows_cycle = |key| {
         was_production
             || initial_sequences

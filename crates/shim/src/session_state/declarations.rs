@@ -20,6 +20,9 @@ declare_postgres_interface! {
         Anum_pg_type_oid: AttrNumber = 1;
         Anum_pg_type_typname: AttrNumber = 2;
         Anum_pg_type_typnamespace: AttrNumber = 3;
+        Anum_pg_type_typtype: AttrNumber = 7;
+        Anum_pg_type_typbasetype: AttrNumber = 26;
+        Anum_pg_type_typtypmod: AttrNumber = 27;
         BACKSLASH_QUOTE_ON: c_int = 1;
         BTEqualStrategyNumber: StrategyNumber = 3;
         CMDTAG_UNKNOWN: CommandTag = 0;

@@ -14,7 +14,7 @@ use branchline_session_protocol::{BlockingReason, PreparedStatement, StateChange
 use super::blocking::record_permanent_reason;
 use super::hash_table::HashTable;
 use super::sys::{self, CachedPlanSource, RawStmt, TupleDescData};
-use super::type_names::{self, read_type_names, translate_type};
+use super::type_names::{self, read_type_definition, read_type_names, translate_type};
 use crate::errors::{FEATURE_NOT_SUPPORTED, raise_error};
 
 /// Bounds the memory that one connection takes in its gateway.
@@ -149,8 +149,10 @@ unsafe fn read_statement(entry: *mut sys::PreparedStatement, has_standard_string
         let result = CachedPlanSource::resultDesc.read_value(source);
         let parameter_types: Vec<_> = (0..CachedPlanSource::num_params.read_value(source)).map(read_type).collect();
         let result_types = iterate_type_fields(result).map(|field| *field);
+        let type_names = read_type_names(parameter_types.iter().copied().chain(result_types));
         PreparedStatement {
-            type_names: read_type_names(parameter_types.iter().copied().chain(result_types)),
+            type_definitions: type_names.keys().filter_map(|&id| Some((id, read_type_definition(id)?))).collect(),
+            type_names,
             branch: super::find_branch(),
             text: CStr::from_ptr(CachedPlanSource::query_string.read_value(source)).into(),
             prepare_offset: sys::PreparedStatement::from_sql.read_value(entry).then(read_offset),

@@ -59,6 +59,18 @@ pub fn read_type_names(types: impl Iterator<Item = Oid>) -> BTreeMap<Oid, Vec<(C
     types.filter(|&type_id| may_read_catalog && type_id >= sys::FirstNormalObjectId).filter_map(read_name).collect()
 }
 
+/// Returns `None` for an absent type. A transaction is open.
+pub fn read_type_definition(type_id: Oid) -> Option<[u32; 3]> {
+    // SAFETY: the columns are passed by value, and are read before the row is released.
+    unsafe {
+        let row = sys::SearchSysCache1(sys::TYPEOID, type_id as sys::Datum).as_mut()?;
+        let columns = [sys::Anum_pg_type_typtype, sys::Anum_pg_type_typbasetype, sys::Anum_pg_type_typtypmod];
+        let definition = columns.map(|column| sys::SysCacheGetAttrNotNull(sys::TYPEOID, row, column) as u32);
+        sys::ReleaseSysCache(row);
+        Some(definition)
+    }
+}
+
 /// Returns the OID that `statement`'s type `type_id` has here. Zero, for an absent type, makes the statement's use fail.
 pub fn translate_type(statement: &PreparedStatement, type_id: Oid) -> Oid {
     if type_id < sys::FirstNormalObjectId || statement.branch == super::find_branch() {
@@ -71,5 +83,10 @@ pub fn translate_type(statement: &PreparedStatement, type_id: Oid) -> Oid {
     };
     let names = statement.type_names.get(&type_id).map_or(&[][..], Vec::as_slice);
     // The fork can precede a renaming.
-    if names.iter().any(|name| find_type(name) == type_id) { type_id } else { names.last().map_or(0, find_type) }
+    if names.iter().any(|name| find_type(name) == type_id) {
+        return type_id;
+    }
+    // The type may have a name that the connection never learned, and another type its former name.
+    let may_be_renamed = read_type_definition(type_id).as_ref() == statement.type_definitions.get(&type_id);
+    if may_be_renamed { 0 } else { names.last().map_or(0, find_type) }
 }
