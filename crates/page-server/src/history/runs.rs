@@ -123,6 +123,12 @@ fn is_outlier(run: &BatchRun, commit: &NotableCommit) -> bool {
         && count_rows(commit) / OUTLIER_FACTOR >= run.max_row_count
 }
 
+/// Tells whether `commit` changes at least `BATCH_ROW_COUNT` rows of a table and action that `run` lacks.
+fn has_new_target(run: &BatchRun, commit: &NotableCommit) -> bool {
+    let mut changes = commit.summary.changes.iter();
+    changes.any(|change| change.row_count >= Some(TransactionSummary::BATCH_ROW_COUNT) && !has_target(run, change))
+}
+
 /// Tells whether the entry of `run` stands for `commit`.
 pub fn is_part_of_run(run: &BatchRun, commit: &NotableCommit) -> bool {
     commit.lsn == run.first_commit.lsn
@@ -131,6 +137,7 @@ pub fn is_part_of_run(run: &BatchRun, commit: &NotableCommit) -> bool {
             && commit.commit_time <= run.last_commit_time
             && count_rows(commit) <= run.max_row_count
             && !has_ddl(commit)
+            && !has_new_target(run, commit)
             && is_continuation(run, commit))
 }
 
@@ -190,7 +197,11 @@ impl RunTable {
     /// Extends the oldest run that `batch` continues, and returns the indexes of the runs that have changed.
     fn add_batch(&mut self, batch: BatchRun, writes: &mut WriteBatch) -> Vec<usize> {
         let commit = &batch.first_commit;
-        let mut indexes = self.find_runs(|run| is_continuation(run, commit) && !is_outlier(run, commit));
+        // A notable commit keeps its own entry if it only shares some tables with a listed run, as through a cascade.
+        let is_notable_alone = batch.notable_commits == NotableShare::All;
+        let is_separate = |run: &BatchRun| is_notable_alone && !is_unlisted(run) && has_new_target(run, commit);
+        let mut indexes =
+            self.find_runs(|run| is_continuation(run, commit) && !is_outlier(run, commit) && !is_separate(run));
         let Some(&oldest_index) = indexes.first() else { return vec![self.open_run(batch, writes)] };
         // A batch that changes the tables of several runs joins them, so that their rows count towards one total.
         let oldest_run = &self.open_runs[oldest_index];
