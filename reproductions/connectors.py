@@ -129,7 +129,10 @@ def notify_beside_paused_gateway(context, database, paused_processes):
     for client in (listener, notifier, reader):
         client.close()
     wait_until(lambda: not psutil.pid_exists(previous_pid), 30)
-    if not is_running(server) and "FATAL:08007" in notifier_errors + responses:
+    logs = [(cluster.directory / f"logs/{name}.log").read_text() for name in cluster.list_nodes("compute-agent")]
+    was_restarted = not is_running(server) and any(f"process {spare.pid} is stopped" in log for log in logs)
+    if was_restarted and "FATAL:08007" in notifier_errors + responses:
+        assert_true(any(item.startswith("FATAL:") for item in responses), f"the listener continued: {responses}")
         return None
     require_equal("errors of the notifier", notifier_errors, [])
     require_equal("exit code of the swap", swap_exit_code, 0)

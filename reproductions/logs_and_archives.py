@@ -28,6 +28,16 @@ def check_commits_continue_with_two_log_servers_during_object_store_outage(conte
 
     Control: log-server-1 keeps its disk.
     """
+    return lose_log_servers_in_turn(context, should_wait_for_copies=False)
+
+
+@define_case(timeout_seconds=150)
+def check_commits_continue_with_two_log_servers_after_a_missed_commit_is_copied(context):
+    """As the previous case, but the second fault waits until `degraded_epochs` is 0."""
+    return lose_log_servers_in_turn(context, should_wait_for_copies=True)
+
+
+def lose_log_servers_in_turn(context, should_wait_for_copies):
     cluster = context.start_cluster(*CLUSTER_FLAGS)
     uri = cluster.create_database("shop")
     connection = context.open_connection(uri)
@@ -37,9 +47,10 @@ def check_commits_continue_with_two_log_servers_during_object_store_outage(conte
     cluster.kill_node("log-server-3")
     connection.execute("INSERT INTO orders VALUES (3)")
     restart_log_server(cluster, "log-server-3")
-    # The metric is updated every 200 ms. The next fault follows also if it stays above 0.
-    time.sleep(1)
-    wait_until(lambda: count_degraded_epochs(cluster) == 0, 20)
+    if should_wait_for_copies:
+        # The metric is updated every 200 ms. The next fault follows also if it stays above 0.
+        time.sleep(1)
+        wait_until(lambda: count_degraded_epochs(cluster) == 0, 20)
     (cluster.erase_node if context.should_inject_fault else cluster.kill_node)("log-server-1")
     restart_log_server(cluster, "log-server-1")
     cluster.kill_node("log-server-2")

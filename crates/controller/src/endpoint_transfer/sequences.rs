@@ -9,7 +9,7 @@ use std::time::Duration;
 use branchline_log::MAX_CLOCK_SKEW;
 use branchline_metadata::records::{BranchRecord, DatabaseRecord, EndpointRecord};
 use branchline_rpc::calls::endpoint_state::{
-    AdvanceSequences, DatabaseSequences, ReadSequences, ReadWriteState, SequenceReadMode, WriteState,
+    AdvanceSequences, DatabaseSequences, ReadSequences, ReadWriteState, Sequence, SequenceReadMode, WriteState,
 };
 use branchline_rpc::calls::history::ListSequenceRewinds;
 use branchline_types::{BranchId, Error, ErrorKind, Lsn, Result, ResultExt, Timestamp};
@@ -145,8 +145,12 @@ impl<'a> SequenceTransfer<'a> {
         let present_sequences: HashMap<_, _> = matches.iter().map(|(key, _, sequence)| (*key, sequence)).collect();
         self.has_missing_sequence |= target.iterate_sequences().any(|(key, _)| !present_sequences.contains_key(&key));
         for (key, database, sequence) in &matches {
-            let is_identical =
-                *key == (*database, sequence.oid) && positions.is_shared_oid(sequence.oid) && !sequence.is_unlogged;
+            let get_definition =
+                |sequence: &Sequence| (sequence.min_value, sequence.max_value, sequence.increment, sequence.is_cyclic);
+            let is_identical = *key == (*database, sequence.oid)
+                && positions.is_shared_oid(sequence.oid)
+                && !sequence.is_unlogged
+                && get_definition(sequence) == get_definition(target.get_sequence(*key));
             self.is_identical.entry(*key).or_insert(is_identical);
             positions.add_position(*key, (sequence.last_value, sequence.is_called));
         }
@@ -312,7 +316,7 @@ impl<'a> SequenceTransfer<'a> {
     ) -> Result<()> {
         let mut databases = BTreeMap::<_, Vec<_>>::new();
         for (&key, &position) in &self.marks.positions {
-            let follows_cycle = self.is_identical.get(&key) != Some(&false) && follows_cycle(key);
+            let follows_cycle = self.is_identical.get(&key) == Some(&true) && follows_cycle(key);
             if let Some(advance) = self.marks.target.build_advance(key, position, follows_cycle) {
                 databases.entry(key.0).or_default().push(advance);
             }
