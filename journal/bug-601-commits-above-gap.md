@@ -40,5 +40,5 @@ branch stops while no holder of its earlier unarchived WAL answers, although the
 with a failed replica holds its unarchived WAL in memory.
 
 **Tests.** `writer_does_not_continue_after_lost_wal`, `branch_is_recoverable_when_its_server_outlives_two_log_disks`,
-`commits_after_loss_of_two_log_disks_are_readable`, `commits_continue_with_two_log_servers_during_object_store_outage`,
+`commits_after_loss_of_two_log_disks_are_readable`, `commits_continue_with_two_log_servers_after_a_missed_commit_is_copied`,
 and `crates/log/src/tests/lost_wal.rs`.
