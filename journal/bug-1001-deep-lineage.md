@@ -9,5 +9,7 @@ stack, and so did the next owner. The controller allows 1,000 ancestors.
 from the root. Concurrent calls still share each load. Dropping a lineage recurses too, but with small frames: the test drops one of
 twice the limit.
 
+**Cost.** A lineage's manifests load at the same time. Not measured.
+
 **Tests.** The case `page_servers_survive_deep_ancestry`, and
 `a_lineage_of_twice_the_controllers_limit_opens_and_closes`.

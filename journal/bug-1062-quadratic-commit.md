@@ -8,4 +8,6 @@
 
 **Fix.** It lists them once, and an error leaks that list.
 
+**Cost.** The leaked list after an error. No benchmark was run.
+
 **Test.** `commit_without_xid_is_faster_than_taking_its_locks`.

@@ -8,4 +8,6 @@ was full. Production on that host failed to write its WAL, and could not restart
 **Fix.** The replacement refuses a batch that would use the reserve. A start's download may use half of it, so that a server whose
 tables had grown up to the reserve can start again; beyond that the start fails and keeps the saved relations.
 
+**Cost.** A swap or a start fails if its unlogged relations would use the reserve. Not measured.
+
 **Tests.** The case `swap_of_unlogged_table_leaves_disk_reserve`. The download's check has no test.

@@ -12,5 +12,7 @@ answers.
 simultaneous failures among five servers stalled or restarted the server in 4 of 71 rounds, against 0 of 33 with cb91853. That
 was not measured again. We keep the stop, because without it commits above a gap were acknowledged and lost.
 
+**Cost.** Log servers copy WAL between them when a closed epoch's archiving takes over 0.5 s. Not measured.
+
 **Tests.** `commits_continue_with_two_log_servers_after_a_missed_commit_is_copied` passes.
 `commits_continue_with_two_log_servers_during_object_store_outage`, which does not wait for the copy, is expected to fail.

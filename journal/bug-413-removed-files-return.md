@@ -11,5 +11,7 @@ removes the copy if that transaction aborts or never ends, and the source at its
 
 Files that an earlier release has already left stay.
 
+**Cost.** A database's move takes its XID earlier. Not measured.
+
 **Tests.** The cases `emptied_tablespace_can_be_dropped_after_restart`, `cancelled_database_move_can_be_repeated_after_swap`,
 `tablespace_can_be_dropped_after_cancelled_database_move` and `database_move_can_be_repeated_after_crash`.
