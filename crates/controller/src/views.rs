@@ -60,7 +60,9 @@ pub async fn build_database(controller: &Controller, database: &DatabaseRecord) 
     let (logical_bytes, (storage_bytes, storage_measured_at)) = tokio::try_join!(
         retry_until_timeout(SIZE_TIMEOUT, get_logical_size),
         get_storage_size(controller, database.id)
-    )?;
+    )
+    // Most callers have just changed the database.
+    .map_err(|error| error.report_change("the request succeeded"))?;
     // The oldest restorable time is computed last, so that it is as fresh as possible.
     let summary = build_database_summaries(controller, &[database], &database.id).await?.remove(0);
     let readiness = crate::standbys::estimate_readiness(controller, branch);
@@ -82,6 +84,7 @@ pub async fn list_branches(
     )?;
     branches.sort_by_key(|branch| branch.created_at);
     let specs: HashMap<_, _> = computes.iter().map(|compute| (compute.primary.id, &compute.primary)).collect();
+    let primaries: HashMap<_, _> = computes.iter().map(|compute| (compute.branch, &compute.primary)).collect();
     let replacements: HashMap<_, _> =
         computes.iter().filter_map(|compute| Some((compute.branch, compute.replacement.as_ref()?))).collect();
     let find_running = |status: &Versioned<ComputeStatusRecord>| {
@@ -127,6 +130,9 @@ pub async fn list_branches(
                 ignored_settings: compute.ignored_settings.clone(),
                 backpressure: backpressure.clone(),
             }),
+            assignment: primaries
+                .get(&branch.id)
+                .map(|primary| api::Assignment { postgres_directory: primary.postgres_directory.clone() }),
             swap_progress: replacements.get(&branch.id).map(|replacement| replacement.progress.clone()),
             swap: None,
             left_behind: None,

@@ -54,6 +54,14 @@ impl Error {
     pub fn add_context(self, context: impl Display) -> Self {
         Self { kind: self.kind, message: format!("{context}: {}", self.message) }
     }
+
+    /// For an error that follows `change`. `Refused` and `InvalidInput` would claim that nothing changed.
+    pub fn report_change(self, change: impl Display) -> Self {
+        match self.kind {
+            ErrorKind::Refused | ErrorKind::InvalidInput => Self::internal(format!("{change}, but then: {self}")),
+            _ => self,
+        }
+    }
 }
 
 impl Display for Error {

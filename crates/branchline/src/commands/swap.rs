@@ -1,7 +1,7 @@
 //! `branchline swap`.
 
 use std::cell::RefCell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 use std::convert::Infallible;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
@@ -45,7 +45,7 @@ pub struct SwapArguments {
     /// With --all: stop after a swap that holds transactions for longer than this
     #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
     max_pause: Option<Duration>,
-    /// With --all: skip servers that started at or after this time, to resume an earlier run
+    /// With --all: skip servers that started at or after this time and already use --postgres, to resume an earlier run
     #[arg(long, value_name = "TIME", value_parser = parse_time)]
     started_before: Option<Timestamp>,
 }
@@ -79,7 +79,15 @@ impl SwapArguments {
     async fn swap_all_servers(&self, session: &Session, client: &ApiClient, request: &SwapCompute) -> Result<()> {
         let started_before = self.started_before.unwrap_or_else(Timestamp::now);
         let start_time = Instant::now();
-        let names = list_running_branches(client, started_before).await?;
+        let is_unpatched = |branch: &Branch| {
+            let directory = &request.postgres_directory;
+            directory.is_some() && branch.assignment.as_ref().is_some_and(|own| own.postgres_directory != *directory)
+        };
+        let is_old = |branch: &Branch| {
+            let is_before_limit = |time| self.started_before.is_none_or(|limit| time < limit);
+            branch.compute.as_ref().is_some_and(|compute| is_before_limit(compute.started_at))
+        };
+        let mut names = list_branch_names(client, |branch| is_old(branch) || is_unpatched(branch)).await?;
         let resume_hint = format!("To resume, repeat the command with --started-before {started_before}");
         session.output.print_note(&format!("Swapping {} servers. {resume_hint}", names.len()));
         let progress = start_progress_bar("", names.len() as u64);
@@ -100,19 +108,34 @@ impl SwapArguments {
             }
         };
         // The first swap runs alone, so that a bad --postgres reaches only one server.
-        let (first_names, other_names) = names.split_at(names.len().min(1));
-        stream::iter(first_names).for_each(&swap_unless_failed).await;
+        let first_count = names.len().min(1);
+        stream::iter(&names[..first_count]).for_each(&swap_unless_failed).await;
         let is_accepted = first_error.borrow().is_none();
+        let mut is_installation_set = false;
         if is_accepted && let Some(postgres_directory) = request.postgres_directory.clone() {
-            let installation = Installation { postgres_directory };
-            let result: Result<Installation> = client.send_body(Method::PUT, &["postgres"], &installation).await;
-            first_error.replace(result.err());
+            let set_installation = async {
+                let installation = Installation { postgres_directory };
+                let _: Installation = client.send_body(Method::PUT, &["postgres"], &installation).await?;
+                is_installation_set = true;
+                // Until now, stopped branches have started with the previous installation.
+                list_branch_names(client, is_unpatched).await
+            };
+            match set_installation.await {
+                Ok(mut unpatched_names) => {
+                    let listed_names: HashSet<_> = names.iter().map(ToString::to_string).collect();
+                    unpatched_names.retain(|name| !listed_names.contains(&name.to_string()));
+                    names.extend(unpatched_names);
+                    progress.set_length(names.len() as u64);
+                }
+                Err(error) => drop(first_error.replace(Some(error))),
+            }
         }
-        stream::iter(other_names).for_each_concurrent(usize::from(self.concurrency), &swap_unless_failed).await;
+        let concurrency = usize::from(self.concurrency);
+        stream::iter(&names[first_count..]).for_each_concurrent(concurrency, &swap_unless_failed).await;
         drop(progress);
         let swapped_branches = swapped_branches.into_inner();
         match first_error.into_inner() {
-            Some(error) if swapped_branches.is_empty() => Err(error),
+            Some(error) if swapped_branches.is_empty() && !is_installation_set => Err(error),
             // Exit codes 2 and 3 would claim that nothing changed.
             Some(error) => Err(Error::unavailable(format!(
                 "stopped after {} of {} servers: {error}. {resume_hint}",
@@ -185,14 +208,12 @@ async fn list_branches(client: &ApiClient) -> Result<Vec<Branch>> {
         .await
 }
 
-async fn list_running_branches(client: &ApiClient, started_before: Timestamp) -> Result<Vec<BranchName>> {
-    let is_pending =
-        |branch: &Branch| branch.compute.as_ref().is_some_and(|compute| compute.started_at < started_before);
+async fn list_branch_names(client: &ApiClient, is_selected: impl Fn(&Branch) -> bool) -> Result<Vec<BranchName>> {
     let get_name = |branch: Branch| BranchName { database: branch.database, branch: branch.name };
-    Ok(list_branches(client).await?.into_iter().filter(is_pending).map(get_name).collect())
+    Ok(list_branches(client).await?.into_iter().filter(is_selected).map(get_name).collect())
 }
 
-/// A server that starts during the run is not swapped, so it shows here if it has the old release.
+/// Without --postgres, a server that starts during the run is not swapped, and shows here if it has the old release.
 fn format_releases(branches: &[Branch]) -> String {
     let mut counts = BTreeMap::<&str, usize>::new();
     for compute in branches.iter().filter_map(|branch| branch.compute.as_ref()) {

@@ -95,6 +95,9 @@ pub struct Branch {
     pub endpoints: Vec<String>,
     /// Null unless a server is running.
     pub compute: Option<Compute>,
+    /// Null for a stopped branch. Unlike `compute`, it is present while the server starts or restarts.
+    #[serde(default)]
+    pub assignment: Option<Assignment>,
     /// What a swap that is in progress is waiting for.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub swap_progress: Option<String>,
@@ -120,6 +123,14 @@ pub struct Compute {
     pub ignored_settings: Vec<String>,
     /// Why the server's writes are being slowed, or null.
     pub backpressure: Option<String>,
+}
+
+/// What the branch's server starts with, also after a crash or a failover.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Assignment {
+    /// Null for the compute agent's own installation.
+    #[schema(value_type = Option<String>)]
+    pub postgres_directory: Option<PathBuf>,
 }
 
 /// `PUT /v1/postgres` sets the installation of every server that starts from now on. Running servers need a swap.
