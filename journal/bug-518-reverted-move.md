@@ -7,8 +7,6 @@ move overwrites.
 
 **Fix.** The TTL ends in the transaction that completes the transfer. Each transfer's outcome has a record of its own.
 
-**Left.** Four other commands still exit with 3 after a change; the README lists them.
-
 **Cost.** One etcd read for each move of `writes`.
 
 **Tests.** `reverted_writes_move_keeps_ttl` and `reverted_move_is_not_reported_as_success`.

@@ -90,7 +90,8 @@ pub async fn set_endpoint(
         || retry_while_fenced(|| build_route_change(controller, database, name, options, login_policy));
     let (previous_branch, endpoint) =
         request.commit_once(controller, &format!("route-{name}"), build_transaction).await?;
-    complete_route_change(controller, &find_endpoint(controller, database, name).await?).await?;
+    let report_route = |error: Error| error.report_change(format!("changed the route of {name}"));
+    complete_route_change(controller, &find_endpoint(controller, database, name).await?).await.map_err(report_route)?;
     if endpoint.is_read_only || previous_branch == endpoint.branch {
         return Ok(None);
     }
@@ -101,7 +102,7 @@ pub async fn set_endpoint(
     };
     Ok(Some(DivergedCommits {
         warning,
-        ..describe_diverged_commits(controller, previous_branch, endpoint.branch).await?
+        ..describe_diverged_commits(controller, previous_branch, endpoint.branch).await.map_err(report_route)?
     }))
 }
 

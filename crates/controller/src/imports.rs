@@ -7,7 +7,7 @@ use branchline_metadata::records::*;
 use branchline_metadata::{Transaction, Versioned};
 use branchline_rpc::calls::agent::ValidateSettings;
 use branchline_rpc::calls::import::*;
-use branchline_types::{Error, NodeName, Result};
+use branchline_types::{Error, Lsn, NodeName, Result};
 use futures::future::try_join_all;
 
 use crate::api::{CreateDatabase, CutOver, Import, ImportStage, StartImport};
@@ -59,11 +59,14 @@ pub async fn start_import(controller: &Controller, request: &RequestId, options:
     let name = &options.database.name;
     names::validate_name("database", name)?;
     let build_transaction = || async {
-        if let Some(import) = controller.metadata.get_record::<ImportRecord>(name).await? {
-            if matches!(describe_import(controller, &import).state, ImportStage::Failed { .. }) {
-                cancel_import(controller, &RequestId::generate(), name).await?;
+        let previous = controller.metadata.get_record::<ImportRecord>(name).await?;
+        // A failed import stays until the transaction that replaces it, because its agent may return.
+        let mut transaction = Transaction::new();
+        if let Some(import) = &previous {
+            if matches!(describe_import(controller, import).state, ImportStage::Failed { .. }) {
+                transaction = databases::build_deletion(import.branch.get_database(), controller.clock.get_time());
             } else if import.source_uri == options.source_uri {
-                check_options_are_stored(controller, &import, options).await?;
+                check_options_are_stored(controller, import, options).await?;
                 return Ok((Transaction::new(), ()));
             } else {
                 return Err(Error::refused(format!(
@@ -99,9 +102,8 @@ pub async fn start_import(controller: &Controller, request: &RequestId, options:
             database: pending.database.id,
             deadline: pending.database.created_at + MAX_IMPORT_DURATION,
         };
-        let transaction = Transaction::new()
-            .require_absent::<ImportRecord>(name)
-            .require_present::<CreationRecord>(&creation.database);
+        let transaction =
+            transaction.require_current(name, previous.as_ref()).require_present::<CreationRecord>(&creation.database);
         Ok((transaction.put_record(&import).put_record(&creation), ()))
     };
     request.commit_once(controller, "import", build_transaction).await
@@ -181,44 +183,50 @@ pub async fn cancel_import(controller: &Controller, request: &RequestId, name: &
     request.commit_once(controller, "cancel", build_transaction).await
 }
 
-/// The database gets its name only after its server has started and committed a transaction. History starts there.
 pub async fn cut_over(controller: &Controller, request: &RequestId, name: &String, options: &CutOver) -> Result<()> {
+    let report_stop = |error: Error| error.report_change(format!("{name} has stopped following its source"));
     let build_transaction = || async {
-        databases::check_name_is_free(controller, name).await?;
-        add_settings(controller, name, options).await?;
-        let import = stop_following(controller, request, name, options.force).await?;
-        let branch = import.branch;
-        let database = controller.metadata.get_required::<DatabaseRecord>(&branch.get_database()).await?.value;
-        computes::assign_compute(controller, branch, Priority::Production).await?;
-        // The source's writers are stopped, so a failed start is reported after a few attempts.
-        let wait_for_server = || computes::wait_for_state(controller, branch, FAILED_START_TIMEOUT, |_| true);
-        let node = retry_until_timeout(CATCH_UP_TIMEOUT, wait_for_server).await?.node;
-        let password =
-            SetRolePassword { branch, role: database.superuser.clone(), password: database.superuser_password.clone() };
-        controller.call_node(&node, &password, CALL_TIMEOUT).await?;
-
-        let head = controller.log.get_head(branch).await?;
-        let history_start = head.commit_time;
-        let first_position = close_and_resolve_time(controller, branch, history_start).await?;
-        let horizon = HorizonRecord { branch, lsn: first_position.lsn, time: history_start };
-        let pending = PendingDatabase { database: DatabaseRecord { history_start, ..database }, root: branch };
-        let publication = pending.build_publication(controller, head).await?;
-        Ok((publication.require_unchanged(&import).delete_record::<ImportRecord>(name).put_record(&horizon), ()))
+        let import = find_import(controller, name).await?;
+        let is_repeated = import.cutover.as_ref().is_some_and(|cutover| cutover.request_id == request.0);
+        let lsn = check_cutover(controller, request, &import, options).await;
+        let lsn = lsn.map_err(|error| if is_repeated { report_stop(error) } else { error })?;
+        let complete_cutover = async {
+            if !options.settings.is_empty() {
+                let extend_settings = |database: &mut DatabaseRecord| {
+                    databases::assign_settings(&mut database.settings, &options.settings)
+                };
+                controller.metadata.update_record(&import.branch.get_database(), extend_settings).await?;
+            }
+            let import = match lsn {
+                Some(lsn) => stop_following(controller, request, &import, lsn, options.force).await?,
+                None => import,
+            };
+            build_publication(controller, &import).await
+        };
+        Ok((complete_cutover.await.map_err(report_stop)?, ()))
     };
     request.commit_once(controller, "cutover", build_transaction).await
 }
 
-async fn add_settings(controller: &Controller, name: &String, options: &CutOver) -> Result<()> {
-    let import = find_import(controller, name).await?;
-    if !options.settings.is_empty() {
-        controller
-            .call_node(&import.node, &ValidateSettings { settings: options.settings.clone() }, CALL_TIMEOUT)
-            .await?;
-        let extend_settings =
-            |database: &mut DatabaseRecord| databases::assign_settings(&mut database.settings, &options.settings);
-        controller.metadata.update_record(&import.branch.get_database(), extend_settings).await?;
-    }
-    Ok(())
+/// The database gets its name only after its server has started and committed a transaction. History starts there.
+async fn build_publication(controller: &Controller, import: &Versioned<ImportRecord>) -> Result<Transaction> {
+    let branch = import.branch;
+    let database = controller.metadata.get_required::<DatabaseRecord>(&branch.get_database()).await?.value;
+    computes::assign_compute(controller, branch, Priority::Production).await?;
+    // The source's writers are stopped, so a failed start is reported after a few attempts.
+    let wait_for_server = || computes::wait_for_state(controller, branch, FAILED_START_TIMEOUT, |_| true);
+    let node = retry_until_timeout(CATCH_UP_TIMEOUT, wait_for_server).await?.node;
+    let password =
+        SetRolePassword { branch, role: database.superuser.clone(), password: database.superuser_password.clone() };
+    controller.call_node(&node, &password, CALL_TIMEOUT).await?;
+
+    let head = controller.log.get_head(branch).await?;
+    let history_start = head.commit_time;
+    let first_position = close_and_resolve_time(controller, branch, history_start).await?;
+    let horizon = HorizonRecord { branch, lsn: first_position.lsn, time: history_start };
+    let pending = PendingDatabase { database: DatabaseRecord { history_start, ..database }, root: branch };
+    let publication = pending.build_publication(controller, head).await?;
+    Ok(publication.require_unchanged(import).delete_record::<ImportRecord>(&import.name).put_record(&horizon))
 }
 
 /// Refuses to finish another request's cutover unnoticed: after that one failed, the source may have taken writes.
@@ -236,17 +244,24 @@ fn check_cutover_is_current(import: &ImportRecord, request: &RequestId, is_force
     )))
 }
 
-/// Returns once the branch's log is closed, with every commit that the source had acknowledged.
-async fn stop_following(
+/// Changes nothing. Returns the LSN that covers the source's acknowledged commits, or `None` if the log is closed.
+async fn check_cutover(
     controller: &Controller,
     request: &RequestId,
-    name: &String,
-    is_forced: bool,
-) -> Result<Versioned<ImportRecord>> {
-    let import = find_import(controller, name).await?;
-    check_cutover_is_current(&import, request, is_forced)?;
-    match describe_import(controller, &import).state {
-        ImportStage::CuttingOver => return Ok(import),
+    import: &ImportRecord,
+    options: &CutOver,
+) -> Result<Option<Lsn>> {
+    let name = &import.name;
+    databases::check_name_is_free(controller, name).await?;
+    let mut database = controller.metadata.get_required::<DatabaseRecord>(&import.branch.get_database()).await?.value;
+    databases::assign_settings(&mut database.settings, &options.settings)?;
+    if !options.settings.is_empty() {
+        let validation = ValidateSettings { settings: options.settings.clone() };
+        controller.call_node(&import.node, &validation, CALL_TIMEOUT).await?;
+    }
+    check_cutover_is_current(import, request, options.force)?;
+    match describe_import(controller, import).state {
+        ImportStage::CuttingOver => return Ok(None),
         ImportStage::Following { .. } => {}
         ImportStage::Failed { message } => {
             return Err(Error::refused(format!("the import of {name} failed: {message}")));
@@ -260,11 +275,21 @@ async fn stop_following(
     // The source can have gained an extension since the start. `FindCutoverLsn` handles a source that is unreachable.
     let list_call = ListDependencies { uri: import.source_uri.clone() };
     if let Ok(dependencies) = controller.call_node(&import.node, &list_call, CALL_TIMEOUT).await {
-        let database = controller.metadata.get_required::<DatabaseRecord>(&import.branch.get_database()).await?;
         check_dependencies(controller, &database, dependencies).await?;
     }
-    let lsn =
-        controller.call_node(&import.node, &FindCutoverLsn { name: name.clone(), is_forced }, CALL_TIMEOUT).await?;
+    let call = FindCutoverLsn { name: name.clone(), is_forced: options.force };
+    controller.call_node(&import.node, &call, CALL_TIMEOUT).await.map(Some)
+}
+
+/// Returns once the branch's log is closed at or after `lsn`.
+async fn stop_following(
+    controller: &Controller,
+    request: &RequestId,
+    import: &ImportRecord,
+    lsn: Lsn,
+    is_forced: bool,
+) -> Result<Versioned<ImportRecord>> {
+    let name = &import.name;
     let check_identity = |current: &ImportRecord| match current.branch == import.branch {
         true => Ok(()),
         false => Err(Error::not_found(format!("the import of {name} was canceled"))),

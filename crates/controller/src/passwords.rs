@@ -49,5 +49,6 @@ pub async fn rotate_password(controller: &Controller, request: &RequestId, name:
     let computes = controller.metadata.list_records::<ComputeRecord>(&database).await?;
     let branches: Vec<_> = computes.iter().map(|compute| compute.branch).collect();
     let results = futures::stream::iter(branches).map(apply_rotation).buffer_unordered(MAX_CONCURRENT_CALLS);
-    results.collect::<Vec<_>>().await.into_iter().collect()
+    let result: Result<()> = results.collect::<Vec<_>>().await.into_iter().collect();
+    result.map_err(|error| error.report_change("stored the new password"))
 }

@@ -19,6 +19,11 @@ use crate::{branches, computes, endpoints, history, names};
 const MAX_WARMING_WAIT: Duration = Duration::from_secs(60);
 const ROLLBACK_TIMEOUT: Duration = Duration::from_secs(60);
 
+/// By default, correct answers from a cold server are better than wrong ones from a warm server.
+fn get_warming_wait(options: &RestoreBranch) -> Duration {
+    Duration::from_millis(options.max_warming_wait_millis.unwrap_or(0))
+}
+
 pub async fn restore_branch(
     controller: &Controller,
     request: &RequestId,
@@ -26,8 +31,7 @@ pub async fn restore_branch(
     source_name: &str,
     options: &RestoreBranch,
 ) -> Result<(BranchId, Option<DivergedCommits>)> {
-    // By default, correct answers from a cold server are better than wrong ones from a warm server.
-    let warming_wait = Duration::from_millis(options.max_warming_wait_millis.unwrap_or(0));
+    let warming_wait = get_warming_wait(options);
     if warming_wait > MAX_WARMING_WAIT {
         return Err(Error::invalid_input(format!("the warming wait of {warming_wait:?} exceeds {MAX_WARMING_WAIT:?}")));
     }
@@ -49,6 +53,22 @@ pub async fn restore_branch(
         build_started_branch(controller, database, &creation).await
     };
     let branch = request.commit_once(controller, "create", build_transaction).await?;
+    let result = route_to_branch(controller, request, database, branch, options, has_read_only_endpoint).await;
+    let report_creation = |error: Error| {
+        let name = controller.branches.get_record(&branch).map_or(branch.to_string(), |record| record.name.clone());
+        error.report_change(format!("created branch {name}"))
+    };
+    Ok((branch, result.map_err(report_creation)?))
+}
+
+async fn route_to_branch(
+    controller: &Controller,
+    request: &RequestId,
+    database: &DatabaseRecord,
+    branch: BranchId,
+    options: &RestoreBranch,
+    has_read_only_endpoint: bool,
+) -> Result<Option<DivergedCommits>> {
     let login_policy = LoginPolicy::from_flag(options.restore_logins);
     let prepare_logins = async {
         if has_read_only_endpoint {
@@ -59,7 +79,7 @@ pub async fn restore_branch(
     };
     let (rollback_result, start_result, login_result, record) = tokio::join!(
         roll_back_excluded_transaction(controller, branch, options.target),
-        wait_for_warming(controller, branch, warming_wait),
+        wait_for_warming(controller, branch, get_warming_wait(options)),
         prepare_logins,
         controller.metadata.get_required::<BranchRecord>(&branch)
     );
@@ -86,7 +106,7 @@ pub async fn restore_branch(
             result => left_behind = result?.or(left_behind),
         }
     }
-    Ok((branch, left_behind))
+    Ok(left_behind)
 }
 
 /// Returns the transaction that creates a branch and assigns its server.
@@ -141,7 +161,8 @@ pub async fn recover_log(
     }
     let force_recovery = || async { controller.log.force_recovery(branch).await.map(|_| (Transaction::new(), ())) };
     request.commit_once(controller, "recover", force_recovery).await?;
-    computes::assign_compute(controller, branch, Priority::Production).await?;
+    let assignment = computes::assign_compute(controller, branch, Priority::Production);
+    assignment.await.map_err(|error| error.report_change("recovered the log"))?;
     computes::wait_for_compute(controller, branch).await.map(drop)
 }
 

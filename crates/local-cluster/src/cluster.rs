@@ -85,7 +85,7 @@ impl LocalCluster {
         for roles in Role::START_STAGES {
             let role_names: Vec<String> = roles.iter().map(Role::to_string).collect();
             report_step(&format!("Starting the {} nodes", role_names.join(" and ")));
-            cluster.start_nodes(roles).await?;
+            cluster.start_nodes(roles).await.map_err(|error| error.report_change("saved the cluster's options"))?;
             if !cluster.spec.is_etcd_bootstrapped {
                 cluster.spec.is_etcd_bootstrapped = true;
                 cluster.spec.save(&cluster.layout)?;

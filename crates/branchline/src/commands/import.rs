@@ -72,7 +72,8 @@ impl ImportCommand {
                     );
                 }
                 if cutover {
-                    return cut_over(&client, output, name, CutOver::default()).await;
+                    let result = cut_over(&client, output, name, CutOver::default()).await;
+                    return result.map_err(|error| error.report_change(format!("copied {name}")));
                 }
                 output.print_result(&import, |_| {
                     format!("Copied {name}, which now follows its source. Stop the source's writers, then run `branchline database cutover {name}`.")

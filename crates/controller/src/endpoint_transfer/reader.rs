@@ -63,7 +63,11 @@ impl BranchReader<'_> {
             Ok(Ok(Some(response))) => return Ok(response),
             result => result.is_err(),
         };
-        let copy = self.create_copy(Target::Head).await?;
+        let copy = match self.create_copy(Target::Head).await {
+            Ok(copy) => copy,
+            Err(error) if is_pending => return own_answer.await.ok().flatten().ok_or(error),
+            Err(error) => return Err(error),
+        };
         let copy_call = build_call(copy);
         let result = tokio::select! {
             Ok(Some(response)) = own_answer, if is_pending => Ok(response),

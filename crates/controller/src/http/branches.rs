@@ -60,7 +60,8 @@ async fn create_branch(
     let database = find_database(&controller, &database).await?;
     let build_transaction = || tokens::build_limited_creation(&controller, &caller, &database, &options);
     let branch = request.commit_once(&controller, "create", build_transaction).await?;
-    restore::roll_back_excluded_transaction(&controller, branch, options.target).await?;
+    let rollback = restore::roll_back_excluded_transaction(&controller, branch, options.target);
+    rollback.await.map_err(|error| error.report_change(format!("created branch {}", options.name)))?;
     Ok(Json(redact_branch(&caller, views::build_branch(&controller, &database, branch).await?)))
 }
 

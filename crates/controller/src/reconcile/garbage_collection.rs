@@ -36,7 +36,7 @@ pub async fn collect_garbage(controller: &Controller, database: &Versioned<Datab
         expiry::sweep_purged(controller, &database.id, now).await
     };
     tokio::select! {
-        result = run_steps => result,
+        result = run_steps => result.map_err(|error| error.report_change("the collection began")),
         error = wait_for_object_store_failure(controller) => Err(error),
     }
 }

@@ -46,9 +46,15 @@ impl Switchover<'_> {
         };
         // The promotion can have been recorded although its reply was an error.
         if result.is_err() && tokio::join!(self.abandon_swap(), self.cancel_at_gateways()).0? {
-            result?;
+            // A lost reply, or an attempt of another controller, can hide whether a forced drain reached its rollback.
+            result.clone().map_err(|error| match self.is_forced {
+                true => error.report_change("--force may have rolled back transactions"),
+                false => error,
+            })?;
         }
-        self.wait_for_recording().await?;
+        if !self.wait_for_recording().await? && result.is_err() {
+            return Err(Error::internal("the new server failed during the switch, and another one has restarted"));
+        }
         computes::wait_for_compute(self.controller, self.branch).await?;
         // Only the new server knows how it began: another controller may have led the switch, or a reply may be lost.
         let request = GetSwitchReport { branch: self.branch };
@@ -120,19 +126,20 @@ impl Switchover<'_> {
                 }
             };
             if Instant::now() + retry_delay > self.deadline {
-                return Err(Error::refused(format!("the swap timed out with nothing changed: {description}")));
+                return Err(Error::refused(format!("the swap timed out, and the old server stays: {description}")));
             }
             *progress.lock() = description;
             sleep(retry_delay).await;
         }
     }
 
-    async fn wait_for_recording(&self) -> Result<()> {
+    /// Returns whether the new server is the primary.
+    async fn wait_for_recording(&self) -> Result<bool> {
         let check_record = || async {
             let record = self.controller.metadata.get_record::<ComputeRecord>(&self.branch).await?;
             match record.as_deref().and_then(|record| self.get_replacement(record)) {
                 Some(_) => Err(Error::unavailable("the new server is serving, but has not yet recorded that in etcd")),
-                None => Ok(()),
+                None => Ok(record.is_some_and(|record| record.primary.id == self.id)),
             }
         };
         retry_until_timeout(PROMOTION_CALL_TIMEOUT, check_record).await
