@@ -22,6 +22,65 @@ def check_session_on_target_discards_cached_sequence_values(context):
 
 
 @define_case(timeout_seconds=120)
+def check_session_on_target_discards_cache_of_sequence_that_is_not_behind(context):
+    """Trigger: both branches have reserved the same 20 values, so the move advances nothing. Control: CACHE 1."""
+    shop = Shop(context)
+    shop.run_writes(CREATE_ORDERS, f"ALTER SEQUENCE orders_id_seq CACHE {20 if context.should_inject_fault else 1}")
+    shop.cluster.require_command("branch", "create", "shop/earlier")
+    last_issued_id = shop.insert_orders(10)
+    connection = context.open_connection(shop.get_branch_uri("earlier"))
+    run_statement(connection, "BEGIN; INSERT INTO orders DEFAULT VALUES; ROLLBACK")
+    require_equal("exit_code of the move", shop.move_writes("earlier").exit_code, 0)
+    assert_equal("currval", run_statement(connection, "SELECT currval('orders_id_seq')"), [(1,)])
+    [(next_id,)] = run_statement(connection, "INSERT INTO orders DEFAULT VALUES RETURNING id")
+    assert_true(next_id > last_issued_id, f"after the move, next_id={next_id} but last_issued_id={last_issued_id}")
+
+
+@define_case(timeout_seconds=180)
+def check_recreated_sequences_continue_after_any_change_of_name(context):
+    """Trigger: production creates sequences again after the fork, and each loses its name in another way. Control: they
+    keep their names.
+    """
+    shop = Shop(context)
+    renames = {
+        ("sales", "own_name"): ["ALTER SEQUENCE own_name.ids RENAME TO old_ids"],
+        ("sales", "schema_name"): ["ALTER SCHEMA schema_name RENAME TO old_schema"],
+        ("sales", "dropped"): ["ALTER SEQUENCE dropped.ids RENAME TO old_ids; DROP SCHEMA dropped CASCADE"],
+        ("renamed", "items"): ["ALTER DATABASE renamed RENAME TO old_renamed"],
+        ("removed", "items"): ["ALTER DATABASE removed RENAME TO old_removed", "DROP DATABASE old_removed"],
+    }
+
+    def create_sequences():
+        for database, schema in renames:
+            if database != "sales":
+                shop.run_writes(f"DROP DATABASE IF EXISTS {database}", f"CREATE DATABASE {database}")
+            statements = f"DROP SCHEMA IF EXISTS {schema} CASCADE; CREATE SCHEMA {schema}; CREATE SEQUENCE {schema}.ids"
+            run_query(shop.get_branch_uri("main", database), statements)
+
+    def take_values(branch, count):
+        query = "SELECT max(nextval('{}.ids')) FROM generate_series(1, {})"
+        return {
+            (database, schema): run_query(shop.get_branch_uri(branch, database), query.format(schema, count))[0][0]
+            for database, schema in renames
+        }
+
+    create_sequences()
+    # The next server's OIDs are all newer than the fork.
+    shop.cluster.require_command("branch", "create", "shop/earlier")
+    shop.cluster.require_command("swap", "shop")
+    create_sequences()
+    take_values("main", 1000)
+    if context.should_inject_fault:
+        for statements in renames.values():
+            shop.run_writes(*statements)
+    require_equal("exit_code of the move", shop.move_writes("earlier").exit_code, 0)
+    next_values = take_values("earlier", 1)
+    assert_equal(
+        "values that were issued again", {key: value for key, value in next_values.items() if value <= 1000}, {}
+    )
+
+
+@define_case(timeout_seconds=120)
 def check_recreated_sequence_continues_after_drop_database(context):
     """Trigger: production drops the database, and the target has created the table again. Control: it has not."""
     shop = Shop(context)

@@ -4,7 +4,7 @@ use std::fs::DirBuilder;
 use std::os::fd::{BorrowedFd, OwnedFd};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicU32};
 use std::sync::{Arc, Mutex};
 
@@ -52,6 +52,7 @@ pub(crate) struct Header {
     cache_set_count: AtomicU32,
     virtual_fork_count: AtomicU32,
     segment_bytes: AtomicU32,
+    sequence_advance_count: AtomicU32,
     pub closed: ClosedFlag,
     pub release: ReleaseState,
     pub lease: Lease,
@@ -215,6 +216,15 @@ impl SharedServer {
 
     pub fn get_segment_size(&self) -> SegmentSize {
         self.segment_size
+    }
+
+    /// Makes each session discard its cached sequence values before its next statement.
+    pub fn record_sequence_advance(&self) {
+        self.get_header().sequence_advance_count.fetch_add(1, SeqCst);
+    }
+
+    pub fn get_sequence_advance_count(&self) -> u32 {
+        self.get_header().sequence_advance_count.load(SeqCst)
     }
 
     pub(crate) fn get_header(&self) -> &Header {

@@ -201,6 +201,7 @@ fn admit_statement(has_old_snapshot: impl FnOnce() -> bool) {
     release::begin_statement();
     crate::read_only::take_simulated_recovery();
     prepare_spare_backend();
+    crate::session_state::discard_outdated_sequence_caches(get_server().get_sequence_advance_count());
     if HAS_UNCHECKED_INPUT.swap(false, Relaxed) {
         wait_for_lease();
     }

@@ -54,8 +54,8 @@ impl TransactionSummary {
     }
 }
 
-/// A position that a sequence has lost: `setval` moved it backwards, or its file was dropped or replaced.
-/// A `sequence_oid` of zero stands for the drop of the whole database, and has no position.
+/// A position or a name that a sequence has lost: `setval` moved it backwards, its file was dropped or replaced, or it was
+/// renamed. A `sequence_oid` of zero stands for the drop or the renaming of the whole database, and has no position.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SequenceRewind {
     pub database_oid: u32,
@@ -77,8 +77,15 @@ pub struct RewindCause {
     pub xid: u32,
     /// The file that the transaction's commit removes. `None` for `setval`.
     pub removed_file: Option<u32>,
-    /// The sequence's new file has the same position.
+    /// The sequence's new file has the same position, or no file is removed and only a name is lost.
     pub is_position_kept: bool,
+}
+
+impl RewindCause {
+    /// Such a rewind has no position, and stands for no drop.
+    pub fn is_rename(self) -> bool {
+        self.removed_file.is_none() && self.is_position_kept
+    }
 }
 
 impl SequenceRewind {

@@ -55,7 +55,9 @@ pub fn build_routes(agent: &Arc<Agent>) -> Router {
         })
         .add_handler(|agent, Conditional { revisions, call: AdvanceSequences { branch, databases } }| async move {
             run_conditional_change(&agent, branch, &revisions, async |server| {
-                sequences::advance_sequences(&server.admin, &databases).await
+                let result = sequences::advance_sequences(&server.admin, &databases).await;
+                server.shared.record_sequence_advance();
+                result
             })
             .await
         })

@@ -65,31 +65,27 @@ impl FileSearch<'_> {
         Ok(self.source.read_target(Target::Lsn(lsn), build_call).await?.sequences)
     }
 
-    /// Adds the databases that the source created under the name of one of the target's, and dropped again. `drops` has the XID,
-    /// OID and name of each attempt.
-    pub async fn add_replacement_databases(
+    /// Adds the last state of each database in `drops`, which has the XID, OID and name of each attempt to drop one.
+    pub async fn add_dropped_databases(
         &self,
         positions: &mut SourcePositions<'_>,
-        drops: Vec<(u32, u32, String)>,
+        drops: &[(u32, u32, String)],
     ) -> Result<()> {
         let mut result = Ok(());
-        for (xid, oid, name) in drops {
-            if !positions.target.has_sequences_in(&name.as_str().into()) {
-                continue;
-            }
+        for (oid, name) in BTreeMap::from_iter(drops.iter().map(|(_, oid, name)| (*oid, name))) {
             let build_error = |reason| Err(Error::internal(format!("the dropped database {name} {reason}")));
-            let Some(commit) = self.commits.iter().find(|commit| commit.xid as u32 == xid) else {
+            let xids: HashSet<_> = drops.iter().filter(|attempt| attempt.1 == oid).map(|attempt| attempt.0).collect();
+            let Some(commit) = self.commits.iter().find(|commit| xids.contains(&(commit.xid as u32))) else {
                 if !self.has_all_commits {
                     result = build_error("is older than the retained history");
                 }
                 continue;
             };
-            // The search has covered the target's own databases.
-            if positions.target.iterate_sequences().any(|(key, _)| key.0 == oid) && positions.is_shared_oid(oid) {
-                continue;
-            }
             let mut state = self.read_state(Lsn(commit.lsn.0 - 1)).await?;
             state.retain(|database| database.oid == oid);
+            if state.iter().any(|database| database.is_invalid) {
+                result = build_error("was invalid after an earlier, unfinished DROP DATABASE");
+            }
             for (key, _, sequence) in positions.iterate_matches(&state).collect::<Vec<_>>() {
                 positions.add_position(key, (sequence.last_value, sequence.is_called));
                 if sequence.is_unlogged {

@@ -1,8 +1,9 @@
 //! Matches the sequences of other branches with those of a move's target, and decides where each continues.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use branchline_rpc::calls::endpoint_state::{DatabaseSequences, Sequence, SequenceAdvance};
+use branchline_rpc::calls::history::FormerNames;
 use branchline_types::CatalogText;
 
 /// The OID counter wraps around, so only this many OIDs after a fork's counter count as newer than the fork.
@@ -15,24 +16,27 @@ pub type SequenceKey = (u32, u32);
 /// `last_value` and `is_called`.
 pub type Position = (i64, bool);
 
+#[derive(Default)]
 pub struct TargetSequences {
     sequences: BTreeMap<SequenceKey, Sequence>,
     database_names: HashMap<u32, CatalogText>,
     databases_by_name: HashMap<CatalogText, u32>,
+    /// The log replaces the bytes of a name that are not UTF-8.
+    databases_by_logged_name: HashMap<String, Vec<u32>>,
     /// By database and name hash.
     sequences_by_name: HashMap<(u32, i64), u32>,
 }
 
 impl TargetSequences {
     pub fn new(databases: Vec<DatabaseSequences>) -> Self {
-        let (sequences, database_names, databases_by_name, sequences_by_name) = Default::default();
-        let mut target = Self { sequences, database_names, databases_by_name, sequences_by_name };
+        let mut target = Self::default();
         for database in databases {
             for sequence in database.sequences {
                 target.sequences_by_name.insert((database.oid, sequence.name_hash), sequence.oid);
                 target.sequences.insert((database.oid, sequence.oid), sequence);
             }
             target.databases_by_name.insert(database.name.clone(), database.oid);
+            target.databases_by_logged_name.entry(database.name.to_string()).or_default().push(database.oid);
             target.database_names.insert(database.oid, database.name);
         }
         target
@@ -46,11 +50,8 @@ impl TargetSequences {
         &self.sequences[&key]
     }
 
-    /// Tells whether the database with this name has any sequence.
-    pub fn has_sequences_in(&self, name: &CatalogText) -> bool {
-        self.databases_by_name
-            .get(name)
-            .is_some_and(|&oid| self.sequences.range((oid, 0)..=(oid, u32::MAX)).next().is_some())
+    fn has_sequences_in(&self, database: u32) -> bool {
+        self.sequences.range((database, 0)..=(database, u32::MAX)).next().is_some()
     }
 
     pub fn get_position(&self, key: SequenceKey) -> Option<Position> {
@@ -92,24 +93,50 @@ pub struct SourcePositions<'a> {
     pub target: &'a TargetSequences,
     /// The OID counter at the fork. Without it, only names match.
     pub first_unshared_oid: Option<u32>,
+    pub former_names: FormerNames,
     pub positions: HashMap<SequenceKey, Position>,
 }
 
-impl SourcePositions<'_> {
+impl<'a> SourcePositions<'a> {
+    pub fn new(target: &'a TargetSequences) -> Self {
+        Self { target, first_unshared_oid: None, former_names: FormerNames::default(), positions: HashMap::new() }
+    }
+
     /// Both branches allocate the same OIDs after their fork, for unrelated objects.
     pub fn is_shared_oid(&self, oid: u32) -> bool {
         self.first_unshared_oid.is_some_and(|first_oid| oid.wrapping_sub(first_oid) >= MAX_UNSHARED_OID_COUNT)
     }
 
-    /// A database or a sequence of the source corresponds to the one with its name, and to the one with its shared OID.
-    pub fn list_counterparts(&self, database: (u32, &CatalogText), oid: u32, name_hash: i64) -> Vec<SequenceKey> {
-        let same_database = Some(database.0).filter(|oid| self.is_shared_oid(*oid));
-        let databases = same_database.into_iter().chain(self.target.databases_by_name.get(database.1).copied());
-        let find_by_name = |database| Some((database, *self.target.sequences_by_name.get(&(database, name_hash))?));
-        let same_sequence = same_database.map(|database| (database, oid)).filter(|_| self.is_shared_oid(oid));
-        databases
-            .filter_map(find_by_name)
-            .chain(same_sequence.filter(|key| self.target.sequences.contains_key(key)))
+    /// Returns the target's databases that have sequences and correspond to one of the source: by its shared OID, its `name`
+    /// or a former name.
+    pub fn list_database_counterparts(&self, oid: u32, name: Option<&CatalogText>) -> BTreeSet<u32> {
+        let former_names = self.former_names.databases.range((oid, String::new())..).take_while(|entry| entry.0 == oid);
+        let namesakes = former_names.filter_map(|(_, name)| self.target.databases_by_logged_name.get(name)).flatten();
+        namesakes
+            .chain(name.and_then(|name| self.target.databases_by_name.get(name)))
+            .copied()
+            .chain(Some(oid).filter(|oid| self.is_shared_oid(*oid)))
+            .filter(|oid| self.target.has_sequences_in(*oid))
+            .collect()
+    }
+
+    /// A sequence of the source corresponds to the one with its shared OID, and to those with any name that it has had since
+    /// the fork.
+    pub fn list_counterparts(
+        &self,
+        (database, database_name): (u32, Option<&CatalogText>),
+        oid: u32,
+        name_hash: i64,
+    ) -> BTreeSet<SequenceKey> {
+        let former_names = self.former_names.sequences.range((database, oid, i64::MIN)..=(database, oid, i64::MAX));
+        let name_hashes = former_names.map(|entry| entry.2).chain([name_hash]);
+        let find_by_name =
+            |database, name_hash| Some((database, *self.target.sequences_by_name.get(&(database, name_hash))?));
+        let is_shared = self.is_shared_oid(database) && self.is_shared_oid(oid);
+        self.list_database_counterparts(database, database_name)
+            .into_iter()
+            .flat_map(|database| name_hashes.clone().filter_map(move |name_hash| find_by_name(database, name_hash)))
+            .chain(Some((database, oid)).filter(|key| is_shared && self.target.sequences.contains_key(key)))
             .collect()
     }
 
@@ -120,7 +147,8 @@ impl SourcePositions<'_> {
     ) -> impl Iterator<Item = (SequenceKey, u32, Sequence)> + 'b {
         databases.iter().flat_map(move |database| {
             database.sequences.iter().flat_map(move |sequence| {
-                let keys = self.list_counterparts((database.oid, &database.name), sequence.oid, sequence.name_hash);
+                let keys =
+                    self.list_counterparts((database.oid, Some(&database.name)), sequence.oid, sequence.name_hash);
                 keys.into_iter().map(move |key| (key, database.oid, *sequence))
             })
         })
@@ -183,6 +211,17 @@ mod tests {
     }
 
     #[test]
+    fn logged_database_name_matches_a_name_that_is_not_utf8() {
+        let name = CatalogText(b"caf\xe9".to_vec());
+        let (sequences, logged_name) = (vec![Sequence::default()], name.to_string());
+        let target = TargetSequences::new(vec![DatabaseSequences { oid: 5, name, sequences, is_invalid: false }]);
+        let mut source = SourcePositions::new(&target);
+        source.former_names.databases.insert((30_000, logged_name));
+        assert_eq!(source.list_database_counterparts(30_000, None), [5].into());
+        assert_eq!(source.list_database_counterparts(29_999, None), [].into());
+    }
+
+    #[test]
     fn oid_matches_only_if_it_is_older_than_the_fork() {
         let target = build_target(Sequence { oid: 20_000, name_hash: 1, ..Default::default() });
         for (first_unshared_oid, database, name_hash, is_match) in [
@@ -193,12 +232,9 @@ mod tests {
             (20_001, (30_000, "sales"), 1, true),
             (u32::MAX, (5, "sales"), 2, false),
         ] {
-            let source = SourcePositions {
-                target: &target,
-                first_unshared_oid: Some(first_unshared_oid),
-                positions: HashMap::new(),
-            };
-            let keys = source.list_counterparts((database.0, &database.1.into()), 20_000, name_hash);
+            let source =
+                SourcePositions { first_unshared_oid: Some(first_unshared_oid), ..SourcePositions::new(&target) };
+            let keys = source.list_counterparts((database.0, Some(&database.1.into())), 20_000, name_hash);
             assert_eq!(!keys.is_empty(), is_match, "{first_unshared_oid} {database:?} {name_hash}");
         }
     }

@@ -80,7 +80,7 @@ pub struct SequenceTransfer<'a> {
 impl<'a> SequenceTransfer<'a> {
     pub fn new(source: &BranchReader<'a>, target: BranchId, sequences: &'a TargetSequences, is_forced: bool) -> Self {
         let BranchReader { controller, database, .. } = *source;
-        let marks = SourcePositions { target: sequences, first_unshared_oid: None, positions: HashMap::new() };
+        let marks = SourcePositions::new(sequences);
         Self {
             controller,
             database,
@@ -113,8 +113,7 @@ impl<'a> SequenceTransfer<'a> {
             return;
         }
         let source = BranchReader { controller: self.controller, database: self.database, branch };
-        let mut positions =
-            SourcePositions { target: self.marks.target, first_unshared_oid: None, positions: HashMap::new() };
+        let mut positions = SourcePositions::new(self.marks.target);
         let history = self.add_history(&source, &head, searched_lsn, &mut positions);
         let history_result = match searched_lsn.filter(|_| self.is_forced) {
             Some(_) => tokio::time::timeout(FORCED_STEP_TIMEOUT, history).await.map_err(Error::unavailable).flatten(),
@@ -166,9 +165,7 @@ impl<'a> SequenceTransfer<'a> {
             }
         }
         let is_needed = |database: &&DatabaseSequences| {
-            database.is_invalid
-                && positions.is_shared_oid(database.oid)
-                && target.iterate_sequences().any(|(key, _)| key.0 == database.oid)
+            database.is_invalid && !positions.list_database_counterparts(database.oid, Some(&database.name)).is_empty()
         };
         match head.iter().find(is_needed) {
             Some(database) => {
@@ -195,7 +192,7 @@ impl<'a> SequenceTransfer<'a> {
         let fork = forks.find(|fork| (fork.branch, fork.position.lsn) == shared_end);
         let fork_time = fork.map(|fork| fork.position.commit_time);
         let since = fork_time.map(|time| time - MAX_CLOCK_SKEW);
-        let mut commits =
+        let commits =
             list_commits(source, &source_record, searched_lsn.unwrap_or(shared_end.1).max(shared_end.1), since).await?;
 
         let list_setvals = |commit: &HistoryEntry| -> Vec<_> {
@@ -213,9 +210,9 @@ impl<'a> SequenceTransfer<'a> {
         let request = ListSequenceRewinds { branch: source.branch, shared_end, committed_setvals, files };
         let rewinds = history::call_first_shard(controller, self.database.id, &request).await?;
         positions.first_unshared_oid = Some(rewinds.first_unshared_oid);
+        positions.former_names = rewinds.former_names;
         for (rewind, is_position_kept) in rewinds.positions {
-            let database = (rewind.database_oid, &rewind.database_name.as_str().into());
-            for key in positions.list_counterparts(database, rewind.sequence_oid, rewind.name_hash) {
+            for key in positions.list_counterparts((rewind.database_oid, None), rewind.sequence_oid, rewind.name_hash) {
                 // A `CYCLE` sequence can have gone on from a kept position to a lower one.
                 if !(is_position_kept && target.get_sequence(key).is_cyclic) {
                     positions.add_position(key, (rewind.last_value, rewind.is_called));
@@ -227,19 +224,18 @@ impl<'a> SequenceTransfer<'a> {
         let has_all_commits = searched_lsn.is_some() || fork_time.is_some_and(|time| time >= oldest_time);
         let logged_files = rewinds.removed_files.into_iter().collect();
         let mut drops = rewinds.dropped_databases;
-        drops.retain(|(_, oid, name)| {
-            let is_relevant = target.has_sequences_in(&name.as_str().into())
-                || target.iterate_sequences().any(|(key, _)| key.0 == *oid);
-            is_relevant && !head.iter().any(|database| database.oid == *oid)
+        drops.retain(|(_, oid, _)| {
+            !positions.list_database_counterparts(*oid, None).is_empty()
+                && !head.iter().any(|database| database.oid == *oid)
         });
-        // Since the earlier pass, the shim has logged every other removal. Gateways hold the endpoint during a search.
-        if searched_lsn.is_some() {
-            commits.retain(|commit| drops.iter().any(|(xid, ..)| *xid == commit.xid as u32));
-        }
         let shared_files = rewinds.shared_files.into_iter().collect();
         let search = FileSearch { source, commits: &commits, has_all_commits, logged_files, shared_files };
-        let result = search.add_positions(positions, head).await;
-        search.add_replacement_databases(positions, drops).await.and(result)
+        let result = search.add_dropped_databases(positions, &drops).await;
+        match searched_lsn {
+            // Since the earlier pass, the shim has logged every other removal.
+            Some(_) => result,
+            None => search.add_positions(positions, head).await.and(result),
+        }
     }
 
     /// Adds the branches that `endpoint` left before its current one.
@@ -321,7 +317,8 @@ impl<'a> SequenceTransfer<'a> {
                 databases.entry(key.0).or_default().push(advance);
             }
         }
-        if databases.is_empty() {
+        // A sequence that is far enough can still have old values in a session's cache.
+        if self.marks.positions.is_empty() {
             return Ok(());
         }
         let request = preconditions.wrap_call(AdvanceSequences { branch: self.target, databases });

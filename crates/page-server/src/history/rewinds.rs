@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use branchline_page_protocol::decode_sequence_rewind;
 use branchline_postgres_format::{Event, Record, ResourceManager, Xid};
-use branchline_rpc::calls::history::{ListSequenceRewinds, SequenceRewinds};
+use branchline_rpc::calls::history::{FormerNames, ListSequenceRewinds, SequenceRewinds};
 use branchline_types::{Fork, RelationFork, RelationId, RewindCause, SequenceRewind};
 
 use super::*;
@@ -26,6 +26,7 @@ fn get_cause_key(number: u64) -> Key {
     build_key(8, (number % REWIND_CAPACITY) as u32)
 }
 
+#[derive(Default)]
 pub struct RewindRecorder {
     rewind_count: u64,
     /// The number of the first rewind of each transaction that has not ended.
@@ -73,12 +74,14 @@ impl RewindRecorder {
 }
 
 /// Collects the rewinds that a fork lacks or only partly has, newest first.
+#[derive(Default)]
 struct RewindCollector {
     fork: RewindRecorder,
     /// Counts the committed calls of `setval` whose rewinds have not been seen, by database and previous value.
     unseen_setvals: HashMap<(String, i64), usize>,
     /// By database, sequence, name, direction and `is_position_kept`.
     furthest_positions: BTreeMap<(u32, u32, i64, bool, bool), SequenceRewind>,
+    former_names: FormerNames,
     dropped_databases: Vec<(u32, u32, String)>,
     removed_files: Vec<(u32, u32)>,
 }
@@ -101,12 +104,21 @@ impl RewindCollector {
 
     fn add_rewind(&mut self, number: u64, rewind: SequenceRewind, cause: Option<RewindCause>) {
         let removed_file = cause.and_then(|cause| cause.removed_file);
-        let is_committed_setval = removed_file.is_none() && rewind.sequence_oid != 0 && self.take_setval(&rewind);
+        let is_rename = cause.is_some_and(RewindCause::is_rename);
+        let is_committed_setval =
+            removed_file.is_none() && !is_rename && rewind.sequence_oid != 0 && self.take_setval(&rewind);
         let is_from_open_transaction = match cause {
             Some(cause) => self.fork.open_transactions.get(&cause.xid).is_some_and(|first| number >= *first),
             None => is_committed_setval,
         };
         if number < self.fork.rewind_count && !is_from_open_transaction {
+            return;
+        }
+        self.former_names.databases.insert((rewind.database_oid, rewind.database_name.clone()));
+        if rewind.sequence_oid != 0 {
+            self.former_names.sequences.insert((rewind.database_oid, rewind.sequence_oid, rewind.name_hash));
+        }
+        if is_rename {
             return;
         }
         if rewind.sequence_oid == 0 {
@@ -150,8 +162,7 @@ pub async fn list_sequence_rewinds(
         VersionedDocument::<Transactions>::load_document(&shared_branch, shared_lsn)
     )?;
     let oldest_number = rewind_count.saturating_sub(REWIND_CAPACITY);
-    let (unseen_setvals, furthest_positions, dropped_databases, removed_files) = Default::default();
-    let mut collector = RewindCollector { fork, unseen_setvals, furthest_positions, dropped_databases, removed_files };
+    let mut collector = RewindCollector { fork, ..Default::default() };
     if collector.get_min_number() < oldest_number {
         return Err(Error::refused(format!("sequences have lost over {REWIND_CAPACITY} positions since {shared_lsn}")));
     }
@@ -179,6 +190,7 @@ pub async fn list_sequence_rewinds(
     }
     Ok(SequenceRewinds {
         positions: collector.furthest_positions.into_iter().map(|(key, rewind)| (rewind, key.4)).collect(),
+        former_names: collector.former_names,
         dropped_databases: collector.dropped_databases,
         shared_files: files,
         removed_files: collector.removed_files,
@@ -194,9 +206,7 @@ mod tests {
     fn rewind_before_the_fork_counts_only_if_its_transaction_ends_after_the_fork() {
         let fork = RewindRecorder { rewind_count: 4, open_transactions: [(800, 2)].into() };
         let unseen_setvals = [(("sales".to_owned(), 101), 1)].into();
-        let (furthest_positions, dropped_databases, removed_files) = Default::default();
-        let mut collector =
-            RewindCollector { fork, unseen_setvals, furthest_positions, dropped_databases, removed_files };
+        let mut collector = RewindCollector { fork, unseen_setvals, ..Default::default() };
         // An earlier release logged the first two, without XIDs.
         for (number, xid) in [(4, Some(802)), (3, Some(801)), (2, Some(800)), (1, None), (0, None)] {
             assert_eq!(collector.get_min_number(), if number == 0 { 2 } else { 0 });

@@ -90,7 +90,8 @@ pub struct ReadSequences {
 }
 define_call!(ReadSequences => Vec<DatabaseSequences>);
 
-/// Durably advances each of the branch's sequences that is still behind its new position.
+/// Durably advances each of the branch's sequences that is still behind its new position. Sessions then discard the
+/// values that they have cached, of any sequence.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct AdvanceSequences {
     pub branch: BranchId,

@@ -1,5 +1,6 @@
 //! Questions about a branch's commits, which the page server of the first shard answers.
 
+use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
 use branchline_types::{BranchId, Lsn, SequenceRewind, Timestamp, TransactionSummary};
@@ -29,11 +30,21 @@ pub struct ListSequenceRewinds {
 }
 define_call!(ListSequenceRewinds => SequenceRewinds);
 
+/// The names in a branch's rewinds, which include each name that a sequence or a database has lost.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct FormerNames {
+    /// Each has an OID, and a name whose bytes that are not UTF-8 are replaced.
+    pub databases: BTreeSet<(u32, String)>,
+    /// Each has the OIDs of a database and a sequence, and a name's hash.
+    pub sequences: BTreeSet<(u32, u32, i64)>,
+}
+
 #[derive(Debug, Serialize, Deserialize)]
 pub struct SequenceRewinds {
     /// For each sequence and each of its names, the furthest position in either direction. The flag marks those that a new
     /// file has kept.
     pub positions: Vec<(SequenceRewind, bool)>,
+    pub former_names: FormerNames,
     /// The XID, OID and name of each database whose drop has begun.
     pub dropped_databases: Vec<(u32, u32, String)>,
     /// Those of the requested files that exist at `shared_end`.

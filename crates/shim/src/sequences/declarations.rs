@@ -22,6 +22,7 @@ declare_postgres_interface! {
     }
 
     expressions {
+        HEADER_LENGTH_OFFSET = 22 => "offsetof(HeapTupleHeaderData, t_hoff)";
         TUPLE_HEADER_POINTER_OFFSET = 16 => "offsetof(HeapTupleData, t_data)";
         XMAX_OFFSET = 4 => "offsetof(HeapTupleHeaderData, t_choice.t_heap.t_xmax)";
     }
@@ -33,6 +34,7 @@ declare_postgres_interface! {
     variables {
         MyDatabaseTableSpace: Oid;
         SnapshotAnyData: SnapshotData;
+        quote_all_identifiers: bool;
     }
 
     arrays {}
@@ -41,6 +43,7 @@ declare_postgres_interface! {
         fn IsInParallelMode() -> bool;
         fn TransactionIdIsCurrentTransactionId(xid: TransactionId) -> bool;
         fn heap_copytuple(row: *mut HeapTupleData) -> *mut HeapTupleData;
+        fn isAnyTempNamespace(schema: Oid) -> bool;
     }
 
     variadic_functions {}

@@ -9,7 +9,7 @@ use branchline_types::RelationId;
 
 use super::buffer::SequenceBuffer;
 use super::sys::{self, Oid};
-use super::{SequenceName, log_rewind};
+use super::{SequenceName, log_rewind, scan_catalog};
 use crate::postgres::{has_transaction_id, iterate_removed_files};
 
 pub fn install_callback() {
@@ -95,27 +95,17 @@ unsafe fn find_row_version(
 ) -> Option<*mut sys::HeapTupleData> {
     // SAFETY: the caller guarantees it. A row is valid until the next one is read.
     unsafe {
-        let keys: *mut sys::ScanKeyData = sys::palloc0(conditions.len() * sys::SCAN_KEY_SIZE).cast();
-        for (key_index, &(column, value)) in conditions.iter().enumerate() {
-            let key = keys.byte_add(key_index * sys::SCAN_KEY_SIZE);
-            sys::ScanKeyInit(key, column, sys::BTEqualStrategyNumber, sys::F_OIDEQ, value as sys::Datum);
-        }
-        let table = sys::table_open(catalog, sys::AccessShareLock);
-        let snapshot = &raw mut sys::SnapshotAnyData;
-        let scan = sys::systable_beginscan(table, index, true, snapshot, conditions.len() as i32, keys);
         let is_own_deletion = |row: *mut sys::HeapTupleData| {
             let header = row.byte_add(sys::TUPLE_HEADER_POINTER_OFFSET).cast::<*const u8>().read();
             sys::TransactionIdIsCurrentTransactionId(header.byte_add(sys::XMAX_OFFSET).cast::<u32>().read())
         };
         let mut result = None;
         // A row that was also locked has a multixact as its `xmax`, so any other version is the fallback.
-        for row in std::iter::repeat_with(|| sys::systable_getnext(scan)).take_while(|row| !row.is_null()) {
+        scan_catalog(catalog, index, &raw mut sys::SnapshotAnyData, conditions, |row| {
             if is_match(row) && (result.is_none() || is_own_deletion(row)) {
                 result = Some(sys::heap_copytuple(row));
             }
-        }
-        sys::systable_endscan(scan);
-        sys::table_close(table, sys::AccessShareLock);
+        });
         result
     }
 }

@@ -3,8 +3,8 @@
 #![allow(unsafe_code)]
 
 mod buffer;
-mod databases;
 mod files;
+mod names;
 pub mod sys;
 
 use std::ffi::{c_char, c_int};
@@ -16,7 +16,7 @@ pub use self::buffer::SequenceBuffer;
 use crate::postgres::{borrow_text, insert_noop_record, read_global};
 
 pub fn install_hooks() {
-    databases::install_hook();
+    names::install_hook();
     files::install_callback();
 }
 
@@ -36,7 +36,10 @@ impl SequenceName {
     pub unsafe fn new(oid: sys::Oid, schema: *const c_char, name: *const c_char) -> Self {
         // SAFETY: the caller guarantees it.
         unsafe {
+            // The agent hashes names with this setting off. Only a failed allocation keeps it from being restored.
+            let quotes_all = (&raw mut sys::quote_all_identifiers).replace(false);
             let name = borrow_text(sys::quote_qualified_identifier(schema, name));
+            sys::quote_all_identifiers = quotes_all;
             Self {
                 oid,
                 name_hash: sys::hash_bytes_extended(name.as_ptr(), name.len() as c_int, 0) as i64,
@@ -59,9 +62,35 @@ impl SequenceName {
     }
 }
 
-/// Logs a position that the sequence is about to lose, so that a move of `writes` can continue after it.
+/// Logs a position or a name that the sequence is about to lose, so that a move of `writes` can continue after it.
 pub fn log_rewind(rewind: &SequenceRewind, removed_file: Option<u32>, is_position_kept: bool) {
     // SAFETY: it only reads a variable.
     let xid = unsafe { sys::GetTopTransactionIdIfAny() };
     insert_noop_record(&encode_sequence_rewind(rewind, RewindCause { xid, removed_file, is_position_kept }));
+}
+
+/// Passes each matching row to `visit_row`. A null `snapshot` selects the catalog's own.
+///
+/// # Safety
+/// A transaction is in progress, and `conditions` name OID columns of `index`. A row is valid only during its visit.
+unsafe fn scan_catalog(
+    catalog: sys::Oid,
+    index: sys::Oid,
+    snapshot: *mut sys::SnapshotData,
+    conditions: &[(sys::AttrNumber, sys::Oid)],
+    visit_row: impl FnMut(*mut sys::HeapTupleData),
+) {
+    // SAFETY: the caller guarantees it.
+    unsafe {
+        let keys: *mut sys::ScanKeyData = sys::palloc0(conditions.len() * sys::SCAN_KEY_SIZE).cast();
+        for (key_index, &(column, value)) in conditions.iter().enumerate() {
+            let key = keys.byte_add(key_index * sys::SCAN_KEY_SIZE);
+            sys::ScanKeyInit(key, column, sys::BTEqualStrategyNumber, sys::F_OIDEQ, value as sys::Datum);
+        }
+        let table = sys::table_open(catalog, sys::AccessShareLock);
+        let scan = sys::systable_beginscan(table, index, true, snapshot, conditions.len() as i32, keys);
+        std::iter::repeat_with(|| sys::systable_getnext(scan)).take_while(|row| !row.is_null()).for_each(visit_row);
+        sys::systable_endscan(scan);
+        sys::table_close(table, sys::AccessShareLock);
+    }
 }

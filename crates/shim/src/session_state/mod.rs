@@ -34,7 +34,7 @@ pub use self::channels::has_queued_notifications;
 pub use self::cursors::has_shared_snapshot;
 pub use self::hash_table::HashTable;
 pub use self::locks::list_write_locks;
-pub use self::sequences::record_setval;
+pub use self::sequences::{discard_outdated_sequence_caches, record_setval};
 use crate::errors::{FEATURE_NOT_SUPPORTED, raise_error};
 use crate::login_origin::find_state_key;
 use crate::postgres::{borrow_text, define_setting, read_global};

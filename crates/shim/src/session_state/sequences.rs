@@ -31,6 +31,8 @@ static SEQUENCES: HashTable = HashTable::new(c"Sequence values");
 thread_local! {
     /// The address of PostgreSQL's private pointer to the entry that `lastval` reads, once it is known.
     static LAST_ENTRY_VARIABLE: Cell<Option<*const *mut SequenceEntry>> = const { Cell::new(None) };
+    /// The server's count of sequence advances, before which this session has no reserved values.
+    static SEEN_ADVANCE_COUNT: Cell<u32> = const { Cell::new(0) };
 }
 
 /// Returns the addresses of the executable's zero-initialized variables.
@@ -97,6 +99,16 @@ pub unsafe fn record_setval(sequence: Oid, value: i64, is_called: bool) {
             (*entry).current_value = value;
         }
         (*entry).last_reserved_value = (*entry).current_value;
+    }
+}
+
+/// Discards the values that the session has reserved before a move of `writes`, because the old branch may have issued them.
+pub fn discard_outdated_sequence_caches(advance_count: u32) {
+    if SEEN_ADVANCE_COUNT.replace(advance_count) != advance_count {
+        for entry in SEQUENCES.list_entries::<SequenceEntry>() {
+            // SAFETY: the entry is live.
+            unsafe { (*entry).last_reserved_value = (*entry).current_value };
+        }
     }
 }
 
