@@ -51,14 +51,17 @@ failure would leave a gap during an outage. So only a file with an unknown outco
 
 The first version gave such a file up after four refusals with a success between each two. That left a silent gap if the
 command was flaky, or if the crash had truncated the copy. The file now stays pending until the command succeeds. A retry
-after every other file would cost 2 s each, so the interval grows eightfold, up to 4,096 files.
+after every other file would cost 2 s each, so the interval grew eightfold, up to 4,096 files.
+
+That still hid a truncated copy behind a healthy-looking archive, so a refused file now blocks
+(bug-707-truncated-archive-file.md). The backoff remains for the history files of lost timelines.
 
 ## A restored etcd
 
 The backup can lack timelines that servers have written on. Their segments were then skipped as another branch's, and
 their numbers could be allocated twice. Waiting for the backup at each allocation would put object writes on a restore's
 path. Instead every 64th allocation waits, and a restore of etcd skips 128 numbers, whose segments any branch that has
-them may archive. Files from before the restore count as having an unknown outcome.
+them may archive. Files from before the restore are passed to the command again.
 
 ## Limits
 

@@ -8,6 +8,7 @@ grew until production on that host failed to write its WAL.
 **Fix.** The queue stops growing at half of the reserve. A healthy queue writes pages too, so the whole reserve would fail
 production's notifications whenever another server's table had reached it.
 
-**Cost.** `NOTIFY` fails at half of the reserve. A queue that has reached it does not shrink, which is a known issue.
+**Cost.** `NOTIFY` fails at half of the reserve. The first version kept such a queue from shrinking
+(bug-1881-notification-queue-at-reserve.md).
 
 **Tests.** The case `notification_queue_leaves_disk_reserve`.

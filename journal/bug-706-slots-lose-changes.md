@@ -11,11 +11,12 @@
 Pinning every server's last checkpoint was rejected: cleanup would then keep WAL beyond a short retention in every database.
 Reading every finished segment from the log was rejected because consumers would depend on the object store.
 
-**Not fixed.** `CREATE_REPLICATION_SLOT ... RESERVE_WAL` has no hook before its reservation, so it can still start at a checkpoint
-that is older than the retention. `pg_basebackup` takes its own checkpoint first.
+`CREATE_REPLICATION_SLOT ... RESERVE_WAL` has no hook before its reservation, and its file operations hold locks that a checkpoint
+needs. It does log the command first, so every WAL sender now has `log_replication_commands` on, and the log hook takes the
+checkpoint. A superuser who turns that off in the session gets none.
 
-**Cost.** Such a failover or swap becomes a cold start. Reserving WAL costs a checkpoint. Each segment is decoded at most once a
+**Cost.** Such a failover or swap becomes a cold start. Reserving WAL costs a checkpoint, and replication commands are logged. Each segment is decoded at most once a
 second while consumers open it. None was measured.
 
-**Tests.** `failover_raises_wal_level_for_a_slot_newer_than_the_standby`, `new_physical_slot_keeps_its_wal_with_a_short_retention`
-and `slot_is_readable_with_a_corrupt_local_wal_segment`.
+**Tests.** `failover_raises_wal_level_for_a_slot_newer_than_the_standby`, `new_physical_slot_keeps_its_wal_with_a_short_retention`,
+`slot_from_replication_command_keeps_its_wal_with_a_short_retention` and `slot_is_readable_with_a_corrupt_local_wal_segment`.

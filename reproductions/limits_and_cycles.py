@@ -81,12 +81,11 @@ def check_moved_statement_keeps_renamed_type_in_swap(context):
     assert_equal(f"saved rates after {result=}", rows, [("1.2345",)])
 
 
-@define_case(timeout_seconds=180)
-def check_notification_queue_recovers_from_disk_reserve(context):
-    """Trigger: a test branch's queue grows up to the disk's reserve behind a listener, which then disconnects.
+NOTIFY = "SELECT count(pg_notify('jobs', id || repeat('x', 7900))) FROM generate_series(1, {}) id"
 
-    Control: the queue stays below the reserve. The case mounts a tmpfs, so it requires root.
-    """
+
+def fill_notification_queue(context):
+    """Return the URIs of production and of a test branch, the branch's listener, and the number of notifications."""
     enter_mount_namespace()
     cluster = context.start_cluster("--object-latency", "none", "--compute-agents", 1)
     mount_small_disk(context, cluster, "compute-agent-1", 300)
@@ -96,19 +95,44 @@ def check_notification_queue_recovers_from_disk_reserve(context):
     listener = context.open_connection(uri)
     run_statement(listener, "LISTEN jobs")
     run_statement(listener, "BEGIN")
-    notify = "SELECT count(pg_notify('jobs', id || repeat('x', 7900))) FROM generate_series(1, {}) id"
-    results = [try_query(uri, notify.format(500)) for _ in range(80 if context.should_inject_fault else 3)]
+    results = [try_query(uri, NOTIFY.format(500)) for _ in range(80 if context.should_inject_fault else 3)]
     require_condition(isinstance(results[-1], list) != context.should_inject_fault, f"last result={results[-1]}")
+    return production_uri, uri, listener, 500 * sum(isinstance(result, list) for result in results)
+
+
+@define_case(timeout_seconds=180)
+def check_notification_queue_recovers_from_disk_reserve(context):
+    """Trigger: a test branch's queue grows up to the disk's reserve behind a listener, which then disconnects.
+
+    Control: the queue stays below the reserve. The case mounts a tmpfs, so it requires root.
+    """
+    production_uri, uri, listener, _ = fill_notification_queue(context)
     listener.close()
 
     def run_statements():
         # On a stock server, this function truncates the queue.
         try_query(uri, "SELECT pg_notification_queue_usage()")
-        return [try_query(uri, notify.format(2)), try_query(production_uri, "CREATE TEMP TABLE items AS SELECT 1")]
+        return [try_query(uri, NOTIFY.format(2)), try_query(production_uri, "CREATE TEMP TABLE items AS SELECT 1")]
 
     expected = [[(2,)], "SELECT 1"]
     wait_until(lambda: run_statements() == expected, 30, 1)
     assert_equal("NOTIFY, and production's temporary table, 30 s after the listener left", run_statements(), expected)
+
+
+@define_case(timeout_seconds=180)
+def check_listener_receives_notification_queue_at_disk_reserve(context):
+    """Trigger: a test branch's queue grows up to the disk's reserve behind a listener, which then commits.
+
+    Control: the queue stays below the reserve. The case mounts a tmpfs, so it requires root.
+    """
+    production_uri, _, listener, sent_count = fill_notification_queue(context)
+    notifications = []
+    listener.add_notify_handler(lambda notification: notifications.append(notification.channel))
+    assert_equal("the listener's COMMIT", try_statement(listener, "COMMIT"), "COMMIT")
+    assert_equal("number of notifications", len(notifications), sent_count)
+    create_table = "CREATE TEMP TABLE items AS SELECT 1"
+    wait_until(lambda: try_query(production_uri, create_table) == "SELECT 1", 60, 1)
+    assert_equal("production's temporary table", try_query(production_uri, create_table), "SELECT 1")
 
 
 @define_case(timeout_seconds=150)

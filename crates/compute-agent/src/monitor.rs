@@ -1,7 +1,9 @@
 //! Background observation of a running primary.
 
+use std::os::fd::AsFd;
 use std::time::{Duration, Instant};
 
+use branchline_compute_shared::DiskReserve;
 use branchline_metadata::TableCache;
 use branchline_metadata::records::{ComputeState, DatabaseRecord};
 use branchline_types::{BranchId, Error, Timestamp};
@@ -38,6 +40,7 @@ pub async fn monitor_primary(
         tokio::join!(
             report_state(server, status),
             report_idleness(server, status),
+            truncate_notification_queue(server),
             follow_settings(&records.databases, branch, server),
             owner_role::follow_token(records, branch, server),
             backpressure::regulate_writer(cluster, metrics, branch, &primary.writer, status),
@@ -53,6 +56,19 @@ pub async fn monitor_primary(
         error = duties::follow_endpoints(&records.endpoints, branch, &server.shared) => error,
         error = wait_for_hung_process(primary, &context.health, status) => error,
         error = run_tasks => error,
+    }
+}
+
+/// PostgreSQL truncates the queue only after it has grown, which the disk's reserve can prevent.
+async fn truncate_notification_queue(server: &Server) {
+    loop {
+        sleep(PROBE_INTERVAL).await;
+        let has_space = |directory: std::fs::File| DiskReserve::Whole.has_space(directory.as_fd(), 0) != Ok(false);
+        if !server.directory.open_socket_directory().is_ok_and(has_space)
+            && let Err(error) = server.admin.execute_statements("SELECT pg_notification_queue_usage()").await
+        {
+            tracing::debug!(%error, "the notification queue was not truncated");
+        }
     }
 }
 

@@ -252,6 +252,7 @@ impl Supervisor<'_> {
             let pin = ReaderPinRecord { branch: self.spec.branch, holder: self.compute.id, lsn };
             let reader_pids = primary.reader_pids.get().filter(|_| can_read).map_or(&[][..], Vec::as_slice);
             retirement::wait_for_connections(&self.cluster.context.metadata, &pin, reader_pids).await;
+            primary.server.wal_service.get_archive_queue().wait_for_attempt().await;
         };
         tokio::select! {
             () = wait_for_connections => {}

@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use branchline_metadata::records::{ArchivingCursorRecord, ArchivingRecord, ClusterRecord, LogRecord};
+use branchline_metadata::records::{ArchivingRecord, ClusterRecord, LogRecord};
 use branchline_metadata::store::{Condition, Operation};
 use branchline_metadata::{KEY_ROOT, Metadata, Record, Transaction, format_key};
-use branchline_types::{Error, Lsn, Result, Timestamp};
+use branchline_types::{Error, Result, Timestamp};
 use object_store::ObjectStore;
 use object_store::path::Path;
 use serde::Serialize;
@@ -77,7 +77,6 @@ impl MetadataSnapshot {
         backup.entries.remove(&format_key::<ClusterRecord>(&()));
         update_records(&mut backup, |log: &mut LogRecord| log.may_lack_epochs = true)?;
         update_records(&mut backup, ArchivingRecord::skip_lost_timelines)?;
-        update_records(&mut backup, |cursor: &mut ArchivingCursorRecord| cursor.rewound_from_lsn = Lsn::MAX)?;
         Ok(Self(backup))
     }
 

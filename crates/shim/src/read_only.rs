@@ -145,10 +145,10 @@ fn is_read_only_wal_sender() -> bool {
     read_global!(MyBackendType) == sys::B_WAL_SENDER && is_read_only_endpoint()
 }
 
-/// Replication commands pass no hook, but log a message between acquiring a slot and using it. The first transaction is
-/// the login's.
+/// Replication commands pass no hook, but log a message at their start, and between acquiring a slot and using it. The
+/// first transaction is the login's.
 extern "C" fn enable_slot_messages(event: sys::XactEvent, _: *mut c_void) {
-    if event == sys::XACT_EVENT_PRE_COMMIT && is_read_only_wal_sender() {
+    if event == sys::XACT_EVENT_PRE_COMMIT && read_global!(MyBackendType) == sys::B_WAL_SENDER {
         // SAFETY: both settings exist, and the function copies the values.
         unsafe {
             let set_value = |name: &CStr, value: &CStr| {
@@ -167,6 +167,7 @@ unsafe extern "C" fn observe_log_message(report: *mut sys::ErrorData) {
     unsafe {
         if sys::ErrorData::elevel.read_value(report) == sys::LOG && !read_global!(proc_exit_inprogress) {
             refuse_acquired_slot(sys::ERROR);
+            crate::slots::observe_replication_command();
         }
         if let Some(Some(next_hook)) = NEXT_LOG_HOOK.get() {
             next_hook(report);

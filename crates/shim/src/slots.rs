@@ -4,7 +4,7 @@
 
 #![allow(unsafe_code)]
 
-use std::ffi::c_int;
+use std::ffi::{CStr, c_int};
 use std::sync::Once;
 use std::sync::atomic::AtomicI64;
 use std::sync::atomic::Ordering::Relaxed;
@@ -12,6 +12,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use branchline_compute_shared::Backend;
 use branchline_types::Result;
 
+use crate::admission::is_read_only_endpoint;
 use crate::interception::builtins::intercept_builtins;
 use crate::interception::{Call, Interception, define_interceptions};
 use crate::postgres::{CurrentProcess, get_setting, insert_noop_record, is_in_recovery, read_global};
@@ -29,16 +30,48 @@ pub fn install_hooks() -> Result<()> {
 }
 
 /// A physical slot reserves WAL from the last checkpoint, which can be older than the WAL that the log retains.
+fn prepare_wal_reservation() {
+    if !is_in_recovery() {
+        // SAFETY: the caller holds no lock that the checkpointer needs.
+        unsafe { sys::RequestCheckpoint(sys::CHECKPOINT_IMMEDIATE | sys::CHECKPOINT_FORCE | sys::CHECKPOINT_WAIT) };
+    }
+}
+
 fn create_physical_slot(call: Call) -> usize {
     // SAFETY: the function is strict, and its second argument is `immediately_reserve`.
-    unsafe {
+    let reserves_wal = unsafe {
         let mut role = 0;
         sys::GetUserIdAndSecContext(&mut role, &mut 0);
-        if *call.locate_sql_argument(1) != 0 && !is_in_recovery() && sys::has_rolreplication(role) {
-            sys::RequestCheckpoint(sys::CHECKPOINT_IMMEDIATE | sys::CHECKPOINT_FORCE | sys::CHECKPOINT_WAIT);
-        }
+        *call.locate_sql_argument(1) != 0 && sys::has_rolreplication(role)
+    };
+    if reserves_wal {
+        prepare_wal_reservation();
     }
     call.run_original()
+}
+
+/// Call it for each log message. A replication command logs its first one before it takes any lock.
+pub fn observe_replication_command() {
+    static COMMAND_TIME: AtomicI64 = AtomicI64::new(i64::MIN);
+    let command = read_global!(debug_query_string);
+    if read_global!(MyBackendType) != sys::B_WAL_SENDER
+        || command.is_null()
+        || COMMAND_TIME.swap(get_statement_time(), Relaxed) == get_statement_time()
+    {
+        return;
+    }
+    // SAFETY: it is the current command's text.
+    let reserves_wal = reserves_wal_persistently(&unsafe { CStr::from_ptr(command) }.to_string_lossy());
+    if reserves_wal && !is_read_only_endpoint() {
+        prepare_wal_reservation();
+    }
+}
+
+/// A temporary slot ends with its server, whose local segments suffice. Keywords are case-sensitive, and options are not.
+fn reserves_wal_persistently(command: &str) -> bool {
+    command.trim_start().starts_with("CREATE_REPLICATION_SLOT")
+        && command.split_ascii_whitespace().all(|word| word != "TEMPORARY")
+        && command.to_ascii_lowercase().contains("reserve_wal")
 }
 
 fn get_statement_time() -> i64 {

@@ -77,11 +77,11 @@ async fn insert_rows(cluster: &TestCluster, branch: &str, label: &str) {
 async fn archive_is_complete_after_every_kind_of_restart() {
     let cluster = TestCluster::start().await;
     let archive = Archive::create();
-    // Like the manual's example, the command refuses a file that the archive has. Two marker files make it fail, and
-    // make it hang after the copy.
+    // The command accepts a file that the archive has only if it is identical. Two marker files make it fail, and make it
+    // hang after the copy.
     let command = format!(
-        "--set=archive_command=d={}; test ! -f $d/fail && test ! -f $d/%f && cp %p $d/$$ && mv $d/$$ $d/%f && \
-         while test -f $d/hang; do touch $d/hanging; sleep 0.1; done",
+        "--set=archive_command=d={}; test ! -f $d/fail || exit 1; test -f $d/%f && exec cmp %p $d/%f; \
+         cp %p $d/$$ && mv $d/$$ $d/%f && while test -f $d/hang; do touch $d/hanging; sleep 0.1; done",
         archive.get_path()
     );
     archive.create_database(&cluster, &[&command]).await;
@@ -99,6 +99,41 @@ async fn archive_is_complete_after_every_kind_of_restart() {
     fs::remove_file(fail_path).unwrap();
     ServerEvent::Swap.replace_server(&cluster, "shop").await;
     archive.check_recovery(&cluster, "shop").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn interrupted_copy_blocks_the_archive_only_after_a_crash() {
+    let cluster = TestCluster::start().await;
+    let archive = Archive::create();
+    // Like the manual's example, the command refuses a file that the archive has. A marker file stops it in the copy.
+    let command = format!(
+        "--set=archive_command=d={}; test ! -f $d/%f && head -c 10 %p > $d/%f && \
+         while test -f $d/hang; do echo %f > $d/$$; mv $d/$$ $d/hanging; sleep 0.1; done && cp %p $d/%f",
+        archive.get_path()
+    );
+    archive.create_database(&cluster, &[&command]).await;
+    let [hang_path, hanging_path] = ["hang", "hanging"].map(|name| archive.directory.path().join(name));
+    for event in [ServerEvent::Swap, ServerEvent::LostHost] {
+        fs::write(&hang_path, "").unwrap();
+        insert_rows(&cluster, "shop", "interrupted").await;
+        wait_until("the command has begun a copy", async || hanging_path.exists()).await;
+        let name = fs::read_to_string(&hanging_path).unwrap().trim().to_owned();
+        event.replace_server(&cluster, "shop").await;
+        insert_rows(&cluster, "shop", "later").await;
+        // Each series of attempts has three failures and takes 3 s, so a replaced server has passed its minimum lifetime.
+        let is_blocked = format!(
+            "SELECT failed_count > 9 AND last_failed_wal = '{name}' AND archived_count = 0 FROM pg_stat_archiver"
+        );
+        cluster.run_sql("shop", "SELECT pg_stat_reset_shared('archiver')").await;
+        wait_until("the partial copy blocks later files", async || cluster.run_sql("shop", &is_blocked).await == "t")
+            .await;
+        fs::remove_file(&hang_path).unwrap();
+        if !matches!(event, ServerEvent::Swap) {
+            fs::remove_file(archive.directory.path().join(name)).unwrap();
+        }
+        archive.check_recovery(&cluster, "shop").await;
+        fs::remove_file(&hanging_path).unwrap();
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -160,10 +195,10 @@ async fn unarchived_wal_outlives_retention_after_a_swap_enabled_archiving() {
 async fn archive_is_complete_after_a_restore_of_an_old_metadata_backup() {
     let cluster = TestCluster::start().await;
     let archive = Archive::create();
-    // The command refuses a file that the archive has, and records a segment that would have changed.
+    // The command refuses a file that the archive has, except an identical segment, and records a segment that differs.
     let command = format!(
         "--set=archive_command=d={}; test ! -f $d/fail || exit 1; test ! -f $d/%f && exec cp %p $d/%f; \
-         case %f in *.history) ;; *) cmp %p $d/%f || touch $d/conflict;; esac; exit 1",
+         case %f in *.history) ;; *) cmp %p $d/%f && exit 0; touch $d/conflict;; esac; exit 1",
         archive.get_path()
     );
     archive.create_database(&cluster, &[&command]).await;

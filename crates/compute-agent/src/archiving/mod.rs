@@ -30,6 +30,9 @@ const RETRY_DELAY: Duration = Duration::from_secs(1);
 const STATUS_SCAN_INTERVAL: Duration = Duration::from_millis(400);
 /// A shutdown waits for the archiver. The next server archives what remains after this time.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(5);
+/// How long a replaced server waits for the file that its archiver is copying.
+const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(120);
+const ATTEMPT_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// A file that the archiver has received.
 struct Attempt {
@@ -91,6 +94,25 @@ impl ArchiveQueue {
 
     pub fn begin_shutdown(&self) {
         self.shutdown_deadline.get_or_init(|| Instant::now() + SHUTDOWN_TIMEOUT);
+    }
+
+    /// Tells whether the archiver has a file whose outcome etcd has not recorded.
+    pub fn has_attempt(&self) -> bool {
+        self.state
+            .try_lock()
+            .map_or(self.timeline.is_some(), |state| state.attempt.is_some() || state.outcome.is_some())
+    }
+
+    /// Call it before a replaced server is ended. An interrupted command can leave a copy that blocks archiving.
+    pub async fn wait_for_attempt(&self) {
+        self.shutdown_deadline.get_or_init(Instant::now);
+        let deadline = Instant::now() + ATTEMPT_TIMEOUT;
+        while self.has_attempt() {
+            if Instant::now() > deadline {
+                return tracing::warn!(timeout = ?ATTEMPT_TIMEOUT, "interrupting the archiver of a replaced server");
+            }
+            sleep(ATTEMPT_POLL_INTERVAL).await;
+        }
     }
 
     /// Releases the WAL that was kept for the archive, once the branch's primary runs without `archive_mode`.
@@ -244,7 +266,7 @@ impl ArchiveQueue {
             let (branch, lsn) = match file {
                 WalFile::Segment { branch, lsn, .. } => (branch, lsn),
                 WalFile::History { timeline } => {
-                    return Ok(Some((file, schedule.build_history(timeline).encode_file())));
+                    return Ok(Some((file, schedule.encode_history(timeline))));
                 }
             };
             if let Some(segment) = self.reader.read_segment(lsn..lsn + schedule.segment_size.get_byte_count()).await? {

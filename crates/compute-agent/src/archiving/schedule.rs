@@ -6,7 +6,7 @@ use branchline_types::Lsn;
 
 /// Bounds `backoff_file_count`. PostgreSQL spends 2 s on each refusal.
 const MAX_BACKOFF_EXPONENT: u32 = 12;
-/// Bounds the size of the record in etcd.
+/// Bounds the size of the record in etcd, and exceeds the number of timelines that a restore of etcd skips.
 const MAX_PENDING_FILE_COUNT: usize = 256;
 
 /// The WAL that the branch or one of its ancestors contributes.
@@ -28,20 +28,19 @@ pub struct Schedule {
 }
 
 impl Schedule {
-    /// Records the outcome of an attempt. Only a success ends a file's attempts: a refusal does not tell a complete copy
-    /// from a partial or an absent one. A refused file that may be in the archive lets later files pass, because commands
-    /// such as `test ! -f DESTINATION && cp` refuse it until an operator removes the copy.
+    /// Records the outcome of an attempt. Only a success ends a file's attempts, and a refused file blocks later ones: a
+    /// refusal does not tell a complete copy from a partial or an absent one.
     pub fn finish_attempt(&mut self, file: WalFile, is_archived: bool) {
+        let is_deferrable = self.is_deferrable(file);
         let pending_files = &mut self.archiving.pending_files;
         let Some(index) = pending_files.iter().position(|pending| pending.file == file) else { return };
         let pending = &mut pending_files[index];
-        pending.is_in_progress = false;
         if is_archived {
             pending_files.remove(index);
             for pending in pending_files {
                 pending.backoff_file_count = pending.backoff_file_count.saturating_sub(1);
             }
-        } else if pending.may_exist {
+        } else if is_deferrable {
             // An attempt before the end of the backoff, as during an outage of the archive, does not extend it.
             if pending.backoff_file_count == 0 {
                 pending.backoff_file_count = 1 << (3 * pending.refusal_count).min(MAX_BACKOFF_EXPONENT);
@@ -52,13 +51,24 @@ impl Schedule {
         }
     }
 
-    /// Marks the next file as in progress. The caller has no attempt in progress.
+    /// Returns the next file, which is pending from then on.
     pub fn begin_attempt(&mut self) -> Option<WalFile> {
         let index = self.find_pending_index(false).or_else(|| self.add_pending_file());
         let index = index.or_else(|| self.find_pending_index(true))?;
-        let pending = &mut self.archiving.pending_files[index];
-        pending.may_exist |= std::mem::replace(&mut pending.is_in_progress, true);
-        Some(pending.file)
+        Some(self.archiving.pending_files[index].file)
+    }
+
+    /// After a restore of etcd, the archive may hold other contents under a lost timeline's number, so that the command
+    /// refuses it for good. Recovery needs only the existence of such a file, because an alias follows it.
+    fn is_deferrable(&self, file: WalFile) -> bool {
+        matches!(file, WalFile::History { timeline } if self.archiving.may_have_history_file(timeline))
+    }
+
+    /// Returns the same contents for each attempt of a pending history file, unless it is deferrable.
+    pub fn encode_history(&self, timeline: u32) -> Vec<u8> {
+        let pending = self.archiving.pending_files.iter().find(|pending| pending.file == WalFile::History { timeline });
+        let stored = pending.and_then(|pending| pending.history.clone());
+        stored.map_or_else(|| self.build_history(timeline).encode_file(), String::into_bytes)
     }
 
     /// Returns the LSN below which every segment of the branch itself is archived.
@@ -77,9 +87,10 @@ impl Schedule {
     }
 
     fn find_pending_index(&self, is_deferred: bool) -> Option<usize> {
-        let mut pending_files = self.archiving.pending_files.iter();
-        pending_files
-            .position(|pending| (pending.backoff_file_count > 0) == is_deferred && self.is_in_lineage(pending.file))
+        self.archiving.pending_files.iter().position(|pending| {
+            let has_backoff = pending.backoff_file_count > 0 && self.is_deferrable(pending.file);
+            has_backoff == is_deferred && self.is_in_lineage(pending.file)
+        })
     }
 
     fn add_pending_file(&mut self) -> Option<usize> {
@@ -88,14 +99,13 @@ impl Schedule {
             return None;
         }
         let file = self.take_history_file().or_else(|| self.take_segment())?;
-        let may_exist = match file {
-            WalFile::History { timeline } => self.archiving.may_have_history_file(timeline),
-            WalFile::Segment { branch, lsn, .. } => {
-                self.parts.iter().any(|part| part.cursor.branch == branch && lsn < part.cursor.rewound_from_lsn)
+        let history = match file {
+            WalFile::History { timeline } if !self.is_deferrable(file) => {
+                Some(String::from_utf8_lossy(&self.encode_history(timeline)).into_owned())
             }
+            _ => None,
         };
-        let pending =
-            PendingWalFile { file, is_in_progress: false, may_exist, refusal_count: 0, backoff_file_count: 0 };
+        let pending = PendingWalFile { file, history, refusal_count: 0, backoff_file_count: 0 };
         self.archiving.pending_files.push(pending);
         Some(self.archiving.pending_files.len() - 1)
     }
@@ -124,7 +134,7 @@ impl Schedule {
 
     /// Returns the archive's history of `timeline`. It names the earlier aliases of its branches, because a standby that
     /// has chosen one as its target follows only that alias's children.
-    pub fn build_history(&self, timeline: u32) -> TimelineHistory {
+    fn build_history(&self, timeline: u32) -> TimelineHistory {
         let mut history = self.history.derive_history(self.timeline, timeline);
         for LogPart { cursor, .. } in &self.parts {
             for &alias in cursor.aliases.iter().filter(|alias| **alias < timeline) {
@@ -178,7 +188,6 @@ mod tests {
                 timelines: vec![timeline],
                 aliases: Vec::new(),
                 next_lsn: Lsn(index * MEGABYTE),
-                rewound_from_lsn: Lsn::ZERO,
             };
             LogPart { cursor, end_lsn }
         };
@@ -232,38 +241,55 @@ mod tests {
         let mut schedule = build_schedule();
         schedule.begin_attempt();
         assert_eq!(run_attempts(&mut schedule, |_| false), []);
-        let mut files = run_attempts(&mut schedule, |_| true);
-        files.swap(0, 1);
-        assert_eq!(files, list_expected_files());
+        assert_eq!(run_attempts(&mut schedule, |_| true), list_expected_files());
         assert_eq!(schedule.get_archived_lsn(), Lsn(5 * MEGABYTE));
     }
 
     #[test]
-    fn refused_file_blocks_archiving_unless_it_may_exist() {
+    fn refused_file_blocks_later_files_also_after_an_unknown_outcome() {
         let expected_files = list_expected_files();
-        let mut schedule = build_schedule();
-        assert_eq!(run_attempts(&mut schedule, |file| file != expected_files[0]), []);
-        schedule.begin_attempt();
-        assert_eq!(run_attempts(&mut schedule, |file| file != expected_files[0]), expected_files[1..]);
-        assert_eq!(run_attempts(&mut schedule, |_| true), expected_files[..1]);
-        assert_eq!(schedule.archiving.pending_files, []);
+        for (index, refused_file) in expected_files.iter().enumerate() {
+            let mut schedule = build_schedule();
+            assert_eq!(run_attempts(&mut schedule, |file| file != *refused_file), expected_files[..index]);
+            schedule.begin_attempt();
+            assert_eq!(run_attempts(&mut schedule, |file| file != *refused_file), []);
+            assert_eq!(run_attempts(&mut schedule, |_| true), expected_files[index..]);
+            assert_eq!(schedule.archiving.pending_files, []);
+        }
     }
 
     #[test]
-    fn file_with_an_unknown_outcome_stays_pending_after_any_number_of_refusals() {
+    fn segment_that_an_earlier_release_deferred_blocks_later_files() {
         let mut schedule = build_schedule();
+        let file = build_segment(1, 0);
+        let pending = PendingWalFile { file, history: None, refusal_count: 3, backoff_file_count: 64 };
+        schedule.archiving.pending_files.push(pending);
+        assert_eq!(run_attempts(&mut schedule, |other| other != file), []);
+        assert_eq!(schedule.get_archived_lsn(), Lsn::ZERO);
+    }
+
+    #[test]
+    fn history_file_of_a_lost_timeline_stays_pending_after_any_number_of_refusals() {
+        let mut schedule = build_schedule();
+        schedule.archiving.skip_lost_timelines();
         schedule.parts[1].end_lsn = Lsn(1000 * MEGABYTE);
-        let refused_files = [build_segment(1, 1), build_segment(3, 2)];
-        let mut interrupted_files = refused_files.to_vec();
-        for _ in 0..1100 {
+        let refused_files = [5, 4].map(|timeline| WalFile::History { timeline });
+        for _ in 0..1200 {
             let file = schedule.begin_attempt().unwrap();
-            if interrupted_files.extract_if(.., |other| *other == file).count() == 0 {
-                schedule.finish_attempt(file, !refused_files.contains(&file));
-            }
+            schedule.finish_attempt(file, !refused_files.contains(&file));
         }
-        assert_eq!(schedule.parts[1].cursor.next_lsn, Lsn(1000 * MEGABYTE));
+        assert_eq!(schedule.get_archived_lsn(), Lsn(1000 * MEGABYTE));
         assert_eq!(run_attempts(&mut schedule, |file| file != refused_files[0]), refused_files[1..]);
-        assert_eq!(schedule.get_archived_lsn(), Lsn(MEGABYTE));
         assert_eq!(run_attempts(&mut schedule, |_| true), refused_files[..1]);
+    }
+
+    #[test]
+    fn pending_history_file_keeps_its_contents_on_another_branch() {
+        let mut schedule = build_schedule();
+        assert_eq!(schedule.begin_attempt(), Some(WalFile::History { timeline: 3 }));
+        let contents = schedule.encode_history(3);
+        (schedule.timeline, schedule.history) = (1, TimelineHistory::default());
+        assert_ne!(schedule.build_history(3).encode_file(), contents);
+        assert_eq!(schedule.encode_history(3), contents);
     }
 }

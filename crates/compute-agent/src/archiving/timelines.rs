@@ -37,20 +37,12 @@ pub async fn allocate_timeline(
             stored_archiving.as_ref().is_some_and(|record| record.is_lost_timeline(current_timeline));
         let fork = branch_record.ancestry.first().filter(|_| may_have_archived);
         let next_lsn = control.segment_size.get_segment_start(fork.map_or(lsn, |fork| fork.position.lsn));
-        let rewound_from_lsn = if may_have_archived { lsn } else { Lsn::ZERO };
-        let new_cursor =
-            ArchivingCursorRecord { branch, timelines: Vec::new(), aliases: Vec::new(), next_lsn, rewound_from_lsn };
+        let new_cursor = ArchivingCursorRecord { branch, timelines: Vec::new(), aliases: Vec::new(), next_lsn };
         let mut cursor = stored_cursor.map_or(new_cursor, |cursor| cursor.value);
-        if cursor.rewound_from_lsn == Lsn::MAX {
-            cursor.rewound_from_lsn = lsn;
-            metadata.commit_transaction(transaction.put_record(&cursor)).await?;
-            continue;
-        }
         if !needs_new_timeline && cursor.timelines.contains(&current_timeline) {
             return Ok(current_timeline);
         }
-        // A root branch that is the first to archive shares its timeline with no ancestor and no other archiver.
-        let keeps_timeline = !needs_new_timeline && stored_archiving.is_none() && branch_record.ancestry.is_empty();
+        // Even a root branch can share its timeline, with the source of its import.
         let new_archiving = ArchivingRecord {
             database,
             last_timeline: current_timeline,
@@ -61,12 +53,10 @@ pub async fn allocate_timeline(
             lost_timelines: Vec::new(),
         };
         let mut archiving = stored_archiving.map_or(new_archiving, |archiving| archiving.value);
-        if !keeps_timeline {
-            if archiving.last_timeline.is_multiple_of(ArchivingRecord::TIMELINES_PER_BACKUP) {
-                metadata.wait_for_backup().await?;
-            }
-            archiving.last_timeline = archiving.last_timeline.max(current_timeline) + 1;
+        if archiving.last_timeline.is_multiple_of(ArchivingRecord::TIMELINES_PER_BACKUP) {
+            metadata.wait_for_backup().await?;
         }
+        archiving.last_timeline = archiving.last_timeline.max(current_timeline) + 1;
         cursor.timelines.push(archiving.last_timeline);
         if metadata.commit_transaction(transaction.put_record(&archiving).put_record(&cursor)).await?.is_some() {
             return Ok(archiving.last_timeline);

@@ -204,6 +204,8 @@ impl Attempt<'_> {
             });
             let transfer = TransferReaderLocks { branch, previous_compute: self.call.compute, locks };
             self.gateways.send_notification(&transfer, CALL_TIMEOUT).await;
+        }
+        if !reader_pids.is_empty() || self.primary.server.wal_service.get_archive_queue().has_attempt() {
             tokio::spawn(terminate_other_clients(session, reader_pids.clone()));
         }
         Ok(SwitchOutcome::Switched { pause, ended_listeners })

@@ -51,6 +51,10 @@ impl LocalFile {
         Self::new(&path.to_string(), LocalFileKind::Unlogged)
     }
 
+    pub fn is_notification_queue(self) -> bool {
+        matches!(self.kind, LocalFileKind::NotificationQueue)
+    }
+
     /// Returns the reserve that the file's growth must leave free.
     pub fn get_disk_reserve(self) -> Option<DiskReserve> {
         match self.kind {

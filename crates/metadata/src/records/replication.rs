@@ -26,10 +26,6 @@ pub struct ArchivingCursorRecord {
     pub aliases: Vec<u32>,
     /// The start of the first segment that has never been in `ArchivingRecord::pending_files`.
     pub next_lsn: Lsn,
-    /// A restore of etcd has rewound `next_lsn`, so the archive may hold any segment that starts below this LSN. It is
-    /// `Lsn::MAX` until the branch's next start.
-    #[serde(default)]
-    pub rewound_from_lsn: Lsn,
 }
 define_record!(ArchivingCursorRecord, "archiving-cursors", BranchId, |cursor| cursor.branch);
 
@@ -44,10 +40,10 @@ pub enum WalFile {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PendingWalFile {
     pub file: WalFile,
-    pub is_in_progress: bool,
-    /// An attempt has an unknown outcome, so the archive may hold the file.
-    pub may_exist: bool,
-    /// The number of backoffs, each of which began with a refusal while `may_exist`.
+    /// The contents of a history file, which a later server would derive differently.
+    #[serde(default)]
+    pub history: Option<String>,
+    /// The number of backoffs, each of which began with a refusal. Only the history file of a lost timeline has any.
     pub refusal_count: u32,
     /// This many other files are archived before the next attempt, if there are that many.
     pub backoff_file_count: u32,

@@ -1,5 +1,7 @@
 //! Applies the [`DiskReserve`] to the files that statements extend.
 
+#![allow(unsafe_code)]
+
 use std::os::fd::BorrowedFd;
 
 use branchline_compute_shared::DiskReserve;
@@ -12,6 +14,15 @@ use crate::postgres::{read_global, sys};
 /// Recognizes the files of sorts, hashes and logical decoding. `path` is relative to the data directory.
 pub fn is_temporary_file(path: &str) -> bool {
     path.contains("/pgsql_tmp/") || (path.starts_with("pg_replslot/") && path.ends_with(".spill"))
+}
+
+/// Call it during a write of the notification queue. Only a sender holds `NotifyQueueLock` then.
+pub fn is_adding_notifications() -> bool {
+    // SAFETY: the lock is in the array, and the function only reads this process's list of locks.
+    unsafe {
+        let lock = read_global!(MainLWLockArray).byte_add(sys::NOTIFY_QUEUE_LOCK_INDEX * sys::LWLOCK_PADDED_SIZE);
+        sys::LWLockHeldByMe(lock.cast())
+    }
 }
 
 /// Fails with `ENOSPC` if writing `byte_count` bytes at `offset` would extend `file` into the reserve.

@@ -47,7 +47,9 @@ fn convert_error(error: FileError) -> Errno {
 }
 
 fn write_local_file(local_file: LocalFile, file: BorrowedFd, buffers: &[IoSlice], offset: u64) -> CallResult<usize> {
-    if let Some(reserve) = local_file.get_disk_reserve() {
+    // Listeners and the queue's truncation must write its few buffered pages, or the queue could never shrink.
+    let is_exempt = local_file.is_notification_queue() && !disk_reserve::is_adding_notifications();
+    if let Some(reserve) = local_file.get_disk_reserve().filter(|_| !is_exempt) {
         disk_reserve::check_reserve(reserve, file, offset, buffers.iter().map(|buffer| buffer.len() as u64).sum())?;
     }
     get_server().write_local_pages(local_file, file, buffers, offset)

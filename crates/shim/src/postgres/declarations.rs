@@ -101,6 +101,7 @@ declare_postgres_interface! {
         SLOT_DATABASE_OFFSET = 64 => "offsetof(ReplicationSlotPersistentData, database)";
         XID_GEN_LOCK_INDEX = 3 => "(LWLockPadded *) XidGenLock - MainLWLockArray";
         PROC_ARRAY_LOCK_INDEX = 4 => "(LWLockPadded *) ProcArrayLock - MainLWLockArray";
+        NOTIFY_QUEUE_LOCK_INDEX = 27 => "(LWLockPadded *) NotifyQueueLock - MainLWLockArray";
         BOOLEAN_SHOW_HOOK_OFFSET = 176 => "offsetof(struct config_bool, show_hook)";
         BUILTIN_FUNCTION_OFFSET = 16 => "offsetof(FmgrBuiltin, func)";
         BUILTIN_SIZE = 24 => "sizeof(FmgrBuiltin)";
@@ -284,6 +285,7 @@ declare_postgres_interface! {
         fn GetXLogInsertRecPtr() -> XLogRecPtr;
         fn IsAbortedTransactionBlockState() -> bool;
         fn IsLogicalWorker() -> bool;
+        fn LWLockHeldByMe(lock: *mut LWLock) -> bool;
         fn LWLockRelease(lock: *mut LWLock);
         fn LockBuffer(buffer: c_int, mode: c_int);
         fn LockRelationOid(relation: Oid, mode: c_int);
