@@ -27,16 +27,19 @@ log. Publishing its layers above a gap would break searches by time, slots and t
 commit, a second lost its disk, and the third was killed. The writer stopped although two servers ran, because only the archive
 restored a closed epoch's redundancy. A server now also copies what its replica of such an epoch lacks from the others.
 
-If both holders stop before that copy, the branch still stops until one returns, because a stopped server cannot be told from
-a lost disk. With five log servers and two down at a time, the fuzzer saw that in 4 of 71 rounds before the copy existed, and
-in 0 of 33 on the earlier release. Nothing was lost.
+That was not enough; bug-1821-missed-wal.md has the rest.
 
 **Remaining window.** If the servers of an earlier, unarchived epoch are lost while the open epoch uses others, the writer
 commits until its next check fails. That takes about 1 s if the servers answer with empty disks or refuse connections, and
-up to about 25 s if they time out. `branch recover` discards those commits.
+about 11 s if they time out; the first failed check now suspends commits. `branch recover` discards those commits.
+`no_commit_follows_the_loss_of_an_earlier_epochs_disks` shows it, and is expected to fail.
+
+Closing it needs a reply from a holder of each earlier unarchived epoch, also of the ancestors, between the start of every commit
+and its acknowledgement. That puts further servers on the commit path of each new branch and after each change of servers, and
+would still lose a commit that is acknowledged just before the disks fail. It was not built.
 
 **Cost.** A start reads one more record, and asks the log servers about unarchived epochs, in parallel with the takeover. A
-branch stops while no holder of its earlier unarchived WAL answers, although the page servers could still serve it. A writer
+branch commits nothing while no holder of its earlier unarchived WAL answers, although the page servers could still serve it. A writer
 with a failed replica holds its unarchived WAL in memory.
 
 **Tests.** `writer_does_not_continue_after_lost_wal`, `branch_is_recoverable_when_its_server_outlives_two_log_disks`,

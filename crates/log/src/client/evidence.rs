@@ -14,15 +14,21 @@ use branchline_types::{BranchId, Error, LogPosition, Lsn, NodeName, Result, Resu
 use futures::future::{join_all, try_join_all};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep};
 
 use super::LogClient;
-use crate::WriterObserver;
+use super::commit_files::CommitFiles;
 use crate::clock::BootTime;
+use crate::{WriterObserver, run_blocking};
 
 const PAGE_SERVER_TIMEOUT: Duration = Duration::from_secs(3);
 const AGENT_TIMEOUT: Duration = Duration::from_secs(1);
+/// After all nodes have stopped, agents can start later than the log servers. A takeover waits this long for them.
+const AGENT_START_TIMEOUT: Duration = Duration::from_secs(10);
+const AGENT_RETRY_DELAY: Duration = Duration::from_millis(100);
 
-/// Served by compute agents. The reply is the default if the writer was not in the called process.
+/// Served by compute agents. The reply is the default if the writer was not on the called node.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct GetWriterCommit {
     branch: BranchId,
@@ -33,6 +39,8 @@ branchline_rpc::define_call!(GetWriterCommit => WriterStatus);
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct WriterStatus {
     commit_lsn: Lsn,
+    /// The writer was in the called process itself, not in an earlier one.
+    is_from_memory: bool,
     pub(super) is_running: bool,
     pub(super) has_lease: bool,
 }
@@ -40,22 +48,33 @@ pub struct WriterStatus {
 #[derive(Default)]
 pub struct WriterProgress {
     commit_lsn: AtomicU64,
+    is_from_file: bool,
     lease_expiry: AtomicU64,
 }
 
-/// The last writer that this process opened for each branch. An entry outlives the writer.
+/// The last writer that this node opened for each branch. An entry outlives the writer.
 pub type LocalWriters = Mutex<HashMap<BranchId, (WriterTag, Arc<WriterProgress>)>>;
+
+pub async fn load_local_writers(files: CommitFiles) -> Result<LocalWriters> {
+    let build_entry = |(branch, tag, lsn): (BranchId, WriterTag, Lsn)| {
+        let progress = WriterProgress { commit_lsn: lsn.0.into(), is_from_file: true, ..Default::default() };
+        (branch, (tag, Arc::new(progress)))
+    };
+    run_blocking(move || Ok(Mutex::new(files.load_commits().into_iter().map(build_entry).collect()))).await
+}
 
 /// The writer's I/O thread drops it when it ends.
 struct CommitTracker {
     observer: Arc<dyn WriterObserver>,
     progress: Arc<WriterProgress>,
+    unsaved_commit: watch::Sender<Lsn>,
 }
 
 impl WriterObserver for CommitTracker {
     fn report_commit(&self, durable_lsn: Lsn, position: LogPosition) {
         self.progress.commit_lsn.store(position.lsn.0, Ordering::Release);
         self.observer.report_commit(durable_lsn, position);
+        self.unsaved_commit.send_replace(position.lsn);
     }
 
     fn report_lease(&self, expiry_nanos: u64) {
@@ -80,12 +99,15 @@ impl LogClient {
         let mut writers = self.0.local_writers.lock();
         // Purged branches are removed only before the table grows, which costs constant time on average.
         if writers.len() == writers.capacity() {
-            writers.retain(|branch, _| self.0.logs.get_record(branch).is_some());
+            let purged = writers.extract_if(|branch, _| self.0.logs.get_record(branch).is_none());
+            purged.for_each(|(branch, _)| self.0.commit_files.start_removal(branch));
             let writer_count = writers.len();
             writers.reserve(writer_count);
         }
         writers.insert(branch, (tag, progress.clone()));
-        Arc::new(CommitTracker { observer, progress })
+        let (unsaved_commit, commits) = watch::channel(Lsn::ZERO);
+        tokio::spawn(self.0.commit_files.clone().save_commits(branch, tag, commits));
+        Arc::new(CommitTracker { observer, progress, unsaved_commit })
     }
 
     pub fn get_writer_commit(&self, request: &GetWriterCommit) -> WriterStatus {
@@ -93,6 +115,7 @@ impl LogClient {
         let writer = writers.get(&request.branch).filter(|(tag, _)| *tag == request.tag);
         writer.map_or_else(WriterStatus::default, |(_, progress)| WriterStatus {
             commit_lsn: Lsn(progress.commit_lsn.load(Ordering::Acquire)),
+            is_from_memory: !progress.is_from_file,
             is_running: Arc::strong_count(progress) > 1,
             has_lease: BootTime::now() < BootTime(progress.lease_expiry.load(Ordering::Acquire)),
         })
@@ -106,8 +129,39 @@ impl LogClient {
     /// Asks every agent, because the branch may have been assigned to another since. A takeover usually follows the
     /// loss of the writer's host, so a silent agent is no error.
     pub(super) async fn ask_compute_agents(&self, branch: BranchId, epoch: &Epoch) -> Vec<(NodeName, WriterStatus)> {
+        self.ask_agents(self.list_reachable_nodes(NodeRole::ComputeAgent), branch, epoch).await
+    }
+
+    /// Like `ask_compute_agents`, but until `deadline` it waits for every agent that may have a file of the writer.
+    async fn wait_for_compute_agents(
+        &self,
+        branch: BranchId,
+        epoch: &Epoch,
+        deadline: Instant,
+    ) -> Vec<(NodeName, WriterStatus)> {
+        let mut replies = self.ask_compute_agents(branch, epoch).await;
+        while Instant::now() < deadline && !replies.iter().any(|(_, writer)| writer.is_from_memory) {
+            let nodes = self.get_nodes().list_records(&()).into_iter().map(|node| node.value.clone());
+            let is_silent = |node: &NodeRecord| replies.iter().all(|(name, _)| *name != node.name);
+            let agents: Vec<_> = nodes.filter(|node| node.role == NodeRole::ComputeAgent && is_silent(node)).collect();
+            if agents.is_empty() {
+                break;
+            }
+            sleep(AGENT_RETRY_DELAY).await;
+            replies.extend(self.ask_agents(agents, branch, epoch).await);
+        }
+        replies
+    }
+
+    /// Returns the replies of `agents` and of this node.
+    async fn ask_agents(
+        &self,
+        agents: Vec<NodeRecord>,
+        branch: BranchId,
+        epoch: &Epoch,
+    ) -> Vec<(NodeName, WriterStatus)> {
         let request = &GetWriterCommit { branch, tag: WriterTag::from_nonce(epoch.nonce) };
-        let calls = self.list_reachable_nodes(NodeRole::ComputeAgent).into_iter().map(|node| async move {
+        let calls = agents.into_iter().map(|node| async move {
             let status = self.get_context().rpc.send_call(&node.control_address, request, AGENT_TIMEOUT).await.ok()?;
             Some((node.name, status))
         });
@@ -165,11 +219,17 @@ impl LogClient {
         Ok(evidence)
     }
 
-    pub(super) async fn collect_evidence(&self, branch: BranchId, epoch: &Epoch) -> Result<Vec<CommitEvidence>> {
+    /// `uptime` is the longest among the log servers of `epoch`.
+    pub(super) async fn collect_evidence(
+        &self,
+        branch: BranchId,
+        epoch: &Epoch,
+        uptime: Duration,
+    ) -> Result<Vec<CommitEvidence>> {
         let (records, page_servers, agents) = tokio::join!(
             self.load_dependent_records(branch),
             self.ask_page_servers(branch),
-            self.ask_compute_agents(branch, epoch)
+            self.wait_for_compute_agents(branch, epoch, Instant::now() + AGENT_START_TIMEOUT.saturating_sub(uptime))
         );
         let build_evidence = |(node, writer): (NodeName, WriterStatus)| CommitEvidence {
             lsn: writer.commit_lsn,

@@ -22,8 +22,15 @@ pub struct MissingWal {
     pub error: Error,
 }
 
+/// Returns the part of the contiguous `chunks` from the one that holds `lsn`, if one does.
+fn find_chunks_from(chunks: &[Chunk], lsn: Lsn) -> Option<&[Chunk]> {
+    let later_chunks = &chunks[chunks.partition_point(|chunk| chunk.get_end_lsn() <= lsn)..];
+    (later_chunks.first()?.start_lsn <= lsn).then_some(later_chunks)
+}
+
 impl LogClient {
-    /// Returns the end of one replica, after sending it the part of `chunks` that it lacks below `end_lsn`.
+    /// Returns the end of one replica, after sending it what it lacks below `end_lsn` out of `chunks` and the
+    /// retained ones.
     async fn complete_replica(
         &self,
         branch: BranchId,
@@ -39,11 +46,11 @@ impl LogClient {
         if durable_lsn < address.base_lsn.min(end_lsn) {
             durable_lsn = pool.get_status(node, address, false).await?.durable_lsn;
         }
-        while durable_lsn < end_lsn {
-            let later_chunks = &chunks[chunks.partition_point(|chunk| chunk.get_end_lsn() <= durable_lsn)..];
-            if later_chunks.first().is_none_or(|chunk| chunk.start_lsn > durable_lsn) {
-                break;
-            }
+        let retained_ranges = self.list_retained_ranges(address.epoch);
+        let sources = retained_ranges.iter().map(|range| &range.chunks[..]).chain([chunks]);
+        while durable_lsn < end_lsn
+            && let Some(later_chunks) = sources.clone().find_map(|chunks| find_chunks_from(chunks, durable_lsn))
+        {
             let limit = end_lsn.min(durable_lsn + MAX_RESENT_BATCH_BYTES);
             let batch = later_chunks.iter().take_while(|chunk| chunk.start_lsn < limit).cloned().collect();
             let status = pool.write_chunks(node, address, batch).await?;

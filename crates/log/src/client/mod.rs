@@ -1,5 +1,6 @@
 //! Access to any branch's log, across its epochs, replicas and archive.
 
+pub(crate) mod commit_files;
 mod evidence;
 mod fetch_pace;
 mod forced_recovery;
@@ -7,6 +8,7 @@ mod missed_epochs;
 mod missing_wal;
 mod pool;
 mod resolution;
+mod retained_wal;
 mod subscription;
 mod takeover;
 
@@ -74,7 +76,9 @@ struct Shared {
     archives: TableCache<ArchiveRecord>,
     pool: pool::ServerPool,
     frame_cache: Arc<FrameCache>,
+    commit_files: commit_files::CommitFiles,
     local_writers: evidence::LocalWriters,
+    retained_wal: retained_wal::RetainedWal,
 }
 
 /// Create one for each process. Clones share caches and connections.
@@ -87,13 +91,17 @@ impl LogClient {
         let (logs, archives, nodes) =
             tokio::try_join!(metadata.watch_table(), metadata.watch_table(), metadata.watch_table())?;
         let pool = pool::ServerPool::new(nodes, context.issue_node_credential());
+        let commit_files = commit_files::CommitFiles::new(&context.data_directory);
+        let local_writers = evidence::load_local_writers(commit_files.clone()).await?;
         Ok(Self(Arc::new(Shared {
             context: context.clone(),
             logs,
             archives,
             pool,
             frame_cache: Arc::default(),
-            local_writers: Default::default(),
+            commit_files,
+            local_writers,
+            retained_wal: Default::default(),
         })))
     }
 

@@ -30,11 +30,13 @@ impl LogClient {
         let mut recovered = log.value.clone();
         // Set if the replicas that answered may have old disks.
         let mut announced_commit = None;
+        let mut uptime = Duration::ZERO;
         if let Some(epoch) = log.get_open_epoch() {
             let describe_epoch = || format!("recovering epoch {} of branch {}", epoch.number, log.branch);
             let recoverer = self.create_recoverer(log.branch, epoch);
             let survey = recoverer.survey_replicas(true).await;
             survey.check_quorum().add_context(describe_epoch)?;
+            uptime = survey.get_longest_uptime();
             if !survey.has_intact_quorum() || log.missing_commit.is_some() {
                 announced_commit = Some(CommitEvidence { lsn: survey.get_commit_lsn(), source: "a log server".into() });
             }
@@ -44,7 +46,7 @@ impl LogClient {
             self.append_missed_epochs(log, &mut recovered, RecoveryMode::Safe).await?;
         }
         if let Some((epoch, announced_commit)) = log.get_open_epoch().zip(announced_commit) {
-            let mut evidence = self.collect_evidence(log.branch, epoch).await?;
+            let mut evidence = self.collect_evidence(log.branch, epoch, uptime).await?;
             evidence.push(announced_commit);
             evidence.extend(log.missing_commit.clone());
             self.check_recovered_end(log, recovered.get_closed_end().lsn, evidence).await?;

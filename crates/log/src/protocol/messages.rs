@@ -104,6 +104,7 @@ pub struct ReplicaStatus {
     pub commit_lsn: Lsn,
     /// An upper bound of the time that is left of any lease that the server granted.
     pub remaining_lease: Duration,
+    pub uptime: Duration,
 }
 
 /// The epochs and proposals of one branch of which a server holds chunks.

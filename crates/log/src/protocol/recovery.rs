@@ -1,5 +1,7 @@
 //! Finding the end of an epoch without its writer.
 
+use std::time::Duration;
+
 use branchline_metadata::records::{Epoch, EpochReplica, LogCursor, LogRecord};
 use branchline_types::{Error, Lsn, Result, Timestamp};
 
@@ -114,6 +116,10 @@ impl Survey {
     /// Returns the last whole record on any replica. Readers may use it only once it is committed or recorded.
     pub fn get_longest_cursor(&self) -> LogCursor {
         self.iterate_statuses().fold(self.base, |longest, (_, status)| longest.select_later(status.cursor))
+    }
+
+    pub fn get_longest_uptime(&self) -> Duration {
+        self.iterate_statuses().map(|(_, status)| status.uptime).max().unwrap_or_default()
     }
 
     /// Returns the greatest LSN that is known to be committed.

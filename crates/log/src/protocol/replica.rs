@@ -265,6 +265,7 @@ impl<L> BranchReplicas<L> {
             cursor: replica.cursor,
             commit_lsn: replica.commit_lsn,
             remaining_lease: lease_expiry.get_duration_since(now),
+            uptime: now.get_duration_since(started_at),
         }
     }
 }

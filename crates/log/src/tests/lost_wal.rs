@@ -8,6 +8,7 @@ use object_store::throttle::ThrottleConfig;
 
 use super::cluster::{Cluster, format_server_name, limit_time, wait_until};
 use super::workload::{SEGMENT_SIZE, START, TestWriter};
+use crate::LogClient;
 use crate::protocol::messages::ReplicaAddress;
 use crate::protocol::recoverer::Network;
 
@@ -75,6 +76,79 @@ async fn surviving_writer_resends_the_wal_of_two_lost_disks() {
     assert!(cluster.get_log(branch).await.incarnation.is_first());
 }
 
+/// No server can copy the missed WAL from another, so only the writer's process can supply it.
+#[tokio::test(flavor = "multi_thread")]
+async fn writer_completes_a_closed_epoch_whose_holders_are_down() {
+    let mut cluster = Cluster::start(5).await;
+    let branch = cluster.create_branch().await;
+    stall_archiving(&cluster);
+    for index in 3..5 {
+        cluster.stop_server(index).await;
+    }
+    let (mut writer, _) = commit_without_third_server(&mut cluster, branch).await;
+    for index in 3..5 {
+        cluster.start_server(index).await;
+    }
+    cluster.drain_server(0).await;
+    wait_until(async || !cluster.list_members(branch).await.contains(&0)).await;
+    writer.commit_transactions(3, 100).await;
+    (0..2).for_each(|index| cluster.set_paused(index, true));
+    cluster.start_server(2).await;
+    for index in 0..2 {
+        cluster.stop_server(index).await;
+    }
+    wait_until(async || cluster.list_members(branch).await.contains(&2)).await;
+    writer.commit_transactions(3, 100).await;
+    cluster.verify_wal(branch, &writer.wal).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn process_of_a_closed_writer_supplies_missed_wal_to_a_writer_on_another_host() {
+    let mut cluster = Cluster::start(3).await;
+    let branch = cluster.create_branch().await;
+    stall_archiving(&cluster);
+    let (first_writer, _) = commit_without_third_server(&mut cluster, branch).await;
+    first_writer.writer.close().await.unwrap();
+    cluster.erase_server(0).await;
+    cluster.stop_server(1).await;
+    cluster.start_server(2).await;
+    cluster.client = LogClient::start(&cluster.context).await.unwrap();
+    let mut writer = cluster.try_open_writer(branch).await.unwrap();
+    writer.commit_transactions(3, 100).await;
+    cluster.verify_wal(branch, &[&first_writer.wal[..], &writer.wal].concat()).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn commits_wait_while_no_holder_of_earlier_wal_answers() {
+    let mut cluster = Cluster::start(5).await;
+    let branch = cluster.create_branch().await;
+    stall_archiving(&cluster);
+    let mut writer = cluster.open_writer(branch).await;
+    writer.commit_transactions(3, 100).await;
+    let holders = cluster.list_members(branch).await;
+    for &index in &holders {
+        cluster.drain_server(index).await;
+    }
+    wait_until(async || cluster.list_members(branch).await.iter().filter(|index| holders.contains(index)).count() == 1)
+        .await;
+    for &index in &holders {
+        cluster.stop_server(index).await;
+    }
+    let mut end = writer.get_observed().commit;
+    wait_until(async || {
+        writer.encode_transaction(100);
+        end = writer.append_encoded();
+        let commit = writer.wait_for(|observed| observed.commit == end);
+        tokio::time::timeout(Duration::from_secs(3), commit).await.is_err()
+    })
+    .await;
+    for &index in &holders {
+        cluster.start_server(index).await;
+    }
+    assert_eq!(writer.wait_for(|observed| observed.commit == end || observed.failure.is_some()).await.failure, None);
+    cluster.verify_wal(branch, &writer.wal).await;
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn returning_server_copies_a_closed_epoch_while_archiving_stalls() {
     let mut cluster = Cluster::start(3).await;
@@ -82,6 +156,7 @@ async fn returning_server_copies_a_closed_epoch_while_archiving_stalls() {
     stall_archiving(&cluster);
     let (writer, _) = commit_without_third_server(&mut cluster, branch).await;
     let end = writer.writer.close().await.unwrap();
+    cluster.client.discard_retained_chunks();
     cluster.start_server(2).await;
     cluster.stop_server(0).await;
     let epoch = cluster.get_log(branch).await.epochs.pop().unwrap();
@@ -115,6 +190,7 @@ async fn gap_in_a_closed_epoch_stops_writers_until_a_recovery_truncates_it() {
     let (first_writer, replicated_end) = commit_without_third_server(&mut cluster, branch).await;
     let mut subscription = cluster.client.subscribe_wal(branch, START.lsn);
     let lost_end = first_writer.writer.close().await.unwrap();
+    cluster.client.discard_retained_chunks();
     cluster.verify_wal(branch, &first_writer.wal).await;
     let mut second_writer = cluster.try_open_writer(branch).await.unwrap();
     second_writer.commit_transactions(3, 100).await;

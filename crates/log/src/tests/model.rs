@@ -199,6 +199,7 @@ impl LogModel {
                 cursor: build_cursor(answer.length),
                 commit_lsn: Lsn::ZERO,
                 remaining_lease: Duration::from_nanos(answer.lease_expiry.into()),
+                uptime: Duration::ZERO,
             };
             survey.record_status(index, status, BootTime::ZERO);
         }

@@ -28,6 +28,7 @@ fn build_status(offset: u64) -> ReplicaStatus {
         cursor,
         commit_lsn: START.lsn,
         remaining_lease: Duration::ZERO,
+        uptime: Duration::ZERO,
     }
 }
 

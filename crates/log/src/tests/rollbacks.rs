@@ -2,11 +2,13 @@
 
 use branchline_metadata::Transaction;
 use branchline_metadata::records::{ArchiveRecord, Epoch, LogCursor, LogRecord, WriterTag};
-use branchline_types::BranchId;
+use branchline_node::NodeContext;
+use branchline_types::{BranchId, LogPosition};
 
-use super::cluster::Cluster;
+use super::cluster::{Cluster, wait_until};
 use super::workload::TestWriter;
 use crate::LogClient;
+use crate::client::commit_files::CommitFiles;
 use crate::protocol::messages::{Chunk, ReplicaAddress};
 use crate::protocol::recoverer::Network;
 
@@ -69,10 +71,8 @@ async fn missed_epochs_are_recovered_without_the_tails_and_proposals_of_replaced
     }
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn two_old_disks_stop_the_branch_if_its_writer_knew_a_later_commit() {
-    let mut cluster = Cluster::start(3).await;
-    let branch = cluster.create_branch().await;
+/// Returns the end of the WAL on the restarted servers, and the end of the commits. The writer has ended.
+async fn roll_back_two_disks(cluster: &mut Cluster, branch: BranchId) -> (LogPosition, LogPosition) {
     cluster.stop_server(2).await;
     let mut writer = cluster.try_open_writer(branch).await.unwrap();
     let old_end = writer.commit_transactions(3, 100).await;
@@ -88,9 +88,33 @@ async fn two_old_disks_stop_the_branch_if_its_writer_knew_a_later_commit() {
     for index in 0..3 {
         cluster.start_server(index).await;
     }
+    (old_end, end)
+}
+
+async fn start_client_on_other_host(cluster: &Cluster) -> LogClient {
+    let data_directory = cluster.context.data_directory.join("other-host");
+    LogClient::start(&NodeContext { data_directory, ..cluster.context.clone() }).await.unwrap()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn two_old_disks_stop_the_branch_after_the_process_of_its_writer_has_restarted() {
+    let mut cluster = Cluster::start(3).await;
+    let branch = cluster.create_branch().await;
+    let (_, end) = roll_back_two_disks(&mut cluster, branch).await;
+    let files = CommitFiles::new(&cluster.context.data_directory);
+    wait_until(async || files.load_commits().iter().any(|(_, _, lsn)| *lsn == end.lsn)).await;
+    let error = LogClient::start(&cluster.context).await.unwrap().get_head(branch).await.unwrap_err();
+    assert!(error.message.contains(&format!("has seen commits up to {}", end.lsn)), "{error}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn two_old_disks_stop_the_branch_if_its_writer_knew_a_later_commit() {
+    let mut cluster = Cluster::start(3).await;
+    let branch = cluster.create_branch().await;
+    let (old_end, end) = roll_back_two_disks(&mut cluster, branch).await;
 
     // The second client never saw the writer, and relies on what the first one recorded.
-    for client in [cluster.client.clone(), LogClient::start(&cluster.context).await.unwrap()] {
+    for client in [cluster.client.clone(), start_client_on_other_host(&cluster).await] {
         let error = client.get_head(branch).await.unwrap_err();
         assert!(error.message.contains(&format!("has seen commits up to {}", end.lsn)), "{error}");
     }

@@ -293,12 +293,13 @@ impl LogWriter {
         if transport.state.lock().protocol.has_handed_over() {
             return Err(Error::fenced("the epoch belongs to a successor"));
         }
-        // The writer's chunks end with it. If WAL is missing, the next writer refuses to start.
+        // If WAL is missing, the next writer refuses to start.
         if let Some(missing) = recorder.confirm_commits(transport).await {
             tracing::warn!(branch = %recorder.log.branch, error = %missing.error, "the last commits are unconfirmed");
         }
         last_commits?;
         self.stop_io_thread().await?;
+        recorder.retain_last_chunks(transport);
         let end = transport.state.lock().protocol.get_commit_state().commit;
         let mut closed = recorder.log.value.clone();
         if closed.get_open_epoch().is_some() {

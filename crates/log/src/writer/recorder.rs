@@ -11,7 +11,6 @@ use super::transport::{State, Transport};
 use crate::LogClient;
 use crate::client::{Backoff, MissingWal};
 use crate::clock::BootTime;
-use crate::protocol::QUORUM_SIZE;
 
 /// A proposal that gets no lease in this time is withdrawn.
 const PROPOSAL_TIMEOUT: Duration = Duration::from_secs(1);
@@ -70,12 +69,19 @@ impl Recorder {
         let (commit_lsn, chunks) = {
             let (protocol, now) = (&transport.state.lock().protocol, BootTime::now());
             // Every quorum includes a replica that has acknowledged the last commit.
-            if protocol.get_replicas().iter().filter(|replica| replica.is_healthy(now)).count() >= QUORUM_SIZE {
+            if protocol.has_healthy_quorum(now) {
                 return None;
             }
-            (protocol.get_commit_state().commit.get_lsn(), Vec::from(protocol.get_chunks().clone()))
+            (protocol.get_commit_state().commit.get_lsn(), protocol.list_committed_chunks())
         };
         self.client.confirm_epoch(self.log.branch, epoch, commit_lsn, &chunks).await
+    }
+
+    /// Passes the chunks that a replica of the open epoch may lack to the client. The writer must have stopped.
+    pub fn retain_last_chunks(&self, transport: &Transport) {
+        let protocol = &transport.state.lock().protocol;
+        let end_lsn = protocol.get_commit_state().commit.get_lsn();
+        self.client.retain_chunks(&self.log, end_lsn, protocol.list_committed_chunks());
     }
 
     /// Moves to an epoch on the replicas that `select_replicas` returns, if any. Commits continue meanwhile.
@@ -88,9 +94,9 @@ impl Recorder {
             let replicas = select_replicas(state).filter(|_| state.protocol.get_failure().is_none())?;
             let mut closed = self.log.value.clone();
             closed.close_epoch(state.protocol.get_commit_state().commit);
-            Some(self.propose_epoch(state, closed, replicas))
+            Some((self.propose_epoch(state, closed, replicas), state.protocol.list_committed_chunks()))
         });
-        let Some(proposal) = proposal else { return Ok(()) };
+        let Some((proposal, chunks)) = proposal else { return Ok(()) };
         let submission = transport.wait_until(|state| state.protocol.submit_proposal().then_some(()));
         if timeout(PROPOSAL_TIMEOUT, submission).await.is_err() {
             transport.update_state(|state| state.protocol.decide_proposal(false, BootTime::now()));
@@ -98,6 +104,7 @@ impl Recorder {
                 "the proposed log servers gave no lease within {PROPOSAL_TIMEOUT:?}"
             )));
         }
+        self.client.retain_chunks(&self.log, proposal.get_closed_end().lsn, chunks);
         // A submitted proposal cannot be withdrawn: the writer learns that it is recorded, or stops.
         while let Err(error) = self.record_log(&proposal, Transaction::new()).await {
             if !error.is_retryable() {

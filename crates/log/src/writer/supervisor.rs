@@ -24,6 +24,8 @@ const REPAIR_INTERVAL: Duration = Duration::from_millis(250);
 const MIN_REPAIR_INTERVAL: Duration = Duration::from_millis(20);
 /// At this interval, it checks that the unarchived WAL before the open epoch still exists.
 const WAL_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// A writer stops if no holder of that WAL answers for this long, because its lease prevents a forced recovery.
+const SUSPENSION_TIMEOUT: Duration = Duration::from_secs(20);
 /// A server that refused appends is not chosen for this long, unless the quorum needs it.
 const FAILED_SERVER_DELAY: Duration = Duration::from_secs(10);
 
@@ -60,21 +62,36 @@ fn find_better_replicas(state: &State, ranked: &[&NodeRecord]) -> Option<Vec<Epo
     (replicas.len() >= QUORUM_SIZE && score > current_score).then_some(replicas)
 }
 
-/// Returns once WAL before the open epoch is lost, or stays unconfirmed while the writer can commit.
+/// Suspends commits while WAL before the open epoch is unconfirmed. Returns once that WAL is lost, or after
+/// `SUSPENSION_TIMEOUT`.
 async fn wait_for_missing_wal(client: &LogClient, branch: BranchId, transport: &Transport) -> Error {
-    let has_lease = || BootTime::now() < transport.state.lock().protocol.get_commit_state().lease_expiry;
+    let set_suspended = |is_suspended| {
+        transport.update_state(|state| state.protocol.set_commits_suspended(is_suspended, BootTime::now()));
+    };
     let mut ancestry = None;
-    let mut was_unconfirmed = false;
+    let mut suspended_since = None;
     loop {
-        sleep(WAL_CHECK_INTERVAL).await;
+        sleep(if suspended_since.is_some() { REPAIR_INTERVAL } else { WAL_CHECK_INTERVAL }).await;
         if ancestry.is_none() {
             ancestry = client.load_ancestry(branch).await.ok();
         }
         let Some(log) = client.get_logs().get_record(&branch) else { continue };
+        let had_quorum = transport.state.lock().protocol.has_healthy_quorum(BootTime::now());
         match client.find_missing_earlier_wal(&log, ancestry.as_deref().unwrap_or_default()).await {
-            // The first failure can be the end of this host's own partition.
-            Ok(Some(missing)) if missing.is_proven || (was_unconfirmed && has_lease()) => return missing.error,
-            result => was_unconfirmed = matches!(result, Ok(Some(_))) && has_lease(),
+            Ok(Some(missing)) => {
+                // Without a quorum, this host may be the one that is cut off.
+                let since = suspended_since.filter(|_| had_quorum).unwrap_or_else(Instant::now);
+                if missing.is_proven || since.elapsed() >= SUSPENSION_TIMEOUT {
+                    return missing.error;
+                }
+                if suspended_since.replace(since).is_none() {
+                    tracing::warn!(%branch, error = %missing.error, "commits wait for a log server");
+                    set_suspended(true);
+                }
+            }
+            Ok(None) if suspended_since.take().is_some() => set_suspended(false),
+            // Without etcd, the writer cannot know whether that WAL has been archived.
+            Ok(None) | Err(_) => {}
         }
     }
 }

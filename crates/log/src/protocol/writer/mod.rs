@@ -14,6 +14,7 @@ use branchline_postgres_format::SegmentSize;
 use branchline_types::{BranchId, Error, ErrorKind, Lsn, NodeName, Result};
 
 pub use self::handover::EpochHandover;
+use super::QUORUM_SIZE;
 use super::clock_guard::ClockGuard;
 use super::messages::{Append, AppendReply, Chunk, LeaseRequest};
 use super::replication::{Outbox, Replication};
@@ -24,7 +25,7 @@ use crate::scan::WalScanner;
 
 pub const MAX_CHUNK_BYTES: usize = 256 << 10;
 /// Bounds the committed bytes that the writer keeps for a replica that lags. Beyond it, that replica has failed.
-const MAX_LAG_BYTES: u64 = 64 << 20;
+pub const MAX_LAG_BYTES: u64 = 64 << 20;
 /// How long a commit's announcement to readers waits for an append that can carry it.
 const ANNOUNCEMENT_DELAY: Duration = Duration::from_millis(1);
 
@@ -54,6 +55,8 @@ pub struct WriterState {
     /// True once the proposal's etcd transaction may have been sent.
     is_submitted: bool,
     commit_state: CommitState,
+    /// While it is set, the lease is renewed but the committed position does not advance.
+    are_commits_suspended: bool,
     /// The uncommitted ends of the WAL that became sendable at each time.
     send_times: VecDeque<(Lsn, BootTime)>,
     announcement_deadline: Option<BootTime>,
@@ -76,6 +79,7 @@ impl WriterState {
             proposed: None,
             is_submitted: false,
             commit_state: CommitState { durable_lsn: start_lsn, commit: start, lease_expiry: BootTime::ZERO },
+            are_commits_suspended: false,
             send_times: VecDeque::new(),
             announcement_deadline: None,
             failure: None,
@@ -100,8 +104,10 @@ impl WriterState {
         self.scanner.get_cursor()
     }
 
-    pub fn get_chunks(&self) -> &VecDeque<Chunk> {
-        &self.chunks
+    /// Returns the chunks with committed WAL that the writer still has.
+    pub fn list_committed_chunks(&self) -> Vec<Chunk> {
+        let commit_lsn = self.commit_state.commit.get_lsn();
+        self.chunks.iter().take_while(|chunk| chunk.start_lsn < commit_lsn).cloned().collect()
     }
 
     pub fn set_archived_lsn(&mut self, archived_lsn: Lsn) {
@@ -111,6 +117,15 @@ impl WriterState {
     /// Returns the replicas of the recorded epoch.
     pub fn get_replicas(&self) -> &[Progress] {
         self.current.as_ref().map_or(&[], |current| &current.replicas)
+    }
+
+    pub fn has_healthy_quorum(&self, now: BootTime) -> bool {
+        self.get_replicas().iter().filter(|replica| replica.is_healthy(now)).count() >= QUORUM_SIZE
+    }
+
+    pub fn set_commits_suspended(&mut self, is_suspended: bool, now: BootTime) {
+        self.are_commits_suspended = is_suspended;
+        self.advance_commit_state(now);
     }
 
     /// True if `node` has a replica, recorded or proposed, that has not failed.
@@ -221,7 +236,7 @@ impl WriterState {
         let lease_expiry = self.iterate_epochs().map(Replication::get_lease_expiry).min();
         self.commit_state.lease_expiry = self.commit_state.lease_expiry.max(lease_expiry.unwrap_or_default());
         let durable_lsn = self.iterate_epochs().map(Replication::get_durable_lsn).min().unwrap_or_default();
-        if durable_lsn > self.commit_state.durable_lsn {
+        if durable_lsn > self.commit_state.durable_lsn && !self.are_commits_suspended {
             self.commit_state.durable_lsn = durable_lsn;
             let durable_count = self.chunks.partition_point(|chunk| chunk.get_end_lsn() <= durable_lsn);
             if let Some(last_index) = durable_count.checked_sub(1) {
