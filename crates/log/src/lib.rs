@@ -47,7 +47,7 @@ pub use client::{FetchPace, GetWriterCommit, LogClient, MissingWal, Subscription
 pub use protocol::{LEASE_DURATION, MAX_CLOCK_SKEW};
 pub use request::IDLE_TIMEOUT;
 pub use scan::CommitLocation;
-pub use server::{Config, run_service};
+pub use server::{Config, has_foreign_journal, run_service};
 pub use writer::{Handover, LogWriter, SourceEvent, Successor, WalSource, WriterObserver};
 
 /// Runs disk or CPU work outside the async workers.

@@ -1,14 +1,14 @@
 //! The objects of a metadata backup.
 //!
 //! An object is one zstd frame with a checksum, which holds a [`Backup`] as JSON. Its name is
-//! `metadata/RESTORE_COUNT-REVISION-DELETE_COUNT-NONCE` in fixed-width hexadecimal, so the greatest name is the latest
-//! state, whichever node wrote it.
+//! `metadata/RESTORE_COUNT-REVISION-DELETE_COUNT-NONCE.CLUSTER_ID` in fixed-width hexadecimal, so a cluster's greatest
+//! name is its latest state, whichever node wrote it. Earlier releases omitted `.CLUSTER_ID`.
 
 use std::collections::BTreeMap;
 use std::io::Write;
 
 use branchline_metadata::Revision;
-use branchline_types::{Error, Result, ResultExt, Timestamp};
+use branchline_types::{ClusterId, Error, Result, ResultExt, Timestamp};
 use futures::TryStreamExt;
 use object_store::path::Path;
 use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt};
@@ -38,7 +38,12 @@ pub struct Backup {
 }
 
 impl Backup {
-    pub async fn write_object(self, objects: &dyn ObjectStore, sequence: Sequence) -> Result<Path> {
+    pub async fn write_object(
+        self,
+        objects: &dyn ObjectStore,
+        sequence: Sequence,
+        cluster_id: Option<ClusterId>,
+    ) -> Result<Path> {
         let encode_json = move || {
             let mut encoder = zstd::Encoder::new(Vec::new(), 1)?;
             encoder.include_checksum(true)?;
@@ -47,7 +52,9 @@ impl Backup {
         };
         let bytes = tokio::task::spawn_blocking(encode_json).await.map_err(Error::internal)??;
         let (Sequence { restore_count, revision, delete_count }, nonce) = (sequence, rand::random::<u64>());
-        let path = Path::from(format!("{PREFIX}/{restore_count:08x}-{revision:016x}-{delete_count:08x}-{nonce:016x}"));
+        let suffix = cluster_id.map(|id| format!(".{id}")).unwrap_or_default();
+        let name = format!("{restore_count:08x}-{revision:016x}-{delete_count:08x}-{nonce:016x}{suffix}");
+        let path = Path::from(format!("{PREFIX}/{name}"));
         objects.put(&path, bytes.into()).await.map_err(Error::unavailable)?;
         Ok(path)
     }
@@ -68,11 +75,35 @@ impl Backup {
     }
 }
 
-/// Returns the backups, oldest state first.
+/// Returns the backups of all clusters, oldest state first.
 pub async fn list_backups(objects: &dyn ObjectStore) -> Result<Vec<ObjectMeta>> {
     let mut backups: Vec<_> = objects.list(Some(&PREFIX.into())).try_collect().await.map_err(Error::unavailable)?;
     backups.sort_by(|left, right| left.location.cmp(&right.location));
     Ok(backups)
+}
+
+pub fn parse_cluster_id(backup: &ObjectMeta) -> Option<ClusterId> {
+    backup.location.extension()?.parse().ok()
+}
+
+pub fn parse_sequence(backup: &ObjectMeta) -> Result<Sequence> {
+    let mut parts = backup.location.filename().unwrap_or_default().split('-');
+    let mut parse_part = || i64::from_str_radix(parts.next()?, 16).ok();
+    let mut parse_name = || {
+        let (restore_count, revision, delete_count) = (parse_part()?, parse_part()?, parse_part()?);
+        Some(Sequence { restore_count: restore_count as u32, revision, delete_count: delete_count as u32 })
+    };
+    parse_name().ok_or_else(|| Error::corruption(format!("{} is not the name of a backup", backup.location)))
+}
+
+/// Returns the sequence of the cluster's latest backup. Its `revision` is one that `LAST_CHANGE_KEY` has had.
+pub async fn find_latest_sequence(objects: &dyn ObjectStore, cluster_id: ClusterId) -> Result<Option<Sequence>> {
+    let backups = list_backups(objects).await?;
+    backups.iter().rfind(|backup| parse_cluster_id(backup) == Some(cluster_id)).map(parse_sequence).transpose()
+}
+
+pub async fn has_backups(objects: &dyn ObjectStore) -> Result<bool> {
+    Ok(!list_backups(objects).await?.is_empty())
 }
 
 /// True if the two backups hold the same state of etcd.

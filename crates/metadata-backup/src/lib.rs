@@ -11,5 +11,8 @@ mod restore;
 mod tests;
 mod upload;
 
-pub use restore::{MetadataSnapshot, RestoredMetadata, claim_metadata, require_empty_metadata, restore_metadata};
+pub use format::{Sequence, find_latest_sequence, has_backups};
+pub use restore::{
+    EMPTY_ETCD_MESSAGE, MetadataSnapshot, RestoredMetadata, claim_metadata, require_empty_metadata, restore_metadata,
+};
 pub use upload::{UploadTrigger, back_up_metadata};

@@ -3,16 +3,17 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use branchline_metadata::records::{BackupConfirmationRecord, BackupRequestRecord, ClusterRecord, LeaderRecord};
+use branchline_metadata::store::etcd_guard::LAST_CHANGE_KEY;
 use branchline_metadata::store::{Entry, Event};
 use branchline_metadata::{KEY_ROOT, Metadata, Revision, Transaction, Versioned, format_key};
-use branchline_types::{Error, Result, Timestamp};
+use branchline_types::{ClusterId, Error, Result, Timestamp};
 use futures::StreamExt;
 use object_store::path::Path;
 use parking_lot::Mutex;
 
 use crate::format::{Backup, FORMAT_VERSION, Sequence};
 
-/// etcd's contents between two transactions, without the leader's heartbeat and the records of backup requests.
+/// etcd's contents between two transactions, without the heartbeat, `LAST_CHANGE_KEY` and the records of backup requests.
 #[derive(Default)]
 pub struct Mirror {
     /// The first cluster that this process saw. It follows no other.
@@ -51,7 +52,8 @@ impl Mirror {
             self.confirmed_revision = record.map_or(0, |record| record.included_revision);
             return Ok(());
         }
-        if key == format_key::<LeaderRecord>(&()) || self.entries.get(&key) == value.as_ref() {
+        if key == LAST_CHANGE_KEY || key == format_key::<LeaderRecord>(&()) || self.entries.get(&key) == value.as_ref()
+        {
             return Ok(());
         }
         match value {
@@ -64,6 +66,9 @@ impl Mirror {
     }
 
     fn replace_entries(&mut self, entries: Vec<Entry>, revision: Revision) -> Result<()> {
+        // etcd's own revision also counts other applications' changes, and can be raised in an old state.
+        let revision =
+            entries.iter().find(|entry| entry.key == LAST_CHANGE_KEY).map_or(revision, |entry| entry.revision);
         let cluster_entry = entries.iter().find(|entry| entry.key == format_key::<ClusterRecord>(&()));
         let listed_cluster = cluster_entry.and_then(|entry| serde_json::from_slice(&entry.value).ok());
         self.cluster = self.cluster.or(listed_cluster);
@@ -80,6 +85,10 @@ impl Mirror {
         }
         self.sequence = Sequence { restore_count: cluster.restore_count, revision, delete_count: 0 };
         Ok(())
+    }
+
+    pub fn get_cluster_id(&self) -> Option<ClusterId> {
+        self.cluster?.id
     }
 
     /// Returns the revision of the last request, unless a node has confirmed it.

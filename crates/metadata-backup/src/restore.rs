@@ -1,37 +1,36 @@
 //! Fills an empty etcd: as a new cluster, or from the backup.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use branchline_metadata::records::{ArchivingRecord, ClusterRecord, LogRecord};
 use branchline_metadata::store::{Condition, Operation};
 use branchline_metadata::{KEY_ROOT, Metadata, Record, Transaction, format_key};
-use branchline_types::{Error, Result, Timestamp};
-use object_store::ObjectStore;
-use object_store::path::Path;
+use branchline_types::{ClusterId, Error, Result, Timestamp};
+use object_store::{ObjectMeta, ObjectStore};
 use serde::Serialize;
 
-use crate::format::{Backup, have_equal_sequences, list_backups};
+use crate::format::{
+    Backup, Sequence, has_backups, have_equal_sequences, list_backups, parse_cluster_id, parse_sequence,
+};
 
 /// etcd allows 128 operations and 1.5 MB in a transaction.
 const KEYS_PER_TRANSACTION: usize = 64;
 const BYTES_PER_TRANSACTION: usize = 1 << 20;
 const RETRY_DELAY: Duration = Duration::from_millis(250);
+pub const EMPTY_ETCD_MESSAGE: &str = "etcd is empty, but the bucket or the data directory belongs to an existing cluster: \
+    check the etcd endpoints or, if etcd was lost, run `branchline metadata restore`";
 const NOT_EMPTY_MESSAGE: &str = "etcd already holds a cluster's metadata; restore only into an empty etcd";
 
 async fn try_claim_metadata(metadata: &Metadata, objects: &dyn ObjectStore) -> Result<()> {
-    if metadata.get_record::<ClusterRecord>(&()).await?.is_none() && list_backups(objects).await?.is_empty() {
+    if metadata.get_record::<ClusterRecord>(&()).await?.is_none() && !has_backups(objects).await? {
         let transaction = Transaction::new().require_absent::<ClusterRecord>(&());
-        metadata.commit_transaction(transaction.put_record(&ClusterRecord { restore_count: 0 })).await?;
+        metadata.commit_transaction(transaction.put_record(&ClusterRecord::default())).await?;
     }
-    metadata.get_record::<ClusterRecord>(&()).await?.map(drop).ok_or_else(|| {
-        Error::refused(
-            "etcd is empty, but the object store belongs to an existing cluster: check the etcd endpoints or, if etcd \
-             was lost, run `branchline metadata restore`",
-        )
-    })
+    metadata.get_record::<ClusterRecord>(&()).await?.map(drop).ok_or_else(|| Error::refused(EMPTY_ETCD_MESSAGE))
 }
 
-/// Creates a new cluster's record. It refuses an etcd that has lost its contents.
+/// Creates a new cluster's record without an ID, for services that run without `serve`. It refuses an etcd that has lost its contents.
 pub async fn claim_metadata(metadata: &Metadata, objects: &dyn ObjectStore) -> Result<()> {
     loop {
         match try_claim_metadata(metadata, objects).await {
@@ -50,16 +49,30 @@ pub struct RestoredMetadata {
 }
 
 /// The state of etcd that the latest backup holds.
-pub struct MetadataSnapshot(Backup);
+pub struct MetadataSnapshot {
+    backup: Backup,
+    pub sequence: Sequence,
+    /// The record of the restored cluster. Its `id` is the backup's.
+    pub cluster: ClusterRecord,
+}
 
 impl MetadataSnapshot {
     /// It never falls back to an older state, which can refer to deleted data.
-    pub async fn load_latest(objects: &dyn ObjectStore) -> Result<Self> {
-        let backups = list_backups(objects).await?;
+    ///
+    /// It ignores the backups of clusters other than `cluster_id`. Without that ID, the bucket may hold only one cluster's.
+    pub async fn load_latest(objects: &dyn ObjectStore, cluster_id: Option<ClusterId>) -> Result<Self> {
+        let mut backups = list_backups(objects).await?;
+        let mut ids: BTreeSet<_> = backups.iter().filter_map(parse_cluster_id).collect();
+        ids.retain(|id| cluster_id.is_none_or(|cluster_id| *id == cluster_id));
+        if ids.len() > 1 {
+            return Err(Error::refused(format!("the object store has backups of several clusters: {ids:?}")));
+        }
+        // Backups without an ID count only until the first with one.
+        backups.retain(|backup| parse_cluster_id(backup).as_ref() == ids.first());
         let mut result = Err(Error::refused("the object store has no metadata backup"));
         // Several nodes, or several attempts of one, can have uploaded the latest state.
         for copy in backups.chunk_by(have_equal_sequences).next_back().unwrap_or_default() {
-            result = Self::load_with_base(objects, &copy.location).await;
+            result = Self::load_with_base(objects, copy).await;
             if result.is_ok() {
                 break;
             }
@@ -67,8 +80,8 @@ impl MetadataSnapshot {
         result
     }
 
-    async fn load_with_base(objects: &dyn ObjectStore, path: &Path) -> Result<Self> {
-        let mut backup = Backup::read_object(objects, path).await?;
+    async fn load_with_base(objects: &dyn ObjectStore, object: &ObjectMeta) -> Result<Self> {
+        let mut backup = Backup::read_object(objects, &object.location).await?;
         if let Some(base) = backup.base.take() {
             for (key, value) in Backup::read_object(objects, &base.into()).await?.entries {
                 backup.entries.entry(key).or_insert(value);
@@ -77,12 +90,14 @@ impl MetadataSnapshot {
         backup.entries.remove(&format_key::<ClusterRecord>(&()));
         update_records(&mut backup, |log: &mut LogRecord| log.may_lack_epochs = true)?;
         update_records(&mut backup, ArchivingRecord::skip_lost_timelines)?;
-        Ok(Self(backup))
+        let (restore_count, id) = (backup.restore_count + 1, parse_cluster_id(object));
+        let cluster = ClusterRecord { restore_count, id, ..ClusterRecord::default() };
+        Ok(Self { backup, sequence: parse_sequence(object)?, cluster })
     }
 
     /// Fills an etcd that has lost the cluster's metadata. An interrupted restore can be repeated.
     pub async fn restore_into(&self, metadata: &Metadata) -> Result<RestoredMetadata> {
-        let Backup { restore_count, created_at, ref entries, .. } = self.0;
+        let Backup { created_at, ref entries, .. } = self.backup;
         let mut batches: Vec<Vec<Operation>> = Vec::new();
         let mut batch_bytes = 0;
         for (key, value) in entries.iter().filter_map(|(key, value)| Some((key, value.as_ref()?))) {
@@ -102,7 +117,7 @@ impl MetadataSnapshot {
         // Nodes may have registered in the empty etcd. The cluster's record comes last, and marks the restore as complete.
         let cluster_key = format_key::<ClusterRecord>(&());
         let deletion = [Operation::DeletePrefix { prefix: KEY_ROOT.into() }];
-        let value = serde_json::to_vec(&ClusterRecord { restore_count: restore_count + 1 }).map_err(Error::internal)?;
+        let value = serde_json::to_vec(&self.cluster).map_err(Error::internal)?;
         let completion = [Operation::Put { key: cluster_key.clone(), value }];
         for operations in [&deletion[..]].into_iter().chain(batches.iter().map(Vec::as_slice)).chain([&completion[..]])
         {
@@ -133,5 +148,5 @@ pub async fn require_empty_metadata(metadata: &Metadata) -> Result<()> {
 
 /// Restores the latest backup, without checking the objects that it refers to.
 pub async fn restore_metadata(metadata: &Metadata, objects: &dyn ObjectStore) -> Result<RestoredMetadata> {
-    MetadataSnapshot::load_latest(objects).await?.restore_into(metadata).await
+    MetadataSnapshot::load_latest(objects, None).await?.restore_into(metadata).await
 }

@@ -5,14 +5,14 @@ use std::ops::Range;
 use std::time::Duration;
 
 use branchline_metadata::{Metadata, Revision};
-use branchline_types::{Error, Result};
+use branchline_types::{ClusterId, Error, Result};
 use object_store::path::Path;
 use object_store::{ObjectStore, ObjectStoreExt};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 
-use crate::format::list_backups;
+use crate::format::{list_backups, parse_cluster_id};
 use crate::mirror::{Mirror, follow_etcd};
 
 const MIN_UPLOAD_INTERVAL: Duration = Duration::from_millis(200);
@@ -45,13 +45,13 @@ struct Uploader {
 
 impl Uploader {
     async fn upload_state(&mut self, objects: &dyn ObjectStore, mirror: &Mutex<Mirror>) -> Result<Path> {
-        let (backup, sequence) = {
+        let (backup, sequence, cluster_id) = {
             let mut mirror = mirror.lock();
             self.base
                 .take_if(|(_, time)| time.elapsed() > MAX_BASE_AGE || mirror.changed_keys.len() > MAX_CHANGED_KEYS);
-            (mirror.build_backup(self.base.as_ref().map(|(path, _)| path)), mirror.sequence)
+            (mirror.build_backup(self.base.as_ref().map(|(path, _)| path)), mirror.sequence, mirror.get_cluster_id())
         };
-        let path = backup.write_object(objects, sequence).await?;
+        let path = backup.write_object(objects, sequence, cluster_id).await?;
         self.included_revision = sequence.revision;
         self.base.get_or_insert((path.clone(), Instant::now()));
         self.uploaded.push(path.clone());
@@ -64,11 +64,19 @@ impl Uploader {
     }
 
     /// `path` is the last upload.
-    async fn delete_replaced_backups(&mut self, objects: &dyn ObjectStore, path: Path) -> Result<()> {
+    async fn delete_replaced_backups(
+        &mut self,
+        objects: &dyn ObjectStore,
+        path: Path,
+        cluster_id: Option<ClusterId>,
+    ) -> Result<()> {
         let (base, _) = self.base.as_ref().expect("an upload sets the base");
         let mut obsolete: Vec<_> = self.uploaded.extract_if(.., |old| old != base && *old != path).collect();
         if *base == path {
-            let backups = list_backups(objects).await?;
+            let mut backups = list_backups(objects).await?;
+            backups.retain(|backup| parse_cluster_id(backup).is_none_or(|id| Some(id) == cluster_id));
+            // Backups without an ID precede the upgrade that assigned it.
+            backups.sort_by_key(parse_cluster_id);
             // A process that missed later states deletes nothing, because they can have an old base.
             let latest = backups.last().filter(|latest| latest.location == path);
             let limit = latest.map(|latest| latest.last_modified - FOREIGN_BACKUP_RETENTION);
@@ -135,7 +143,8 @@ pub async fn back_up_metadata(metadata: &Metadata, objects: &dyn ObjectStore, tr
                 tracing::debug!(%error, "cannot confirm a metadata backup");
             }
             if let Some(path) = uploaded_path {
-                let deletion = uploader.delete_replaced_backups(objects, path);
+                let cluster_id = mirror.lock().get_cluster_id();
+                let deletion = uploader.delete_replaced_backups(objects, path, cluster_id);
                 if let (Err(error), ()) = tokio::join!(deletion, sleep(MIN_UPLOAD_INTERVAL)) {
                     tracing::warn!(%error, "cannot delete replaced metadata backups");
                 }

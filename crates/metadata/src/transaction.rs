@@ -13,7 +13,8 @@ pub struct Transaction {
 }
 
 impl Transaction {
-    pub const MAX_OPERATION_COUNT: usize = 128;
+    /// It leaves room for the conditions and the operation that `EtcdStore` adds.
+    pub const MAX_OPERATION_COUNT: usize = 126;
 
     pub fn new() -> Self {
         Self::default()

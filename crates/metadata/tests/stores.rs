@@ -7,7 +7,7 @@ use std::time::Duration;
 use branchline_metadata::records::HorizonRecord;
 use branchline_metadata::store::Store;
 use branchline_metadata::store::etcd::EtcdStore;
-use branchline_metadata::{Change, EtcdConfig, Metadata, Transaction};
+use branchline_metadata::{Change, EtcdConfig, Metadata, Transaction, format_key};
 use branchline_types::{BranchId, DatabaseId, Lsn, Secret, Timestamp};
 use futures::StreamExt;
 use tokio::process::{Child, Command};
@@ -131,6 +131,6 @@ async fn requests_and_watches_renew_a_jwt_after_a_user_is_added() {
 
     add_user("monitor").await;
     metadata.put_record(&build_horizon(1, 1, 8)).await.unwrap();
-    let mut batches = store.watch_entries("branchline/", revision + 1).await.unwrap();
+    let mut batches = store.watch_entries(&format_key::<HorizonRecord>(&()), revision + 1).await.unwrap();
     assert_eq!(timeout(TIMEOUT, batches.next()).await.unwrap().unwrap().unwrap().len(), 1);
 }

@@ -28,10 +28,12 @@ mod credentials;
 mod hedging;
 mod latency;
 mod listing;
+mod marker;
 mod partitioned;
 #[cfg(test)]
 mod tests;
 mod transport;
+mod verified;
 
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -40,6 +42,7 @@ use std::time::Duration;
 pub use absence::{PROBE_OBJECT_NAME, classify_not_found};
 use branchline_types::{Error, Result, ResultExt, Secret};
 pub use latency::LatencyProfile;
+pub use marker::{Bucket, ClusterBucket, MARKER_OBJECT_NAME};
 use object_store::aws::{AmazonS3Builder, AwsAuthorizer};
 use object_store::client::{HttpConnector, HttpRequestBody, ReqwestConnector};
 use object_store::{Certificate, ClientOptions, ObjectStore};
@@ -47,7 +50,6 @@ use prometheus_client::registry::Registry;
 use serde::{Deserialize, Serialize};
 
 use crate::credentials::{Environment, add_credentials, read_process_variable};
-use crate::partitioned::PartitionedStore;
 use crate::transport::InstrumentedConnector;
 
 /// A large transfer on a slow link must be able to finish. `hedging` has shorter timeouts for most requests.
@@ -83,8 +85,13 @@ pub struct ObjectStoreConfig {
 }
 
 /// Builds a client without contacting the store, and registers its counters in `metrics`.
-pub fn open_object_store(config: &ObjectStoreConfig, metrics: &mut Registry) -> Result<Arc<dyn ObjectStore>> {
+pub fn open_bucket(config: &ObjectStoreConfig, metrics: &mut Registry) -> Result<Bucket> {
     open_in_environment(config, metrics, &read_process_variable)
+}
+
+/// Like [`open_bucket`], for a caller that belongs to no cluster.
+pub fn open_object_store(config: &ObjectStoreConfig, metrics: &mut Registry) -> Result<Arc<dyn ObjectStore>> {
+    Ok(open_bucket(config, metrics)?.get_unverified_store())
 }
 
 fn configure_client(config: &ObjectStoreConfig, endpoint: &str, environment: Environment) -> Result<AmazonS3Builder> {
@@ -100,22 +107,16 @@ fn configure_client(config: &ObjectStoreConfig, endpoint: &str, environment: Env
     add_credentials(builder, config, environment)
 }
 
-fn open_in_environment(
-    config: &ObjectStoreConfig,
-    metrics: &mut Registry,
-    environment: Environment,
-) -> Result<Arc<dyn ObjectStore>> {
+fn open_in_environment(config: &ObjectStoreConfig, metrics: &mut Registry, environment: Environment) -> Result<Bucket> {
     let connector = InstrumentedConnector::new(config.added_latency, metrics);
     let open_endpoint = |endpoint: &String| -> Result<Arc<dyn ObjectStore>> {
         let builder = configure_client(config, endpoint, environment)?.with_http_connector(connector.clone());
         Ok(Arc::new(builder.build().map_err(Error::invalid_input)?))
     };
-    let mut stores = config.endpoints.iter().map(open_endpoint).collect::<Result<Vec<_>>>()?;
-    match stores.len() {
-        0 => Err(Error::invalid_input("object_store.endpoints is empty")),
-        1 => Ok(stores.remove(0)),
-        _ => Ok(Arc::new(PartitionedStore::new(stores))),
+    if config.endpoints.is_empty() {
+        return Err(Error::invalid_input("object_store.endpoints is empty"));
     }
+    config.endpoints.iter().map(open_endpoint).collect::<Result<_>>().map(Bucket)
 }
 
 fn build_client_options(config: &ObjectStoreConfig, endpoint: &str) -> Result<ClientOptions> {

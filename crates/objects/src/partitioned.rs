@@ -18,20 +18,28 @@ const MAX_CONCURRENT_DELETES: usize = 32;
 
 /// An object's store is the first 8 bytes of the BLAKE3 hash of its name, little-endian, modulo the store count. This
 /// mapping is part of the stored format.
+pub(crate) fn compute_store_index(location: &Path, store_count: usize) -> usize {
+    let hash = blake3::hash(location.as_ref().as_bytes());
+    let hash = u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes"));
+    (hash % store_count as u64) as usize
+}
+
+pub(crate) fn combine_stores(mut stores: Vec<Arc<dyn ObjectStore>>) -> Arc<dyn ObjectStore> {
+    if stores.len() == 1 { stores.remove(0) } else { Arc::new(PartitionedStore::new(stores)) }
+}
+
 #[derive(Clone, Debug)]
-pub(crate) struct PartitionedStore {
+struct PartitionedStore {
     stores: Arc<[Arc<dyn ObjectStore>]>,
 }
 
 impl PartitionedStore {
-    pub fn new(stores: Vec<Arc<dyn ObjectStore>>) -> Self {
+    fn new(stores: Vec<Arc<dyn ObjectStore>>) -> Self {
         Self { stores: stores.into() }
     }
 
     fn select_store(&self, location: &Path) -> &dyn ObjectStore {
-        let hash = blake3::hash(location.as_ref().as_bytes());
-        let hash = u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes"));
-        &*self.stores[(hash % self.stores.len() as u64) as usize]
+        &*self.stores[compute_store_index(location, self.stores.len())]
     }
 }
 

@@ -62,6 +62,10 @@ fn parse_hex(text: &str) -> Result<u64, Error> {
 }
 
 define_random_id!(
+    /// One set of nodes with its etcd and its bucket.
+    ClusterId
+);
+define_random_id!(
     /// One PostgreSQL cluster with its history and branches.
     DatabaseId
 );

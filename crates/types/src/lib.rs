@@ -23,7 +23,7 @@ pub use agent_login::{AGENT_BARRIER_USER, AGENT_OVERRIDE_USER, TOKEN_ROLE_SETTIN
 pub use catalog_text::CatalogText;
 pub use error::{Error, ErrorKind, Result, ResultExt};
 pub use history::{RewindCause, SequenceRewind, TableChange, TransactionSummary};
-pub use id::{BranchId, ComputeId, DatabaseId, EpochNumber, Generation, NodeName, ShardId};
+pub use id::{BranchId, ClusterId, ComputeId, DatabaseId, EpochNumber, Generation, NodeName, ShardId};
 pub use key::{Fork, Key, KeyKind, RelationFork, RelationId};
 pub use position::{ForkPoint, LogPosition, Lsn};
 pub use quantities::{format_seconds, format_size, parse_duration, parse_seconds, parse_size};

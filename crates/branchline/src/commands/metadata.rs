@@ -7,7 +7,7 @@ use branchline_metadata::Metadata;
 use branchline_metadata::records::{BranchRecord, DatabaseRecord};
 use branchline_metadata_backup::{MetadataSnapshot, RestoredMetadata, require_empty_metadata};
 use branchline_page_server::find_damaged_branches;
-use branchline_types::{Error, Result};
+use branchline_types::{ClusterId, Error, Result};
 use serde::Serialize;
 
 use super::Session;
@@ -38,10 +38,21 @@ impl MetadataCommand {
     pub async fn run_command(self, session: &Session) -> Result<()> {
         let Self::Restore { config, accept_data_loss } = self;
         let ConfigFile { etcd, object_store, tls, .. } = ConfigFile::read_file(&config)?;
-        let objects = branchline_objects::open_object_store(&object_store, &mut Default::default())?;
+        let bucket = branchline_objects::open_bucket(&object_store, &mut Default::default())?;
+        let objects = bucket.get_unverified_store();
         let metadata = Metadata::connect_to_etcd(etcd, tls.as_ref())?;
         require_empty_metadata(&metadata).await?;
-        let snapshot = MetadataSnapshot::load_latest(&objects).await?;
+        let bucket_id = bucket.read_cluster_id().await?;
+        let mut snapshot = MetadataSnapshot::load_latest(&objects, bucket_id).await?;
+        // An endpoint that has lost its marker may have lost later backups too.
+        let has_markers = match snapshot.cluster.id {
+            Some(id) if accept_data_loss => bucket.require_cluster(id).verify_markers().await.is_ok(),
+            Some(id) => bucket.require_cluster(id).verify_markers().await.map(|()| true)?,
+            None => false,
+        };
+        if !has_markers {
+            bucket.check_object_placement().await?;
+        }
 
         let copy = Metadata::create_in_memory();
         snapshot.restore_into(&copy).await?;
@@ -60,6 +71,11 @@ impl MetadataCommand {
             )));
         }
 
+        let cluster_id = *snapshot.cluster.id.get_or_insert(bucket_id.unwrap_or_else(|| ClusterId(rand::random())));
+        if !has_markers {
+            bucket.write_markers(cluster_id).await?;
+        }
+        snapshot.cluster.restore_nonce = rand::random();
         let report = RestoreReport { restored: snapshot.restore_into(&metadata).await?, damaged_branches };
         session.output.print_result(&report, |report| {
             let RestoredMetadata { record_count, backup_time } = report.restored;

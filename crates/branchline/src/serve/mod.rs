@@ -1,6 +1,7 @@
 //! Runs one node in the foreground.
 
 mod config;
+mod identity;
 mod security;
 
 use std::fs::File;
@@ -12,6 +13,7 @@ use std::time::Duration;
 
 use branchline_metadata::Metadata;
 use branchline_metadata::records::{NodeRecord, NodeRole};
+use branchline_metadata::store::etcd::EtcdStore;
 use branchline_node::{Listeners, NodeContext, NodeHealth, add_metadata_relay, check_protocol_versions};
 use branchline_rpc::RpcClient;
 use branchline_types::{Error, NodeName, Result, ResultExt};
@@ -24,6 +26,7 @@ use tokio::net::TcpSocket;
 use tracing_subscriber::EnvFilter;
 
 use self::config::{NodeConfig, Overrides};
+use self::identity::{DataDirectory, NodeStorage};
 use crate::api_client::ClusterLocation;
 use crate::values::parse_name;
 
@@ -127,14 +130,23 @@ impl<C: clap::Args> ServeArguments<C> {
         let data_directory = node.data_directory.unwrap_or_else(|| Path::new("/var/lib/branchline").join(&name));
         let _lock = lock_data_directory(&data_directory)?;
         let mut metrics = Registry::with_prefix("branchline");
-        let objects = branchline_objects::open_object_store(&object_store, &mut metrics)?;
+        let bucket = branchline_objects::open_bucket(&object_store, &mut metrics)?;
         let rpc = RpcClient::new(&cluster_secret, tls.as_ref());
         let health = NodeHealth::measure_resources(&data_directory)?;
-        let direct_metadata = Metadata::connect_to_etcd(etcd, tls.as_ref())?;
-        let metadata = add_metadata_relay(direct_metadata, role, &rpc, &health, &data_directory);
+        let etcd = EtcdStore::new(etcd, tls.as_ref())?;
+        let etcd_guard = etcd.get_guard();
+        let metadata = add_metadata_relay(Metadata::new(Arc::new(etcd)), role, &rpc, &health, &data_directory);
         // Until it can serve, the node refuses connections instead of leaving them unanswered.
         wait_for_etcd(&metadata, &NodeName(name.clone())).await?;
         check_protocol_versions(&metadata, &rpc).await?;
+        let storage = NodeStorage {
+            metadata: &metadata,
+            directory: DataDirectory::read_files(&data_directory)?,
+            bucket: &bucket,
+            uses_bucket: role != NodeRole::Gateway,
+            bucket_location: format!("the bucket {} at {}", object_store.bucket, object_store.endpoints.join(", ")),
+        };
+        let membership = storage.join_cluster(&etcd_guard).await?;
         let (default_control_port, default_data_port) = get_default_ports(role);
         let listeners = Listeners {
             control: bind_listener((listen_address, node.control_port.unwrap_or(default_control_port)).into())?,
@@ -151,7 +163,7 @@ impl<C: clap::Args> ServeArguments<C> {
             cluster_secret,
             tls,
             metadata,
-            objects,
+            objects: membership.bucket.get_store(),
             metrics: Arc::new(Mutex::new(metrics)),
             health,
         };
@@ -161,8 +173,11 @@ impl<C: clap::Args> ServeArguments<C> {
         if matches!(role, NodeRole::ComputeAgent | NodeRole::PageServer) {
             tokio::spawn(context.health.clone().monitor_disk(context.data_directory.clone()));
         }
-        tracing::info!(name = %context.name, %role, address = context.control_address, "starting");
-        run_service(context, listeners, service_config).await
+        tracing::info!(name = %context.name, %role, cluster_id = %membership.cluster_id, address = context.control_address, "starting");
+        tokio::select! {
+            result = run_service(context, listeners, service_config) => result,
+            Err(error) = membership.monitor_bucket(&etcd_guard), if role != NodeRole::Gateway => Err(error),
+        }
     }
 }
 

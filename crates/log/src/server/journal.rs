@@ -61,7 +61,7 @@ pub struct Journal {
 }
 
 /// Returns the random number that names this disk, and writes one if the disk is new.
-fn load_disk_identity(directory: &Path) -> Result<u64> {
+pub fn load_disk_identity(directory: &Path) -> Result<u64> {
     let path = directory.join("identity");
     match fs::read_to_string(&path) {
         Ok(text) => text

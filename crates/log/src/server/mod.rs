@@ -3,6 +3,7 @@
 mod archiver;
 mod connection;
 mod decoded;
+mod earlier_journal;
 mod journal;
 mod maintenance;
 mod metrics;
@@ -19,9 +20,12 @@ use branchline_metadata_backup::{UploadTrigger, back_up_metadata};
 use branchline_node::{Listeners, NodeContext};
 use branchline_types::Result;
 use clap::Parser;
+pub use earlier_journal::has_foreign_journal;
 use serde::Deserialize;
 
 use crate::{LogClient, run_blocking};
+
+const JOURNAL_DIRECTORY: &str = "journal";
 
 #[derive(Clone, Debug, Deserialize, Parser)]
 #[serde(default, deny_unknown_fields)]
@@ -50,7 +54,7 @@ impl Default for Config {
 /// Returns only on failure. Dropping the future stops the server.
 pub async fn run_service(context: NodeContext, listeners: Listeners, config: Config) -> Result<()> {
     let client = LogClient::start(&context).await?;
-    let directory = context.data_directory.join("journal");
+    let directory = context.data_directory.join(JOURNAL_DIRECTORY);
     let max_bytes = config.max_journal_bytes;
     let archives = client.get_archives().clone();
     let metrics = Arc::new(metrics::Metrics::register_in(&mut context.metrics.lock()));

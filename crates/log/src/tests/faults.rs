@@ -352,7 +352,7 @@ async fn purging_a_branch_ends_its_writer_and_its_subscriptions() {
     let branch = cluster.create_branch().await;
     let writer = cluster.open_writer(branch).await;
     let mut subscription = cluster.client.subscribe_records(branch, START.lsn, ShardFilter::ALL);
-    let purge = Transaction::new().delete_record::<LogRecord>(&branch).put_record(&ClusterRecord { restore_count: 0 });
+    let purge = Transaction::new().delete_record::<LogRecord>(&branch).put_record(&ClusterRecord::default());
     cluster.context.metadata.commit_transaction(purge).await.unwrap();
     assert_eq!(limit_time(subscription.receive_batch()).await.unwrap_err().kind, ErrorKind::NotFound);
     assert_eq!(writer.wait_for(|observed| observed.failure.is_some()).await.failure.unwrap().kind, ErrorKind::Fenced);

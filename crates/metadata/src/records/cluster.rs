@@ -1,19 +1,37 @@
 //! Records of the cluster as a whole.
 
-use branchline_types::NodeName;
+use branchline_types::{ClusterId, NodeName};
 use serde::{Deserialize, Serialize};
 
 use crate::{Revision, define_record};
 
 /// Proves that etcd holds the cluster's metadata, so that a missing record was deleted and not lost.
 ///
-/// The first controller of a new cluster writes it, and a restore from a backup writes it last.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// The first node of a new cluster writes it, and a restore from a backup writes it last. Running nodes require its exact
+/// bytes, so a release that adds a field must omit its default value.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClusterRecord {
     /// Revisions start again after each restore.
     pub restore_count: u32,
+    /// The bucket, each backup and each data directory have it too. Earlier releases had none.
+    #[serde(default)]
+    pub id: Option<ClusterId>,
+    /// A random number that distinguishes two restores of one backup.
+    #[serde(default)]
+    pub restore_nonce: u64,
+    /// A node knew a later state of etcd. Nodes that do not must refuse this one too, also once its revision has grown.
+    #[serde(default)]
+    pub is_rolled_back: bool,
 }
 define_record!(ClusterRecord, "cluster", (), |_cluster| ());
+
+/// Exists from the assignment of the cluster's ID until the bucket has that ID.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PendingBucketRecord {
+    /// The bucket's name and endpoints in the assigning node's configuration.
+    pub location: String,
+}
+define_record!(PendingBucketRecord, "pending-bucket", (), |_pending| ());
 
 /// The leading controller rewrites this record regularly. Another takes it once its revision stops changing.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -1,5 +1,6 @@
 //! The store on a real etcd cluster.
 
+use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
@@ -18,6 +19,7 @@ use tonic::transport::{Channel, Endpoint};
 use tonic::{Code, Request, Status, Streaming};
 use tonic_prost::ProstCodec;
 
+use super::etcd_guard::{EtcdGuard, LAST_CHANGE_KEY};
 use super::etcd_messages::*;
 use super::{Condition, Entry, Event, EventStream, Operation, Store};
 use crate::Revision;
@@ -53,6 +55,7 @@ pub struct EtcdStore {
     members: Vec<Member>,
     /// The member that receives requests. It advances when that member fails.
     member_index: AtomicUsize,
+    guard: Arc<EtcdGuard>,
 }
 
 fn convert_status(status: Status) -> Error {
@@ -173,7 +176,11 @@ impl EtcdStore {
             Ok(Member { channel, token: Mutex::new(None) })
         };
         let members = config.endpoints.iter().map(create_member).collect::<Result<_>>()?;
-        Ok(Self { config, members, member_index: AtomicUsize::new(0) })
+        Ok(Self { config, members, member_index: AtomicUsize::new(0), guard: Arc::default() })
+    }
+
+    pub fn get_guard(&self) -> Arc<EtcdGuard> {
+        self.guard.clone()
     }
 
     /// Creates the configured user with etcd's `root` role on a new cluster, and makes credentials mandatory. It is
@@ -223,30 +230,55 @@ impl EtcdStore {
         })
     }
 
-    /// Reads are idempotent, so a failed one is repeated on each other member.
-    async fn read_range(&self, range: KeyRange) -> Result<RangeResponse> {
-        let mut remaining_attempts = self.members.len();
-        loop {
-            remaining_attempts -= 1;
-            let method = "/etcdserverpb.KV/Range";
-            match self.call_member(|member, token| member.send_request(method, range.clone(), token)).await {
-                Err(error) if error.is_retryable() && remaining_attempts > 0 => {}
-                result => return result,
+    /// Adds the guard's conditions. A member that violates them has failed.
+    async fn send_transaction(&self, mut request: TxnRequest) -> Result<TxnResponse> {
+        const METHOD: &str = "/etcdserverpb.KV/Txn";
+        let requirement = self.guard.get_requirement();
+        requirement.iter().for_each(|requirement| requirement.add_conditions(&mut request));
+        let (request, requirement) = (&request, &requirement);
+        self.call_member(|member, token| async move {
+            let response = member.send_request(METHOD, request.clone(), token.clone()).await?;
+            let violation = requirement.as_ref().and_then(|requirement| requirement.find_violation(&response));
+            self.guard.record_result(violation.as_ref());
+            let Some(violation) = violation else { return Ok(response) };
+            if let Some(mark) = violation.rollback_mark {
+                member.send_request::<TxnResponse>(METHOD, mark, token).await?;
             }
-        }
+            Err(Status::unavailable(violation.message))
+        })
+        .await
+    }
+
+    /// Returns the entries and the revision of their snapshot. A read is idempotent, so a failed one is repeated on each
+    /// other member.
+    async fn read_range(&self, range: KeyRange) -> Result<(Vec<Entry>, Revision)> {
+        let success = [range, KeyRange::for_key(LAST_CHANGE_KEY.into())].map(RequestOp::read_range).into();
+        let request = TxnRequest { success, ..TxnRequest::default() };
+        let mut remaining_attempts = self.members.len();
+        let response = loop {
+            remaining_attempts -= 1;
+            match self.send_transaction(request.clone()).await {
+                Err(error) if error.is_retryable() && remaining_attempts > 0 => {}
+                result => break result?,
+            }
+        };
+        let ranges: Vec<_> = response.responses.into_iter().filter_map(|response| response.range).collect();
+        let (true, Ok([range, last_change])) = (response.succeeded, <[_; 2]>::try_from(ranges)) else {
+            return Err(Error::unavailable("etcd did not return the requested keys"));
+        };
+        last_change.kvs.iter().for_each(|pair| self.guard.raise_min_revision(pair.mod_revision));
+        Ok((range.kvs.into_iter().map(convert_key_value).collect(), range.header.revision))
     }
 }
 
 #[async_trait]
 impl Store for EtcdStore {
     async fn get_entry(&self, key: &str) -> Result<Option<Entry>> {
-        let mut response = self.read_range(KeyRange { key: key.to_owned(), range_end: String::new() }).await?;
-        Ok(response.kvs.pop().map(convert_key_value))
+        Ok(self.read_range(KeyRange::for_key(key.to_owned())).await?.0.pop())
     }
 
     async fn list_entries(&self, prefix: &str) -> Result<(Vec<Entry>, Revision)> {
-        let response = self.read_range(build_prefix_range(prefix)).await?;
-        Ok((response.kvs.into_iter().map(convert_key_value).collect(), response.header.revision))
+        self.read_range(build_prefix_range(prefix)).await
     }
 
     async fn commit_transaction(
@@ -254,26 +286,32 @@ impl Store for EtcdStore {
         conditions: Vec<Condition>,
         operations: Vec<Operation>,
     ) -> Result<Option<Revision>> {
-        let convert_condition = |condition| {
-            let (result, key, revision) = match condition {
-                Condition::HasRevision { key, revision } => (COMPARE_EQUAL, key, revision),
-                Condition::Exists { key } => (COMPARE_GREATER, key, 0),
-            };
-            Compare { result, target: TARGET_MOD_REVISION, key, mod_revision: Some(revision) }
+        let convert_condition = |condition| match condition {
+            Condition::HasRevision { key, revision } => Compare::for_revision(key, COMPARE_EQUAL, revision),
+            Condition::Exists { key } => Compare::for_revision(key, COMPARE_GREATER, 0),
         };
         let convert_operation = |operation| match operation {
-            Operation::Put { key, value } => RequestOp { put: Some(PutRequest { key, value }), delete_range: None },
+            Operation::Put { key, value } => RequestOp::put_value(key, value),
             Operation::DeletePrefix { prefix } => {
-                RequestOp { put: None, delete_range: Some(build_prefix_range(&prefix)) }
+                RequestOp { delete_range: Some(build_prefix_range(&prefix)), ..RequestOp::default() }
             }
         };
+        // etcd refuses a transaction that both deletes and writes a key.
+        let deletes_last_change = operations.iter().any(
+            |operation| matches!(operation, Operation::DeletePrefix { prefix } if LAST_CHANGE_KEY.starts_with(prefix)),
+        );
+        let last_change = (!operations.is_empty() && !deletes_last_change)
+            .then(|| RequestOp::put_value(LAST_CHANGE_KEY.into(), Vec::new()));
+        let is_change = last_change.is_some();
         let request = TxnRequest {
             compare: conditions.into_iter().map(convert_condition).collect(),
-            success: operations.into_iter().map(convert_operation).collect(),
+            success: operations.into_iter().map(convert_operation).chain(last_change).collect(),
+            failure: Vec::new(),
         };
-        let response: TxnResponse = self
-            .call_member(|member, token| member.send_request("/etcdserverpb.KV/Txn", request.clone(), token))
-            .await?;
+        let response = self.send_transaction(request).await?;
+        if response.succeeded && is_change {
+            self.guard.raise_min_revision(response.header.revision);
+        }
         Ok(response.succeeded.then_some(response.header.revision))
     }
 
@@ -281,17 +319,29 @@ impl Store for EtcdStore {
         let KeyRange { key, range_end } = build_prefix_range(prefix);
         let request = WatchRequest { create: WatchCreateRequest { key, range_end, start_revision: first_revision } };
         let responses = self.call_member(|member, token| member.open_watch(request.clone(), token)).await?;
-        let convert_event = |event: WatchEvent| match event.is_delete {
-            true => Event::Delete { key: event.kv.key },
-            false => Event::Put(convert_key_value(event.kv)),
+        // The member can have been replaced since the caller's last read.
+        self.read_range(KeyRange::for_key(LAST_CHANGE_KEY.into())).await?;
+        let guard = self.get_guard();
+        let convert_event = move |event: WatchEvent| {
+            if event.is_delete {
+                return Event::Delete { key: event.kv.key };
+            }
+            if event.kv.key == LAST_CHANGE_KEY {
+                guard.raise_min_revision(event.kv.mod_revision);
+            }
+            Event::Put(convert_key_value(event.kv))
         };
         let convert_response = move |response: Result<WatchResponse, Status>| match response.map_err(convert_status)? {
             WatchResponse { canceled: true, cancel_reason, .. } => {
                 Err(Error::unavailable(format!("etcd canceled the watch: {cancel_reason}")))
             }
-            WatchResponse { events, .. } => Ok(events.into_iter().map(convert_event).collect()),
+            WatchResponse { events, .. } => Ok(events.into_iter().map(&convert_event).collect()),
         };
         Ok(responses.map(convert_response).boxed())
+    }
+
+    fn has_wrong_contents(&self) -> bool {
+        self.guard.is_violated()
     }
 }
 

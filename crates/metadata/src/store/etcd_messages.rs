@@ -33,6 +33,12 @@ pub struct KeyRange {
     pub range_end: String,
 }
 
+impl KeyRange {
+    pub fn for_key(key: String) -> Self {
+        Self { key, range_end: String::new() }
+    }
+}
+
 #[derive(Clone, Message)]
 pub struct RangeResponse {
     #[prost(message, required, tag = "1")]
@@ -52,6 +58,7 @@ pub struct PutRequest {
 pub const COMPARE_EQUAL: i32 = 0;
 pub const COMPARE_GREATER: i32 = 1;
 pub const TARGET_MOD_REVISION: i32 = 2;
+pub const TARGET_VALUE: i32 = 3;
 
 #[derive(Clone, Message)]
 pub struct Compare {
@@ -63,14 +70,40 @@ pub struct Compare {
     pub key: String,
     #[prost(int64, optional, tag = "6")]
     pub mod_revision: Option<i64>,
+    #[prost(bytes = "vec", optional, tag = "7")]
+    pub value: Option<Vec<u8>>,
+}
+
+impl Compare {
+    pub fn for_revision(key: String, result: i32, revision: i64) -> Self {
+        Self { result, target: TARGET_MOD_REVISION, key, mod_revision: Some(revision), value: None }
+    }
 }
 
 #[derive(Clone, Message)]
 pub struct RequestOp {
+    #[prost(message, optional, tag = "1")]
+    pub range: Option<KeyRange>,
     #[prost(message, optional, tag = "2")]
     pub put: Option<PutRequest>,
     #[prost(message, optional, tag = "3")]
     pub delete_range: Option<KeyRange>,
+}
+
+impl RequestOp {
+    pub fn read_range(range: KeyRange) -> Self {
+        Self { range: Some(range), ..Self::default() }
+    }
+
+    pub fn put_value(key: String, value: Vec<u8>) -> Self {
+        Self { put: Some(PutRequest { key, value }), ..Self::default() }
+    }
+}
+
+#[derive(Clone, Message)]
+pub struct ResponseOp {
+    #[prost(message, optional, tag = "1")]
+    pub range: Option<RangeResponse>,
 }
 
 #[derive(Clone, Message)]
@@ -79,6 +112,8 @@ pub struct TxnRequest {
     pub compare: Vec<Compare>,
     #[prost(message, repeated, tag = "2")]
     pub success: Vec<RequestOp>,
+    #[prost(message, repeated, tag = "3")]
+    pub failure: Vec<RequestOp>,
 }
 
 #[derive(Clone, Message)]
@@ -87,6 +122,8 @@ pub struct TxnResponse {
     pub header: ResponseHeader,
     #[prost(bool, tag = "2")]
     pub succeeded: bool,
+    #[prost(message, repeated, tag = "3")]
+    pub responses: Vec<ResponseOp>,
 }
 
 #[derive(Clone, Message)]

@@ -1,6 +1,7 @@
 //! The untyped key-value interface, so that simulation can replace etcd.
 
 pub mod etcd;
+pub mod etcd_guard;
 mod etcd_messages;
 pub mod memory;
 
@@ -59,4 +60,9 @@ pub trait Store: Send + Sync {
     ) -> Result<Option<Revision>>;
 
     async fn watch_entries(&self, prefix: &str, first_revision: Revision) -> Result<EventStream>;
+
+    /// Tells whether requests fail although etcd answers, because it holds another cluster or an outdated state.
+    fn has_wrong_contents(&self) -> bool {
+        false
+    }
 }

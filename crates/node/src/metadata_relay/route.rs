@@ -37,8 +37,11 @@ impl RouteSelector {
         loop {
             // The request outlives `LINK_TIMEOUT`, because only its own failure selects another member of etcd.
             let direct = self.direct.clone();
-            let request = tokio::spawn(async move { direct.get_store().get_entry(KEY_ROOT).await });
-            let is_reachable = request.map(|result| matches!(result, Ok(Ok(_)))).shared();
+            let request = tokio::spawn(async move {
+                // A relay would deliver the contents that this node has refused.
+                direct.get_store().get_entry(KEY_ROOT).await.is_ok() || direct.get_store().has_wrong_contents()
+            });
+            let is_reachable = request.map(|result| matches!(result, Ok(true))).shared();
             let wait_for_etcd = async {
                 if !is_reachable.clone().await {
                     pending().await

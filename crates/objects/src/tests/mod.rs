@@ -27,7 +27,10 @@ fn build_config(server: &MockServer) -> ObjectStoreConfig {
 fn open_with_key(config: &ObjectStoreConfig) -> (Arc<dyn ObjectStore>, Registry) {
     assert!(config.access_key_id.is_some());
     let mut metrics = Registry::default();
-    (open_in_environment(config, &mut metrics, &|name| panic!("{name} was read")).unwrap(), metrics)
+    (
+        open_in_environment(config, &mut metrics, &|name| panic!("{name} was read")).unwrap().get_unverified_store(),
+        metrics,
+    )
 }
 
 fn read_counter(metrics: &Registry, name: &str) -> u64 {
@@ -143,7 +146,7 @@ async fn credential_chain_uses_the_first_configured_provider() {
                 "{key}"
             );
         }
-        open_in_environment(config, &mut Registry::default(), &environment)
+        open_in_environment(config, &mut Registry::default(), &environment).map(|bucket| bucket.get_unverified_store())
     };
     assert!(open_store(&ObjectStoreConfig { access_key_id: Some("id".into()), ..config.clone() }, &variables).is_err());
     for (removed_names, expected_id) in [

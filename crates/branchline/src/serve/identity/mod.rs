@@ -1,0 +1,146 @@
+//! Checks that etcd, the bucket and the data directory belong to one cluster, and that etcd has not gone back in time.
+//!
+//! Nodes delete what etcd does not refer to, so a service starts only after these checks. `EtcdGuard` and `ClusterBucket`
+//! keep them in force while it runs.
+
+mod assignment;
+mod directory;
+
+use std::convert::Infallible;
+use std::time::Duration;
+
+use branchline_log::has_foreign_journal;
+use branchline_metadata::records::ClusterRecord;
+use branchline_metadata::store::etcd_guard::{EtcdGuard, LAST_CHANGE_KEY, ROLLBACK_MESSAGE};
+use branchline_metadata::{Metadata, Revision, Transaction};
+use branchline_metadata_backup::find_latest_sequence;
+use branchline_objects::{Bucket, ClusterBucket};
+use branchline_types::{ClusterId, Error, Result};
+pub use directory::DataDirectory;
+use tokio::time::{sleep, timeout};
+
+const RETRY_INTERVAL: Duration = Duration::from_millis(250);
+/// Commits need no object store, so a node starts without its answer after this time.
+const BUCKET_TIMEOUT: Duration = Duration::from_secs(3);
+const MARKER_INTERVAL: Duration = Duration::from_secs(5);
+
+pub struct NodeStorage<'a> {
+    pub metadata: &'a Metadata,
+    pub directory: DataDirectory,
+    pub bucket: &'a Bucket,
+    /// False on a gateway, which may have no access to the object store.
+    pub uses_bucket: bool,
+    /// The bucket's name and endpoints.
+    pub bucket_location: String,
+}
+
+pub struct Membership {
+    pub cluster_id: ClusterId,
+    pub bucket: ClusterBucket,
+    cluster: ClusterRecord,
+    /// `None` until the object store has answered.
+    backup_revision: Option<Revision>,
+}
+
+fn build_rollback_error(evidence: String) -> Error {
+    Error::refused(format!("{evidence}: {ROLLBACK_MESSAGE}"))
+}
+
+impl Membership {
+    /// Verifies the markers, and reads `backup_revision` if it is unknown.
+    async fn check_bucket(&mut self) -> Result<()> {
+        self.bucket.verify_markers().await?;
+        if self.backup_revision.is_none() {
+            let latest = find_latest_sequence(&self.bucket.get_store(), self.cluster_id).await?.unwrap_or_default();
+            if latest.restore_count > self.cluster.restore_count {
+                return Err(build_rollback_error("the object store has the backup of a restored etcd".into()));
+            }
+            let is_comparable = latest.restore_count == self.cluster.restore_count;
+            self.backup_revision = Some(if is_comparable { latest.revision } else { 0 });
+        }
+        Ok(())
+    }
+
+    /// Returns only if a check that the object store did not answer at the start fails later.
+    pub async fn monitor_bucket(mut self, guard: &EtcdGuard) -> Result<Infallible> {
+        loop {
+            let is_start_checked = self.backup_revision.is_some();
+            sleep(if is_start_checked { MARKER_INTERVAL } else { RETRY_INTERVAL * 4 }).await;
+            match self.check_bucket().await {
+                Ok(()) => guard.raise_min_revision(self.backup_revision.unwrap_or(0)),
+                Err(error) if !is_start_checked && !error.is_retryable() => return Err(error),
+                Err(error) => tracing::warn!(%error, "cannot verify the bucket"),
+            }
+        }
+    }
+}
+
+impl NodeStorage<'_> {
+    /// A journal of an earlier release has no cluster ID, so the branches of its WAL must show that it belongs here.
+    async fn check_earlier_journal(&self) -> Result<()> {
+        if self.directory.cluster_id.is_some() || !has_foreign_journal(&self.directory.path, self.metadata).await? {
+            return Ok(());
+        }
+        Err(Error::refused(format!(
+            "the journal in {} holds only branches that etcd does not know; correct the configuration file, run \
+             `branchline metadata restore` if etcd was lost, or empty the directory if those branches were deleted",
+            self.directory.path.display()
+        )))
+    }
+
+    /// Returns the cluster, and etcd's current position in its history.
+    async fn check_storage(&self) -> Result<(Membership, Revision)> {
+        let (cluster, cluster_id) = assignment::ensure_cluster_id(self).await?;
+        self.check_earlier_journal().await?;
+        if cluster.is_rolled_back {
+            return Err(Error::refused(ROLLBACK_MESSAGE));
+        }
+        let bucket = self.bucket.require_cluster(cluster_id);
+        let mut membership = Membership { cluster_id, bucket, cluster: cluster.value, backup_revision: None };
+        if self.uses_bucket {
+            match timeout(BUCKET_TIMEOUT, membership.check_bucket()).await.map_err(Error::unavailable).flatten() {
+                Err(error) if error.is_retryable() => tracing::warn!(%error, "starting without the object store"),
+                result => result?,
+            }
+        }
+        let position = self.directory.position.as_ref();
+        if position.is_some_and(|position| position.restore_count > cluster.restore_count) {
+            return Err(build_rollback_error("this node has used an etcd that was restored later".into()));
+        }
+        let position = position.filter(|position| {
+            (position.restore_count, position.restore_nonce) == (cluster.restore_count, cluster.restore_nonce)
+        });
+        let known_revision = position.map(|position| position.revision).max(membership.backup_revision).unwrap_or(0);
+        // It is read last, so that it cannot be older in a healthy cluster.
+        let revision = self.metadata.get_store().get_entry(LAST_CHANGE_KEY).await?.map_or(0, |entry| entry.revision);
+        if revision < known_revision {
+            let mark = ClusterRecord { is_rolled_back: true, ..cluster.value };
+            self.metadata.commit_transaction(Transaction::new().require_unchanged(&cluster).put_record(&mark)).await?;
+            return Err(build_rollback_error(format!(
+                "etcd is at revision {revision}, but this node or the metadata backup has seen revision {known_revision}"
+            )));
+        }
+        Ok((membership, revision))
+    }
+
+    /// Waits until the checks pass or fail. Afterwards `guard` admits only this cluster's etcd.
+    pub async fn join_cluster(self, guard: &EtcdGuard) -> Result<Membership> {
+        let mut reported_error = None;
+        let (membership, revision) = loop {
+            match self.check_storage().await {
+                Err(error) if error.is_retryable() => {
+                    if reported_error.replace(error.clone()).as_ref() != Some(&error) {
+                        tracing::warn!(%error, "waiting for etcd and the object store");
+                    }
+                    sleep(RETRY_INTERVAL).await;
+                }
+                result => break result?,
+            }
+        };
+        self.directory.write_cluster_id(membership.cluster_id)?;
+        guard.require_cluster(membership.cluster);
+        guard.raise_min_revision(revision);
+        tokio::spawn(self.directory.record_positions(membership.cluster, guard.subscribe_min_revision()));
+        Ok(membership)
+    }
+}

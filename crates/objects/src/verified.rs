@@ -1,0 +1,100 @@
+//! Sends an endpoint no request until it has shown the cluster's marker. So a node can start while the store is down.
+
+use std::fmt::{self, Display};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use async_trait::async_trait;
+use futures::stream::BoxStream;
+use futures::{StreamExt, TryFutureExt};
+use object_store::path::Path;
+use object_store::{
+    CopyOptions, GetOptions, GetResult, ListResult, MultipartUpload, ObjectMeta, ObjectStore, PutMultipartOptions,
+    PutOptions, PutPayload, PutResult, Result,
+};
+
+use crate::marker::Marker;
+
+/// Clones share the result of the verification.
+#[derive(Clone, Debug)]
+pub(crate) struct VerifiedStore {
+    store: Arc<dyn ObjectStore>,
+    expected_marker: Marker,
+    is_verified: Arc<AtomicBool>,
+}
+
+impl VerifiedStore {
+    pub fn new(store: Arc<dyn ObjectStore>, expected_marker: Marker) -> Self {
+        Self { store, expected_marker, is_verified: Arc::default() }
+    }
+
+    /// A failed request leaves the previous result in effect.
+    pub async fn verify_marker(&self) -> branchline_types::Result<()> {
+        let result = self.expected_marker.check_stored(Marker::read_object(&*self.store).await?);
+        self.is_verified.store(result.is_ok(), Ordering::Relaxed);
+        result
+    }
+
+    async fn get_verified_store(&self) -> Result<&dyn ObjectStore> {
+        if !self.is_verified.load(Ordering::Relaxed) {
+            let result = self.verify_marker().await;
+            result.map_err(|error| object_store::Error::Generic { store: "S3", source: error.into() })?;
+        }
+        Ok(&*self.store)
+    }
+
+    fn open_verified_stream<T: 'static>(
+        &self,
+        open_stream: impl FnOnce(&dyn ObjectStore) -> BoxStream<'static, Result<T>> + Send + 'static,
+    ) -> BoxStream<'static, Result<T>> {
+        let store = self.clone();
+        async move { store.get_verified_store().await.map(open_stream) }.try_flatten_stream().boxed()
+    }
+}
+
+impl Display for VerifiedStore {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.store.fmt(formatter)
+    }
+}
+
+#[async_trait]
+impl ObjectStore for VerifiedStore {
+    async fn put_opts(&self, location: &Path, payload: PutPayload, options: PutOptions) -> Result<PutResult> {
+        self.get_verified_store().await?.put_opts(location, payload, options).await
+    }
+
+    async fn put_multipart_opts(
+        &self,
+        location: &Path,
+        options: PutMultipartOptions,
+    ) -> Result<Box<dyn MultipartUpload>> {
+        self.get_verified_store().await?.put_multipart_opts(location, options).await
+    }
+
+    async fn get_opts(&self, location: &Path, options: GetOptions) -> Result<GetResult> {
+        self.get_verified_store().await?.get_opts(location, options).await
+    }
+
+    fn delete_stream(&self, locations: BoxStream<'static, Result<Path>>) -> BoxStream<'static, Result<Path>> {
+        self.open_verified_stream(|store| store.delete_stream(locations))
+    }
+
+    fn list(&self, prefix: Option<&Path>) -> BoxStream<'static, Result<ObjectMeta>> {
+        let prefix = prefix.cloned();
+        self.open_verified_stream(move |store| store.list(prefix.as_ref()))
+    }
+
+    fn list_with_offset(&self, prefix: Option<&Path>, offset: &Path) -> BoxStream<'static, Result<ObjectMeta>> {
+        let (prefix, offset) = (prefix.cloned(), offset.clone());
+        self.open_verified_stream(move |store| store.list_with_offset(prefix.as_ref(), &offset))
+    }
+
+    async fn list_with_delimiter(&self, prefix: Option<&Path>) -> Result<ListResult> {
+        self.get_verified_store().await?.list_with_delimiter(prefix).await
+    }
+
+    async fn copy_opts(&self, from: &Path, to: &Path, options: CopyOptions) -> Result<()> {
+        self.get_verified_store().await?.copy_opts(from, to, options).await
+    }
+}
