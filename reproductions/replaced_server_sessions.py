@@ -3,7 +3,7 @@
 import time
 
 from .access_support import create_token, create_token_branch
-from .clients_support import Database, list_errors, list_rows, open_wire_client
+from .clients_support import Database, encode_query, list_errors, list_rows, open_wire_client
 from .harness import assert_equal, assert_true, define_case, require_condition, require_equal, run_query, start_thread
 
 BEGIN_REPORT = "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY"
@@ -74,3 +74,16 @@ def check_token_deletion_ends_reader_on_replaced_server(context):
     time.sleep(20)
     responses = reader.run_query("SELECT name FROM customers")
     assert_true(not list_rows(responses), f"the session reads a table 20 s after its token's deletion: {responses}")
+
+
+@define_case(timeout_seconds=120)
+def check_statement_timeout_ends_reader_behind_prepared_lock_across_swap(context):
+    """Trigger: a swap while a query of reads, with a statement_timeout of 5 s, waits for a prepared transaction."""
+    database = Database(context, "CREATE TABLE orders (id int)", database_flags=("--set=max_prepared_transactions=5",))
+    run_query(database.writes_uri, "BEGIN", "TRUNCATE orders", "PREPARE TRANSACTION 'cleanup'")
+    reader = open_wire_client(context, database.reads_uri, timeout_seconds=30)
+    reader.require_query("SET statement_timeout = '5s'")
+    reader.send_messages(encode_query("SELECT * FROM orders"))
+    database.require_swap()
+    assert_equal("errors within 30 s", list_errors(reader.receive_responses()), ["E:57014"])
+    assert_equal("the next query's rows", list_rows(reader.run_query("SELECT 1")), ["1"])
