@@ -9,8 +9,8 @@ to be committed, only a takeover decides their fate. Callers that need no exact 
 **Fix.** `get_decided_head` returns nothing in that state. The logical size is then an estimate, and a flush or a preload leaves that
 branch out. Cleanup skips a branch whose writer has no lease, and never closes a time for a server that writes no barrier.
 
-Restores, new branches, moves of `writes` and `history` still take the log over, because they must see every commit of a server
-that has died.
+Restores, new branches and moves of `writes` still take the log over, because they must see every commit. `history`
+[waits](bug-2041-history-fences-server.md).
 
 **Cost.** One more survey of the log servers for each open epoch in a step of cleanup. Not measured.
 

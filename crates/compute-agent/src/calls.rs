@@ -24,7 +24,7 @@ use crate::subscriptions::{disable_subscriptions, list_subscriptions, stop_worke
 use crate::superuser_password::apply_password_rotation;
 use crate::supervisor::STOP_POLL_INTERVAL;
 use crate::switchover::attempt_switch;
-use crate::{initialize, trial_server};
+use crate::{idleness, initialize, trial_server};
 
 const PENDING_COMMIT_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -107,6 +107,10 @@ pub fn build_routes(agent: &Arc<Agent>) -> Router {
             let Ok(compute) = agent.find_compute(compute) else { return Ok(true) };
             compute.set_assignment(Assignment::Superseded);
             Ok(timeout(STOP_POLL_INTERVAL, compute.wait_until_stopped()).await.is_ok())
+        })
+        .add_handler(|agent, call: StopIdleCompute| async move {
+            let primary = agent.find_compute(call.compute)?.get_primary()?;
+            idleness::stop_idle_server(&agent.cluster.context.metadata, &primary.server, &call).await
         })
         .add_handler(|agent, CheckInstallation { directory }| async move {
             agent.servers.installations.open_installation(&directory).await.map(drop)

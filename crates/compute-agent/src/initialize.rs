@@ -6,7 +6,7 @@ use branchline_metadata::records::DatabaseRecord;
 use branchline_page_protocol::import_data_directory;
 use branchline_postgres_format::WalDecoder;
 use branchline_runtime::PostgresInstallation;
-use branchline_types::{BranchId, Error, LogPosition, Result, Timestamp};
+use branchline_types::{BranchId, Error, LogPosition, Result};
 
 use crate::blocking::run_blocking;
 use crate::cluster_client::ClusterClient;
@@ -57,5 +57,5 @@ fn read_final_position(directory: &ServerDirectory) -> Result<LogPosition> {
     let wal = directory.read_wal(&control, control.checkpoint_lsn)?;
     let mut decoder = WalDecoder::new(control.checkpoint_lsn, control.segment_size);
     decoder.decode_record(&mut &wal[..])?.ok_or_else(|| Error::corruption("initdb's checkpoint is incomplete"))?;
-    Ok(LogPosition { commit_time: Timestamp::now(), ..decoder.get_position() })
+    Ok(decoder.get_position())
 }

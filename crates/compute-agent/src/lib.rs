@@ -92,6 +92,7 @@ use tokio::signal::unix::{SignalKind, signal};
 
 use crate::agent::Agent;
 pub use crate::config::Config;
+pub use crate::idleness::build_idle_stop;
 pub use crate::isolation::PortRange;
 pub use crate::status::StatusPublisher;
 pub use crate::storage_probes::StorageProbes;
@@ -115,6 +116,7 @@ pub async fn run_service(context: NodeContext, listeners: Listeners, config: Con
             _ = terminations.recv() => {}
             _ = interrupts.recv() => {}
         }
+        context.health.report_stop();
         agent.stop_computes().await;
     };
     tokio::select! {

@@ -26,6 +26,8 @@ use crate::spawn::{ProcessSetup, spawn_process, wait_for_process};
 const STOP_POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// A server that is stopped for under a second keeps its connections.
 const MAX_STOPPED_POLLS: u32 = 3;
+/// A start replays no WAL, so only a hang or an outage of storage takes this long.
+const START_TIMEOUT: Duration = Duration::from_secs(120);
 const READINESS_POLL_INTERVAL: Duration = Duration::from_millis(1);
 /// Zero-based index of the status line in `postmaster.pid`.
 const STATUS_LINE_INDEX: usize = 7;
@@ -119,7 +121,7 @@ impl Postmaster {
         waitid(WaitId::PidFd(self.process.as_fd()), options).is_ok_and(|status| status.is_some())
     }
 
-    /// Returns once the server accepts connections, as a primary or as a hot standby. It has no timeout.
+    /// Returns once the server accepts connections, as a primary or as a hot standby. After an error it has exited.
     pub async fn wait_until_ready(&self) -> Result<()> {
         let path = self.data_directory.join("postmaster.pid");
         let is_ready = |text: String| text.lines().nth(STATUS_LINE_INDEX).is_some_and(|line| line.trim() == "ready");
@@ -128,10 +130,26 @@ impl Postmaster {
                 sleep(READINESS_POLL_INTERVAL).await;
             }
         };
-        tokio::select! {
-            () = poll_status => Ok(()),
-            error = self.wait_for_failure() => Err(error),
-        }
+        let error = tokio::select! {
+            () = poll_status => return Ok(()),
+            error = self.wait_for_failure() => return Err(error),
+            error = self.wait_for_stopped_start() => error,
+            () = sleep(START_TIMEOUT) => Error::unavailable(format!("PostgreSQL did not start in {START_TIMEOUT:?}")),
+        };
+        self.terminate_processes().await;
+        Err(error)
+    }
+
+    /// Like `wait_for_stop_signal`, for the children too. Before the first client, a start can need each of them.
+    pub async fn wait_for_stopped_start(&self) -> Error {
+        let is_child_stopped = |pid: u32| {
+            std::fs::read_to_string(format!("/proc/{pid}/status")).is_ok_and(|status| status.contains("\nState:\tT"))
+        };
+        wait_for_lasting_stop(|| {
+            self.is_stopped() || list_child_pids(self.get_pid()).into_iter().any(is_child_stopped)
+        })
+        .await;
+        Error::unavailable("a process of the starting server was stopped by a signal")
     }
 
     pub async fn wait_for_exit(&self) -> ExitStatus {
@@ -150,11 +168,7 @@ impl Postmaster {
 
     /// The kernel reports a stopped process as such, so unlike a hang it cannot be confused with a loaded host.
     pub async fn wait_for_stop_signal(&self) -> Error {
-        let mut stopped_count = 0;
-        while stopped_count < MAX_STOPPED_POLLS {
-            sleep(STOP_POLL_INTERVAL).await;
-            stopped_count = if self.is_stopped() { stopped_count + 1 } else { 0 };
-        }
+        wait_for_lasting_stop(|| self.is_stopped()).await;
         Error::unavailable("the postmaster was stopped by a signal")
     }
 
@@ -172,7 +186,15 @@ impl Postmaster {
 
 impl Drop for Postmaster {
     fn drop(&mut self) {
-        self.send_signal(Signal::QUIT);
+        self.send_signal(if self.is_stopped() { Signal::KILL } else { Signal::QUIT });
+    }
+}
+
+async fn wait_for_lasting_stop(is_stopped: impl Fn() -> bool) {
+    let mut stopped_count = 0;
+    while stopped_count < MAX_STOPPED_POLLS {
+        sleep(STOP_POLL_INTERVAL).await;
+        stopped_count = if is_stopped() { stopped_count + 1 } else { 0 };
     }
 }
 

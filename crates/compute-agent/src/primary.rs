@@ -80,6 +80,8 @@ impl Primary {
                 _ if now > time => self.server.admin.write_hedged_time_barrier().await?,
                 delay if delay <= MAX_BARRIER_DELAY => sleep(delay).await,
                 _ => {
+                    // If this host's clock is the wrong one, the log's clock guard fails the writer at this stamp.
+                    self.server.admin.write_hedged_time_barrier().await?;
                     return Err(Error::refused(format!(
                         "time {time} is in the future: the server's clock reads {now}"
                     )));
@@ -267,7 +269,13 @@ async fn start_server(
         (result, None) => result?,
     };
     stopwatch.finish_phase("postgres");
-    prepare_for_clients(records, branch, &server, login_check).await?;
+    tokio::select! {
+        result = prepare_for_clients(records, branch, &server, login_check) => result?,
+        error = server.postmaster.wait_for_stopped_start() => {
+            server.postmaster.terminate_processes().await;
+            return Err(error);
+        }
+    }
     stopwatch.finish_phase("session");
     tracing::info!("started a primary:{stopwatch}");
     Ok(server)

@@ -25,6 +25,8 @@ pub(crate) struct Duties {
     grants: BTreeMap<(Duty, String), u64>,
     /// The branch was created with `--allow-outbound`.
     allows_outbound: bool,
+    /// The agent is about to stop the server as idle.
+    refuses_clients: bool,
 }
 
 impl Routing {
@@ -36,6 +38,10 @@ impl Routing {
     /// Tells whether the server has the duty, or has had it since its start.
     pub fn has_had_duty(&self, duty: Duty) -> bool {
         self.duties.grants.keys().any(|(granted, _)| *granted == duty)
+    }
+
+    pub fn refuses_clients(&self) -> bool {
+        self.duties.refuses_clients
     }
 
     pub fn may_connect_outbound(&self) -> bool {
@@ -54,6 +60,11 @@ impl SharedServer {
 
     pub fn set_has_access_rules(&self, has_access_rules: bool) -> Result<()> {
         self.update_routing(|routing| routing.has_access_rules = has_access_rules)
+    }
+
+    /// A login that does not see a refusal is already visible in `pg_stat_activity`.
+    pub fn set_refuses_clients(&self, refuses_clients: bool) -> Result<()> {
+        self.update_routing(|routing| routing.duties.refuses_clients = refuses_clients)
     }
 
     pub fn allow_outbound(&self) -> Result<()> {

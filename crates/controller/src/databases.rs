@@ -182,8 +182,10 @@ pub async fn create_database(controller: &Controller, request: &RequestId, optio
         let agent = placement::choose_compute_agent(controller, Priority::Production, None)?;
         let pending = PendingDatabase::create(controller, build_database_record(controller, options), options).await?;
         let initialize = async {
-            let start =
-                controller.call_node(&agent, &InitializeBranch { branch: pending.root }, CREATION_TIMEOUT).await?;
+            let call = InitializeBranch { branch: pending.root };
+            let start = placement::call_chosen_agent(controller, &agent, &call, CREATION_TIMEOUT).await?;
+            // No clock guard has checked the agent's time, and no later commit can be earlier.
+            let start = LogPosition { commit_time: controller.clock.get_time(), ..start };
             let time_floor = pending.database.history_start.max(start.commit_time);
             let publication = pending
                 .build_publication(controller, start)
@@ -229,9 +231,8 @@ pub async fn update_database(
         validate_database(&database)?;
         if !changes.settings.is_empty() {
             let agent = placement::choose_compute_agent(controller, Priority::Production, None)?;
-            controller
-                .call_node(&agent, &ValidateSettings { settings: database.settings.clone() }, VALIDATION_TIMEOUT)
-                .await?;
+            let validation = ValidateSettings { settings: database.settings.clone() };
+            placement::call_chosen_agent(controller, &agent, &validation, VALIDATION_TIMEOUT).await?;
         }
         let mut transaction = Transaction::new().require_unchanged(&current);
         if let Some(shard_count) = changes.shard_count {

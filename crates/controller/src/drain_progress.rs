@@ -1,6 +1,9 @@
 //! Describes the work that a drain waits for, by the names that users know.
 
-use branchline_metadata::records::{ComputeRecord, NodeRecord, NodeRole};
+use branchline_metadata::Versioned;
+use branchline_metadata::records::{
+    ComputeRecord, ComputeStatusRecord, ImportRecord, ImportState, NodeRecord, NodeRole,
+};
 use branchline_rpc::calls::gateway::ListDrainingConnections;
 use branchline_types::{BranchId, DatabaseId, Result};
 
@@ -23,15 +26,44 @@ fn describe_swap(controller: &Controller, compute: &ComputeRecord) -> String {
     format!("the swap of {}: {progress}", format_branch(controller, compute.branch))
 }
 
+/// Returns everything that a stop of the compute agent would interrupt. It reads etcd, because the caches can lack work
+/// that was assigned just before the drain.
+pub async fn describe_agent_work(controller: &Controller, node: &NodeRecord) -> Result<Vec<String>> {
+    let metadata = &controller.metadata;
+    // An assignment ends before its server does, so they are read in this order.
+    let mut computes = metadata.list_records::<ComputeRecord>(&()).await?;
+    computes.retain(|compute| compute.iterate_specs().any(|spec| spec.node == node.name));
+    let describe_compute = |compute: &Versioned<ComputeRecord>| match &compute.standby {
+        Some(standby) if standby.node == node.name && compute.replacement.is_none() => {
+            format!("the move of the standby of {}", format_branch(controller, compute.branch))
+        }
+        _ => describe_swap(controller, compute),
+    };
+    let mut items: Vec<_> = computes.iter().map(describe_compute).collect();
+    // An unreachable agent's statuses stay, and its imports count as failed.
+    if !node.is_reachable {
+        return Ok(items);
+    }
+    for status in metadata.list_records::<ComputeStatusRecord>(&()).await? {
+        if status.node == node.name && !computes.iter().any(|compute| compute.branch == status.branch) {
+            let branch = format_branch(controller, status.branch);
+            items.push(format!("the previous server of {branch} to finish its read-only transactions and stop"));
+        }
+    }
+    for import in metadata.list_records::<ImportRecord>(&()).await? {
+        let has_failed = matches!(import.state, ImportState::Failed { .. });
+        if import.node == node.name && !has_failed {
+            items.push(format!("the cutover or cancellation of the import of {}", import.name));
+        }
+    }
+    Ok(items)
+}
+
 /// Returns one phrase for each of the first `MAX_LISTED_COUNT` items, and one that counts the others.
 pub async fn describe_remaining_work(controller: &Controller, node: &NodeRecord) -> Result<Vec<String>> {
     let mut items = Vec::new();
     match node.role {
-        NodeRole::ComputeAgent => {
-            let computes = controller.computes.list_records(&());
-            let own_computes = computes.iter().filter(|compute| compute.primary.node == node.name);
-            items.extend(own_computes.map(|compute| describe_swap(controller, compute)));
-        }
+        NodeRole::ComputeAgent => items = describe_agent_work(controller, node).await?,
         NodeRole::PageServer => {
             for map in controller.shard_maps.list_records(&()) {
                 if let count @ 1.. = map.shards.iter().filter(|shard| shard.node == node.name).count() {

@@ -17,7 +17,7 @@ use crate::placement::{self, Priority};
 use crate::records::CreationRecord;
 use crate::request::RequestId;
 use crate::time_barrier::close_and_resolve_time;
-use crate::{computes, names};
+use crate::{computes, names, nodes};
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(60);
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(60);
@@ -75,9 +75,8 @@ pub async fn start_import(controller: &Controller, request: &RequestId, options:
             }
         }
         let node = placement::choose_compute_agent(controller, Priority::Production, None)?;
-        controller
-            .call_node(&node, &ValidateSettings { settings: options.database.settings.clone() }, CALL_TIMEOUT)
-            .await?;
+        let validation = ValidateSettings { settings: options.database.settings.clone() };
+        placement::call_chosen_agent(controller, &node, &validation, CALL_TIMEOUT).await?;
         let source =
             controller.call_node(&node, &InspectSource { uri: options.source_uri.clone() }, CALL_TIMEOUT).await?;
         let mut database = databases::build_database_record(controller, &options.database);
@@ -88,6 +87,7 @@ pub async fn start_import(controller: &Controller, request: &RequestId, options:
         database.access_rules = Some(load_access_rules(controller, &node, options).await?);
         let list_call = ListDependencies { uri: options.source_uri.clone() };
         check_dependencies(controller, &database, controller.call_node(&node, &list_call, CALL_TIMEOUT).await?).await?;
+        let transaction = nodes::require_undrained(controller, transaction, &node).await?;
         let pending = PendingDatabase::create(controller, database, &options.database).await?;
         let import = ImportRecord {
             name: name.clone(),
@@ -170,7 +170,11 @@ async fn check_dependencies(
     let library_path = database.settings.iter().find(|(name, _)| name.eq_ignore_ascii_case("dynamic_library_path"));
     let call = CheckDependencies { dependencies, library_path: library_path.map(|(_, path)| path.clone()) };
     let mut agents = controller.nodes.list_records(&());
-    agents.retain(|node| node.role == NodeRole::ComputeAgent && node.is_reachable && !node.is_draining);
+    agents.retain(|node| node.is_eligible_for(NodeRole::ComputeAgent));
+    // The check needs a directory on the agent's disk. Such an agent is the last choice for a server.
+    if agents.iter().any(|agent| !agent.faults.contains(&NodeFault::DiskUnwritable)) {
+        agents.retain(|agent| !agent.faults.contains(&NodeFault::DiskUnwritable));
+    }
     try_join_all(agents.iter().map(|agent| controller.call_node(&agent.name, &call, CALL_TIMEOUT))).await.map(drop)
 }
 

@@ -121,6 +121,7 @@ pub async fn run_service(context: NodeContext, listeners: Listeners, config: Con
     tokio::select! {
         result = serve_requests => result,
         never = controller.reservations.follow_computes(&controller.computes) => match never {},
+        never = controller.recent_faults.follow_nodes(&controller.nodes) => match never {},
         never = controller.recent_faults.follow_statuses(&controller.compute_statuses) => match never {},
         never = back_up_metadata(&context.metadata, &context.objects, UploadTrigger::EachChange) => match never {},
         never = reconcile::run_reconcilers(controller.clone()) => match never {},

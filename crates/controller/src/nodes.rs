@@ -8,18 +8,32 @@ use branchline_rpc::calls::gateway::SyncDrain;
 use branchline_types::{Error, NodeName, Result};
 
 use crate::controller::{Controller, retry_until_timeout};
-use crate::drain_progress::describe_remaining_work;
-use crate::placement::{self, Candidates};
+use crate::drain_progress::{describe_agent_work, describe_remaining_work};
+use crate::placement;
 use crate::request::RequestId;
 
 /// The second half is for the transactions of a gateway's last connections.
 const DRAIN_TIMEOUT: Duration = branchline_gateway::MAX_EVICTION_DURATION.saturating_mul(2);
 pub const GATEWAY_CALL_TIMEOUT: Duration = Duration::from_secs(5);
+/// Each poll lists whole tables of etcd.
+const AGENT_POLL_INTERVAL: Duration = Duration::from_millis(500);
 const LOG_REPLICA_COUNT: usize = 3;
 
 pub async fn find_node(controller: &Controller, name: &str) -> Result<Versioned<NodeRecord>> {
     let node = controller.metadata.get_record(&NodeName::from(name)).await?;
     node.ok_or_else(|| Error::not_found(format!("node {name} does not exist; see `branchline node list`")))
+}
+
+/// For work that was placed long before `transaction` commits. A drain either sees that work, or prevents it.
+pub async fn require_undrained(
+    controller: &Controller,
+    transaction: Transaction,
+    name: &NodeName,
+) -> Result<Transaction> {
+    match controller.metadata.get_record::<NodeRecord>(name).await? {
+        Some(node) if !node.is_draining => Ok(transaction.require_unchanged(&node)),
+        _ => Err(Error::unavailable(format!("node {name} was drained meanwhile"))),
+    }
 }
 
 /// Returns the client count of a gateway once it follows `node`. Other roles and unreachable gateways have none.
@@ -34,8 +48,9 @@ async fn sync_gateway(controller: &Controller, node: &NodeRecord) -> Result<usiz
 pub async fn drain_node(controller: &Controller, request: &RequestId, name: &str) -> Result<Versioned<NodeRecord>> {
     let build_transaction = || async {
         let node = find_node(controller, name).await?;
-        let Candidates(candidates) = Candidates::load(controller, node.role);
-        let peer_count = candidates.iter().filter(|(peer, _)| *peer != node.name).count();
+        let mut peers = controller.metadata.list_records::<NodeRecord>(&()).await?;
+        peers.retain(|peer| peer.is_eligible_for(node.role) && peer.name != node.name);
+        let peer_count = peers.len();
         let required_count = if node.role == NodeRole::LogServer { LOG_REPLICA_COUNT } else { 1 };
         if peer_count < required_count {
             return Err(Error::refused(format!(
@@ -44,17 +59,29 @@ pub async fn drain_node(controller: &Controller, request: &RequestId, name: &str
             )));
         }
         let draining = NodeRecord { is_draining: true, ..node.value.clone() };
-        Ok((Transaction::new().require_unchanged(&node).put_record(&draining), ()))
+        // Concurrent drains must not count each other's nodes.
+        let transaction = peers[..required_count].iter().fold(Transaction::new(), Transaction::require_unchanged);
+        Ok((transaction.require_unchanged(&node).put_record(&draining), ()))
     };
     request.commit_once(controller, "drain", build_transaction).await?;
     let check_empty = || async {
         let node = find_node(controller, name).await?;
+        if !node.is_draining {
+            return Err(Error::internal(format!("node {name} was undrained before it had no work")));
+        }
         if let count @ 1.. = sync_gateway(controller, &node).await? {
             return Err(Error::unavailable(format!("node {name} is still draining, with {count} connections")));
         }
-        match placement::count_assignments(controller, node.role).get(&node.name) {
-            None => Ok(node),
-            Some(count) => Err(Error::unavailable(format!("node {name} is still draining, with {count} assignments"))),
+        let mut count = placement::count_assignments(controller, node.role).get(&node.name).copied().unwrap_or(0);
+        if count == 0 && node.role == NodeRole::ComputeAgent {
+            count = describe_agent_work(controller, &node).await?.len();
+            if count > 0 {
+                tokio::time::sleep(AGENT_POLL_INTERVAL).await;
+            }
+        }
+        match count {
+            0 => Ok(node),
+            _ => Err(Error::unavailable(format!("node {name} is still draining, with {count} assignments"))),
         }
     };
     let mut result = retry_until_timeout(DRAIN_TIMEOUT, check_empty).await;

@@ -4,9 +4,10 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 use std::convert::Infallible;
 use std::time::{Duration, Instant};
 
-use branchline_metadata::records::{ComputeRecord, ComputeStatusRecord, NodeRole, Shard};
+use branchline_metadata::records::{ComputeRecord, ComputeStatusRecord, NodeFault, NodeRecord, NodeRole, Shard};
 use branchline_metadata::{Change, TableCache};
-use branchline_types::{BranchId, Error, NodeName, Result};
+use branchline_rpc::Call;
+use branchline_types::{BranchId, Error, ErrorKind, NodeName, Result};
 use parking_lot::Mutex;
 use rand::seq::SliceRandom;
 
@@ -18,6 +19,8 @@ const TEST_BRANCH_CAPACITY_PERCENT: usize = 90;
 /// A placement that is not recorded within this time has failed.
 const RESERVATION_LIFETIME: Duration = Duration::from_secs(5);
 const FAULT_AVOIDANCE_DURATION: Duration = Duration::from_secs(60);
+/// A loaded host can miss single probes of its disk or of the object store.
+const MIN_LASTING_FAULT_DURATION: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Priority {
@@ -93,9 +96,24 @@ impl Reservations {
     }
 }
 
-/// When each agent last reported a fault. Once its servers have left, such an agent is the least loaded one.
+/// Tells whether the agent's probes show a fault that makes starts fail or hang.
+pub fn has_host_fault(controller: &Controller, name: &NodeName) -> bool {
+    controller.nodes.get_record(name).is_some_and(|node| is_host_faulty(&node))
+}
+
+fn is_host_faulty(node: &NodeRecord) -> bool {
+    let faults = [NodeFault::ObjectStoreUnreachable, NodeFault::DiskUnresponsive, NodeFault::DiskUnwritable];
+    faults.iter().any(|fault| node.faults.contains(fault))
+}
+
+/// Once its servers have left, a faulty agent is the least loaded one.
 #[derive(Default)]
-pub struct RecentFaults(Mutex<HashMap<NodeName, Instant>>);
+pub struct RecentFaults {
+    /// When a server or a call last failed on each agent.
+    failure_times: Mutex<HashMap<NodeName, Instant>>,
+    /// Since when each node has had a host fault without a break.
+    host_fault_times: Mutex<HashMap<NodeName, Instant>>,
+}
 
 impl RecentFaults {
     pub async fn follow_statuses(&self, statuses: &TableCache<ComputeStatusRecord>) -> Infallible {
@@ -104,14 +122,52 @@ impl RecentFaults {
             let (Change::Put(status) | Change::Delete(status)) =
                 changes.recv().await.expect("the cache outlives this call");
             if status.is_faulty() {
-                self.0.lock().insert(status.node.clone(), Instant::now());
+                self.record_failure(&status.node);
             }
         }
     }
 
-    fn has_recent_fault(&self, node: &NodeName) -> bool {
-        self.0.lock().get(node).is_some_and(|reported_at| reported_at.elapsed() < FAULT_AVOIDANCE_DURATION)
+    pub async fn follow_nodes(&self, nodes: &TableCache<NodeRecord>) -> Infallible {
+        let mut changes = nodes.subscribe_changes();
+        loop {
+            let change = changes.recv().await.expect("the cache outlives this call");
+            let mut times = self.host_fault_times.lock();
+            match change {
+                Change::Put(node) if is_host_faulty(&node) => {
+                    times.entry(node.name.clone()).or_insert_with(Instant::now);
+                }
+                Change::Put(node) | Change::Delete(node) => {
+                    times.remove(&node.name);
+                }
+            }
+        }
     }
+
+    pub fn record_failure(&self, node: &NodeName) {
+        self.failure_times.lock().insert(node.clone(), Instant::now());
+    }
+
+    fn has_recent_failure(&self, node: &NodeName) -> bool {
+        self.failure_times.lock().get(node).is_some_and(|failed_at| failed_at.elapsed() < FAULT_AVOIDANCE_DURATION)
+    }
+
+    pub fn has_lasting_fault(&self, node: &NodeName) -> bool {
+        self.host_fault_times.lock().get(node).is_some_and(|since| since.elapsed() >= MIN_LASTING_FAULT_DURATION)
+    }
+}
+
+/// Calls an agent that `choose_compute_agent` returned. After a failure, the client's retry prefers another one.
+pub async fn call_chosen_agent<C: Call>(
+    controller: &Controller,
+    node: &NodeName,
+    call: &C,
+    timeout: Duration,
+) -> Result<C::Response> {
+    let result = controller.call_node(node, call, timeout).await;
+    if result.as_ref().is_err_and(|error| !matches!(error.kind, ErrorKind::InvalidInput | ErrorKind::Refused)) {
+        controller.recent_faults.record_failure(node);
+    }
+    result
 }
 
 /// Like `choose_compute_agent`, for a server of `branch` that the caller is about to record. If there are
@@ -137,7 +193,8 @@ pub fn reserve_compute_agent(
     Ok(node)
 }
 
-/// Returns the least loaded agent. `avoided_node`, and then an agent with a current or recent fault, are the last choices.
+/// Returns the least loaded agent. The last choices are, from the worst: a host with a lasting fault, `avoided_node`, and
+/// an agent with another current or recent fault.
 pub fn choose_compute_agent(
     controller: &Controller,
     priority: Priority,
@@ -182,9 +239,14 @@ pub fn rank_agents(
     let statuses = controller.compute_statuses.list_records(&());
     let failed_statuses = statuses.iter().filter(|status| status.is_faulty());
     let failing_nodes: HashSet<_> = failed_statuses.map(|status| &status.node).collect();
-    let is_faulty = |node: &NodeName| failing_nodes.contains(node) || controller.recent_faults.has_recent_fault(node);
+    let is_faulty = |node: &NodeName| {
+        failing_nodes.contains(node)
+            || controller.recent_faults.has_recent_failure(node)
+            || has_host_fault(controller, node)
+    };
     agents.sort_by_cached_key(|(node, compute_count)| {
-        (avoided_node == Some(node), is_faulty(node), lacks_memory(node), *compute_count)
+        let has_lasting_fault = controller.recent_faults.has_lasting_fault(node);
+        (has_lasting_fault, avoided_node == Some(node), is_faulty(node), lacks_memory(node), *compute_count)
     });
     Ok(agents.into_iter().map(|(node, _)| node).collect())
 }

@@ -16,7 +16,7 @@ use crate::time_barrier::close_and_resolve_time;
 
 const LOG_TIMEOUT: Duration = Duration::from_secs(30);
 /// A target this little ahead of the controller's clock was read from another node's clock, and is awaited.
-const MAX_FUTURE_WAIT: Duration = MAX_CLOCK_SKEW.checked_div(4).unwrap();
+const MAX_FUTURE_WAIT: Duration = MAX_CLOCK_SKEW;
 
 pub fn get_oldest_restorable_time(database: &DatabaseRecord, now: Timestamp) -> Timestamp {
     database.history_start.max(now - Duration::from_secs(database.retention_seconds))
@@ -56,7 +56,8 @@ pub async fn find_commit(
 ) -> Result<Option<CommitLocation>> {
     let now = controller.clock.get_time();
     let history = TargetResolver { controller, source, oldest_time: get_oldest_restorable_time(database, now), now };
-    Ok(history.find_commit(xid).await?.map(|(_, commit)| commit))
+    let head = retry_until_timeout(LOG_TIMEOUT, || controller.log.get_head_without_restart(source.id)).await?;
+    Ok(history.find_commit(xid, head.lsn).await?.map(|(_, commit)| commit))
 }
 
 /// Depth 0 is the source's own log, and depth `n` is the log of `source.ancestry[n - 1]`.
@@ -124,12 +125,13 @@ impl TargetResolver<'_> {
 
     /// Returns the commit with the depth of its log. It refuses an `xid` whose low 32 bits committed only in other
     /// epochs, such as one copied from `xmin`, and lists the 64-bit XIDs of those commits.
-    async fn find_commit(&self, xid: u64) -> Result<Option<(usize, CommitLocation)>> {
+    async fn find_commit(&self, xid: u64, head_lsn: Lsn) -> Result<Option<(usize, CommitLocation)>> {
         let mut candidates = Vec::new();
         for depth in 0..=self.find_depth(|start| start.commit_time > self.oldest_time) {
-            let end_lsn = depth.checked_sub(1).map_or(Lsn::MAX, |index| self.source.ancestry[index].position.lsn);
+            let end_lsn = depth.checked_sub(1).map_or(head_lsn, |index| self.source.ancestry[index].position.lsn);
             // WAL records hold only the low 32 bits of an XID.
-            let commits = self.controller.log.find_commits(self.get_branch(depth), xid as u32).await?.into_iter();
+            let commits =
+                self.controller.log.find_commits_up_to(self.get_branch(depth), xid as u32, end_lsn).await?.into_iter();
             let visible_commits =
                 commits.filter(|commit| commit.end.lsn <= end_lsn && commit.end.commit_time > self.oldest_time);
             candidates.extend(visible_commits.map(|commit| (depth, commit)));
@@ -159,7 +161,7 @@ impl TargetResolver<'_> {
     }
 
     async fn resolve_xid(&self, xid: u64) -> Result<Vec<ForkPoint>> {
-        match self.find_commit(xid).await? {
+        match self.find_commit(xid, self.controller.log.get_head(self.source.id).await?.lsn).await? {
             Some((depth, commit)) => Ok(self.build_ancestry(depth, commit.before)),
             None => Err(self.build_refusal(format!("transaction {xid} has no commit in the retained history"))),
         }

@@ -1,6 +1,7 @@
 //! Tells a disk that has stopped from a busy one. A write can wait long on either, but a busy disk completes others.
 
 use std::fs::File;
+use std::io::ErrorKind;
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -16,6 +17,8 @@ const POLL_INTERVAL: Duration = Duration::from_millis(250);
 const MAX_POLLS_WITHOUT_COMPLETION: u32 = 4;
 /// 30 s, the kernel's timeout of a disk request. It covers network file systems, whose completions are not counted.
 const MAX_POLLS_PER_WRITE: u32 = 120;
+/// `initdb` needs about this much.
+const MIN_FREE_BYTES: u64 = 48 << 20;
 
 #[repr(align(4096))]
 struct AlignedBlock([u8; 4096]);
@@ -24,6 +27,17 @@ fn write_block(path: &Path) -> std::io::Result<()> {
     let flags = OFlags::DIRECT.bits() as i32;
     let file = File::options().write(true).create(true).truncate(false).custom_flags(flags).open(path)?;
     file.write_all_at(&Box::new(AlignedBlock([0; _])).0, 0)
+}
+
+/// The probe's block is allocated already, so its write succeeds on a full disk.
+fn is_disk_writable(data_directory: &Path) -> bool {
+    // `InvalidInput` only means that the file system lacks direct I/O.
+    write_block(&data_directory.join(PROBE_FILE_NAME)).err().is_none_or(|error| error.kind() == ErrorKind::InvalidInput)
+        && rustix::fs::statvfs(data_directory).is_ok_and(|disk| {
+            // A count of zero means that there is no limit.
+            (disk.f_blocks == 0 || disk.f_bavail * disk.f_frsize >= MIN_FREE_BYTES)
+                && (disk.f_files == 0 || disk.f_favail > 0)
+        })
 }
 
 /// Returns how many reads and writes `device` has completed, or all devices if `/proc/diskstats` does not list it.
@@ -43,18 +57,22 @@ impl NodeHealth {
         self.links.lock().is_disk_unresponsive
     }
 
-    /// It never returns. A write that fails has been answered too.
+    /// It never returns.
     pub async fn monitor_disk(self, data_directory: PathBuf) {
         let device = data_directory.metadata().map_or(0, |metadata| metadata.dev());
         loop {
-            let path = data_directory.join(PROBE_FILE_NAME);
+            let path = data_directory.clone();
             let (start_sender, has_started) = tokio::sync::oneshot::channel();
-            let mut write = tokio::task::spawn_blocking(move || start_sender.send(()).map(|()| write_block(&path)));
+            let mut write =
+                tokio::task::spawn_blocking(move || start_sender.send(()).map(|()| is_disk_writable(&path)));
             has_started.await.ok();
             let mut poll_count = 0;
             // The device's completion count, and the poll that first read it.
             let mut last_change = None;
-            while timeout(POLL_INTERVAL, &mut write).await.is_err() {
+            let is_writable = loop {
+                if let Ok(result) = timeout(POLL_INTERVAL, &mut write).await {
+                    break !matches!(result, Ok(Ok(false)));
+                }
                 poll_count += 1;
                 let count = count_completions(&std::fs::read_to_string("/proc/diskstats").unwrap_or_default(), device);
                 // A count of zero means that the kernel has no statistics.
@@ -62,7 +80,8 @@ impl NodeHealth {
                 let (_, change_poll) = *last_change.get_or_insert((count, poll_count));
                 self.links.lock().is_disk_unresponsive =
                     poll_count - change_poll >= MAX_POLLS_WITHOUT_COMPLETION || poll_count >= MAX_POLLS_PER_WRITE;
-            }
+            };
+            self.links.lock().is_disk_unwritable = !is_writable;
             self.links.lock().is_disk_unresponsive = false;
             sleep(POLL_INTERVAL).await;
         }

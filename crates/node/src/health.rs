@@ -44,6 +44,10 @@ impl NodeHealth {
         Ok(Self { resources: Some(HostResources { memory_bytes: get_memory_bytes(), disk_bytes }), ..Self::default() })
     }
 
+    pub fn report_stop(&self) {
+        self.links.lock().is_stopping = true;
+    }
+
     /// It never returns.
     pub async fn monitor_object_store(self, objects: Arc<dyn ObjectStore>) {
         let mut next_write_time = Instant::now();

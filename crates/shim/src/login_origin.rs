@@ -68,6 +68,11 @@ pub fn check_login(socket: c_int) {
         }
         raise_error(sys::FATAL, CANNOT_CONNECT_NOW, "the login began before this server's promotion".to_owned());
     }
+    let is_stopping =
+        find_server().is_some_and(|server| server.get_routing().is_ok_and(|routing| routing.refuses_clients()));
+    if is_stopping && !matches!(origin, LoginOrigin::Agent) {
+        raise_error(sys::FATAL, CANNOT_CONNECT_NOW, "the server is stopping, because it was idle".to_owned());
+    }
     drop(ORIGIN.set(origin));
 }
 

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use branchline_compute_agent::{StatusPublisher, StorageProbes};
+use branchline_compute_agent::{StatusPublisher, StorageProbes, build_idle_stop};
 use branchline_log::{GetWriterCommit, LogClient, LogWriter, WriterObserver};
 use branchline_metadata::records::{ComputeRecord, ComputeState, ComputeStatusRecord};
 use branchline_metadata::{TableCache, Transaction};
@@ -12,7 +12,7 @@ use branchline_node::{Listeners, NodeContext};
 use branchline_page_protocol::Importer;
 use branchline_postgres_format::{CONTROL_FILE_PATH, WalEncoder};
 use branchline_rpc::RpcRouter;
-use branchline_rpc::calls::agent::{InitializeBranch, WriteTimeBarrier};
+use branchline_rpc::calls::agent::{InitializeBranch, StopIdleCompute, WriteTimeBarrier};
 use branchline_types::{BranchId, ComputeId, Error, LogPosition, Lsn, Result, Timestamp};
 use parking_lot::Mutex;
 use tokio::sync::watch;
@@ -218,6 +218,11 @@ pub async fn run_service(context: NodeContext, listeners: Listeners, oracle: Arc
     let routes = RpcRouter::new(agent.clone())
         .add_handler(|agent, request: GetWriterCommit| async move { Ok(agent.log.get_writer_commit(&request)) })
         .add_handler(|agent, InitializeBranch { branch }| async move { agent.initialize_branch(branch).await })
+        .add_handler(|agent, call: StopIdleCompute| async move {
+            let metadata = &agent.context.metadata;
+            let Some(deletion) = build_idle_stop(metadata, &call).await? else { return Ok(()) };
+            metadata.commit_transaction(deletion).await.map(drop)
+        })
         .add_handler(|agent, barrier| async move { agent.write_time_barrier(barrier).await })
         .add_handler(|agent, call| async move { Ok(agent.probes.find_storage_fault(call).await) })
         .into_routes(&context.cluster_secret);

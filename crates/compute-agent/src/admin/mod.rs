@@ -266,6 +266,10 @@ impl AdminSessions {
         self.has_new_client.swap(false, Ordering::Relaxed)
     }
 
+    pub fn has_new_client(&self) -> bool {
+        self.has_new_client.load(Ordering::Relaxed)
+    }
+
     pub async fn has_clients(&self) -> Result<bool> {
         let query = "SELECT FROM pg_stat_get_activity(NULL) WHERE client_addr IS NOT NULL LIMIT 1";
         Ok(!self.get_shared_session().await?.query_typed(query, &[]).await.map_err(convert_sql_error)?.is_empty())

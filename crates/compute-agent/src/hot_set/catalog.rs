@@ -21,6 +21,8 @@ use crate::blocking::run_blocking;
 const BUCKETS_PER_OCTAVE: u64 = 4;
 /// How many ancestors are searched. Further back, a hot set says little about the branch.
 const MAX_ANCESTOR_COUNT: usize = 3;
+/// A swap waits for the hot set, and the object store's client would retry for minutes.
+const LISTING_TIMEOUT: Duration = Duration::from_secs(20);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 struct Entry {
@@ -39,7 +41,9 @@ fn get_object_path(branch: BranchId, lsn: Lsn) -> Path {
 
 /// Returns the entries in LSN order.
 async fn list_entries(context: &NodeContext, branch: BranchId) -> Result<Vec<Entry>> {
-    let objects = context.objects.list(Some(&get_prefix(branch))).try_collect::<Vec<_>>().await;
+    let listing = context.objects.list(Some(&get_prefix(branch))).try_collect::<Vec<_>>();
+    let build_error = |_| Error::unavailable(format!("the object store listed no hot sets in {LISTING_TIMEOUT:?}"));
+    let objects = tokio::time::timeout(LISTING_TIMEOUT, listing).await.map_err(build_error)?;
     let parse_entry = |object: &object_store::ObjectMeta| {
         let lsn = Lsn(u64::from_str_radix(object.location.filename()?, 16).ok()?);
         Some(Entry { lsn, publication_time: object.last_modified.timestamp().try_into().ok()? })

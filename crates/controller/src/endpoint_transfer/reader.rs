@@ -14,6 +14,8 @@ use crate::{branches, computes, names, restore};
 
 /// Bounds the start of a server together with one call.
 const SERVER_TIMEOUT: Duration = Duration::from_secs(60);
+/// How long a slow server is awaited if no temporary branch can compete with it. It covers the restart of a hung one.
+const RESTART_TIMEOUT: Duration = Duration::from_secs(15);
 const FAILED_START_TIMEOUT: Duration = Duration::from_secs(3);
 /// Deletes the temporary branch of a request that was interrupted.
 const COPY_TTL: Duration = SERVER_TIMEOUT.saturating_mul(2);
@@ -65,7 +67,10 @@ impl BranchReader<'_> {
         };
         let copy = match self.create_copy(Target::Head).await {
             Ok(copy) => copy,
-            Err(error) if is_pending => return own_answer.await.ok().flatten().ok_or(error),
+            Err(error) if is_pending => {
+                let retry = computes::call_started_server(self.controller, self.branch, &call, RESTART_TIMEOUT);
+                return retry.await.map_err(|_| error);
+            }
             Err(error) => return Err(error),
         };
         let copy_call = build_call(copy);

@@ -4,8 +4,9 @@ use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use branchline_metadata::records::{ComputeRecord, EndpointRecord, NodeRole};
-use branchline_metadata::{Transaction, Versioned};
+use branchline_metadata::Versioned;
+use branchline_metadata::records::{BranchRecord, ComputeRecord, ComputeState, EndpointRecord, NodeFault, NodeRole};
+use branchline_rpc::calls::agent::StopIdleCompute;
 use branchline_types::{BranchId, DatabaseId, Result, Timestamp};
 
 use super::StepRunner;
@@ -19,6 +20,7 @@ use crate::{computes, endpoints, swap};
 
 /// The request that changed a route has this long to complete the change itself.
 const ROUTE_CHANGE_TIMEOUT: Duration = Duration::from_secs(5);
+const IDLE_STOP_TIMEOUT: Duration = Duration::from_secs(15);
 const MAX_CONCURRENT_ASSIGNMENTS: usize = 32;
 /// All servers of one agent.
 const MAX_CONCURRENT_MOVES: usize = 256;
@@ -27,6 +29,7 @@ const MAX_CONCURRENT_SWAPS: usize = 4;
 pub struct ComputeReconciler {
     controller: Arc<Controller>,
     assignments: StepRunner<BranchId>,
+    idle_stops: StepRunner<BranchId>,
     failovers: StepRunner<BranchId>,
     /// These two are separate from `failovers`, so that neither a storage outage nor test branches delay one.
     comparisons: StepRunner<BranchId>,
@@ -40,6 +43,7 @@ impl ComputeReconciler {
     pub fn new(controller: Arc<Controller>) -> Self {
         Self {
             assignments: StepRunner::new(&controller, "assigning a server", MAX_CONCURRENT_ASSIGNMENTS),
+            idle_stops: StepRunner::new(&controller, "stopping an idle server", MAX_CONCURRENT_ASSIGNMENTS),
             comparisons: StepRunner::new(&controller, "moving a faulty server", MAX_CONCURRENT_MOVES),
             failovers: StepRunner::new(&controller, "moving a server off a lost host", MAX_CONCURRENT_MOVES),
             test_branch_moves: StepRunner::new(&controller, "moving a test branch's server", MAX_CONCURRENT_MOVES),
@@ -74,13 +78,8 @@ impl ComputeReconciler {
     /// Production branches always have a server.
     fn list_production_branches(&self) -> HashSet<BranchId> {
         let endpoints = self.controller.endpoints.list_records(&());
-        let is_deleted = |branch: &BranchId| {
-            self.controller
-                .databases
-                .get_record(&branch.get_database())
-                .is_some_and(|record| record.deleted_at.is_some())
-        };
-        endpoints.iter().map(|endpoint| endpoint.branch).filter(|branch| !is_deleted(branch)).collect()
+        let branches = endpoints.iter().map(|endpoint| endpoint.branch);
+        branches.filter(|branch| !is_database_deleted(&self.controller, *branch)).collect()
     }
 
     /// A server that has been idle since before `idle_limit` is stopped.
@@ -94,9 +93,17 @@ impl ComputeReconciler {
         let spec = &compute.primary;
         let status = self.controller.compute_statuses.get_record(&(branch, spec.id));
         let node = self.controller.nodes.get_record(&spec.node);
-        let fault = match node.as_ref().is_some_and(|node| node.is_reachable) {
-            true => status.as_ref().and_then(|status| self.server_failures.find_fault(status, Instant::now())),
-            false => Some(Fault::LostHost),
+        let is_stopping = node.as_ref().is_some_and(|node| node.faults.contains(&NodeFault::Stopping));
+        let fault = match &status {
+            _ if !node.as_ref().is_some_and(|node| node.is_reachable) => Some(Fault::LostHost),
+            // The status stays until the server has saved its unlogged relations.
+            None => is_stopping.then_some(Fault::StoppingAgent),
+            Some(status) => self.server_failures.find_fault(status, Instant::now()).or_else(|| {
+                let is_starting =
+                    status.state == ComputeState::Starting && !is_stopping && compute.replacement.is_none();
+                (is_starting && self.controller.recent_faults.has_lasting_fault(&spec.node))
+                    .then_some(Fault::FaultyHost)
+            }),
         };
         let is_idle =
             status.and_then(|status| status.idle_since).zip(idle_limit).is_some_and(|(since, limit)| since < limit);
@@ -106,16 +113,13 @@ impl ComputeReconciler {
             && spec.is_test_branch
             && CacheDemand::is_larger_for_production(&self.controller, branch);
 
-        if is_idle && compute.replacement.is_none() {
-            self.assignments.start_step(branch, |controller| async move {
-                tracing::info!(%branch, "stopping an idle server");
-                let stop = Transaction::new().require_unchanged(&compute).delete_record::<ComputeRecord>(&branch);
-                controller.metadata.commit_transaction(stop).await.map(drop)
-            });
+        if is_idle && compute.replacement.is_none() && fault.is_none() {
+            self.idle_stops
+                .start_step(branch, |controller| async move { stop_idle_compute(&controller, &compute).await });
         } else if let Some(fault) = fault.filter(|_| has_other_agent) {
             let runner = match fault {
                 _ if spec.is_test_branch => &self.test_branch_moves,
-                Fault::LostHost => &self.failovers,
+                Fault::LostHost | Fault::StoppingAgent => &self.failovers,
                 _ => &self.comparisons,
             };
             runner.start_step(branch, |controller| async move { replace_compute(&controller, &compute, fault).await });
@@ -143,6 +147,23 @@ impl ComputeReconciler {
             }
         }
     }
+}
+
+/// Only the agent can exclude a login between the last check and the stop.
+async fn stop_idle_compute(controller: &Controller, compute: &ComputeRecord) -> Result<()> {
+    let branch = compute.branch;
+    let branch_revision = controller.metadata.get_required::<BranchRecord>(&branch).await?.revision;
+    let endpoints = controller.metadata.list_records::<EndpointRecord>(&branch.get_database()).await?;
+    if endpoints.iter().any(|endpoint| endpoint.branch == branch) && !is_database_deleted(controller, branch) {
+        return Ok(());
+    }
+    tracing::info!(%branch, "stopping an idle server");
+    let call = StopIdleCompute { branch, compute: compute.primary.id, branch_revision };
+    controller.call_node(&compute.primary.node, &call, IDLE_STOP_TIMEOUT).await
+}
+
+fn is_database_deleted(controller: &Controller, branch: BranchId) -> bool {
+    controller.databases.get_record(&branch.get_database()).is_some_and(|record| record.deleted_at.is_some())
 }
 
 async fn move_compute(controller: &Controller, compute: &ComputeRecord) -> Result<()> {

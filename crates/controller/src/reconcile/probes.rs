@@ -100,6 +100,8 @@ fn list_faults(links: LinkStatus, recorded_faults: &BTreeSet<NodeFault>) -> BTre
         ),
         (NodeFault::DiskUnresponsive, links.is_disk_unresponsive),
         (NodeFault::LogUnreachable, links.is_log_unreachable),
+        (NodeFault::DiskUnwritable, links.is_disk_unwritable),
+        (NodeFault::Stopping, links.is_stopping),
     ];
     conditions.into_iter().filter_map(|(fault, is_present)| is_present.then_some(fault)).collect()
 }

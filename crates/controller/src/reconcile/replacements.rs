@@ -36,6 +36,10 @@ pub const MAX_COMPARED_HOSTS: usize = 4;
 pub enum Fault {
     /// Controllers cannot reach the agent.
     LostHost,
+    /// The agent is about to exit, and has stopped the server or will never start it.
+    StoppingAgent,
+    /// The server is starting on a host whose disk, or link to the object store, keeps failing.
+    FaultyHost,
     /// The agent reports that it cannot reach storage nodes.
     UnreachableStorage,
     /// The server cannot start, or has no lease.
@@ -112,10 +116,13 @@ async fn list_better_hosts(controller: &Controller, current: &ComputeRecord, fau
     if hosts.len() > 1 {
         hosts.retain(|node| node != old_node);
     }
+    if fault == Fault::FaultyHost {
+        hosts.retain(|node| !placement::has_host_fault(controller, node));
+    }
     hosts.sort_by_key(|node| current.standby.as_ref().is_none_or(|standby| standby.node != *node));
     hosts.truncate(MAX_COMPARED_HOSTS);
     let hosts = select_healthy_hosts(hosts).await?;
-    if fault == Fault::FailingServer {
+    if fault != Fault::UnreachableStorage {
         return Ok(hosts);
     }
     match controller.call_node(old_node, request, STORAGE_CHECK_TIMEOUT).await? {
@@ -157,7 +164,7 @@ pub async fn replace_compute(controller: &Controller, current: &Versioned<Comput
     let old_node = &current.primary.node;
     let hosts = match fault {
         Fault::LostHost if !confirm_lost_host(controller, current).await => return Ok(()),
-        Fault::LostHost => None,
+        Fault::LostHost | Fault::StoppingAgent => None,
         _ => Some(list_better_hosts(controller, current, fault).await?),
     };
     if hosts.as_ref().is_some_and(Vec::is_empty) {

@@ -93,6 +93,7 @@ async fn build_assignment(
     let old = current.as_ref().map(|current| &current.primary);
     let spec = choose_spec(controller, &branch_record, old, standby, options).await?;
     let mut id = spec.id;
+    let node = spec.node.clone();
     let (transaction, plan) = match &current {
         Some(current) if is_serving => {
             prepare_primary(controller, current).await;
@@ -106,6 +107,7 @@ async fn build_assignment(
         }
         None => (spec.build_promotion(&controller.metadata, branch).await?, SwapPlan::Start),
     };
+    let transaction = nodes::require_undrained(controller, transaction, &node).await?;
     Ok((transaction.require_unchanged(&branch_record).require_current(&branch, current.as_ref()), (id, plan)))
 }
 
@@ -163,6 +165,7 @@ async fn choose_spec(
 ) -> Result<ComputeSpec> {
     let is_test_branch = old.is_some_and(|old| old.is_test_branch) && !controller.has_endpoint(branch.id);
     let demand = CacheDemand::from_branch(controller, branch.id, is_test_branch);
+    let standby = standby.filter(|standby| !controller.recent_faults.has_lasting_fault(&standby.node));
     let node = match (&options.node, standby) {
         (Some(name), _) => check_agent(controller, name).await?,
         // The replacement loads its cache from that host's disk.

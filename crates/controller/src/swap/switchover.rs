@@ -107,7 +107,10 @@ impl Switchover<'_> {
                 retry_until_timeout(remaining_time, record_promotion).await?;
                 continue;
             }
-            let (description, retry_delay) = match self.attempt_switch(&record.primary, spec).await? {
+            let outcome = self.attempt_switch(&record.primary, spec).await;
+            // A failed replacement has no faulty status, and the next swap would choose its host again.
+            let outcome = outcome.inspect_err(|_| self.controller.recent_faults.record_failure(&spec.node))?;
+            let (description, retry_delay) = match outcome {
                 SwitchOutcome::Switched { pause, ended_listeners } => {
                     summary.ended_connections = ended_listeners.iter().map(ToString::to_string).collect();
                     has_switched = true;

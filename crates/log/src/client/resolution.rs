@@ -123,7 +123,7 @@ impl LogClient {
         }
     }
 
-    async fn find_commits_once(&self, branch: BranchId, xid: Xid) -> Result<Vec<CommitLocation>> {
+    async fn find_commits_once(&self, branch: BranchId, xid: Xid, head_lsn: Lsn) -> Result<Vec<CommitLocation>> {
         let (log, archive) = self.load_records(branch).await?;
         self.require_all_epochs(&log).await?;
         let segment_size = SegmentSize::new(log.wal_segment_bytes)?;
@@ -137,10 +137,7 @@ impl LogClient {
             let mut locations = Vec::new();
             let archived = archive.as_ref().map(|archive| archive.end).unwrap_or_default();
             for (epoch, start) in list_unarchived_epochs(&log, archived) {
-                let end = match epoch.end {
-                    Some(end) => end.get_lsn(),
-                    None => self.find_head(&log).await?.get_lsn(),
-                };
+                let end = epoch.end.map_or(head_lsn, |end| end.get_lsn());
                 if end > start.get_lsn() {
                     let request = ReplicaRequest::FindCommits(Scan { start, end: Some(end), segment_size }, xid);
                     locations.extend(self.ask_replicas::<Vec<CommitLocation>>(branch, epoch, request).await?);
@@ -152,11 +149,31 @@ impl LogClient {
         Ok([archived, unarchived].concat())
     }
 
+    /// Like `get_head`, but it closes only the epoch of a writer that is gone. It returns `Unavailable` for a running
+    /// writer, whose server may only be waiting for the log servers, and would restart.
+    pub async fn get_head_without_restart(&self, branch: BranchId) -> Result<LogPosition> {
+        if let Some(head) = self.get_decided_head(branch).await? {
+            return Ok(head);
+        }
+        let log = self.get_metadata().get_required::<LogRecord>(&branch).await?;
+        if let Some(epoch) = log.get_open_epoch()
+            && self.ask_compute_agents(branch, epoch).await.iter().any(|(_, writer)| writer.is_running)
+        {
+            return Err(Error::unavailable(format!("the server of branch {branch} is waiting for the log servers")));
+        }
+        self.get_head(branch).await
+    }
+
     /// Returns the commits of a transaction or subtransaction, oldest first. An XID recurs after each wraparound.
     pub async fn find_commits(&self, branch: BranchId, xid: Xid) -> Result<Vec<CommitLocation>> {
+        self.find_commits_up_to(branch, xid, self.get_head(branch).await?.lsn).await
+    }
+
+    /// Like `find_commits`, but it can omit those after `head_lsn`, which must be a committed record boundary.
+    pub async fn find_commits_up_to(&self, branch: BranchId, xid: Xid, head_lsn: Lsn) -> Result<Vec<CommitLocation>> {
         let mut backoff = Backoff::new();
         loop {
-            match self.find_commits_once(branch, xid).await {
+            match self.find_commits_once(branch, xid, head_lsn).await {
                 Ok(locations) => return Ok(locations),
                 Err(error) => backoff.absorb_error(error).await?,
             }

@@ -35,6 +35,9 @@ pub enum NodeFault {
     ServesNoShards,
     DiskUnresponsive,
     LogUnreachable,
+    DiskUnwritable,
+    /// A compute agent has had a signal to exit, and starts no server.
+    Stopping,
 }
 
 impl Display for NodeFault {
@@ -45,6 +48,8 @@ impl Display for NodeFault {
             Self::ServesNoShards => "serves no shards",
             Self::DiskUnresponsive => "disk does not answer",
             Self::LogUnreachable => "cannot reach the log servers",
+            Self::DiskUnwritable => "disk is full or fails writes",
+            Self::Stopping => "stopping",
         })
     }
 }
@@ -82,6 +87,8 @@ define_record!(NodeRecord, "nodes", NodeName, |node| node.name.clone());
 
 impl NodeRecord {
     pub fn is_eligible_for(&self, role: NodeRole) -> bool {
-        self.role == role && self.is_reachable && !self.is_draining && !self.faults.contains(&NodeFault::ServesNoShards)
+        let refuses_work =
+            [NodeFault::ServesNoShards, NodeFault::Stopping].iter().any(|fault| self.faults.contains(fault));
+        self.role == role && self.is_reachable && !self.is_draining && !refuses_work
     }
 }

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use super::gateway::{ConnectionReport, SwapReport};
 use crate::define_call;
 
-/// Runs `initdb` and stores the result in the page servers as the first state of a root branch.
+/// Runs `initdb` and stores the result in the page servers as the first state of a root branch. The caller sets its time.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct InitializeBranch {
     pub branch: BranchId,
@@ -82,6 +82,16 @@ pub struct StopCompute {
     pub compute: ComputeId,
 }
 define_call!(StopCompute => bool);
+
+/// Deletes the `ComputeRecord` if its server has no client, and refuses logins from that check on. Does nothing if the
+/// `BranchRecord`, which a move of an endpoint rewrites, has another revision than `branch_revision`.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct StopIdleCompute {
+    pub branch: BranchId,
+    pub compute: ComputeId,
+    pub branch_revision: i64,
+}
+define_call!(StopIdleCompute => ());
 
 // A swap sends the following calls in this order.
 

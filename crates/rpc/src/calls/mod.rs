@@ -44,5 +44,9 @@ pub struct LinkStatus {
     /// Only page servers probe this link.
     #[serde(default)]
     pub is_log_unreachable: bool,
+    #[serde(default)]
+    pub is_disk_unwritable: bool,
+    #[serde(default)]
+    pub is_stopping: bool,
 }
 pub mod subscriptions;
