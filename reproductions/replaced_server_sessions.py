@@ -87,3 +87,20 @@ def check_statement_timeout_ends_reader_behind_prepared_lock_across_swap(context
     database.require_swap()
     assert_equal("errors within 30 s", list_errors(reader.receive_responses()), ["E:57014"])
     assert_equal("the next query's rows", list_rows(reader.run_query("SELECT 1")), ["1"])
+
+
+@define_case(timeout_seconds=120)
+def check_idle_stop_spares_reader_on_replaced_server(context):
+    """Trigger: two swaps of a branch without an endpoint, whose only connection is a busy report."""
+    cluster = context.start_cluster(settings={"controller.idle_timeout_seconds": 5})
+    run_query(cluster.create_database("shop"), "CREATE TABLE customers AS SELECT 'alice' AS name")
+    cluster.require_command("branch", "create", "shop/export")
+    reader = open_wire_client(context, cluster.get_uri("shop/export"))
+    reader.require_query(BEGIN_REPORT, "SELECT 1")
+    if context.should_inject_fault:
+        for _ in range(2):
+            cluster.require_command("swap", "shop/export")
+    for elapsed_seconds in range(30):
+        responses = reader.run_query("SELECT name FROM customers")
+        assert_true(not list_errors(responses), f"elapsed_seconds={elapsed_seconds}: {responses} {reader.last_error}")
+        time.sleep(1)
