@@ -1,10 +1,22 @@
 """Settings and contents of an imported database, which a new database does not share (PG6, PG7, IMP1, SEQ1)."""
 
+import psutil
 from psycopg.conninfo import make_conninfo
 
-from .harness import assert_equal, define_case, kill_processes, require_equal, run_query, try_query
+from .harness import (
+    assert_equal,
+    define_case,
+    kill_processes,
+    require_condition,
+    require_equal,
+    run_query,
+    run_statement,
+    start_thread,
+    try_query,
+    wait_until,
+)
 from .operators_import import COUNT_ORDERS, start_import, start_source
-from .operators_support import CLUSTER_FLAGS, wait_for_query
+from .operators_support import CLUSTER_FLAGS, StockServer, wait_for_query
 
 
 def import_source(context, change_source=None):
@@ -123,3 +135,55 @@ def check_import_keeps_unlogged_bloom_index_that_source_created(context):
     _, source, uri = import_source(context, change_source)
     require_equal("INSERT on the source", try_query(source.uri, "INSERT INTO visits VALUES (1)"), "INSERT 0 1")
     assert_equal("INSERT on the imported database", try_query(uri, "INSERT INTO visits VALUES (1)"), "INSERT 0 1")
+
+
+@define_case(timeout_seconds=200)
+def check_import_keeps_rows_of_database_whose_template_changes_during_copy(context):
+    """Trigger: during the copy, the source creates a database with STRATEGY file_copy, and then empties its template's table.
+
+    Control: STRATEGY wal_log.
+    """
+    cluster, source = context.start_cluster(*CLUSTER_FLAGS), start_source(context)
+    seed_uri = make_conninfo(source.uri, dbname="seed")
+    run_query(source.uri, "CREATE DATABASE seed")
+    run_query(
+        seed_uri,
+        "CREATE TABLE events (id int, padding text) WITH (fillfactor = 10)",
+        "INSERT INTO events SELECT generate_series(1, 10000), repeat('x', 500)",
+    )
+    connection = context.open_connection(source.uri)
+    import_future = start_thread(start_import, cluster, source.uri)
+    query = "SELECT pid FROM pg_stat_progress_basebackup WHERE phase = 'streaming database files'"
+    rows = wait_until(lambda: run_statement(connection, query), 60, 0.001)
+    require_condition(rows, "the base backup was not observed")
+    sender = psutil.Process(rows[0][0])
+    sender.suspend()
+    try:
+        [(byte_count,)] = run_statement(connection, "SELECT backup_streamed FROM pg_stat_progress_basebackup")
+        require_condition(byte_count < 70_000_000, f"the table may be copied already: {byte_count=}")
+        strategy = "file_copy" if context.should_inject_fault else "wal_log"
+        run_statement(connection, f"CREATE DATABASE copy TEMPLATE seed STRATEGY {strategy}")
+        run_query(seed_uri, "DELETE FROM events", "CHECKPOINT")
+    finally:
+        sender.resume()
+    import_future.result(100)
+    if cluster.run_command("database", "cutover", "shop").exit_code == 0:
+        rows = try_query(make_conninfo(cluster.get_uri("shop"), dbname="copy"), "SELECT count(*) FROM events")
+        assert_equal("rows of the copied database", rows, [(10000,)])
+
+
+@define_case(timeout_seconds=150)
+def check_import_admits_no_role_through_quoted_keyword_in_name_file(context):
+    """Trigger: an `@file` of the source's pg_hba.conf has the quoted role name "all". Control: it has the name "staff"."""
+    cluster, source = context.start_cluster(*CLUSTER_FLAGS), StockServer(context).create_data_directory()
+    (source.data_directory / "roles").write_text('"all"\n' if context.should_inject_fault else '"staff"\n')
+    rules = [f"host all {roles} 127.0.0.1/32 scram-sha-256\n" for roles in ("postgres", "@roles")]
+    (source.data_directory / "pg_hba.conf").write_text("".join(rules))
+    run_query(source.start_server().uri, "CREATE ROLE guest LOGIN PASSWORD 'secret'")
+
+    def can_log_in(uri):
+        return try_query(make_conninfo(uri, user="guest", password="secret"), "SELECT 1") == [(1,)]
+
+    require_equal("login on the source", can_log_in(source.uri), False)
+    if cluster.run_command("database", "import", "shop", "--from", source.uri, "--cutover").exit_code == 0:
+        assert_equal("login on the imported database", can_log_in(cluster.get_uri("shop")), False)

@@ -1,0 +1,78 @@
+"""An unfinished DROP DATABASE in a database with archive_mode (BR11, REP8)."""
+
+from psycopg.conninfo import make_conninfo
+
+from .harness import (
+    assert_equal,
+    define_case,
+    kill_processes,
+    require_condition,
+    require_equal,
+    run_query,
+    start_thread,
+    try_query,
+    wait_until,
+)
+from .operators_support import (
+    CLUSTER_FLAGS,
+    StockServer,
+    build_archive_flags,
+    create_shared_directory,
+    wait_for_archive,
+    wait_for_query,
+)
+
+
+def start_drop(uri, connection, processes):
+    """Return the suspended checkpointer, and the Future of a DROP DATABASE that waits for it."""
+    checkpointer = next(process for process in processes if "checkpointer" in process.cmdline()[0])
+    checkpointer.suspend()
+    drop_future = start_thread(try_query, uri, "DROP DATABASE sales")
+    query = "SELECT FROM pg_stat_activity WHERE wait_event LIKE 'Checkpoint%' AND query LIKE 'DROP%'"
+    require_condition(wait_until(lambda: connection.execute(query).rowcount, 10, 0.01), "the drop did not wait")
+    return checkpointer, drop_future
+
+
+@define_case(timeout_seconds=150)
+def check_archive_has_database_that_survives_crash_in_its_drop(context):
+    """Trigger: the server crashes while DROP DATABASE waits for its checkpoint. The database stays valid, and takes commits.
+
+    Control: the same crash without the DROP DATABASE.
+    """
+    cluster, archive_directory = context.start_cluster(*CLUSTER_FLAGS), create_shared_directory(context)
+    uri = cluster.create_database("shop", *build_archive_flags(archive_directory))
+    sales_uri = make_conninfo(uri, dbname="sales")
+    run_query(uri, "CREATE DATABASE sales")
+    run_query(sales_uri, "CREATE TABLE orders (id int)")
+    backup = StockServer(context).copy_base_backup(uri, "--wal-method=none")
+    connection, processes = context.open_connection(uri), cluster.list_server_processes(cluster.get_compute("shop"))
+    if context.should_inject_fault:
+        start_drop(uri, connection, processes)
+    kill_processes(processes)
+    require_equal("INSERT after the crash", wait_for_query(sales_uri, "INSERT INTO orders VALUES (1)"), "INSERT 0 1")
+    require_condition(wait_for_archive(uri, archive_directory), "archive_command did not receive the last segment")
+    require_condition(backup.recover_from_archive(archive_directory), f"stock recovery failed: {backup.read_errors()}")
+    rows = try_query(make_conninfo(backup.uri, dbname="sales"), "TABLE orders")
+    assert_equal("rows after stock recovery", rows, [(1,)])
+
+
+@define_case(timeout_seconds=150)
+def check_restore_before_drop_database_has_database_with_archive_mode(context):
+    """Trigger: with archive_mode, another transaction commits during a DROP DATABASE. The restore has its --before-xid.
+
+    Control: archive_mode is off.
+    """
+    cluster, archive_directory = context.start_cluster(*CLUSTER_FLAGS), create_shared_directory(context)
+    flags = build_archive_flags(archive_directory) if context.should_inject_fault else ()
+    uri = cluster.create_database("shop", *flags)
+    run_query(uri, "CREATE DATABASE sales", "CREATE TABLE visits (id int)")
+    run_query(make_conninfo(uri, dbname="sales"), "CREATE TABLE orders AS SELECT 1 AS id")
+    connection, processes = context.open_connection(uri), cluster.list_server_processes(cluster.get_compute("shop"))
+    checkpointer, drop_future = start_drop(uri, connection, processes)
+    connection.execute("INSERT INTO visits VALUES (1)")
+    checkpointer.resume()
+    require_equal("result of the drop", drop_future.result(), "DROP DATABASE")
+    xid = cluster.require_command("history", "shop")["transactions"][0]["xid"]
+    cluster.require_command("restore", "shop", "--before-xid", xid, "--route", "reads")
+    rows = try_query(make_conninfo(cluster.get_uri("shop", "reads"), dbname="sales"), "TABLE orders")
+    assert_equal("rows through reads", rows, [(1,)])
