@@ -7,7 +7,7 @@ use branchline_log::LogClient;
 use branchline_metadata::records::{
     BranchRecord, ComputeRecord, ComputeStatusRecord, DatabaseRecord, EndpointRecord, NodeRecord, ShardMapRecord,
 };
-use branchline_metadata::{Metadata, TableCache};
+use branchline_metadata::{BackupProgress, Metadata, TableCache};
 use branchline_node::NodeContext;
 use branchline_rpc::Call;
 use branchline_types::{BranchId, Error, NodeName, Result, ResultExt, Timestamp};
@@ -41,6 +41,7 @@ pub struct Controller {
     pub compute_statuses: TableCache<ComputeStatusRecord>,
     pub shard_maps: TableCache<ShardMapRecord>,
     pub purges: TableCache<PurgeRecord>,
+    pub backup_progress: BackupProgress,
 }
 
 impl Controller {
@@ -62,6 +63,7 @@ impl Controller {
             compute_statuses: metadata.watch_table().await?,
             shard_maps: metadata.watch_table().await?,
             purges: metadata.watch_table().await?,
+            backup_progress: BackupProgress::start(&metadata).await?,
             context,
             config,
             metadata,

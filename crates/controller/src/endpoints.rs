@@ -8,7 +8,7 @@
 //!
 //! Any controller can complete a change, and can be paused at any step. So each effect is conditional on the records
 //! that it was based on, and a transfer ends in three steps: its outcome is recorded, which refuses further changes of
-//! the target; the changes in progress end; and only then gateways release their clients.
+//! the target; the changes in progress end, and the metadata backup gets the outcome; and only then gateways release their clients.
 
 use std::time::Duration;
 
@@ -20,7 +20,7 @@ use branchline_metadata::{Record, Transaction, Versioned};
 use branchline_rpc::Call;
 use branchline_rpc::calls::agent::AllowWrites;
 use branchline_rpc::calls::gateway::{PrepareRoute, ServerAddress, SyncRoute};
-use branchline_types::{BranchId, Error, ErrorKind, Result};
+use branchline_types::{BranchId, Error, ErrorKind, Result, ResultExt};
 use futures::future::join_all;
 
 use crate::api::{DivergedCommits, SetEndpoint};
@@ -192,8 +192,20 @@ async fn build_route_change(
             searched_lsn: None,
             warning: None,
         };
-        endpoint_transfer::prepare_transfer(controller, database, &endpoint, &mut transfer, branch.id, &preconditions)
-            .await?;
+        let (preparation_result, backup_result) = tokio::join!(
+            endpoint_transfer::prepare_transfer(
+                controller,
+                database,
+                &endpoint,
+                &mut transfer,
+                branch.id,
+                &preconditions
+            ),
+            // The transfer ends only after a backup, so it must not begin while backups fail.
+            controller.metadata.wait_for_backup()
+        );
+        preparation_result
+            .and(backup_result.add_context(|| format!("{name} cannot move without a metadata backup")))?;
         let timeout = options.timeout_millis.map_or(DEFAULT_COMMIT_TIMEOUT, Duration::from_millis);
         endpoint.transfer = Some(Transfer::Pending(transfer));
         endpoint.read_only_branches.push(endpoint.branch);
@@ -271,6 +283,8 @@ pub async fn complete_route_change(controller: &Controller, endpoint: &Versioned
     let mut current = endpoint.clone();
     if let Some(transfer) = endpoint.get_pending_transfer() {
         let outcome = run_transfer(controller, endpoint, transfer, &fence_result).await?;
+        // Otherwise the loss of etcd could return the endpoint to a branch that lacks the commits that follow.
+        controller.metadata.wait_for_backup().await?;
         current = end_transfer(controller, endpoint, outcome).await?;
         if current.version != endpoint.version {
             return Box::pin(complete_route_change(controller, &current)).await;

@@ -7,12 +7,12 @@ use branchline_metadata::records::{
     BranchNameRecord, ComputeRecord, ComputeState, ComputeStatusRecord, DatabaseNameRecord, DatabaseRecord,
     EndpointRecord, GatewayTokenRecord, NodeRecord, NodeRole,
 };
-use branchline_metadata::{Change, Metadata, Record, TableCache};
+use branchline_metadata::{BackupProgress, Change, Metadata, Record, TableCache};
 use branchline_node::NodeContext;
 use branchline_rpc::calls::controller::EnsureCompute;
 use branchline_rpc::calls::gateway::ServerAddress;
 use branchline_rpc::{Call, RpcClient};
-use branchline_types::{BranchId, DatabaseId, Error, NodeName, Result, Secret};
+use branchline_types::{BranchId, DatabaseId, Error, NodeName, Result, ResultExt, Secret};
 use futures::stream::{self, FuturesUnordered};
 use futures::{Stream, StreamExt};
 use rand::seq::SliceRandom;
@@ -23,6 +23,7 @@ use crate::route::RouteName;
 use crate::upstream::{BranchServers, EndpointState};
 
 const ENSURE_COMPUTE_TIMEOUT: Duration = Duration::from_secs(30);
+const BACKUP_TIMEOUT: Duration = Duration::from_secs(30);
 
 pub struct Cluster {
     pub secret: Secret,
@@ -37,6 +38,7 @@ pub struct Cluster {
     computes: TableCache<ComputeRecord>,
     statuses: TableCache<ComputeStatusRecord>,
     nodes: TableCache<NodeRecord>,
+    backup_progress: BackupProgress,
 }
 
 fn subscribe_keys<R: Record>(cache: &TableCache<R>) -> impl Stream<Item = R::Key> + use<R> {
@@ -61,6 +63,7 @@ impl Cluster {
             computes: metadata.watch_table().await?,
             statuses: metadata.watch_table().await?,
             nodes: metadata.watch_table().await?,
+            backup_progress: BackupProgress::start(metadata).await?,
         })
     }
 
@@ -139,6 +142,24 @@ impl Cluster {
                 Route::Endpoint(self.find_record(&self.endpoints, (database, endpoint.clone()), name).await?.get_key())
             }
         })
+    }
+
+    /// Returns once the metadata backup has the database and the branch of a resolved `name`, if it accepts writes. An
+    /// endpoint's later branches are in the backup before their transfers end.
+    pub async fn wait_for_backup(&self, name: &RouteName) -> Result<()> {
+        let build_error = || Error::not_found(format!("{name} does not exist"));
+        let database = self.database_names.get_record(name.get_database()).ok_or_else(build_error)?;
+        let revision = match name {
+            RouteName::Branch { branch, .. } => {
+                let record = self.branch_names.get_record(&(database.id, branch.clone())).ok_or_else(build_error)?;
+                record.revision.max(database.revision)
+            }
+            RouteName::Endpoint { endpoint, .. } => match self.find_endpoint(&(database.id, endpoint.clone())) {
+                Some(endpoint) if endpoint.is_read_only => return Ok(()),
+                _ => database.revision,
+            },
+        };
+        self.backup_progress.wait_for_revision(revision, BACKUP_TIMEOUT).await.add_context(|| format!("{name} is new"))
     }
 
     pub fn is_draining(&self) -> bool {

@@ -136,6 +136,11 @@ impl Gateway {
             return Err(SqlError::create_fatal(sqlstate::INVALID_PASSWORD, message).add_hint(&hint));
         };
 
+        // It follows the authentication, so that the server starts meanwhile. A local gateway has waited in `resolve_name`.
+        if let Some(cluster) = self.upstream.find_cluster() {
+            cluster.wait_for_backup(&route_name).await?;
+        }
+
         let login = Login { parameters, keys, connector: self.backend_connector.clone() };
         let mut backend = match self.claim_early_backend(early_backend, &route, &login).await {
             Some(result) => result?,

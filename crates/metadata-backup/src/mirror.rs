@@ -2,7 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use branchline_metadata::records::{BackupConfirmationRecord, BackupRequestRecord, ClusterRecord, LeaderRecord};
+use branchline_metadata::records::{
+    BackupConfirmationRecord, BackupRequestRecord, BranchNameRecord, ClusterRecord, DatabaseNameRecord, LeaderRecord,
+};
 use branchline_metadata::store::etcd_guard::LAST_CHANGE_KEY;
 use branchline_metadata::store::{Entry, Event};
 use branchline_metadata::{KEY_ROOT, Metadata, Revision, Transaction, Versioned, format_key};
@@ -20,7 +22,7 @@ pub struct Mirror {
     cluster: Option<ClusterRecord>,
     cluster_revision: Revision,
     requested_revision: Revision,
-    confirmed_revision: Revision,
+    confirmation: Option<Versioned<BackupConfirmationRecord>>,
     entries: BTreeMap<String, String>,
     pub sequence: Sequence,
     /// Keys that changed since the last full backup began.
@@ -41,15 +43,20 @@ impl Mirror {
                 (key, None)
             }
         };
-        if key == format_key::<BackupRequestRecord>(&()) {
+        let is_request = key == format_key::<BackupRequestRecord>(&());
+        // Clients wait for the backup of a new name. See `BackupProgress`.
+        let name_prefixes = [format_key::<BranchNameRecord>(&()), format_key::<DatabaseNameRecord>(&())];
+        if is_request || (value.is_some() && name_prefixes.iter().any(|prefix| key.starts_with(prefix))) {
             // Unchanged contents are uploaded too, so that the name sorts after every backup that lacks a deletion.
             self.has_changed |= self.sequence.revision > self.requested_revision;
-            self.requested_revision = self.sequence.revision;
+            self.requested_revision = self.requested_revision.max(self.sequence.revision);
+        }
+        if is_request {
             return Ok(());
         }
         if key == format_key::<BackupConfirmationRecord>(&()) {
-            let record = value.and_then(|value| serde_json::from_str::<BackupConfirmationRecord>(&value).ok());
-            self.confirmed_revision = record.map_or(0, |record| record.included_revision);
+            let record = value.and_then(|value| serde_json::from_str(&value).ok());
+            self.confirmation = record.map(|value| Versioned { value, revision: self.sequence.revision });
             return Ok(());
         }
         if key == LAST_CHANGE_KEY || key == format_key::<LeaderRecord>(&()) || self.entries.get(&key) == value.as_ref()
@@ -97,7 +104,7 @@ impl Mirror {
     }
 
     pub fn is_confirmed(&self, revision: Revision) -> bool {
-        self.confirmed_revision >= revision
+        self.confirmation.as_ref().map_or(0, |confirmation| confirmation.included_revision) >= revision
     }
 
     /// Returns the answer to a pending request, after an upload of `included_revision`. The transaction fails in a
@@ -105,7 +112,9 @@ impl Mirror {
     pub fn build_confirmation(&self, included_revision: Revision) -> Option<Transaction> {
         self.get_pending_request().filter(|_| !self.is_confirmed(included_revision))?;
         let cluster = Versioned { value: self.cluster?, revision: self.cluster_revision };
-        Some(Transaction::new().require_unchanged(&cluster).put_record(&BackupConfirmationRecord { included_revision }))
+        let transaction =
+            Transaction::new().require_unchanged(&cluster).require_current(&(), self.confirmation.as_ref());
+        Some(transaction.put_record(&BackupConfirmationRecord { included_revision }))
     }
 
     pub fn build_backup(&mut self, base: Option<&Path>) -> Backup {

@@ -3,15 +3,15 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use branchline_metadata::records::DatabaseNameRecord;
-use branchline_metadata::{Metadata, Transaction};
-use branchline_types::{DatabaseId, ErrorKind};
+use branchline_metadata::records::{ClusterRecord, DatabaseNameRecord};
+use branchline_metadata::{BackupProgress, Metadata, Transaction};
+use branchline_types::{ClusterId, DatabaseId, ErrorKind};
 use object_store::ObjectStoreExt;
 use object_store::memory::InMemory;
 use tokio::task::JoinSet;
 
 use crate::format::list_backups;
-use crate::{UploadTrigger, back_up_metadata, claim_metadata, restore_metadata};
+use crate::{MetadataSnapshot, UploadTrigger, back_up_metadata, claim_metadata, restore_metadata};
 
 async fn start_uploader(tasks: &mut JoinSet<()>, metadata: &Metadata, objects: &Arc<InMemory>) {
     let metadata = metadata.clone();
@@ -94,6 +94,47 @@ async fn a_wait_for_the_backup_ends_only_after_an_upload_also_without_a_controll
         metadata.put_record(&DatabaseNameRecord { name: "shop".into(), id }).await.unwrap();
         tokio::select! {
             result = metadata.wait_for_backup() => result.unwrap(),
+            never = back_up_metadata(&metadata, &objects, trigger) => match never {},
+        }
+        let restored = Metadata::create_in_memory();
+        restore_metadata(&restored, &objects).await.unwrap();
+        assert_eq!(list_names(&restored).await, [("shop".into(), id)]);
+    }
+}
+
+#[tokio::test]
+async fn backups_of_other_clusters_are_not_restored() {
+    let objects = InMemory::new();
+    // Each of the later clusters has more revisions.
+    for (index, id) in (1..).zip([Some(ClusterId(1)), Some(ClusterId(2)), None]) {
+        let metadata = Metadata::create_in_memory();
+        metadata.put_record(&ClusterRecord { id, ..ClusterRecord::default() }).await.unwrap();
+        for _ in 0..index * 10 {
+            metadata.put_record(&DatabaseNameRecord { name: "shop".into(), id: DatabaseId(index) }).await.unwrap();
+        }
+        tokio::select! {
+            result = metadata.wait_for_backup() => result.unwrap(),
+            never = back_up_metadata(&metadata, &objects, UploadTrigger::EachChange) => match never {},
+        }
+    }
+    let restored = Metadata::create_in_memory();
+    assert_eq!(restore_metadata(&restored, &objects).await.unwrap_err().kind, ErrorKind::Refused);
+    MetadataSnapshot::load_latest(&objects, Some(ClusterId(1))).await.unwrap().restore_into(&restored).await.unwrap();
+    assert_eq!(list_names(&restored).await, [("shop".into(), DatabaseId(1))]);
+}
+
+#[tokio::test]
+async fn backup_of_a_new_name_is_confirmed_without_a_request() {
+    let metadata = Metadata::create_in_memory();
+    let objects = InMemory::new();
+    claim_metadata(&metadata, &objects).await.unwrap();
+    let progress = BackupProgress::start(&metadata).await.unwrap();
+    for (id, trigger) in [(DatabaseId(1), UploadTrigger::EachChange), (DatabaseId(2), UploadTrigger::Fallback)] {
+        let transaction = Transaction::new().put_record(&DatabaseNameRecord { name: "shop".into(), id });
+        let revision = metadata.commit_transaction(transaction).await.unwrap().unwrap();
+        assert!(!progress.includes_revision(revision));
+        tokio::select! {
+            result = progress.wait_for_revision(revision, Duration::from_secs(60)) => result.unwrap(),
             never = back_up_metadata(&metadata, &objects, trigger) => match never {},
         }
         let restored = Metadata::create_in_memory();

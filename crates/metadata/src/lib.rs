@@ -19,6 +19,7 @@
 //! ```
 
 mod backup_barrier;
+mod backup_progress;
 mod cache;
 mod client;
 pub mod pins;
@@ -28,6 +29,7 @@ pub mod store;
 mod transaction;
 pub mod wal_pins;
 
+pub use backup_progress::BackupProgress;
 pub use cache::{Change, TableCache};
 pub use client::Metadata;
 pub use record::{KEY_ROOT, Record, RecordKey, Revision, Versioned, format_key};

@@ -156,6 +156,7 @@ impl Attachment {
     async fn resolve_route(self: Arc<Self>, ResolveRoute { name }: ResolveRoute) -> Result<Route> {
         self.check_database_name(name.get_database())?;
         let route = self.cluster.resolve_name(&name).await?;
+        self.cluster.wait_for_backup(&name).await?;
         self.follow_database(FollowDatabase { database: route.get_database() }).await.map(|()| route)
     }
 

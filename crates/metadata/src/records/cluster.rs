@@ -45,10 +45,10 @@ define_record!(LeaderRecord, "leader", (), |_leader| ());
 pub struct BackupRequestRecord {}
 define_record!(BackupRequestRecord, "backup-request", (), |_request| ());
 
-/// Written by the node that uploaded a requested backup.
+/// Written by the node that uploaded a requested backup, or one with a new name of a branch or database.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct BackupConfirmationRecord {
-    /// The latest backup in the object store includes every transaction up to this revision.
+    /// The latest backup in the object store includes every transaction up to this revision. It never decreases.
     pub included_revision: Revision,
 }
 define_record!(BackupConfirmationRecord, "backup-confirmation", (), |_confirmation| ());
