@@ -42,7 +42,7 @@ use std::time::Duration;
 pub use absence::{PROBE_OBJECT_NAME, classify_not_found};
 use branchline_types::{Error, Result, ResultExt, Secret};
 pub use latency::LatencyProfile;
-pub use marker::{Bucket, ClusterBucket, MARKER_OBJECT_NAME};
+pub use marker::{Bucket, ClusterBucket};
 use object_store::aws::{AmazonS3Builder, AwsAuthorizer};
 use object_store::client::{HttpConnector, HttpRequestBody, ReqwestConnector};
 use object_store::{Certificate, ClientOptions, ObjectStore};
@@ -116,7 +116,7 @@ fn open_in_environment(config: &ObjectStoreConfig, metrics: &mut Registry, envir
     if config.endpoints.is_empty() {
         return Err(Error::invalid_input("object_store.endpoints is empty"));
     }
-    config.endpoints.iter().map(open_endpoint).collect::<Result<_>>().map(Bucket)
+    config.endpoints.iter().map(open_endpoint).collect::<Result<_>>().map(Bucket::new)
 }
 
 fn build_client_options(config: &ObjectStoreConfig, endpoint: &str) -> Result<ClientOptions> {
@@ -136,7 +136,19 @@ fn build_client_options(config: &ObjectStoreConfig, endpoint: &str) -> Result<Cl
     Ok(authorities.add_context(|| path.display())?.into_iter().fold(options, ClientOptions::with_root_certificate))
 }
 
-/// Creates the bucket at each endpoint that lacks it.
+/// Amazon requires the region outside us-east-1, and refuses it there.
+fn format_bucket_configuration(region: &str) -> String {
+    if region == "us-east-1" {
+        return String::new();
+    }
+    let region = region.replace('&', "&amp;").replace('<', "&lt;");
+    format!(
+        "<CreateBucketConfiguration xmlns=\"http://s3.amazonaws.com/doc/2006-03-01/\">\
+         <LocationConstraint>{region}</LocationConstraint></CreateBucketConfiguration>"
+    )
+}
+
+/// Creates the bucket at each endpoint that lacks it. An existing bucket can be another account's.
 pub async fn create_bucket(config: &ObjectStoreConfig) -> Result<()> {
     for endpoint in &config.endpoints {
         let store =
@@ -144,7 +156,8 @@ pub async fn create_bucket(config: &ObjectStoreConfig) -> Result<()> {
         let credential = store.credentials().get_credential().await.map_err(Error::unavailable)?;
         let path = if config.virtual_hosted_style { "" } else { &config.bucket };
         let url = format!("{}/{path}", endpoint.trim_end_matches('/'));
-        let mut request = http::Request::put(&url).body(HttpRequestBody::empty()).map_err(Error::invalid_input)?;
+        let body = HttpRequestBody::from(format_bucket_configuration(&config.region));
+        let mut request = http::Request::put(&url).body(body).map_err(Error::invalid_input)?;
         let authorizer = AwsAuthorizer::new(&credential, "s3", &config.region);
         authorizer.try_authorize(&mut request, None).map_err(Error::invalid_input)?;
         let client =

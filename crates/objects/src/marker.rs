@@ -12,7 +12,7 @@ use crate::PROBE_OBJECT_NAME;
 use crate::partitioned::{combine_stores, compute_store_index};
 use crate::verified::VerifiedStore;
 
-pub const MARKER_OBJECT_NAME: &str = "cluster-id";
+pub(crate) const MARKER_OBJECT_NAME: &str = "cluster-id";
 /// The number of an endpoint's objects that show its index, if it has no marker.
 const SAMPLE_OBJECT_COUNT: usize = 100;
 
@@ -63,9 +63,13 @@ impl Marker {
 }
 
 /// The bucket at each configured endpoint, before it is known to be a cluster's.
-pub struct Bucket(pub(crate) Vec<Arc<dyn ObjectStore>>);
+pub struct Bucket(Vec<Arc<dyn ObjectStore>>);
 
 impl Bucket {
+    pub fn new(endpoints: Vec<Arc<dyn ObjectStore>>) -> Self {
+        Self(endpoints)
+    }
+
     pub fn get_unverified_store(&self) -> Arc<dyn ObjectStore> {
         combine_stores(self.0.clone())
     }

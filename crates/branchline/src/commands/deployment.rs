@@ -207,9 +207,13 @@ async fn enable_authentication(etcd: &EtcdStore) -> Result<()> {
 async fn create_missing_bucket(config: &ObjectStoreConfig) -> Result<()> {
     for endpoint in &config.endpoints {
         let config = ObjectStoreConfig { endpoints: vec![endpoint.clone()], ..config.clone() };
-        if let Err(error) = open_object_store(&config, &mut Default::default())?.list_with_delimiter(None).await {
+        let objects = open_object_store(&config, &mut Default::default())?;
+        if let Err(error) = objects.list_with_delimiter(None).await {
             let advice = || format!("create the bucket with your provider's tools; listing it failed ({error})");
             create_bucket(&config).await.add_context(advice)?;
+            objects.list_with_delimiter(None).await.map_err(Error::unavailable).add_context(|| {
+                format!("the bucket {} exists, but cannot be listed; it may be another account's", config.bucket)
+            })?;
         }
     }
     Ok(())

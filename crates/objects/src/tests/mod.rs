@@ -169,3 +169,9 @@ async fn credential_chain_uses_the_first_configured_provider() {
         );
     }
 }
+
+#[test]
+fn bucket_creation_names_every_region_but_the_default() {
+    assert_eq!(format_bucket_configuration("us-east-1"), "");
+    assert!(format_bucket_configuration("eu-west-1").contains("<LocationConstraint>eu-west-1</LocationConstraint>"));
+}

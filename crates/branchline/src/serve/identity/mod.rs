@@ -5,6 +5,8 @@
 
 mod assignment;
 mod directory;
+#[cfg(test)]
+mod tests;
 
 use std::convert::Infallible;
 use std::time::Duration;
