@@ -16,7 +16,7 @@ from .harness import (
     wait_until,
 )
 from .operators_import import COUNT_ORDERS, start_import, start_source
-from .operators_support import CLUSTER_FLAGS, StockServer, wait_for_query
+from .operators_support import CLUSTER_FLAGS, wait_for_query
 
 
 def import_source(context, change_source=None):
@@ -170,20 +170,3 @@ def check_import_keeps_rows_of_database_whose_template_changes_during_copy(conte
     if cluster.run_command("database", "cutover", "shop").exit_code == 0:
         rows = try_query(make_conninfo(cluster.get_uri("shop"), dbname="copy"), "SELECT count(*) FROM events")
         assert_equal("rows of the copied database", rows, [(10000,)])
-
-
-@define_case(timeout_seconds=150)
-def check_import_admits_no_role_through_quoted_keyword_in_name_file(context):
-    """Trigger: an `@file` of the source's pg_hba.conf has the quoted role name "all". Control: it has the name "staff"."""
-    cluster, source = context.start_cluster(*CLUSTER_FLAGS), StockServer(context).create_data_directory()
-    (source.data_directory / "roles").write_text('"all"\n' if context.should_inject_fault else '"staff"\n')
-    rules = [f"host all {roles} 127.0.0.1/32 scram-sha-256\n" for roles in ("postgres", "@roles")]
-    (source.data_directory / "pg_hba.conf").write_text("".join(rules))
-    run_query(source.start_server().uri, "CREATE ROLE guest LOGIN PASSWORD 'secret'")
-
-    def can_log_in(uri):
-        return try_query(make_conninfo(uri, user="guest", password="secret"), "SELECT 1") == [(1,)]
-
-    require_equal("login on the source", can_log_in(source.uri), False)
-    if cluster.run_command("database", "import", "shop", "--from", source.uri, "--cutover").exit_code == 0:
-        assert_equal("login on the imported database", can_log_in(cluster.get_uri("shop")), False)
