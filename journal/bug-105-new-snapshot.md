@@ -15,11 +15,14 @@ cancellation inside the server, so `WHEN OTHERS` cannot turn it into a wrong res
 We rejected waiting for every request that may take another snapshot: functions are volatile by default, so many reports
 would block a swap.
 
-A C function that PL/pgSQL calls in a simple expression, such as `to_regclass`, passes no hook, and still reads the old
-server's catalogs.
+A simple expression of PL/pgSQL passes no hook, so `lo_get` in one still returned old data. The shim now intercepts the
+libraries' calls of `GetTransactionSnapshot`. A transaction fails if it has both taken such a snapshot after the release, and a
+function that reads the database by itself: an extension's that is not immutable, or a built-in one of certain name prefixes.
+Refusing every such snapshot would have failed each volatile function that calls `now()`.
 
 **Cost.** A report on `reads` fails with 40001 if it runs a second query, or a query of a volatile function, after the
 switch.
 
 **Tests.** `pipelined_read_sees_commit_on_new_server`, `polling_function_sees_commit_on_new_server`,
-`later_statement_of_request_sees_commit_after_swap` and `running_request_keeps_old_snapshot_and_takes_no_new_one`.
+`simple_expression_reads_nothing_stale_after_swap`, `later_statement_of_request_sees_commit_after_swap` and
+ `running_request_keeps_old_snapshot_and_takes_no_new_one`.

@@ -17,7 +17,7 @@
 
 **Fix.** See the table. A function's `FETCH` cannot work, because its statement also needs a new snapshot, and only waiting
 for every cursor would avoid it. `cursor_on_old_server_is_found_by_any_valid_use` passes that part only because its other
-cursors make the swap wait.
+cursors make the swap wait. `function_fetches_from_cursor_after_swap` shows it, and is expected to fail.
 
 **Cost.** One more round trip for each batch on the old server.
 

@@ -6,6 +6,7 @@
 **Cause.** On another branch, a type was found by its last known name, although its OID still existed under a new one.
 
 **Fix.** If that OID has the same kind, base type and modifier there, it may be the renamed type, and the statement's use fails.
+bug-1883-type-after-two-moves.md has the rule that replaced this one.
 
 **Cost.** One more look-up for each user-defined type of a prepared statement. The statement also fails if an unrelated type
 with such a definition has that OID.

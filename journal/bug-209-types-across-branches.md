@@ -10,6 +10,7 @@
 gets the type of that name, as the statement's tables do, and its use fails if there is none. A result type whose OID differs
 fails with 0A000, because the client has the old OID.
 
-**Cost.** Preparing a statement looks up the names of its user-defined types. bug-1064-renamed-type.md covers renamed types.
+**Cost.** Preparing a statement looks up the names of its user-defined types. bug-1883-type-after-two-moves.md has the
+present rule.
 
 **Tests.** `prepared_parameter_keeps_type_across_branches` and `prepared_statements_find_their_types_on_another_branch`.

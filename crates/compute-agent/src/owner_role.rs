@@ -32,6 +32,7 @@ const MARKER_PREFIX: &str = "Branchline login v3 ";
 /// Earlier releases kept the marker in the comment of the owner role.
 const LEGACY_MARKER_PREFIX: &str = "Branchline login ";
 const REVOCATION_TIMEOUT: Duration = Duration::from_secs(8);
+const GRANT_POLL_INTERVAL: Duration = Duration::from_millis(250);
 const GRANT_READ_TIMEOUT: Duration = Duration::from_secs(2);
 const CHECK_INTERVAL: Duration = Duration::from_secs(5);
 
@@ -218,6 +219,21 @@ pub async fn revoke_stale_login(
     }
     *login = None;
     Ok(())
+}
+
+/// Returns once the login on a replaced `server` is stale. That server cannot write, so it must end instead.
+pub async fn wait_for_stale_login(records: &Records, branch: BranchId, server: &Server) {
+    let mut grant_id = None;
+    loop {
+        if grant_id.is_none() {
+            grant_id = lock_login(records, branch, server).await.ok().map(|login| *login);
+        }
+        match grant_id {
+            Some(None) => return std::future::pending().await,
+            Some(Some(grant_id)) if !is_grant_valid(records, grant_id, false).await => return,
+            _ => tokio::time::sleep(GRANT_POLL_INTERVAL).await,
+        }
+    }
 }
 
 /// Tells whether an earlier release gave a token a login on an ancestor. Ordinary roles can write that marker, so it

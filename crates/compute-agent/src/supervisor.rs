@@ -15,6 +15,7 @@ use crate::cluster_client::ClusterClient;
 use crate::compute::{Compute, StandbyRequest};
 use crate::local_versions::LocalVersions;
 use crate::monitor::monitor_primary;
+use crate::owner_role::wait_for_stale_login;
 use crate::primary::Primary;
 use crate::retirement;
 use crate::role::{Assignment, Role, RoleEvent};
@@ -254,8 +255,15 @@ impl Supervisor<'_> {
             retirement::wait_for_connections(&self.cluster.context.metadata, &pin, reader_pids).await;
             primary.server.wal_service.get_archive_queue().wait_for_attempt().await;
         };
+        let wait_for_revocation = async {
+            // The switch can still fail, or be taking the last WAL.
+            drop(self.compute.switch_lock.lock().await);
+            self.compute.wait_for_role(Role::is_final).await;
+            wait_for_stale_login(&self.cluster.records, self.spec.branch, &primary.server).await
+        };
         tokio::select! {
             () = wait_for_connections => {}
+            () = wait_for_revocation => tracing::info!("ending a replaced server that has a stale login"),
             _ = self.compute.wait_for_role(is_over) => {}
         }
         true

@@ -49,6 +49,11 @@ impl Routing {
         self.min_versions.get(endpoint).is_none_or(|min_version| version >= *min_version)
     }
 
+    /// Tells whether `route_version` of the read-write endpoint is known to point to this branch.
+    pub fn is_writing_route(&self, route_version: u64) -> bool {
+        self.write_fence == (route_version, WriteFence::None)
+    }
+
     /// A connection with a later `route_version` shows that the endpoint has returned, before the agent learns of it.
     pub fn get_write_fence(&self, route_version: Option<u64>) -> WriteFence {
         let (fence_version, fence) = self.write_fence;

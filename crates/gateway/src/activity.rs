@@ -144,11 +144,6 @@ impl Activity {
         self.continuation.take_if(|_| !is_in_transaction);
     }
 
-    /// Returns `None` while a swap must wait for the open transaction.
-    pub fn find_continuation(&self, now: Instant) -> Option<Continuation> {
-        self.continuation.filter(|continuation| now >= self.start_time + continuation.min_age)
-    }
-
     /// For a transaction that the gateway has ended, whose duration says nothing about the next one.
     pub fn discard_transaction(&mut self) {
         self.is_in_transaction = false;

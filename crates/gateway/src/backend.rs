@@ -1,11 +1,12 @@
 //! A connection to a PostgreSQL backend, and the requests that the gateway itself sends on it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ffi::CString;
 use std::time::Duration;
 
 use branchline_session_protocol::{
-    BlockingReason, ErrorMark, REPORT_TAG, REPORT_TOKEN_SETTING, STANDBY_LOGIN_SETTING, SessionKey, SessionState,
-    StateChange, decode_message,
+    BlockingReason, ErrorMark, INTERNAL_STATEMENT, REPORT_TAG, REPORT_TOKEN_SETTING, STANDBY_LOGIN_SETTING, SessionKey,
+    SessionState, StateChange, decode_message,
 };
 use branchline_socket_loan::{ANNOUNCEMENT_TAG, Announcement, Lender};
 use socket2::SockRef;
@@ -27,7 +28,6 @@ use crate::upstream::{BackendGrant, Upstream};
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 /// Bounds the responses of one internal exchange, which can repeat a connection's whole state.
 const MAX_RESULT_BYTES: usize = 256 << 20;
-pub const INTERNAL_STATEMENT: &[u8] = b"branchline.internal";
 
 /// What the gateway needs to connect to any server.
 #[derive(Clone)]
@@ -77,6 +77,8 @@ pub struct InternalRequests {
     pub messages: Messages,
     pub batch_count: usize,
     pub may_open_transaction: bool,
+    /// `messages` start with one more `Sync`, which ends a batch of the client's that has failed.
+    pub ends_failed_batch: bool,
 }
 
 impl InternalRequests {
@@ -107,7 +109,11 @@ pub struct InternalResult {
     pub has_executed: bool,
     /// How many of `errors` have [`ErrorMark::RefusedUnexecuted`].
     pub refusal_count: usize,
+    /// The server has stated that the batch of the last error has committed nothing.
+    pub is_uncommitted: bool,
     pub is_in_failed_transaction: bool,
+    /// A `Sync` of the client's own has been answered meanwhile.
+    pub has_answered_client: bool,
 }
 
 impl InternalResult {
@@ -131,8 +137,10 @@ pub struct Backend {
     pub partial_report: Vec<u8>,
     /// Where the responses to the oldest pending batch start in this backend's stream.
     pub ready_position: u64,
-    /// Refused requests may have changed its prepared statements, which `state` does not show.
-    pub has_refused_requests: bool,
+    /// The prepared statements that refused requests have changed, which `state` does not show.
+    pub changed_statements: BTreeSet<CString>,
+    /// It has announced that its open transaction uses a volatile function.
+    pub has_volatile_function: bool,
     /// Present if the backend can borrow its client's socket.
     pub lender: Option<Lender>,
 }
@@ -166,7 +174,8 @@ impl ChallengedBackend {
             state: SessionState { blocking_reason: Some(BlockingReason::UnreportedState), ..Default::default() },
             partial_report: Vec::new(),
             ready_position: 0,
-            has_refused_requests: false,
+            changed_statements: BTreeSet::new(),
+            has_volatile_function: false,
             lender: None,
         };
         backend.peer.send_messages(&startup_packet).await?;
@@ -284,6 +293,7 @@ impl Backend {
         let mut sent_bytes = 0;
         let mut is_unanswered = !requests.messages.0.is_empty();
         let may_be_in_transaction = requests.may_open_transaction || self.state.has_restartable_transaction();
+        let mut is_ending_batch = requests.ends_failed_batch;
         let mut last_error = None;
         while remaining_batches > 0 {
             let message = self.peer.exchange_message(&requests.messages, &mut sent_bytes, remaining_bytes).await;
@@ -292,6 +302,7 @@ impl Backend {
             if tag == response::ERROR {
                 let (mark, fields) = ErrorMark::split_from(&body);
                 result.refusal_count += usize::from(mark == Some(ErrorMark::RefusedUnexecuted));
+                result.is_uncommitted = mark.is_some_and(|mark| mark != ErrorMark::RefusedAfterCommit);
                 body = fields.to_vec();
             }
             if matches!(tag, response::ERROR | response::READY_FOR_QUERY) {
@@ -304,8 +315,12 @@ impl Backend {
             remaining_bytes -= body.len();
             is_unanswered &= matches!(tag, response::READY_FOR_QUERY | response::NOTIFICATION | REPORT_TAG);
             match tag {
+                response::READY_FOR_QUERY if is_ending_batch => is_ending_batch = false,
                 // This is for the client's `Sync` in a failed copy, because each internal batch has another response first.
-                response::READY_FOR_QUERY if is_unanswered => drop(self.undelivered.put_message(tag, &[&body])),
+                response::READY_FOR_QUERY if is_unanswered => {
+                    result.has_answered_client = true;
+                    self.undelivered.put_message(tag, &[&body]);
+                }
                 response::READY_FOR_QUERY if body == b"I" || may_be_in_transaction => remaining_batches -= 1,
                 response::READY_FOR_QUERY => return Err(SqlError::create_protocol_violation("a transaction is open")),
                 response::ERROR if is_fatal_error(&body) => return Err(SqlError(body)),
@@ -322,14 +337,30 @@ impl Backend {
         Ok(result)
     }
 
-    /// Ends the backend, and reads until it has exited. Before that, it sends every notification that was signalled.
+    /// Makes the backend ignore every request up to the next `Sync`, as after any error in a batch.
+    pub async fn fail_batch(&mut self) -> SqlResult<()> {
+        let mut messages = Messages::default();
+        messages.put_describe(INTERNAL_STATEMENT);
+        self.peer.send_messages(&messages).await?;
+        loop {
+            match self.peer.receive_message(MAX_RESULT_BYTES).await? {
+                (response::ERROR, body) if is_fatal_error(&body) => return Err(SqlError(body)),
+                (response::ERROR, _) => return Ok(()),
+                (tag, body) => self.record_asynchronous_message(tag, &body)?,
+            }
+        }
+    }
+
+    /// Ends the backend, and reads until it states that it has sent every notification.
     pub async fn drain_notifications(&mut self) -> SqlResult<()> {
         // A server that has released its lease does not process any further byte.
         self.peer.shut_down_writes()?;
-        while let Ok((tag, body)) = self.peer.receive_message(MAX_RESULT_BYTES).await {
-            self.record_asynchronous_message(tag, &body)?;
+        loop {
+            match self.peer.receive_message(MAX_RESULT_BYTES).await? {
+                (REPORT_TAG, body) if body.is_empty() => return Ok(()),
+                (tag, body) => self.record_asynchronous_message(tag, &body)?,
+            }
         }
-        Ok(())
     }
 }
 

@@ -16,7 +16,7 @@ use branchline_session_protocol::{BlockingReason, ErrorMark, REPORT_TAG};
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
-pub use self::errors::build_stale_route_error;
+pub use self::errors::{build_cancellation_error, build_refusal_error};
 use self::unnamed::UnnamedRestoration;
 use crate::activity::compute_signature;
 use crate::backend::Backend;
@@ -32,7 +32,7 @@ pub enum RelayExit {
     Stopped,
     /// The backend has answered the pipelined restoration.
     Restored,
-    /// The client's next request continues the transaction that was rolled back.
+    /// The client's next request continues the transaction that was rolled back, or the batch that was ended.
     RolledBackTransaction,
     /// The client must get this error in place of the backend's.
     ReplacedError(SqlError),
@@ -66,6 +66,14 @@ pub enum RelayMode<'a> {
     RemoteCursor,
 }
 
+/// A batch that the gateway has ended, and that the client takes to be open.
+pub enum EndedBatch {
+    /// The client has received its error.
+    Failed,
+    /// The client must get this error for its next request.
+    Interrupted(SqlError),
+}
+
 /// The client's side of a connection. It outlives the backends.
 pub struct Relay {
     pub client: Peer,
@@ -80,6 +88,7 @@ pub struct Relay {
     pub is_rolled_back: bool,
     /// The modes of that transaction, in the syntax of `BEGIN`.
     pub rolled_back_modes: String,
+    pub ended_batch: Option<EndedBatch>,
     /// The client has received part of a message, so no error can be appended to its stream.
     pub is_mid_response: bool,
     /// The client has sent `Terminate`, and still gets the responses to its earlier requests.
@@ -112,6 +121,7 @@ impl Relay {
             is_cancelling: false,
             is_rolled_back: false,
             rolled_back_modes: String::new(),
+            ended_batch: None,
             is_mid_response: false,
             is_terminated: false,
             routed_position: None,
@@ -145,11 +155,16 @@ impl Relay {
         self.tracker.is_idle() && self.can_interrupt(backend)
     }
 
+    /// Tells whether the backend must be prepared for the client's next request, after a forced rollback.
+    fn is_interrupted(&self) -> bool {
+        self.is_rolled_back || self.ended_batch.is_some()
+    }
+
     fn must_stop(&self, backend: &Backend, mode: RelayMode<'_>) -> bool {
         let is_at_stop = match mode {
             _ if self.routed_position.is_some() && self.tracker.is_idle() => true,
             RelayMode::Open => return false,
-            RelayMode::Hold(_) => false,
+            RelayMode::Hold(hold) => hold.must_roll_back && !self.may_outlast_swap(backend),
             RelayMode::Drain { .. } => self.tracker.is_idle(),
             RelayMode::Leave if backend.state.has_restartable_transaction() => !self.tracker.has_pending_requests(),
             RelayMode::Leave => self.tracker.is_idle(),
@@ -282,11 +297,11 @@ impl Relay {
             }
             if self.tracker.may_start_unit(tag, is_restartable) {
                 let signature = compute_signature(message);
-                let must_wait_for_restoration = self.is_rolled_back && self.restoration_batch_count > 0;
+                let must_wait_for_restoration = self.is_interrupted() && self.restoration_batch_count > 0;
                 if must_wait_for_restoration || !self.begin_unit(handle, mode, signature, context) {
                     break;
                 }
-                if self.is_rolled_back {
+                if self.is_interrupted() {
                     self.exit = Some(RelayExit::RolledBackTransaction);
                     break;
                 }
@@ -348,6 +363,7 @@ impl Relay {
         while let Some(message) = backend.peer.peek_message()? {
             let size = message.size;
             if message.tag == REPORT_TAG && message.is_whole() {
+                backend.has_volatile_function |= message.body.is_empty();
                 backend.partial_report.extend(message.body);
                 backend.peer.remove_message(size);
                 continue;
@@ -398,6 +414,7 @@ impl Relay {
     /// The state is published before the transaction's end, so a swap that sees the end reports the final state.
     fn complete_batch(&mut self, backend: &mut Backend, handle: &SessionHandle, mode: RelayMode<'_>) -> SqlResult<()> {
         let affects_swaps = backend.apply_report()?;
+        backend.has_volatile_function &= self.tracker.is_in_transaction();
         if matches!(mode, RelayMode::RemoteCursor) {
             return Ok(());
         }

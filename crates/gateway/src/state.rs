@@ -19,7 +19,8 @@ impl Backend {
             must_wait_for_promotion,
         );
         let Some(transaction) = state.get_restartable_transaction() else { return requests };
-        requests.put_query(b"BEGIN");
+        // With the comment, a reader continues also if its endpoint has left the branch meanwhile.
+        requests.put_query(if self.target.is_read_only() { b"/* branchline session state */ BEGIN" } else { b"BEGIN" });
         requests.may_open_transaction = true;
         let changes = vec![
             StateChange::OpenTransaction(state.open_transaction.clone()),
@@ -60,19 +61,24 @@ impl Backend {
         requests
     }
 
-    /// Returns the route version of `target` if nothing else differs from this backend's, and the backend can adopt it.
+    /// Returns the route version of `target` if nothing else differs from this backend's, and the backend can adopt it. For a
+    /// local gateway it must verify the version, which it can only for the read-write endpoint.
     pub fn find_adoptable_version(&self, target: &Target) -> Option<u64> {
         let is_same_server = (self.target.branch, &self.target.server) == (target.branch, &target.server);
         let (current, next) = self.target.endpoint.as_ref().zip(target.endpoint.as_ref())?;
         let is_later = current.version < next.version && current.is_read_only == next.is_read_only;
-        (is_same_server && is_later && self.session_key.is_some() && !self.has_refused_requests).then_some(next.version)
+        (is_same_server && is_later && (self.session_key.is_some() || !next.is_read_only)).then_some(next.version)
     }
 
     /// The transaction block keeps the `LISTEN` registrations.
     pub async fn adopt_route_version(&mut self, version: u64) -> SqlResult<()> {
         let mut requests = InternalRequests { may_open_transaction: true, ..Default::default() };
         requests.put_query(b"/* branchline session state */ BEGIN");
-        let mut requests = self.append_changes(requests, vec![StateChange::RouteVersion(version)], false);
+        let mut changes = vec![StateChange::RouteVersion(version)];
+        for name in std::mem::take(&mut self.changed_statements) {
+            changes.push(StateChange::Statement { statement: self.state.statements.get(&name).cloned(), name });
+        }
+        let mut requests = self.append_changes(requests, changes, false);
         requests.put_query(b"/* branchline session state */ COMMIT");
         self.run_requests(&requests).await?.check_success()
     }

@@ -61,6 +61,7 @@ pub struct RequestTracker {
     has_dropped_sync: bool,
     /// The status of the last `ReadyForQuery` was not idle.
     is_in_transaction: bool,
+    is_in_failed_transaction: bool,
     /// The oldest pending batch has a response that only its execution can give.
     has_executed: bool,
     /// The end of the last answered batch in the client's stream.
@@ -175,6 +176,10 @@ impl RequestTracker {
         self.is_in_transaction
     }
 
+    pub fn is_in_failed_transaction(&self) -> bool {
+        self.is_in_failed_transaction
+    }
+
     /// Tells whether the next response is for the first statement of a batch that began inside a transaction.
     pub fn is_continuing_transaction(&self) -> bool {
         self.is_in_transaction && !self.has_executed
@@ -190,9 +195,27 @@ impl RequestTracker {
             && if self.is_batch_open { !self.has_unmovable_state } else { self.may_answer_dropped_sync }
     }
 
-    /// Tells whether the backend has answered every request, and waits for more of a batch inside a transaction block.
+    /// Tells whether the backend has answered every request, and waits for more of a batch.
     pub fn is_waiting_in_batch(&self) -> bool {
-        self.pending.is_empty() && self.is_batch_open && self.is_in_transaction && !self.is_skipping_to_sync
+        self.pending.is_empty() && !self.is_between_batches()
+    }
+
+    pub fn is_skipping_to_sync(&self) -> bool {
+        self.is_skipping_to_sync
+    }
+
+    pub fn is_copying_in(&self) -> bool {
+        self.is_copying_in
+    }
+
+    /// Records a `CopyFail` of the gateway's own.
+    pub fn record_copy_failure(&mut self) {
+        self.is_copying_in = false;
+    }
+
+    /// Records that a request of the gateway's own has failed, and that no `Sync` has followed it.
+    pub fn record_failed_batch(&mut self) {
+        (self.is_batch_open, self.is_skipping_to_sync) = (true, true);
     }
 
     pub fn may_answer_dropped_sync(&self) -> bool {
@@ -203,8 +226,10 @@ impl RequestTracker {
     pub fn record_internal_batch(&mut self, position: u64, is_in_transaction: bool) {
         assert!(self.pending.is_empty(), "requests {:?} are pending", self.pending);
         self.answered_position = position;
-        self.is_in_transaction = is_in_transaction;
-        self.is_batch_open = false;
+        // The gateway leaves a transaction open only after it has failed.
+        (self.is_in_transaction, self.is_in_failed_transaction) = (is_in_transaction, is_in_transaction);
+        (self.is_batch_open, self.is_skipping_to_sync) = (false, false);
+        (self.has_executed, self.has_suspended_portal) = (false, false);
         self.has_replaced_unnamed = false;
         self.may_answer_dropped_sync = false;
     }
@@ -291,7 +316,7 @@ impl RequestTracker {
             }
             READY_FOR_QUERY => {
                 self.complete_batch();
-                self.is_in_transaction = message.body != b"I";
+                (self.is_in_transaction, self.is_in_failed_transaction) = (message.body != b"I", message.body == b"E");
                 (self.has_executed, self.has_replaced_unnamed) = (false, false);
             }
             ERROR => self.record_error(),

@@ -26,11 +26,14 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 pub use state::{
     BlockingReason, OpenTransaction, PreparedStatement, RelationLock, RestartableTransaction, SequenceValues,
-    SessionState, Setting, StateChange, UncommittedSetting,
+    SessionState, Setting, StateChange, TypeDescription, UncommittedSetting,
 };
 pub use ticket::Ticket;
 
 /// The bodies of the messages with this tag that precede a `ReadyForQuery` form one encoded `Vec<StateChange>`.
+///
+/// During a request, an empty one says that a transaction on a read-only endpoint has used a volatile function that is not
+/// built in. After the end of a listener's input, it says that every notification has been sent.
 pub const REPORT_TAG: u8 = b'~';
 pub const MAX_REPORT_MESSAGE_BYTES: usize = 32 << 10;
 /// The startup parameter for [`SessionKey::derive_report_token`], or for a [`Ticket`].
@@ -41,6 +44,8 @@ pub const CLIENT_ADDRESS_SETTING: &std::ffi::CStr = c"branchline.client_address"
 pub const STANDBY_LOGIN_SETTING: &std::ffi::CStr = c"branchline.accepts_standby";
 /// The postmaster's environment variable for the keys that it accepts, in hexadecimal and separated by commas.
 pub const SESSION_KEY_VARIABLE: &str = "BRANCHLINE_SESSION_KEY";
+/// No client has a statement of this name. The error for describing it has an [`ErrorMark`], as a cancellation's has.
+pub const INTERNAL_STATEMENT: &[u8] = b"branchline.internal";
 /// `UNLISTEN` needs no snapshot and no privilege, and is allowed on a standby.
 pub const RESTORE_QUERY: &[u8] = b"/* branchline session state */ UNLISTEN *";
 /// Fails the transaction that replaces one that a forced swap has rolled back. The client's next request in it, `COMMIT`

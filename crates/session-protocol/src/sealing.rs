@@ -126,8 +126,8 @@ impl StateChange {
             | Self::OpenTransaction(None | Some(OpenTransaction::FixedSnapshot | OpenTransaction::Failed))
             | Self::RemoteCursors(_)
             | Self::TransferredLocks { .. } => self,
-            // It would lift the fence of a branch that the endpoint has left.
-            Self::RouteVersion(_) => return None,
+            // The backend compares it with what its agent knows.
+            Self::RouteVersion(_) => self,
         })
     }
 }
@@ -147,9 +147,7 @@ mod tests {
             has_standard_strings: true,
             parameter_types: vec![23],
             result_attributes: Some(b"hidden".into()),
-            branch: None,
-            type_definitions: Default::default(),
-            type_names: Default::default(),
+            types: Default::default(),
         };
         for change in [
             StateChange::Libraries(vec![c"hidden".into()]),

@@ -33,12 +33,22 @@ pub struct PreparedStatement {
     pub parameter_types: Vec<u32>,
     /// The `FormData_pg_attribute` array of the result, or `None` if the statement returns no rows.
     pub result_attributes: Option<Vec<u8>>,
-    /// The branch whose OIDs the types have. On another, an OID that is newer than the fork can be any type's.
+    /// The types that are not built in, by their OIDs in the two fields above, which are those of the preparation.
+    pub types: BTreeMap<u32, TypeDescription>,
+}
+
+/// A type as the connection has last seen it.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TypeDescription {
     pub branch: Option<BranchId>,
-    /// The schemas and names that each type that is not built in has had, by OID. The current one is last.
-    pub type_names: BTreeMap<u32, Vec<(CString, CString)>>,
-    /// The `typtype`, `typbasetype` and `typtypmod` of each of those types, which a renaming keeps.
-    pub type_definitions: BTreeMap<u32, [u32; 3]>,
+    /// Its OID on `branch`. On another, an OID that is newer than the fork can be any type's.
+    pub type_id: u32,
+    /// Its schema and name.
+    pub name: (CString, CString),
+    /// Covers what decides a parameter's value: the kind of type, and its base types, modifiers and fields.
+    pub conversion_hash: u64,
+    /// Covers its labels and the names of its constraints.
+    pub member_hash: u64,
 }
 
 #[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]

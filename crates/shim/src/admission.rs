@@ -10,7 +10,7 @@ use std::ffi::{c_char, c_int, c_void};
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Mutex, OnceLock};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use branchline_compute_shared::{PageReader, WriteFence};
 use branchline_session_protocol::REPLACEMENT_MESSAGE;
@@ -27,6 +27,9 @@ use crate::startup::get_server;
 
 /// Long enough for the writer to replace failed log servers.
 const LEASE_TIMEOUT: Duration = Duration::from_secs(10);
+/// A gateway can learn of a route before the agent does.
+const ROUTE_CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(2);
+const ROUTE_POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// Starts the query with which a gateway reads a session's state in order to move it away from a stale route.
 const SESSION_STATE_MARKER: &[u8] = b"/* branchline session state */";
 
@@ -257,8 +260,29 @@ fn get_write_fence() -> WriteFence {
     get_server().get_routing().map_or(WriteFence::AllTransactions, |routing| routing.get_write_fence(route_version))
 }
 
-pub fn set_route_version(version: u64) {
+fn set_route_version(version: u64) {
     ROUTE_VERSION.store(version, Relaxed);
+}
+
+/// A later version lifts the write fence, so the agent must confirm one that a local gateway claims.
+pub fn adopt_route_version(version: u64) {
+    let deadline = Instant::now() + ROUTE_CONFIRMATION_TIMEOUT;
+    let is_confirmed = || {
+        let routing = crate::startup::find_server().and_then(|server| server.get_routing().ok());
+        !is_read_only_endpoint() && routing.is_some_and(|routing| routing.is_writing_route(version))
+    };
+    while crate::login_origin::find_state_key().is_some() && !is_confirmed() {
+        if Instant::now() >= deadline {
+            raise_error(sys::ERROR, ADMIN_SHUTDOWN, format!("route version {version} does not point to this branch"));
+        }
+        std::thread::sleep(ROUTE_POLL_INTERVAL);
+    }
+    set_route_version(version);
+}
+
+/// The transaction began on the previous server, so it may finish although its endpoint has left the branch since.
+pub fn admit_moved_transaction() {
+    IS_ADMITTED.store(true, Relaxed);
 }
 
 pub fn is_gateway_connection() -> bool {

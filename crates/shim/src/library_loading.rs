@@ -64,7 +64,12 @@ unsafe extern "C" fn open_server_library(path: *const c_char, flags: c_int) -> *
     let result = (list_loaded_objects().into_iter())
         .filter(move |object| !previous_addresses.contains(&object.base_address))
         .try_for_each(|object| {
-            let lists = [crate::explicit_flush::IMPORTS, crate::commit::IMPORTS, crate::read_only::IMPORTS];
+            let lists = [
+                crate::explicit_flush::IMPORTS,
+                crate::commit::IMPORTS,
+                crate::read_only::IMPORTS,
+                crate::release::IMPORTS,
+            ];
             lists.into_iter().try_for_each(|imports| object.intercept_imports(imports, &[]))
         });
     if let Err(error) = result {

@@ -5,6 +5,8 @@
 
 #![allow(unsafe_code)]
 
+mod direct_reads;
+
 use std::cell::Cell;
 use std::ffi::c_int;
 use std::sync::Once;
@@ -12,6 +14,7 @@ use std::time::{Duration, Instant};
 
 use branchline_session_protocol::REPLACEMENT_MESSAGE;
 
+pub use self::direct_reads::{IMPORTS, record_function_call};
 use crate::admission::{is_read_only_endpoint, wait_for_lease};
 use crate::agent_slots::is_agent_session;
 use crate::errors::{ADMIN_SHUTDOWN, QUERY_CANCELED, raise_error};
@@ -49,8 +52,10 @@ thread_local! {
     static HAS_ONLY_OLD_OUTPUT: Cell<bool> = const { Cell::new(false) };
 }
 
-pub fn record_report(is_snapshot_reader: bool) {
+pub fn record_report(is_idle: bool, is_snapshot_reader: bool) {
     if find_server().is_some_and(|server| !server.is_released()) {
+        // No callback follows the `ROLLBACK` of a failed transaction.
+        HAS_ONLY_OLD_OUTPUT.set(is_idle || HAS_ONLY_OLD_OUTPUT.get());
         IS_SNAPSHOT_READER.set(is_snapshot_reader);
         HAS_OLD_SNAPSHOT.set(has_fixed_snapshot());
     }
@@ -146,6 +151,7 @@ pub fn finish_transaction() {
         IS_SNAPSHOT_READER.set(false);
     }
     HAS_OLD_SNAPSHOT.set(false);
+    direct_reads::finish_transaction();
 }
 
 /// Returns false for output that could reveal WAL which the successor does not get.

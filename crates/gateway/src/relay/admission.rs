@@ -60,6 +60,12 @@ impl Relay {
         }
     }
 
+    /// Tells whether a forced swap need not roll back the open transaction, although it may have to wait for a young request.
+    /// A backend describes a moved transaction only with its answer to the restoration.
+    pub fn may_outlast_swap(&self, backend: &Backend) -> bool {
+        self.restoration_batch_count > 0 || self.find_continuation(backend).is_some()
+    }
+
     /// Returns `None` if the open transaction may write, or has state that neither moves nor stays correct on the old server.
     fn find_continuation(&self, backend: &Backend) -> Option<Continuation> {
         let is_read_only = backend.target.is_read_only();
@@ -95,13 +101,13 @@ impl Relay {
         }
     }
 
-    /// Tells whether the pending requests seem to leave a cursor beside a savepoint, or one `WITH HOLD`. After a wrong `false`
-    /// the transaction fails with an error.
+    /// Tells whether the pending requests seem to leave a cursor beside a savepoint or a volatile function, or one
+    /// `WITH HOLD`. After a wrong `false` the transaction fails with an error.
     fn may_open_unmovable_cursor(&self, backend: &Backend) -> bool {
         let mut requests = self.client.get_retained_bytes(self.tracker.get_answered_position()).unwrap_or_default();
         let mut has_savepoint =
             backend.state.get_restartable_transaction().is_some_and(|transaction| !transaction.savepoints.is_empty());
-        let mut has_cursor = false;
+        let mut has_cursor = !backend.state.get_cursors().is_empty();
         while let Ok(Some(message)) = split_message(requests) {
             let text = match message.tag {
                 request::QUERY => message.body,
@@ -123,7 +129,7 @@ impl Relay {
             has_cursor |= message.tag == request::EXECUTE && !message.body.ends_with(&[0; 4]);
             requests = requests.get(message.size..).unwrap_or_default();
         }
-        has_cursor && has_savepoint
+        has_cursor && (has_savepoint || backend.has_volatile_function)
     }
 
     /// Returns false only if the pending requests execute at most one statement.

@@ -2,6 +2,7 @@
 //! server's statement, because SQL can raise any SQLSTATE.
 
 use std::ffi::CString;
+use std::fmt::Display;
 
 use branchline_session_protocol::{ErrorMark, encode_forced_rollback_error};
 
@@ -9,13 +10,19 @@ use super::{Relay, RelayExit};
 use crate::backend::Backend;
 use crate::protocol::{Messages, SqlError, SqlResult, has_error_code, is_fatal_error, response, sqlstate};
 
-const STALE_ROUTE_MESSAGE: &str = "terminating connection: its endpoint points to another branch";
+/// `reason` tells why the server has refused the request.
+pub fn build_refusal_error(reason: impl Display) -> SqlError {
+    let message = format!("terminating connection: {reason}, and its request cannot be sent again");
+    SqlError::create_fatal(sqlstate::ADMIN_SHUTDOWN, message)
+}
 
-pub fn build_stale_route_error() -> SqlError {
-    SqlError::create_fatal(
-        sqlstate::ADMIN_SHUTDOWN,
-        format!("{STALE_ROUTE_MESSAGE}, and its request cannot be sent again"),
-    )
+/// Returns the error of a batch that a forced swap has interrupted. `is_uncommitted` must be the server's statement.
+pub fn build_cancellation_error(is_uncommitted: bool) -> SqlError {
+    if is_uncommitted {
+        return SqlError(encode_forced_rollback_error());
+    }
+    let message = "a forced swap of its server cancelled the request, which may have committed a transaction";
+    SqlError::new("ERROR", sqlstate::TRANSACTION_RESOLUTION_UNKNOWN, message)
 }
 
 impl Relay {
@@ -38,20 +45,18 @@ impl Relay {
             _ if is_fatal_error(body) => RelayExit::BackendClosed(Some(error)),
             Some(ErrorMark::RefusedUnexecuted) => self.classify_refusal(backend, error),
             // The server refuses the later batches too, so nothing commits.
-            Some(ErrorMark::RefusedUncommitted) => RelayExit::BackendClosed(Some(build_stale_route_error())),
+            Some(ErrorMark::RefusedUncommitted) => RelayExit::BackendClosed(Some(build_refusal_error(error))),
             Some(ErrorMark::RefusedAfterCommit) => {
-                RelayExit::Failed(SqlError::create_unknown_outcome(STALE_ROUTE_MESSAGE))
+                RelayExit::Failed(SqlError::create_unknown_outcome(format!("terminating connection: {error}")))
             }
             Some(ErrorMark::CancelledUncommitted) if self.is_cancelling => {
-                RelayExit::ReplacedError(SqlError(encode_forced_rollback_error()))
+                RelayExit::ReplacedError(build_cancellation_error(true))
             }
             Some(ErrorMark::CancelledUncommitted | ErrorMark::FailedRestoration) => RelayExit::ReplacedError(error),
             None if self.is_cancelling && has_code(sqlstate::QUERY_CANCELED) => {
-                let message =
-                    "a forced swap of its server cancelled the request, which may have committed a transaction";
-                RelayExit::ReplacedError(SqlError::new("ERROR", sqlstate::TRANSACTION_RESOLUTION_UNKNOWN, message))
+                RelayExit::ReplacedError(build_cancellation_error(false))
             }
-            None if has_code(sqlstate::INVALID_CURSOR_NAME) && self.names_remote_cursor(&error) => {
+            None if has_code(sqlstate::OBJECT_NOT_IN_PREREQUISITE_STATE) && self.names_remote_cursor(&error) => {
                 let message =
                     format!("{error} on the new server, where only FETCH, MOVE and CLOSE by themselves reach it");
                 RelayExit::ReplacedError(SqlError::new("ERROR", sqlstate::SERIALIZATION_FAILURE, message))
@@ -72,7 +77,7 @@ impl Relay {
         if !self.tracker.is_in_transaction() {
             return match is_unanswered && self.tracker.can_resend_pending() {
                 true => RelayExit::StaleRoute,
-                false => RelayExit::BackendClosed(Some(build_stale_route_error())),
+                false => RelayExit::BackendClosed(Some(build_refusal_error(error))),
             };
         }
         // With a stale route, `COMMIT AND CHAIN` has opened the transaction, which cannot restart on another branch.

@@ -159,6 +159,12 @@ impl Session<'_> {
         requests.end_batch();
         let mut changes = remote.state.list_changes_since(&previous_state);
         changes.retain(|change| matches!(change, StateChange::Statement { .. }));
+        let closed_names: Vec<_> =
+            previous_state.get_cursors().iter().filter(|name| !remote.state.get_cursors().contains(name)).collect();
+        if !closed_names.is_empty() {
+            let open_names = backend.state.remote_cursors.iter().filter(|name| !closed_names.contains(name));
+            changes.push(StateChange::RemoteCursors(open_names.cloned().collect()));
+        }
         requests = backend.append_changes(requests, changes, false);
         // The old server has no savepoint, so the tag is not that of a `ROLLBACK TO`.
         if let Some(command) = self.relay.tracker.transaction_end_tag {
@@ -178,7 +184,7 @@ impl Session<'_> {
 
     /// Returns the index in `cursor_backends` for the client's next batch. `state` is the current backend's.
     fn find_cursor_backend(&self, state: &SessionState) -> Option<usize> {
-        if state.open_transaction == Some(OpenTransaction::Failed) {
+        if self.relay.tracker.is_in_failed_transaction() {
             return None;
         }
         let unnamed_definition = &self.relay.tracker.unnamed_statement.definition;

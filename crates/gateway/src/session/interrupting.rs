@@ -2,12 +2,13 @@
 
 use std::time::Duration;
 
-use branchline_session_protocol::FAILED_TRANSACTION_QUERY;
+use branchline_session_protocol::{FAILED_TRANSACTION_QUERY, INTERNAL_STATEMENT};
 use tokio::time::timeout;
 
 use super::Session;
-use crate::backend::{Backend, INTERNAL_STATEMENT, InternalRequests, InternalResult};
-use crate::protocol::{SqlError, SqlResult};
+use crate::backend::{Backend, InternalRequests, InternalResult};
+use crate::protocol::{Messages, SqlError, SqlResult, request};
+use crate::relay::{EndedBatch, build_cancellation_error};
 
 /// A cancel request has no effect if it arrives between two statements, so it is repeated. This is also its timeout.
 pub(super) const CANCEL_INTERVAL: Duration = Duration::from_millis(250);
@@ -45,15 +46,61 @@ impl Session<'_> {
         drop(timeout(CANCEL_INTERVAL, backend.cancel_target.send_cancel()).await);
     }
 
+    /// A backend that waits for data ignores cancel requests. After the error it ignores the client's remaining data.
+    pub(super) async fn abort_copy(&mut self, backend: &mut Backend) -> SqlResult<()> {
+        self.relay.is_cancelling = true;
+        self.relay.tracker.record_copy_failure();
+        Ok(backend.peer.send_messages(Messages::default().put_message(request::COPY_FAIL, &[b"forced swap\0"])).await?)
+    }
+
     /// A backend that waits for its client ignores cancel requests, and a `Sync` alone would commit an implicit transaction.
     pub(super) async fn abort_open_batch(&mut self, backend: &mut Backend) -> SqlResult<()> {
-        let mut requests = InternalRequests { may_open_transaction: true, ..Default::default() };
-        requests.messages.put_describe(INTERNAL_STATEMENT);
-        requests.end_batch();
-        if !self.run_internal_requests(backend, &requests).await?.is_in_failed_transaction {
-            return Err(self.build_move_error("a forced swap has rolled back its open batch"));
+        let has_failed = self.relay.tracker.is_skipping_to_sync();
+        let mut requests =
+            InternalRequests { may_open_transaction: true, ends_failed_batch: has_failed, ..Default::default() };
+        if has_failed {
+            requests.messages.put_sync();
+            requests.messages.put_close(INTERNAL_STATEMENT);
+        } else {
+            requests.messages.put_describe(INTERNAL_STATEMENT);
         }
-        self.relay.tracker.record_internal_batch(self.relay.client.get_accepted_position(), true);
+        requests.end_batch();
+        let result = self.run_internal_requests(backend, &requests).await?;
+        self.relay.is_cancelling = false;
+        self.relay.ended_batch = match has_failed {
+            true => (!result.has_answered_client).then_some(EndedBatch::Failed),
+            // The failed transaction gives the client its error.
+            false if result.is_in_failed_transaction && result.is_uncommitted => None,
+            false => Some(EndedBatch::Interrupted(build_cancellation_error(result.is_uncommitted))),
+        };
+        if result.is_in_failed_transaction {
+            return self.roll_back_transaction(backend).await;
+        }
+        self.gateway.metrics.forced_rollbacks.inc();
+        self.record_boundary();
+        Ok(())
+    }
+
+    /// Gives `backend` the failed transaction and the failed batch that the client's next request continues.
+    pub(super) async fn restore_interrupted_work(&mut self, backend: &mut Backend) -> SqlResult<()> {
+        if self.relay.is_rolled_back {
+            self.open_failed_transaction(backend).await?;
+        }
+        let Some(batch) = self.relay.ended_batch.take() else { return Ok(()) };
+        if let EndedBatch::Interrupted(error) = batch {
+            // No `Sync` need follow these, so the client could wait for ever.
+            let next_tag = self.relay.client.peek_message()?.map(|message| message.tag);
+            if matches!(next_tag, Some(request::QUERY | request::FUNCTION_CALL)) {
+                return Err(self.build_move_error("a forced swap has rolled back its open batch"));
+            }
+            self.relay.send_error(&error).await?;
+        }
+        let target = backend.target.clone();
+        tokio::select! {
+            result = backend.fail_batch() => result?,
+            error = self.gateway.wait_for_replacement(self.handle, &target) => return Err(error),
+        }
+        self.relay.tracker.record_failed_batch();
         Ok(())
     }
 
@@ -76,7 +123,7 @@ impl Session<'_> {
     }
 
     /// The client's request is not pipelined, because it would commit by itself if the transaction failed to open.
-    pub(super) async fn open_failed_transaction(&mut self, backend: &mut Backend) -> SqlResult<()> {
+    async fn open_failed_transaction(&mut self, backend: &mut Backend) -> SqlResult<()> {
         let mut requests = InternalRequests { may_open_transaction: true, ..Default::default() };
         requests.put_query(format!("/* branchline session state */ BEGIN {}", self.relay.rolled_back_modes).as_bytes());
         requests.put_query(FAILED_TRANSACTION_QUERY);

@@ -25,7 +25,7 @@ use crate::drain::build_eviction_error;
 use crate::peer::split_message;
 use crate::protocol::{Messages, SqlError, SqlResult, request, sqlstate};
 use crate::registry::SessionHandle;
-use crate::relay::{Relay, RelayExit, RelayMode, build_stale_route_error};
+use crate::relay::{Relay, RelayExit, RelayMode, build_refusal_error};
 
 /// How long a server that another has replaced can still deliver responses. It may be hung.
 const REPLACED_SERVER_TIMEOUT: Duration = Duration::from_secs(1);
@@ -159,10 +159,10 @@ impl<'a> Session<'a> {
             let must_move = !is_on_target && !self.handle.is_replication;
             let must_end = self.gateway.must_evict(self.handle);
             let hold = swap.hold.as_ref().map(|(hold, _)| &**hold).filter(|_| !self.handle.is_replication);
-            let (is_reader, can_outlast_swap) = {
+            let is_reader = {
                 let mut activity = self.handle.activity.lock();
                 activity.continuation.take_if(|_| !must_move && hold.is_none());
-                (activity.continuation.is_some(), activity.find_continuation(Instant::now()).is_some())
+                activity.continuation.is_some()
             };
             let is_replaced = self.gateway.is_replaced(&backend.target);
             if let Some(server) = self.gateway.directory.find_server(backend.target.branch).filter(|_| is_replaced) {
@@ -173,7 +173,7 @@ impl<'a> Session<'a> {
                 // The metadata can name the new compute before it has that server's address.
                 Some(hold) if target.is_none() && is_reader => RelayMode::Hold(hold),
                 _ if must_move || must_end => RelayMode::Drain { is_swap_waiting: hold.is_some() && !is_replaced },
-                Some(hold) if hold.must_roll_back && !can_outlast_swap => RelayMode::RollBack,
+                Some(hold) if hold.must_roll_back && !self.relay.may_outlast_swap(&backend) => RelayMode::RollBack,
                 Some(hold) => RelayMode::Hold(hold),
                 None => RelayMode::Open,
             };
@@ -207,10 +207,10 @@ impl<'a> Session<'a> {
             }
             if !must_move {
                 self.update_spare(&swap, &backend);
-            } else if let Some(target) = target.as_ref().filter(|target| target.branch == backend.target.branch)
-                && self.handle.activity.lock().continuation.is_some_and(|reader| reader.needs_lock_transfer)
+            } else if self.handle.activity.lock().continuation.is_some_and(|reader| reader.needs_lock_transfer)
+                && let Some(target) = self.find_reader_target(&backend.target)?
             {
-                self.transfer_locks(target);
+                self.transfer_locks(&target);
             }
             self.confirm_generation(&swap);
 
@@ -219,6 +219,7 @@ impl<'a> Session<'a> {
             let deadline = self.replaced_deadline.filter(|_| is_waiting_for_server);
             let mut timeout_exit = deadline.map(|deadline| (deadline, RelayExit::BackendClosed(None)));
             if matches!(mode, RelayMode::RollBack) {
+                self.handle.activity.lock().continuation = None;
                 if is_idle_in_transaction && can_interrupt {
                     self.roll_back_transaction(&mut backend).await?;
                     continue;
@@ -226,6 +227,9 @@ impl<'a> Session<'a> {
                 if self.relay.tracker.is_waiting_in_batch() && can_interrupt {
                     self.abort_open_batch(&mut backend).await?;
                     continue;
+                }
+                if self.relay.tracker.is_copying_in() && can_interrupt {
+                    self.abort_copy(&mut backend).await?;
                 }
                 if self.relay.tracker.has_pending_requests() {
                     self.cancel_requests(&backend).await;
@@ -247,7 +251,7 @@ impl<'a> Session<'a> {
                     let departure = self.unconfirmed_departure.take().expect("a restoration follows a departure");
                     self.report_parameters(&departure.parameters, &mut backend).await?;
                 }
-                RelayExit::RolledBackTransaction => self.open_failed_transaction(&mut backend).await?,
+                RelayExit::RolledBackTransaction => self.restore_interrupted_work(&mut backend).await?,
                 RelayExit::ReplacedError(error) => self.relay.send_error(&error).await?,
                 RelayExit::Failed(error) => return Err(error),
                 RelayExit::ClientClosed => return Ok(None),
@@ -350,11 +354,12 @@ impl<'a> Session<'a> {
     /// Makes the pending requests unsent again, after the server has refused the first.
     async fn take_back_requests(&mut self, backend: &mut Backend) -> SqlResult<()> {
         let is_in_transaction = self.relay.tracker.is_in_transaction();
+        let build_error = || build_refusal_error("its server has been replaced or its endpoint has moved");
         let (Route::Endpoint(key), Some(endpoint), Some(batch_count)) =
             (&self.handle.route, backend.target.endpoint.clone(), self.rewind_requests())
         else {
             self.relay.tracker.discard_pending();
-            return Err(build_stale_route_error());
+            return Err(build_error());
         };
         // The later batches were sent too. They may be sent again only if the server refuses all of them.
         let statements = backend.state.statements.clone();
@@ -365,11 +370,14 @@ impl<'a> Session<'a> {
                 && result.refusal_count + result.errors.iter().filter(is_skipped).count() == result.errors.len()
         };
         if !backend.run_requests(&sent).await.is_ok_and(is_refused) {
-            return Err(build_stale_route_error());
+            return Err(build_error());
         }
         // Their `Parse` and `Close` messages have taken effect, and will do so again.
-        backend.state.statements = statements;
-        backend.has_refused_requests = true;
+        let changed = std::mem::replace(&mut backend.state.statements, statements);
+        let names = changed.keys().chain(backend.state.statements.keys());
+        backend
+            .changed_statements
+            .extend(names.filter(|name| changed.get(*name) != backend.state.statements.get(*name)).cloned());
         self.gateway.metrics.resent_batches.inc_by(sent.batch_count as u64);
         let directory = &self.gateway.directory;
         tokio::select! {

@@ -7,7 +7,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::{Departure, Session};
 use crate::backend::Backend;
-use crate::directory::Target;
+use crate::directory::{Route, Target};
 use crate::drain::build_eviction_error;
 use crate::protocol::{Messages, SqlResult, request, sqlstate};
 
@@ -22,10 +22,12 @@ impl Session<'_> {
         if departure.backend.is_none() {
             self.check_movable(&departure, None)?;
         }
+        let is_in_transaction = self.relay.tracker.is_in_transaction();
+        let branch_route = Route::Branch(departure.target.branch);
+        let must_follow_branch = is_in_transaction && self.can_follow_branch(&departure.target);
+        let route = if must_follow_branch { &branch_route } else { &self.handle.route };
         // A branch without a server is started only for a connection that needs it.
         let directory = &self.gateway.directory;
-        let route = &self.handle.route;
-        let is_in_transaction = self.relay.tracker.is_in_transaction();
         let mut unreachable_target = None;
         loop {
             let must_end = || !is_in_transaction && self.gateway.must_evict(self.handle);
@@ -42,14 +44,14 @@ impl Session<'_> {
                 let mut attempts = self.gateway.start_attempts(route);
                 loop {
                     let target = attempts.wait_for_target().await.map_err(|error| self.build_move_error(error))?;
-                    match self.try_target(&mut departure, &target).await? {
+                    match self.try_target(&mut departure, route, &target).await? {
                         Ok(backend) => return Ok(Some(backend)),
                         Err(error) => attempts.record_failure(error),
                     }
                 }
             }
             if let Some(target) = find_target()? {
-                match self.try_target(&mut departure, &target).await? {
+                match self.try_target(&mut departure, route, &target).await? {
                     Ok(backend) => return Ok(Some(backend)),
                     Err(_) => unreachable_target = Some(target),
                 }
@@ -60,6 +62,22 @@ impl Session<'_> {
                 received = self.relay.client.receive_bytes() => if received.is_err() { return Ok(None) },
             }
         }
+    }
+
+    /// Tells whether a reader on `current` continues on its branch wherever its endpoint points. A local gateway gets no
+    /// login for a branch that the endpoint has left, so it needs a backend there.
+    fn can_follow_branch(&self, current: &Target) -> bool {
+        let has_backend = self.spare.as_ref().is_some_and(|spare| spare.is_holding_locks());
+        current.is_read_only() && (has_backend || self.login.connector.upstream.find_cluster().is_some())
+    }
+
+    /// Returns where the transaction that is open on `current` can continue.
+    pub(super) fn find_reader_target(&self, current: &Target) -> SqlResult<Option<Target>> {
+        let directory = &self.gateway.directory;
+        Ok(match self.can_follow_branch(current) {
+            true => directory.find_server(current.branch).map(|server| Target { server, ..current.clone() }),
+            false => directory.find_target(&self.handle.route)?.filter(|target| target.branch == current.branch),
+        })
     }
 
     fn check_movable(&self, departure: &Departure, target: Option<&Target>) -> SqlResult<()> {
@@ -91,7 +109,15 @@ impl Session<'_> {
     }
 
     /// The inner error is a failure after which another attempt can succeed.
-    async fn try_target(&mut self, departure: &mut Departure, target: &Target) -> SqlResult<SqlResult<Backend>> {
+    async fn try_target(
+        &mut self,
+        departure: &mut Departure,
+        route: &Route,
+        route_target: &Target,
+    ) -> SqlResult<SqlResult<Backend>> {
+        // A transaction that follows its branch keeps the restrictions of its endpoint.
+        let endpoint = route_target.endpoint.clone().or_else(|| departure.target.endpoint.clone());
+        let target = &Target { endpoint, ..route_target.clone() };
         if let Some(backend) = departure.backend.take_if(|backend| backend.target == *target) {
             return Ok(Ok(backend));
         }
@@ -99,7 +125,7 @@ impl Session<'_> {
         if let Some(version) = departure.backend.as_ref().and_then(|backend| backend.find_adoptable_version(target))
             && !self.relay.tracker.is_in_transaction()
             && let Some(mut backend) = departure.backend.take()
-            && self.gateway.run_attempt(&self.handle.route, target, backend.adopt_route_version(version)).await.is_ok()
+            && self.gateway.run_attempt(route, route_target, backend.adopt_route_version(version)).await.is_ok()
         {
             backend.target = target.clone();
             self.relay.tracker.unnamed_statement.record_backend_change();
@@ -109,8 +135,7 @@ impl Session<'_> {
         self.check_movable(departure, Some(target))?;
         let started_at = Instant::now();
         let gateway = self.gateway;
-        let handle = self.handle;
-        let arrival = gateway.run_attempt(&handle.route, target, self.open_restored_backend(departure, target)).await;
+        let arrival = gateway.run_attempt(route, route_target, self.open_restored_backend(departure, target)).await;
         // A server that still checks logins ended this one backend on purpose, as `pg_terminate_backend` does.
         let is_running = !arrival.as_ref().is_err_and(|error| error.is_transient());
         if let Some(termination) =

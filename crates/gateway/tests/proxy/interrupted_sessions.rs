@@ -121,8 +121,14 @@ async fn run_proxy(listener: TcpListener, server_address: String, generation: wa
                     }
                 }
             };
+            // Like a network, it still carries replies after the end of the requests.
+            let copy_requests = async {
+                drop(tokio::io::copy(&mut requests, &mut server_writer).await);
+                drop(server_writer.shutdown().await);
+                std::future::pending().await
+            };
             tokio::select! {
-                _ = tokio::io::copy(&mut requests, &mut server_writer) => {}
+                () = copy_requests => {}
                 () = copy_replies => {}
                 _ = generation.wait_for(|value| *value >= first_generation + 2) => {}
             }

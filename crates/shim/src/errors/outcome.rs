@@ -3,7 +3,7 @@
 use std::cell::Cell;
 use std::ffi::c_void;
 
-use branchline_session_protocol::{ErrorMark, REPLACEMENT_MESSAGE, encode_error};
+use branchline_session_protocol::{ErrorMark, INTERNAL_STATEMENT, REPLACEMENT_MESSAGE, encode_error};
 
 use crate::postgres::{has_transaction_id, read_global, sys};
 use crate::startup::find_server;
@@ -66,7 +66,9 @@ pub fn amend_error(body: &[u8], has_cursors: impl FnOnce() -> bool) -> Option<Ve
     if let Some(refusal) = find_server().and_then(|_| encode_refusal(body, has_cursors)) {
         return Some(refusal);
     }
-    (has_field(body, b"C57014") && !MAY_HAVE_COMMITTED.get() && body.len() <= MAX_MARKED_BYTES)
+    let names_internal_statement = || body.windows(INTERNAL_STATEMENT.len()).any(|text| text == INTERNAL_STATEMENT);
+    let is_cancelled = has_field(body, b"C57014") || (has_field(body, b"C26000") && names_internal_statement());
+    (is_cancelled && !MAY_HAVE_COMMITTED.get() && body.len() <= MAX_MARKED_BYTES)
         .then(|| ErrorMark::CancelledUncommitted.prepend_to(body))
 }
 

@@ -398,6 +398,9 @@ export_functions! {
         if result > 0 && find_server().is_some() {
             check_lease(socket);
         }
+        if result == 0 && find_client_socket() == Some(socket) {
+            crate::session_state::finish_notifications();
+        }
         result
     }
 }

@@ -7,11 +7,13 @@ use std::sync::atomic::Ordering::Relaxed;
 use branchline_session_protocol::StateChange;
 
 use super::builtin::BuiltinCall;
-use super::sys;
+use super::{output, sys};
 use crate::errors::{FEATURE_NOT_SUPPORTED, raise_error};
 use crate::startup::find_server;
+use crate::warming::sys::IsTransactionState;
 
 static MAY_HAVE_CHANGED: AtomicBool = AtomicBool::new(false);
+static HAS_REPORTED_CHANNELS: AtomicBool = AtomicBool::new(false);
 
 /// The `LOCKTAG` that `PreCommit_Notify` locks, from before it queues notifications until the transaction has ended.
 const NOTIFICATION_LOCK: [u32; 4] =
@@ -45,8 +47,21 @@ pub fn read_channels(is_idle: bool) -> Option<StateChange> {
     // SAFETY: `pg_listening_channels` returns a set of text, and needs no transaction.
     MAY_HAVE_CHANGED.fetch_and(!is_idle, Relaxed).then(|| unsafe {
         let values = BuiltinCall::new(sys::F_PG_LISTENING_CHANNELS, None).iterate_results();
-        StateChange::Channels(values.map(|value| CStr::from_ptr(sys::text_to_cstring(value as _)).into()).collect())
+        let channels: Vec<_> = values.map(|value| CStr::from_ptr(sys::text_to_cstring(value as _)).into()).collect();
+        HAS_REPORTED_CHANNELS.store(!channels.is_empty(), Relaxed);
+        StateChange::Channels(channels)
     })
+}
+
+/// Runs at the end of the gateway's input. The end of the output proves nothing, because a failure causes it too.
+pub fn finish_notifications() {
+    // SAFETY: between transactions the backend reads only its next request, and PostgreSQL makes this call after each read.
+    unsafe {
+        if HAS_REPORTED_CHANNELS.swap(false, Relaxed) && !sys::IsTransactionBlock() && !IsTransactionState() {
+            sys::ProcessNotifyInterrupt(false);
+            output::send_empty_report(true);
+        }
+    }
 }
 
 /// Only the server knows whether another gateway has resumed its connections meanwhile.

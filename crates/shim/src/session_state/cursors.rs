@@ -2,16 +2,22 @@
 
 use std::cell::RefCell;
 use std::ffi::{CStr, CString, c_char, c_int};
+use std::ptr;
 
 use branchline_session_protocol::{Setting, StateChange};
 
 use super::hash_table::HashTable;
 use super::settings::list_session_settings;
 use super::sys;
+use crate::postgres::read_global;
 use crate::startup::find_server;
 
 /// PostgreSQL truncates a name at a character's start, and a character has up to four bytes.
 const MAX_UNTRUNCATED_NAME_BYTES: usize = sys::NAMEDATALEN - 5;
+
+/// The text of a portal that stands for a cursor on a replaced server. It cannot be run. PostgreSQL itself then refuses its
+/// name for another cursor, skips it when it generates one, and closes it.
+static PLACEHOLDER_TEXT: &CStr = c"/* a cursor on a replaced server */";
 
 static PORTALS: HashTable = HashTable::new(c"Portal hash");
 thread_local! {
@@ -31,6 +37,11 @@ impl PortalEntry {
     fn get_name(&self) -> &CStr {
         // SAFETY: the key is a C string.
         unsafe { CStr::from_ptr(self.name.as_ptr()) }
+    }
+
+    fn is_placeholder(&self) -> bool {
+        // SAFETY: that is the field's type.
+        unsafe { self.read_field::<*const c_char>(sys::PORTAL_TEXT_OFFSET) == PLACEHOLDER_TEXT.as_ptr() }
     }
 
     /// # Safety
@@ -56,6 +67,7 @@ pub fn list_cursors() -> Option<Vec<CString>> {
     // SAFETY: these are the types of the two fields.
     unsafe {
         iterate_portals()
+            .filter(|entry| !entry.is_placeholder())
             .filter(|entry| !(entry.get_name().is_empty() && entry.read_field(sys::PORTAL_AT_END_OFFSET)))
             .map(|entry| {
                 let options: c_int = entry.read_field(sys::PORTAL_OPTIONS_OFFSET);
@@ -79,20 +91,55 @@ pub unsafe fn has_shared_snapshot(query: *mut sys::QueryDesc) -> bool {
     }
 }
 
+/// PostgreSQL drops the placeholders with their transaction, or at `CLOSE ALL`.
+pub fn clear_remote_cursors() {
+    REMOTE_CURSORS.take();
+    REMOTE_SETTINGS.take();
+}
+
+/// A transaction block is open.
 pub fn set_remote_cursors(names: &[CString]) {
+    for entry in iterate_portals().filter(|entry| entry.is_placeholder()) {
+        if !names.iter().any(|name| entry.get_name() == &**name) {
+            // SAFETY: a placeholder is never active, and its removal changes no other entry.
+            unsafe { sys::PortalDrop(entry.portal, false) };
+        }
+    }
+    for name in names.iter().filter(|name| !name.is_empty()) {
+        // SAFETY: the name is copied, and the text is static.
+        unsafe {
+            if sys::GetPortalByName(name.as_ptr()).is_null() {
+                let portal = sys::CreatePortal(name.as_ptr(), false, false);
+                let (text, no_name) = (PLACEHOLDER_TEXT.as_ptr(), ptr::null());
+                sys::PortalDefineQuery(portal, no_name, text, sys::CMDTAG_SELECT, ptr::null_mut(), ptr::null_mut());
+            }
+        }
+    }
     REMOTE_CURSORS.set(names.to_vec());
     REMOTE_SETTINGS.set(if names.is_empty() { Vec::new() } else { list_session_settings() });
 }
 
-/// A local cursor replaces the remote one with the same name. A change of a setting closes all remote ones.
+/// A local unnamed portal replaces the remote one. A change of a setting closes all remote cursors.
 pub fn read_remote_cursors() -> StateChange {
+    let has_remote_cursors = REMOTE_CURSORS.with_borrow(|names| !names.is_empty());
+    if has_remote_cursors && REMOTE_SETTINGS.with_borrow(|settings| *settings != list_session_settings()) {
+        set_remote_cursors(&[]);
+    }
     REMOTE_CURSORS.with_borrow_mut(|names| {
-        if !names.is_empty() && REMOTE_SETTINGS.with_borrow(|settings| *settings != list_session_settings()) {
-            names.clear();
-        }
-        names.retain(|name| iterate_portals().all(|entry| entry.get_name() != &**name));
+        names.retain(|name| {
+            iterate_portals()
+                .find(|entry| entry.get_name() == &**name)
+                .map_or(name.is_empty(), PortalEntry::is_placeholder)
+        });
         StateChange::RemoteCursors(names.clone())
     })
+}
+
+/// Tells whether the running portal has a name, as a cursor has.
+pub fn is_running_named_portal() -> bool {
+    let portal = read_global!(ActivePortal);
+    // SAFETY: the active portal is live, and its name is a C string.
+    !portal.is_null() && unsafe { *portal.byte_add(sys::PORTAL_NAME_OFFSET).cast::<*const c_char>().read() != 0 }
 }
 
 /// A replaced server's backend is idle while the transaction runs statements on the new one, which applies the timeout.

@@ -12,26 +12,46 @@ declare_postgres_interface! {
     constants {
         AccessExclusiveLock: c_int = 8;
         AccessShareLock: c_int = 1;
+        Anum_pg_attribute_attrelid: AttrNumber = 1;
+        Anum_pg_attribute_attname: AttrNumber = 2;
+        Anum_pg_attribute_atttypid: AttrNumber = 3;
+        Anum_pg_attribute_atttypmod: AttrNumber = 6;
+        Anum_pg_constraint_conname: AttrNumber = 2;
+        Anum_pg_constraint_contypid: AttrNumber = 10;
         Anum_pg_depend_refclassid: AttrNumber = 4;
         Anum_pg_depend_refobjid: AttrNumber = 5;
+        Anum_pg_enum_enumtypid: AttrNumber = 2;
+        Anum_pg_enum_enumlabel: AttrNumber = 4;
         Anum_pg_language_lanplcallfoid: AttrNumber = 6;
         Anum_pg_proc_prolang: AttrNumber = 5;
         Anum_pg_proc_prosrc: AttrNumber = 26;
         Anum_pg_type_oid: AttrNumber = 1;
         Anum_pg_type_typname: AttrNumber = 2;
         Anum_pg_type_typnamespace: AttrNumber = 3;
-        Anum_pg_type_typtype: AttrNumber = 7;
+        Anum_pg_type_typrelid: AttrNumber = 12;
+        Anum_pg_type_typelem: AttrNumber = 14;
+        Anum_pg_type_typinput: AttrNumber = 16;
         Anum_pg_type_typbasetype: AttrNumber = 26;
         Anum_pg_type_typtypmod: AttrNumber = 27;
+        ATTNUM: c_int = 7;
+        AttributeRelationId: Oid = 1249;
+        AttributeRelidNumIndexId: Oid = 2659;
         BACKSLASH_QUOTE_ON: c_int = 1;
         BTEqualStrategyNumber: StrategyNumber = 3;
+        CMDTAG_SELECT: CommandTag = 179;
         CMDTAG_UNKNOWN: CommandTag = 0;
         CURSOR_OPT_HOLD: c_int = 32;
         CURSOR_OPT_PARALLEL_OK: c_int = 2048;
         ClanguageId: Oid = 13;
+        CONSTROID: c_int = 19;
+        ConstraintRelationId: Oid = 2606;
+        ConstraintTypidIndexId: Oid = 2666;
         DEFAULT_LOCKMETHOD: u8 = 1;
         DependReferenceIndexId: Oid = 2674;
         DependRelationId: Oid = 2608;
+        ENUMOID: c_int = 23;
+        EnumRelationId: Oid = 3501;
+        EnumTypIdSortOrderIndexId: Oid = 3534;
         ExprEndResult: ExprDoneCond = 2;
         FHET_START: FmgrHookEventType = 0;
         F_LO_OPEN: Oid = 952;
@@ -98,7 +118,9 @@ declare_postgres_interface! {
         LOCK_COUNT_OFFSET = 40 => "offsetof(LOCALLOCK, nLocks)";
         LOCK_OWNERS_OFFSET = 56 => "offsetof(LOCALLOCK, lockOwners) + offsetof(LOCALLOCKOWNER, owner)";
         PORTAL_AT_END_OFFSET = 193 => "offsetof(PortalData, atEnd)";
+        PORTAL_NAME_OFFSET = 0 => "offsetof(PortalData, name)";
         PORTAL_OPTIONS_OFFSET = 124 => "offsetof(PortalData, cursorOptions)";
+        PORTAL_TEXT_OFFSET = 56 => "offsetof(PortalData, sourceText)";
         PROTOCOL_METHODS_SIZE = 48 => "sizeof(PQcommMethods)";
         QUERY_SNAPSHOT_OFFSET = 24 => "offsetof(QueryDesc, snapshot)";
         SNAPSHOT_REGISTRATION_COUNT_OFFSET = 68 => "offsetof(SnapshotData, regd_count)";
@@ -113,6 +135,7 @@ declare_postgres_interface! {
     }
 
     structures {
+        CachedPlan {}
         CachedPlanSource {
             raw_parse_tree: *mut RawStmt = 8, query_string: *const c_char = 24, param_types: *mut Oid = 40,
             num_params: c_int = 48, resultDesc: *mut TupleDescData = 96, context: *mut MemoryContextData = 104,
@@ -134,7 +157,7 @@ declare_postgres_interface! {
         MemoryContextData {
             firstchild: *mut MemoryContextData = 32, nextchild: *mut MemoryContextData = 48, ident: *const c_char = 64
         }
-        PQcommMethods { putmessage: PutMessageMethod = 32 }
+        PQcommMethods { flush: FlushMethod = 8, putmessage: PutMessageMethod = 32 }
         ParseState {}
         PrepareStmt { query: *mut Node = 24 }
         PreparedStatement { plansource: *mut CachedPlanSource = 64, from_sql: bool = 72 }
@@ -153,6 +176,7 @@ declare_postgres_interface! {
     }
 
     callbacks {
+        fn FlushMethod() -> c_int;
         fn MemoryContextCallbackFunction(argument: *mut c_void);
         fn PGFunction(call: *mut FunctionCallInfoBaseData) -> Datum;
         fn ParserSetupHook(state: *mut ParseState, argument: *mut c_void);
@@ -202,12 +226,14 @@ declare_postgres_interface! {
         );
         fn ConditionalLockRelationOid(relation: Oid, mode: c_int) -> bool;
         fn CreateCachedPlan(statement: *mut RawStmt, query: *const c_char, tag: CommandTag) -> *mut CachedPlanSource;
+        fn CreatePortal(name: *const c_char, may_replace: bool, is_silent: bool) -> *mut PortalData;
         fn CreateStandaloneExprContext() -> *mut ExprContext;
         fn CreateTemplateTupleDesc(column_count: c_int) -> *mut TupleDescData;
         fn DropPreparedStatement(name: *const c_char, must_exist: bool);
         fn FetchPreparedStatement(name: *const c_char, must_exist: bool) -> *mut PreparedStatement;
         fn GetCurrentRoleId() -> Oid;
         fn GetCurrentTransactionNestLevel() -> c_int;
+        fn GetPortalByName(name: *const c_char) -> *mut PortalData;
         fn GetSessionUserId() -> Oid;
         fn GetSysCacheOid(cache: c_int, column: AttrNumber, key1: Datum, key2: Datum, key3: Datum, key4: Datum) -> Oid;
         fn GetTempNamespaceState(schema: *mut Oid, toast_schema: *mut Oid);
@@ -215,7 +241,13 @@ declare_postgres_interface! {
         fn IsTransactionBlock() -> bool;
         fn LockAcquire(tag: *const LOCKTAG, mode: c_int, is_for_session: bool, must_not_wait: bool) -> LockAcquireResult;
         fn LockRelease(tag: *const LOCKTAG, mode: c_int, is_for_session: bool) -> bool;
+        fn PortalDefineQuery(
+            portal: *mut PortalData, statement_name: *const c_char, text: *const c_char, tag: CommandTag,
+            statements: *mut List, plan: *mut CachedPlan
+        );
+        fn PortalDrop(portal: *mut PortalData, is_commit: bool);
         fn ProcArraySetReplicationSlotXmin(xmin: TransactionId, catalog_xmin: TransactionId, is_locked: bool);
+        fn ProcessNotifyInterrupt(must_flush: bool);
         fn ReadBuffer(relation: *mut RelationData, block: BlockNumber) -> c_int;
         fn ResetSequenceCaches();
         fn ResourceOwnerGetParent(owner: *mut ResourceOwnerData) -> *mut ResourceOwnerData;
@@ -234,7 +266,9 @@ declare_postgres_interface! {
         fn fmgr_info(function: Oid, info: *mut FmgrInfo);
         fn func_volatile(function: Oid) -> c_char;
         fn get_backup_status() -> SessionBackupState;
+        fn get_multirange_range(multirange: Oid) -> Oid;
         fn get_namespace_oid(name: *const c_char, is_missing_allowed: bool) -> Oid;
+        fn get_range_subtype(range: Oid) -> Oid;
         fn get_timeout_active(timeout: TimeoutId) -> bool;
         fn get_timeout_finish_time(timeout: TimeoutId) -> TimestampTz;
         fn AllocSetContextCreateInternal(parent: *mut MemoryContextData, name: *const c_char, min_bytes: usize, first_block_bytes: usize, max_block_bytes: usize) -> *mut MemoryContextData;

@@ -30,7 +30,7 @@ use branchline_session_protocol::{
 };
 use branchline_types::BranchId;
 
-pub use self::channels::has_queued_notifications;
+pub use self::channels::{finish_notifications, has_queued_notifications};
 pub use self::cursors::has_shared_snapshot;
 pub use self::hash_table::HashTable;
 pub use self::locks::list_write_locks;
@@ -115,7 +115,7 @@ fn collect_changes(status: &[u8]) -> Vec<StateChange> {
     let committed_settings = transaction::take_committed_settings(status).map(StateChange::Settings);
     record_changes(&mut reported_state, committed_settings, &mut changes);
     let open_transaction = transaction::classify_transaction(status, &reported_state);
-    crate::release::record_report(open_transaction == Some(OpenTransaction::FixedSnapshot));
+    crate::release::record_report(status == b"I", open_transaction == Some(OpenTransaction::FixedSnapshot));
     let can_move = status == b"I" || matches!(open_transaction, Some(OpenTransaction::Restartable(_)));
     let mut parts = vec![StateChange::OpenTransaction(open_transaction), cursors::read_remote_cursors()];
     parts.extend(channels::read_channels(status == b"I"));
@@ -211,7 +211,7 @@ fn restore_state() {
             }
             StateChange::RemoteCursors(names) => cursors::set_remote_cursors(names),
             StateChange::TransferredLocks { locks, is_awaited } => locks::replace_transferred_locks(locks, *is_awaited),
-            StateChange::RouteVersion(version) => crate::admission::set_route_version(*version),
+            StateChange::RouteVersion(version) => crate::admission::adopt_route_version(*version),
             StateChange::CacheProfile(profile) => warming::request_warming(profile),
             StateChange::BlockingReason(_) | StateChange::OpenTransaction(_) => {}
         }

@@ -12,7 +12,7 @@ use branchline_session_protocol::{
 };
 
 use super::sys::{self, PQcommMethods};
-use super::{collect_changes, cursors, is_running_query, statements};
+use super::{collect_changes, cursors, is_running_query, statements, type_names};
 use crate::errors::outcome::{self, has_field};
 use crate::errors::{ADMIN_SHUTDOWN, SERIALIZATION_FAILURE, raise_error};
 
@@ -49,6 +49,15 @@ pub fn intercept_messages() {
         sys::PqCommMethods = methods;
     }
     outcome::install_callback();
+}
+
+/// [`REPORT_TAG`] says what it means.
+pub fn send_empty_report(must_flush: bool) {
+    send_message(REPORT_TAG, &[]);
+    if must_flush {
+        // SAFETY: PostgreSQL flushes after each notice too.
+        unsafe { PQcommMethods::flush.read_value(sys::PqCommMethods.cast_mut()).expect("a connection can flush")() };
+    }
 }
 
 pub fn has_unreported_rollback() -> bool {
@@ -98,7 +107,8 @@ fn send_error(body: &[u8]) -> c_int {
         return send_message(ERROR_RESPONSE, &encode_forced_rollback_error());
     }
     let has_cursors = || cursors::list_cursors().is_none_or(|names| !names.is_empty());
-    send_message(ERROR_RESPONSE, outcome::amend_error(body, has_cursors).as_deref().unwrap_or(body))
+    let amended = outcome::amend_error(body, has_cursors).or_else(|| type_names::explain_missing_type(body));
+    send_message(ERROR_RESPONSE, amended.as_deref().unwrap_or(body))
 }
 
 fn send_report(status: &[u8]) {

@@ -3,18 +3,18 @@
 //! A statement is restored as PostgreSQL keeps one whose plan was invalidated: parsed, with its parameter and result
 //! types, and not analyzed. So its next use succeeds or fails as it would have on the previous backend.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::ffi::{CStr, CString, c_int};
 use std::mem::ManuallyDrop;
 use std::sync::{Arc, LazyLock, Mutex, MutexGuard};
 use std::{ptr, slice};
 
-use branchline_session_protocol::{BlockingReason, PreparedStatement, StateChange};
+use branchline_session_protocol::{BlockingReason, PreparedStatement, StateChange, TypeDescription};
 
 use super::blocking::record_permanent_reason;
 use super::hash_table::HashTable;
 use super::sys::{self, CachedPlanSource, RawStmt, TupleDescData};
-use super::type_names::{self, read_type_definition, read_type_names, translate_type};
+use super::type_names::{self, describe_moved_type, describe_renamed_type, describe_type};
 use crate::errors::{FEATURE_NOT_SUPPORTED, raise_error};
 
 /// Bounds the memory that one connection takes in its gateway.
@@ -29,7 +29,7 @@ struct KnownStatements {
     /// The size in a gateway of each statement that existed at the last `record_changes`.
     byte_counts: HashMap<CString, usize>,
     total_bytes: usize,
-    /// Those that have `type_names`.
+    /// Those that have `types`.
     typed_statements: HashMap<CString, Arc<PreparedStatement>>,
     unreported: BTreeMap<CString, Option<Arc<PreparedStatement>>>,
     /// `standard_conforming_strings` at the end of the last request, and so when the current one was parsed.
@@ -52,13 +52,13 @@ impl KnownStatements {
         let byte_count = STATEMENT_OVERHEAD_BYTES
             + statement.text.count_bytes()
             + size_of_val(&statement.parameter_types[..])
-            + statement.type_names.values().map(Vec::len).sum::<usize>() * 2 * sys::NAMEDATALEN
+            + statement.types.len() * (size_of::<TypeDescription>() + 2 * sys::NAMEDATALEN)
             + statement.result_attributes.as_ref().map_or(0, Vec::len);
         self.byte_counts.insert(name.into(), byte_count);
         self.total_bytes += byte_count;
         if self.total_bytes <= MAX_STATEMENT_BYTES {
             let statement = Arc::new(statement);
-            if !statement.type_names.is_empty() {
+            if !statement.types.is_empty() {
                 self.typed_statements.insert(name.into(), statement.clone());
             }
             self.unreported.insert(name.into(), Some(statement));
@@ -84,16 +84,41 @@ pub fn record_changes() {
         let names: Vec<_> = known.byte_counts.keys().filter(is_removed).cloned().collect();
         names.iter().for_each(|name| known.remove_statement(name));
     } else if statement_count > known.byte_counts.len() {
-        for entry in STATEMENTS.list_entries::<sys::PreparedStatement>() {
-            // SAFETY: the entry is live, and starts with its name.
-            unsafe {
-                let name = CStr::from_ptr(entry.cast());
-                if !known.byte_counts.contains_key(name) {
-                    let statement = read_statement(entry, known.has_standard_strings);
-                    known.add_statement(name, statement);
-                }
-            }
+        let mut entries = STATEMENTS.list_entries::<sys::PreparedStatement>();
+        // SAFETY: an entry is live, and starts with its name.
+        let get_name = |entry: *mut sys::PreparedStatement| unsafe { CStr::from_ptr(entry.cast()) };
+        entries.retain(|&entry| !known.byte_counts.contains_key(get_name(entry)));
+        let has_standard_strings = known.has_standard_strings;
+        // An error while the catalogs are read would leave the mutex locked.
+        drop(known);
+        for entry in entries {
+            // SAFETY: the entry is live.
+            let statement = unsafe { read_statement(entry, has_standard_strings) };
+            lock_known_statements().add_statement(get_name(entry), statement);
         }
+    }
+}
+
+/// Returns `statement` with the descriptions that `find_replacement` gives, or `None` if it gives none.
+fn replace_types(
+    statement: &PreparedStatement,
+    find_replacement: fn(&TypeDescription) -> Option<TypeDescription>,
+) -> Option<PreparedStatement> {
+    let mut changed = None;
+    for (&prepared_id, known) in &statement.types {
+        if let Some(replacement) = find_replacement(known) {
+            changed.get_or_insert_with(|| statement.clone()).types.insert(prepared_id, replacement);
+        }
+    }
+    changed
+}
+
+/// Returns the OID on this branch of the type that had `prepared_id`. Zero, for a missing type, makes each use fail.
+fn get_current_type(statement: &PreparedStatement, prepared_id: sys::Oid) -> sys::Oid {
+    match statement.types.get(&prepared_id) {
+        Some(known) if known.branch == super::find_branch() => known.type_id,
+        None if prepared_id < sys::FirstNormalObjectId => prepared_id,
+        _ => 0,
     }
 }
 
@@ -105,7 +130,7 @@ pub fn update_type_names() {
     // An error leaks the copy.
     let statements = ManuallyDrop::new(lock_known_statements().typed_statements.clone());
     for (name, statement) in statements.iter() {
-        if let Some(statement) = type_names::add_current_names(statement) {
+        if let Some(statement) = replace_types(statement, describe_renamed_type) {
             let mut known = lock_known_statements();
             known.remove_statement(name);
             known.add_statement(name, statement);
@@ -149,11 +174,9 @@ unsafe fn read_statement(entry: *mut sys::PreparedStatement, has_standard_string
         let result = CachedPlanSource::resultDesc.read_value(source);
         let parameter_types: Vec<_> = (0..CachedPlanSource::num_params.read_value(source)).map(read_type).collect();
         let result_types = iterate_type_fields(result).map(|field| *field);
-        let type_names = read_type_names(parameter_types.iter().copied().chain(result_types));
+        let type_ids: BTreeSet<_> = parameter_types.iter().copied().chain(result_types).collect();
         PreparedStatement {
-            type_definitions: type_names.keys().filter_map(|&id| Some((id, read_type_definition(id)?))).collect(),
-            type_names,
-            branch: super::find_branch(),
+            types: type_ids.into_iter().filter_map(|type_id| Some((type_id, describe_type(type_id)?))).collect(),
             text: CStr::from_ptr(CachedPlanSource::query_string.read_value(source)).into(),
             prepare_offset: sys::PreparedStatement::from_sql.read_value(entry).then(read_offset),
             has_standard_strings,
@@ -194,14 +217,24 @@ fn parse_statement(statement: &PreparedStatement) -> *mut RawStmt {
 
 pub fn restore_statement(name: &CStr, statement: Option<&PreparedStatement>) {
     lock_known_statements().remove_statement(name);
+    let moved_statement = statement.and_then(|statement| replace_types(statement, describe_moved_type));
+    let is_renamed = |prepared_id| {
+        let names = [statement, moved_statement.as_ref()].map(|found| Some(&found?.types.get(&prepared_id)?.name));
+        names[1].is_some() && names[0] != names[1]
+    };
+    let statement = moved_statement.as_ref().or(statement);
     // SAFETY: these are the steps of a `Parse` message, without the analysis. They copy their arguments.
     unsafe {
         sys::DropPreparedStatement(name.as_ptr(), false);
         let Some(statement) = statement else { return };
         let text = statement.text.as_ptr();
         let types: *mut sys::Oid = sys::palloc0(size_of_val(&statement.parameter_types[..])).cast();
-        for (index, &type_id) in statement.parameter_types.iter().enumerate() {
-            types.add(index).write(translate_type(statement, type_id));
+        for (index, &prepared_id) in statement.parameter_types.iter().enumerate() {
+            let type_id = get_current_type(statement, prepared_id);
+            if let Some(known) = statement.types.get(&prepared_id).filter(|_| type_id == 0) {
+                type_names::record_missing_parameter_type(known);
+            }
+            types.add(index).write(type_id);
         }
         let type_count = statement.parameter_types.len() as c_int;
         let tree = parse_statement(statement);
@@ -236,8 +269,9 @@ pub fn restore_statement(name: &CStr, statement: Option<&PreparedStatement>) {
             (&raw mut sys::CurrentMemoryContext).replace(CachedPlanSource::context.read_value(source));
         let result = statement.result_attributes.as_deref().map_or(ptr::null_mut(), build_description);
         sys::CurrentMemoryContext = previous_context;
-        // The client knows the old OID, so the next analysis must find that the result type has changed.
-        for field in iterate_type_fields(result).filter(|&field| translate_type(statement, *field) != *field) {
+        // The client knows the old OID and name, so the next analysis must find that the result type has changed.
+        let has_changed = |type_id| get_current_type(statement, type_id) != type_id || is_renamed(type_id);
+        for field in iterate_type_fields(result).filter(|&field| has_changed(*field)) {
             *field = 0;
         }
         CachedPlanSource::resultDesc.write_value(source, result);

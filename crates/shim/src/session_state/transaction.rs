@@ -8,8 +8,8 @@ use std::sync::atomic::Ordering::Relaxed;
 use branchline_session_protocol::{OpenTransaction, RestartableTransaction, SessionState, Setting};
 
 use super::sys::{self, TransactionStmt};
-use super::{blocking, cursors, libraries, locks, settings, statements, type_names};
-use crate::admission::is_read_only_endpoint;
+use super::{blocking, cursors, libraries, locks, output, settings, statements, type_names};
+use crate::admission::{admit_moved_transaction, is_read_only_endpoint};
 use crate::errors::{ADMIN_SHUTDOWN, raise_error};
 use crate::postgres::{borrow_text, has_transaction_id};
 
@@ -62,7 +62,7 @@ pub fn install_callback() {
             }
             HAS_UNREPORTED_COMMIT.fetch_or(event != sys::XACT_EVENT_ABORT, Relaxed);
             SAVEPOINTS.take();
-            cursors::set_remote_cursors(&[]);
+            cursors::clear_remote_cursors();
         }
     }
     // SAFETY: the callback ignores its argument.
@@ -91,7 +91,7 @@ pub fn record_command(command: &[u8]) {
         MAY_HAVE_EFFECTS.store(true, Relaxed);
     }
     if command == b"CLOSE CURSOR ALL" {
-        cursors::set_remote_cursors(&[]);
+        cursors::clear_remote_cursors();
     }
     HAS_RUN_SET.fetch_or(matches!(command, b"SET" | b"RESET"), Relaxed);
 }
@@ -125,6 +125,7 @@ fn list_savepoints() -> Option<Vec<String>> {
 }
 
 pub fn record_function_call(function: sys::Oid) {
+    crate::release::record_function_call(function);
     // A local value can hide a session value that the commit would reveal.
     HAS_RUN_SET.fetch_or(function == sys::F_SET_CONFIG, Relaxed);
     HAS_EXPORTED_SNAPSHOT.fetch_or(function == sys::F_PG_EXPORT_SNAPSHOT, Relaxed);
@@ -135,7 +136,10 @@ pub fn record_function_call(function: sys::Oid) {
             MAY_HAVE_EFFECTS.store(true, Relaxed);
         } else if is_relevant && !has_transaction_id() && sys::func_volatile(function) as u8 == b'v' {
             // This includes a call outside a transaction block, which a pipelined `BEGIN` makes part of one.
-            HAS_VOLATILE_FUNCTION.store(true, Relaxed);
+            if !HAS_VOLATILE_FUNCTION.swap(true, Relaxed) && is_read_only_endpoint() {
+                // A swap must know this while the request runs, if that can leave a cursor.
+                output::send_empty_report(sys::IsTransactionBlock() || cursors::is_running_named_portal());
+            }
             MAY_HAVE_EFFECTS.fetch_or(!sys::XactReadOnly, Relaxed);
         }
     }
@@ -218,6 +222,9 @@ fn restore_outermost_level(transaction: &RestartableTransaction) {
     // SAFETY: it only reads variables.
     if unsafe { !sys::IsTransactionBlock() || sys::FirstSnapshotSet } {
         raise_error(sys::ERROR, ADMIN_SHUTDOWN, "the connection's transaction could not be restarted".to_owned());
+    }
+    if is_read_only_endpoint() {
+        admit_moved_transaction();
     }
     settings::save_modes(&transaction.assigned_modes);
     // SAFETY: `SET TRANSACTION` assigns the same variables before the first snapshot. The function sets the two that `now()`

@@ -49,7 +49,6 @@ declare_postgres_interface! {
     structures {
         Bitmapset {}
         BufferAccessStrategyData {}
-        CachedPlan {}
         CatCList { nkeys: short = 62 }
         CatCTup { c_list: *mut CatCList = 88, my_cache: *mut CatCache = 96 }
         CatCache {

@@ -1,0 +1,90 @@
+//! Refuses the reads on a released server that start no query, and so pass no statement hook.
+//!
+//! A volatile PL/pgSQL function takes a new snapshot for each simple expression that is not immutable. Most such
+//! expressions, such as `now()`, never use it. So a transaction fails only if it has both taken such a snapshot after the
+//! release, and a function that reads the database by itself.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
+
+use super::{refuse_statement, refuses_new_snapshots};
+use crate::admission::is_read_only_endpoint;
+use crate::interception::{Call, Interception, define_interceptions};
+use crate::postgres::borrow_text;
+use crate::session_state::sys::{self, Oid};
+use crate::startup::find_server;
+
+/// The starts of the names of the built-in functions that read catalogs, large objects or the status of transactions.
+const READING_PREFIXES: &[&str] = &[
+    "current_schema",
+    "enum_",
+    "format_type",
+    "has_",
+    "lo_",
+    "loread",
+    "pg_",
+    "reg",
+    "row_security",
+    "to_reg",
+    "txid_",
+];
+const EXEMPT_PREFIXES: &[&str] = &["pg_backend_pid", "pg_sleep", "pg_stat_file", "pg_typeof"];
+
+pub static IMPORTS: &[Interception] = define_interceptions!(take_snapshot => [GetTransactionSnapshot]);
+
+thread_local! {
+    /// The transaction's functions, until `HAS_STALE_SNAPSHOT` makes their kind matter.
+    static UNCHECKED_FUNCTIONS: RefCell<BTreeSet<Oid>> = const { RefCell::new(BTreeSet::new()) };
+    static HAS_STALE_SNAPSHOT: Cell<bool> = const { Cell::new(false) };
+}
+
+/// A transaction is open.
+fn may_read_database(function: Oid) -> bool {
+    // SAFETY: the transaction has used the function, and the name is null or a copy.
+    let (name, language) = unsafe {
+        let language = sys::GetSysCacheOid(sys::PROCOID, sys::Anum_pg_proc_prolang, function as sys::Datum, 0, 0, 0);
+        if language == 0 || sys::func_volatile(function) as u8 == b'i' {
+            return false;
+        }
+        (borrow_text(sys::get_func_name(function)), language)
+    };
+    let has_prefix = |prefixes: &[&str]| prefixes.iter().any(|prefix| name.starts_with(prefix.as_bytes()));
+    match function < sys::FirstGenbkiObjectId {
+        true => has_prefix(READING_PREFIXES) && !has_prefix(EXEMPT_PREFIXES),
+        // The queries and calls of a function in another language are checked by themselves.
+        false => language == sys::ClanguageId,
+    }
+}
+
+fn check_functions() {
+    while let Some(function) = UNCHECKED_FUNCTIONS.with_borrow(|functions| functions.first().copied()) {
+        if may_read_database(function) {
+            refuse_statement();
+        }
+        UNCHECKED_FUNCTIONS.with_borrow_mut(BTreeSet::pop_first);
+    }
+}
+
+fn take_snapshot(call: Call) -> usize {
+    if find_server().is_some() && refuses_new_snapshots() {
+        HAS_STALE_SNAPSHOT.set(true);
+        check_functions();
+    }
+    call.run_original()
+}
+
+/// Runs when an expression with `function` is initialized, which a transaction may do only once.
+pub fn record_function_call(function: Oid) {
+    if is_read_only_endpoint() {
+        UNCHECKED_FUNCTIONS.with_borrow_mut(|functions| functions.insert(function));
+        if HAS_STALE_SNAPSHOT.get() {
+            check_functions();
+        }
+    }
+}
+
+pub fn finish_transaction() {
+    // The set is gone if the transaction ends while the process exits.
+    _ = UNCHECKED_FUNCTIONS.try_with(RefCell::take);
+    HAS_STALE_SNAPSHOT.set(false);
+}
