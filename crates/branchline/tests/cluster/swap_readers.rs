@@ -249,22 +249,41 @@ async fn report_outlasts_a_swap_of_the_branch_that_its_endpoint_has_left() {
     assert_eq!(query_text(&report, COUNT_QUERY).await, "0");
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn transaction_ends_if_a_table_that_it_first_read_after_the_switch_was_truncated() {
-    let cluster = start_cluster().await;
-    let function = "CREATE FUNCTION read_items_later() RETURNS void STABLE LANGUAGE plpgsql
-        AS 'BEGIN PERFORM pg_sleep(5); PERFORM FROM items; END'";
-    cluster.run_sql("shop", function).await;
-    let report = connect_to_endpoint(&cluster, "reads").await;
-    let pid = query_text(&report, "BEGIN; SELECT pg_backend_pid()").await.parse().unwrap();
+/// Runs `request` in a transaction of `report`, and pauses its `pg_sleep` for a swap and a truncation.
+async fn truncate_during_request<T>(cluster: &TestCluster, report: &Client, request: impl Future<Output = T>) -> T {
+    let pid = query_text(report, "BEGIN; SELECT pg_backend_pid()").await.parse().unwrap();
     let swap = async {
-        stop_sleeping_backend(&cluster, pid).await;
-        swap_server(&cluster).await;
+        stop_sleeping_backend(cluster, pid).await;
+        swap_server(cluster).await;
         cluster.run_sql("shop", "TRUNCATE items").await;
         signal_process_tree(pid, Signal::CONT);
     };
-    tokio::join!(query_text(&report, "SELECT read_items_later()"), swap);
-    report.batch_execute(COUNT_QUERY).await.unwrap_err();
+    tokio::join!(request, swap).0
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn block_fails_if_it_first_reads_a_truncated_table_after_the_switch() {
+    let cluster = start_cluster().await;
+    let report = connect_to_endpoint(&cluster, "reads").await;
+    let block = "DO 'BEGIN PERFORM pg_sleep(5); PERFORM FROM items; END'";
+    truncate_during_request(&cluster, &report, assert_error(&report, block, SqlState::T_R_SERIALIZATION_FAILURE)).await;
+    assert_error(&report, COUNT_QUERY, SqlState::IN_FAILED_SQL_TRANSACTION).await;
+    query_text(&report, "ROLLBACK").await;
+    assert_eq!(query_text(&report, COUNT_QUERY).await, "0");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn transaction_ends_if_a_table_that_it_first_read_after_the_switch_was_truncated() {
+    let cluster = start_cluster().await;
+    let function = "CREATE FUNCTION count_items_later() RETURNS int STABLE LANGUAGE plpgsql
+        AS 'BEGIN PERFORM pg_sleep(5); RETURN (SELECT count(*) FROM items); END'";
+    cluster.run_sql("shop", function).await;
+    let report = connect_to_endpoint(&cluster, "reads").await;
+    let request = query_text(&report, "SELECT count_items_later()");
+    assert_eq!(truncate_during_request(&cluster, &report, request).await, "10");
+    let error = report.batch_execute(COUNT_QUERY).await.unwrap_err();
+    assert!(error.is_closed() || error.code() == Some(&SqlState::ADMIN_SHUTDOWN), "{error:?}");
+    wait_until("the connection ends", async || report.is_closed()).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

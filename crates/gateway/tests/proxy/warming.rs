@@ -42,10 +42,22 @@ async fn swap_servers(setup: &Setup, connection: &Connection) {
     switch_servers(setup, connection, &prepare_spare_backend(setup).await).await;
 }
 
-async fn count_planner_runs(connection: &mut Connection, sql: &str) -> usize {
+/// Returns the numbers of planner runs for the statements and functions of `sql`, and for its foreign-key checks.
+async fn count_planner_runs(connection: &mut Connection, sql: &str) -> (usize, usize) {
     connection.run_sql(&format!("set local client_min_messages = log; set local debug_print_plan = on; {sql}")).await;
-    let events = std::iter::from_fn(|| connection.events.try_recv().ok());
-    events.filter(|event| matches!(event, Ok(AsyncMessage::Notice(notice)) if notice.detail().is_some_and(|plan| plan.split_whitespace().collect::<Vec<_>>().join(" ").contains(":rtekind 0")))).count()
+    let read_plan = |event| match event {
+        Ok(AsyncMessage::Notice(notice)) => Some(notice.detail()?.split_whitespace().collect::<Vec<_>>().join(" ")),
+        _ => None,
+    };
+    let plans = std::iter::from_fn(|| connection.events.try_recv().ok()).filter_map(read_plan);
+    let (checks, others): (Vec<_>, Vec<_>) =
+        plans.filter(|plan| plan.contains(":rtekind 0")).partition(|plan| plan.contains("{LOCKROWS"));
+    (others.len(), checks.len())
+}
+
+async fn count_plans(connection: &Connection, name: &str) -> String {
+    let sql = format!("select custom_plans || ' ' || generic_plans from pg_prepared_statements where name = '{name}'");
+    connection.query_text(&sql).await
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -65,16 +77,16 @@ async fn first_transaction_makes_no_trial_plan_and_plans_no_foreign_key_check() 
     )
     .await;
     connection.run_sql("prepare add_order as select add_orders(id, '') from items where id = $1").await;
-    assert_eq!(count_planner_runs(&mut connection, "execute add_order(1)").await, 9);
+    assert_eq!(count_planner_runs(&mut connection, "execute add_order(1)").await, (7, 2));
     repeat_sql(&connection, "execute add_order(1)").await;
 
     swap_servers(&setup, &connection).await;
-    // Of the nine, only the two runs for the foreign key are absent.
-    assert_eq!(count_planner_runs(&mut connection, "execute add_order(1)").await, 7);
-    let count_plans =
-        "select custom_plans || ' ' || generic_plans from pg_prepared_statements where name = 'add_order'";
-    assert_eq!(connection.query_text(count_plans).await, "5 1");
-    let expected_row_count = 2 * (REPETITION_COUNT + 2);
+    // Warming may analyze no text of a user. The statement gets its generic plan at once, and so is planned only once.
+    assert_eq!(count_planner_runs(&mut connection, "execute add_order(1)").await, (7, 0));
+    assert_eq!(count_plans(&connection, "add_order").await, "5 1");
+    assert_eq!(count_planner_runs(&mut connection, "execute add_order(1)").await, (6, 0));
+    assert_eq!(count_plans(&connection, "add_order").await, "5 2");
+    let expected_row_count = 2 * (REPETITION_COUNT + 3);
     assert_eq!(connection.query_text("select count(*) from audit").await, expected_row_count.to_string());
     connection.run_sql("select pg_stat_force_next_flush()").await;
     assert_eq!(connection.query_text("select sum(xact_rollback) from pg_stat_database").await, "0");
@@ -141,15 +153,16 @@ async fn functions_keep_the_types_that_only_a_real_call_determines() {
 #[tokio::test(flavor = "multi_thread")]
 async fn warming_skips_locked_and_dropped_tables() {
     let (setup, mut connection) = start_with_schema(
-        "create table locked (); create table dropped (); insert into items values (1);
+        "create table locked (item int references items) with (autovacuum_enabled = off);
+        create table dropped (); insert into items values (1);
         create table orders (item int references items) with (autovacuum_enabled = off)",
     )
     .await;
-    connection
-        .run_sql("prepare a as table locked; prepare b as table dropped; prepare c as insert into orders values (1)")
-        .await;
+    connection.run_sql("prepare a as insert into locked values (1); prepare b as table dropped").await;
+    connection.run_sql("prepare c(int) as insert into orders values ($1)").await;
+    assert_eq!(count_planner_runs(&mut connection, "execute c(1)").await, (1, 1));
     connection.run_sql("set default_transaction_isolation = serializable").await;
-    repeat_sql(&connection, "execute a; execute b; execute c").await;
+    repeat_sql(&connection, "execute a; execute b; execute c(1)").await;
     let locker = Connection::open(&setup.servers[0].get_uri().parse().unwrap()).await.unwrap();
     locker.run_sql("drop table dropped").await;
     locker.run_sql("begin; lock table locked").await;
@@ -159,9 +172,10 @@ async fn warming_skips_locked_and_dropped_tables() {
         "0"
     );
     switch_servers(&setup, &connection, &spare_pid).await;
-    // The foreign key's check, which is warmed after all relations, would add two runs.
-    assert_eq!(count_planner_runs(&mut connection, "execute c").await, 1);
-    assert_eq!(count_planner_runs(&mut connection, "execute a").await, 1);
+    // Foreign keys and plan histories are warmed after all relations. Only the locked table's check stays cold.
+    assert_eq!(count_planner_runs(&mut connection, "execute c(1)").await, (1, 0));
+    assert_eq!(count_plans(&connection, "c").await, "5 1");
+    assert_eq!(count_planner_runs(&mut connection, "execute a").await, (1, 1));
 }
 
 #[tokio::test(flavor = "multi_thread")]
