@@ -12,9 +12,12 @@
 //!   read WAL is alive.
 //! - `pg_prepared_xacts` shows a transaction before that wait, so flushes also wait during two-phase commands.
 //! - A subscription's worker finishes prepared transactions without any hook, so flushes wait while one is alive.
-//! - The archiver bypasses these guards, and a user's synchronous standby needs the real wait, so both exclude this mode.
+//! - A user's synchronous standby needs the real wait, so flushes also wait during each commit that has one.
+//! - The archiver bypasses these guards, so it excludes this mode.
 
 #![allow(unsafe_code)]
+
+mod standby_names;
 
 use std::cell::Cell;
 use std::ffi::c_int;
@@ -55,14 +58,7 @@ pub fn configure_mode() {
     if !is_possible || get_setting(PIPELINED_COMMIT_SETTING) == "off" {
         return;
     }
-    // A standby with this name would receive only committed WAL, so its replies could not end a wait early.
-    let (name, value) = (c"synchronous_standby_names".as_ptr(), c"branchline_log_servers".as_ptr());
-    // SAFETY: both are C strings, and the setting exists.
-    unsafe {
-        sys::SetConfigOption(name, value, sys::PGC_POSTMASTER, sys::PGC_S_ARGV);
-        // A reload cannot end this mode, so PostgreSQL must report a user's later value as pending a restart.
-        sys::config_generic::context.write_value(sys::find_option(name, false, false, sys::FATAL), sys::PGC_POSTMASTER);
-    }
+    standby_names::install_hooks();
     IS_ENABLED.store(true, Relaxed);
 }
 
@@ -120,6 +116,9 @@ pub fn begin_commit() {
     if !is_enabled() {
         return;
     }
+    if has_user_standbys() {
+        return suspend_for_transaction();
+    }
     // SAFETY: the sets are initialized before use. The flags are taken after their signal handlers are blocked.
     unsafe {
         let mut blocked_signals = mem::zeroed();
@@ -165,7 +164,7 @@ fn has_user_standbys() -> bool {
         get_server().get_routing().ok().is_none_or(|routing| routing.has_had_duty(Duty::ReplicateExternally))
             || !get_setting("branchline.endpoint").is_empty()
     };
-    !is_enabled() && may_serve_writes()
+    (!is_enabled() || get_server().has_user_standbys()) && may_serve_writes()
 }
 
 /// Runs before the process sleeps. If it is waiting for a standby that it does not have, waits for the quorum instead and returns true.
@@ -175,7 +174,7 @@ pub fn replace_standby_wait() -> bool {
     unsafe {
         if process.is_null()
             || sys::PGPROC::syncRepState.read_value(process) != sys::SYNC_REP_WAITING
-            || has_user_standbys()
+            || (!is_committing() && has_user_standbys())
         {
             return false;
         }

@@ -136,8 +136,8 @@ impl DatabaseCommand {
                 let database = client.send_body(Method::PATCH, &["databases", &name], &request).await?;
                 if !request.settings.is_empty() {
                     output.print_note(&format!(
-                        "A setting that needs a restart, as synchronous_standby_names can, takes effect at `branchline swap \
-                        {name}`. Until then, pg_settings shows it as pending_restart."
+                        "A setting that needs a restart takes effect at `branchline swap {name}`. Until then, \
+                        pg_settings shows it as pending_restart."
                     ));
                 }
                 output.print_result(&database, format_database)

@@ -54,6 +54,8 @@ pub(crate) struct WalRing {
     promotion: Notifier,
     /// While it is nonzero, flushes wait for the quorum even if commits are pipelined.
     suspension_count: AtomicU32,
+    /// Nonzero while a reload has given a pipelined server a user's `synchronous_standby_names`.
+    has_user_standbys: AtomicU32,
     consumer: Consumer,
     waiters: CommitWaiters,
     early_release: early_release::EarlyReleaseState,
@@ -172,6 +174,14 @@ impl SharedServer {
 
     pub fn resume_pipelining(&self) {
         self.get_header().wal.suspension_count.fetch_sub(1, SeqCst);
+    }
+
+    pub fn set_has_user_standbys(&self, has_user_standbys: bool) {
+        self.get_header().wal.has_user_standbys.store(has_user_standbys.into(), SeqCst);
+    }
+
+    pub fn has_user_standbys(&self) -> bool {
+        self.get_header().wal.has_user_standbys.load(SeqCst) != 0
     }
 
     pub fn is_pipelining_suspended(&self) -> bool {

@@ -109,6 +109,8 @@ declare_postgres_interface! {
         FUNCTION_ARGUMENT_SIZE = 16 => "sizeof(NullableDatum)";
         BUFFER_TAG_OFFSET = 0 => "offsetof(BufferDesc, tag)";
         BUFFER_STATE_OFFSET = 24 => "offsetof(BufferDesc, state.value)";
+        STRING_CHECK_HOOK_OFFSET = 160 => "offsetof(struct config_string, check_hook)";
+        STRING_ASSIGN_HOOK_OFFSET = 168 => "offsetof(struct config_string, assign_hook)";
         NONDEFAULT_LINK_OFFSET = 88 => "offsetof(struct config_generic, nondef_link)";
         PORT_CLIENT_ADDRESS_OFFSET = 152 => "offsetof(Port, raddr.addr)";
         STATUS_CLIENT_ADDRESS_OFFSET = 56 => "offsetof(PgBackendStatus, st_clientaddr.addr)";
@@ -310,6 +312,10 @@ declare_postgres_interface! {
         fn ReplicationSlotsComputeRequiredLSN();
         fn ReplicationSlotsComputeRequiredXmin(is_locked: bool);
         fn RequestCheckpoint(flags: c_int);
+        fn guc_strdup(level: c_int, text: *const c_char) -> *mut c_char;
+        fn guc_free(pointer: *mut c_void);
+        fn check_synchronous_standby_names(value: *mut *mut c_char, extra: *mut *mut c_void, source: GucSource) -> bool;
+        fn assign_synchronous_standby_names(value: *const c_char, extra: *mut c_void);
         fn SetConfigOption(name: *const c_char, value: *const c_char, context: GucContext, source: GucSource);
         fn SetUserIdAndSecContext(role: Oid, flags: c_int);
         fn ShmemInitStruct(name: *const c_char, size: usize, exists: *mut bool) -> *mut c_void;
