@@ -16,6 +16,7 @@ from .harness import (
     assert_equal,
     assert_true,
     define_case,
+    format_time,
     open_connection,
     require_condition,
     require_equal,
@@ -28,6 +29,7 @@ from .harness import (
     wait_until,
 )
 from .infrastructure_support import enter_mount_namespace, fill_disk, mount_small_disk, retry_query, start_s3_proxy
+from .operators import start_synchronous_replica
 
 NO_LATENCY = ("--object-latency", "none")
 
@@ -205,3 +207,69 @@ def check_history_does_not_restart_server_without_lease(context):
         pid = cluster.wait_for_compute("shop/main")["pid"]
         assert_true(rows == [(1,)] and pid == first_pid, f"{round_number=} unlogged {rows=} {first_pid=} {pid=}")
     return f"round_count={round_number}"
+
+
+@define_case(timeout_seconds=180)
+def check_synchronous_replica_is_added_and_removed_without_swap(context):
+    """Commits wait for a replica that a reload has named, and afterwards still for the log servers.
+
+    Trigger: `synchronous_standby_names` is set and emptied on a running server. Control: a swap follows the first change.
+    """
+    cluster = context.start_cluster(*NO_LATENCY)
+    uri = start_synchronous_replica(context, cluster)
+    if not context.should_inject_fault:
+        cluster.require_command("swap", "shop")
+
+    def wait_for_rows(statement, rows):
+        assert_true(wait_until(lambda: try_query(uri, statement) == rows, 30), f"{statement} did not return {rows}")
+
+    def start_blocked_commit():
+        commit = start_thread(try_statement, connection, "INSERT INTO orders VALUES (1)")
+        time.sleep(1)
+        assert_true(not commit.done(), "a commit did not wait")
+        return commit
+
+    wait_for_rows("SELECT sync_state FROM pg_stat_replication", [("sync",)])
+    connection = context.open_connection(uri)
+    assert_equal("commit with the replica", try_statement(connection, "INSERT INTO orders VALUES (1)"), "INSERT 0 1")
+    log_servers = cluster.list_processes(*cluster.list_nodes("log-server"))
+    context.callback(send_signal, log_servers, signal.SIGCONT)
+    for removal in ("--unset", "synchronous_standby_names"), ("--set", "synchronous_standby_names="):
+        cluster.require_command("database", "update", "shop", "--set", "synchronous_standby_names=absent")
+        wait_for_rows("SHOW synchronous_standby_names", [("absent",)])
+        run_query(uri, "SET synchronous_commit = local", "INSERT INTO orders VALUES (2)")
+        commit = start_blocked_commit()
+        cluster.require_command("database", "update", "shop", *removal)
+        assert_true(wait_until(commit.done, 30), f"the commit still waits after {removal}")
+        send_signal(log_servers, signal.SIGSTOP)
+        blocked_commit = start_blocked_commit()
+        send_signal(log_servers, signal.SIGCONT)
+        assert_equal("commits", [commit.result(), blocked_commit.result(60)], ["INSERT 0 1"] * 2)
+
+
+@define_case(timeout_seconds=240)
+def check_restore_succeeds_while_source_uploads_unlogged_relations(context):
+    """A time after the last commit resolves during a stop, and to the same position after the next start.
+
+    Trigger: the object store refuses the upload of the source's unlogged table. Control: it accepts it.
+    """
+    cluster = context.start_cluster("--compute-agents", 1, settings={"controller.idle_timeout_seconds": 2})
+    proxy = cluster.start_proxy("http", "object-store-1", ["compute-agent-1"])
+    cluster.create_database("shop")
+    cluster.require_command("branch", "create", "shop/test")
+    uri = cluster.get_uri("shop/test")
+    if context.should_inject_fault:
+        proxy.set_rules({"action": "status", "status": 503, "method": "PUT", "path": "/unlogged/"})
+    run_query(uri, "CREATE UNLOGGED TABLE carts AS SELECT 1 AS id", "CREATE TABLE orders AS SELECT 1 AS id")
+    require_condition(wait_until(lambda: not cluster.get_compute("shop/test"), 60), "the server did not stop")
+    time.sleep(2)
+    flags = ("--from", "shop/test", "--at", format_time(time.time()))
+    creation = cluster.run_command("branch", "create", "shop/first", *flags)
+    assert_true(creation.exit_code == 0, f"branch create: {creation}")
+    assert_equal("restored rows", try_query(cluster.get_uri("shop/first"), "SELECT id FROM orders"), [(1,)])
+    proxy.set_rules()
+    rows = try_query(uri, "INSERT INTO orders VALUES (2)", "SELECT id FROM carts", timeout_seconds=90)
+    assert_equal("unlogged rows", rows, [(1,)])
+    second_lsn = cluster.require_command("branch", "create", "shop/second", *flags)["parent_lsn"]
+    assert_equal("LSN of the same time", second_lsn, creation.value["parent_lsn"])
+    return f"branch create: {creation}"

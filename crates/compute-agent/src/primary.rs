@@ -154,8 +154,9 @@ impl Primary {
         let is_needed =
             || records.databases.get_record(&branch.get_database()).is_some_and(|database| database.is_ready);
         let files = UnloggedFiles { shared: self.server.shared.clone(), directory: directory.clone() };
+        let upload = Snapshot::upload_files(&context.objects, &files, (&control, shutdown.lsn), is_needed);
         let snapshot = tokio::select! {
-            snapshot = Snapshot::upload_files(&context.objects, &files, (&control, shutdown.lsn), is_needed) => snapshot?,
+            snapshot = self.writer.run_without_server(upload) => snapshot?,
             error = self.writer.wait_for_failure() => return Err(error),
         };
         if let Some(snapshot) = snapshot {
@@ -233,7 +234,8 @@ async fn start_server(
     let login_check = StartLoginCheck::begin(records, branch, &prepared.directory)?;
     let mut _snapshot_guard = None;
     if let Some(snapshot) = &snapshot {
-        match snapshot.download_files(&context.objects, &prepared.get_unlogged_files()).await {
+        match writer.run_without_server(snapshot.download_files(&context.objects, &prepared.get_unlogged_files())).await
+        {
             Err(error) if error.kind != ErrorKind::Corruption => return Err(error),
             result => {
                 _snapshot_guard = Some(spec.snapshot_lock.lock().await);

@@ -4,7 +4,7 @@
 //! so a commit involves no other thread of the agent.
 
 use std::os::fd::{AsFd, BorrowedFd};
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use branchline_compute_shared::SharedServer;
@@ -40,6 +40,8 @@ struct Observer {
     /// Announces commits only until a server is attached.
     initial_commit_lsn: watch::Sender<Lsn>,
     failure: watch::Sender<Option<Error>>,
+    /// Alive during `WalWriter::run_without_server`.
+    quiescence: Mutex<Weak<()>>,
 }
 
 impl WriterObserver for Observer {
@@ -62,6 +64,10 @@ impl WriterObserver for Observer {
 
     fn report_failure(&self, error: Error) {
         self.failure.send_if_modified(|failure| failure.is_none() && failure.replace(error).is_none());
+    }
+
+    fn is_quiescent(&self) -> bool {
+        self.quiescence.lock().strong_count() > 0
     }
 }
 
@@ -189,6 +195,13 @@ impl WalWriter {
     /// Appends the agent's own records. PostgreSQL must not be writing.
     pub fn append_wal(&self, lsn: Lsn, bytes: &[u8]) -> Result<()> {
         self.log_writer.append_wal(lsn, bytes)
+    }
+
+    /// Lets restores resolve times during `operation`. PostgreSQL must not run, and all of its WAL must be committed.
+    pub async fn run_without_server<T>(&self, operation: impl Future<Output = T>) -> T {
+        let token = Arc::new(());
+        *self.observer.quiescence.lock() = Arc::downgrade(&token);
+        operation.await
     }
 
     /// Waits until the log is committed up to `position`, and lets `server` continue it from there.

@@ -30,15 +30,21 @@ pub async fn resolve_closed_time(
         if let Some(position) = controller.log.resolve_time(branch, time).await? {
             return Ok(position);
         }
-        match computes::call_agent(controller, branch, &WriteTimeBarrier { branch, time }, BARRIER_CALL_TIMEOUT).await {
-            Ok(Some(())) => {}
-            Ok(None) => controller.log.close_time(branch, time).await?,
+        let barrier = WriteTimeBarrier { branch, time };
+        let closure = match computes::call_agent(controller, branch, &barrier, BARRIER_CALL_TIMEOUT).await {
+            Ok(Some(())) => Ok(()),
+            Ok(None) => controller.log.close_time(branch, time).await,
             Err(barrier_error) if !may_fence => return Err(barrier_error),
             Err(barrier_error) => controller
                 .log
                 .close_time(branch, time)
                 .await
-                .map_err(|error| error.add_context(format!("the server wrote no time barrier ({barrier_error})")))?,
+                .map_err(|error| error.add_context(format!("the server wrote no time barrier ({barrier_error})"))),
+        };
+        if let Err(error) = closure {
+            // The server may be saving or loading its unlogged relations.
+            let position = if may_fence { controller.log.resolve_quiescent_time(branch, time).await } else { Ok(None) };
+            return position.ok().flatten().ok_or(error);
         }
         let position = controller.log.resolve_time(branch, time).await?;
         position.ok_or_else(|| Error::unavailable(format!("the log can still receive commits at or before {time}")))

@@ -4,8 +4,8 @@
 //! is consistent but too short. So it compares that end with etcd's records, the page servers and the epoch's writer.
 
 use std::collections::HashMap;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use branchline_metadata::records::*;
@@ -43,6 +43,7 @@ pub struct WriterStatus {
     is_from_memory: bool,
     pub(super) is_running: bool,
     pub(super) has_lease: bool,
+    pub(super) is_quiescent: bool,
 }
 
 #[derive(Default)]
@@ -50,6 +51,7 @@ pub struct WriterProgress {
     commit_lsn: AtomicU64,
     is_from_file: bool,
     lease_expiry: AtomicU64,
+    observer: Option<Weak<dyn WriterObserver>>,
 }
 
 /// The last writer that this node opened for each branch. An entry outlives the writer.
@@ -95,7 +97,7 @@ impl LogClient {
         tag: WriterTag,
         observer: Arc<dyn WriterObserver>,
     ) -> Arc<dyn WriterObserver> {
-        let progress = Arc::<WriterProgress>::default();
+        let progress = Arc::new(WriterProgress { observer: Some(Arc::downgrade(&observer)), ..Default::default() });
         let mut writers = self.0.local_writers.lock();
         // Purged branches are removed only before the table grows, which costs constant time on average.
         if writers.len() == writers.capacity() {
@@ -117,6 +119,11 @@ impl LogClient {
             commit_lsn: Lsn(progress.commit_lsn.load(Ordering::Acquire)),
             is_from_memory: !progress.is_from_file,
             is_running: Arc::strong_count(progress) > 1,
+            is_quiescent: progress
+                .observer
+                .as_ref()
+                .and_then(Weak::upgrade)
+                .is_some_and(|observer| observer.is_quiescent()),
             has_lease: BootTime::now() < BootTime(progress.lease_expiry.load(Ordering::Acquire)),
         })
     }

@@ -10,6 +10,7 @@ use futures::stream::FuturesUnordered;
 use serde::de::DeserializeOwned;
 
 use super::{Backoff, LogClient};
+use crate::protocol::MAX_CLOCK_SKEW;
 use crate::protocol::messages::ReplicaAddress;
 use crate::protocol::recovery::is_time_closed;
 use crate::request::{ReplicaRequest, Request, Scan};
@@ -108,6 +109,23 @@ impl LogClient {
             SearchResult::Found(cursor) => Some(cursor.last_completion),
             SearchResult::NotReached { head, log } => is_time_closed(&log, &head, time).then_some(head.last_completion),
         })
+    }
+
+    /// Like `resolve_time`, for a writer that holds the lease without a server, and so can write no barrier. Each later
+    /// commit is stamped after this call, and the clock guard admits no clock that is still at `time` by then.
+    pub async fn resolve_quiescent_time(&self, branch: BranchId, time: Timestamp) -> Result<Option<LogPosition>> {
+        let log = self.get_metadata().get_required::<LogRecord>(&branch).await?;
+        let Some(epoch) = log.get_open_epoch() else { return Ok(None) };
+        if self.get_cluster_time().await? <= time + 2 * MAX_CLOCK_SKEW {
+            return Ok(None);
+        }
+        let writers = self.ask_compute_agents(branch, epoch).await;
+        if !writers.iter().any(|(_, writer)| writer.is_quiescent && writer.has_lease) {
+            return Ok(None);
+        }
+        let (SearchResult::Found(cursor) | SearchResult::NotReached { head: cursor, .. }) =
+            self.search_log(branch, Target::Time(time)).await?;
+        Ok(Some(cursor.last_completion))
     }
 
     /// Returns the last record boundary at or before `lsn`, which must lie between the log's start and its head.

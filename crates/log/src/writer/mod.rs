@@ -53,6 +53,11 @@ pub trait WriterObserver: Send + Sync + 'static {
 
     /// The writer was fenced, its clock is wrong, or its WAL is malformed. The lease is already revoked.
     fn report_failure(&self, error: Error);
+
+    /// True if every commit or abort that has a timestamp is committed, and no process runs that could stamp another.
+    fn is_quiescent(&self) -> bool {
+        false
+    }
 }
 
 /// A future writer that is connected to log servers.
