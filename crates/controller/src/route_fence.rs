@@ -12,6 +12,7 @@ use branchline_types::{BranchId, Result};
 use futures::future::try_join_all;
 use tokio::time::Instant;
 
+use crate::computes::check_own_link;
 use crate::controller::{Controller, RETRY_DELAY};
 
 /// A server that does not confirm a route change within this time is fenced and restarted.
@@ -81,6 +82,7 @@ async fn confirm_or_fence<C: Call<Response = ()>>(
                 tokio::time::sleep(RETRY_DELAY).await;
                 continue;
             }
+            check_own_link(controller, &compute.primary.node).await?;
             tracing::warn!(%error, %branch, "a server did not confirm a route change");
         }
         let key = endpoint.get_key();

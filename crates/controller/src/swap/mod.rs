@@ -124,11 +124,11 @@ async fn wait_for_swappable_server(
             return Ok((None, false));
         };
         if let Some(other) = &current.replacement
-            && (other.expires_at > controller.clock.get_time() || holds_handover(controller, &other.spec).await)
+            && (other.expires_at > controller.clock.get_time() || holds_handover(controller, &other.spec).await?)
         {
             return Err(Error::refused("another swap of this branch is in progress"));
         }
-        let state = probe_primary(controller, &current.primary).await;
+        let state = probe_primary(controller, &current.primary).await?;
         let status = controller.compute_statuses.get_record(&(branch, current.primary.id));
         let has_failed = status.is_some_and(|status| status.is_faulty());
         let is_overdue = Instant::now() >= start_deadline;
@@ -196,19 +196,22 @@ async fn check_agent(controller: &Controller, name: &str) -> Result<NodeName> {
 
 /// An `Unresponsive` server is replaced without a drain, which ends its open transactions. So a failed call is repeated
 /// while the controllers' probes still reach the node.
-async fn probe_primary(controller: &Controller, primary: &ComputeSpec) -> PrimaryState {
+async fn probe_primary(controller: &Controller, primary: &ComputeSpec) -> Result<PrimaryState> {
     let send_probe = || async {
         if !controller.is_reachable(&primary.node) {
             return Ok(PrimaryState::Unresponsive);
         }
         controller.call_node(&primary.node, &ProbePrimary { compute: primary.id }, PROBE_TIMEOUT).await
     };
-    retry_until_timeout(PROBE_TIMEOUT, send_probe).await.unwrap_or(PrimaryState::Unresponsive)
+    match retry_until_timeout(PROBE_TIMEOUT, send_probe).await {
+        Err(_) => computes::check_own_link(controller, &primary.node).await.map(|()| PrimaryState::Unresponsive),
+        state => state,
+    }
 }
 
 /// Such a replacement serves clients before etcd names it, so removing it would be a crash.
-async fn holds_handover(controller: &Controller, replacement: &ComputeSpec) -> bool {
-    matches!(probe_primary(controller, replacement).await, PrimaryState::Serving | PrimaryState::Switching)
+async fn holds_handover(controller: &Controller, replacement: &ComputeSpec) -> Result<bool> {
+    Ok(matches!(probe_primary(controller, replacement).await?, PrimaryState::Serving | PrimaryState::Switching))
 }
 
 async fn prepare_primary(controller: &Controller, current: &ComputeRecord) {
@@ -232,7 +235,7 @@ pub async fn clean_up_swaps(controller: &Controller) -> Result<()> {
     let now = controller.clock.get_time();
     for compute in controller.computes.list_records(&()) {
         if let Some(replacement) = compute.replacement.as_ref().filter(|replacement| replacement.expires_at < now)
-            && !holds_handover(controller, &replacement.spec).await
+            && holds_handover(controller, &replacement.spec).await == Ok(false)
         {
             metadata.commit_transaction(build_abandonment(&compute)).await?;
         }

@@ -90,7 +90,7 @@ impl Switchover<'_> {
                     "the swap was abandoned, because the server was stopped or replaced meanwhile",
                 ));
             };
-            let state = probe_primary(self.controller, &record.primary).await;
+            let state = probe_primary(self.controller, &record.primary).await?;
             // An earlier try of this request is in its pause.
             if state == PrimaryState::Switching {
                 sleep(RETRY_DELAY).await;
@@ -181,7 +181,7 @@ impl Switchover<'_> {
                 return Ok(true);
             };
             let Some(replacement) = self.get_replacement(&record) else { return Ok(record.primary.id != self.id) };
-            if holds_handover(self.controller, &replacement.spec).await {
+            if holds_handover(self.controller, &replacement.spec).await? {
                 return Ok(false);
             }
             self.controller.metadata.commit_transaction(build_abandonment(&record)).await?;
