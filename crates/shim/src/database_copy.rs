@@ -76,6 +76,7 @@ extern "C" fn handle_transaction_event(event: sys::XactEvent, _: *mut c_void) {
             sys::FlushDatabaseBuffers(database);
             sys::DropDatabaseBuffers(database);
         }
+        crate::init_forks::log_missing_forks_of_copy(database);
     }
     let result = fs::remove_file(get_marker_path(database));
     if is_commit {

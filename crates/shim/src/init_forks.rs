@@ -5,12 +5,16 @@
 use std::cell::RefCell;
 use std::ffi::c_void;
 use std::mem::ManuallyDrop;
-use std::{fs, ptr};
+use std::{fs, io, ptr};
 
-use branchline_postgres_format::{PageHeader, RelationPath};
-use branchline_types::{Fork, Lsn, PAGE_SIZE, RelationFork, RelationId};
+use branchline_compute_shared::{FileClass, resolve_file_class};
+use branchline_postgres_format::{DEFAULT_TABLESPACE, DatabaseDirectory, PageHeader, RelationPath};
+use branchline_types::{Fork, Lsn, PAGE_SIZE, RelationFork, RelationId, Result};
 
-use crate::postgres::{LockedBuffer, has_transaction_id, is_in_recovery, iterate_removed_files, read_global, sys};
+use crate::errors::raise_storage_error;
+use crate::postgres::{
+    CurrentProcess, LockedBuffer, has_transaction_id, is_in_recovery, iterate_removed_files, read_global, sys,
+};
 
 thread_local! {
     /// The relations whose init forks the current transaction has extended. Exit callbacks can commit, so it has no destructor.
@@ -74,15 +78,57 @@ fn log_unlogged_pages(relation: RelationId) {
 /// `CREATE INDEX CONCURRENTLY` commits an index before it builds the init fork. If the build never ends, only an init fork
 /// in the WAL makes the next server create the index's file.
 fn log_missing_fork(relation: RelationId) {
-    // SAFETY: the transaction is in progress, and a `RelFileLocator` is these three OIDs.
+    // SAFETY: the transaction is in progress.
     unsafe {
         let oid = sys::RelidByRelfilenumber(relation.tablespace, relation.number);
         if sys::get_rel_relkind(oid) as u8 == b'i'
             && sys::get_rel_persistence(oid) as u8 == b'u'
             && count_blocks(relation).is_none()
         {
-            let locator = [relation.tablespace, relation.database, relation.number];
-            sys::log_smgrcreate(locator.as_ptr().cast(), Fork::Init as sys::ForkNumber);
+            log_empty_fork(relation);
         }
     }
+}
+
+fn log_empty_fork(relation: RelationId) {
+    let locator = [relation.tablespace, relation.database, relation.number];
+    // SAFETY: the transaction can write, and a `RelFileLocator` is these three OIDs.
+    unsafe { sys::log_smgrcreate(locator.as_ptr().cast(), Fork::Init as sys::ForkNumber) };
+}
+
+/// The forks that [`log_missing_fork`] has logged are not in this server's directory, so `CREATE DATABASE` does not copy them.
+pub fn log_missing_forks_of_copy(database: sys::Oid) {
+    let relations = match list_relations_without_fork(database) {
+        Ok(relations) => ManuallyDrop::new(relations),
+        Err(error) => {
+            return raise_storage_error(sys::ERROR, &error.add_context("listing the files of a new database"));
+        }
+    };
+    relations.iter().copied().for_each(log_empty_fork);
+    drop(ManuallyDrop::into_inner(relations));
+}
+
+/// Returns the unlogged relations of `database` that have no init fork.
+fn list_relations_without_fork(database: sys::Oid) -> Result<Vec<RelationId>> {
+    let mut tablespaces = vec![DEFAULT_TABLESPACE];
+    for entry in fs::read_dir("pg_tblspc")? {
+        tablespaces.extend(entry?.file_name().to_str().and_then(|name| name.parse::<sys::Oid>().ok()));
+    }
+    let mut relations = Vec::new();
+    for tablespace in tablespaces {
+        let entries = match fs::read_dir(DatabaseDirectory { tablespace, database }.to_string()) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => continue,
+            result => result?,
+        };
+        for entry in entries {
+            if let Some(RelationPath { file: RelationFork { relation, fork: Fork::Main }, segment: 0 }) =
+                RelationPath::parse(entry?.path().as_os_str().as_encoded_bytes())
+                && count_blocks(relation).is_none()
+                && resolve_file_class(relation, &CurrentProcess)? == FileClass::Local
+            {
+                relations.push(relation);
+            }
+        }
+    }
+    Ok(relations)
 }
