@@ -163,8 +163,11 @@ async fn mistake_that_locks_out_the_superuser_is_undone_by_restoring_the_logins(
 async fn writes_leaves_a_branch_that_cannot_be_read_only_with_force() {
     let cluster = TestCluster::start().await;
     let target = change_roles(&cluster).await;
-    cluster.run_json(&["restore", "shop", &target, "--name=past"]).await;
     cluster.run_sql("shop", "UPDATE pg_database SET datcollate = 'absent'").await;
+    let message = cluster.expect_failure(1, &["restore", "shop", &target, "--name=past", "--route=reads"]).await;
+    assert!(message.contains("--restore-logins"), "{message}");
+    cluster.run_json(&["endpoint", "set", "shop", "reads", "--branch=past", "--restore-logins"]).await;
+    check_historical_logins(&cluster, "reads").await;
     let move_writes = ["endpoint", "set", "shop", "writes", "--branch=past", "--restore-logins", "--force"];
     assert!(cluster.expect_failure(1, &move_writes[..6]).await.contains("--force"));
     assert!(get_text(&cluster.run_json(&move_writes).await["left_behind"]["warning"]).contains("not carried over"));

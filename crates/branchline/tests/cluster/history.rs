@@ -38,8 +38,11 @@ async fn history_lists_exactly_the_committed_notable_changes() {
         ("CREATE INDEX by_order ON lines (id)", "CREATE INDEX public.by_order"),
         ("INSERT INTO orders SELECT generate_series(1, 5000); INSERT INTO lines SELECT id FROM orders", ""),
         ("SELECT pg_stat_force_next_flush(); ANALYZE; VACUUM FULL orders", ""),
-        // The batch would be listed beside the same application's notable changes of the table.
         ("SET application_name = other; UPDATE orders SET note = 'small' WHERE id <= 999; RESET application_name", ""),
+        ("UPDATE orders SET note = 'small' WHERE id <= 999", ""),
+    ];
+    // The first of these makes the same application's batch of 999 rows the start of a listed run.
+    let later_steps = [
         ("UPDATE orders SET note = 'confidential' WHERE id <= 1000", "UPDATE public.orders 1000"),
         ("DELETE FROM orders WHERE id <= 600", "DELETE public.lines 600, DELETE public.orders 600"),
         ("BEGIN; DROP TABLE lines; UPDATE orders SET note = ''; ROLLBACK", ""),
@@ -66,10 +69,13 @@ async fn history_lists_exactly_the_committed_notable_changes() {
         ("BEGIN; DROP TABLE prices; PREPARE TRANSACTION 'undone'; ROLLBACK PREPARED 'undone'", ""),
         ("BEGIN; TRUNCATE orders CASCADE; PREPARE TRANSACTION 'late'", ""),
     ];
-    cluster.run_sql("shop", &steps.map(|(sql, _)| sql).join(";\n")).await;
-    let mut expected: Vec<&str> =
-        steps.iter().map(|(_, changes)| *changes).filter(|changes| !changes.is_empty()).collect();
-    assert_eq!(describe_history(&cluster, &["shop"]).await, expected);
+    let mut expected = Vec::new();
+    for (steps, run) in [(&steps[..], None), (&later_steps[..], Some("UPDATE public.orders 1999"))] {
+        cluster.run_sql("shop", &steps.iter().map(|(sql, _)| *sql).collect::<Vec<_>>().join(";\n")).await;
+        expected.extend(run);
+        expected.extend(steps.iter().map(|(_, changes)| *changes).filter(|changes| !changes.is_empty()));
+        assert_eq!(describe_history(&cluster, &["shop"]).await, expected);
+    }
 
     cluster.run_json(&["gc", "shop"]).await;
     cluster.run_json(&["cluster", "down"]).await;
