@@ -85,6 +85,47 @@ def check_history_lists_update_of_inheritance_parent(context):
     assert_equal("oldest XID that updated orders", shop.find_oldest_xid("orders", "UPDATE"), xid)
 
 
+@define_case(timeout_seconds=120)
+def check_history_adds_up_batches_of_inheritance_children(context):
+    """Trigger: each batch deletes 10 rows from each of ten grandchildren of `orders`, which have a second parent.
+
+    Control: `orders` has the rows.
+    """
+    shop = Shop(context)
+    shop.run_writes(CREATE_ORDERS, "CREATE TABLE recent () INHERITS (orders); CREATE TABLE audited ()")
+    for index in range(10):
+        shop.run_writes(f"CREATE TABLE orders_{index} () INHERITS (recent, audited)")
+        shop.insert_orders(500, f"orders_{index}" if context.should_inject_fault else "orders")
+    shop.run_writes("SELECT pg_stat_force_next_flush(); ANALYZE")
+    connection = context.open_connection(shop.writes_uri)
+    xids = [commit_statement(connection, f"DELETE FROM orders WHERE id % 50 = {index}") for index in range(9)]
+    assert_equal("oldest XID after 900 rows", shop.find_oldest_xid("orders", "DELETE"), None)
+    xids.append(commit_statement(connection, "DELETE FROM orders WHERE id % 50 = 9"))
+    for table in ("orders", "audited", "orders_3") if context.should_inject_fault else ("orders",):
+        assert_equal(f"oldest XID that deleted from {table}", shop.find_oldest_xid(table, "DELETE"), xids[0])
+    assert_equal("XIDs of --run", sorted(batch["xid"] for batch in shop.list_history("--run", xids[0])), xids)
+    xid = commit_statement(connection, "DROP TABLE orders_3")
+    assert_equal("oldest XID that dropped a child", shop.find_oldest_xid("orders", "DROP TABLE"), xid)
+
+
+@define_case(timeout_seconds=90)
+def check_history_run_lists_large_transactions_with_ddl(context):
+    """Trigger: each of a script's three large transactions also creates a table, beside a job. Control: no DDL."""
+    shop = Shop(context)
+    shop.run_writes(CREATE_ORDERS)
+    shop.insert_orders(9000)
+    connection = context.open_connection(shop.writes_uri)
+    job = "UPDATE orders SET total = total + 1 WHERE id > 8900"
+    for _ in range(12):
+        run_statement(connection, job)
+    xids = []
+    for index in range(3):
+        ddl = f"CREATE TABLE step_{index} ();" if context.should_inject_fault else ""
+        xids.append(commit_statement(connection, f"{ddl} UPDATE orders SET total = 0 WHERE id / 2000 = {index}"))
+        run_statement(connection, job)
+    assert_equal("XIDs of --run", sorted(batch["xid"] for batch in shop.list_history("--run", xids[0])), xids)
+
+
 @define_case(timeout_seconds=90)
 def check_history_run_lists_batches_of_joined_runs(context):
     """Trigger: a script's first batch deletes only orders, its next three only invoices, and the others both.

@@ -14,6 +14,7 @@ use std::sync::{Mutex, MutexGuard, OnceLock};
 use branchline_page_protocol::{encode_batch_summary, encode_transaction_summary};
 use branchline_types::{TableChange, TransactionSummary};
 
+use crate::inheritance::iterate_ancestors;
 use crate::postgres::{borrow_text, get_setting, has_transaction_id, iterate_written_tables, read_global, sys};
 
 const LARGE_ROW_COUNT: i64 = TransactionSummary::NOTABLE_ROW_COUNT as i64;
@@ -36,7 +37,7 @@ struct Collector {
     /// The tag of the DDL statement that is running, or else of the last one.
     command: &'static str,
     changes: Vec<Change>,
-    /// The name of each partition that DDL has changed, with that of a table above it.
+    /// The name of each partition or inheritance child that DDL has changed, with that of a table above it.
     partitions: Vec<(String, String)>,
     is_incomplete: bool,
 }
@@ -64,7 +65,7 @@ impl Collector {
             .count();
         // An existing entry is at least as old, so it is rolled back only together with this change.
         if let Some(change) = self.changes.iter_mut().find(|change| change.action == action && change.table == table) {
-            if matches!(action, "UPDATE" | "DELETE") {
+            if TableChange::has_exact_count(action) {
                 change.row_count = change.row_count.zip(row_count).map(|(left, right)| left + right);
             }
         } else if similar_count < MAX_CHANGES {
@@ -225,18 +226,6 @@ unsafe fn record_change(action: &'static str, relation: sys::Oid, (schema, name)
     }
 }
 
-/// Yields the partitioned tables above `relation`, the root last. A partition that is being created has none yet.
-fn iterate_ancestors(relation: sys::Oid) -> impl Iterator<Item = sys::Oid> {
-    // SAFETY: a transaction is in progress. The list is null, or has OIDs and lives as long as the statement.
-    unsafe {
-        let is_partition = sys::get_rel_relispartition(relation);
-        let list = if is_partition { sys::get_partition_ancestors(relation) } else { ptr::null_mut() };
-        let length = if list.is_null() { 0 } else { sys::List::length.read_value(list) as usize };
-        (0..length)
-            .map(move |index| sys::List::elements.read_value(list).cast::<usize>().add(index).cast::<sys::Oid>().read())
-    }
-}
-
 /// Returns the names of the schema and the relation, each of which can be null.
 fn read_name(relation: sys::Oid) -> (*const c_char, *const c_char) {
     // SAFETY: a transaction is in progress.
@@ -291,7 +280,9 @@ struct RowCounts {
 /// The changes of a table, which for a partitioned one are those of all its partitions.
 struct TableCounts {
     counts: RowCounts,
-    /// Of the partitions that have changed.
+    /// The counts are those of an inheritance parent and all its descendants, each of which also has its own.
+    includes_children: bool,
+    /// Of the partitions or children that have changed.
     estimated_row_count: i64,
     has_mostly_changed_partition: bool,
 }
@@ -342,32 +333,52 @@ fn sum_row_counts() -> ManuallyDrop<Vec<TableCounts>> {
         return tables;
     }
     for counts in iterate_row_counts().filter(|counts| counts.is_user_table()) {
-        // Users know a partition's rows by the name of the partitioned table.
-        let root = iterate_ancestors(counts.table).last().unwrap_or(counts.table);
-        let index = tables.iter().position(|table| table.counts.table == root).unwrap_or_else(|| {
-            let counts = RowCounts { table: root, updated: 0, deleted: 0 };
-            tables.push(TableCounts { counts, estimated_row_count: 0, has_mostly_changed_partition: false });
-            tables.len() - 1
-        });
-        let table = &mut tables[index];
-        table.counts.updated += counts.updated;
-        table.counts.deleted += counts.deleted;
-        if root != counts.table || counts.get_total() >= MIN_ROW_COUNT {
-            let row_count = estimate_row_count(counts.table);
-            table.estimated_row_count += row_count;
-            table.has_mostly_changed_partition |= counts.is_most_of(row_count);
+        // SAFETY: the transaction is still in progress, and has locked the table.
+        let (is_partition, has_children) =
+            unsafe { (sys::get_rel_relispartition(counts.table), crate::sequences::sys::has_subclass(counts.table)) };
+        let ancestors = iterate_ancestors(counts.table);
+        if is_partition {
+            // Users know a partition's rows by the name of the partitioned table.
+            add_row_counts(&mut tables, ancestors.last().unwrap_or(counts.table), false, counts);
+        } else {
+            for parent in ancestors.chain(has_children.then_some(counts.table)) {
+                add_row_counts(&mut tables, parent, true, counts);
+            }
+            add_row_counts(&mut tables, counts.table, false, counts);
         }
     }
     tables
 }
 
+fn add_row_counts(tables: &mut Vec<TableCounts>, table: sys::Oid, includes_children: bool, addition: RowCounts) {
+    let is_same = |other: &TableCounts| (other.counts.table, other.includes_children) == (table, includes_children);
+    let index = tables.iter().position(is_same).unwrap_or_else(|| {
+        let counts = RowCounts { table, updated: 0, deleted: 0 };
+        tables.push(TableCounts {
+            counts,
+            includes_children,
+            estimated_row_count: 0,
+            has_mostly_changed_partition: false,
+        });
+        tables.len() - 1
+    });
+    let total = &mut tables[index];
+    total.counts.updated += addition.updated;
+    total.counts.deleted += addition.deleted;
+    if includes_children || table != addition.table || addition.get_total() >= MIN_ROW_COUNT {
+        let row_count = estimate_row_count(addition.table);
+        total.estimated_row_count += row_count;
+        total.has_mostly_changed_partition |= addition.is_most_of(row_count);
+    }
+}
+
 fn classify_row_counts(tables: &[TableCounts]) -> ChangeSize {
-    let mut totals = tables.iter().map(|table| table.counts.get_total());
+    let total: i64 = tables.iter().filter(|table| !table.includes_children).map(|table| table.counts.get_total()).sum();
     let is_mostly_changed =
         |table: &TableCounts| table.has_mostly_changed_partition || table.counts.is_most_of(table.estimated_row_count);
-    if totals.clone().sum::<i64>() >= LARGE_ROW_COUNT || tables.iter().any(is_mostly_changed) {
+    if total >= LARGE_ROW_COUNT || tables.iter().any(is_mostly_changed) {
         ChangeSize::Notable
-    } else if totals.any(|total| total >= MIN_BATCH_ROW_COUNT) {
+    } else if tables.iter().any(|table| table.counts.get_total() >= MIN_BATCH_ROW_COUNT) {
         ChangeSize::Batch
     } else {
         ChangeSize::Ordinary
@@ -375,11 +386,10 @@ fn classify_row_counts(tables: &[TableCounts]) -> ChangeSize {
 }
 
 fn record_row_counts(tables: &[TableCounts]) {
-    for RowCounts { table, updated, deleted } in tables.iter().map(|table| table.counts) {
+    for &TableCounts { counts: RowCounts { table, updated, deleted }, includes_children, .. } in tables {
         let (schema, name) = read_name(table);
-        for (action, row_count) in
-            [("UPDATE", updated), ("DELETE", deleted)].into_iter().filter(|(_, count)| *count > 0)
-        {
+        let actions = if includes_children { TableChange::INHERITED_ACTIONS } else { TableChange::ROW_ACTIONS };
+        for (action, row_count) in actions.into_iter().zip([updated, deleted]).filter(|(_, count)| *count > 0) {
             // SAFETY: the names are null or C strings.
             lock_collector().add_change(action, Some(unsafe { format_table(schema, name) }), Some(row_count as u64));
         }

@@ -29,12 +29,20 @@ pub struct TableChange {
 impl TableChange {
     /// A call of `setval` that moved a sequence backwards.
     pub const SETVAL_ACTION: &str = "SETVAL";
-    /// Follows the action of DDL on a partition, in a change that names its partitioned table.
+    /// Follows the action of DDL on a partition or an inheritance child, in a change that names a table above it.
     pub const PARTITION_SUFFIX: &str = " (partition)";
+    pub const ROW_ACTIONS: [&str; 2] = ["UPDATE", "DELETE"];
+    /// The same for the sum of an inheritance parent and its descendants. Other changes count those rows too.
+    pub const INHERITED_ACTIONS: [&str; 2] = ["UPDATE (with children)", "DELETE (with children)"];
+
+    pub fn has_exact_count(action: &str) -> bool {
+        Self::ROW_ACTIONS.contains(&action) || Self::INHERITED_ACTIONS.contains(&action)
+    }
 
     /// Tells whether `action` loses rows or their values.
     pub fn is_destructive(action: &str) -> bool {
-        matches!(action.trim_end_matches(Self::PARTITION_SUFFIX), "DROP TABLE" | "TRUNCATE" | "UPDATE" | "DELETE")
+        Self::has_exact_count(action)
+            || matches!(action.trim_end_matches(Self::PARTITION_SUFFIX), "DROP TABLE" | "TRUNCATE")
     }
 }
 

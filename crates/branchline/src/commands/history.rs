@@ -86,7 +86,7 @@ fn format_name(name: &Option<String>) -> String {
 /// Returns one row for each change, those with the most rows first.
 fn format_rows(entry: &HistoryEntry) -> Vec<[String; 8]> {
     let format_change = |change: &HistoryChange| {
-        let prefix = if matches!(change.action.as_str(), "UPDATE" | "DELETE") { "" } else { "~" };
+        let prefix = if branchline_types::TableChange::has_exact_count(&change.action) { "" } else { "~" };
         let row_count = format_optional(change.row_count.map(|count| format!("{prefix}{count}")));
         [change.action.clone(), format_name(&change.table), row_count]
     };

@@ -45,7 +45,7 @@ pub struct FileSearch<'a> {
 }
 
 fn has_ddl(commit: &HistoryEntry) -> bool {
-    let is_ddl = |action: &str| !["UPDATE", "DELETE", TableChange::SETVAL_ACTION].contains(&action);
+    let is_ddl = |action: &str| !TableChange::has_exact_count(action) && action != TableChange::SETVAL_ACTION;
     commit.incomplete || commit.changes.iter().any(|change| is_ddl(&change.action))
 }
 

@@ -20,7 +20,9 @@
 //! | 9 | 0 | The number of commits that have row counts |
 //! | 9 | 1 | The latest batch's time among the runs that were discarded |
 //! | 10 | A sequence number, modulo `COMMIT_CAPACITY` | The `NotableCommit` of each batch, notable or not, in log order |
+//! | 11 | The same | That batch's `RunMembership`. Earlier releases stored none |
 
+mod members;
 mod recorder;
 mod rewinds;
 mod runs;
@@ -76,6 +78,10 @@ fn get_commit_key(sequence_number: u64) -> Key {
 
 fn get_batch_key(sequence_number: u64) -> Key {
     build_key(10, (sequence_number % COMMIT_CAPACITY) as u32)
+}
+
+fn get_membership_key(sequence_number: u64) -> Key {
+    build_key(11, (sequence_number % COMMIT_CAPACITY) as u32)
 }
 
 fn get_interval_key(level: usize, number: i64) -> Key {

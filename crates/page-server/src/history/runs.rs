@@ -8,6 +8,7 @@ use std::time::Duration;
 use branchline_rpc::calls::history::{BatchRun, NotableCommit, NotableShare};
 use branchline_types::{TableChange, TransactionSummary};
 
+use super::members::RunMembership;
 use super::*;
 
 /// A longer pause between two batches starts a new run.
@@ -90,11 +91,13 @@ pub fn extend_run(run: &mut BatchRun, addition: BatchRun) {
 }
 
 fn count_rows(commit: &NotableCommit) -> u64 {
-    commit.summary.changes.iter().filter_map(|change| change.row_count).fold(0, u64::saturating_add)
+    let changes =
+        commit.summary.changes.iter().filter(|change| !TableChange::INHERITED_ACTIONS.contains(&&*change.action));
+    changes.filter_map(|change| change.row_count).fold(0, u64::saturating_add)
 }
 
 fn is_row_change(change: &TableChange) -> bool {
-    matches!(&*change.action, "UPDATE" | "DELETE")
+    TableChange::has_exact_count(&change.action)
 }
 
 fn has_ddl(commit: &NotableCommit) -> bool {
@@ -161,15 +164,26 @@ impl RunTable {
 
     pub fn add_commit(&mut self, commit: NotableCommit, is_notable_alone: bool, writes: &mut WriteBatch) {
         let lsn = commit.lsn;
-        if commit.summary.changes.iter().any(is_row_change) {
+        let is_batch = commit.summary.changes.iter().any(is_row_change);
+        if is_batch {
             put_value(writes, get_batch_key(self.batch_count), lsn, &commit);
+        }
+        let mut membership = RunMembership { run: lsn, joined_runs: Vec::new(), is_notable_alone };
+        let changed_indexes = match has_ddl(&commit) {
+            true => self.mark_runs_before_ddl(&commit),
+            false => {
+                let indexes = self.add_batch(build_run(commit, is_notable_alone), writes);
+                let get_first_lsn = |index: &usize| self.open_runs[*index].first_commit.lsn;
+                membership.run = get_first_lsn(&indexes[0]);
+                membership.joined_runs = indexes[1..].iter().map(get_first_lsn).collect();
+                indexes
+            }
+        };
+        if is_batch {
+            put_value(writes, get_membership_key(self.batch_count), lsn, &membership);
             self.batch_count += 1;
             put_value(writes, BATCH_COUNT_KEY, lsn, &self.batch_count);
         }
-        let changed_indexes = match has_ddl(&commit) {
-            true => self.mark_runs_before_ddl(&commit),
-            false => self.add_batch(build_run(commit, is_notable_alone), writes),
-        };
         for index in changed_indexes {
             put_value(writes, get_open_key(index), lsn, &self.open_runs[index]);
         }
@@ -194,7 +208,7 @@ impl RunTable {
         indexes
     }
 
-    /// Extends the oldest run that `batch` continues, and returns the indexes of the runs that have changed.
+    /// Extends the oldest run that `batch` continues, and returns its index, followed by those of the runs that joined it.
     fn add_batch(&mut self, batch: BatchRun, writes: &mut WriteBatch) -> Vec<usize> {
         let commit = &batch.first_commit;
         // A notable commit keeps its own entry if it only shares some tables with a listed run, as through a cascade.

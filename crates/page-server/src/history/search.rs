@@ -9,6 +9,7 @@ use branchline_rpc::calls::history::{
 };
 use branchline_types::{BranchId, Error, Lsn, Result, Timestamp};
 
+use super::members::MemberCollector;
 use super::*;
 use crate::attachment::Attachments;
 
@@ -90,31 +91,34 @@ impl Index {
         let count = read_or_default(&self.branch, BATCH_COUNT_KEY, self.lsn).await?;
         let ring = CommitRing { get_key: get_batch_key, count };
         let first_number = self.find_range_until(ring, Timestamp(request.commit_times.start().0 - 1)).await?.end;
-        let mut members = Vec::new();
-        let mut run: Option<BatchRun> = None;
+        let (runs, _) = runs::read_notable_runs(&self.branch, self.lsn).await?;
+        let mut collector: Option<MemberCollector> = None;
         'scan: for start in (first_number..count).step_by(RUN_SCAN_LENGTH) {
-            for commit in self.read_commits(ring, (start..count).take(RUN_SCAN_LENGTH)).await? {
-                let end_time = run
-                    .as_ref()
-                    .map_or(*request.commit_times.end(), |run| run.last_commit_time + runs::MAX_BATCH_INTERVAL);
-                match &mut run {
+            let numbers = (start..count).take(RUN_SCAN_LENGTH);
+            let keys: Vec<_> = numbers.clone().map(get_membership_key).collect();
+            let (commits, memberships) =
+                tokio::try_join!(self.read_commits(ring, numbers.clone()), read_values(&self.branch, &keys, self.lsn))?;
+            for (number, (commit, membership)) in numbers.zip(commits.into_iter().zip(memberships)) {
+                let end_time = collector.as_ref().map_or(*request.commit_times.end(), MemberCollector::get_end_time);
+                match &mut collector {
                     _ if commit.commit_time > end_time => break 'scan,
-                    None if commit.xid == request.xid => run = Some(runs::build_run(commit.clone(), false)),
-                    Some(run) if runs::is_continuation(run, &commit) => {
-                        runs::extend_run(run, runs::build_run(commit.clone(), false))
+                    Some(collector) => {
+                        collector.add_batch(number, commit, membership);
+                        if collector.get_members().len() > MAX_RUN_COMMITS {
+                            return Err(Error::refused(format!("the run has over {MAX_RUN_COMMITS} transactions")));
+                        }
                     }
-                    _ => continue,
+                    None if commit.xid == request.xid => {
+                        let has_run_entry = runs.iter().any(|run| run.first_commit.lsn == commit.lsn);
+                        collector = Some(MemberCollector::new(number, commit, membership, has_run_entry));
+                    }
+                    None => {}
                 }
-                members.push(commit);
-            }
-            if members.len() > MAX_RUN_COMMITS {
-                break;
             }
         }
-        if members.len() > MAX_RUN_COMMITS {
-            return Err(Error::refused(format!("the run has over {MAX_RUN_COMMITS} transactions")));
-        }
-        Ok(members)
+        let mut numbers = collector.map_or_else(Vec::new, |collector| collector.get_members().to_vec());
+        numbers.sort_unstable();
+        self.read_commits(ring, numbers.into_iter()).await
     }
 
     async fn read_commits(

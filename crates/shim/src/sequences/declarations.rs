@@ -1,4 +1,4 @@
-// What the logging of sequences uses from PostgreSQL, in the format of `postgres/declarations.rs`.
+// What the logging of sequences, and other scans of catalogs, use from PostgreSQL, in the format of `postgres/declarations.rs`.
 
 declare_postgres_interface! {
     integers {}
@@ -11,11 +11,14 @@ declare_postgres_interface! {
         Anum_pg_class_reltablespace: AttrNumber = 9;
         Anum_pg_class_relpersistence: AttrNumber = 17;
         Anum_pg_class_relkind: AttrNumber = 18;
+        Anum_pg_inherits_inhrelid: AttrNumber = 1;
         Anum_pg_namespace_oid: AttrNumber = 1;
         Anum_pg_namespace_nspname: AttrNumber = 2;
         Anum_pg_sequence_seqmax: AttrNumber = 5;
         Anum_pg_sequence_seqmin: AttrNumber = 6;
         ClassTblspcRelfilenodeIndexId: Oid = 3455;
+        InheritsRelationId: Oid = 2611;
+        InheritsRelidSeqnoIndexId: Oid = 2680;
         NAMESPACEOID: c_int = 38;
         NamespaceOidIndexId: Oid = 2685;
         RELOID: c_int = 57;
@@ -42,8 +45,10 @@ declare_postgres_interface! {
     functions {
         fn IsInParallelMode() -> bool;
         fn TransactionIdIsCurrentTransactionId(xid: TransactionId) -> bool;
+        fn has_subclass(relation: Oid) -> bool;
         fn heap_copytuple(row: *mut HeapTupleData) -> *mut HeapTupleData;
         fn isAnyTempNamespace(schema: Oid) -> bool;
+        fn list_append_unique_oid(list: *mut List, oid: Oid) -> *mut List;
     }
 
     variadic_functions {}

@@ -9,7 +9,8 @@ use branchline_types::RelationId;
 
 use super::buffer::SequenceBuffer;
 use super::sys::{self, Oid};
-use super::{SequenceName, log_rewind, scan_catalog};
+use super::{SequenceName, log_rewind};
+use crate::catalog_scan::scan_catalog;
 use crate::postgres::{has_transaction_id, iterate_removed_files};
 
 pub fn install_callback() {

@@ -68,29 +68,3 @@ pub fn log_rewind(rewind: &SequenceRewind, removed_file: Option<u32>, is_positio
     let xid = unsafe { sys::GetTopTransactionIdIfAny() };
     insert_noop_record(&encode_sequence_rewind(rewind, RewindCause { xid, removed_file, is_position_kept }));
 }
-
-/// Passes each matching row to `visit_row`. A null `snapshot` selects the catalog's own.
-///
-/// # Safety
-/// A transaction is in progress, and `conditions` name OID columns of `index`. A row is valid only during its visit.
-unsafe fn scan_catalog(
-    catalog: sys::Oid,
-    index: sys::Oid,
-    snapshot: *mut sys::SnapshotData,
-    conditions: &[(sys::AttrNumber, sys::Oid)],
-    visit_row: impl FnMut(*mut sys::HeapTupleData),
-) {
-    // SAFETY: the caller guarantees it.
-    unsafe {
-        let keys: *mut sys::ScanKeyData = sys::palloc0(conditions.len() * sys::SCAN_KEY_SIZE).cast();
-        for (key_index, &(column, value)) in conditions.iter().enumerate() {
-            let key = keys.byte_add(key_index * sys::SCAN_KEY_SIZE);
-            sys::ScanKeyInit(key, column, sys::BTEqualStrategyNumber, sys::F_OIDEQ, value as sys::Datum);
-        }
-        let table = sys::table_open(catalog, sys::AccessShareLock);
-        let scan = sys::systable_beginscan(table, index, true, snapshot, conditions.len() as i32, keys);
-        std::iter::repeat_with(|| sys::systable_getnext(scan)).take_while(|row| !row.is_null()).for_each(visit_row);
-        sys::systable_endscan(scan);
-        sys::table_close(table, sys::AccessShareLock);
-    }
-}

@@ -9,7 +9,8 @@ use std::sync::OnceLock;
 use branchline_types::SequenceRewind;
 
 use super::sys::{self, Oid};
-use super::{SequenceName, log_rewind, scan_catalog};
+use super::{SequenceName, log_rewind};
+use crate::catalog_scan::{read_leading_oids, scan_catalog};
 use crate::postgres::{borrow_text, read_global};
 
 static NEXT_ACCESS_HOOK: OnceLock<sys::object_access_hook_type> = OnceLock::new();
@@ -75,9 +76,7 @@ unsafe fn log_names_in_schema(schema: Oid) {
     // SAFETY: the caller's transaction can write. A row of `pg_depend` begins with `classid` and `objid`.
     unsafe {
         scan_catalog(sys::DependRelationId, sys::DependReferenceIndexId, ptr::null_mut(), &conditions, |row| {
-            let header = row.byte_add(sys::TUPLE_HEADER_POINTER_OFFSET).cast::<*const u8>().read();
-            let header_length = header.add(sys::HEADER_LENGTH_OFFSET).read();
-            if let [sys::RelationRelationId, relation] = header.add(header_length.into()).cast::<[Oid; 2]>().read() {
+            if let [sys::RelationRelationId, relation] = read_leading_oids(row) {
                 log_sequence_name(relation);
             }
         });
