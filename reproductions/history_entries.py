@@ -44,3 +44,17 @@ def check_history_lists_ddl_before_truncation_of_temporary_table(context):
     xid = commit_statement(connection, f"DROP FUNCTION get_price; {cleanup}")
     listed_xids = [entry["xid"] for entry in shop.list_history()]
     assert_true(xid in listed_xids, f"history lacks the DROP FUNCTION of {xid=}: {listed_xids=}")
+
+
+@define_case(timeout_seconds=90)
+def check_history_lists_ddl_that_cascades_to_temporary_view(context):
+    """Trigger: the drop of a function cascades to a temporary view. Control: there is no view."""
+    shop = Shop(context)
+    shop.run_writes("CREATE FUNCTION get_price() RETURNS int RETURN 1")
+    connection = context.open_connection(shop.writes_uri)
+    if context.should_inject_fault:
+        run_statement(connection, "CREATE TEMPORARY VIEW prices AS SELECT get_price()")
+    xid = commit_statement(connection, "DROP FUNCTION get_price CASCADE")
+    entry = shop.list_history()[0]
+    actions = [change["action"] for change in entry["changes"]]
+    assert_true((entry["xid"], actions) == (xid, ["DROP FUNCTION"]), f"the newest entry is {entry}, expected {xid=}")

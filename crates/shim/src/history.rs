@@ -25,6 +25,8 @@ const MIN_BATCH_ROW_COUNT: i64 = TransactionSummary::BATCH_ROW_COUNT as i64;
 const MAX_CHANGES: usize = 100;
 const MAX_SEQUENCE_CHANGES: usize = 1000;
 const TABLE_KINDS: &[u8] = b"rpm";
+const RELATION_COMMAND_SUFFIXES: [&str; 7] =
+    ["TABLE", "TABLE AS", "SELECT INTO", "VIEW", "INDEX", "SEQUENCE", "CLUSTER"];
 
 struct Change {
     subtransaction: sys::SubTransactionId,
@@ -36,14 +38,15 @@ struct Change {
 struct Collector {
     /// The tag of the DDL statement that is running, or else of the last one.
     command: &'static str,
+    /// The latest utility statement has added an entry without a table.
+    has_statement_entry: bool,
     changes: Vec<Change>,
     /// The name of each partition or inheritance child that DDL has changed, with that of a table above it.
     partitions: Vec<(String, String)>,
     is_incomplete: bool,
 }
 
-static COLLECTOR: Mutex<Collector> =
-    Mutex::new(Collector { command: "", changes: Vec::new(), partitions: Vec::new(), is_incomplete: false });
+static COLLECTOR: Mutex<Collector> = Mutex::new(Collector::new());
 static NEXT_ACCESS_HOOK: OnceLock<sys::object_access_hook_type> = OnceLock::new();
 
 /// The guard must not live across a call that can raise an error.
@@ -52,6 +55,16 @@ fn lock_collector() -> MutexGuard<'static, Collector> {
 }
 
 impl Collector {
+    const fn new() -> Self {
+        Self {
+            command: "",
+            has_statement_entry: false,
+            changes: Vec::new(),
+            partitions: Vec::new(),
+            is_incomplete: false,
+        }
+    }
+
     fn add_change(&mut self, action: &'static str, table: Option<String>, row_count: Option<u64>) {
         // SAFETY: it only reads a variable.
         let subtransaction = unsafe { sys::GetCurrentSubTransactionId() };
@@ -96,8 +109,9 @@ impl Collector {
 
     /// Removes the entry without a table that the running statement added at its start.
     fn remove_statement_entry(&mut self) {
-        let command = self.command;
-        self.changes.pop_if(|change| change.action == command && change.table.is_none());
+        if std::mem::take(&mut self.has_statement_entry) {
+            self.changes.pop_if(|change| change.action == self.command && change.table.is_none());
+        }
     }
 }
 
@@ -121,13 +135,16 @@ pub unsafe fn record_statement(statement: *mut sys::Node, context: sys::ProcessU
         }
         let command =
             str::from_utf8(borrow_text(sys::GetCommandTagName(sys::CreateCommandTag(statement)))).unwrap_or("");
+        lock_collector().has_statement_entry = false;
         // For these, PostgreSQL answers for the inner statement, which it may have to analyze.
         if !matches!(command, "EXECUTE" | "EXPLAIN" | "PREPARE")
             && sys::GetCommandLogLevel(statement) == sys::LOGSTMT_DDL
         {
             let mut collector = lock_collector();
             collector.command = command;
+            let previous_count = collector.changes.len();
             collector.add_change(command, None, None);
+            collector.has_statement_entry = collector.changes.len() > previous_count;
         }
         // Some subcommands, such as `DETACH PARTITION` and `DROP CONSTRAINT`, report no relation to the access hook.
         if command == "ALTER TABLE" && *statement.cast::<c_uint>() == sys::T_AlterTableStmt {
@@ -194,9 +211,11 @@ unsafe fn record_relation(access: sys::ObjectAccessType, relation: sys::Oid, col
             b'S' => action.ends_with("SEQUENCE"),
             _ => b"rpmvf".contains(&kind) && !action.is_empty(),
         };
-        if is_temporary {
+        // Other DDL can cascade from a permanent object to a temporary relation.
+        let is_relation_command = RELATION_COMMAND_SUFFIXES.iter().any(|suffix| command.ends_with(suffix));
+        if is_temporary && is_relation_command {
             lock_collector().remove_statement_entry();
-        } else if is_subject {
+        } else if !is_temporary && is_subject {
             record_change(action, relation, (sys::get_namespace_name(schema_id), name));
         }
     }
@@ -440,8 +459,7 @@ extern "C" fn handle_transaction_event(event: sys::XactEvent, _: *mut c_void) {
     match event {
         sys::XACT_EVENT_PRE_COMMIT | sys::XACT_EVENT_PRE_PREPARE if has_transaction_id() => log_summary(),
         sys::XACT_EVENT_COMMIT | sys::XACT_EVENT_ABORT | sys::XACT_EVENT_PREPARE => {
-            *lock_collector() =
-                Collector { command: "", changes: Vec::new(), partitions: Vec::new(), is_incomplete: false };
+            *lock_collector() = Collector::new();
         }
         _ => {}
     }

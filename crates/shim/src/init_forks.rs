@@ -100,9 +100,7 @@ fn log_empty_fork(relation: RelationId) {
 pub fn log_missing_forks_of_copy(database: sys::Oid) {
     let relations = match list_relations_without_fork(database) {
         Ok(relations) => ManuallyDrop::new(relations),
-        Err(error) => {
-            return raise_storage_error(sys::ERROR, &error.add_context("listing the files of a new database"));
-        }
+        Err(error) => raise_storage_error(sys::ERROR, &error.add_context("listing the files of a new database")),
     };
     relations.iter().copied().for_each(log_empty_fork);
     drop(ManuallyDrop::into_inner(relations));

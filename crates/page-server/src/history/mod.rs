@@ -21,6 +21,7 @@
 //! | 9 | 1 | The latest batch's time among the runs that were discarded |
 //! | 10 | A sequence number, modulo `COMMIT_CAPACITY` | The `NotableCommit` of each batch, notable or not, in log order |
 //! | 11 | The same | That batch's `RunMembership`. Earlier releases stored none |
+//! | 12 | As for relation 1 | The LSN that starts that commit's run. Earlier releases stored none |
 
 mod members;
 mod recorder;
@@ -74,6 +75,10 @@ const fn build_key(relation: u32, block: u32) -> Key {
 
 fn get_commit_key(sequence_number: u64) -> Key {
     build_key(1, (sequence_number % COMMIT_CAPACITY) as u32)
+}
+
+fn get_commit_run_key(sequence_number: u64) -> Key {
+    build_key(12, (sequence_number % COMMIT_CAPACITY) as u32)
 }
 
 fn get_batch_key(sequence_number: u64) -> Key {

@@ -96,8 +96,9 @@ impl HistoryRecorder {
             let build_commit = |summary| NotableCommit { commit_time, xid: completion.xid, lsn, summary };
             if let Some(commit) = notable_summary.map(build_commit) {
                 put_value(batch, get_commit_key(self.counters.notable_count), lsn, &commit);
+                let run = self.runs.add_commit(commit, true, batch);
+                put_value(batch, get_commit_run_key(self.counters.notable_count), lsn, &run);
                 self.counters.notable_count += 1;
-                self.runs.add_commit(commit, true, batch);
             } else if let Some(commit) = batch_summary.map(build_commit) {
                 self.runs.add_commit(commit, false, batch);
             }

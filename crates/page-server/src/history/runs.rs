@@ -132,16 +132,19 @@ fn has_new_target(run: &BatchRun, commit: &NotableCommit) -> bool {
     changes.any(|change| change.row_count >= Some(TransactionSummary::BATCH_ROW_COUNT) && !has_target(run, change))
 }
 
-/// Tells whether the entry of `run` stands for `commit`.
-pub fn is_part_of_run(run: &BatchRun, commit: &NotableCommit) -> bool {
-    commit.lsn == run.first_commit.lsn
-        || (run.transaction_count >= LONG_RUN_LENGTH
-            && commit.lsn > run.first_commit.lsn
+/// Tells whether the entry of `run` stands for `commit`. Without `commit_run`, which ingest has stored, that is a guess.
+pub fn is_part_of_run(run: &BatchRun, commit: &NotableCommit, commit_run: Option<Lsn>) -> bool {
+    let resembles_member = || {
+        commit.lsn > run.first_commit.lsn
             && commit.commit_time <= run.last_commit_time
             && count_rows(commit) <= run.max_row_count
             && !has_ddl(commit)
             && !has_new_target(run, commit)
-            && is_continuation(run, commit))
+            && is_continuation(run, commit)
+    };
+    commit.lsn == run.first_commit.lsn
+        || (run.transaction_count >= LONG_RUN_LENGTH
+            && commit_run.map_or_else(resembles_member, |lsn| lsn == run.first_commit.lsn))
 }
 
 pub struct RunTable {
@@ -162,7 +165,8 @@ impl RunTable {
         Ok(Self { open_runs: open_runs.into_iter().flatten().collect(), closed_count, batch_count })
     }
 
-    pub fn add_commit(&mut self, commit: NotableCommit, is_notable_alone: bool, writes: &mut WriteBatch) {
+    /// Returns the LSN that starts the commit's run. A run that has a notable commit never joins another.
+    pub fn add_commit(&mut self, commit: NotableCommit, is_notable_alone: bool, writes: &mut WriteBatch) -> Lsn {
         let lsn = commit.lsn;
         let is_batch = commit.summary.changes.iter().any(is_row_change);
         if is_batch {
@@ -173,9 +177,8 @@ impl RunTable {
             true => self.mark_runs_before_ddl(&commit),
             false => {
                 let indexes = self.add_batch(build_run(commit, is_notable_alone), writes);
-                let get_first_lsn = |index: &usize| self.open_runs[*index].first_commit.lsn;
-                membership.run = get_first_lsn(&indexes[0]);
-                membership.joined_runs = indexes[1..].iter().map(get_first_lsn).collect();
+                membership.joined_runs = indexes.iter().map(|&index| self.open_runs[index].first_commit.lsn).collect();
+                membership.run = membership.joined_runs.remove(0);
                 indexes
             }
         };
@@ -187,6 +190,7 @@ impl RunTable {
         for index in changed_indexes {
             put_value(writes, get_open_key(index), lsn, &self.open_runs[index]);
         }
+        membership.run
     }
 
     /// Makes the runs notable whose table `commit` goes on to empty or change in bulk. Returns their indexes.

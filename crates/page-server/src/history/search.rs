@@ -24,7 +24,7 @@ const MAX_CHART_INTERVALS: i64 = 60;
 const MAX_READ_INTERVALS: i64 = 3600;
 
 pub async fn search_history(attachments: Arc<Attachments>, request: SearchHistory) -> Result<HistoryPage> {
-    let lsn = attachments.node.log.get_head(request.branch).await?.lsn;
+    let lsn = attachments.node.log.get_head_without_restart(request.branch).await?.lsn;
     Index::open(&attachments, request.branch, lsn).await?.build_page(&request).await
 }
 
@@ -33,7 +33,7 @@ pub async fn count_commits(attachments: Arc<Attachments>, CountCommits { branch,
 }
 
 pub async fn list_run_commits(attachments: Arc<Attachments>, request: ListRunCommits) -> Result<Vec<NotableCommit>> {
-    let lsn = attachments.node.log.get_head(request.branch).await?.lsn;
+    let lsn = attachments.node.log.get_head_without_restart(request.branch).await?.lsn;
     Index::open(&attachments, request.branch, lsn).await?.find_run_commits(&request).await
 }
 
@@ -156,8 +156,8 @@ impl Index {
         request: &SearchHistory,
         runs: &[BatchRun],
     ) -> Result<(Vec<NotableCommit>, Option<Timestamp>)> {
-        let is_listed = |commit: &NotableCommit| {
-            is_match(request, commit) && !runs.iter().any(|run| runs::is_part_of_run(run, commit))
+        let is_listed = |commit: &NotableCommit, commit_run| {
+            is_match(request, commit) && !runs.iter().any(|run| runs::is_part_of_run(run, commit, commit_run))
         };
         let ring = CommitRing { get_key: get_commit_key, count: self.counters.notable_count };
         let mut remaining = self.find_range_until(ring, *request.commit_times.end()).await?.rev();
@@ -165,19 +165,24 @@ impl Index {
         let mut scan_length = FIRST_SCAN_LENGTH;
         let mut scanned_count = 0;
         loop {
-            let commits = self.read_commits(ring, remaining.by_ref().take(scan_length as usize)).await?;
+            let numbers: Vec<_> = remaining.by_ref().take(scan_length as usize).collect();
+            let run_keys: Vec<_> = numbers.iter().copied().map(get_commit_run_key).collect();
+            let (commits, commit_runs) = tokio::try_join!(
+                self.read_commits(ring, numbers.iter().copied()),
+                read_values::<Lsn>(&self.branch, &run_keys, self.lsn)
+            )?;
             if commits.is_empty() {
                 return Ok((matches, None));
             }
-            for commit in commits {
+            for (commit, commit_run) in commits.into_iter().zip(commit_runs) {
                 scanned_count += 1;
                 if commit.commit_time < *request.commit_times.start() {
                     return Ok((matches, None));
                 } else if scanned_count > MAX_SCANNED_COMMITS
-                    || (matches.len() == request.max_count && is_listed(&commit))
+                    || (matches.len() == request.max_count && is_listed(&commit, commit_run))
                 {
                     return Ok((matches, Some(commit.commit_time)));
-                } else if is_listed(&commit) {
+                } else if is_listed(&commit, commit_run) {
                     matches.push(commit);
                 }
             }
