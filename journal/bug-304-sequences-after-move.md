@@ -41,9 +41,14 @@ since the fork. The shim logs every lost position, and the first shard indexes t
 |1085|One locked sequence on the target failed the read of all|Locked sequences are skipped, and named in the error|
 |1086|The position before any `ALTER SEQUENCE` hid a `CYCLE` sequence's next cycle|A position that the new file keeps does not count for such a sequence|
 
-**Not covered in older history.** In history that cb91853 wrote, the search does not see a file that one transaction created
-and replaced, a sequence or database that was created again under its name and dropped again, or a value that raced `setval`. The first
-0.1.0 build recorded no `setval` at all.
+**Older history.** cb91853 logged no removed files. After the search has found the commit that dropped a shared sequence, it also reads
+the state before each later commit that drops, truncates or alters an object of the same name, up to 32. A fixture has such history for
+`sequence_continues_after_old_release_dropped_it_twice`.
+
+Still open, only for a target from before the upgrade: a file that one transaction created and replaced, and a value that raced `setval`. No
+committed state has those positions, and the summary of such a transaction equals that of an ordinary one, so a refusal would hit every
+`ALTER SEQUENCE`. `sequence_continues_after_old_release_restarted_it_twice_in_one_transaction` shows the first. A name that only the target has
+reused, or that the source freed by a rename, is not followed there either. The first 0.1.0 build recorded no `setval` at all.
 
 **Cost.** A commit does one catalog look-up for each file that it removes, and reads each dropped sequence's page. While
 gateways hold the endpoint, the move also reads the target's sequences and asks the first shard. An unlogged sequence makes a

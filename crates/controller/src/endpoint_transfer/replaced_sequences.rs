@@ -11,7 +11,10 @@ use branchline_types::{Error, Lsn, Result, TableChange};
 
 use super::reader::BranchReader;
 use super::sequence_positions::{SequenceKey, SourcePositions};
-use crate::api::{HistoryEntry, Target};
+use crate::api::{HistoryChange, HistoryEntry, Target};
+
+/// Each starts a server.
+const MAX_SUCCESSOR_STATES: usize = 32;
 
 /// The source's files for each of the target's sequences in one state, as database OID and file number.
 type Files = BTreeMap<SequenceKey, BTreeSet<(u32, u32)>>;
@@ -42,11 +45,28 @@ pub struct FileSearch<'a> {
     pub logged_files: HashSet<(u32, u32)>,
     /// Those of the target's files that the source's head lacks and the fork had.
     pub shared_files: HashSet<(u32, u32)>,
+    /// The XID, OID and name of each logged attempt to drop a database that the target has.
+    pub drops: &'a [(u32, u32, String)],
+    /// The XIDs of all logged attempts.
+    pub logged_drop_xids: HashSet<u32>,
 }
 
 fn has_ddl(commit: &HistoryEntry) -> bool {
     let is_ddl = |action: &str| !TableChange::has_exact_count(action) && action != TableChange::SETVAL_ACTION;
     commit.incomplete || commit.changes.iter().any(|change| is_ddl(&change.action))
+}
+
+/// Tells whether `commit` drops, restarts or renames an object with the name of one that `removal` has dropped before.
+fn may_end_successor(commit: &HistoryEntry, removal: &HistoryEntry) -> bool {
+    let is_match = |drop: &HistoryChange, change: &HistoryChange| match drop.table {
+        Some(_) => change.table == drop.table && commit.database == removal.database,
+        None => drop.action == "DROP DATABASE" && change.action == drop.action,
+    };
+    let is_ending =
+        |change: &&HistoryChange| ["DROP", "TRUNCATE", "ALTER"].iter().any(|verb| change.action.starts_with(verb));
+    let mut drops = removal.changes.iter().filter(|change| change.action.starts_with("DROP"));
+    commit.lsn > removal.lsn
+        && drops.any(|drop| commit.changes.iter().filter(is_ending).any(|change| is_match(drop, change)))
 }
 
 impl FileSearch<'_> {
@@ -60,17 +80,14 @@ impl FileSearch<'_> {
         older
     }
 
-    async fn read_state(&self, lsn: Lsn) -> Result<Vec<DatabaseSequences>> {
+    async fn read_state_before(&self, commit: &HistoryEntry) -> Result<Vec<DatabaseSequences>> {
         let build_call = |branch| ReadWriteState { branch, is_temporary: true };
-        Ok(self.source.read_target(Target::Lsn(lsn), build_call).await?.sequences)
+        Ok(self.source.read_target(Target::Lsn(Lsn(commit.lsn.0 - 1)), build_call).await?.sequences)
     }
 
-    /// Adds the last state of each database in `drops`, which has the XID, OID and name of each attempt to drop one.
-    pub async fn add_dropped_databases(
-        &self,
-        positions: &mut SourcePositions<'_>,
-        drops: &[(u32, u32, String)],
-    ) -> Result<()> {
+    /// Adds the last state of each database in `drops`.
+    pub async fn add_dropped_databases(&self, positions: &mut SourcePositions<'_>) -> Result<()> {
+        let drops = self.drops;
         let mut result = Ok(());
         for (oid, name) in BTreeMap::from_iter(drops.iter().map(|(_, oid, name)| (*oid, name))) {
             let build_error = |reason| Err(Error::internal(format!("the dropped database {name} {reason}")));
@@ -81,7 +98,7 @@ impl FileSearch<'_> {
                 }
                 continue;
             };
-            let mut state = self.read_state(Lsn(commit.lsn.0 - 1)).await?;
+            let mut state = self.read_state_before(commit).await?;
             state.retain(|database| database.oid == oid);
             if state.iter().any(|database| database.is_invalid) {
                 result = build_error("was invalid after an earlier, unfinished DROP DATABASE");
@@ -96,6 +113,28 @@ impl FileSearch<'_> {
         result
     }
 
+    /// An earlier release, which made `removals`, did not log the end of an object that reused a dropped one's name either.
+    async fn add_successors(&self, positions: &mut SourcePositions<'_>, removals: &[&HistoryEntry]) -> Result<()> {
+        let is_unlogged = |commit: &HistoryEntry| !self.logged_drop_xids.contains(&(commit.xid as u32));
+        let commits: Vec<_> = (self.commits.iter().filter(|commit| is_unlogged(commit)))
+            .filter(|commit| removals.iter().any(|removal| is_unlogged(removal) && may_end_successor(commit, removal)))
+            .collect();
+        for commit in commits.iter().take(MAX_SUCCESSOR_STATES) {
+            let state = self.read_state_before(commit).await?;
+            for (key, _, sequence) in positions.iterate_matches(&state).collect::<Vec<_>>() {
+                positions.add_position(key, (sequence.last_value, sequence.is_called));
+            }
+        }
+        if commits.len() > MAX_SUCCESSOR_STATES {
+            return Err(Error::internal(format!(
+                "{} transactions have replaced objects that an earlier release dropped, and only the latest \
+                {MAX_SUCCESSOR_STATES} were read",
+                commits.len()
+            )));
+        }
+        Ok(())
+    }
+
     /// Adds all positions that it finds, also if it returns an error about another.
     pub async fn add_positions(&self, positions: &mut SourcePositions<'_>, head: &[DatabaseSequences]) -> Result<()> {
         let target = positions.target;
@@ -108,22 +147,24 @@ impl FileSearch<'_> {
             .filter(|(key, sequence)| is_shared(*key) && is_from_fork(*key, sequence.file_number));
         let fork_files =
             shared_sequences.map(|(key, sequence)| (key, [(key.0, sequence.file_number)].into())).collect();
-        let lsns: Vec<_> =
-            self.commits.iter().filter(|commit| has_ddl(commit)).map(|commit| Lsn(commit.lsn.0 - 1)).collect();
+        let commits: Vec<_> = self.commits.iter().filter(|commit| has_ddl(commit)).collect();
+        let mut removals = Vec::new();
         let mut result = Ok(());
         let mut report_sequence = |key, reason| {
             result = Err(Error::internal(format!("the last position of {} {reason}", target.describe_sequence(key))));
         };
-        // Each search has the states between two others, whose files it knows. The oldest state is the fork's.
-        let mut searches = vec![(&lsns[..], fork_files, State::new(positions, head), true)];
-        while let Some((lsns, older_files, newer_state, starts_at_fork)) = searches.pop() {
+        // Each search has the states between two others, whose files it knows. The older one is that before
+        // `first_commit`, or else the fork's.
+        let mut searches = vec![(&commits[..], fork_files, State::new(positions, head), None)];
+        while let Some((commits, older_files, newer_state, first_commit)) = searches.pop() {
             let removed_files = self.select_removed_files(older_files, &newer_state);
             if removed_files.is_empty() {
                 continue;
             }
-            let (newer_lsns, [lsn, older_lsns @ ..]) = lsns.split_at(lsns.len() / 2) else {
+            let (newer_commits, [commit, older_commits @ ..]) = commits.split_at(commits.len() / 2) else {
+                removals.extend(first_commit);
                 let has_shared_file = |files: &BTreeSet<_>| files.iter().any(|file| self.shared_files.contains(file));
-                if starts_at_fork
+                if first_commit.is_none()
                     && !self.has_all_commits
                     && let Some((key, _)) = removed_files.iter().find(|(_, files)| has_shared_file(files))
                 {
@@ -131,7 +172,7 @@ impl FileSearch<'_> {
                 }
                 continue;
             };
-            let state = self.read_state(*lsn).await?;
+            let state = self.read_state_before(commit).await?;
             let matches = positions.iterate_matches(&state).filter(|(key, ..)| removed_files.contains_key(key));
             for (key, _, sequence) in matches.collect::<Vec<_>>() {
                 positions.add_position(key, (sequence.last_value, sequence.is_called));
@@ -145,9 +186,9 @@ impl FileSearch<'_> {
             {
                 report_sequence(key, "is not in the log, because the sequence was unlogged");
             }
-            searches.push((newer_lsns, lost_files, newer_state, false));
-            searches.push((older_lsns, removed_files, middle_state, starts_at_fork));
+            searches.push((newer_commits, lost_files, newer_state, Some(*commit)));
+            searches.push((older_commits, removed_files, middle_state, first_commit));
         }
-        result
+        self.add_successors(positions, &removals).await.and(result)
     }
 }

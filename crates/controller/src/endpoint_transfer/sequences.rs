@@ -224,13 +224,22 @@ impl<'a> SequenceTransfer<'a> {
         let has_all_commits = searched_lsn.is_some() || fork_time.is_some_and(|time| time >= oldest_time);
         let logged_files = rewinds.removed_files.into_iter().collect();
         let mut drops = rewinds.dropped_databases;
+        let logged_drop_xids = drops.iter().map(|(xid, ..)| *xid).collect();
         drops.retain(|(_, oid, _)| {
             !positions.list_database_counterparts(*oid, None).is_empty()
                 && !head.iter().any(|database| database.oid == *oid)
         });
         let shared_files = rewinds.shared_files.into_iter().collect();
-        let search = FileSearch { source, commits: &commits, has_all_commits, logged_files, shared_files };
-        let result = search.add_dropped_databases(positions, &drops).await;
+        let search = FileSearch {
+            source,
+            commits: &commits,
+            has_all_commits,
+            logged_files,
+            shared_files,
+            drops: &drops,
+            logged_drop_xids,
+        };
+        let result = search.add_dropped_databases(positions).await;
         match searched_lsn {
             // Since the earlier pass, the shim has logged every other removal.
             Some(_) => result,
