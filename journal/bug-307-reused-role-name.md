@@ -14,7 +14,16 @@ parent goes on assigning lower ones. Treating such a role of the parent as dropp
 returns. So only a branch that left the shared log exactly at that point displaces a role; others still match by name.
 We also rejected giving every copy its source's OID, which would make unrelated roles of three branches look shared.
 
-**Cost.** A move reads the fork's start state whenever a role is new, renamed or has other settings. Not timed.
+**The remainder.** That left the bug for roles from after the fork, and for a shared role that was created again on the restored
+branch: when `writes` returned, the new role got the old one's privileges. Each copy now stores its origin, which is the creating branch
+and the OID there. Origins match after shared OIDs and before names. The marker is a row of `pg_shdescription` under a class that no
+object has, so it is transactional, inherited by forks, absent from dumps, and outlives `DROP ROLE`. A branch that becomes production gets
+empty markers for its other roles, which proves later that it dropped them. Copies that an earlier release made get their markers at the
+next copy that matches them by name. A move with `--restore-logins` writes none.
 
-**Tests.** `renamed_role_keeps_privileges_when_name_is_reused`, `restore_keeps_privileges_of_renamed_role_whose_name_is_reused` and
-`privileges_follow_roles_that_exchange_or_reuse_names`.
+We rejected a mapping in etcd, which would have to follow forks and interrupted copies, and a security label, which `pg_dumpall` would dump.
+
+**Cost.** The first move of `writes` to a branch commits one row for each role. A move reads the fork's start state whenever a role is new, renamed or has other settings. It reads an older one only for a role that the other branch lacks. Not timed.
+
+**Tests.** `renamed_role_keeps_privileges_when_name_is_reused`, `restore_keeps_privileges_of_renamed_role_whose_name_is_reused`,
+`privileges_follow_roles_that_exchange_or_reuse_names` and `privileges_follow_roles_from_after_the_fork_when_names_are_reused`.

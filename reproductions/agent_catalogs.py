@@ -254,3 +254,37 @@ def check_writes_moves_to_server_without_setting_only_with_force(context):
     actual = (exit_codes, cluster.get_compute("shop/earlier").get("ignored_settings"))
     expected = ([REFUSED_EXIT_CODE, 0], ["shared_preload_libraries"]) if context.should_inject_fault else ([0, 0], [])
     assert_equal("(exit codes without and with --force, ignored_settings)", actual, expected)
+
+
+@define_case(timeout_seconds=180)
+def check_privileges_follow_roles_from_after_the_fork_when_names_are_reused(context):
+    """Trigger: on the restored branch, roles from before and after its fork are renamed or dropped, and new roles take
+    their names. Then `writes` moves to a sibling, and returns to main. Control: no role changes.
+    """
+    cluster = context.start_cluster()
+    uri = cluster.create_database("shop")
+    run_query(
+        uri, "CREATE TABLE salaries AS SELECT 1 AS amount", "CREATE ROLE shared; GRANT SELECT ON salaries TO shared"
+    )
+    cluster.require_command("branch", "create", "shop/earlier")
+    run_query(uri, "CREATE ROLE renamed; CREATE ROLE dropped; CREATE ROLE kept; CREATE ROLE twin")
+    run_query(uri, "GRANT SELECT ON salaries TO renamed, dropped, kept, twin")
+    cluster.require_command("branch", "create", "shop/sibling")
+    # A role that both branches have created corresponds by name.
+    run_query(cluster.get_uri("shop/earlier"), "CREATE ROLE twin")
+    move_writes(cluster, "earlier")
+    writes_uri, roles = cluster.get_uri("shop", "writes"), ["shared", "renamed", "dropped", "kept", "twin", "admin"]
+    expected_readers = roles[:-1]
+    if context.should_inject_fault:
+        run_query(
+            writes_uri,
+            "ALTER ROLE renamed RENAME TO admin; CREATE ROLE renamed",
+            "DROP OWNED BY shared; DROP ROLE shared, dropped; CREATE ROLE shared; CREATE ROLE dropped",
+        )
+        expected_readers = ["kept", "twin", "admin"]
+    for branch in ("sibling", "earlier", "main", "sibling", "main"):
+        move_writes(cluster, branch)
+        if branch != "earlier":
+            assert_equal(
+                f"roles that read salaries on {branch}", list_table_readers(writes_uri, roles), expected_readers
+            )

@@ -6,10 +6,11 @@
 use std::collections::{BTreeMap, HashMap, HashSet};
 
 use branchline_rpc::calls::agent::BRANCH_OWNER_ROLE;
-use branchline_rpc::calls::endpoint_state::{Logins, Membership, Role};
-use branchline_types::{BranchId, CatalogText, Error, Lsn, Result, Secret};
+use branchline_rpc::calls::endpoint_state::{Logins, Membership, ReplaceLogins, Role};
+use branchline_types::{BranchId, CatalogText, Lsn, Result, Secret};
 use tokio_postgres::Client;
 
+use super::role_origins::{ForkCounters, RoleOrigins, build_empty_marker_insertion, build_marker_change};
 use crate::admin::{
     AdminSessions, BOOTSTRAP_SUPERUSER_OID, build_comment_change, build_membership_deletion, build_name_expression,
     build_text_expression, query_json,
@@ -23,7 +24,7 @@ const DATABASES_QUERY: &str = "SELECT to_json(ARRAY(SELECT json_build_array(datn
 
 /// Tells which roles of the source and the target are the same role.
 #[derive(Clone, Copy)]
-pub struct SharedHistory {
+struct SharedHistory {
     /// The two branches can give an OID from this one on to unrelated roles.
     first_unshared_oid: u32,
     /// All lower OIDs of the target are from the shared history. The log that continues past a fork still assigns some.
@@ -36,12 +37,10 @@ impl SharedHistory {
     /// The source is the target's own past.
     const COMPLETE: Self = Self { first_unshared_oid: u32::MAX, is_target_fork: true, is_source_fork: true };
 
-    pub async fn fetch(agent: &Agent, target: BranchId, shared_end: Option<(BranchId, Lsn)>) -> Result<Self> {
-        let Some((log, lsn)) = shared_end else { return Ok(Self::COMPLETE) };
-        let record = agent.cluster.records.branches.get_record(&target);
-        let record = record.ok_or_else(|| Error::unavailable(format!("the agent has no record of branch {target}")))?;
-        let is_target_fork = record.ancestry.iter().any(|fork| (fork.branch, fork.position.lsn) == (log, lsn));
-        let first_unshared_oid = agent.cluster.fetch_start_state(log, lsn).await?.cluster.control.checkpoint.next_oid;
+    async fn fetch(counters: &mut ForkCounters<'_>, target: BranchId, (log, lsn): (BranchId, Lsn)) -> Result<Self> {
+        let is_target_fork =
+            counters.list_forks(target)?.iter().any(|fork| (fork.branch, fork.position.lsn) == (log, lsn));
+        let first_unshared_oid = counters.fetch_next_oid(log, lsn).await?;
         Ok(Self { first_unshared_oid, is_target_fork, is_source_fork: !is_target_fork })
     }
 }
@@ -51,21 +50,26 @@ pub async fn read_logins(session: &Client) -> Result<Logins> {
     query_json(session, &query.replace("{rotation_prefix}", ROTATION_COMMENT_PREFIX)).await
 }
 
-/// Changes only what differs, in one transaction. `history` is awaited only if it matters.
-pub async fn replace_logins(
-    admin: &AdminSessions,
-    expected: &Logins,
-    history: impl Future<Output = Result<SharedHistory>>,
-) -> Result<()> {
+/// Changes only what differs, in one transaction.
+pub async fn replace_logins(agent: &Agent, admin: &AdminSessions, call: &ReplaceLogins) -> Result<()> {
+    let expected = &call.logins;
     let session = &admin.open_unfenced_session().await?;
     let _lock = admin.lock_roles().await;
     let (current, databases) =
         tokio::try_join!(read_logins(session), query_json::<Vec<(CatalogText, u32)>>(session, DATABASES_QUERY))?;
     let identities: HashSet<_> = current.roles.iter().map(|role| (role.oid, &role.name, &role.settings)).collect();
     let is_unchanged = |role: &Role| identities.contains(&(role.oid, &role.name, &role.settings));
-    let history = if expected.roles.iter().all(is_unchanged) { SharedHistory::COMPLETE } else { history.await? };
+    let (history, origins) = match call.source.filter(|_| !expected.roles.iter().all(is_unchanged)) {
+        Some(source) => {
+            let counters = &mut ForkCounters::new(agent);
+            let history = SharedHistory::fetch(counters, call.branch, source.shared_end).await?;
+            let (source, target) = ((source.branch, expected), (call.branch, &current));
+            (history, RoleOrigins::find_origins(counters, source, target, history.first_unshared_oid).await?)
+        }
+        None => (SharedHistory::COMPLETE, RoleOrigins::default()),
+    };
 
-    let mut target_oids = match_roles(&current, expected, history);
+    let mut target_oids = match_roles(&current, expected, history, &origins);
     let new_roles: Vec<_> = expected.roles.iter().filter(|role| !target_oids.contains_key(&role.oid)).collect();
     let query = format!(
         "SELECT to_json(ARRAY(SELECT pg_nextoid('pg_authid', 'oid', 'pg_authid_oid_index')::int8 \
@@ -84,6 +88,8 @@ pub async fn replace_logins(
         replacement.build_role_changes(),
         replacement.build_setting_changes(&databases.into_iter().collect()),
         replacement.build_membership_changes(),
+        replacement.build_marker_changes(&origins),
+        Vec::from_iter(call.is_production.then(build_empty_marker_insertion)),
     ]
     .concat();
     if statements.is_empty() {
@@ -94,15 +100,24 @@ pub async fn replace_logins(
 
 /// Maps the OID of each expected role that the target already has to its OID there.
 ///
-/// A shared OID decides first, because privileges belong to it, and a name can pass to another role.
-fn match_roles(current: &Logins, expected: &Logins, history: SharedHistory) -> HashMap<u32, u32> {
+/// A shared OID or origin decides first, because privileges belong to an OID, and a name can pass to another role.
+fn match_roles(
+    current: &Logins,
+    expected: &Logins,
+    history: SharedHistory,
+    origins: &RoleOrigins,
+) -> HashMap<u32, u32> {
     let current_oids: HashSet<_> = current.roles.iter().map(|role| role.oid).collect();
     let is_shared = |oid: &u32| *oid < history.first_unshared_oid && current_oids.contains(oid);
-    let shared_oids: HashSet<_> = expected.roles.iter().map(|role| role.oid).filter(is_shared).collect();
-    let is_dropped = |role: &Role| history.is_target_fork && role.oid < history.first_unshared_oid;
-    let other_roles = current.roles.iter().filter(|role| !shared_oids.contains(&role.oid) && !is_dropped(role));
+    let mut matches = origins.matches.clone();
+    matches.extend(expected.roles.iter().map(|role| role.oid).filter(is_shared).map(|oid| (oid, oid)));
+    let matched_oids: HashSet<_> = matches.values().collect();
+    let is_dropped = |role: &Role| {
+        (history.is_target_fork && role.oid < history.first_unshared_oid) || origins.dropped_oids.contains(&role.oid)
+    };
+    let other_roles = current.roles.iter().filter(|role| !matched_oids.contains(&role.oid) && !is_dropped(role));
     let oids_by_name: HashMap<_, _> = other_roles.map(|role| (&role.name, role.oid)).collect();
-    let find_match = |role: &Role| Some((role.oid, *shared_oids.get(&role.oid).or(oids_by_name.get(&role.name))?));
+    let find_match = |role: &Role| Some((role.oid, *matches.get(&role.oid).or(oids_by_name.get(&role.name))?));
     expected.roles.iter().filter_map(find_match).collect()
 }
 
@@ -173,6 +188,12 @@ impl Replacement<'_> {
             }
         }
         [releases, changes].concat()
+    }
+
+    /// Gives each copy, and each role that corresponds only by name, the origin of the source's role.
+    fn build_marker_changes(&self, origins: &RoleOrigins) -> Vec<String> {
+        let unmatched_origins = origins.source_origins.iter().filter(|(oid, _)| !origins.matches.contains_key(oid));
+        unmatched_origins.map(|(oid, origin)| build_marker_change(self.target_oids[oid], origin)).collect()
     }
 
     /// The settings of a role from the shared history go back in time with the data.

@@ -2,6 +2,7 @@
 
 mod conditional;
 mod logins;
+mod role_origins;
 mod sequences;
 
 use std::sync::Arc;
@@ -30,17 +31,14 @@ pub fn build_routes(agent: &Arc<Agent>) -> Router {
         .add_handler(|agent, ReadLogins { branch }| async move {
             logins::read_logins(&get_admin(&agent, branch).await?.open_unfenced_session().await?).await
         })
-        .add_handler(
-            |agent, Conditional { revisions, call: ReplaceLogins { branch, logins, shared_end } }| async move {
-                let history = logins::SharedHistory::fetch(&agent, branch, shared_end);
-                run_conditional_change(&agent, branch, &revisions, async |server| {
-                    logins::replace_logins(&server.admin, &logins, history).await?;
-                    // The source was read before any rotation that has finished since.
-                    apply_password_rotation(&agent.cluster.records, branch, &server.admin).await
-                })
-                .await
-            },
-        )
+        .add_handler(|agent, Conditional::<ReplaceLogins> { revisions, call }| async move {
+            run_conditional_change(&agent, call.branch, &revisions, async |server| {
+                logins::replace_logins(&agent, &server.admin, &call).await?;
+                // The source was read before any rotation that has finished since.
+                apply_password_rotation(&agent.cluster.records, call.branch, &server.admin).await
+            })
+            .await
+        })
         .add_handler(|agent, ReadWriteState { branch, is_temporary }| async move {
             read_write_state(&*get_admin(&agent, branch).await?, is_temporary).await
         })

@@ -8,7 +8,7 @@ use std::time::Duration;
 use branchline_metadata::Versioned;
 use branchline_metadata::records::{DatabaseRecord, EndpointRecord};
 use branchline_rpc::calls::agent::GetCommittedLsn;
-use branchline_rpc::calls::endpoint_state::{Logins, ReadLogins, ReplaceLogins};
+use branchline_rpc::calls::endpoint_state::{LoginSource, Logins, ReadLogins, ReplaceLogins};
 use branchline_types::{BranchId, Result, ResultExt};
 
 use super::reader::{BranchReader, call_server};
@@ -101,8 +101,8 @@ pub async fn transfer_logins(
 ) -> Result<()> {
     let controller = source.controller;
     let load_target = || LoginTarget::load(controller, source.database, target, preconditions.clone());
-    let (logins, shared_end) = match logins {
-        Some(logins) => (logins, Some(source.find_shared_end(target).await?)),
+    let (logins, login_source) = match logins {
+        Some(logins) => (logins, Some(describe_source(source, target).await?)),
         None => match load_target().await?.read_replaced_logins().await? {
             Some(logins) => (logins, None),
             None => return Ok(()),
@@ -115,8 +115,13 @@ pub async fn transfer_logins(
         target.record_start(&logins, target.follows_production()).await
     };
     retry_while_fenced(record_start).await?;
-    let replacement = preconditions.wrap_call(ReplaceLogins { branch: target, logins, shared_end });
+    let replacement =
+        preconditions.wrap_call(ReplaceLogins { branch: target, logins, source: login_source, is_production: true });
     call_server(controller, target, &replacement).await.map(drop)
+}
+
+async fn describe_source(source: &BranchReader<'_>, target: BranchId) -> Result<LoginSource> {
+    Ok(LoginSource { branch: source.branch, shared_end: source.find_shared_end(target).await? })
 }
 
 fn compute_digest(logins: &Logins) -> String {
@@ -184,9 +189,14 @@ impl<'a> LoginTarget<'a> {
 
     async fn copy_logins(&self, source: &BranchReader<'_>, logins: Logins) -> Result<()> {
         let branch = self.reader.branch;
-        let (shared_end, started) = tokio::try_join!(source.find_shared_end(branch), self.record_start(&logins, true))?;
+        let (source, started) = tokio::try_join!(describe_source(source, branch), self.record_start(&logins, true))?;
         let finished = ReplacedLoginsRecord { branch, lsn: started.lsn, source_digest: Some(compute_digest(&logins)) };
-        self.replace_logins(&started, ReplaceLogins { branch, logins, shared_end: Some(shared_end) }, finished).await
+        self.replace_logins(
+            &started,
+            ReplaceLogins { branch, logins, source: Some(source), is_production: false },
+            finished,
+        )
+        .await
     }
 
     async fn restore_logins(&self) -> Result<()> {
@@ -194,6 +204,7 @@ impl<'a> LoginTarget<'a> {
         let finished = ReplacedLoginsRecord { branch, lsn: None, source_digest: None };
         let Some(logins) = self.read_replaced_logins().await? else { return self.put_record(finished).await.map(drop) };
         let started = self.record_start(&logins, false).await?;
-        self.replace_logins(&started, ReplaceLogins { branch, logins, shared_end: None }, finished).await
+        self.replace_logins(&started, ReplaceLogins { branch, logins, source: None, is_production: false }, finished)
+            .await
     }
 }

@@ -19,14 +19,25 @@ define_call!(ReadLogins => Logins);
 pub struct ReplaceLogins {
     pub branch: BranchId,
     pub logins: Logins,
-    /// The last log position that the branch shares with the source of `logins`. `None` if the source is its own past.
-    pub shared_end: Option<(BranchId, Lsn)>,
+    /// `None` if `logins` are from the branch's own past.
+    pub source: Option<LoginSource>,
+    /// The branch becomes production, and so can be the source of later copies.
+    pub is_production: bool,
 }
 define_call!(ReplaceLogins => ());
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct LoginSource {
+    pub branch: BranchId,
+    /// The last log position that the target shares with `branch`.
+    pub shared_end: (BranchId, Lsn),
+}
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Logins {
     pub roles: Vec<Role>,
+    /// The [`Role::origin`] of each role that had a marker when it was dropped, by OID.
+    pub dropped_roles: BTreeMap<u32, Option<String>>,
     pub memberships: BTreeSet<Membership>,
 }
 
@@ -43,6 +54,8 @@ pub struct Role {
     pub rotation_comment: Option<CatalogText>,
     /// The `NAME=VALUE` entries of `ALTER ROLE SET`, by database. `None` stands for all databases.
     pub settings: Vec<(Option<CatalogText>, Vec<CatalogText>)>,
+    /// The branch that created the role and its OID there, if this is a copy.
+    pub origin: Option<String>,
 }
 
 /// A row of `pg_auth_members`. An OID that no [`Role`] has belongs to a predefined role.

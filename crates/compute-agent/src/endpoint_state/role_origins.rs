@@ -1,0 +1,126 @@
+//! Identifies a role across branches on which it has different OIDs, whatever names it has had since.
+//!
+//! A role's origin is the branch that created it and its OID there, as `BRANCH:OID`. A copy stores that in a marker: a row of
+//! `pg_shdescription` whose class is that catalog itself, which no dump includes and `DROP ROLE` leaves behind. The other
+//! roles of a production branch get empty markers, so that their drops show too.
+
+use std::collections::{HashMap, HashSet};
+
+use branchline_rpc::calls::endpoint_state::{Logins, Role};
+use branchline_types::{BranchId, Error, ForkPoint, Lsn, Result};
+
+use crate::admin::build_text_expression;
+use crate::agent::Agent;
+
+const MARKER_CLASS: &str = "'pg_shdescription'::regclass";
+
+/// Reads the OID counter of each fork point at most once.
+pub struct ForkCounters<'a> {
+    agent: &'a Agent,
+    next_oids: HashMap<(BranchId, Lsn), u32>,
+}
+
+impl<'a> ForkCounters<'a> {
+    pub fn new(agent: &'a Agent) -> Self {
+        Self { agent, next_oids: HashMap::new() }
+    }
+
+    pub fn list_forks(&self, branch: BranchId) -> Result<Vec<ForkPoint>> {
+        let record = self.agent.cluster.records.branches.get_record(&branch);
+        let record = record.ok_or_else(|| Error::unavailable(format!("the agent has no record of branch {branch}")))?;
+        Ok(record.ancestry.clone())
+    }
+
+    /// A branch that forks there assigns only this OID and later ones.
+    pub async fn fetch_next_oid(&mut self, log: BranchId, lsn: Lsn) -> Result<u32> {
+        if let Some(&next_oid) = self.next_oids.get(&(log, lsn)) {
+            return Ok(next_oid);
+        }
+        let next_oid = self.agent.cluster.fetch_start_state(log, lsn).await?.cluster.control.checkpoint.next_oid;
+        self.next_oids.insert((log, lsn), next_oid);
+        Ok(next_oid)
+    }
+
+    async fn find_origin(&mut self, mut branch: BranchId, role: &Role) -> Result<String> {
+        if let Some(origin) = &role.origin {
+            return Ok(origin.clone());
+        }
+        for fork in self.list_forks(branch)? {
+            if role.oid >= self.fetch_next_oid(fork.branch, fork.position.lsn).await? {
+                break;
+            }
+            branch = fork.branch;
+        }
+        Ok(format!("{branch}:{}", role.oid))
+    }
+}
+
+fn parse_origin_oid(origin: &str) -> Option<u32> {
+    origin.rsplit_once(':')?.1.parse().ok()
+}
+
+/// Covers the roles that have no shared OID.
+#[derive(Default)]
+pub struct RoleOrigins {
+    /// By OID on the source.
+    pub source_origins: HashMap<u32, String>,
+    /// Maps a source's OID to the target's role with the same origin.
+    pub matches: HashMap<u32, u32>,
+    /// The target's roles that the source has had, and has dropped.
+    pub dropped_oids: HashSet<u32>,
+}
+
+impl RoleOrigins {
+    pub async fn find_origins(
+        counters: &mut ForkCounters<'_>,
+        (source, expected): (BranchId, &Logins),
+        (target, current): (BranchId, &Logins),
+        first_unshared_oid: u32,
+    ) -> Result<Self> {
+        let list_oids = |logins: &Logins| logins.roles.iter().map(|role| role.oid).collect::<HashSet<_>>();
+        let (source_oids, target_oids) = (list_oids(expected), list_oids(current));
+        let is_unshared = |role: &&Role| {
+            role.oid >= first_unshared_oid || !source_oids.contains(&role.oid) || !target_oids.contains(&role.oid)
+        };
+        let mut result = Self::default();
+        let mut oids_by_origin = HashMap::new();
+        for role in expected.roles.iter().filter(is_unshared) {
+            let origin = counters.find_origin(source, role).await?;
+            oids_by_origin.insert(origin.clone(), role.oid);
+            result.source_origins.insert(role.oid, origin);
+        }
+        let dropped_origins: HashSet<_> = expected.dropped_roles.values().flatten().collect();
+        let known_origins = oids_by_origin.keys().chain(dropped_origins.iter().copied());
+        let origin_oids: HashSet<_> = known_origins.filter_map(|origin| parse_origin_oid(origin)).collect();
+        for role in current.roles.iter().filter(is_unshared) {
+            // The origin of an old role costs a read for each ancestor.
+            let is_relevant = role.origin.is_some() || origin_oids.contains(&role.oid);
+            let origin = if is_relevant { counters.find_origin(target, role).await? } else { String::new() };
+            let is_dropped_original = parse_origin_oid(&origin)
+                .is_some_and(|oid| origin == format!("{source}:{oid}") && !source_oids.contains(&oid));
+            let is_dropped_shared = role.oid < first_unshared_oid && expected.dropped_roles.contains_key(&role.oid);
+            if let Some(oid) = oids_by_origin.remove(&origin) {
+                result.matches.insert(oid, role.oid);
+            } else if is_dropped_original || is_dropped_shared || dropped_origins.contains(&origin) {
+                result.dropped_oids.insert(role.oid);
+            }
+        }
+        Ok(result)
+    }
+}
+
+pub fn build_marker_change(oid: u32, origin: &str) -> String {
+    format!(
+        "DELETE FROM pg_shdescription WHERE objoid = {oid} AND classoid = {MARKER_CLASS}; \
+        INSERT INTO pg_shdescription VALUES ({oid}, {MARKER_CLASS}, {})",
+        build_text_expression(origin)
+    )
+}
+
+/// Writes nothing if every role has a marker. The predefined roles and the first superuser cannot be dropped.
+pub fn build_empty_marker_insertion() -> String {
+    format!(
+        "INSERT INTO pg_shdescription SELECT oid, {MARKER_CLASS}, '' FROM pg_authid WHERE oid >= 16384 \
+        AND (SELECT true FROM pg_shdescription WHERE objoid = pg_authid.oid AND classoid = {MARKER_CLASS}) IS NULL"
+    )
+}
