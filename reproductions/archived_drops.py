@@ -13,6 +13,7 @@ from .harness import (
     try_query,
     wait_until,
 )
+from .incidents_support import CREATE_ORDERS, Shop
 from .operators_support import (
     CLUSTER_FLAGS,
     StockServer,
@@ -76,3 +77,20 @@ def check_restore_before_drop_database_has_database_with_archive_mode(context):
     cluster.require_command("restore", "shop", "--before-xid", xid, "--route", "reads")
     rows = try_query(make_conninfo(cluster.get_uri("shop", "reads"), dbname="sales"), "TABLE orders")
     assert_equal("rows through reads", rows, [(1,)])
+
+
+@define_case(timeout_seconds=150)
+def check_sequence_continues_after_drop_database_with_archive_mode(context):
+    """Trigger: with archive_mode, a sequence is restarted and used after a fork, its database is dropped, and writes moves.
+
+    Control: archive_mode is off.
+    """
+    flags = build_archive_flags(create_shared_directory(context)) if context.should_inject_fault else ()
+    shop = Shop(context, *CLUSTER_FLAGS, database_flags=flags)
+    shop.run_writes(CREATE_ORDERS)
+    shop.cluster.require_command("branch", "create", "shop/before")
+    shop.insert_orders(100)
+    shop.run_writes("TRUNCATE orders RESTART IDENTITY")
+    last_issued_id = shop.insert_orders(300)
+    run_query(shop.admin_uri, "DROP DATABASE sales (FORCE)")
+    return shop.assert_next_id_is_new(shop.move_writes("before"), last_issued_id)
