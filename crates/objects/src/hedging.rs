@@ -4,6 +4,8 @@
 //! A read that receives bytes is never repeated, so a saturated link gets no more load. The client library retries a
 //! request that times out.
 
+mod upload_window;
+
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -15,6 +17,7 @@ use prometheus_client::metrics::counter::Counter;
 use tokio::sync::{Notify, Semaphore, SemaphorePermit};
 use tokio::time::{sleep, timeout};
 
+use self::upload_window::UploadWindow;
 use crate::transport::get_content_length;
 
 /// Above the p99 of S3's time to first byte, so that few healthy reads are repeated. It doubles with each attempt.
@@ -35,6 +38,7 @@ pub(crate) struct HedgingService {
     /// The configured delay of every request, which is not a sign of a fault.
     added_latency: Duration,
     hedge_permits: Semaphore,
+    uploads: UploadWindow,
     hedges: Counter,
     failures: Counter,
 }
@@ -47,7 +51,8 @@ fn get_range_length(request: &HttpRequest) -> Option<u64> {
 
 impl HedgingService {
     pub fn new(client: HttpClient, added_latency: Duration, hedges: Counter, failures: Counter) -> Self {
-        Self { client, added_latency, hedge_permits: Semaphore::new(MAX_CONCURRENT_HEDGES), hedges, failures }
+        let hedge_permits = Semaphore::new(MAX_CONCURRENT_HEDGES);
+        Self { client, added_latency, hedge_permits, uploads: UploadWindow::default(), hedges, failures }
     }
 
     fn record_timeout(&self, duration: Duration) -> HttpError {
@@ -69,6 +74,19 @@ impl HedgingService {
         let (parts, body) = response.into_parts();
         let chunks: Vec<_> = body.bytes_stream().inspect(|_| progress.notify_one()).try_collect().await?;
         Ok(HttpResponse::from_parts(parts, chunks.concat().into()))
+    }
+
+    async fn send_write(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        let byte_count = request.body().content_length() as u64;
+        let transfer_time = Duration::from_secs_f64(byte_count as f64 / MIN_UPLOAD_BYTES_PER_SECOND);
+        let duration = self.added_latency + BASE_TIMEOUT + transfer_time;
+        let permit = self.uploads.acquire_permit(byte_count).await;
+        let result = timeout(duration, self.client.execute(request)).await;
+        let result = result.unwrap_or_else(|_| Err(self.record_timeout(duration)));
+        if let Some(permit) = permit {
+            permit.report_outcome(result.as_ref().is_err_and(|error| error.kind() == HttpErrorKind::Timeout), duration);
+        }
+        result
     }
 
     async fn send_read(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
@@ -106,11 +124,7 @@ impl HttpService for HedgingService {
             Method::GET | Method::HEAD => self.send_read(request).await,
             // The time of a bulk deletion, or of completing an upload, does not follow from the request's size.
             Method::POST => self.client.execute(request).await,
-            _ => {
-                let upload_seconds = request.body().content_length() as f64 / MIN_UPLOAD_BYTES_PER_SECOND;
-                let duration = self.added_latency + BASE_TIMEOUT + Duration::from_secs_f64(upload_seconds);
-                timeout(duration, self.client.execute(request)).await.map_err(|_| self.record_timeout(duration))?
-            }
+            _ => self.send_write(request).await,
         }
     }
 }

@@ -5,7 +5,7 @@ use std::pin::Pin;
 use std::sync::Arc;
 
 use async_trait::async_trait;
-use futures::future::{join_all, try_join_all};
+use futures::future::{BoxFuture, join_all, try_join_all};
 use futures::stream::{self, BoxStream, Peekable};
 use futures::{StreamExt, TryStreamExt};
 use object_store::path::Path;
@@ -13,6 +13,8 @@ use object_store::{
     CopyMode, CopyOptions, GetOptions, GetResult, ListResult, MultipartUpload, ObjectMeta, ObjectStore, ObjectStoreExt,
     PutMode, PutMultipartOptions, PutOptions, PutPayload, PutResult, Result,
 };
+
+use crate::PROBE_OBJECT_NAME;
 
 const MAX_CONCURRENT_DELETES: usize = 32;
 
@@ -41,6 +43,20 @@ impl PartitionedStore {
     fn select_store(&self, location: &Path) -> &dyn ObjectStore {
         &*self.stores[compute_store_index(location, self.stores.len())]
     }
+
+    /// Sends a request to every store, because a node needs them all. It returns the most severe outcome.
+    async fn probe_stores<'a, T>(
+        &'a self,
+        send_request: impl Fn(&'a dyn ObjectStore) -> BoxFuture<'a, Result<T>>,
+    ) -> Result<T> {
+        let results = join_all(self.stores.iter().map(|store| send_request(&**store))).await;
+        let get_severity = |result: &Result<T>| match result {
+            Ok(_) => 0,
+            Err(object_store::Error::NotFound { .. }) => 1,
+            Err(_) => 2,
+        };
+        results.into_iter().max_by_key(get_severity).expect("there are several stores")
+    }
 }
 
 impl Display for PartitionedStore {
@@ -52,6 +68,9 @@ impl Display for PartitionedStore {
 #[async_trait]
 impl ObjectStore for PartitionedStore {
     async fn put_opts(&self, location: &Path, payload: PutPayload, options: PutOptions) -> Result<PutResult> {
+        if location.as_ref() == PROBE_OBJECT_NAME {
+            return self.probe_stores(|store| store.put_opts(location, payload.clone(), options.clone())).await;
+        }
         self.select_store(location).put_opts(location, payload, options).await
     }
 
@@ -64,6 +83,9 @@ impl ObjectStore for PartitionedStore {
     }
 
     async fn get_opts(&self, location: &Path, options: GetOptions) -> Result<GetResult> {
+        if location.as_ref() == PROBE_OBJECT_NAME {
+            return self.probe_stores(|store| store.get_opts(location, options.clone())).await;
+        }
         self.select_store(location).get_opts(location, options).await
     }
 

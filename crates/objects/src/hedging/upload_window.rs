@@ -1,0 +1,103 @@
+//! Limits the bytes of concurrent uploads after a timeout.
+//!
+//! Uploads share the link, and the client library does not report their progress. On a slow link, too many would all
+//! time out and restart together, for ever. With fewer, each gets the rate that its timeout assumes.
+
+use std::time::Duration;
+
+use tokio::sync::{Mutex, watch};
+use tokio::time::Instant;
+
+/// Smaller uploads, such as probes and manifests, never wait.
+const MIN_LIMITED_BYTES: u64 = 64 << 10;
+const DECREASE_DIVISOR: u64 = 4;
+/// An upload that needs at most this fraction of its timeout adds its size to the limit.
+const PROMPT_TIME_DIVISOR: u32 = 3;
+
+#[derive(Debug)]
+struct Usage {
+    limit_bytes: u64,
+    used_bytes: u64,
+    /// Uploads that began before a decrease say nothing about the new limit.
+    decrease_count: u64,
+}
+
+#[derive(Debug)]
+pub(crate) struct UploadWindow {
+    usage: watch::Sender<Usage>,
+    /// Admits uploads in order, so that small ones do not starve a large one.
+    queue: Mutex<()>,
+}
+
+impl Default for UploadWindow {
+    fn default() -> Self {
+        let usage = Usage { limit_bytes: u64::MAX, used_bytes: 0, decrease_count: 0 };
+        Self { usage: watch::Sender::new(usage), queue: Mutex::default() }
+    }
+}
+
+pub(crate) struct UploadPermit<'a> {
+    window: &'a UploadWindow,
+    byte_count: u64,
+    decrease_count: u64,
+    started_at: Instant,
+}
+
+impl UploadWindow {
+    /// One upload may always run. Returns `None` if the limit does not apply.
+    pub async fn acquire_permit(&self, byte_count: u64) -> Option<UploadPermit<'_>> {
+        if byte_count < MIN_LIMITED_BYTES {
+            return None;
+        }
+        let _queue_guard = self.queue.lock().await;
+        let has_room = |usage: &Usage| usage.used_bytes == 0 || usage.used_bytes + byte_count <= usage.limit_bytes;
+        let decrease_count =
+            self.usage.subscribe().wait_for(has_room).await.expect("self owns the sender").decrease_count;
+        self.usage.send_modify(|usage| usage.used_bytes += byte_count);
+        Some(UploadPermit { window: self, byte_count, decrease_count, started_at: Instant::now() })
+    }
+}
+
+impl UploadPermit<'_> {
+    pub fn report_outcome(self, has_timed_out: bool, timeout: Duration) {
+        self.window.usage.send_modify(|usage| {
+            if has_timed_out && usage.decrease_count == self.decrease_count {
+                usage.limit_bytes = usage.used_bytes / DECREASE_DIVISOR;
+                usage.decrease_count += 1;
+            } else if !has_timed_out && self.started_at.elapsed() <= timeout / PROMPT_TIME_DIVISOR {
+                usage.limit_bytes = usage.limit_bytes.saturating_add(self.byte_count);
+            }
+        });
+    }
+}
+
+impl Drop for UploadPermit<'_> {
+    fn drop(&mut self) {
+        self.window.usage.send_modify(|usage| usage.used_bytes -= self.byte_count);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+
+    use super::*;
+
+    const UPLOAD_BYTES: u64 = 4 << 20;
+    const TIMEOUT: Duration = Duration::from_secs(3600);
+
+    /// Returns how many of 32 uploads may run at once, after they have all reported `has_timed_out`.
+    fn run_uploads(window: &UploadWindow, has_timed_out: bool) -> usize {
+        let acquire_permit = |_| tokio::task::unconstrained(window.acquire_permit(UPLOAD_BYTES)).now_or_never()?;
+        let permits: Vec<_> = (0..32).map_while(acquire_permit).collect();
+        assert!(window.acquire_permit(0).now_or_never().is_some(), "a probe waits");
+        permits.into_iter().map(|permit| permit.report_outcome(has_timed_out, TIMEOUT)).count()
+    }
+
+    #[tokio::test]
+    async fn timeouts_lower_the_concurrency_and_prompt_uploads_restore_it() {
+        let window = UploadWindow::default();
+        assert_eq!([true; 5].map(|has_timed_out| run_uploads(&window, has_timed_out)), [32, 8, 2, 1, 1]);
+        assert_eq!([false; 7].map(|has_timed_out| run_uploads(&window, has_timed_out)), [1, 1, 2, 4, 8, 16, 32]);
+    }
+}
