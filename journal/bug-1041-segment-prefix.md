@@ -11,8 +11,9 @@ delivered the same zeros to a consumer without a slot.
 For a fork that is older than the retention, the manual still requires a new base backup, and the archiver logs the segment.
 Omitting it was rejected: recovery would read the parent's copy, which continues past the fork.
 
-The simulation's logs are shorter than a segment, so this rule stopped all their deletions, and a seeded defect went unnoticed.
-The simulation therefore keeps deleting up to the horizon, which is the harder case. Keeping segments only with `archive_mode`
+The simulation's logs had few segments, so this rule stopped nearly all their deletions, and a seeded defect went unnoticed.
+At first a switch let the simulation delete up to the horizon, so it did not run the rule. Now 5% of its transactions begin a new
+segment instead. Of the seeds 0 to 29, three catch `delete-unflushed-wal`, against two with the switch. Keeping segments only with `archive_mode`
 was rejected, because a WAL receiver without a slot needs them too.
 
 **Cost.** Up to one segment for each branch. A former production branch keeps its later WAL until its successor's horizon

@@ -81,11 +81,6 @@ pub struct Config {
     /// Rate at which a server loads uncompressed pages over the network, in MB/s, for the expected time to full speed
     #[arg(long, default_value_t = Config::default().warming_mb_per_second)]
     pub warming_mb_per_second: NonZeroU64,
-    /// Lets cleanup delete the start of a WAL segment, which archives and WAL receivers need. Only the simulation sets it,
-    /// because its logs are shorter than a segment and would never be deleted. See journal/bug-1041-segment-prefix.md.
-    #[arg(skip)]
-    #[serde(skip)]
-    pub deletes_partial_segments: bool,
 }
 
 impl Default for Config {
@@ -97,7 +92,6 @@ impl Default for Config {
             max_computes_per_agent: 250,
             max_shard_mb: 512 << 10,
             warming_mb_per_second: const { NonZeroU64::new(500).unwrap() },
-            deletes_partial_segments: false,
         }
     }
 }

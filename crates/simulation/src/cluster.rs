@@ -179,12 +179,8 @@ impl Cluster {
         match role {
             NodeRole::Controller => {
                 let token_file = TOKEN_PATH.into();
-                let config = branchline_controller::Config {
-                    token_file,
-                    idle_timeout_seconds: 1,
-                    deletes_partial_segments: true,
-                    ..Default::default()
-                };
+                let config =
+                    branchline_controller::Config { token_file, idle_timeout_seconds: 1, ..Default::default() };
                 branchline_controller::run_service(context, listeners, config).await
             }
             NodeRole::LogServer => {

@@ -25,8 +25,8 @@ use crate::wal::{self, PageChange};
 const RETRY_DELAY: Duration = Duration::from_millis(300);
 /// A test branch is written for up to this long, and then reports that it is idle.
 const MAX_ACTIVE_DURATION: Duration = Duration::from_secs(8);
-/// Background cleanup visits a branch only after each megabyte of WAL.
-const PADDING_BYTES: usize = 150_000;
+/// Cleanup deletes only whole segments of WAL, so this fraction of the transactions begins a new one.
+const SEGMENT_CHANGE_PROBABILITY: f64 = 0.05;
 
 #[derive(Default)]
 struct Observer(watch::Sender<(Lsn, Option<Error>)>);
@@ -59,8 +59,8 @@ impl Writer {
         let end = {
             let mut encoder = self.encoder.lock();
             let start_lsn = encoder.get_position().lsn;
-            if change.is_some() && rand::random_bool(0.1) {
-                wal::append_padding(&mut encoder, PADDING_BYTES);
+            if change.is_some() && rand::random_bool(SEGMENT_CHANGE_PROBABILITY) {
+                wal::fill_segment(&mut encoder);
             }
             let change_record = change.map(|change| WalRecord::Change(change.append_to(&mut encoder).lsn, change));
             let end = wal::append_completion(&mut encoder, change.is_some());

@@ -60,7 +60,9 @@ pub fn create_encoder(position: LogPosition) -> WalEncoder {
     WalEncoder::new(WalIdentity { system_identifier: 1, timeline: 1, segment_size }, position)
 }
 
-pub fn append_padding(encoder: &mut WalEncoder, byte_count: usize) {
+/// Appends a record that ends shortly after the start of the next segment.
+pub fn fill_segment(encoder: &mut WalEncoder) {
+    let byte_count = (u64::from(SEGMENT_BYTES) - encoder.get_position().lsn.0 % u64::from(SEGMENT_BYTES)) as usize;
     encoder.append_record(ResourceManager::XLOG, XLOG_NOOP, 0, &vec![0; byte_count]);
 }
 

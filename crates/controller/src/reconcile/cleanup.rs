@@ -114,10 +114,9 @@ pub(super) async fn delete_archived_wal(controller: &Controller, database: &Data
     let wal_pins = wal_pins::load_wal_pins(metadata, database.id).await?;
     // The commit record that ends at a horizon is the answer for the oldest restorable time, so it stays. So does its
     // whole segment, because a branch's archiver and WAL senders deliver the segment of its fork.
-    let unit_bytes = if controller.config.deletes_partial_segments { 1 } else { database.wal_segment_bytes.into() };
     let get_needed_lsn = |horizon: Lsn| {
         let last_lsn = horizon.0.saturating_sub(1);
-        Lsn(last_lsn - last_lsn % unit_bytes)
+        Lsn(last_lsn - last_lsn % u64::from(database.wal_segment_bytes))
     };
     let mut needed_lsns: HashMap<_, _> =
         limits.iter().map(|(branch, limit)| (*branch, get_needed_lsn(limit.horizon))).collect();
