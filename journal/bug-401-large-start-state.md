@@ -31,7 +31,7 @@ machine. Branches that the previous release had stopped through bugs 401 (73 MB)
 |One small file, 32 MB|`ALTER SYSTEM` and an import are refused before they take effect, and larger statistics are not saved. Slot files come in chunks, and two-phase files are not checked|
 |Unfinished XIDs, 16 million|Only a standby needs them, so a swap is refused until the transaction ends|
 |One WAL record|The log sends it in parts, up to PostgreSQL's own limit|
-|15 s for a reply|Remains. The page server builds the whole state in memory|
+|15 s for a reply|It doubles for the branch whenever it expires, up to an hour, so a page server that hangs still fails the first start soon. Only a unit test covers that: `timeout_grows_until_a_slow_state_arrives`|
 
 **Cost.** Earlier releases cannot read a document over 16 MB that this one has written.
 

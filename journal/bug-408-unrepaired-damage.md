@@ -17,7 +17,11 @@ repair, its parent's waited 10 minutes.
   its input.
 
 A replica's errors still go no further than its client, which then asks the owner. A standby's local versions and a secondary's
-mirror are copies that nothing is rebuilt from. A split drops the `RepairRecord`, so the halves must find the damage again.
+mirror are copies that nothing is rebuilt from.
+
+At first a split dropped the `RepairRecord`, so the WAL could expire before the halves found the damage again. Each half now
+inherits the record, as it does the manifest, and adds itself to it when it has finished. The last one deletes it
+(`halves_of_a_split_shard_finish_its_repair`).
 
 **Cost.** Two etcd writes for each verification. `gc` fails while a repair is due.
 

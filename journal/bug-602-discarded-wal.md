@@ -25,12 +25,17 @@ Earlier records have none, which reads as 0.
 Slots are dropped, not invalidated, because one record does that atomically. The first start is recognized by its LSN, and
 its records are one chunk, so a crash cannot separate them.
 
-**Remaining window.** Page reads do not carry the incarnation. A page server that is unreachable during the recovery can
-answer from discarded WAL between its return and its next event from etcd, if a server still has a route to it.
+**A page server that missed the recovery.** At first, one that was unreachable meanwhile could answer from discarded WAL between
+its return and its next event from etcd. A recovery raises the lowest generation in the shard map, so an agent now reads that map
+linearizably beside each start state, and puts the generation into the credential of the server and of its own readers. A page
+server refuses such a connection until it has applied that map. One check per connection covers owners, replicas and the ancestors'
+logs, where an incarnation in each read would cover only the branch's own log. Waiting for every page server during the recovery was
+rejected, because a lost host would block it. `server_with_an_older_shard_map_than_its_client_refuses_it` tests the refusal; no
+case delays a whole page server through a recovery.
 
 **Cost.** Every forced recovery drops the slots, because it cannot know what consumers have received. It restarts the ingest of
 all branches of the database. An archive upload reads one more record. A fork in unarchived WAL takes one more round trip.
-A horizon waits for the object store.
+A horizon waits for the object store. A start reads the shard map, in parallel with its state.
 
 **Tests.** `restore_ignores_local_versions_of_discarded_wal`, `page_server_discards_prefetched_wal_after_recover`,
 `subscriber_receives_commits_after_branch_recover`, `stock_replica_detects_the_fork_of_branch_recover`,

@@ -37,6 +37,14 @@ impl RouteTable {
         Self::new(self.shard_maps.clone(), self.nodes.clone())
     }
 
+    /// Makes page servers refuse `credential` while their shard map is older than the cached one. After
+    /// `ClusterClient::fetch_start_state`, that map includes every forced recovery before the state.
+    pub fn require_generation(&self, mut credential: Credential, database: DatabaseId) -> Credential {
+        credential.min_generation =
+            self.shard_maps.get_record(&database).map(|map| (database, map.get_min_generation()));
+        credential
+    }
+
     pub async fn ping_owners(
         &self,
         credential: Credential,

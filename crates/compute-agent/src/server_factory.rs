@@ -115,7 +115,7 @@ impl ServerFactory {
             if spec.compute.is_test_branch { None } else { self.cache_memory.reserve_bytes(branch, page_cache_bytes) };
         let config = ServerConfig {
             branch,
-            credential: context.issue_credential(Scope::Branch(branch)),
+            credential: route_table.require_generation(context.issue_credential(Scope::Branch(branch)), database.id),
             routes,
             start_lsn: read_lsn,
             segment_size: state.cluster.control.segment_size,

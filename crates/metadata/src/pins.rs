@@ -104,7 +104,7 @@ pub async fn advance_wal_deletion_limit(metadata: &Metadata, branch: BranchId, l
         let manifests = metadata.list_records::<ManifestRecord>(&branch).await?;
         let repairs = metadata.list_records::<RepairRecord>(&branch).await?;
         let get_needed_lsn = |shard: &Shard| match shard.find_manifest(&manifests) {
-            Some(manifest) if repairs.iter().all(|repair| repair.shard != shard.id) => manifest.durable_lsn,
+            Some(manifest) if repairs.iter().all(|repair| !repair.is_pending_in(shard)) => manifest.durable_lsn,
             _ => Lsn::ZERO,
         };
         let shards = shard_map.iter().flat_map(|map| &map.shards);

@@ -43,9 +43,19 @@ async fn a_rewind_and_the_deletion_of_its_wal_never_both_succeed() -> Result<()>
     assert_eq!(advance_wal_deletion_limit(&metadata, BRANCH, Lsn(90)).await?, Lsn(30));
 
     metadata.put_record(&build_manifest(Lsn(100))).await?;
-    metadata.put_record(&RepairRecord { branch: BRANCH, shard: ShardId(1) }).await?;
+    metadata.put_record(&RepairRecord::new(BRANCH, ShardId(1))).await?;
     assert_eq!(advance_wal_deletion_limit(&metadata, BRANCH, Lsn(40)).await?, Lsn(40), "shard 1 is not in the map");
-    metadata.put_record(&RepairRecord { branch: BRANCH, shard: ShardId(0) }).await?;
+    metadata.put_record(&RepairRecord::new(BRANCH, ShardId(0))).await?;
     assert_eq!(advance_wal_deletion_limit(&metadata, BRANCH, Lsn(90)).await?, Lsn(40));
+
+    let mut split_map = map.clone();
+    split_map.split_shard(0, "pages".into());
+    metadata.put_record(&split_map).await?;
+    metadata.commit_transaction(Transaction::new().delete_record::<RepairRecord>(&(BRANCH, ShardId(1)))).await?;
+    for (finished_count, expected_lsn) in [(0, Lsn(40)), (1, Lsn(40)), (2, Lsn(90))] {
+        let finished_shards = split_map.shards[..finished_count].iter().map(|shard| shard.id).collect();
+        metadata.put_record(&RepairRecord { finished_shards, ..RepairRecord::new(BRANCH, ShardId(0)) }).await?;
+        assert_eq!(advance_wal_deletion_limit(&metadata, BRANCH, Lsn(90)).await?, expected_lsn);
+    }
     Ok(())
 }

@@ -8,6 +8,7 @@ mod control_listener;
 mod disk_probe;
 mod health;
 mod metadata_relay;
+mod name_claim;
 mod protocol_check;
 mod sampled_metric;
 
@@ -20,11 +21,12 @@ use branchline_metadata::records::{NodeRecord, NodeRole};
 use branchline_metadata::{Metadata, Transaction};
 use branchline_rpc::calls::{NODE_PROTOCOL_VERSION, ProbeNode, ProbeReply};
 use branchline_rpc::{RpcClient, RpcRouter};
-use branchline_types::{Error, NodeName, Result, Secret, Timestamp};
+use branchline_types::{NodeName, Result, Secret, Timestamp};
 use branchline_wire::{Credential, NodeTls, Scope};
 pub use certificate_watch::CERTIFICATE_RELOAD_INTERVAL;
 pub use health::{LINK_TIMEOUT, NodeHealth, ProbeObjectStore, get_memory_bytes, probe_object_store};
 pub use metadata_relay::add_metadata_relay;
+pub use name_claim::{NameClaim, check_not_replaced};
 use object_store::ObjectStore;
 use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
@@ -76,7 +78,17 @@ impl NodeContext {
 
     /// Registers the node, then serves `routes` with the routes that all nodes have. It returns only on failure.
     pub async fn serve_control(&self, listener: std::net::TcpListener, routes: Router) -> Result<()> {
-        self.register_node().await?;
+        self.serve_claimed_control(&self.claim_name().await?, listener, routes).await
+    }
+
+    /// Like `serve_control`, for a service that has claimed its name earlier.
+    pub async fn serve_claimed_control(
+        &self,
+        claim: &NameClaim,
+        listener: std::net::TcpListener,
+        routes: Router,
+    ) -> Result<()> {
+        self.register_node(claim).await?;
         let common_calls = RpcRouter::new(Arc::new(self.clone()))
             .add_handler(|node, ProbeNode| async move {
                 Ok(ProbeReply {
@@ -107,16 +119,14 @@ impl NodeContext {
             .route("/metrics", get(encode_metrics));
         tokio::select! {
             result = control_listener::accept_connections(listener, routes, self.tls.as_ref()) => result,
+            error = claim.wait_for_replacement() => Err(error),
             never = certificate_watch::watch_certificate(self) => match never {},
         }
     }
 
-    async fn register_node(&self) -> Result<()> {
+    async fn register_node(&self, claim: &NameClaim) -> Result<()> {
         loop {
-            let existing = self.metadata.get_record::<NodeRecord>(&self.name).await?;
-            if let Some(existing) = existing.as_ref().filter(|existing| existing.role != self.role) {
-                return Err(Error::refused(format!("node name {} is in use by a {}", self.name, existing.role)));
-            }
+            let (existing, process) = tokio::try_join!(self.load_own_record(), claim.load_record())?;
             let record = NodeRecord {
                 name: self.name.clone(),
                 role: self.role,
@@ -130,7 +140,8 @@ impl NodeContext {
                 faults: Default::default(),
                 resources: self.health.resources,
             };
-            let transaction = Transaction::new().require_current(&self.name, existing.as_ref()).put_record(&record);
+            let transaction = Transaction::new().require_current(&self.name, process.as_ref());
+            let transaction = transaction.require_current(&self.name, existing.as_ref()).put_record(&record);
             if self.metadata.commit_transaction(transaction).await?.is_some() {
                 return Ok(());
             }

@@ -39,7 +39,9 @@ pub use small_file::{
     FileChange, MAX_SMALL_FILE_BYTES, SLOT_LOG_PREFIX, SmallFile, TIMELINE_HISTORY_PATH, decode_file_change,
     encode_file_change,
 };
-pub use start_state::{ClusterState, DirectoryListing, ForkSize, ShardStartState, StartState, fetch_start_state};
+pub use start_state::{
+    ClusterState, DirectoryListing, ForkSize, ShardStartState, StartState, fetch_start_state, fetch_start_state_within,
+};
 pub use summary::{
     decode_batch_summary, decode_sequence_rewind, decode_transaction_summary, encode_batch_summary,
     encode_sequence_rewind, encode_transaction_summary,

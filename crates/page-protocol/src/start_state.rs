@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::thread;
+use std::time::Duration;
 
 use branchline_postgres_format::{ControlFile, DatabaseDirectory, RunningXid, StandbyLock, Xid};
 use branchline_types::{BranchId, Error, Fork, HashRange, Lsn, Result, ResultExt};
@@ -128,11 +129,22 @@ pub fn fetch_start_state(
     branch: BranchId,
     lsn: Lsn,
 ) -> Result<StartState> {
+    fetch_start_state_within(routes, credential, branch, lsn, READ_TIMEOUT)
+}
+
+/// Like `fetch_start_state`. It fails if a server is silent for `timeout`.
+pub fn fetch_start_state_within(
+    routes: &ShardRoutes,
+    credential: &Credential,
+    branch: BranchId,
+    lsn: Lsn,
+    timeout: Duration,
+) -> Result<StartState> {
     let mut ranges_by_address = BTreeMap::<_, Vec<_>>::new();
     routes.shards.iter().for_each(|shard| ranges_by_address.entry(&shard.address).or_default().push(shard.range));
     let fetch_parts = |address: &str, ranges: &[HashRange]| -> Result<Vec<ShardStartState>> {
         let mut connection = Connection::connect(address, credential)?;
-        connection.get_socket().set_read_timeout(Some(READ_TIMEOUT))?;
+        connection.get_socket().set_read_timeout(Some(timeout))?;
         let mut parts = Vec::new();
         for ranges in ranges.chunks(MAX_PENDING_REQUESTS) {
             for &range in ranges {
@@ -140,7 +152,7 @@ pub fn fetch_start_state(
             }
             connection.writer.flush_frames()?;
             for _ in ranges {
-                let reply = receive_part(&mut connection);
+                let reply = receive_part(&mut connection, timeout);
                 parts.push(
                     reply.add_context(|| format!("reading the state of branch {branch} at {lsn} from {address}"))?,
                 );
@@ -162,12 +174,12 @@ pub fn fetch_start_state(
     })
 }
 
-fn receive_part(connection: &mut Connection) -> Result<ShardStartState> {
+fn receive_part(connection: &mut Connection, timeout: Duration) -> Result<ShardStartState> {
     let mut reply = Vec::new();
     loop {
         if !connection.reader.wait_for_frame()? {
             return Err(Error::unavailable(format!(
-                "no reply within {READ_TIMEOUT:?}; the page server may be waiting for the object store or the log"
+                "no reply within {timeout:?}; the page server may be waiting for the object store or the log"
             )));
         }
         let frame = connection.reader.receive_frame()?;

@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use branchline_metadata::records::ShardMapRecord;
 use branchline_metadata::{Change, Revision, Versioned};
-use branchline_node::NodeContext;
-use branchline_types::{BranchId, DatabaseId, Error, ErrorKind, Lsn, Result};
+use branchline_node::{NameClaim, NodeContext};
+use branchline_types::{BranchId, DatabaseId, Error, ErrorKind, Generation, Lsn, Result};
 use futures::{StreamExt, TryStreamExt};
 use tokio::sync::watch;
 
@@ -19,7 +19,8 @@ const WATCH_TIMEOUT: Duration = Duration::from_secs(5);
 /// A replica that is current needs one round trip to a log server. After this time, the owner may be faster.
 const REPLICA_WAIT_TIMEOUT: Duration = Duration::from_millis(200);
 
-/// Fences this node's previous process, which may still have an upload or a deletion in progress.
+/// Fences this node's previous process, which may still have an upload or a deletion in progress. The name must be
+/// claimed first, so that the previous process cannot attach the new generations.
 pub async fn take_new_generations(context: &NodeContext) -> Result<()> {
     let maps = context.metadata.list_records::<ShardMapRecord>(&()).await?;
     let own_maps = maps.into_iter().filter(|map| map.shards.iter().any(|shard| shard.node == context.name));
@@ -40,6 +41,7 @@ pub async fn take_new_generations(context: &NodeContext) -> Result<()> {
 struct AttachedDatabase {
     /// Of the shard map.
     revision: Revision,
+    min_generation: Generation,
     shards: Arc<[Arc<AttachedShard>]>,
 }
 
@@ -57,6 +59,18 @@ impl Attachments {
     /// The result may be older than a map that a client has seen.
     pub fn get_shards(&self, database: DatabaseId) -> Arc<[Arc<AttachedShard>]> {
         self.databases.borrow().get(&database).map(|attached| attached.shards.clone()).unwrap_or_default()
+    }
+
+    /// Fails if this node's shards and replicas are older than the client's shard map. They could then still hold WAL that
+    /// a forced recovery has discarded.
+    pub fn check_generation(&self, database: DatabaseId, generation: Generation) -> Result<()> {
+        match self.databases.borrow().get(&database) {
+            Some(attached) if attached.min_generation < generation => Err(Error::unavailable(format!(
+                "{} has not yet seen generation {generation} of database {database}",
+                self.node.context.name
+            ))),
+            _ => Ok(()),
+        }
     }
 
     /// The result reflects every change of the shard map before the call.
@@ -126,7 +140,7 @@ impl Attachments {
                 None => AttachedShard::attach_shard(self.node.clone(), map, shard, ShardRole::Owner),
             })
             .collect();
-        let attached = AttachedDatabase { revision: map.revision, shards };
+        let attached = AttachedDatabase { revision: map.revision, min_generation: map.get_min_generation(), shards };
         self.databases.send_modify(|databases| drop(databases.insert(map.database, attached)));
         old_shards.iter().filter(|old| !map.shards.contains(old.get_record())).for_each(|old| old.detach_shard());
     }
@@ -137,16 +151,31 @@ impl Attachments {
         self.databases.send_modify(|databases| drop(databases.remove(&database)));
     }
 
-    /// Dropping the future detaches every shard.
-    pub async fn follow_metadata(&self) {
+    fn has_new_own_shard(&self, map: &ShardMapRecord) -> bool {
+        let old_shards = self.get_shards(map.database);
+        let mut own_shards = map.shards.iter().filter(|shard| shard.node == self.node.context.name);
+        own_shards.any(|shard| old_shards.iter().all(|old| old.get_record() != shard))
+    }
+
+    /// Returns only if another process has taken this node's name. Dropping the future detaches every shard.
+    pub async fn follow_metadata(&self, claim: &NameClaim) -> Result<()> {
         let _guard = DetachOnDrop(self);
         let mut maps = self.node.shard_maps.subscribe_changes();
         let mut logs = self.node.log.get_logs().subscribe_changes();
         let mut branches = self.node.branches.subscribe_changes();
+        // A successor takes new generations of all shards that were assigned up to this revision.
+        let mut confirmed_revision = 0;
         loop {
             tokio::select! {
                 Some(change) = maps.recv() => match change {
-                    Change::Put(map) => self.apply_map(&map),
+                    Change::Put(map) => {
+                        if map.revision > confirmed_revision && self.has_new_own_shard(&map) {
+                            let cached_maps = self.node.shard_maps.list_records(&());
+                            confirmed_revision = cached_maps.iter().map(|map| map.revision).fold(map.revision, Revision::max);
+                            claim.confirm_claim().await?;
+                        }
+                        self.apply_map(&map);
+                    }
                     Change::Delete(map) => self.detach_database(map.database),
                 },
                 Some(change) = logs.recv() => if let Change::Put(log) = change {
@@ -157,7 +186,7 @@ impl Attachments {
                     let shards = self.list_shards_and_replicas(branch.id.get_database());
                     shards.iter().for_each(|shard| shard.discard_branch(branch.id));
                 },
-                else => return,
+                else => unreachable!("the node owns the metadata caches"),
             }
         }
     }

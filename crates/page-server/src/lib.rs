@@ -69,9 +69,10 @@ impl Node {
 
 /// Returns only on failure.
 pub async fn run_service(context: NodeContext, listeners: Listeners, config: Config) -> Result<()> {
-    attachment::take_new_generations(&context).await?;
     let threads = serve::ConnectionThreads::new(config.memory_cache_mb);
     let store = PageStore::open(config, &context.data_directory.join("cache"), context.objects.clone())?;
+    let claim = context.claim_name().await?;
+    attachment::take_new_generations(&context).await?;
     store.register_metrics(&mut context.metrics.lock());
     let metrics = Metrics::register_metrics(&mut context.metrics.lock());
     let metadata = &context.metadata;
@@ -99,10 +100,10 @@ pub async fn run_service(context: NodeContext, listeners: Listeners, config: Con
     });
     let attachments = Arc::new(Attachments::new(node.clone()));
     tokio::select! {
-        () = attachments.follow_metadata() => unreachable!("the node owns the metadata caches"),
+        result = attachments.follow_metadata(&claim) => result,
         never = context.health.monitor_log_servers(|| node.log.get_cluster_time()) => match never {},
         never = secondary::follow_secondary_shards(node.clone()) => match never {},
         result = serve::accept_connections(attachments.clone(), listeners.data) => result,
-        result = context.serve_control(listeners.control, control::build_routes(attachments.clone())) => result,
+        result = context.serve_claimed_control(&claim, listeners.control, control::build_routes(attachments.clone())) => result,
     }
 }

@@ -55,7 +55,26 @@ impl EtcdRegistry {
         self.metadata.update_record(&self.database, advance_generation).await.map(drop)
     }
 
-    /// Creates or deletes this shard's `RepairRecord`.
+    /// Adds the writes that end this shard's part in the repairs of `branch`.
+    async fn finish_repairs(
+        &self,
+        mut transaction: Transaction,
+        map: &ShardMapRecord,
+        branch: BranchId,
+    ) -> Result<Transaction> {
+        let repairs = self.metadata.list_records::<RepairRecord>(&branch).await?;
+        for mut repair in repairs.into_iter().filter(|repair| repair.is_pending_in(&self.shard)) {
+            transaction = transaction.require_unchanged(&repair);
+            repair.value.finished_shards.push(self.shard.id);
+            transaction = match map.shards.iter().any(|shard| repair.is_pending_in(shard)) {
+                true => transaction.put_record(&repair.value),
+                false => transaction.delete_record::<RepairRecord>(&(branch, repair.shard)),
+            };
+        }
+        Ok(transaction)
+    }
+
+    /// Records the start or the end of a repair in this shard.
     pub async fn record_repair(&self, branch: BranchId, is_pending: bool) -> Result<()> {
         let shard = self.shard.id;
         loop {
@@ -63,8 +82,8 @@ impl EtcdRegistry {
             self.metadata.get_required::<BranchRecord>(&branch).await?;
             let transaction = Transaction::new().require_unchanged(&map).require_present::<BranchRecord>(&branch);
             let transaction = match is_pending {
-                true => transaction.put_record(&RepairRecord { branch, shard }),
-                false => transaction.delete_record::<RepairRecord>(&(branch, shard)),
+                true => transaction.put_record(&RepairRecord::new(branch, shard)),
+                false => self.finish_repairs(transaction, &map, branch).await?,
             };
             if self.metadata.commit_transaction(transaction).await?.is_some() {
                 return Ok(());

@@ -48,7 +48,7 @@ impl AttachedShard {
                 Err(_) => tokio::time::sleep(RETRY_DELAY).await,
             }
         };
-        for repair in repairs.iter().filter(|repair| repair.shard == self.get_record().id) {
+        for repair in repairs.iter().filter(|repair| repair.is_pending_in(self.get_record())) {
             self.request_verification(repair.branch, true);
         }
         loop {

@@ -5,7 +5,7 @@ use std::net::{TcpStream, ToSocketAddrs};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use branchline_types::{Error, Result, ResultExt, Secret};
+use branchline_types::{DatabaseId, Error, Generation, Result, ResultExt, Secret};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::Errno;
 use rustix::net::{AddressFamily, SocketFlags, SocketType, socket_with};
@@ -113,10 +113,24 @@ impl Connection {
     }
 
     pub fn accept(socket: TcpStream, cluster_secret: &Secret, tls: Option<&NodeTls>) -> Result<(Self, Scope)> {
+        Self::accept_checked(socket, cluster_secret, tls, |_, _| Ok(()))
+    }
+
+    /// Like `accept`. It refuses the client if `check_generation` fails for its [`Credential::min_generation`].
+    pub fn accept_checked(
+        socket: TcpStream,
+        cluster_secret: &Secret,
+        tls: Option<&NodeTls>,
+        check_generation: impl FnOnce(DatabaseId, Generation) -> Result<()>,
+    ) -> Result<(Self, Scope)> {
         let session = tls.map(TlsSession::start_server).transpose()?;
         let mut connection = Self::start_handshake(socket, session.clone())?;
         let hello = connection.receive_first_message::<Hello>(&HandshakeWait::start(HANDSHAKE_TIMEOUT, &|| Ok(())));
-        let scope = hello.and_then(|hello| hello.verify_client(cluster_secret, session.as_ref()));
+        let scope = hello.and_then(|hello| {
+            let scope = hello.verify_client(cluster_secret, session.as_ref())?;
+            hello.min_generation.map_or(Ok(()), |(database, generation)| check_generation(database, generation))?;
+            Ok(scope)
+        });
         let sent = connection.writer.send_message(&scope);
         let scope = scope.and_then(|scope| sent.map(|()| scope))?;
         Ok((connection.finish_handshake(scope.get_max_request_bytes())?, scope))

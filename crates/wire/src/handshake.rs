@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use branchline_types::{BranchId, Error, Result, Secret};
+use branchline_types::{BranchId, DatabaseId, Error, Generation, Result, Secret};
 use serde::{Deserialize, Serialize};
 
 use crate::session::TlsSession;
@@ -53,6 +53,8 @@ pub struct Credential {
     pub scope: Scope,
     pub token: Secret,
     tls: Option<ClientTls>,
+    /// A page server refuses the connection while one of its shards of this database can be of an earlier generation.
+    pub min_generation: Option<(DatabaseId, Generation)>,
 }
 
 fn sign_scope(cluster_secret: &Secret, scope: Scope) -> blake3::Hash {
@@ -63,7 +65,8 @@ fn sign_scope(cluster_secret: &Secret, scope: Scope) -> blake3::Hash {
 impl Credential {
     /// Its connections are plaintext.
     pub fn issue(cluster_secret: &Secret, scope: Scope) -> Self {
-        Self { scope, token: Secret::new(sign_scope(cluster_secret, scope).to_hex().as_str()), tls: None }
+        let token = Secret::new(sign_scope(cluster_secret, scope).to_hex().as_str());
+        Self { scope, token, tls: None, min_generation: None }
     }
 
     /// Makes its connections use TLS. Only `Scope::Node` presents the node's certificate.
@@ -81,14 +84,16 @@ pub(crate) struct Hello {
     protocol_version: u32,
     scope: Scope,
     token: Secret,
+    pub min_generation: Option<(DatabaseId, Generation)>,
 }
 
 impl Hello {
     pub fn new(credential: &Credential) -> Self {
-        Self { protocol_version: PROTOCOL_VERSION, scope: credential.scope, token: credential.token.clone() }
+        let Credential { scope, min_generation, .. } = *credential;
+        Self { protocol_version: PROTOCOL_VERSION, scope, token: credential.token.clone(), min_generation }
     }
 
-    pub fn verify_client(self, cluster_secret: &Secret, session: Option<&TlsSession>) -> Result<Scope> {
+    pub fn verify_client(&self, cluster_secret: &Secret, session: Option<&TlsSession>) -> Result<Scope> {
         if self.protocol_version != PROTOCOL_VERSION {
             let version = self.protocol_version;
             return Err(Error::invalid_input(format!("protocol_version={version} is not {PROTOCOL_VERSION}")));

@@ -14,7 +14,9 @@ use std::time::Duration;
 use branchline_metadata::Metadata;
 use branchline_metadata::records::{NodeRecord, NodeRole};
 use branchline_metadata::store::etcd::EtcdStore;
-use branchline_node::{Listeners, NodeContext, NodeHealth, add_metadata_relay, check_protocol_versions};
+use branchline_node::{
+    Listeners, NodeContext, NodeHealth, add_metadata_relay, check_not_replaced, check_protocol_versions,
+};
 use branchline_rpc::RpcClient;
 use branchline_types::{Error, NodeName, Result, ResultExt};
 pub use config::{ConfigFile, OptionalSections, parse_value};
@@ -129,6 +131,7 @@ impl<C: clap::Args> ServeArguments<C> {
 
         let data_directory = node.data_directory.unwrap_or_else(|| Path::new("/var/lib/branchline").join(&name));
         let _lock = lock_data_directory(&data_directory)?;
+        check_not_replaced(&data_directory)?;
         let mut metrics = Registry::with_prefix("branchline");
         let bucket = branchline_objects::open_bucket(&object_store, &mut metrics)?;
         let rpc = RpcClient::new(&cluster_secret, tls.as_ref());

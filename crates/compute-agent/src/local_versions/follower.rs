@@ -70,11 +70,12 @@ async fn run_store(
         _directory: VersionDirectory::new(directory),
     });
     progress.send_modify(|progress| (progress.store, progress.ingested_lsn) = (Some(store.clone()), lsn));
+    let credential = cluster.routes.require_generation(cluster.context.issue_node_credential(), branch.get_database());
     let follower = Follower {
         branch,
         progress,
         subscription,
-        remote: Arc::new(RemoteReader::new(cluster.routes.clone(), cluster.context.issue_node_credential())),
+        remote: Arc::new(RemoteReader::new(cluster.routes.clone(), credential)),
         missing_keys: Vec::new(),
         next_seeding_time: Instant::now(),
     };

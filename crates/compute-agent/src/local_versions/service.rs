@@ -73,13 +73,15 @@ impl LocalPageService {
         let route = ShardRoute { range: HashRange::FULL, address: format!("{host}:{}", listener.local_addr()?.port()) };
         let branch = server.get_routing()?.branch;
         server.set_shard_routes(ShardRoutes { stripe_size: StripeSize::DEFAULT, shards: vec![route] })?;
+        let credential =
+            routes.require_generation(context.issue_credential(Scope::Branch(branch)), branch.get_database());
         let handler = Handler {
             context: context.clone(),
             branch,
             server: server.clone(),
             snapshot,
             start_lsn,
-            remote: RemoteReader::new(routes.clone(), context.issue_credential(Scope::Branch(branch))),
+            remote: RemoteReader::new(routes.clone(), credential),
             local_pages: metrics.local_version_reads.clone(),
             forwarded_pages: metrics.local_version_misses.clone(),
             page_counts: Default::default(),

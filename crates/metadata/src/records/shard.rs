@@ -48,6 +48,11 @@ impl ShardMapRecord {
         ShardFilter { stripe_size: self.stripe_size, range: shard.range }
     }
 
+    /// It never decreases, and every forced recovery of a log raises it.
+    pub fn get_min_generation(&self) -> Generation {
+        self.shards.iter().map(|shard| shard.generation).min().expect("a shard map is not empty")
+    }
+
     /// Returns the index of each shard of `owner` with its secondary: the node that caches its layers, and gets it if
     /// `owner` is lost. Page servers and controllers agree without a record, since the order of `nodes` does not matter.
     pub fn list_secondaries<'a>(&self, owner: &NodeName, nodes: &'a [NodeName]) -> Vec<(usize, &'a NodeName)> {
@@ -97,11 +102,25 @@ pub struct ManifestRecord {
 }
 define_record!(ManifestRecord, "manifests", (BranchId, ShardId), |manifest| (manifest.branch, manifest.shard));
 
-/// Keeps the branch's archived WAL while the shard's owner verifies and rebuilds layers. A new owner continues that. The
-/// record of a retired shard has no effect.
+/// Keeps the branch's archived WAL while the shard's owner verifies and rebuilds layers. A new owner continues that, and
+/// after a split each half does.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RepairRecord {
     pub branch: BranchId,
     pub shard: ShardId,
+    /// The shards that were split from `shard`, and have since finished the repair.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub finished_shards: Vec<ShardId>,
 }
 define_record!(RepairRecord, "repairs", (BranchId, ShardId), |repair| (repair.branch, repair.shard));
+
+impl RepairRecord {
+    pub fn new(branch: BranchId, shard: ShardId) -> Self {
+        Self { branch, shard, finished_shards: Vec::new() }
+    }
+
+    pub fn is_pending_in(&self, shard: &Shard) -> bool {
+        let mut shard_ids = std::iter::once(&shard.id).chain(&shard.split_from);
+        shard_ids.clone().any(|id| *id == self.shard) && !shard_ids.any(|id| self.finished_shards.contains(id))
+    }
+}

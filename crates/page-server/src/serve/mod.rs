@@ -78,7 +78,9 @@ impl DataConnection {
         socket.set_write_timeout(Some(WRITE_TIMEOUT))?;
         SockRef::from(&socket).set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE_TIME))?;
         let context = &attachments.node.context;
-        let (connection, scope) = Connection::accept(socket, &context.cluster_secret, context.tls.as_ref())?;
+        let check_generation = |database, generation| attachments.check_generation(database, generation);
+        let (connection, scope) =
+            Connection::accept_checked(socket, &context.cluster_secret, context.tls.as_ref(), check_generation)?;
         let socket = connection.get_socket().clone();
         socket.set_read_timeout(Some(READ_TIMEOUT))?;
         let Connection { reader, writer } = connection;

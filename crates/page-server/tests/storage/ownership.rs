@@ -1,7 +1,11 @@
 //! Restarts, moves, splits and cleanup keep every retained version.
 
 use branchline_metadata::Transaction;
-use branchline_metadata::records::{BranchRecord, EndpointRecord, HorizonRecord, LogRecord, NodeRole};
+use branchline_metadata::records::{
+    BranchRecord, EndpointRecord, HorizonRecord, LogRecord, NodeRole, RepairRecord, ShardMapRecord,
+};
+use branchline_node::{NodeContext, check_not_replaced};
+use branchline_page_protocol::PageConnection;
 use branchline_rpc::calls::page_server::{
     CleanUpDatabase, FlushDatabase, GetIngestStatus, GetReplicaLsn, PreloadShard,
 };
@@ -101,6 +105,54 @@ fn moved_and_split_shards_keep_history_and_branches() {
     storage.broadcast_call(&CleanUpDatabase { database: DATABASE });
     ["pages-0", "pages-1"].iter().for_each(|name| storage.start_page_server(name));
     history.check_versions(&storage);
+}
+
+#[test]
+fn halves_of_a_split_shard_finish_its_repair() {
+    let storage = Storage::start(1);
+    ImageWriter::start_root(&storage).commit_images(0..BLOCK_COUNT, 1);
+    storage.broadcast_call(&FlushDatabase { database: DATABASE });
+    storage.start_page_server("pages-1");
+    storage.stop_node("pages-1");
+    storage.put_record(&RepairRecord::new(ROOT, ShardId(0)));
+    storage.update_shard_map(|map| map.split_shard(0, "pages-1".into()));
+    let list_repairs =
+        || storage.runtime.block_on(storage.context.metadata.list_records::<RepairRecord>(&ROOT)).unwrap();
+    let expected = RepairRecord { finished_shards: vec![ShardId(1)], ..RepairRecord::new(ROOT, ShardId(0)) };
+    wait_until("one half has finished", || {
+        matches!(&list_repairs()[..], [repair] if repair.value == expected).then_some(())
+    });
+    storage.start_page_server("pages-1");
+    wait_until("both halves have finished", || list_repairs().is_empty().then_some(()));
+}
+
+#[test]
+fn replaced_process_attaches_no_new_generation() {
+    let storage = Storage::start(1);
+    let old_context = storage.start_node("pages-0", NodeRole::PageServer, storage.context.objects.clone());
+    ImageWriter::start_root(&storage).commit_images(0..BLOCK_COUNT, 1);
+    let new_context = NodeContext { data_directory: storage.context.data_directory.clone(), ..old_context.clone() };
+    storage.runtime.block_on(new_context.claim_name()).unwrap();
+    storage.update_shard_map(|map| map.shards[0].assign_to("pages-0".into()));
+    wait_until("the old process has ended", || check_not_replaced(&old_context.data_directory).err());
+    wait_until("its port is closed", || std::net::TcpStream::connect(&old_context.control_address).err());
+}
+
+/// Such a server can still hold WAL that a forced recovery has discarded.
+#[test]
+fn server_with_an_older_shard_map_than_its_client_refuses_it() {
+    let storage = Storage::start(2);
+    ImageWriter::start_root(&storage).commit_images(0..BLOCK_COUNT, 1);
+    let advance_generations =
+        |map: &mut ShardMapRecord| map.shards.iter_mut().for_each(|shard| shard.assign_to(shard.node.clone()));
+    let mut map: ShardMapRecord = storage.get_record(&DATABASE);
+    advance_generations(&mut map);
+    let mut credential = storage.issue_credential(ROOT);
+    credential.min_generation = Some((DATABASE, map.get_min_generation()));
+    let connect = || PageConnection::connect(&storage.get_routes().shards[0].address, &credential);
+    assert_eq!(connect().err().map(|error| error.kind), Some(ErrorKind::Unavailable));
+    storage.update_shard_map(advance_generations);
+    wait_until("the server accepts the client", || connect().ok());
 }
 
 #[test]
