@@ -31,11 +31,14 @@ and its objects must be at the endpoints that their names select. A journal must
 |Assign the ID in `deployment initialize`|With a wrong but empty bucket it would mark that bucket too, and upgrades would need a further step|
 |Write the marker before etcd's record|Two first nodes would need a conditional upload, which not every S3 service has|
 
-**Not covered.** A cluster that is restored from a copy of the bucket keeps the ID, and looks like a restore of the original.
+**A copy.** A cluster that is restored from a copy of the bucket keeps the ID, and looks like a restore of the original. But a
+new deployment has its own `cluster_secret`, so a node refuses a restore together with a change of that secret.
+
+**Not covered.** A copy that also has the original's secret, and a node whose bucket is a copy that nobody has restored.
 
 **Cost.** One read of the marker for each node and endpoint every 5 s. A node starts up to 3 s later while the object store
 is down. The first start of a new or upgraded cluster needs the object store. Not measured otherwise.
 
 **Tests.** `log_servers_in_other_cluster_keep_their_journals`, `log_server_with_other_bucket_loses_no_commit`,
-`metadata_restore_ignores_backup_of_other_cluster`, `node_refuses_changed_list_of_object_stores`, and the unit tests of
-`marker.rs`. An upgrade in place from cb91853 was run by hand, also with an empty bucket and with another cluster's journal.
+`metadata_restore_ignores_backup_of_other_cluster`, `node_refuses_changed_list_of_object_stores`,
+`log_server_refuses_cluster_that_was_restored_from_a_copy`, and the unit tests of `marker.rs` and `serve/identity`. An upgrade in place from cb91853 was run by hand, also with an empty bucket and with another cluster's journal.

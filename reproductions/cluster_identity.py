@@ -1,8 +1,10 @@
 """An etcd that has gone back in time, and nodes whose bucket is not the cluster's."""
 
+import shutil
 import time
 
 from .harness import (
+    FIRST_PROXY_PORT,
     SERVICE_ROLES,
     assert_equal,
     assert_true,
@@ -12,7 +14,7 @@ from .harness import (
     run_query,
     wait_until,
 )
-from .infrastructure_support import replace_configuration
+from .infrastructure_support import replace_configuration, start_extra_node, start_second_cluster
 from .operators import COUNT_ORDERS, INSERT_ORDERS
 from .operators_known import copy_node_directories, start_database
 from .operators_support import erase_nodes_together, kill_nodes_together, restore_metadata, wait_for_query
@@ -143,3 +145,30 @@ def check_node_refuses_changed_list_of_object_stores(context):
         assert_start_is_refused(cluster, "page-server-1", "object_store.endpoints")
     cluster.require_command("cluster", "up")
     assert_equal("rows", run_query(uri, COUNT_ORDERS), [(1000,)])
+
+
+@define_case(timeout_seconds=200)
+def check_log_server_refuses_cluster_that_was_restored_from_a_copy(context):
+    """Trigger: a second cluster is restored from a copy of the bucket, and a log server gets that cluster's file.
+
+    Control: it gets its own file, and starts.
+    """
+    cluster, uri = start_database(context)
+    cluster.require_command("gc", "shop")
+    cluster.require_command("cluster", "down")
+    copy = start_second_cluster(context)
+    copy.require_command("cluster", "down")
+    for name in copy.get_node_statuses():
+        shutil.rmtree(copy.get_data_directory(name))
+    shutil.copytree(cluster.get_data_directory("object-store-1"), copy.get_data_directory("object-store-1"))
+    for name in ("etcd-1", "object-store-1"):
+        cluster.start_node(name)
+        copy.start_node(name)
+    copy.require_command("metadata", "restore", "--config", copy.configuration_path)
+    path = (copy if context.should_inject_fault else cluster).configuration_path
+    process = start_extra_node(context, cluster, "log-server", "log-server-1", FIRST_PROXY_PORT, "log-server-1", path)
+    wait_until(lambda: process.poll() is not None, 20 if context.should_inject_fault else 3)
+    assert_equal("exit code of the log server", process.poll(), 3 if context.should_inject_fault else None)
+    kill_processes([process])
+    cluster.require_command("cluster", "up")
+    assert_equal("rows", wait_for_query(uri, COUNT_ORDERS, 60), [(1000,)])

@@ -144,7 +144,7 @@ impl<C: clap::Args> ServeArguments<C> {
         check_protocol_versions(&metadata, &rpc).await?;
         let storage = NodeStorage {
             metadata: &metadata,
-            directory: DataDirectory::read_files(&data_directory)?,
+            directory: DataDirectory::read_files(&data_directory, &cluster_secret)?,
             bucket: &bucket,
             uses_bucket: role != NodeRole::Gateway,
             bucket_location: format!("the bucket {} at {}", object_store.bucket, object_store.endpoints.join(", ")),

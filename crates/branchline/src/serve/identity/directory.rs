@@ -8,14 +8,14 @@ use std::time::Duration;
 use branchline_metadata::Revision;
 use branchline_metadata::records::ClusterRecord;
 use branchline_runtime::write_private_file;
-use branchline_types::{ClusterId, Error, Result, ResultExt};
+use branchline_types::{ClusterId, Error, Result, ResultExt, Secret};
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
 const ID_FILE_NAME: &str = "cluster-id";
 const POSITION_FILE_NAME: &str = "etcd-position";
 /// Less than a sector, so that an overwrite is atomic and needs no free space.
-const POSITION_FILE_BYTES: usize = 128;
+const POSITION_FILE_BYTES: usize = 256;
 const MIN_WRITE_INTERVAL: Duration = Duration::from_millis(20);
 
 /// The latest state of etcd that the node has seen.
@@ -24,6 +24,16 @@ pub struct EtcdPosition {
     pub restore_count: u32,
     pub restore_nonce: u64,
     pub revision: Revision,
+    /// A hash of the node's `cluster_secret` at that time.
+    #[serde(default)]
+    pub secret_hash: Option<String>,
+}
+
+impl EtcdPosition {
+    /// Returns false if a restore lies between the position and `cluster`.
+    pub fn is_in_history_of(&self, cluster: &ClusterRecord) -> bool {
+        (self.restore_count, self.restore_nonce) == (cluster.restore_count, cluster.restore_nonce)
+    }
 }
 
 pub struct DataDirectory {
@@ -31,6 +41,7 @@ pub struct DataDirectory {
     /// `None` in a new directory, and in one of an earlier release.
     pub cluster_id: Option<ClusterId>,
     pub position: Option<EtcdPosition>,
+    secret_hash: String,
 }
 
 fn read_optional_file(path: &Path) -> Result<Option<Vec<u8>>> {
@@ -41,7 +52,7 @@ fn read_optional_file(path: &Path) -> Result<Option<Vec<u8>>> {
 }
 
 impl DataDirectory {
-    pub fn read_files(path: &Path) -> Result<Self> {
+    pub fn read_files(path: &Path, cluster_secret: &Secret) -> Result<Self> {
         let id_path = path.join(ID_FILE_NAME);
         let parse_id = |bytes: Vec<u8>| {
             let result = String::from_utf8_lossy(&bytes).trim().parse();
@@ -51,7 +62,24 @@ impl DataDirectory {
         // The file is not synced, so a power failure can leave it empty.
         let position = read_optional_file(&path.join(POSITION_FILE_NAME))?.filter(|_| cluster_id.is_some());
         let position = position.and_then(|bytes| serde_json::from_slice(&bytes).ok());
-        Ok(Self { path: path.into(), cluster_id, position })
+        let secret_hash = blake3::derive_key("branchline etcd position", cluster_secret.expose_value().as_bytes());
+        let secret_hash = blake3::Hash::from(secret_hash).to_hex()[..16].to_owned();
+        Ok(Self { path: path.into(), cluster_id, position, secret_hash })
+    }
+
+    /// Refuses a cluster that was restored from a copy of this one's bucket. It has the same ID, but its own secret.
+    pub fn check_restored_cluster(&self, cluster: &ClusterRecord) -> Result<()> {
+        let Some(position) = self.position.as_ref().filter(|position| !position.is_in_history_of(cluster)) else {
+            return Ok(());
+        };
+        if position.secret_hash.as_ref().is_none_or(|hash| *hash == self.secret_hash) {
+            return Ok(());
+        }
+        Err(Error::refused(format!(
+            "both etcd and cluster_secret have been replaced since this node last ran, so they may belong to a copy of its \
+             cluster; correct the configuration file or, if the cluster was restored with a new secret, delete {}",
+            self.path.join(POSITION_FILE_NAME).display()
+        )))
     }
 
     pub fn write_cluster_id(&self, cluster_id: ClusterId) -> Result<()> {
@@ -66,7 +94,8 @@ impl DataDirectory {
         let ClusterRecord { restore_count, restore_nonce, .. } = cluster;
         let mut has_failed = false;
         loop {
-            let position = EtcdPosition { restore_count, restore_nonce, revision: *revisions.borrow_and_update() };
+            let (revision, secret_hash) = (*revisions.borrow_and_update(), Some(self.secret_hash.clone()));
+            let position = EtcdPosition { restore_count, restore_nonce, revision, secret_hash };
             let json = serde_json::to_string(&position).expect("a position serializes as JSON");
             let path = self.path.join(POSITION_FILE_NAME);
             let write_file = move || {

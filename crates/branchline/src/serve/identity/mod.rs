@@ -94,6 +94,7 @@ impl NodeStorage<'_> {
     async fn check_storage(&self) -> Result<(Membership, Revision)> {
         let (cluster, cluster_id) = assignment::ensure_cluster_id(self).await?;
         self.check_earlier_journal().await?;
+        self.directory.check_restored_cluster(&cluster)?;
         if cluster.is_rolled_back {
             return Err(Error::refused(ROLLBACK_MESSAGE));
         }
@@ -109,9 +110,7 @@ impl NodeStorage<'_> {
         if position.is_some_and(|position| position.restore_count > cluster.restore_count) {
             return Err(build_rollback_error("this node has used an etcd that was restored later".into()));
         }
-        let position = position.filter(|position| {
-            (position.restore_count, position.restore_nonce) == (cluster.restore_count, cluster.restore_nonce)
-        });
+        let position = position.filter(|position| position.is_in_history_of(&cluster));
         let known_revision = position.map(|position| position.revision).max(membership.backup_revision).unwrap_or(0);
         // It is read last, so that it cannot be older in a healthy cluster.
         let revision = self.metadata.get_store().get_entry(LAST_CHANGE_KEY).await?.map_or(0, |entry| entry.revision);

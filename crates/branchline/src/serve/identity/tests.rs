@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use branchline_metadata::records::{DatabaseRecord, PendingBucketRecord};
 use branchline_metadata_backup::{UploadTrigger, back_up_metadata, claim_metadata};
-use branchline_types::{DatabaseId, ErrorKind};
+use branchline_types::{DatabaseId, ErrorKind, Secret};
 use object_store::ObjectStoreExt;
 use object_store::memory::InMemory;
 use serde_json::json;
@@ -40,7 +40,7 @@ async fn create_earlier_cluster(database: DatabaseId, change_count: usize) -> (M
 
 async fn ensure_id(metadata: &Metadata, bucket: &Bucket, location: &str) -> Result<ClusterId> {
     let directory = tempfile::tempdir().unwrap();
-    let directory = DataDirectory::read_files(directory.path())?;
+    let directory = DataDirectory::read_files(directory.path(), &Secret::new("secret"))?;
     let storage = NodeStorage { metadata, directory, bucket, uses_bucket: true, bucket_location: location.into() };
     assignment::ensure_cluster_id(&storage).await.map(|(_, id)| id)
 }
