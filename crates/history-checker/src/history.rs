@@ -62,6 +62,13 @@ pub enum Event {
         id: TransactionId,
         error: ClientError,
     },
+    /// A writer on `main`, whose session has only movable state, lost its connection. `interval` begins at its last reply.
+    ConnectionEnd {
+        interval: Interval,
+        error: ClientError,
+    },
+    /// A fault that may end connections was in effect: one that can stop a server or a gateway, or force a swap.
+    Disruption(Interval),
     /// A line of a node's log that shows a defect, whatever the faults.
     NodeCrash {
         node: String,
@@ -378,6 +385,10 @@ pub struct ClientError {
 impl ClientError {
     pub fn new(code: &str, message: impl ToString) -> Self {
         Self { code: code.to_owned(), message: message.to_string() }
+    }
+
+    pub fn is_connection_end(&self) -> bool {
+        self.code == "connection" || self.code.starts_with("08") || self.code.starts_with("57P")
     }
 
     /// Tells whether the error proves that its request committed nothing. As on a stock server, PostgreSQL's own

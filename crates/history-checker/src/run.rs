@@ -117,7 +117,8 @@ pub async fn record_history(options: RunOptions, faults: Faults) -> Result<()> {
         clients.wait_for_new_commit("before the first fault").await;
         match faults {
             Faults::External { max_swap_interval } => {
-                clients.run_swap_client(options.duration, max_swap_interval, fault_random).await
+                let swaps = clients.run_swap_client(options.duration, max_swap_interval, fault_random);
+                clients.recorder.record_event(Event::Disruption(clients.recorder.measure_interval(swaps).await.0));
             }
             Faults::Injected { ref nodes, ref kinds, ref swap_steps } => {
                 Injector {

@@ -24,6 +24,8 @@ use crate::history::{ConnectionPath, Event, Interval, Micros, Outcome, Read, Sna
 const CORRUPTION_CODES: [&str; 4] = ["XX001", "XX002", "23505", "corruption"];
 /// `invalid_sql_statement_name`. No client uses a statement that it has not prepared.
 const LOST_STATEMENT_CODE: &str = "26000";
+/// A failover that a fault has caused can come this long after the fault's repair.
+const HEALING_MICROS: Micros = 15_000_000;
 
 /// `clock_skew` is the largest difference between the recorder's clock and the cluster's. It widens only the checks of
 /// time targets; all others compare times of the recorder with each other.
@@ -54,6 +56,7 @@ pub fn check_history(events: &[Event], clock_skew: Duration) -> Report {
         }
     }
     check_rejections(events, &mut report);
+    check_connection_ends(events, &mut report);
     slots::check_consumer_failures(events, &mut report);
     hot_rows::check_hot_rows(events, &mut report);
     sequences::check_sequences(events, &mut report);
@@ -110,6 +113,24 @@ fn check_rejections(events: &[Event], report: &mut Report) {
         {
             let message = format!("transaction {id} is saved after the error {}: {}", error.code, error.message);
             report.add_violation(Guarantee::AtMostOnce, message);
+        }
+    }
+}
+
+fn check_connection_ends(events: &[Event], report: &mut Report) {
+    let disruptions: Vec<_> = events
+        .iter()
+        .filter_map(|event| if let Event::Disruption(interval) = event { Some(interval) } else { None })
+        .collect();
+    for event in events {
+        if let Event::ConnectionEnd { interval, error } = event
+            && !disruptions
+                .iter()
+                .any(|fault| fault.start <= interval.end && interval.start <= fault.end + HEALING_MICROS)
+        {
+            let time = format_time(interval.end);
+            let message = format!("a connection ended at {time} without a cause: {} {}", error.code, error.message);
+            report.add_violation(Guarantee::Sessions, message);
         }
     }
 }

@@ -74,7 +74,9 @@ impl Report {
                     format!("errors, {}", error.code)
                 }
                 Event::Rejection { .. } => "commits, definitely failed".to_owned(),
+                Event::ConnectionEnd { .. } => "writers' connections that ended".to_owned(),
                 Event::AppendedRows(_)
+                | Event::Disruption(_)
                 | Event::NodeCrash { .. }
                 | Event::QuorumOutage(_)
                 | Event::CorruptWal(_)

@@ -105,6 +105,16 @@ fn acknowledged_commit_must_survive() {
 }
 
 #[test]
+fn connection_end_needs_a_disruption() {
+    let build_end =
+        |start| Event::ConnectionEnd { interval: build_interval(start), error: ClientError::new("57P01", "") };
+    let disruption = Event::Disruption(build_interval(500));
+    assert_violations(vec![build_end(495), build_end(600), disruption.clone()], &[]);
+    assert_violations(vec![build_end(400), disruption.clone()], &[Sessions]);
+    assert_violations(vec![build_end(20_000_000), disruption], &[Sessions]);
+}
+
+#[test]
 fn unknown_commit_is_whole_or_absent() {
     let unknown = Event::Commit(Commit { is_acknowledged: false, ..build_commit(4) });
     assert_violations(vec![unknown.clone()], &[]);

@@ -13,7 +13,7 @@ use tokio::process::{Child, Command};
 use super::Clients;
 use super::command_line::get_text;
 use super::connection::Connection;
-use crate::history::{ClientError, Event};
+use crate::history::{ClientError, Event, Interval};
 
 /// Below the ephemeral ports and those of local clusters, so that the port stays free while the process restarts.
 const PORTS: Range<u16> = 2400..5400;
@@ -55,6 +55,7 @@ impl LocalGateway {
             }
             let pid = self.process.id().and_then(|id| Pid::from_raw(id as i32)).expect("the process was not reaped");
             let is_kill = random.random_ratio(1, 3);
+            let start = clients.recorder.get_time();
             kill_process(pid, if is_kill { Signal::KILL } else { Signal::STOP })?;
             clients.record_fault(format!("{} the local gateway", if is_kill { "Kill" } else { "Pause" }));
             clients.sleep_randomly(&mut random, 0..8000).await;
@@ -64,6 +65,7 @@ impl LocalGateway {
             } else {
                 kill_process(pid, Signal::CONT)?;
             }
+            clients.recorder.record_event(Event::Disruption(Interval { start, end: clients.recorder.get_time() }));
         }
         let port = clients.local_gateway_port.expect("a local gateway has a port");
         let connect = || async {

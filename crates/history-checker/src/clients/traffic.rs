@@ -11,7 +11,7 @@ use super::appends::AppendStyle;
 use super::connection::Session;
 use super::hot_rows::UpdateStyle;
 use crate::history::{
-    AppendPath, COUNTERS_PER_GROUP, ClientError, Commit, ConnectionPath, Database, Event, OutputKind, Read,
+    AppendPath, COUNTERS_PER_GROUP, ClientError, Commit, ConnectionPath, Database, Event, Interval, OutputKind, Read,
 };
 
 /// A connection ends after one in this many requests, so that new connections are checked along with old ones.
@@ -39,6 +39,12 @@ pub(crate) enum Workload {
     SessionState,
 }
 
+impl Workload {
+    fn is_plain_writer(&self) -> bool {
+        matches!(self, Self::Writes | Self::AsynchronousWrites | Self::SlowWrites | Self::ContinuousWrites)
+    }
+}
+
 impl Clients {
     pub async fn run_gateway_client(&self, uri: &str, workload: Workload, mut random: StdRng) {
         while self.sleep_randomly(&mut random, 20..100).await {
@@ -54,12 +60,20 @@ impl Clients {
         workload: &Workload,
         random: &mut StdRng,
     ) -> Result<(), ClientError> {
+        let mut reply_time = self.recorder.get_time();
         let session = self.connect_to_any_gateway(uri, random).await?.prepare_session().await?;
         if matches!(workload, Workload::AsynchronousWrites) {
             session.connection.execute_sql("SET synchronous_commit = off").await?;
         }
         while !self.stop.is_cancelled() && !random.random_ratio(1, MEAN_REQUESTS_PER_CONNECTION) {
-            self.run_request(&session, workload, random).await?;
+            if let Err(error) = self.run_request(&session, workload, random).await {
+                if workload.is_plain_writer() && error.is_connection_end() {
+                    let interval = Interval { start: reply_time, end: self.recorder.get_time() };
+                    self.recorder.record_event(Event::ConnectionEnd { interval, error: error.clone() });
+                }
+                return Err(error);
+            }
+            reply_time = self.recorder.get_time();
             match workload {
                 Workload::SessionState => break,
                 Workload::ContinuousWrites

@@ -172,6 +172,30 @@ impl FaultKind {
         )
     }
 
+    /// Tells whether every connection of a writer must outlast the fault.
+    pub(super) fn spares_connections(self) -> bool {
+        use FaultKind::*;
+        matches!(
+            self,
+            SwapServer
+                | KillLogServer
+                | PauseLogServer
+                | RestartLogServer
+                | KillPageServer
+                | PausePageServer
+                | RestartPageServer
+                | InterruptSplit
+                | KillController
+                | PauseController
+                | KillEtcdMember
+                | PauseEtcdMember
+                | KillStandby
+                | PauseStandby
+                | DelayObjectStore
+                | DropObjectStoreResponses
+        )
+    }
+
     /// Tells whether commits must resume while the fault lasts, without an operator.
     pub(super) fn is_tolerated(self) -> bool {
         use FaultKind::*;

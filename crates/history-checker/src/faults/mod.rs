@@ -37,7 +37,7 @@ pub(crate) use self::swap::SwapFaultQueue;
 pub use self::swap::SwapStep;
 use crate::clients::Clients;
 use crate::clients::direct::Server;
-use crate::history::Target;
+use crate::history::{Event, Target};
 
 pub(crate) struct Injector<'a> {
     pub clients: &'a Clients,
@@ -63,7 +63,12 @@ impl Injector<'_> {
                     return Ok(());
                 }
                 self.awaits_healing = pass_index == 0 || self.random.random_bool(0.5);
-                self.run_round(kind, &unreliable_log_server).await.with_context(|| format!("injecting {kind:?}"))?;
+                let recorder = &self.clients.recorder;
+                let (interval, result) = recorder.measure_interval(self.run_round(kind, &unreliable_log_server)).await;
+                if !kind.spares_connections() {
+                    recorder.record_event(Event::Disruption(interval));
+                }
+                result.with_context(|| format!("injecting {kind:?}"))?;
             }
         }
         Ok(())
