@@ -141,7 +141,7 @@ def check_import_keeps_unlogged_bloom_index_that_source_created(context):
 def check_import_keeps_rows_of_database_whose_template_changes_during_copy(context):
     """Trigger: during the copy, the source creates a database with STRATEGY file_copy, and then empties its template's table.
 
-    Control: STRATEGY wal_log.
+    Control: STRATEGY wal_log. An import that fails for that reason is repeated.
     """
     cluster, source = context.start_cluster(*CLUSTER_FLAGS), start_source(context)
     seed_uri = make_conninfo(source.uri, dbname="seed")
@@ -166,7 +166,8 @@ def check_import_keeps_rows_of_database_whose_template_changes_during_copy(conte
         run_query(seed_uri, "DELETE FROM events", "CHECKPOINT")
     finally:
         sender.resume()
-    import_future.result(100)
-    if cluster.run_command("database", "cutover", "shop").exit_code == 0:
-        rows = try_query(make_conninfo(cluster.get_uri("shop"), dbname="copy"), "SELECT count(*) FROM events")
-        assert_equal("rows of the copied database", rows, [(10000,)])
+    if "file_copy" in str(import_future.exception(100)):
+        start_import(cluster, source.uri)
+    cluster.require_command("database", "cutover", "shop")
+    rows = try_query(make_conninfo(cluster.get_uri("shop"), dbname="copy"), "SELECT count(*) FROM events")
+    assert_equal("rows of the copied database", rows, [(10000,)])

@@ -53,9 +53,15 @@ pub fn build_routes(agent: &Arc<Agent>) -> Router {
             )
             .await
         })
-        .add_handler(|agent, ValidateSettings { settings }| async move {
-            trial_server::validate_settings(&agent.servers.directories, &agent.servers.installations.default, &settings)
-                .await
+        .add_handler(|agent, ValidateSettings { settings, wal_segment_bytes }| async move {
+            let servers = &agent.servers;
+            trial_server::validate_settings(
+                &servers.directories,
+                &servers.installations.default,
+                &settings,
+                wal_segment_bytes,
+            )
+            .await
         })
         .add_handler(|agent, WriteTimeBarrier { branch, time }| async move {
             agent.get_primary(branch).await?.write_time_barrier(time).await

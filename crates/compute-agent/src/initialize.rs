@@ -27,7 +27,7 @@ pub async fn initialize_branch(
     if database.is_ready {
         return Err(Error::refused(format!("database {} is already initialized", database.name)));
     }
-    trial_server::validate_settings(directories, installation, &database.settings).await?;
+    trial_server::validate_settings(directories, installation, &database.settings, database.wal_segment_bytes).await?;
     let directory = Arc::new(directories.create_directory()?);
     let installation = installation.clone();
     let new_directory = directory.clone();

@@ -229,7 +229,13 @@ impl PreparedServer<'_> {
         let assignments = list_user_assignments(&directory)?;
         if !assignments.is_empty() && (readiness.is_err() || admin.check_client_login().await.is_err()) {
             let search = async {
-                let trial_server = TrialServer::create(&factory.directories, installation, shared_buffer_bytes).await?;
+                let trial_server = TrialServer::create(
+                    &factory.directories,
+                    installation,
+                    shared_buffer_bytes,
+                    database.wal_segment_bytes,
+                )
+                .await?;
                 ignored_settings.add_fatal_assignments(&trial_server, &assignments).await
             };
             match search.await {

@@ -22,6 +22,8 @@ const SUPERUSER: &str = "postgres";
 /// It only names the Unix socket.
 const PORT: u16 = 5432;
 const VALIDATION_BUFFER_BYTES: u64 = 1 << 20;
+/// The default `min_wal_size` of 80 MB must hold two segments.
+const MAX_SEGMENT_BYTES_FOR_DEFAULTS: u32 = 32 << 20;
 /// The server accepts no network connection, and writes nothing to the user's archive.
 const TRIAL_SETTINGS: &[(&str, &str)] = &[("listen_addresses", ""), ("fsync", "off"), ("archive_mode", "off")];
 /// The conditions under which the shim refuses to start, apart from `ENFORCED_SETTINGS`.
@@ -36,6 +38,7 @@ pub struct TrialServer {
     installation: PostgresInstallation,
     directory: ServerDirectory,
     shared_buffer_bytes: u64,
+    wal_segment_bytes: u32,
 }
 
 impl TrialServer {
@@ -43,21 +46,30 @@ impl TrialServer {
         directories: &DirectoryAllocator,
         installation: PostgresInstallation,
         shared_buffer_bytes: u64,
+        wal_segment_bytes: u32,
     ) -> Result<Self> {
         let directory = directories.create_directory()?;
         let user_id = directories.allocate_user_id();
         run_blocking(move || {
-            run_initdb(&installation, &directory, &[format!("--username={SUPERUSER}"), "--wal-segsize=1".into()])?;
+            let options = [format!("--username={SUPERUSER}"), format!("--wal-segsize={}", wal_segment_bytes >> 20)];
+            run_initdb(&installation, &directory, &options)?;
             settings::write_configuration(&directory, &Settings::new())?;
             let directory = directory.assign_user(user_id);
             directory.transfer_ownership()?;
-            Ok(Self { installation, directory, shared_buffer_bytes })
+            Ok(Self { installation, directory, shared_buffer_bytes, wal_segment_bytes })
         })
         .await
     }
 
-    /// Returns `InvalidInput` unless a server with `configuration` starts and accepts a login.
+    /// Like `check_exact_configuration`, with defaults that suit any segment size.
     pub async fn check_configuration(&self, configuration: &[u8]) -> Result<()> {
+        let megabytes = 2 * (self.wal_segment_bytes >> 20);
+        let defaults = format!("min_wal_size = {megabytes}MB\nmax_wal_size = {megabytes}MB\n");
+        self.check_exact_configuration(&[defaults.as_bytes(), configuration].concat()).await
+    }
+
+    /// Returns `InvalidInput` unless a server with `configuration` starts and accepts a login.
+    async fn check_exact_configuration(&self, configuration: &[u8]) -> Result<()> {
         self.directory.write_file(CONFIGURATION_PATH, configuration)?;
         let mut command = self.installation.build_command("postgres");
         command.args(["-D", DATA_DIRECTORY_ALIAS]);
@@ -83,13 +95,15 @@ pub async fn validate_settings(
     directories: &DirectoryAllocator,
     installation: &PostgresInstallation,
     user_settings: &Settings,
+    wal_segment_bytes: u32,
 ) -> Result<()> {
-    if user_settings.is_empty() {
+    if user_settings.is_empty() && wal_segment_bytes <= MAX_SEGMENT_BYTES_FOR_DEFAULTS {
         return Ok(());
     }
     let configuration = settings::format_configuration(user_settings)?;
-    let server = TrialServer::create(directories, installation.clone(), VALIDATION_BUFFER_BYTES).await?;
-    server.check_configuration(configuration.as_bytes()).await
+    let server =
+        TrialServer::create(directories, installation.clone(), VALIDATION_BUFFER_BYTES, wal_segment_bytes).await?;
+    server.check_exact_configuration(configuration.as_bytes()).await
 }
 
 /// Reduces PostgreSQL's log to its errors about settings, or returns all of `output` if it has none.

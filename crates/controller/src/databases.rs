@@ -213,6 +213,10 @@ pub async fn create_database(controller: &Controller, request: &RequestId, optio
     computes::wait_for_compute(controller, root).await.map(drop)
 }
 
+pub fn build_validation(database: &DatabaseRecord) -> ValidateSettings {
+    ValidateSettings { settings: database.settings.clone(), wal_segment_bytes: database.wal_segment_bytes }
+}
+
 pub async fn update_database(
     controller: &Controller,
     request: &RequestId,
@@ -231,8 +235,7 @@ pub async fn update_database(
         validate_database(&database)?;
         if !changes.settings.is_empty() {
             let agent = placement::choose_compute_agent(controller, Priority::Production, None)?;
-            let validation = ValidateSettings { settings: database.settings.clone() };
-            placement::call_chosen_agent(controller, &agent, &validation, VALIDATION_TIMEOUT).await?;
+            placement::call_chosen_agent(controller, &agent, &build_validation(&database), VALIDATION_TIMEOUT).await?;
         }
         let mut transaction = Transaction::new().require_unchanged(&current);
         if let Some(shard_count) = changes.shard_count {

@@ -5,7 +5,6 @@ use std::time::Duration;
 use branchline_gateway::AccessRules;
 use branchline_metadata::records::*;
 use branchline_metadata::{Transaction, Versioned};
-use branchline_rpc::calls::agent::ValidateSettings;
 use branchline_rpc::calls::import::*;
 use branchline_types::{Error, Lsn, NodeName, Result};
 use futures::future::try_join_all;
@@ -20,6 +19,8 @@ use crate::time_barrier::close_and_resolve_time;
 use crate::{computes, names, nodes};
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(60);
+/// A repair can rebuild indexes.
+const REPAIR_TIMEOUT: Duration = Duration::from_secs(3600);
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(60);
 const FAILED_START_TIMEOUT: Duration = Duration::from_secs(5);
 /// Only a cutover or a cancellation ends an import, so its creation never expires in practice.
@@ -75,13 +76,12 @@ pub async fn start_import(controller: &Controller, request: &RequestId, options:
             }
         }
         let node = placement::choose_compute_agent(controller, Priority::Production, None)?;
-        let validation = ValidateSettings { settings: options.database.settings.clone() };
-        placement::call_chosen_agent(controller, &node, &validation, CALL_TIMEOUT).await?;
-        let source =
-            controller.call_node(&node, &InspectSource { uri: options.source_uri.clone() }, CALL_TIMEOUT).await?;
+        let inspection = InspectSource { uri: options.source_uri.clone() };
+        let source = controller.call_node(&node, &inspection, CALL_TIMEOUT).await?;
         let mut database = databases::build_database_record(controller, &options.database);
         database.wal_segment_bytes = source.wal_segment_bytes;
         add_wal_size_defaults(&mut database);
+        placement::call_chosen_agent(controller, &node, &databases::build_validation(&database), CALL_TIMEOUT).await?;
         database.superuser = source.superuser;
         database.superuser_password = source.password.unwrap_or(database.superuser_password);
         database.access_rules = Some(load_access_rules(controller, &node, options).await?);
@@ -97,6 +97,7 @@ pub async fn start_import(controller: &Controller, request: &RequestId, options:
             state: ImportState::Pending,
             unlogged_relation_count: 0,
             cutover: None,
+            repairs: Default::default(),
         };
         let creation = CreationRecord {
             database: pending.database.id,
@@ -220,6 +221,7 @@ async fn build_publication(controller: &Controller, import: &Versioned<ImportRec
     // The source's writers are stopped, so a failed start is reported after a few attempts.
     let wait_for_server = || computes::wait_for_state(controller, branch, FAILED_START_TIMEOUT, |_| true);
     let node = retry_until_timeout(CATCH_UP_TIMEOUT, wait_for_server).await?.node;
+    controller.call_node(&node, &RepairImport { name: import.name.clone() }, REPAIR_TIMEOUT).await?;
     let password =
         SetRolePassword { branch, role: database.superuser.clone(), password: database.superuser_password.clone() };
     controller.call_node(&node, &password, CALL_TIMEOUT).await?;
@@ -260,8 +262,7 @@ async fn check_cutover(
     let mut database = controller.metadata.get_required::<DatabaseRecord>(&import.branch.get_database()).await?.value;
     databases::assign_settings(&mut database.settings, &options.settings)?;
     if !options.settings.is_empty() {
-        let validation = ValidateSettings { settings: options.settings.clone() };
-        controller.call_node(&import.node, &validation, CALL_TIMEOUT).await?;
+        controller.call_node(&import.node, &databases::build_validation(&database), CALL_TIMEOUT).await?;
     }
     check_cutover_is_current(import, request, options.force)?;
     match describe_import(controller, import).state {

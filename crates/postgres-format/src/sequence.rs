@@ -1,6 +1,6 @@
 //! The page of a sequence, whose only tuple is a `FormData_pg_sequence_data`.
 
-use branchline_types::PAGE_SIZE;
+use branchline_types::{PAGE_SIZE, RelationId};
 
 use crate::{Packed, Page, PageHeader};
 
@@ -26,8 +26,16 @@ impl SequenceTuple {
         if page.get_special() != SPECIAL_OFFSET || u32::unpack(&page[SPECIAL_OFFSET..]) != SEQUENCE_MAGIC {
             return None;
         }
-        let tuple = page.get_item(1).ok().filter(|tuple| tuple.len() > IS_CALLED_OFFSET)?;
-        Some(Self {
+        Self::parse_tuple(page.get_item(1).ok()?)
+    }
+
+    /// `main_data` is that of a sequence's WAL record.
+    pub fn parse_record(main_data: &[u8]) -> Option<Self> {
+        Self::parse_tuple(main_data.get(RelationId::SIZE..)?)
+    }
+
+    fn parse_tuple(tuple: &[u8]) -> Option<Self> {
+        (tuple.len() > IS_CALLED_OFFSET).then(|| Self {
             last_value: i64::unpack(&tuple[LAST_VALUE_OFFSET..]),
             log_count: i64::unpack(&tuple[LOG_COUNT_OFFSET..]),
             is_called: tuple[IS_CALLED_OFFSET] != 0,

@@ -8,6 +8,7 @@ use branchline_runtime::{StockServer, StopMode, install_postgres, run_command};
 use tokio::process::{Child, Command};
 
 use crate::cold_branch::check_cold_branch;
+use crate::cold_branch::run_client_program;
 use crate::harness::{TestCluster, get_text, wait_until};
 
 const CONTENTS_QUERY: &str = "
@@ -186,21 +187,39 @@ async fn import_survives_a_crash_of_its_source_and_cuts_over_after_a_clean_shutd
 async fn failed_cutover_is_not_finished_unnoticed_without_the_later_commits() {
     let cluster = TestCluster::start().await;
     let source = start_source(&["--wal-segsize=16"]);
+    source.run_sql("CREATE DATABASE seed").unwrap();
     source
         .run_sql("CREATE TABLE notes (id int); BEGIN; INSERT INTO notes VALUES (1); PREPARE TRANSACTION 'early'")
         .unwrap();
     let uri = source.get_uri();
-    // Only a server with the source's larger WAL segments refuses this value.
     let import = ["database", "import", "shop", "--from", &uri, "--cache-size=32MB", "--set=min_wal_size=2MB"];
-    cluster.run_json(&import).await;
-    assert!(cluster.expect_failure(1, &["database", "cutover", "shop"]).await.contains("min_wal_size"));
+    // Only a server with the source's larger WAL segments refuses this value.
+    assert!(cluster.expect_failure(2, &import).await.contains("min_wal_size"));
+    cluster.run_json(&import[..6]).await;
+
+    // The cutover rebuilds this index after it has stopped following, and fails while the file is absent.
+    let directory = tempfile::tempdir().unwrap();
+    std::fs::set_permissions(&directory, std::os::unix::fs::PermissionsExt::from_mode(0o755)).unwrap();
+    let path = directory.path().join("required");
+    std::fs::write(&path, "").unwrap();
+    let create_index = format!(
+        "CREATE FUNCTION read_file(int) RETURNS text IMMUTABLE RETURN pg_read_file('{}'); CREATE TABLE items AS SELECT 1 id; \
+         CREATE INDEX ON items USING brin (read_file(id))",
+        path.display()
+    );
+    run_client_program("psql", &["-X", "-d", &format!("{uri}?dbname=seed"), "-c", &create_index]).await;
+    source.run_sql("CREATE DATABASE copy TEMPLATE seed").unwrap();
+    std::fs::remove_file(&path).unwrap();
+    assert!(cluster.expect_failure(1, &["database", "cutover", "shop"]).await.contains("required"));
     assert_eq!(cluster.run_json(&["database", "list"]).await, serde_json::json!([]));
 
+    std::fs::write(&path, "").unwrap();
     source.run_sql("INSERT INTO notes VALUES (2)").unwrap();
-    let cutover = ["database", "cutover", "shop", "--set=min_wal_size=80MB", "--force"];
+    let cutover = ["database", "cutover", "shop", "--set=min_wal_size=96MB", "--force"];
     assert!(cluster.expect_failure(3, &cutover[..4]).await.contains("--force"));
     cluster.run_json(&cutover).await;
     assert_eq!(cluster.run_sql("shop", "COMMIT PREPARED 'early'; TABLE notes").await, "1");
+    wait_until("the setting applies", async || cluster.run_sql("shop", "SHOW min_wal_size").await == "96MB").await;
 }
 
 #[tokio::test]

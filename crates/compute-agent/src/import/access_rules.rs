@@ -5,14 +5,23 @@ use serde::Deserialize;
 
 use super::connection::{SourceConnection, parse_column};
 
-/// The view omits quotes, so a name that is also a keyword is ambiguous if its file quotes it anywhere.
-const RULES_QUERY: &str = r##"SELECT to_json(rule) FROM (
+/// The view omits quotes, so a name that is also a keyword is ambiguous if its file, or a file of names that it refers to
+/// with `@`, quotes it anywhere. PostgreSQL nests such files at most 10 deep.
+const RULES_QUERY: &str = r##"WITH RECURSIVE words (file_name, path, word, depth) AS (
+    SELECT DISTINCT file_name, '', '@' || file_name, 0 FROM pg_hba_file_rules
+    UNION SELECT file_name, included_path, matches[1], depth + 1
+    FROM words, replace(substr(word, 2), '"', '') name,
+        concat(CASE WHEN name NOT LIKE '/%' THEN substring(path FROM '.*/') END, name) included_path,
+        regexp_matches(CASE WHEN word LIKE '@_%' THEN pg_read_file(included_path, true) END,
+            '#[^\n]*|((?:"[^"\n]*"|[^\s,#"])+)', 'g') matches
+    WHERE word LIKE '@_%' AND depth <= 10)
+SELECT to_json(rule) FROM (
     SELECT *, EXISTS (
-        SELECT FROM unnest(database || user_name) token
-        WHERE token ~ '^(all|sameuser|samerole|samegroup|replication|[+].*)$'
-            AND strpos(regexp_replace(pg_read_file(file_name), '^([^"#]*)#.*', '', 'gn'), '"' || token || '"') > 0
+        SELECT FROM unnest(database || user_name) token, words
+        WHERE token ~ '^(all|sameuser|samerole|samegroup|replication|[+].*)$' AND words.file_name = rules.file_name
+            AND word LIKE '"%' AND replace(word, '"', '') = replace(token, '"', '')
     ) AS is_ambiguous
-    FROM pg_hba_file_rules WHERE type IS DISTINCT FROM 'local' ORDER BY rule_number) rule"##;
+    FROM pg_hba_file_rules rules WHERE type IS DISTINCT FROM 'local' ORDER BY rule_number) rule"##;
 
 /// A row of `RULES_QUERY`. One with an `error` has no other optional field.
 #[derive(Deserialize)]

@@ -13,6 +13,7 @@ use tokio::sync::watch;
 
 use super::connection::{SourceConnection, build_protocol_error};
 use super::record::{Import, PROGRESS_INTERVAL};
+use super::repair::{Repairs, collect_repairs};
 
 const MAX_UNCOMMITTED_BYTES: u64 = 32 << 20;
 const WAL_LEVEL_MINIMAL: u32 = 0;
@@ -51,6 +52,7 @@ pub async fn follow_wal(
     state: &mut FollowState,
 ) -> Result<()> {
     let log = import.cluster.context.metadata.get_required::<LogRecord>(&import.branch).await?;
+    let repairs = import.load_record().await?.value.repairs;
     let authority = || async { Ok(Transaction::new().require_unchanged(&import.load_record().await?)) };
     let (sender, commits) = watch::channel(Ok((Lsn::ZERO, Lsn::ZERO)));
     let observer = Arc::new(CommitObserver(sender));
@@ -64,7 +66,8 @@ pub async fn follow_wal(
     .await?;
     let start_lsn = writer.get_start().lsn;
     let decoder = WalDecoder::new(start_lsn, SegmentSize::new(log.wal_segment_bytes)?);
-    let mut follower = Follower { import, writer: &writer, commits, start_lsn, decoder, shutdown_lsn: None, state };
+    let mut follower =
+        Follower { import, writer: &writer, commits, start_lsn, decoder, shutdown_lsn: None, repairs, state };
     let result = follower.stream_wal(&mut connection, slot).await;
     let end_lsn = writer.close().await?.lsn;
     follower.state.is_source_shut_down =
@@ -81,6 +84,7 @@ struct Follower<'a> {
     decoder: WalDecoder,
     /// The end of the last shutdown checkpoint that was appended.
     shutdown_lsn: Option<Lsn>,
+    repairs: Repairs,
     state: &'a mut FollowState,
 }
 
@@ -106,7 +110,7 @@ impl Follower<'_> {
             tokio::select! {
                 message = connection.receive_copy_data(), if has_capacity => {
                     receive_time = Instant::now();
-                    self.apply_message(message?.ok_or_else(|| Error::unavailable("the source ended its WAL stream"))?)?;
+                    self.apply_message(message?.ok_or_else(|| Error::unavailable("the source ended its WAL stream"))?).await?;
                 }
                 // A source that shuts down, or that counts this stream as a synchronous standby, waits for this update.
                 _ = self.commits.changed() => {
@@ -125,7 +129,7 @@ impl Follower<'_> {
     }
 
     /// WAL data is `w`, its LSN, the end of the source's WAL, a time and the bytes. A keepalive is `k` and that end.
-    fn apply_message(&mut self, mut message: Bytes) -> Result<()> {
+    async fn apply_message(&mut self, mut message: Bytes) -> Result<()> {
         let malformed = |_| build_protocol_error("a whole replication message");
         let is_wal = message.try_get_u8().map_err(malformed)? == b'w';
         let lsn = Lsn(message.try_get_u64().map_err(malformed)?);
@@ -139,18 +143,30 @@ impl Follower<'_> {
             return Err(build_protocol_error(&format!("WAL at {}", self.decoder.get_input_lsn())));
         }
         let mut input = &message[..];
+        let repair_count = self.repairs.len();
         while let Some(record) = self.decoder.decode_record(&mut input)? {
             // This also fails for a record that page servers cannot replay, such as one of an extension's own type.
-            match record.decode_event()? {
+            let event = record.decode_event()?;
+            collect_repairs(&record, &event, &mut self.repairs);
+            match event {
                 Event::Checkpoint { is_shutdown: true, .. } => self.shutdown_lsn = Some(record.end_lsn),
                 Event::CreateTablespace { .. } => {
                     return Err(Error::refused("the source created a tablespace, which cannot be imported"));
+                }
+                // The template's pages in the base backup can be newer than this record.
+                Event::CreateDatabase { copy_from: Some(_), .. } if record.start_lsn < self.state.consistent_lsn => {
+                    return Err(Error::refused(
+                        "the source created a database with STRATEGY file_copy during the copy; repeat the import",
+                    ));
                 }
                 Event::ParameterChange(parameters) if parameters.wal_level == WAL_LEVEL_MINIMAL => {
                     return Err(Error::refused("the source ran with wal_level=minimal, so its WAL can lack rows"));
                 }
                 _ => {}
             }
+        }
+        if self.repairs.len() > repair_count {
+            self.import.update_record(|record| record.repairs.extend(&self.repairs)).await?;
         }
         self.writer.append_wal(lsn, &message)
     }

@@ -12,6 +12,7 @@ mod copy;
 mod dependencies;
 mod follow;
 mod record;
+mod repair;
 mod source;
 
 use std::collections::HashMap;
@@ -51,6 +52,10 @@ pub fn build_routes(agent: &Arc<Agent>) -> Router {
         })
         .add_handler(|agent, FindCutoverLsn { name, is_forced }| async move {
             source::find_cutover_lsn(&agent.cluster.records.metadata, &name, is_forced).await
+        })
+        .add_handler(|agent, RepairImport { name }| async move {
+            let import = agent.cluster.records.metadata.get_required::<ImportRecord>(&name).await?;
+            repair::apply_repairs(&agent.get_primary(import.branch).await?.server.admin, &import).await
         })
         .add_handler(|agent, SetRolePassword { branch, role, password }| async move {
             source::set_role_password(&agent.get_primary(branch).await?.server.admin, &role, &password).await

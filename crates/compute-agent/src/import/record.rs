@@ -31,16 +31,21 @@ impl Import {
         record.filter(|record| record.branch == self.branch).ok_or_else(|| Error::fenced("the import was canceled"))
     }
 
-    pub async fn update_state(&self, state: ImportState) -> Result<()> {
+    pub async fn update_record(&self, change: impl Fn(&mut ImportRecord)) -> Result<()> {
         loop {
             let current = self.load_record().await?;
-            let record = ImportRecord { state: state.clone(), ..current.value.clone() };
+            let mut record = current.value.clone();
+            change(&mut record);
             let transaction = Transaction::new().require_unchanged(&current).put_record(&record);
-            if current.state == state || self.cluster.context.metadata.commit_transaction(transaction).await?.is_some()
+            if current.value == record || self.cluster.context.metadata.commit_transaction(transaction).await?.is_some()
             {
                 return Ok(());
             }
         }
+    }
+
+    pub async fn update_state(&self, state: ImportState) -> Result<()> {
+        self.update_record(|record| record.state = state.clone()).await
     }
 
     /// The import continues while etcd is down.

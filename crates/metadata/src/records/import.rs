@@ -1,5 +1,7 @@
 //! Imports of stock PostgreSQL servers that have not been cut over.
 
+use std::collections::BTreeSet;
+
 use branchline_types::{BranchId, Lsn, NodeName, Secret};
 use serde::{Deserialize, Serialize};
 
@@ -18,8 +20,23 @@ pub struct ImportRecord {
     /// A base backup omits the rows of these tables and indexes.
     pub unlogged_relation_count: u64,
     pub cutover: Option<Cutover>,
+    /// By the OID of a PostgreSQL database. Each is recorded before the log has the WAL that needs it.
+    #[serde(default)]
+    pub repairs: BTreeSet<(u32, ImportRepair)>,
 }
 define_record!(ImportRecord, "imports", String, |import| import.name.clone());
+
+/// The objects that a cutover must repair, because the source's WAL describes them incompletely.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ImportRepair {
+    /// A rewritten or copied sequence issues its next `log_cnt` values without WAL.
+    Sequences,
+    /// The images of a copied database omit the contents of range maps.
+    BrinIndexes,
+    /// An extension's access method does not log its init fork.
+    UnloggedIndexes,
+}
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Cutover {

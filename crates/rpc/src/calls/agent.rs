@@ -21,6 +21,7 @@ define_call!(InitializeBranch => LogPosition);
 #[derive(Debug, Serialize, Deserialize)]
 pub struct ValidateSettings {
     pub settings: BTreeMap<String, String>,
+    pub wal_segment_bytes: u32,
 }
 define_call!(ValidateSettings => ());
 

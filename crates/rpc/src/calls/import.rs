@@ -62,6 +62,13 @@ pub struct FindCutoverLsn {
 }
 define_call!(FindCutoverLsn => Lsn);
 
+/// Applies the import's `repairs` on its server, which has no clients yet.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct RepairImport {
+    pub name: String,
+}
+define_call!(RepairImport => ());
+
 /// Commits a transaction that sets the role's password on the branch's server.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct SetRolePassword {
