@@ -258,3 +258,19 @@ def check_listener_whose_old_backend_dies_gets_an_error(context):
     result = try_statement(listener, "SELECT 1")
     notification_count = 0 if listener.closed else len(list(listener.notifies(timeout=1)))
     assert_true(listener.closed or notification_count == 1, f"{notification_count=} after {result=}")
+
+
+@define_case(timeout_seconds=120)
+def check_cancel_ends_reader_that_waits_for_lock_on_replaced_server(context):
+    """Trigger: a swap while a query of `reads` waits for a prepared transaction, and then a cancel. Control: no swap."""
+    database = Database(context, CREATE_ORDERS, database_flags=("--set=max_prepared_transactions=5",))
+    run_query(database.writes_uri, "BEGIN", "TRUNCATE orders", "PREPARE TRANSACTION 'cleanup'")
+    reader = open_wire_client(context, database.reads_uri, timeout_seconds=30)
+    reader.send_messages(encode_query("TABLE orders"))
+    query = "SELECT count(*) FROM pg_locks WHERE NOT granted"
+    require_condition(
+        wait_until(lambda: run_query(database.writes_uri, query) == [(1,)], 30), "the query does not wait"
+    )
+    database.require_swap()
+    reader.send_cancel()
+    assert_equal("responses", reader.receive_responses(), ["E:57014", "Z:I"])

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use branchline_metadata::records::{BranchRecord, ComputeRecord};
+use branchline_metadata::records::{BranchRecord, ComputeRecord, ReaderPinRecord};
 use branchline_metadata::{Metadata, Transaction};
 use branchline_rpc::calls::agent::StopIdleCompute;
 use branchline_types::{Result, Timestamp};
@@ -60,14 +60,20 @@ pub async fn stop_idle_server(metadata: &Metadata, server: &Server, call: &StopI
     server.shared.set_refuses_clients(false)
 }
 
-/// Returns `None` if the branch or its assignment has changed since the controller's decision.
+/// Returns `None` if the branch or its assignment has changed since the controller's decision, or if a replaced server
+/// still has readers, which end with the assignment.
 pub async fn build_idle_stop(metadata: &Metadata, call: &StopIdleCompute) -> Result<Option<Transaction>> {
-    let (branch, compute) = tokio::try_join!(
+    let database = call.branch.get_database();
+    let (branch, compute, pins) = tokio::try_join!(
         metadata.get_record::<BranchRecord>(&call.branch),
-        metadata.get_record::<ComputeRecord>(&call.branch)
+        metadata.get_record::<ComputeRecord>(&call.branch),
+        metadata.list_records::<ReaderPinRecord>(&database)
     )?;
     let branch = branch.filter(|branch| branch.revision == call.branch_revision);
     let compute = compute.filter(|compute| compute.primary.id == call.compute && compute.replacement.is_none());
+    let compute = compute.filter(|compute| {
+        pins.iter().all(|pin| pin.branch != call.branch || compute.iterate_specs().any(|spec| spec.id == pin.holder))
+    });
     Ok(branch.zip(compute).map(|(branch, compute)| {
         let transaction = Transaction::new().require_unchanged(&branch).require_unchanged(&compute);
         transaction.delete_record::<ComputeRecord>(&call.branch)

@@ -157,6 +157,7 @@ unsafe extern "C" fn amend_report(report: *mut ErrorData) {
         }
         // As `outcome` does for a gateway, so that the log shows the refusal.
         if level == sys::ERROR
+            && (ErrorData::sqlerrcode.read_value(report) != QUERY_CANCELED.0 || crate::release::is_refusing())
             && let Some(message) = admission::explain_stale_route()
         {
             ErrorData::sqlerrcode.write_value(report, STALE_ROUTE.0);

@@ -118,6 +118,10 @@ pub fn limit_reader_wait(timeout_millis: c_int) -> c_int {
     if timeout_millis < 0 { RELEASE_POLL_MILLIS } else { timeout_millis }
 }
 
+pub fn is_refusing() -> bool {
+    IS_REFUSING.get()
+}
+
 pub fn take_refusal() -> bool {
     IS_REFUSING.take()
 }

@@ -12,7 +12,7 @@ const WAIT_QUERY: &str = "SELECT count(*) FILTER (WHERE wait_event_type = 'Lock'
         date_part('epoch', now() - min(xact_start) FILTER (WHERE wait_event_type IS DISTINCT FROM 'Lock'))
     FROM pg_catalog.pg_stat_get_activity(NULL) WHERE wait_event_type = 'Lock' OR backend_xid IS NOT NULL";
 const LOCK_QUERY: &str = "SELECT DISTINCT pid, database, relation FROM pg_catalog.pg_lock_status()
-    WHERE pid = ANY ($1) AND locktype = 'relation' AND mode = 'AccessShareLock'";
+    WHERE pid = ANY ($1) AND locktype = 'relation' AND mode = 'AccessShareLock' AND granted";
 
 #[derive(Clone, Copy, Default)]
 pub struct LockWaits {

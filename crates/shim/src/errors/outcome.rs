@@ -73,8 +73,13 @@ pub fn amend_error(body: &[u8], has_cursors: impl FnOnce() -> bool) -> Option<Ve
 }
 
 /// Parse analysis precedes every hook, and fails here for a table that the connection's next server has. So any error of
-/// a statement that this server would not admit is a refusal.
+/// a statement that this server would not admit is a refusal, apart from a timeout or a cancellation, which must end it.
 fn encode_refusal(body: &[u8], has_cursors: impl FnOnce() -> bool) -> Option<Vec<u8>> {
+    let is_cancelled = has_field(body, b"C57014");
+    let is_refused = release::take_refusal() && is_cancelled;
+    if is_cancelled && !is_refused {
+        return None;
+    }
     if let Some(message) = admission::explain_stale_route() {
         let mark = match (HAS_EXECUTED.get(), MAY_HAVE_COMMITTED.get()) {
             (false, _) => ErrorMark::RefusedUnexecuted,
@@ -84,7 +89,6 @@ fn encode_refusal(body: &[u8], has_cursors: impl FnOnce() -> bool) -> Option<Vec
         return Some(mark.prepend_to(&encode_error("ERROR", "BL001", &message)));
     }
     let error = encode_error("ERROR", "40001", REPLACEMENT_MESSAGE);
-    let is_refused = release::take_refusal() && has_field(body, b"C57014");
     let is_inadmissible = || release::refuses_new_snapshots() && !admission::has_failed_transaction() && !has_cursors();
     if !HAS_EXECUTED.get() && (is_refused || is_inadmissible()) {
         return Some(ErrorMark::RefusedUnexecuted.prepend_to(&error));
