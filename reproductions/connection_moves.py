@@ -57,17 +57,13 @@ def check_commit_without_xid_is_faster_than_taking_its_locks(context):
     return detail
 
 
-@define_case(timeout_seconds=90)
-def check_forced_swap_reports_no_foreign_commit_as_rolled_back(context):
-    """Trigger: a forced swap cancels a request while its foreign server runs COMMIT. Control: there is no swap."""
+def cancel_foreign_commit(context, statement):
     remote_uri = start_stock_server(context)
     remote = context.open_connection(remote_uri)
     remote.execute(CREATE_REMOTE_PAYMENTS)
     remote.execute("SELECT pg_advisory_lock(1)")
     database = Database(context, CREATE_FOREIGN_PAYMENTS)
-    request = start_thread(
-        try_statement, context.open_connection(database.writes_uri), "INSERT INTO payments VALUES (1)"
-    )
+    request = start_thread(try_statement, context.open_connection(database.writes_uri), statement)
     is_committing = wait_until(lambda: run_query(remote_uri, "SELECT 1 FROM pg_locks WHERE NOT granted"), 30)
     require_condition(is_committing, "the foreign server did not start its COMMIT")
     database.require_swap("--force", "--timeout", "1s")
@@ -77,6 +73,18 @@ def check_forced_swap_reports_no_foreign_commit_as_rolled_back(context):
     is_rolled_back = isinstance(result, QueryFailure) and result.sqlstate != "08007"
     assert_true(not (is_rolled_back and rows), f"{result=} {rows=}")
     return f"{result=} {rows=}"
+
+
+@define_case(timeout_seconds=90)
+def check_forced_swap_reports_no_foreign_commit_as_rolled_back(context):
+    """Trigger: a forced swap cancels a request while its foreign server runs COMMIT. Control: there is no swap."""
+    return cancel_foreign_commit(context, "INSERT INTO payments VALUES (1)")
+
+
+@define_case(timeout_seconds=90)
+def check_forced_swap_reports_no_foreign_commit_of_read_only_transaction_as_rolled_back(context):
+    """Trigger: the same, for a transaction that has become read-only after its write. Control: there is no swap."""
+    return cancel_foreign_commit(context, "INSERT INTO payments VALUES (1); SET TRANSACTION READ ONLY")
 
 
 @define_case(timeout_seconds=90)

@@ -274,3 +274,16 @@ def check_cancel_ends_reader_that_waits_for_lock_on_replaced_server(context):
     database.require_swap()
     reader.send_cancel()
     assert_equal("responses", reader.receive_responses(), ["E:57014", "Z:I"])
+
+
+@define_case(timeout_seconds=90)
+def check_cursor_on_old_server_loses_no_setting_silently(context):
+    """Trigger: a swap before the FETCH from a cursor that calls set_config. Control: no swap."""
+    database = Database(context, cluster_flags=FAST_STORAGE_FLAGS)
+    client = open_wire_client(context, database.reads_uri)
+    client.require_query("BEGIN", "DECLARE tenants CURSOR FOR SELECT set_config('app.tenant', 'north', true)")
+    client.require_query("SET LOCAL app.tenant = 'south'")
+    database.require_swap()
+    responses = client.run_query("FETCH 1 FROM tenants")
+    if list_errors(responses) != ["E:40001"]:
+        assert_equal(f"the setting after {responses=}", list_rows(client.run_query("SHOW app.tenant")), ["north"])

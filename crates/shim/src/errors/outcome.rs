@@ -5,7 +5,8 @@ use std::ffi::c_void;
 
 use branchline_session_protocol::{ErrorMark, INTERNAL_STATEMENT, REPLACEMENT_MESSAGE, encode_error};
 
-use crate::postgres::{has_transaction_id, read_global, sys};
+use crate::commit::without_xid::was_writable;
+use crate::postgres::{has_transaction_id, sys};
 use crate::startup::find_server;
 use crate::{admission, release};
 
@@ -25,7 +26,7 @@ pub fn install_callback() {
 
 /// Must precede the callback of `postgres_fdw`, which commits a write without a local XID.
 pub extern "C" fn observe_commit(event: sys::XactEvent, _: *mut c_void) {
-    let may_write = || HAS_EXECUTED.get() && !read_global!(XactReadOnly);
+    let may_write = || HAS_EXECUTED.get() && was_writable();
     if matches!(event, sys::XACT_EVENT_PRE_COMMIT | sys::XACT_EVENT_PRE_PREPARE)
         && (has_transaction_id() || may_write())
     {

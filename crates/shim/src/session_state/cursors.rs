@@ -24,6 +24,8 @@ thread_local! {
     static REMOTE_CURSORS: RefCell<Vec<CString>> = const { RefCell::new(Vec::new()) };
     /// The settings with which the replaced servers compute and format the rows of `REMOTE_CURSORS`.
     static REMOTE_SETTINGS: RefCell<Vec<Setting>> = const { RefCell::new(Vec::new()) };
+    /// On a replaced server, the settings with which the transaction has moved and left its cursors here.
+    static MOVED_SETTINGS: RefCell<Option<Vec<Setting>>> = const { RefCell::new(None) };
 }
 
 /// An entry of `PORTALS`.
@@ -95,6 +97,7 @@ pub unsafe fn has_shared_snapshot(query: *mut sys::QueryDesc) -> bool {
 pub fn clear_remote_cursors() {
     REMOTE_CURSORS.take();
     REMOTE_SETTINGS.take();
+    MOVED_SETTINGS.take();
 }
 
 /// A transaction block is open.
@@ -142,10 +145,20 @@ pub fn is_running_named_portal() -> bool {
     !portal.is_null() && unsafe { *portal.byte_add(sys::PORTAL_NAME_OFFSET).cast::<*const c_char>().read() != 0 }
 }
 
+/// Runs at each report of a restartable transaction with cursors.
+///
 /// A replaced server's backend is idle while the transaction runs statements on the new one, which applies the timeout.
-pub fn disable_idle_timeout_after_release() {
+pub fn record_report_after_release() {
     if find_server().is_some_and(|server| server.is_released()) {
         // SAFETY: PostgreSQL has just started the timeout, if it is set.
         unsafe { sys::disable_timeout(sys::IDLE_IN_TRANSACTION_SESSION_TIMEOUT, false) };
+        MOVED_SETTINGS.set(Some(list_session_settings()));
+    }
+}
+
+/// Runs before a statement's completion is sent. A setting that a cursor changes here would not reach the new server.
+pub fn check_moved_settings() {
+    if MOVED_SETTINGS.with_borrow(|moved| moved.as_ref().is_some_and(|moved| *moved != list_session_settings())) {
+        crate::release::refuse_statement();
     }
 }

@@ -20,6 +20,7 @@ const PARSE_COMPLETE: u8 = b'1';
 const CLOSE_COMPLETE: u8 = b'3';
 const COMMAND_COMPLETE: u8 = b'C';
 const ERROR_RESPONSE: u8 = b'E';
+const PORTAL_SUSPENDED: u8 = b's';
 const READY_FOR_QUERY: u8 = b'Z';
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -83,6 +84,7 @@ unsafe extern "C" fn put_message(tag: c_char, body: *const c_char, length: usize
         COMMAND_COMPLETE if body == b"ROLLBACK\0" && STATE.get() != OutputState::FailedRestoration => {
             STATE.set(OutputState::Normal)
         }
+        COMMAND_COMPLETE | PORTAL_SUSPENDED => cursors::check_moved_settings(),
         ERROR_RESPONSE => return send_error(body),
         READY_FOR_QUERY => send_report(body),
         _ => {}

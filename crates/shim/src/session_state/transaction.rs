@@ -184,7 +184,7 @@ fn describe_restart(last_state: &SessionState) -> Option<RestartableTransaction>
         if !is_read_only_endpoint() || HAS_VOLATILE_FUNCTION.load(Relaxed) || has_savepoints() {
             return None;
         }
-        cursors::disable_idle_timeout_after_release();
+        cursors::record_report_after_release();
     }
     let has_changed_settings = HAS_RUN_SET.load(Relaxed) || settings::list_session_settings() != last_state.settings;
     // SAFETY: these read only this process's variables.
