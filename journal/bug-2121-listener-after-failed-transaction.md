@@ -10,6 +10,9 @@ the `ROLLBACK` of a failed transaction, so that backend exited. The gateway took
 **Fix.** Each idle `ReadyForQuery` before the release permits the output. At the end of its input a listener's backend sends
 what is pending, and then says so. Without that statement the connection ends with 57P01.
 
-**Cost.** None.
+Over TLS the first version ended listeners in 3 of 4 runs of `listener_misses_no_notification_in_swaps_over_tls`. OpenSSL
+answers the end of its input with an alert, which hid the statement. The backend now closes its output first.
+
+**Cost.** A proxy between a gateway and a server must forward a half-close, or listeners end in a swap.
 
 **Tests.** `listener_misses_no_notification_silently_after_failed_transaction` and `listener_whose_old_backend_dies_gets_an_error`.

@@ -399,7 +399,7 @@ export_functions! {
             check_lease(socket);
         }
         if result == 0 && find_client_socket() == Some(socket) {
-            crate::session_state::finish_notifications();
+            crate::session_state::finish_notifications(socket);
         }
         result
     }

@@ -1,6 +1,6 @@
 //! A session's `LISTEN` registrations.
 
-use std::ffi::{CStr, CString, c_void};
+use std::ffi::{CStr, CString, c_int, c_void};
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -54,12 +54,16 @@ pub fn read_channels(is_idle: bool) -> Option<StateChange> {
 }
 
 /// Runs at the end of the gateway's input. The end of the output proves nothing, because a failure causes it too.
-pub fn finish_notifications() {
+pub fn finish_notifications(socket: c_int) {
     // SAFETY: between transactions the backend reads only its next request, and PostgreSQL makes this call after each read.
     unsafe {
         if HAS_REPORTED_CHANNELS.swap(false, Relaxed) && !sys::IsTransactionBlock() && !IsTransactionState() {
             sys::ProcessNotifyInterrupt(false);
             output::send_empty_report(true);
+            // OpenSSL would send an alert next, and a peer that reads both at once reports only that.
+            libc::shutdown(socket, libc::SHUT_WR);
+            // PostgreSQL would repeat the read after `EAGAIN`.
+            *libc::__errno_location() = 0;
         }
     }
 }
