@@ -28,7 +28,7 @@ leaves the database valid and whole". We compared each way in which the command 
 |A cancel, an error or a fast shutdown|Invalid|Invalid until the next start, then valid and possibly damaged|Invalid|
 |A swap that ends the session|Invalid after a switchover|The same|Invalid|
 
-cb91853 promised the first three, and they all hold: a failover refuses to promote a standby that has the mark, and falls back to an
+cb91853 promised the first three, and they hold since [bug 2146](bug-2146-timeline-switch-inside-drop.md). A failover refuses to promote a standby that has the mark, and falls back to an
 ordinary start. The exception was wrong, and is gone. The last two were never promised, equal stock PostgreSQL, and need a user's
 `DROP DATABASE` of that very database. Undoing them is this bug, because the surviving server no longer protects that database. A swap
 could instead fall back to a restart, as a failover does, but that would interrupt every client to keep a database that a user has asked to drop.

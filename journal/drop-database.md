@@ -40,4 +40,4 @@ grandchild and can be dropped again.
 ## Difference from stock PostgreSQL
 
 A crash inside `DROP DATABASE` leaves the database valid and whole, where stock PostgreSQL leaves it invalid. Replaying
-such a branch's WAL on stock PostgreSQL gives the stock result.
+such a branch's WAL on stock PostgreSQL gave the stock result, until [bug 2147](bug-2147-undone-drop-in-archive.md).

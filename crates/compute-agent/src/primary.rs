@@ -220,6 +220,8 @@ async fn start_server(
         initial_wal = wal;
         position = end;
     }
+    let (restoration_wal, position) = state.encode_restored_pages(position)?;
+    initial_wal.extend(restoration_wal);
     let control = state.cluster.control.clone();
     let start = build_primary_start(&control, position)?;
     initial_wal.extend_from_slice(&start.wal);

@@ -5,8 +5,8 @@ use std::ops::Range;
 use std::thread;
 use std::time::Duration;
 
-use branchline_postgres_format::{ControlFile, DatabaseDirectory, RunningXid, StandbyLock, Xid};
-use branchline_types::{BranchId, Error, Fork, HashRange, Lsn, Result, ResultExt};
+use branchline_postgres_format::{ControlFile, DatabaseDirectory, RunningXid, StandbyLock, WalEncoder, Xid};
+use branchline_types::{BranchId, Error, Fork, HashRange, Key, LogPosition, Lsn, Result, ResultExt};
 use branchline_wire::blocking::Connection;
 use branchline_wire::{Credential, MAX_FRAME_BYTES, decode_message};
 use serde::{Deserialize, Serialize};
@@ -60,6 +60,7 @@ pub struct ShardStartState {
     pub directories: Vec<DirectoryListing>,
     pub cluster: Option<ClusterState>,
     pub has_interrupted_drop: bool,
+    pub restored_pages: Vec<(Key, Vec<u8>)>,
     pub move_targets: Vec<DatabaseDirectory>,
     pub subtransactions: SubtransactionRanges,
 }
@@ -86,12 +87,26 @@ pub struct StartState {
     /// A `DROP DATABASE` had not committed. Storage makes that database valid again when it ingests the next shutdown
     /// checkpoint, so a read-write server's lowest `not_modified_since` must be the end of its start checkpoint.
     pub has_interrupted_drop: bool,
+    /// The pages of `pg_database` in which that happens, for the databases whose files the WAL has not removed.
+    restored_pages: Vec<(Key, Vec<u8>)>,
     /// The copies of each `ALTER DATABASE SET TABLESPACE` that had not committed.
     move_targets: Vec<DatabaseDirectory>,
     subtransactions: SubtransactionRanges,
 }
 
 impl StartState {
+    /// Returns the WAL that makes such databases valid on stock PostgreSQL too, and the position after it. A read-write start
+    /// appends it at `position`, before its checkpoint.
+    pub fn encode_restored_pages(&self, position: LogPosition) -> Result<(Vec<u8>, LogPosition)> {
+        let mut encoder = WalEncoder::new(self.cluster.control.get_wal_identity(), position);
+        for (key, page) in &self.restored_pages {
+            let image = key.get_relation_fork().zip(page.as_array());
+            let (file, page) = image.ok_or_else(|| Error::corruption(format!("{key:?} is not a relation's page")))?;
+            encoder.append_page_image(file, key.block, page);
+        }
+        Ok((encoder.take_bytes(), encoder.get_position()))
+    }
+
     /// A read-write start aborts every unfinished move, and storage then removes its copy.
     pub fn remove_move_targets(&mut self) {
         for target in std::mem::take(&mut self.move_targets) {
@@ -194,10 +209,12 @@ fn merge_start_states(parts: Vec<ShardStartState>) -> Result<StartState> {
     let has_interrupted_drop = parts.iter().any(|part| part.has_interrupted_drop);
     let move_targets = parts.first().map(|part| part.move_targets.clone()).unwrap_or_default();
     let mut cluster = None;
+    let mut restored_pages = Vec::new();
     let mut subtransactions = SubtransactionRanges::new();
     let mut forks_by_directory = BTreeMap::<_, Vec<_>>::new();
     for part in parts {
         cluster = cluster.or(part.cluster);
+        restored_pages.extend(part.restored_pages);
         subtransactions.extend(part.subtransactions);
         for listing in part.directories {
             forks_by_directory.entry(listing.directory).or_default().extend(listing.forks);
@@ -209,5 +226,12 @@ fn merge_start_states(parts: Vec<ShardStartState>) -> Result<StartState> {
         DirectoryListing { directory, forks }
     });
     let cluster = cluster.ok_or_else(|| Error::invalid_input("the shard routes do not include the first shard"))?;
-    Ok(StartState { directories: directories.collect(), cluster, has_interrupted_drop, move_targets, subtransactions })
+    Ok(StartState {
+        directories: directories.collect(),
+        cluster,
+        has_interrupted_drop,
+        restored_pages,
+        move_targets,
+        subtransactions,
+    })
 }

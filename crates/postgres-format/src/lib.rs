@@ -49,9 +49,9 @@ pub use slot::{SLOT_DIRECTORY, SlotState};
 pub use start::{PrimaryStart, RunningXid, SparseFile, build_primary_start, build_standby_start};
 pub use timeline::{TimelineHistory, switch_timeline};
 pub use wal::{
-    BlockImage, BlockReference, ImageCompression, RECORD_HEADER_SIZE, Record, RecordBuilder, RecordHeader,
-    ResourceManager, SegmentSize, TIME_BARRIER_NAME, WalDecoder, WalEncoder, WalIdentity, find_first_record,
-    find_last_whole_record,
+    BlockImage, BlockReference, ImageCompression, PROMOTION_MARK, RECORD_HEADER_SIZE, Record, RecordBuilder,
+    RecordHeader, ResourceManager, SegmentSize, TIME_BARRIER_NAME, WalDecoder, WalEncoder, WalIdentity,
+    find_first_record, find_last_whole_record,
 };
 pub use xid::{FIRST_NORMAL_XID, Xid, is_before_wrapping, widen_xid};
 

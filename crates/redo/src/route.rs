@@ -60,6 +60,7 @@ fn changes_shard_state(record: &Record, filter: &ShardFilter) -> bool {
         Ok(Event::Completion(completion)) => !completion.dropped_relations.is_empty(),
         // A shutdown checkpoint and a promotion end every open transaction.
         Ok(Event::EndOfRecovery { .. }) => true,
+        _ if record.is_promotion_mark() => true,
         Ok(Event::Checkpoint { is_shutdown, .. }) => is_shutdown,
         Ok(_) => matches!(manager, ResourceManager::STORAGE | ResourceManager::DATABASE | ResourceManager::TABLESPACE),
         Err(_) => true,

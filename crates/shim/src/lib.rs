@@ -43,6 +43,7 @@ mod login_origin;
 mod outbound;
 mod pipeline;
 mod postgres;
+mod promotion_mark;
 mod read_only;
 mod relation_names;
 mod release;

@@ -65,6 +65,7 @@ pub fn configure_mode() {
 /// Implements `fdatasync` of a WAL segment.
 pub fn finish_flush() -> Result<()> {
     crate::release::observe_flush();
+    crate::promotion_mark::observe_flush();
     // The agent continues the log after the shutdown checkpoint, during which this variable is set.
     let is_shutting_down = read_global!(ExitOnAnyError);
     if is_enabled() && !is_shutting_down && !get_server().is_pipelining_suspended() {

@@ -8,15 +8,17 @@
 //! A server that outlives the transaction may discard what that database needs, so the mark then stays, as in stock
 //! PostgreSQL. The shim gives both commands an XID before their first record; a stock server's may have none.
 
-use branchline_page_store::ValueKind;
+use std::collections::{BTreeMap, BTreeSet};
+
+use branchline_page_store::{Branch, ValueKind};
 use branchline_postgres_format::{CheckPoint, DatabaseDirectory, Event, Oid, Page, PageHeader, Record, Xid};
 use branchline_redo::ChangeKind;
-use branchline_types::{Error, Key, Lsn, PAGE_SIZE, Result};
+use branchline_types::{Error, Key, Lsn, PAGE_SIZE, Result, ShardFilter};
 
 use super::Ingester;
 use crate::keys::convert_to_page;
 use crate::state::database_commands::DatabaseCommand;
-use crate::state::relations::{Invalidation, RelationChange};
+use crate::state::relations::{Invalidation, RelationChange, Relations};
 
 /// Of `t_hoff` in a heap tuple.
 const HEADER_LENGTH_OFFSET: usize = 22;
@@ -139,46 +141,71 @@ impl Ingester {
         }
     }
 
-    /// A promoted standby has replayed the commands' records, and continues as if their transactions had aborted.
-    pub(super) fn abort_commands(&mut self, lsn: Lsn) {
-        let xids: Vec<_> = self.commands.0.keys().chain(self.relations.pending_drops.values()).copied().collect();
+    pub(super) fn abort_moves(&mut self, lsn: Lsn) {
+        let moves = self.commands.0.iter().filter(|(_, command)| matches!(command, DatabaseCommand::Move { .. }));
+        let xids: Vec<_> = moves.map(|(xid, _)| *xid).collect();
+        xids.into_iter().for_each(|xid| self.finish_command(xid, false, lsn));
+    }
+
+    /// A promoted standby has replayed the drops' records, and continues as if their transactions had aborted.
+    /// `END_OF_RECOVERY` does not prove that, because an ordinary start on a new timeline begins with one too.
+    pub(super) fn abort_drops(&mut self, lsn: Lsn) {
+        let drops = self.commands.0.iter().filter(|(_, command)| matches!(command, DatabaseCommand::Drop(_)));
+        let xids: Vec<_> = drops.map(|(xid, _)| xid).chain(self.relations.pending_drops.values()).copied().collect();
         xids.into_iter().for_each(|xid| self.finish_command(xid, false, lsn));
     }
 
     pub(super) async fn cancel_drops(&mut self, lsn: Lsn) -> Result<()> {
-        self.restore_database_rows(lsn).await?;
-        self.abort_commands(lsn);
+        if !self.relations.pending_drops.is_empty() || !self.relations.invalidations.is_empty() {
+            self.write_batch()?;
+            let invalidations = self.relations.invalidations.clone();
+            for (key, page) in restore_database_rows(&self.branch, &self.filter, self.last_lsn, invalidations).await? {
+                self.batch.put_value(key, lsn, ValueKind::Image, &page);
+            }
+            self.relations.record_change(RelationChange::CancelDrops);
+        }
+        self.abort_moves(lsn);
+        self.abort_drops(lsn);
         Ok(())
     }
+}
 
-    async fn restore_database_rows(&mut self, lsn: Lsn) -> Result<()> {
-        if self.relations.pending_drops.is_empty() && self.relations.invalidations.is_empty() {
-            return Ok(());
-        }
-        // Every page is read before any is written, because a read stores the batch.
-        let mut invalidations = self.relations.invalidations.clone();
-        // Both halves of a split inherit every invalidation.
-        invalidations.retain(|_, invalidation| self.filter.contains_page(&invalidation.page));
-        let mut pages = std::collections::BTreeMap::new();
-        for invalidation in invalidations.values() {
-            pages.insert(invalidation.page, self.read_page(&invalidation.page).await?);
-        }
-        for (key, mut value) in pages {
-            let page = convert_to_page(&key, &mut value)?;
-            let mut is_changed = false;
-            for (&database, invalidation) in invalidations.iter().filter(|(_, invalidation)| invalidation.page == key) {
-                if let Some((oid, limit)) = find_database_row(page, invalidation.offset_number)
-                    && (oid, i32::from_le_bytes(*limit)) == (database, INVALID_CONNECTION_LIMIT)
-                {
-                    *limit = invalidation.connection_limit.to_le_bytes();
-                    is_changed = true;
-                }
+/// Returns the pages that a start logs, so that stock recovery undoes the marks too. If the WAL has removed a database's
+/// files, only storage still has them, and the mark stays there.
+pub async fn list_restored_pages(
+    branch: &Branch,
+    filter: &ShardFilter,
+    lsn: Lsn,
+    relations: &Relations,
+) -> Result<Vec<(Key, Vec<u8>)>> {
+    let mut invalidations = relations.invalidations.clone();
+    invalidations.retain(|database, _| relations.pending_drops.keys().all(|directory| directory.database != *database));
+    restore_database_rows(branch, filter, lsn, invalidations).await
+}
+
+/// Returns the shard's pages that have one of `invalidations` at `lsn`, without those marks.
+async fn restore_database_rows(
+    branch: &Branch,
+    filter: &ShardFilter,
+    lsn: Lsn,
+    invalidations: BTreeMap<Oid, Invalidation>,
+) -> Result<Vec<(Key, Vec<u8>)>> {
+    let mut pages = Vec::new();
+    // Both halves of a split inherit every invalidation.
+    let keys = invalidations.values().map(|invalidation| invalidation.page).filter(|key| filter.contains_page(key));
+    for key in BTreeSet::from_iter(keys) {
+        let Some(mut value) = branch.read_value(&key, lsn).await?.map(|value| value.bytes) else { continue };
+        let page = convert_to_page(&key, &mut value)?;
+        let mut is_changed = false;
+        for (&database, invalidation) in invalidations.iter().filter(|(_, invalidation)| invalidation.page == key) {
+            if let Some((oid, limit)) = find_database_row(page, invalidation.offset_number)
+                && (oid, i32::from_le_bytes(*limit)) == (database, INVALID_CONNECTION_LIMIT)
+            {
+                *limit = invalidation.connection_limit.to_le_bytes();
+                is_changed = true;
             }
-            if is_changed {
-                self.batch.put_value(key, lsn, ValueKind::Image, page);
-            }
         }
-        self.relations.record_change(RelationChange::CancelDrops);
-        Ok(())
+        pages.extend(is_changed.then_some((key, value)));
     }
+    Ok(pages)
 }

@@ -22,6 +22,7 @@ use branchline_redo::{RecordSplitter, is_database_row_update};
 use branchline_types::{Lsn, PAGE_SIZE, Result, ResultExt, ShardFilter};
 
 use self::cluster::ClusterIngester;
+pub use self::database_drop::list_restored_pages;
 use crate::blocking::poll_computation;
 use crate::partial::Coverage;
 use crate::state::database_commands::DatabaseCommands;
@@ -158,7 +159,8 @@ impl Ingester {
                 return Box::pin(self.copy_directory(source, directory, record.end_lsn)).await;
             }
             Event::Checkpoint { is_shutdown: true, .. } => Box::pin(self.cancel_drops(record.end_lsn)).await?,
-            Event::EndOfRecovery { .. } => self.abort_commands(record.end_lsn),
+            Event::EndOfRecovery { .. } => self.abort_moves(record.end_lsn),
+            _ if record.is_promotion_mark() => self.abort_drops(record.end_lsn),
             _ if is_database_row_update(&record) => Box::pin(self.track_invalidation(&record)).await?,
             _ => {}
         }

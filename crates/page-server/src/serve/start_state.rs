@@ -50,12 +50,14 @@ async fn load_start_state(branch: &Branch, filter: &ShardFilter, lsn: Lsn) -> Re
         VersionedDocument::<DatabaseCommands>::load_document(branch, lsn),
         load_cluster
     )?;
+    let restored_pages = crate::ingest::list_restored_pages(branch, filter, lsn, &relations).await?;
     let (cluster, subtransactions) = cluster.unzip();
     run_computation(relations.get_stored_bytes(), move || {
         Ok(ShardStartState {
             directories: relations.list_forks(),
             cluster,
             has_interrupted_drop: !relations.invalidations.is_empty(),
+            restored_pages,
             move_targets: commands.list_move_targets(),
             subtransactions: subtransactions.unwrap_or_default(),
         }

@@ -104,6 +104,12 @@ impl WalEncoder {
         self.append_encoded_record(RecordBuilder::new(manager, info, xid).build(main_data))
     }
 
+    /// Appends a record that replaces a page, and returns the position after it.
+    pub fn append_page_image(&mut self, file: RelationFork, block: u32, page: &Page) -> LogPosition {
+        let builder = RecordBuilder::new(ResourceManager::XLOG, xlog_opcode::IMAGE, 0);
+        self.append_encoded_record(builder.add_image(file, block, page).build(&[]))
+    }
+
     /// Appends a commit or abort record, and returns the position after it.
     pub fn append_completion(&mut self, xid: Xid, is_commit: bool, time: Timestamp) -> LogPosition {
         let opcode = if is_commit { xact_opcode::COMMIT } else { xact_opcode::ABORT };

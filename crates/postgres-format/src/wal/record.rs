@@ -19,6 +19,8 @@ pub(crate) const MAX_RECORD_LENGTH: usize = 1020 << 20;
 const CRC_OFFSET: usize = 20;
 /// A restore point with this name counts as an abort in commit times. Unlike an abort record, it needs no XID.
 pub const TIME_BARRIER_NAME: &str = "branchline.barrier";
+/// The main data of the `NOOP` record that a standby logs once it is a primary.
+pub const PROMOTION_MARK: &[u8] = b"BLPROMO\x01";
 
 pub(super) const SHORT_MAIN_DATA_ID: u8 = 255;
 pub(super) const LONG_MAIN_DATA_ID: u8 = 254;
@@ -167,6 +169,11 @@ impl<'a> Record<'a> {
             payloads: ByteReader::new(&self.bytes[self.payload_offset as usize..]),
             relation: None,
         }
+    }
+
+    pub fn is_promotion_mark(&self) -> bool {
+        (self.header.resource_manager, self.header.get_opcode()) == (ResourceManager::XLOG, xlog_opcode::NOOP)
+            && self.main_data == PROMOTION_MARK
     }
 
     /// Returns the stamp of a COMMIT, ABORT, COMMIT PREPARED or ABORT PREPARED record, or of a restore point that is
