@@ -236,6 +236,10 @@ async fn old_log_disks_stop_the_branch_if_a_page_server_has_later_commits() {
         cluster.erase_node(node).await;
         fs::rename(get_snapshot_directory(node), cluster.get_node(node).data_directory).unwrap();
     }
+    // The writer's host has saved the commit's position too.
+    for node in cluster.list_node_names(Role::ComputeAgent) {
+        cluster.erase_node(&node).await;
+    }
     cluster.start_all_nodes().await;
 
     wait_for_failed_start(&cluster, "but page-server-").await;
