@@ -1,4 +1,4 @@
-//! Limits the bytes of concurrent uploads after a timeout.
+//! Limits the bytes of concurrent uploads to about what the link has recently carried.
 //!
 //! Uploads share the link, and the client library does not report their progress. On a slow link, too many would all
 //! time out and restart together, for ever. With fewer, each gets the rate that its timeout assumes.
@@ -10,6 +10,9 @@ use tokio::time::Instant;
 
 /// Smaller uploads, such as probes and manifests, never wait.
 const MIN_LIMITED_BYTES: u64 = 64 << 10;
+/// Also bounds an unused limit. The kernel still sends what an abandoned upload has buffered, so a burst on a link that
+/// has become slow would occupy it long after the timeout.
+const INITIAL_LIMIT_BYTES: u64 = 32 << 20;
 const DECREASE_DIVISOR: u64 = 4;
 /// An upload that needs at most this fraction of its timeout adds its size to the limit.
 const PROMPT_TIME_DIVISOR: u32 = 3;
@@ -31,7 +34,7 @@ pub(crate) struct UploadWindow {
 
 impl Default for UploadWindow {
     fn default() -> Self {
-        let usage = Usage { limit_bytes: u64::MAX, used_bytes: 0, decrease_count: 0 };
+        let usage = Usage { limit_bytes: INITIAL_LIMIT_BYTES, used_bytes: 0, decrease_count: 0 };
         Self { usage: watch::Sender::new(usage), queue: Mutex::default() }
     }
 }
@@ -65,7 +68,8 @@ impl UploadPermit<'_> {
                 usage.limit_bytes = usage.used_bytes / DECREASE_DIVISOR;
                 usage.decrease_count += 1;
             } else if !has_timed_out && self.started_at.elapsed() <= timeout / PROMPT_TIME_DIVISOR {
-                usage.limit_bytes = usage.limit_bytes.saturating_add(self.byte_count);
+                let max_bytes = INITIAL_LIMIT_BYTES.max(2 * usage.used_bytes);
+                usage.limit_bytes = max_bytes.min(usage.limit_bytes + self.byte_count);
             }
         });
     }
@@ -97,7 +101,19 @@ mod tests {
     #[tokio::test]
     async fn timeouts_lower_the_concurrency_and_prompt_uploads_restore_it() {
         let window = UploadWindow::default();
-        assert_eq!([true; 5].map(|has_timed_out| run_uploads(&window, has_timed_out)), [32, 8, 2, 1, 1]);
-        assert_eq!([false; 7].map(|has_timed_out| run_uploads(&window, has_timed_out)), [1, 1, 2, 4, 8, 16, 32]);
+        assert_eq!([true; 4].map(|has_timed_out| run_uploads(&window, has_timed_out)), [8, 2, 1, 1]);
+        assert_eq!([false; 6].map(|has_timed_out| run_uploads(&window, has_timed_out)), [1, 1, 2, 4, 8, 8]);
+    }
+
+    #[tokio::test]
+    async fn limit_grows_while_prompt_uploads_fill_it() {
+        let window = UploadWindow::default();
+        let acquire_permit = || tokio::task::unconstrained(window.acquire_permit(UPLOAD_BYTES)).now_or_never()?;
+        let mut permits = Vec::new();
+        for expected_count in 8..64 {
+            permits.extend(std::iter::from_fn(acquire_permit));
+            assert_eq!(permits.len(), expected_count);
+            permits.swap_remove(0).report_outcome(false, TIMEOUT);
+        }
     }
 }

@@ -79,6 +79,21 @@ async fn denied_and_throttled_requests_are_failures_but_absent_objects_are_not()
 }
 
 #[tokio::test]
+async fn probe_fails_if_any_endpoint_refuses_it() {
+    let healthy =
+        MockServer::start("http", |_, head| format_response(if head.starts_with("PUT") { 200 } else { 404 }, "")).await;
+    let refusing = MockServer::start("http", |_, _| format_response(403, "")).await;
+    for servers in [[&healthy, &refusing], [&refusing, &healthy]] {
+        let endpoints = servers.map(|server| server.url.clone()).into();
+        let (store, _) = open_with_key(&ObjectStoreConfig { endpoints, ..build_config(&healthy) });
+        let path = PROBE_OBJECT_NAME.into();
+        for error in [store.put(&path, "".into()).await.unwrap_err(), store.head(&path).await.unwrap_err()] {
+            assert!(matches!(error, object_store::Error::PermissionDenied { .. }), "{error}");
+        }
+    }
+}
+
+#[tokio::test]
 async fn virtual_hosted_style_omits_the_bucket_from_paths() {
     for (virtual_hosted_style, expected) in
         [(false, ["PUT /bucket ", "GET /bucket/object "]), (true, ["PUT / ", "GET /object "])]
