@@ -101,7 +101,7 @@ pub async fn run_service(context: NodeContext, listeners: Listeners, config: Con
     let attachments = Arc::new(Attachments::new(node.clone()));
     tokio::select! {
         result = attachments.follow_metadata(&claim) => result,
-        never = context.health.monitor_log_servers(|| node.log.get_cluster_time()) => match never {},
+        never = context.health.monitor_log_servers(|| node.log.probe_replicas()) => match never {},
         never = secondary::follow_secondary_shards(node.clone()) => match never {},
         result = serve::accept_connections(attachments.clone(), listeners.data) => result,
         result = context.serve_claimed_control(&claim, listeners.control, control::build_routes(attachments.clone())) => result,

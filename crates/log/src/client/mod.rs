@@ -7,6 +7,7 @@ mod forced_recovery;
 mod missed_epochs;
 mod missing_wal;
 mod pool;
+mod reachability;
 mod resolution;
 mod retained_wal;
 mod subscription;
