@@ -13,7 +13,7 @@ use branchline_rpc::calls::page_server::{
     PreloadShard,
 };
 use branchline_types::{BranchId, DatabaseId, Error, ErrorKind, Lsn, PAGE_SIZE, Result, ShardId};
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
 
 use crate::attachment::Attachments;
 use crate::maintenance::visit_branches;
@@ -124,5 +124,6 @@ async fn clean_up_database(attachments: Arc<Attachments>, database: DatabaseId) 
     flush_database(attachments.clone(), database).await?;
     let shards = attachments.get_shards(database);
     try_join_all(shards.iter().map(|shard| shard.run_while_attached(shard.clean_history(CleanupEffort::Full)))).await?;
-    try_join_all(shards.iter().map(|shard| shard.run_while_attached(shard.remove_orphans()))).await.map(drop)
+    // Each shard must finish its scan, because it alone can report the damage that fails the others' scans.
+    join_all(shards.iter().map(|shard| shard.run_while_attached(shard.remove_orphans()))).await.into_iter().collect()
 }

@@ -74,13 +74,19 @@ async fn clean_up_shards(controller: &Controller, database: DatabaseId) -> Resul
     let shard_map = controller.metadata.get_required::<ShardMapRecord>(&database).await?;
     let page_servers: BTreeSet<_> = shard_map.shards.iter().map(|shard| &shard.node).collect();
     let request = CleanUpDatabase { database };
-    let calls = page_servers.iter().map(|node| controller.call_node(node, &request, PAGE_SERVER_TIMEOUT));
+    let calls = page_servers.iter().map(async |node| {
+        match controller.call_node(node, &request, PAGE_SERVER_TIMEOUT).await {
+            // The other page servers continue, so that one run starts all repairs.
+            Err(error) if error.kind == ErrorKind::Corruption => Ok(Err(error)),
+            result => result.map(Ok),
+        }
+    });
     let find_lost_node = |_: &_| page_servers.iter().copied().find(|node: &&NodeName| !controller.is_reachable(node));
     tokio::select! {
         result = try_join_all(calls) => match result {
             // A shard moved, or a branch was purged, during the call.
             Err(error) if error.kind == ErrorKind::Fenced => Err(Error::unavailable(error)),
-            result => result.map(drop),
+            result => result?.into_iter().collect(),
         },
         // A destroyed host never closes its connections.
         node = controller.nodes.wait_until(find_lost_node) => Err(Error::unavailable(format!(

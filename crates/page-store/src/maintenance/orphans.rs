@@ -26,6 +26,9 @@ impl Branch {
         let other_shards = shard_ids.filter(|&id| id != shard.id).collect();
         let mut names = branch.get_storage().list_objects(branch.id, &other_shards).await?;
         names.retain(|name| name.shard != shard.id || name.generation <= shard.generation);
+        if names.iter().any(|name| name.shard != shard.id) {
+            shard.report_corruption(branch.id, verify_stored_directories(branch).await).await?;
+        }
         let used_names = shard.report_corruption(branch.id, collect_used_names(branch).await).await?;
         names.retain(|name| !used_names.contains(name));
 
@@ -44,6 +47,13 @@ impl Branch {
         }
         Ok(orphan_count)
     }
+}
+
+/// While a retired shard's objects remain, other shards' scans read this shard's directories from the object store. Only
+/// the owner can repair them, and its cached copies would hide the damage from it.
+async fn verify_stored_directories(branch: &BranchState) -> Result<()> {
+    let runs = branch.view.load().runs.clone();
+    try_join_all(runs.iter().map(|run| run.read_stored_directory(branch.get_storage()))).await.map(drop)
 }
 
 async fn collect_used_names(branch: &BranchState) -> Result<HashSet<ObjectName>> {
