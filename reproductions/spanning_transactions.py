@@ -155,27 +155,26 @@ def check_forced_swap_keeps_connections_with_open_batch_or_copy(context):
 
 
 def use_connection_during_refused_move(context, database, uri):
-    """A connection with a temporary table prepares and runs statements until a move of `writes` has been refused."""
-    database.cluster.require_command("branch", "create", "shop/other")
+    """A connection with a temporary table has pipelined a batch, which its server reaches after the refused move."""
+    cluster, path = database.cluster, database.cluster.directory / "continue"
+    run_query(database.writes_uri, WAIT_FUNCTION)
+    cluster.require_command("branch", "create", "shop/other")
     client = open_wire_client(context, uri, timeout_seconds=60)
     client.require_query("CREATE TEMP TABLE staging (id int)")
+    client.send_messages(
+        encode_query(f"SELECT wait_for_file('{path}')") + encode_statement("TABLE staging", "rows") + SYNC
+    )
+    wait_for_sleeping_query(database.writes_uri)
     writer = context.open_connection(database.writes_uri)
     writer.execute("BEGIN; INSERT INTO orders VALUES (1)")
     delay_seconds = 3 if context.should_inject_fault else 0
     preparation = start_thread(writer.execute, f"SELECT pg_sleep({delay_seconds}); PREPARE TRANSACTION 'order'")
-    if context.should_inject_fault:
-        wait_for_sleeping_query(database.writes_uri)
-    else:
-        preparation.result()
-    move = start_thread(database.cluster.run_command, "endpoint", "set", "shop", "writes", "--branch", "other")
-    is_last = False
-    while not is_last:
-        is_last = move.done()
-        responses = client.exchange_messages(encode_statement("TABLE staging", "rows") + encode_close("rows") + SYNC)
-        responses += client.exchange_messages(encode_statement("TABLE staging", "kept") + SYNC)
-        responses += client.exchange_messages(encode_close("kept") + encode_statement("TABLE staging") + SYNC)
-        assert_equal(f"errors ({client.last_error})", list_errors(responses), [])
-    require_equal(f"exit code of {move.result()}", move.result().exit_code, REFUSED_EXIT_CODE)
+    wait_until(preparation.done, 0.3 if context.should_inject_fault else 60)
+    result = cluster.run_command("endpoint", "set", "shop", "writes", "--branch", "other")
+    require_equal(f"exit code of {result}", result.exit_code, REFUSED_EXIT_CODE)
+    path.touch()
+    responses = client.receive_responses(final_count=2)
+    assert_equal(f"errors ({client.last_error})", list_errors(responses), [])
     assert_equal(
         "a write after the refusal", client.run_query("INSERT INTO orders VALUES (2)"), ["C:INSERT 0 1", "Z:I"]
     )
