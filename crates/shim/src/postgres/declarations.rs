@@ -176,7 +176,7 @@ declare_postgres_interface! {
         VariableSetStmt { name: *mut c_char = 8 }
         GucStack {}
         config_generic {
-            name: *const c_char = 0, context: GucContext = 8, flags: c_int = 32, source: GucSource = 44, reset_source: GucSource = 48,
+            name: *const c_char = 0, flags: c_int = 32, source: GucSource = 44, reset_source: GucSource = 48,
             vartype: c_uint = 36, scontext: GucContext = 52, srole: Oid = 60, stack: *mut GucStack = 72
         }
         sigset_t {}
