@@ -1,0 +1,112 @@
+"""Commits that depend on records which the metadata backup lacks, and the loss of etcd afterwards."""
+
+import signal
+import time
+
+from .backup_outages import FAILING_BACKUPS, lose_and_restore_etcd
+from .harness import (
+    FIRST_PROXY_PORT,
+    SERVICE_ROLES,
+    QueryFailure,
+    assert_equal,
+    define_case,
+    kill_processes,
+    require_condition,
+    require_equal,
+    send_signal,
+    try_query,
+    wait_until,
+)
+from .infrastructure_support import start_extra_node
+from .operators import COUNT_ORDERS, INSERT_ORDERS
+from .operators_import import start_import, start_source
+from .operators_known import start_database
+from .operators_support import (
+    CLUSTER_FLAGS,
+    erase_nodes_together,
+    kill_nodes_together,
+    restore_metadata,
+    wait_for_query,
+)
+
+
+def start_backup_proxy(cluster):
+    clients = cluster.list_nodes("controller", "log-server")
+    return cluster.start_proxy("http", "object-store-1", clients, is_permanent=True)
+
+
+def start_new_log_servers(context, cluster):
+    """Return their processes. `cluster up` would rewrite the configuration file, and so bypass the proxy."""
+    ports = {f"log-server-{4 + index}": FIRST_PROXY_PORT + 2 + 2 * index for index in range(3)}
+    processes = [start_extra_node(context, cluster, "log-server", name, port, name) for name, port in ports.items()]
+
+    def are_reachable():
+        nodes = cluster.get_registered_nodes()
+        return all(name in nodes and nodes[name]["reachable"] for name in ports)
+
+    require_condition(wait_until(are_reachable, 30), "a new log server is unreachable after 30 s")
+    return processes
+
+
+@define_case(timeout_seconds=240)
+def check_restored_etcd_waits_for_log_servers_that_its_backup_lacks(context):
+    """Trigger: backups fail while three log servers are added and the old ones drain. A stopped branch starts and
+    commits. Then etcd is lost, and after the restore the new servers start last.
+
+    Control: the backups work. A refused commit, and a branch that waits for the new servers, are correct.
+    """
+    cluster, _ = start_database(context)
+    proxy = start_backup_proxy(cluster)
+    cluster.require_command("branch", "create", "shop/child")
+    uri = cluster.get_uri("shop/child")
+    cluster.require_command("gc", "shop")  # It waits for a metadata backup.
+    if context.should_inject_fault:
+        proxy.set_rules(FAILING_BACKUPS)
+    new_processes = start_new_log_servers(context, cluster)
+    for name in cluster.list_nodes("log-server"):
+        # It only selects the new servers, so it need not finish.
+        cluster.run_command("node", "drain", name, timeout_seconds=3)
+    result = try_query(uri, INSERT_ORDERS)
+    if isinstance(result, QueryFailure):
+        require_condition(context.should_inject_fault, f"result={result}")
+        return f"result={result}"
+    send_signal(new_processes, signal.SIGSTOP)
+    kill_nodes_together(cluster, cluster.list_nodes(*SERVICE_ROLES))
+    kill_processes(new_processes)
+    erase_nodes_together(cluster, cluster.list_nodes("etcd"))
+    proxy.set_rules()
+    require_equal("exit code of metadata restore", restore_metadata(cluster).exit_code, 0)
+    for name in cluster.list_nodes(*SERVICE_ROLES):
+        cluster.start_node(name)
+    early_rows = wait_for_query(uri, COUNT_ORDERS, 10)
+    start_new_log_servers(context, cluster)
+    rows = wait_for_query(uri, COUNT_ORDERS, 60)
+    assert_equal(f"rows with all log servers, after early_rows={early_rows}", rows, [(2000,)])
+    if not isinstance(early_rows, QueryFailure):
+        assert_equal("rows without the new log servers", early_rows, [(2000,)])
+    return f"early_rows={early_rows}"
+
+
+@define_case(timeout_seconds=240)
+def check_direct_commit_after_cutover_survives_the_loss_of_etcd(context):
+    """Trigger: backups fail from just before a cutover, a client commits through `direct_uri`, and etcd is lost.
+
+    Control: the backups work. A failed cutover, or a refused commit, is correct too.
+    """
+    cluster, source = context.start_cluster(*CLUSTER_FLAGS), start_source(context, wal_keep_size="1GB")
+    proxy = start_backup_proxy(cluster)
+    start_import(cluster, source.uri)
+    time.sleep(2)
+    if context.should_inject_fault:
+        proxy.set_rules(FAILING_BACKUPS)
+    cutover = cluster.run_command("database", "cutover", "shop")
+    result = cutover.exit_code == 0 and try_query(cluster.get_compute("shop/main")["direct_uri"], INSERT_ORDERS)
+    if result != "INSERT 0 1000":
+        require_condition(context.should_inject_fault, f"cutover: {cutover}; result={result}")
+        return f"cutover: {cutover}; result={result}"
+    uri = cluster.get_uri("shop/main")
+    lose_and_restore_etcd(cluster)
+    rows = wait_for_query(uri, COUNT_ORDERS, 20)
+    imports = cluster.require_command("database", "list-imports")
+    assert_equal(f"acknowledged rows, with imports={imports}", rows, [(1100,)])
+    return f"cutover: {cutover}"
