@@ -20,3 +20,8 @@ copied after the sequences instead of beside them. Not measured. A move fails if
 
 **Tests.** `role_change_survives_slow_move`, `role_change_survives_resumed_controller`,
 `slow_move_keeps_later_role_changes` and `paused_controller_keeps_later_role_changes`.
+
+**Why `slow_move_keeps_later_role_changes` takes 150 s.** Its 12 rounds each wait 6.5 s by design. The rest is round trips over its
+10 ms links, and does not grow from round to round. On a loaded machine, the second and third of three unblocked moves took, with a development
+build and with cb91853: 0.5 s and 0.2 s without delay, 2.0 s and 1.3 s at 5 ms, and 3.4 s and 2.2 s at 10 ms. That is linear, at about 140
+and 100 sequential round trips, so no timeout or retry is hidden in it.

@@ -1,25 +1,30 @@
-"""Moves of `writes` to a point before the upgrade from cb91853. scripts/write-sequence-fixture has the history."""
+"""Sequences and batches from before the upgrade from cb91853. scripts/write-sequence-fixture has the history."""
 
 import shutil
 from pathlib import Path
 
 from psycopg.conninfo import make_conninfo
 
-from .harness import assert_true, define_case, require_equal, run_query
+from .harness import assert_equal, assert_true, define_case, require_equal, run_query
 from .operators_support import erase_nodes_together, restore_metadata
 
 FIXTURE_PATH = Path(__file__).parent / "fixtures" / "old-sequence-history.tar.xz"
 LAST_ISSUED_ID = 1000
 
 
-def assert_ids_are_new_after_move(context, tables):
-    """Each of tables is a PostgreSQL database and a table. The control checks a table that was only dropped."""
+def start_from_fixture(context):
     cluster = context.start_cluster()
     erase_nodes_together(cluster, list(cluster.nodes))
     shutil.unpack_archive(FIXTURE_PATH, cluster.directory)
     cluster.start_node("object-store-1")
     require_equal("exit_code of metadata restore", restore_metadata(cluster).exit_code, 0)
     cluster.require_command("cluster", "up")
+    return cluster
+
+
+def assert_ids_are_new_after_move(context, tables):
+    """Each of tables is a PostgreSQL database and a table. The control checks a table that was only dropped."""
+    cluster = start_from_fixture(context)
     cluster.require_command("endpoint", "set", "shop", "writes", "--branch", "earlier")
     for database, table in tables if context.should_inject_fault else [("postgres", "dropped")]:
         uri = make_conninfo(cluster.get_uri("shop", "writes"), dbname=database)
@@ -37,3 +42,26 @@ def check_sequence_continues_after_old_release_dropped_it_twice(context):
 def check_sequence_continues_after_old_release_restarted_it_twice_in_one_transaction(context):
     """Trigger: one transaction of the old release restarted a sequence, used it, and restarted it again."""
     assert_ids_are_new_after_move(context, [("postgres", "restarted")])
+
+
+@define_case(timeout_seconds=180)
+def check_history_run_lists_batches_of_old_release(context):
+    """Trigger: the old release indexed a run of 12 batches, and three large transactions. Control: this release does."""
+    cluster = start_from_fixture(context)
+    table = "prices" if context.should_inject_fault else "new_prices"
+    if not context.should_inject_fault:
+        run_query(
+            cluster.get_uri("shop"),
+            f"CREATE TABLE {table} AS SELECT generate_series(0, 9999) AS id",
+            *(f"UPDATE {table} SET id = id WHERE id / 100 = {batch}" for batch in range(12)),
+            *(f"DELETE FROM {table} WHERE id / 2000 = {batch}" for batch in range(3)),
+        )
+    cluster.require_command("branch", "create", "shop/child")
+    entries = cluster.require_command("history", "shop", "--table", table)["transactions"]
+    for action, row_counts in (("UPDATE", [100] * 12), ("DELETE", [2000] * 3)):
+        xid = min(entry["xid"] for entry in entries if entry["changes"][0]["action"] == action)
+        for branch in ("shop", "shop/child"):
+            result = cluster.run_command("history", branch, "--run", xid)
+            assert_true(result.exit_code == 0, f"history {branch} --run {xid}: {result}")
+            actual = [entry["changes"][0]["row_count"] for entry in result.value["transactions"]]
+            assert_equal(f"row counts of {action} on {branch}", actual, row_counts)

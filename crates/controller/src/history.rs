@@ -9,7 +9,7 @@ use branchline_rpc::Call;
 use branchline_rpc::calls::history::{
     BatchRun, CommitRate, CountCommits, HistoryPage, ListRunCommits, LoggedXid, NotableCommit, SearchHistory, WidenXids,
 };
-use branchline_types::{BranchId, DatabaseId, Error, ErrorKind, Lsn, Result, TableChange};
+use branchline_types::{BranchId, DatabaseId, Error, ErrorKind, ForkPoint, Lsn, Result, TableChange};
 
 use crate::api::{CommitRateChart, History, HistoryChange, HistoryEntry, HistoryQuery, HistoryRun};
 use crate::controller::{Controller, retry_until_timeout};
@@ -108,7 +108,8 @@ async fn list_run_entries(
     let mut commits = Vec::new();
     if let Some(CommitLocation { end, .. }) = targets::find_commit(controller, database, branch, xid).await? {
         let commit_times = end.commit_time - MAX_CLOCK_SKEW..=end.commit_time;
-        let call = ListRunCommits { branch: branch.id, xid: xid as u32, commit_times };
+        let fork = find_fork_after(branch, end.lsn).map(|fork| (fork.branch, fork.position.lsn));
+        let call = ListRunCommits { branch: branch.id, xid: xid as u32, commit_times, fork };
         commits = call_first_shard(controller, database.id, &call).await?;
     }
     if commits.is_empty() {
@@ -137,8 +138,13 @@ fn merge_entries(commits: Vec<NotableCommit>, runs: Vec<BatchRun>) -> Vec<(Notab
     entries
 }
 
+/// Returns `None` if the record that ends at `lsn` is in the branch's own log.
+fn find_fork_after(branch: &BranchRecord, lsn: Lsn) -> Option<&ForkPoint> {
+    branch.ancestry.iter().rfind(|fork| lsn <= fork.position.lsn)
+}
+
 fn locate_xid(branch: &BranchRecord, commit: &NotableCommit) -> LoggedXid {
-    let fork = branch.ancestry.iter().rfind(|fork| commit.lsn <= fork.position.lsn);
+    let fork = find_fork_after(branch, commit.lsn);
     LoggedXid { branch: fork.map_or(branch.id, |fork| fork.branch), lsn: commit.lsn, xid: commit.xid }
 }
 

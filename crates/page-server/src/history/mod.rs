@@ -28,6 +28,7 @@ mod recorder;
 mod rewinds;
 mod runs;
 mod search;
+mod unindexed_runs;
 mod xids;
 
 use branchline_page_store::{Branch, ReadClass, ValueKind, WriteBatch};

@@ -33,7 +33,7 @@ fn get_closed_key(sequence_number: u64) -> Key {
     build_key(5, (sequence_number % CLOSED_RUN_CAPACITY) as u32)
 }
 
-fn is_same_target(left: &TableChange, right: &TableChange) -> bool {
+pub fn is_same_target(left: &TableChange, right: &TableChange) -> bool {
     left.action == right.action && left.table == right.table
 }
 
@@ -96,7 +96,7 @@ fn count_rows(commit: &NotableCommit) -> u64 {
     changes.filter_map(|change| change.row_count).fold(0, u64::saturating_add)
 }
 
-fn is_row_change(change: &TableChange) -> bool {
+pub fn is_row_change(change: &TableChange) -> bool {
     TableChange::has_exact_count(&change.action)
 }
 

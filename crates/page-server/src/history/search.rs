@@ -34,7 +34,36 @@ pub async fn count_commits(attachments: Arc<Attachments>, CountCommits { branch,
 
 pub async fn list_run_commits(attachments: Arc<Attachments>, request: ListRunCommits) -> Result<Vec<NotableCommit>> {
     let lsn = attachments.node.log.get_head_without_restart(request.branch).await?.lsn;
-    Index::open(&attachments, request.branch, lsn).await?.find_run_commits(&request).await
+    let index = Index::open(&attachments, request.branch, lsn).await?;
+    let (runs, _) = runs::read_notable_runs(&index.branch, lsn).await?;
+    let commits = index.find_run_commits(&request, &runs).await?;
+    if !commits.is_empty() {
+        return Ok(commits);
+    }
+    let ListRunCommits { branch, xid, commit_times, fork } = request;
+    let entry =
+        runs.iter().find(|run| run.first_commit.xid == xid && commit_times.contains(&run.first_commit.commit_time));
+    let oldest_time = Timestamp::default();
+    let search = SearchHistory { branch, commit_times, oldest_time, table: None, xid: Some(xid), max_count: 1 };
+    let first_commit = match entry {
+        Some(run) => Some(run.first_commit.clone()),
+        None => index.find_commits(&search, &[]).await?.0.pop(),
+    };
+    let Some(first_commit) = first_commit.filter(|commit| commit.summary.changes.iter().any(runs::is_row_change))
+    else {
+        return Ok(Vec::new());
+    };
+    let (log, end_lsn) = fork.unwrap_or((branch, lsn));
+    let filter = attachments.find_shard(branch.get_database(), |shard| shard.filter.is_first_shard()).await?.filter;
+    let source = (log, first_commit.lsn..end_lsn, filter);
+    unindexed_runs::read_run_commits(&attachments.node.log, source, first_commit, entry).await
+}
+
+pub fn check_run_length(transaction_count: usize) -> Result<()> {
+    match transaction_count > MAX_RUN_COMMITS {
+        true => Err(Error::refused(format!("the run has over {MAX_RUN_COMMITS} transactions"))),
+        false => Ok(()),
+    }
 }
 
 /// A table of commits in log order.
@@ -87,11 +116,10 @@ impl Index {
         Ok((runs, incomplete_until.filter(|time| time >= request.commit_times.start())))
     }
 
-    async fn find_run_commits(&self, request: &ListRunCommits) -> Result<Vec<NotableCommit>> {
+    async fn find_run_commits(&self, request: &ListRunCommits, runs: &[BatchRun]) -> Result<Vec<NotableCommit>> {
         let count = read_or_default(&self.branch, BATCH_COUNT_KEY, self.lsn).await?;
         let ring = CommitRing { get_key: get_batch_key, count };
         let first_number = self.find_range_until(ring, Timestamp(request.commit_times.start().0 - 1)).await?.end;
-        let (runs, _) = runs::read_notable_runs(&self.branch, self.lsn).await?;
         let mut collector: Option<MemberCollector> = None;
         'scan: for start in (first_number..count).step_by(RUN_SCAN_LENGTH) {
             let numbers = (start..count).take(RUN_SCAN_LENGTH);
@@ -104,9 +132,7 @@ impl Index {
                     _ if commit.commit_time > end_time => break 'scan,
                     Some(collector) => {
                         collector.add_batch(number, commit, membership);
-                        if collector.get_members().len() > MAX_RUN_COMMITS {
-                            return Err(Error::refused(format!("the run has over {MAX_RUN_COMMITS} transactions")));
-                        }
+                        check_run_length(collector.get_members().len())?;
                     }
                     None if commit.xid == request.xid => {
                         let has_run_entry = runs.iter().any(|run| run.first_commit.lsn == commit.lsn);

@@ -109,6 +109,8 @@ pub struct ListRunCommits {
     pub branch: BranchId,
     pub xid: u32,
     pub commit_times: RangeInclusive<Timestamp>,
+    /// The ancestor whose log has that commit, and the LSN at which `branch` leaves that log.
+    pub fork: Option<(BranchId, Lsn)>,
 }
 define_call!(ListRunCommits => Vec<NotableCommit>);
 
