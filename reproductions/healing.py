@@ -273,3 +273,28 @@ def check_restore_succeeds_while_source_uploads_unlogged_relations(context):
     second_lsn = cluster.require_command("branch", "create", "shop/second", *flags)["parent_lsn"]
     assert_equal("LSN of the same time", second_lsn, creation.value["parent_lsn"])
     return f"branch create: {creation}"
+
+
+@define_case(timeout_seconds=180)
+def check_start_waits_for_clean_stop_during_log_server_outage(context):
+    """A branch that starts while its previous server is still saving its unlogged rows gets those rows.
+
+    Trigger: all log servers are paused for 4 s, during which the client connects. Control: they keep running.
+    """
+    cluster = context.start_cluster("--compute-agents", 2, settings={"controller.idle_timeout_seconds": 2})
+    proxy = cluster.start_proxy("http", "object-store-1", cluster.list_nodes("compute-agent"))
+    cluster.create_database("shop")
+    cluster.require_command("branch", "create", "shop/test")
+    uri = cluster.get_uri("shop/test")
+    proxy.set_rules({"action": "status", "status": 503, "method": "PUT", "path": "/unlogged/"})
+    run_query(uri, "CREATE UNLOGGED TABLE carts AS SELECT 1 AS id")
+    require_condition(wait_until(lambda: proxy.get_request_counts()["status PUT"], 60), "the server did not stop")
+    log_servers = cluster.list_processes(*cluster.list_nodes("log-server")) if context.should_inject_fault else []
+    send_signal(log_servers, signal.SIGSTOP)
+    time.sleep(2)
+    query = start_thread(try_query, uri, "SELECT id FROM carts", timeout_seconds=90)
+    time.sleep(2)
+    send_signal(log_servers, signal.SIGCONT)
+    time.sleep(4)
+    proxy.set_rules()
+    assert_equal("unlogged rows", query.result(), [(1,)])

@@ -18,7 +18,7 @@ use crate::agent::Agent;
 use crate::compute::StandbyRequest;
 use crate::endpoint_state::run_conditional_change;
 use crate::owner_role::{create_owner_role, revoke_stale_login};
-use crate::role::Assignment;
+use crate::role::{Assignment, Role};
 use crate::server::Server;
 use crate::subscriptions::{disable_subscriptions, list_subscriptions, stop_workers};
 use crate::superuser_password::apply_password_rotation;
@@ -110,9 +110,13 @@ pub fn build_routes(agent: &Arc<Agent>) -> Router {
             run_conditional_change(&agent, branch, &[], async |_| Ok(())).await
         })
         .add_handler(|agent, StopCompute { compute }| async move {
-            let Ok(compute) = agent.find_compute(compute) else { return Ok(true) };
+            let Ok(compute) = agent.find_compute(compute) else { return Ok(StopProgress::Stopped) };
             compute.set_assignment(Assignment::Superseded);
-            Ok(timeout(STOP_POLL_INTERVAL, compute.wait_until_stopped()).await.is_ok())
+            Ok(match timeout(STOP_POLL_INTERVAL, compute.wait_until_stopped()).await {
+                Ok(()) => StopProgress::Stopped,
+                Err(_) if compute.get_role() == Role::Stopped => StopProgress::ShuttingDown,
+                Err(_) => StopProgress::Releasing,
+            })
         })
         .add_handler(|agent, call: StopIdleCompute| async move {
             let primary = agent.find_compute(call.compute)?.get_primary()?;

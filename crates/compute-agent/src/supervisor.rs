@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use branchline_metadata::records::{ComputeRecord, ComputeState, ComputeStatusRecord, ReaderPinRecord};
-use branchline_rpc::calls::agent::{PromoteStandby, StopCompute};
+use branchline_rpc::calls::agent::{FindStorageFault, PromoteStandby, StopCompute, StopProgress};
 use branchline_types::{Error, Result};
 use futures::FutureExt;
 use tokio::sync::mpsc;
@@ -34,6 +34,8 @@ const CANCELLED_START_TIMEOUT: Duration = Duration::from_secs(20);
 const STATUS_DELETION_TIMEOUT: Duration = Duration::from_secs(5);
 /// A predecessor whose agent is silent for this long has lost its lease.
 const PREDECESSOR_TIMEOUT: Duration = Duration::from_secs(2);
+/// One comparison could span the end of a shared outage.
+const STORAGE_COMPARISON_COUNT: u32 = 3;
 /// How long `StopCompute` waits.
 pub const STOP_POLL_INTERVAL: Duration = Duration::from_millis(150);
 
@@ -162,24 +164,44 @@ impl Supervisor<'_> {
                 let request = StopCompute { compute: status.id };
                 let mut last_reply_time = Instant::now();
                 loop {
-                    match rpc.send_call(&node.control_address, &request, STOP_POLL_INTERVAL * 2).await {
-                        Ok(true) => break,
-                        Ok(false) => last_reply_time = Instant::now(),
+                    let reply = rpc.send_call(&node.control_address, &request, STOP_POLL_INTERVAL * 2).await;
+                    match reply {
+                        Ok(StopProgress::Stopped) => break,
+                        Ok(_) => last_reply_time = Instant::now(),
                         Err(_) => sleep(MIN_RETRY_DELAY).await,
                     }
                     let is_reachable =
                         self.cluster.records.nodes.get_record(&node.name).is_some_and(|node| node.is_reachable);
+                    if !is_reachable || last_reply_time.elapsed() > PREDECESSOR_TIMEOUT {
+                        break;
+                    }
                     // A server that is cut off from storage may be unable to close its epoch.
-                    if !is_reachable
-                        || last_reply_time.elapsed() > PREDECESSOR_TIMEOUT
-                        || status.storage_fault.is_some()
-                    {
+                    let is_cut_off = match reply {
+                        Ok(StopProgress::ShuttingDown) => self.has_own_storage_fault(&node.control_address).await,
+                        Ok(_) => status.storage_fault.is_some(),
+                        Err(_) => false,
+                    };
+                    if is_cut_off {
                         break;
                     }
                 }
             }
         }
         Ok(())
+    }
+
+    /// Tells whether the agent at `address` keeps lacking the log servers or its disk, while this host has both. A shared
+    /// outage would delay this start too, and the upload of unlogged relations needs no page server.
+    async fn has_own_storage_fault(&self, address: &str) -> bool {
+        let build_call = || FindStorageFault { page_servers: Default::default() };
+        for _ in 0..STORAGE_COMPARISON_COUNT {
+            let reply = self.cluster.context.rpc.send_call(address, &build_call(), PREDECESSOR_TIMEOUT / 2).await;
+            if !matches!(reply, Ok(Some(_))) || self.storage_probes.find_storage_fault(build_call()).await.is_some() {
+                return false;
+            }
+            sleep(STOP_POLL_INTERVAL).await;
+        }
+        true
     }
 
     /// Returns the promoted server, or `None` once this compute is not a standby. A failed standby is not restarted,

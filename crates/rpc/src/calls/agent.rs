@@ -76,13 +76,22 @@ pub struct AllowWrites {
 }
 define_call!(AllowWrites => ());
 
-/// Stops a compute that its branch's record no longer names, and waits briefly for it to release the log. Returns true
-/// once it has, or if the agent does not run it. A clean shutdown that is in progress continues.
+/// Stops a compute that its branch's record no longer names, and waits briefly for it to release the log.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct StopCompute {
     pub compute: ComputeId,
 }
-define_call!(StopCompute => bool);
+define_call!(StopCompute => StopProgress);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum StopProgress {
+    /// It has released the log, or the agent does not run it.
+    Stopped,
+    /// It saves nothing, and only closes its epoch.
+    Releasing,
+    /// A clean shutdown was in progress, and continues.
+    ShuttingDown,
+}
 
 /// Deletes the `ComputeRecord` if its server has no client, and refuses logins from that check on. Does nothing if the
 /// `BranchRecord`, which a move of an endpoint rewrites, has another revision than `branch_revision`.
