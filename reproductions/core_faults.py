@@ -149,8 +149,9 @@ def check_start_waits_for_clean_stop_on_paused_agent(context):
     old_node = cluster.get_compute("shop/test")["node"]
     agent = cluster.list_processes(old_node)[:1]
     require_condition(wait_until(lambda: proxy.get_request_counts()["status PUT"], 60), "the server did not stop")
-    # The next server must start on the other host.
-    cluster.require_command("node", "drain", old_node)
+    # The next server must start on the other host. The drain itself waits for the stop.
+    drain = start_thread(cluster.run_command, "node", "drain", old_node)
+    require_condition(wait_until(lambda: cluster.get_registered_nodes()[old_node]["draining"], 30), "no drain began")
     query = start_thread(try_query, uri, "SELECT id FROM carts", timeout_seconds=90)
     time.sleep(3)
     require_condition(not query.done(), "the start did not wait for the stop")
@@ -161,4 +162,5 @@ def check_start_waits_for_clean_stop_on_paused_agent(context):
     time.sleep(3)
     proxy.set_rules()
     assert_equal("unlogged rows", query.result(), [(1,)])
+    assert_equal(f"exit code of {drain.result()}", drain.result().exit_code, 0)
     return f"{old_node=}"
