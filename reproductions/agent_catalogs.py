@@ -18,6 +18,8 @@ from .harness import (
     assert_equal,
     assert_true,
     define_case,
+    kill_processes,
+    require_condition,
     run_query,
     run_statement,
     start_thread,
@@ -243,9 +245,7 @@ def check_late_copy_of_logins_keeps_password_rotation(context):
 def check_writes_moves_to_server_without_setting_only_with_force(context):
     """Trigger: a preloaded library is missing when the target's server starts. Control: it exists."""
     cluster = context.start_cluster()
-    library_path = cluster.directory / "auto_explain.so"
-    shutil.copy(Path(run_postgres_program("pg_config", "--pkglibdir").strip(), library_path.name), library_path)
-    cluster.create_database("shop", "--set", f"shared_preload_libraries={library_path}")
+    library_path = create_database_with_library(cluster)
     if context.should_inject_fault:
         library_path.unlink()
     cluster.require_command("branch", "create", "shop/earlier")
@@ -288,3 +288,56 @@ def check_privileges_follow_roles_from_after_the_fork_when_names_are_reused(cont
             assert_equal(
                 f"roles that read salaries on {branch}", list_table_readers(writes_uri, roles), expected_readers
             )
+
+
+def create_database_with_library(cluster):
+    """Return the path of the library that the database `shop` preloads."""
+    library_path = cluster.directory / "auto_explain.so"
+    shutil.copy(Path(run_postgres_program("pg_config", "--pkglibdir").strip(), library_path.name), library_path)
+    cluster.create_database("shop", "--set", f"shared_preload_libraries={library_path}")
+    return library_path
+
+
+def has_library(cluster):
+    return run_query(cluster.get_uri("shop"), "SHOW shared_preload_libraries") != [("",)]
+
+
+@define_case(timeout_seconds=120)
+def check_swap_loses_setting_only_with_force(context):
+    """Trigger: a preloaded library is missing when the replacement starts. Control: it exists."""
+    cluster = context.start_cluster()
+    library_path = create_database_with_library(cluster)
+    if context.should_inject_fault:
+        library_path.unlink()
+    results = [
+        (cluster.run_command("swap", "shop", *flags).exit_code, has_library(cluster))
+        for flags in ((), ("--force",), ())
+    ]
+    expected = [(REFUSED_EXIT_CODE, True), (0, False), (0, False)] if context.should_inject_fault else [(0, True)] * 3
+    assert_equal("(exit code, has library) of a swap without, with and without --force", results, expected)
+
+
+@define_case(timeout_seconds=180)
+def check_crash_does_not_fail_over_to_standby_without_setting(context):
+    """Trigger: a preloaded library is missing only while the standby starts. Then the primary crashes. Control: it exists."""
+    cluster = context.start_cluster()
+    library_path, compute = create_database_with_library(cluster), cluster.get_compute("shop")
+    hidden_path = library_path.rename(library_path.with_suffix(".hidden" if context.should_inject_fault else ".so"))
+    cluster.require_command("database", "update", "shop", "--standbys", 1)
+
+    def has_standby_started():
+        logs = [
+            (cluster.directory / "logs" / f"{name}.log").read_text() for name in cluster.list_nodes("compute-agent")
+        ]
+        return any("ready to accept read-only connections" in log for log in logs)
+
+    def is_standby_ready():
+        has_library(cluster)
+        return any(standby["ready"] for standby in cluster.require_command("database", "show", "shop")["standbys"])
+
+    require_condition(wait_until(lambda: is_standby_ready() or has_standby_started(), 90), "no standby has started")
+    wait_until(is_standby_ready, 10)
+    hidden_path.rename(library_path)
+    kill_processes(cluster.list_server_processes(compute))
+    cluster.wait_for_compute("shop", previous_pid=compute["pid"])
+    assert_true(has_library(cluster), "production runs without shared_preload_libraries")

@@ -10,6 +10,7 @@ use branchline_types::{ErrorKind, Result};
 use parking_lot::Mutex;
 
 use crate::directory::ServerDirectory;
+use crate::server::Server;
 use crate::settings::{self, AUTO_CONFIGURATION_PATH, CONFIGURATION_PATH, Settings};
 use crate::trial_server::TrialServer;
 
@@ -39,6 +40,18 @@ pub fn list_user_assignments(directory: &ServerDirectory) -> Result<Vec<Assignme
         assignments.extend(split_lines(&directory.read_file(path)?).filter(is_from_user).map(<[u8]>::to_vec));
     }
     Ok(assignments)
+}
+
+/// Returns the names of the database's own settings without which a standby had to start. Its file is never rewritten.
+pub fn list_missing_settings(server: &Server) -> Result<Vec<String>> {
+    if server.ignored_settings.is_empty() {
+        return Ok(Vec::new());
+    }
+    let expected = settings::format_configuration(&server.user_settings)?;
+    let actual = server.directory.read_file(CONFIGURATION_PATH)?;
+    let missing_lines =
+        split_lines(expected.as_bytes()).filter(|line| split_lines(&actual).all(|other| other != *line));
+    Ok(missing_lines.map(|line| settings::get_assigned_name(line).into_owned()).collect())
 }
 
 /// Clones share the set.

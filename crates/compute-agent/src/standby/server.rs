@@ -204,6 +204,7 @@ impl Standby {
             return Err(Error::internal(format!("the replacement server failed: {}", self.wait_for_failure().await)));
         }
         Ok(StandbyStatus {
+            missing_settings: crate::ignored_settings::list_missing_settings(&self.server)?,
             capacities: self.capacities.clone(),
             address: self.server.address.clone(),
             pid: self.server.postmaster.get_pid(),

@@ -79,6 +79,8 @@ impl StandingStandby<'_> {
         let mut version_lag = LagMarker::new(standby.start_lsn);
         let mut next_pin = (standby.start_lsn, Instant::now());
         let mut pinned_lsn = standby.start_lsn;
+        // A restart on the primary's host is slower than a failover, but can keep those settings.
+        let has_all_settings = crate::ignored_settings::list_missing_settings(&standby.server)?.is_empty();
         loop {
             let replay_lsn = standby.feed.get_progress().replay_lsn;
             // Page servers then read at this LSN, instead of at each page's last write, which cleanup may have passed.
@@ -103,7 +105,8 @@ impl StandingStandby<'_> {
             let is_current = standby.has_left_first_page() && standby.lag_marker.get_lag(replay_lsn) < MAX_READY_LAG;
             let hot_keys = progress.hot_keys.filter(|_| version_lag.get_lag(progress.ingested_lsn) < MAX_READY_LAG);
             self.status.update_cache(|cache| {
-                cache.standby_pid = (is_warm && is_current).then(|| standby.server.postmaster.get_pid());
+                cache.standby_pid =
+                    (is_warm && is_current && has_all_settings).then(|| standby.server.postmaster.get_pid());
                 cache.hot_page_count = hot_keys.map_or(0, |keys| keys.len() as u64);
             });
             if let Ok(error) = timeout(CHECK_INTERVAL, standby.wait_for_failure()).await {

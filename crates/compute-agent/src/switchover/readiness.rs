@@ -59,7 +59,15 @@ fn check_status(status: StandbyStatus, call_time: Duration) -> Result<StandbySta
 
 impl<'a> Replacement<'a> {
     pub async fn find_ready_server(&self) -> Result<ServerAddress> {
-        let StandbyStatus { address, pid, .. } = self.wait_for_standby(PROGRESS_INTERVAL).await?;
+        let StandbyStatus { address, pid, mut missing_settings, .. } = self.wait_for_standby(PROGRESS_INTERVAL).await?;
+        missing_settings.retain(|name| !self.primary.server.ignored_settings.contains(name));
+        if !missing_settings.is_empty() && !self.call.is_forced {
+            return Err(Error::refused(format!(
+                "the replacement could start only without {}; see `branchline logs`, correct its host or the setting, or \
+                pass --force",
+                missing_settings.join(", ")
+            )));
+        }
         let server = ServerAddress { compute: self.call.replacement, address, pid };
         self.copy_unlogged_relations(&server).await?;
         Ok(server)

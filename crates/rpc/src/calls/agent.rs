@@ -182,6 +182,8 @@ define_call!(GetStandbyStatus => StandbyStatus);
 pub struct StandbyStatus {
     /// For prepared transactions, locks, slots and origins. Only compute agents interpret them.
     pub capacities: Vec<i64>,
+    /// The names of the database's settings without which the server had to start.
+    pub missing_settings: Vec<String>,
     pub address: String,
     pub pid: u32,
     /// Only the log writer with this ID can use a handover that names it.
