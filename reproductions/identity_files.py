@@ -1,11 +1,12 @@
-"""Healthy nodes that the checks of the cluster's identity refuse."""
+"""The checks of the cluster's identity and of etcd's position: wrong refusals, and a missing one."""
 
 import time
 
+from .cluster_identity import ROLLBACK_TEXT, commit_in_new_epoch, read_node_log
 from .harness import assert_equal, assert_true, define_case, require_condition, run_query, wait_until
 from .infrastructure_support import start_s3_proxy
 from .operators import COUNT_ORDERS, INSERT_ORDERS
-from .operators_known import start_database
+from .operators_known import copy_node_directories, start_database
 from .operators_support import wait_for_query
 
 
@@ -56,3 +57,29 @@ def check_log_servers_restart_with_damaged_bucket_marker(context):
     results = [cluster.run_command("cluster", "start-node", name) for name in names]
     assert_true(all(result.exit_code == 0 for result in results), f"start-node: {results[0]}")
     assert_equal("insert", wait_for_query(uri, INSERT_ORDERS, 60), "INSERT 0 1000")
+
+
+@define_case(timeout_seconds=200)
+def check_running_nodes_report_etcd_that_predates_their_logins(context):
+    """Trigger: under running nodes, etcd gets a disk from before its last restart, at which they logged in again.
+
+    Control: the disk is from after that restart.
+    """
+    cluster, uri = start_database(context)
+    if context.should_inject_fault:
+        roll_back_etcd = copy_node_directories(context, cluster, ["etcd-1"])
+    for index in range(20):
+        cluster.require_command("branch", "create", f"shop/child-{index}")
+    cluster.kill_node("etcd-1")
+    cluster.start_node("etcd-1")
+    time.sleep(3)
+    cluster.require_command("gc", "shop")
+    if not context.should_inject_fault:
+        roll_back_etcd = copy_node_directories(context, cluster, ["etcd-1"])
+    commit_in_new_epoch(cluster, uri)
+    cluster.kill_node("etcd-1")
+    roll_back_etcd()
+    cluster.start_node("etcd-1")
+    has_reported = wait_until(lambda: ROLLBACK_TEXT in read_node_log(cluster, "controller-1"), 30)
+    result = cluster.run_command("branch", "create", "shop/later")
+    assert_true(has_reported and ROLLBACK_TEXT in str(result), f"has_reported={has_reported}; branch create: {result}")

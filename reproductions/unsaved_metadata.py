@@ -13,6 +13,7 @@ from .harness import (
     kill_processes,
     require_condition,
     require_equal,
+    run_query,
     send_signal,
     try_query,
     wait_until,
@@ -110,3 +111,44 @@ def check_direct_commit_after_cutover_survives_the_loss_of_etcd(context):
     imports = cluster.require_command("database", "list-imports")
     assert_equal(f"acknowledged rows, with imports={imports}", rows, [(1100,)])
     return f"cutover: {cutover}"
+
+
+@define_case(timeout_seconds=280)
+def check_removal_of_log_servers_survives_the_loss_of_etcd(context):
+    """Trigger: backups fail while the first three log servers are removed, and their disks are then erased.
+    Then etcd is lost.
+
+    Control: the backups work. A removal that waits or fails, and so keeps the disk, is correct too.
+    """
+    cluster, uri = start_database(context)
+    proxy = start_backup_proxy(cluster)
+    new_processes = start_new_log_servers(context, cluster)
+    cluster.require_command("gc", "shop")  # It waits for a metadata backup.
+    if context.should_inject_fault:
+        proxy.set_rules(FAILING_BACKUPS)
+    run_query(uri, INSERT_ORDERS)
+    remaining_nodes = cluster.list_nodes(*SERVICE_ROLES)
+    for name in cluster.list_nodes("log-server"):
+        removal = cluster.run_command("node", "remove", name, timeout_seconds=40)
+        if removal.exit_code != 0:
+            require_condition(context.should_inject_fault, f"node remove: {removal}")
+            break
+        cluster.erase_node(name)
+        remaining_nodes.remove(name)
+    run_query(uri, INSERT_ORDERS)
+    time.sleep(1)
+    send_signal(new_processes, signal.SIGSTOP)
+    kill_nodes_together(cluster, remaining_nodes)
+    kill_processes(new_processes)
+    erase_nodes_together(cluster, cluster.list_nodes("etcd"))
+    proxy.set_rules()
+    require_equal("exit code of metadata restore", restore_metadata(cluster).exit_code, 0)
+    for name in remaining_nodes:
+        cluster.start_node(name)
+    start_new_log_servers(context, cluster)
+    rows, recovery = wait_for_query(uri, COUNT_ORDERS, 30), None
+    if isinstance(rows, QueryFailure):
+        recovery = cluster.run_command("branch", "recover", "shop/main", "--accept-data-loss")
+        rows = wait_for_query(uri, COUNT_ORDERS, 30)
+    assert_equal(f"acknowledged rows, with recovery=({recovery})", rows, [(3000,)])
+    return f"recovery=({recovery})"
