@@ -22,6 +22,8 @@ or restarted the server in 4 of 71 rounds, against 0 of 33 with cb91853. With th
 The second item also fixes a variant that a unit test showed: when all log servers were down for 2 s, two checks could fail
 within the last lease, which stopped the writer. Time without a quorum no longer counts.
 
+With these, the same random script had no error in 69 rounds.
+
 Continuing to commit while the holders are merely silent was rejected: a stopped server cannot be told from a lost disk.
 
 **Cost.** An agent keeps up to 64 MB for each branch whose epoch had a failed replica, and asks that epoch's servers twice a

@@ -5,19 +5,26 @@ use std::time::Duration;
 
 use branchline_metadata::records::{NodeProcessRecord, NodeRecord};
 use branchline_metadata::{Transaction, Versioned};
+use branchline_rpc::calls::ProbeNode;
 use branchline_types::{Error, Result};
 
 use crate::NodeContext;
 
 /// Without it, a service manager would restart the replaced process, and the two would replace each other for ever.
 const REPLACED_FILE_NAME: &str = "replaced";
+/// Marks a data directory on which a process has claimed the name.
+const CLAIMED_FILE_NAME: &str = "claimed";
+const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
 const RETRY_DELAY: Duration = Duration::from_millis(200);
 
 /// Fails if the last process on `data_directory` has exited because another one took its name.
 pub fn check_not_replaced(data_directory: &Path) -> Result<()> {
     let path = data_directory.join(REPLACED_FILE_NAME);
-    let Ok(reason) = std::fs::read_to_string(&path) else { return Ok(()) };
-    Err(Error::refused(format!("{reason}; to take the name back, stop that process and delete {}", path.display())))
+    std::fs::read_to_string(&path).map_or(Ok(()), |reason| Err(build_refusal(&reason, &path)))
+}
+
+fn build_refusal(reason: &str, path: &Path) -> Error {
+    Error::refused(format!("{reason}; to take the name back, stop that process and delete {}", path.display()))
 }
 
 pub struct NameClaim {
@@ -36,6 +43,30 @@ impl NodeContext {
         }
     }
 
+    /// Saves the reason, and returns the error with which this process must exit.
+    fn record_replacement(&self, successor: &NodeProcessRecord) -> Error {
+        let reason = format!("the process at {} has replaced node {}", successor.control_address, successor.name);
+        let path = self.data_directory.join(REPLACED_FILE_NAME);
+        if let Err(error) = std::fs::write(&path, &reason) {
+            tracing::warn!(%error, "cannot record the replacement in the data directory");
+        }
+        build_refusal(&reason, &path)
+    }
+
+    /// Fails if the node was replaced while its host was down, and the replacement still runs. Only a new data directory
+    /// takes the name from a running process.
+    pub async fn check_no_successor(&self) -> Result<()> {
+        if !self.data_directory.join(CLAIMED_FILE_NAME).exists() {
+            return Ok(());
+        }
+        let record = self.metadata.get_record::<NodeProcessRecord>(&self.name).await?;
+        let Some(other) = record.filter(|record| record.control_address != self.control_address) else { return Ok(()) };
+        match self.rpc.send_call(&other.control_address, &ProbeNode, PROBE_TIMEOUT).await {
+            Ok(reply) if reply.name == self.name => Err(self.record_replacement(&other)),
+            _ => Ok(()),
+        }
+    }
+
     /// Ends any earlier process of this name, so it should follow the checks that can fail a start.
     pub async fn claim_name(&self) -> Result<NameClaim> {
         loop {
@@ -46,6 +77,8 @@ impl NodeContext {
                 NodeProcessRecord { name: self.name.clone(), number, control_address: self.control_address.clone() };
             let transaction = Transaction::new().require_current(&self.name, previous.as_ref()).put_record(&record);
             if self.metadata.commit_transaction(transaction).await?.is_some() {
+                // A full disk must not prevent a start.
+                std::fs::write(self.data_directory.join(CLAIMED_FILE_NAME), "").ok();
                 return Ok(NameClaim { context: self.clone(), number });
             }
         }
@@ -53,19 +86,10 @@ impl NodeContext {
 }
 
 impl NameClaim {
-    /// Saves the reason, and returns it as the error with which this process must exit.
-    fn record_replacement(&self, successor: &NodeProcessRecord) -> Error {
-        let reason = format!("the process at {} has replaced node {}", successor.control_address, successor.name);
-        if let Err(error) = std::fs::write(self.context.data_directory.join(REPLACED_FILE_NAME), &reason) {
-            tracing::warn!(%error, "cannot record the replacement in the data directory");
-        }
-        Error::refused(reason)
-    }
-
     /// Returns the current record, or an error if the name is no longer this process's.
     pub(crate) async fn load_record(&self) -> Result<Option<Versioned<NodeProcessRecord>>> {
         match self.context.metadata.get_record::<NodeProcessRecord>(&self.context.name).await? {
-            Some(record) if record.number > self.number => Err(self.record_replacement(&record)),
+            Some(record) if record.number > self.number => Err(self.context.record_replacement(&record)),
             record => Ok(record),
         }
     }
@@ -90,6 +114,6 @@ impl NameClaim {
         let successor = processes.wait_until(|processes| {
             processes.get_record(&self.context.name).filter(|record| record.number > self.number)
         });
-        self.record_replacement(&successor.await.value)
+        self.context.record_replacement(&successor.await.value)
     }
 }

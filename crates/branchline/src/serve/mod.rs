@@ -170,6 +170,7 @@ impl<C: clap::Args> ServeArguments<C> {
             metrics: Arc::new(Mutex::new(metrics)),
             health,
         };
+        context.check_no_successor().await?;
         if role != NodeRole::Gateway {
             tokio::spawn(context.health.clone().monitor_object_store(context.objects.clone()));
         }

@@ -4,7 +4,7 @@
 //! is consistent but too short. So it compares that end with etcd's records, the page servers and the epoch's writer.
 
 use std::collections::HashMap;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -39,8 +39,8 @@ branchline_rpc::define_call!(GetWriterCommit => WriterStatus);
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct WriterStatus {
     commit_lsn: Lsn,
-    /// The writer was in the called process itself, not in an earlier one.
-    is_from_memory: bool,
+    /// No other agent can know a later commit.
+    is_conclusive: bool,
     pub(super) is_running: bool,
     pub(super) has_lease: bool,
     pub(super) is_quiescent: bool,
@@ -49,7 +49,8 @@ pub struct WriterStatus {
 #[derive(Default)]
 pub struct WriterProgress {
     commit_lsn: AtomicU64,
-    is_from_file: bool,
+    /// The writer has handed over its epoch, or was in an earlier process, whose file does not tell.
+    may_have_successor: AtomicBool,
     lease_expiry: AtomicU64,
     observer: Option<Weak<dyn WriterObserver>>,
 }
@@ -59,7 +60,8 @@ pub type LocalWriters = Mutex<HashMap<BranchId, (WriterTag, Arc<WriterProgress>)
 
 pub async fn load_local_writers(files: CommitFiles) -> Result<LocalWriters> {
     let build_entry = |(branch, tag, lsn): (BranchId, WriterTag, Lsn)| {
-        let progress = WriterProgress { commit_lsn: lsn.0.into(), is_from_file: true, ..Default::default() };
+        let progress =
+            WriterProgress { commit_lsn: lsn.0.into(), may_have_successor: true.into(), ..Default::default() };
         (branch, (tag, Arc::new(progress)))
     };
     run_blocking(move || Ok(Mutex::new(files.load_commits().into_iter().map(build_entry).collect()))).await
@@ -112,12 +114,19 @@ impl LogClient {
         Arc::new(CommitTracker { observer, progress, unsaved_commit })
     }
 
+    /// The successor continues under the same tag. Call it before the handover leaves this process.
+    pub(crate) fn record_handover(&self, branch: BranchId) {
+        if let Some((_, progress)) = self.0.local_writers.lock().get(&branch) {
+            progress.may_have_successor.store(true, Ordering::Release);
+        }
+    }
+
     pub fn get_writer_commit(&self, request: &GetWriterCommit) -> WriterStatus {
         let writers = self.0.local_writers.lock();
         let writer = writers.get(&request.branch).filter(|(tag, _)| *tag == request.tag);
         writer.map_or_else(WriterStatus::default, |(_, progress)| WriterStatus {
             commit_lsn: Lsn(progress.commit_lsn.load(Ordering::Acquire)),
-            is_from_memory: !progress.is_from_file,
+            is_conclusive: !progress.may_have_successor.load(Ordering::Acquire),
             is_running: Arc::strong_count(progress) > 1,
             is_quiescent: progress
                 .observer
@@ -147,7 +156,7 @@ impl LogClient {
         deadline: Instant,
     ) -> Vec<(NodeName, WriterStatus)> {
         let mut replies = self.ask_compute_agents(branch, epoch).await;
-        while Instant::now() < deadline && !replies.iter().any(|(_, writer)| writer.is_from_memory) {
+        while Instant::now() < deadline && !replies.iter().any(|(_, writer)| writer.is_conclusive) {
             let nodes = self.get_nodes().list_records(&()).into_iter().map(|node| node.value.clone());
             let is_silent = |node: &NodeRecord| replies.iter().all(|(name, _)| *name != node.name);
             let agents: Vec<_> = nodes.filter(|node| node.role == NodeRole::ComputeAgent && is_silent(node)).collect();

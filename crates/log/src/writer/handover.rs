@@ -84,6 +84,7 @@ impl LogWriter {
         let stop_writer = |state: &mut State| state.protocol.hand_over_epoch().inspect(|_| state.is_stopped = true);
         let epoch = self.wait_for_quorum("the last commits", stop_writer).await?;
         self.stop_io_thread().await?;
+        recorder.client.record_handover(recorder.log.branch);
         recorder.retain_last_chunks(&self.transport.0);
         let log_json = serde_json::to_string(&recorder.log.value).expect("records serialize as JSON");
         Ok(Handover { successor_id, log_json, revision: recorder.log.revision, epoch })
