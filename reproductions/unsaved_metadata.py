@@ -18,6 +18,7 @@ from .harness import (
     try_query,
     wait_until,
 )
+from .infrastructure import count_degraded_epochs
 from .infrastructure_support import start_extra_node
 from .operators import COUNT_ORDERS, INSERT_ORDERS
 from .operators_import import start_import, start_source
@@ -152,3 +153,30 @@ def check_removal_of_log_servers_survives_the_loss_of_etcd(context):
         rows = wait_for_query(uri, COUNT_ORDERS, 30)
     assert_equal(f"acknowledged rows, with recovery=({recovery})", rows, [(3000,)])
     return f"recovery=({recovery})"
+
+
+@define_case(timeout_seconds=280)
+def check_replacement_of_log_disks_survives_the_loss_of_etcd(context):
+    """Trigger: backups fail while a stopped branch starts and commits, and the log servers get empty disks as
+    docs/deployment.md says. Then etcd is lost.
+
+    Control: the backups work. A replacement that must wait for `branchline_log_degraded_epochs` is correct too.
+    """
+    cluster, _ = start_database(context)
+    proxy = start_backup_proxy(cluster)
+    cluster.require_command("branch", "create", "shop/child")
+    uri = cluster.get_uri("shop/child")
+    cluster.require_command("gc", "shop")  # It waits for a metadata backup.
+    if context.should_inject_fault:
+        proxy.set_rules(FAILING_BACKUPS)
+    run_query(uri, INSERT_ORDERS)
+    for name in cluster.list_nodes("log-server"):
+        cluster.erase_node(name)
+        cluster.start_node(name)
+        time.sleep(5)
+        if not wait_until(lambda: count_degraded_epochs(cluster) == 0, 45):
+            require_condition(context.should_inject_fault, "epochs stay degraded for 45 s")
+            break
+    time.sleep(1)
+    lose_and_restore_etcd(cluster)
+    assert_equal("acknowledged rows", wait_for_query(uri, COUNT_ORDERS, 30), [(2000,)])
