@@ -341,3 +341,16 @@ def check_crash_does_not_fail_over_to_standby_without_setting(context):
     kill_processes(cluster.list_server_processes(compute))
     cluster.wait_for_compute("shop", previous_pid=compute["pid"])
     assert_true(has_library(cluster), "production runs without shared_preload_libraries")
+
+
+@define_case(timeout_seconds=120)
+def check_fatal_alter_system_value_of_database_setting_does_not_refuse_move(context):
+    """Trigger: ALTER SYSTEM has a fatal value for a setting that the database has too. Control: the database has another."""
+    cluster = context.start_cluster()
+    uri = cluster.create_database(
+        "shop", "--set", "max_connections=50" if context.should_inject_fault else "work_mem=7MB"
+    )
+    run_query(uri, "ALTER SYSTEM SET max_connections = 1", "CREATE TABLE orders ()")
+    cluster.require_command("branch", "create", "shop/earlier")
+    move_writes(cluster, "earlier")
+    assert_equal("ignored_settings", cluster.get_compute("shop/earlier")["ignored_settings"], ["max_connections"])

@@ -42,7 +42,7 @@ pub fn list_user_assignments(directory: &ServerDirectory) -> Result<Vec<Assignme
     Ok(assignments)
 }
 
-/// Returns the names of the database's own settings without which a standby had to start. Its file is never rewritten.
+/// Returns the names of the database's own settings without which `server` had to start. Call it before any reload.
 pub fn list_missing_settings(server: &Server) -> Result<Vec<String>> {
     if server.ignored_settings.is_empty() {
         return Ok(Vec::new());

@@ -74,6 +74,8 @@ async fn truncate_notification_queue(server: &Server) {
 
 async fn report_state(server: &Server, status: &StatusPublisher) {
     let started_at = Timestamp::now();
+    let missing_settings =
+        crate::ignored_settings::list_missing_settings(server).unwrap_or_else(|_| server.ignored_settings.clone());
     let build_state = || ComputeState::Running {
         address: server.address.clone(),
         pid: server.postmaster.get_pid(),
@@ -81,6 +83,7 @@ async fn report_state(server: &Server, status: &StatusPublisher) {
         started_at,
         postgres_version: server.admin.get_server_version(),
         ignored_settings: server.ignored_settings.clone(),
+        missing_settings: missing_settings.clone(),
     };
     let mut last_lease_time = Instant::now();
     loop {

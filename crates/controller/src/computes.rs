@@ -29,12 +29,20 @@ pub struct RunningCompute {
     pub started_at: Timestamp,
     pub postgres_version: String,
     pub ignored_settings: Vec<String>,
+    pub missing_settings: Vec<String>,
 }
 
 impl RunningCompute {
     pub fn from_state(spec: &ComputeSpec, state: &ComputeState) -> Option<Self> {
-        let ComputeState::Running { address, pid, is_warm, started_at, postgres_version, ignored_settings } =
-            state.clone()
+        let ComputeState::Running {
+            address,
+            pid,
+            is_warm,
+            started_at,
+            postgres_version,
+            ignored_settings,
+            missing_settings,
+        } = state.clone()
         else {
             return None;
         };
@@ -47,6 +55,7 @@ impl RunningCompute {
             started_at,
             postgres_version,
             ignored_settings,
+            missing_settings,
         })
     }
 }

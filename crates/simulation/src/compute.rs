@@ -141,6 +141,7 @@ impl Agent {
             started_at,
             postgres_version,
             ignored_settings: Vec::new(),
+            missing_settings: Vec::new(),
         });
         let idle_time = Instant::now() + MAX_ACTIVE_DURATION.mul_f64(rand::random());
         while self.oracle.lock().is_root(record.branch) || Instant::now() < idle_time {

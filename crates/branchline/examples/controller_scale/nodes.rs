@@ -121,6 +121,7 @@ pub async fn report_statuses(metadata: Metadata) -> Result<()> {
                 started_at,
                 postgres_version,
                 ignored_settings: Vec::new(),
+                missing_settings: Vec::new(),
             },
             is_queued: false,
             idle_since: None,

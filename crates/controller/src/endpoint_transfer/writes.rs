@@ -45,7 +45,7 @@ pub async fn check_source(controller: &Controller, database: &DatabaseRecord, so
 /// `ALTER SYSTEM` value is part of the branch's history, and must not prevent its restore.
 async fn check_target_settings(controller: &Controller, database: &DatabaseRecord, target: BranchId) -> Result<()> {
     let server = crate::computes::ensure_production_server(controller, target).await?;
-    let mut names = server.ignored_settings;
+    let mut names = server.missing_settings;
     names.retain(|name| database.settings.contains_key(name));
     if names.is_empty() {
         return Ok(());

@@ -100,6 +100,7 @@ pub async fn assign_server(metadata: &Metadata, branch: BranchId, server: Server
         started_at: Timestamp(0),
         postgres_version: "18".into(),
         ignored_settings: Vec::new(),
+        missing_settings: Vec::new(),
     };
     let status = ComputeStatusRecord {
         branch,

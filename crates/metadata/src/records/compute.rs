@@ -63,6 +63,9 @@ pub enum ComputeState {
         /// The names of the settings without which the server had to start.
         #[serde(default)]
         ignored_settings: Vec<String>,
+        /// Those of them whose ignored value is the database's own, and not one of `ALTER SYSTEM`.
+        #[serde(default)]
+        missing_settings: Vec<String>,
     },
     /// The server has lost its lease, and serves nothing until it regains it.
     WithoutLease,
