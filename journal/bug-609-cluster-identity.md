@@ -21,7 +21,7 @@ or an empty listing only in a bucket that has shown the marker. That also covers
 snapshots, and endpoints in another order.
 
 **The upgrade** has no ID to compare, so it uses other random numbers. A bucket must hold objects of one of etcd's databases,
-and its objects must be at the endpoints that their names select. A journal must have a disk identity or a branch that etcd knows.
+and its objects must be at the endpoints that their names select. etcd must know a journal's address, disk or one of its databases.
 
 **Rejected.**
 

@@ -38,7 +38,10 @@ def start_backup_proxy(cluster):
 
 
 def start_new_log_servers(context, cluster):
-    """Return their processes. `cluster up` would rewrite the configuration file, and so bypass the proxy."""
+    """Return their processes, or None if one does not become reachable.
+
+    `cluster up` would rewrite the configuration file, and so bypass the proxy.
+    """
     ports = {f"log-server-{4 + index}": FIRST_PROXY_PORT + 2 + 2 * index for index in range(3)}
     processes = [start_extra_node(context, cluster, "log-server", name, port, name) for name, port in ports.items()]
 
@@ -46,8 +49,7 @@ def start_new_log_servers(context, cluster):
         nodes = cluster.get_registered_nodes()
         return all(name in nodes and nodes[name]["reachable"] for name in ports)
 
-    require_condition(wait_until(are_reachable, 30), "a new log server is unreachable after 30 s")
-    return processes
+    return processes if wait_until(are_reachable, 30) else None
 
 
 @define_case(timeout_seconds=240)
@@ -55,7 +57,8 @@ def check_restored_etcd_waits_for_log_servers_that_its_backup_lacks(context):
     """Trigger: backups fail while three log servers are added and the old ones drain. A stopped branch starts and
     commits. Then etcd is lost, and after the restore the new servers start last.
 
-    Control: the backups work. A refused commit, and a branch that waits for the new servers, are correct.
+    Control: the backups work. New servers that wait for the backup, a refused commit, and a branch that waits for
+    the new servers, are correct.
     """
     cluster, _ = start_database(context)
     proxy = start_backup_proxy(cluster)
@@ -65,6 +68,15 @@ def check_restored_etcd_waits_for_log_servers_that_its_backup_lacks(context):
     if context.should_inject_fault:
         proxy.set_rules(FAILING_BACKUPS)
     new_processes = start_new_log_servers(context, cluster)
+    if new_processes is None:
+        require_condition(context.should_inject_fault, "a new log server is unreachable after 30 s")
+        assert_equal("rows while the new servers wait", try_query(uri, INSERT_ORDERS, COUNT_ORDERS), [(2000,)])
+        drain = cluster.run_command("node", "drain", "log-server-1")
+        assert_equal(f"exit code of a drain onto the waiting servers: {drain}", drain.exit_code, 3)
+        proxy.set_rules()
+        has_joined = wait_until(lambda: all(node["reachable"] for node in cluster.get_registered_nodes().values()), 60)
+        assert_equal("the new servers are reachable after the outage", has_joined, True)
+        return "the new servers waited for the backup"
     for name in cluster.list_nodes("log-server"):
         # It only selects the new servers, so it need not finish.
         cluster.run_command("node", "drain", name, timeout_seconds=3)
@@ -81,7 +93,7 @@ def check_restored_etcd_waits_for_log_servers_that_its_backup_lacks(context):
     for name in cluster.list_nodes(*SERVICE_ROLES):
         cluster.start_node(name)
     early_rows = wait_for_query(uri, COUNT_ORDERS, 10)
-    start_new_log_servers(context, cluster)
+    require_condition(start_new_log_servers(context, cluster), "a new log server is unreachable after 30 s")
     rows = wait_for_query(uri, COUNT_ORDERS, 60)
     assert_equal(f"rows with all log servers, after early_rows={early_rows}", rows, [(2000,)])
     if not isinstance(early_rows, QueryFailure):
@@ -102,7 +114,7 @@ def check_direct_commit_after_cutover_survives_the_loss_of_etcd(context):
     if context.should_inject_fault:
         proxy.set_rules(FAILING_BACKUPS)
     cutover = cluster.run_command("database", "cutover", "shop")
-    result = cutover.exit_code == 0 and try_query(cluster.get_compute("shop/main")["direct_uri"], INSERT_ORDERS)
+    result = try_query(cluster.get_compute("shop/main")["direct_uri"], INSERT_ORDERS)
     if result != "INSERT 0 1000":
         require_condition(context.should_inject_fault, f"cutover: {cutover}; result={result}")
         return f"cutover: {cutover}; result={result}"

@@ -6,7 +6,7 @@ use std::time::Duration;
 use branchline_metadata::records::*;
 use branchline_metadata::{RecordKey, Versioned};
 use branchline_rpc::calls::page_server::{EstimateLogicalSize, GetLogicalSize};
-use branchline_types::{BranchId, Error, ErrorKind, Result};
+use branchline_types::{BranchId, Error, ErrorKind, Result, ResultExt};
 use tokio::time::Instant;
 
 use crate::computes::RunningCompute;
@@ -71,6 +71,13 @@ pub async fn build_database(controller: &Controller, database: &DatabaseRecord) 
     Ok(api::Database { summary, logical_bytes, storage_bytes, storage_measured_at, readiness })
 }
 
+/// Gateways admit no writer before the metadata backup has the database's name.
+pub async fn wait_for_database_backup(controller: &Controller, name: &String, max_wait: Duration) -> Result<()> {
+    let record = controller.metadata.get_required::<DatabaseNameRecord>(name).await?;
+    let result = controller.backup_progress.wait_for_revision(record.revision, max_wait).await;
+    result.add_context(|| format!("database {name} exists"))
+}
+
 /// Returns false if the metadata backup still lacks the branch at `deadline`.
 async fn wait_for_branch_backup(
     controller: &Controller,
@@ -113,6 +120,8 @@ pub async fn list_branches(
     let running_computes: HashMap<_, _> = statuses.iter().filter_map(find_running).collect();
     let listed_names: HashMap<_, _> = branches.iter().map(|branch| (branch.id, branch.name.clone())).collect();
     let backup_deadline = Instant::now() + BACKUP_TIMEOUT;
+    let is_database_saved = !running_computes.is_empty()
+        && wait_for_database_backup(controller, &database.name, BACKUP_TIMEOUT).await.is_ok();
     let mut views = Vec::new();
     for branch in branches.iter().filter(|branch| branch.deleted_at.is_none()) {
         // A purged parent contributed no WAL, so the nearest ancestor is the true parent.
@@ -125,7 +134,7 @@ pub async fn list_branches(
         }
         // A direct connection passes no gateway, which would hold it until the backup has the branch.
         let is_read_only = running_computes.contains_key(&branch.id)
-            && !wait_for_branch_backup(controller, branch, backup_deadline).await?;
+            && !(is_database_saved && wait_for_branch_backup(controller, branch, backup_deadline).await?);
         views.push(api::Branch {
             name: branch.name.clone(),
             database: database.name.clone(),

@@ -124,22 +124,27 @@ impl NodeContext {
         }
     }
 
+    pub fn build_node_record(&self) -> NodeRecord {
+        NodeRecord {
+            name: self.name.clone(),
+            role: self.role,
+            version: env!("CARGO_PKG_VERSION").to_owned(),
+            protocol_version: NODE_PROTOCOL_VERSION,
+            failure_domain: self.failure_domain.clone(),
+            control_address: self.control_address.clone(),
+            data_address: self.data_address.clone(),
+            is_reachable: true,
+            is_draining: false,
+            faults: Default::default(),
+            resources: self.health.resources,
+        }
+    }
+
     async fn register_node(&self, claim: &NameClaim) -> Result<()> {
         loop {
             let (existing, process) = tokio::try_join!(self.load_own_record(), claim.load_record())?;
-            let record = NodeRecord {
-                name: self.name.clone(),
-                role: self.role,
-                version: env!("CARGO_PKG_VERSION").to_owned(),
-                protocol_version: NODE_PROTOCOL_VERSION,
-                failure_domain: self.failure_domain.clone(),
-                control_address: self.control_address.clone(),
-                data_address: self.data_address.clone(),
-                is_reachable: true,
-                is_draining: existing.as_ref().is_some_and(|existing| existing.is_draining),
-                faults: Default::default(),
-                resources: self.health.resources,
-            };
+            let is_draining = existing.as_ref().is_some_and(|existing| existing.is_draining);
+            let record = NodeRecord { is_draining, ..self.build_node_record() };
             let transaction = Transaction::new().require_current(&self.name, process.as_ref());
             let transaction = transaction.require_current(&self.name, existing.as_ref()).put_record(&record);
             if self.metadata.commit_transaction(transaction).await?.is_some() {

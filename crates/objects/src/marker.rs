@@ -23,10 +23,29 @@ pub(crate) struct Marker {
     pub endpoint_count: usize,
 }
 
+#[derive(Serialize, Deserialize)]
+struct StoredMarker {
+    #[serde(flatten)]
+    marker: Marker,
+    /// Without it, a damaged marker could look like another cluster's.
+    checksum: Option<String>,
+}
+
 impl Marker {
+    fn compute_checksum(&self) -> String {
+        let text = format!("{} {} {}", self.cluster_id, self.endpoint_index, self.endpoint_count);
+        blake3::hash(text.as_bytes()).to_hex()[..8].to_owned()
+    }
+
+    fn parse_json(bytes: &[u8]) -> Option<Self> {
+        let StoredMarker { marker, checksum } = serde_json::from_slice(bytes).ok()?;
+        checksum.is_none_or(|checksum| checksum == marker.compute_checksum()).then_some(marker)
+    }
+
+    /// A damaged marker counts as absent.
     pub async fn read_object(store: &dyn ObjectStore) -> Result<Option<Self>> {
         match async { store.get(&MARKER_OBJECT_NAME.into()).await?.bytes().await }.await {
-            Ok(bytes) => serde_json::from_slice(&bytes).map(Some).map_err(Error::corruption),
+            Ok(bytes) => Ok(Self::parse_json(&bytes)),
             Err(object_store::Error::NotFound { .. }) => Ok(None),
             Err(error) => Err(Error::unavailable(error)),
         }
@@ -34,7 +53,8 @@ impl Marker {
     }
 
     pub fn format_json(&self) -> String {
-        serde_json::to_string(self).expect("a marker serializes as JSON")
+        let stored = StoredMarker { marker: *self, checksum: Some(self.compute_checksum()) };
+        serde_json::to_string(&stored).expect("a marker serializes as JSON")
     }
 
     /// An absent marker is `Unavailable`, because a store can answer 404 by mistake, and a lost volume can return.
@@ -54,8 +74,8 @@ impl Marker {
                 stored.endpoint_count
             ))),
             None => Err(Error::unavailable(format!(
-                "the bucket in the object store lacks the object {MARKER_OBJECT_NAME}, so it may not be this cluster's; \
-                 correct the [object_store] section or, if only that object was deleted, upload it with the text {}",
+                "the bucket in the object store lacks a valid object {MARKER_OBJECT_NAME}, so it may not be this cluster's; \
+                 correct the [object_store] section or, if only that object is lost, upload it with the text {}",
                 self.format_json()
             ))),
         }
@@ -172,6 +192,18 @@ mod tests {
         bucket.write_markers(ClusterId(2)).await.unwrap();
         assert_unusable(&cluster_bucket, ErrorKind::Refused).await;
         bucket.get_unverified_store().head(&"object".into()).await.unwrap();
+    }
+
+    #[test]
+    fn damaged_marker_is_never_another_marker() {
+        let marker = create_bucket(1).build_marker(CLUSTER_ID, 0);
+        let json = marker.format_json().into_bytes();
+        assert_eq!(Marker::parse_json(&json), Some(marker));
+        for bit_index in 0..json.len() * 8 {
+            let mut damaged_json = json.clone();
+            damaged_json[bit_index / 8] ^= 1 << (bit_index % 8);
+            assert!(Marker::parse_json(&damaged_json).is_none_or(|parsed| parsed == marker));
+        }
     }
 
     #[tokio::test]

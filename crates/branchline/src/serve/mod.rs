@@ -1,6 +1,7 @@
 //! Runs one node in the foreground.
 
 mod config;
+mod enrollment;
 mod identity;
 mod security;
 
@@ -142,7 +143,10 @@ impl<C: clap::Args> ServeArguments<C> {
         // Until it can serve, the node refuses connections instead of leaving them unanswered.
         wait_for_etcd(&metadata, &NodeName(name.clone())).await?;
         check_protocol_versions(&metadata, &rpc).await?;
+        let (default_control_port, default_data_port) = get_default_ports(role);
+        let control_port = node.control_port.unwrap_or(default_control_port);
         let storage = NodeStorage {
+            control_address: format!("{host}:{control_port}"),
             metadata: &metadata,
             directory: DataDirectory::read_files(&data_directory, &cluster_secret)?,
             bucket: &bucket,
@@ -150,9 +154,8 @@ impl<C: clap::Args> ServeArguments<C> {
             bucket_location: format!("the bucket {} at {}", object_store.bucket, object_store.endpoints.join(", ")),
         };
         let membership = storage.join_cluster(&etcd_guard).await?;
-        let (default_control_port, default_data_port) = get_default_ports(role);
         let listeners = Listeners {
-            control: bind_listener((listen_address, node.control_port.unwrap_or(default_control_port)).into())?,
+            control: bind_listener((listen_address, control_port).into())?,
             data: bind_listener((listen_address, node.data_port.unwrap_or(default_data_port)).into())?,
         };
         let context = NodeContext {
@@ -171,6 +174,9 @@ impl<C: clap::Args> ServeArguments<C> {
             health,
         };
         context.check_no_successor().await?;
+        if role == NodeRole::LogServer {
+            enrollment::enroll_log_server(&context).await?;
+        }
         if role != NodeRole::Gateway {
             tokio::spawn(context.health.clone().monitor_object_store(context.objects.clone()));
         }

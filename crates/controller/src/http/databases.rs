@@ -6,8 +6,7 @@ use std::time::Duration;
 use axum::extract::{Path, State};
 use axum::{Extension, Json};
 use branchline_gateway::RouteName;
-use branchline_metadata::records::{DatabaseNameRecord, DatabaseRecord, EndpointRecord};
-use branchline_types::ResultExt;
+use branchline_metadata::records::{DatabaseRecord, EndpointRecord};
 use futures::future::try_join_all;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
@@ -22,7 +21,7 @@ use crate::request::RequestId;
 use crate::tokens::Caller;
 use crate::{database_deletion, databases, endpoints, passwords, uris, views};
 
-const BACKUP_TIMEOUT: Duration = Duration::from_secs(20);
+pub const BACKUP_TIMEOUT: Duration = Duration::from_secs(20);
 
 pub fn build_routes() -> OpenApiRouter<Arc<Controller>> {
     OpenApiRouter::new()
@@ -68,10 +67,7 @@ async fn create_database(
     Body(options): Body<CreateDatabase>,
 ) -> ApiResult<Database> {
     databases::create_database(&controller, &request, &options).await?;
-    // Gateways admit no writer before the backup has the database.
-    let name = controller.metadata.get_required::<DatabaseNameRecord>(&options.name).await?;
-    let result = controller.backup_progress.wait_for_revision(name.revision, BACKUP_TIMEOUT).await;
-    result.add_context(|| format!("created database {}", options.name))?;
+    views::wait_for_database_backup(&controller, &options.name, BACKUP_TIMEOUT).await?;
     describe_database(&controller, &options.name).await
 }
 

@@ -57,6 +57,7 @@ async fn cut_over(
     Body(options): Body<CutOver>,
 ) -> ApiResult<Database> {
     imports::cut_over(&controller, &request, &name, &options).await?;
+    views::wait_for_database_backup(&controller, &name, super::databases::BACKUP_TIMEOUT).await?;
     let database = names::find_database(&controller, &name).await?;
     Ok(Json(views::build_database(&controller, &database).await?))
 }

@@ -12,7 +12,7 @@ use super::journal::load_disk_identity;
 use super::segment::Segment;
 use crate::run_blocking;
 
-/// Returns true if `data_directory` holds WAL, and `metadata` knows neither its disk nor any of its branches.
+/// Returns true if `data_directory` holds WAL, and `metadata` knows neither its disk nor any of its databases.
 pub async fn has_foreign_journal(data_directory: &Path, metadata: &Metadata) -> Result<bool> {
     let directory = data_directory.join(JOURNAL_DIRECTORY);
     if !directory.is_dir() {
@@ -25,14 +25,14 @@ pub async fn has_foreign_journal(data_directory: &Path, metadata: &Metadata) -> 
         if replicas.any(|replica| replica.identity.disk == disk_identity) {
             return Ok(false);
         }
-        let mut branches = HashSet::new();
+        let mut databases = HashSet::new();
         for entry in std::fs::read_dir(&directory)? {
             let path = entry?.path();
             if path.extension().is_some_and(|extension| extension == "segment") {
-                Segment::replay_file(path, |epoch, _| _ = branches.insert(epoch.branch))?;
+                Segment::replay_file(path, |epoch, _| _ = databases.insert(epoch.branch.get_database()))?;
             }
         }
-        Ok(!branches.is_empty() && !logs.iter().any(|log| branches.contains(&log.branch)))
+        Ok(!databases.is_empty() && !logs.iter().any(|log| databases.contains(&log.branch.get_database())))
     })
     .await
 }

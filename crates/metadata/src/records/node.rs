@@ -85,6 +85,13 @@ pub struct NodeRecord {
 }
 define_record!(NodeRecord, "nodes", NodeName, |node| node.name.clone());
 
+/// A new log server writes it with its `NodeRecord`, and deletes it once the metadata backup has that record.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct EnrollmentRecord {
+    pub node: NodeName,
+}
+define_record!(EnrollmentRecord, "enrollments", NodeName, |enrollment| enrollment.node.clone());
+
 impl NodeRecord {
     pub fn is_eligible_for(&self, role: NodeRole) -> bool {
         let refuses_work =

@@ -12,7 +12,7 @@ use std::convert::Infallible;
 use std::time::Duration;
 
 use branchline_log::has_foreign_journal;
-use branchline_metadata::records::ClusterRecord;
+use branchline_metadata::records::{ClusterRecord, NodeRecord};
 use branchline_metadata::store::etcd_guard::{EtcdGuard, LAST_CHANGE_KEY, ROLLBACK_MESSAGE};
 use branchline_metadata::{Metadata, Revision, Transaction};
 use branchline_metadata_backup::find_latest_sequence;
@@ -27,6 +27,7 @@ const BUCKET_TIMEOUT: Duration = Duration::from_secs(3);
 const MARKER_INTERVAL: Duration = Duration::from_secs(5);
 
 pub struct NodeStorage<'a> {
+    pub control_address: String,
     pub metadata: &'a Metadata,
     pub directory: DataDirectory,
     pub bucket: &'a Bucket,
@@ -78,14 +79,20 @@ impl Membership {
 }
 
 impl NodeStorage<'_> {
-    /// A journal of an earlier release has no cluster ID, so the branches of its WAL must show that it belongs here.
+    /// A journal of an earlier release has no cluster ID, so etcd must know the node's address, disk or databases.
     async fn check_earlier_journal(&self) -> Result<()> {
-        if self.directory.cluster_id.is_some() || !has_foreign_journal(&self.directory.path, self.metadata).await? {
+        if self.directory.cluster_id.is_some() {
+            return Ok(());
+        }
+        let nodes = self.metadata.list_records::<NodeRecord>(&()).await?;
+        if nodes.iter().any(|node| node.control_address == self.control_address)
+            || !has_foreign_journal(&self.directory.path, self.metadata).await?
+        {
             return Ok(());
         }
         Err(Error::refused(format!(
-            "the journal in {} holds only branches that etcd does not know; correct the configuration file, run \
-             `branchline metadata restore` if etcd was lost, or empty the directory if those branches were deleted",
+            "the journal in {} holds only databases that etcd does not know; correct the configuration file, run \
+             `branchline metadata restore` if etcd was lost, or empty the directory if those databases were deleted",
             self.directory.path.display()
         )))
     }

@@ -41,7 +41,14 @@ async fn create_earlier_cluster(database: DatabaseId, change_count: usize) -> (M
 async fn ensure_id(metadata: &Metadata, bucket: &Bucket, location: &str) -> Result<ClusterId> {
     let directory = tempfile::tempdir().unwrap();
     let directory = DataDirectory::read_files(directory.path(), &Secret::new("secret"))?;
-    let storage = NodeStorage { metadata, directory, bucket, uses_bucket: true, bucket_location: location.into() };
+    let storage = NodeStorage {
+        control_address: String::new(),
+        metadata,
+        directory,
+        bucket,
+        uses_bucket: true,
+        bucket_location: location.into(),
+    };
     assignment::ensure_cluster_id(&storage).await.map(|(_, id)| id)
 }
 
