@@ -215,6 +215,11 @@ impl Supervisor<'_> {
                 started = self.spec.ignored_settings.retry_start(|| Standby::start(self.factory, &self.spec, false)) => Some(started),
             }
         };
+        // The requests that the pause holds would run before a reload that follows the promotion.
+        let has_old_settings = |standby: &Standby| {
+            let database = self.cluster.records.databases.get_record(&self.spec.branch.get_database());
+            database.is_some_and(|database| database.settings != *standby.get_user_settings())
+        };
         let mut standby = start_standby().await?;
         loop {
             let wait_for_failure = async {
@@ -231,8 +236,13 @@ impl Supervisor<'_> {
             let convert_failure = |error: &Error| Error::internal(format!("the replacement server failed: {error}"));
             match (request, &mut standby) {
                 (Err(error), _) => standby = Err(error),
-                (Ok(StandbyRequest::GetStatus(_, reply)), Ok(running)) if running.has_fallen_behind() => {
-                    let message = "the replacement fell behind, and restarts at the log's head";
+                (Ok(StandbyRequest::GetStatus(_, reply)), Ok(running))
+                    if running.has_fallen_behind() || has_old_settings(running) =>
+                {
+                    let message = match has_old_settings(running) {
+                        true => "the database's settings have changed, so the replacement restarts",
+                        false => "the replacement fell behind, and restarts at the log's head",
+                    };
                     tracing::warn!(message);
                     reply.send(Err(Error::unavailable(message))).ok();
                     running.stop_server().await;

@@ -192,12 +192,18 @@ impl Standby {
         }
     }
 
+    pub fn get_user_settings(&self) -> &crate::settings::Settings {
+        &self.server.user_settings
+    }
+
     pub async fn measure_status(&mut self, log: &LogClient, branch: BranchId, head_lsn: Lsn) -> Result<StandbyStatus> {
         if self.writer_connected_at.elapsed() > LOG_CONNECTION_LIFETIME {
             self.writer = PreparedWalWriter::connect(log, branch).await?;
             self.writer_connected_at = Instant::now();
         }
-        self.observe_head(head_lsn);
+        if head_lsn != Lsn::ZERO {
+            self.observe_head(head_lsn);
+        }
         let start_time = Instant::now();
         let replay = timeout(CATCH_UP_TIMEOUT, self.feed.wait_for_replay(head_lsn)).await;
         if let Ok(Err(_)) = replay {

@@ -108,7 +108,7 @@ impl Attempt<'_> {
                 DrainOutcome::Drained { report, readiness, pause_start_time } => (report, readiness, pause_start_time),
                 DrainOutcome::TimedOut(description) => return Err(Error::unavailable(description)),
             };
-        let Readiness { has_slots, writer_id, lowered_limits, session, unlogged_copy, .. } = *readiness;
+        let Readiness { has_slots, lowered_limits, session, unlogged_copy, .. } = *readiness;
         let blocker_pids: Vec<_> = report.blockers.iter().map(|blocker| blocker.backend_pid).collect();
         if !blocker_pids.is_empty() {
             // Otherwise their gateways end these connections with an unknown outcome.
@@ -120,10 +120,10 @@ impl Attempt<'_> {
                 timeout(CALL_TIMEOUT / 2, admin.save_slots()).await.ok();
             }
         };
-        let check_limits = self.replacement.check_limits(server, &lowered_limits, &session);
-        let (commit_hold, (), limit_result) =
-            tokio::join!(unlogged_copy.copy_difference(self.call.is_forced), save_slots, check_limits);
-        limit_result?;
+        let confirmation = self.replacement.confirm_readiness(server, &lowered_limits, &session);
+        let (commit_hold, (), writer_id) =
+            tokio::join!(unlogged_copy.copy_difference(self.call.is_forced), save_slots, confirmation);
+        let writer_id = writer_id?;
         let record = self.assignments.get_record(&branch);
         if Assignment::from_record(record.as_ref().map(|record| &record.value), server.compute) != Assignment::Standby {
             return Err(Error::refused("the swap was abandoned"));

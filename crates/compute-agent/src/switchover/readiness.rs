@@ -6,7 +6,7 @@ use branchline_rpc::RpcClient;
 use branchline_rpc::calls::agent::{AttemptSwitch, GetStandbyStatus, StandbyStatus};
 use branchline_rpc::calls::gateway::ServerAddress;
 use branchline_rpc::calls::swap_timeouts::{CALL_TIMEOUT, HOLD_LIFETIME};
-use branchline_types::{Error, Result};
+use branchline_types::{Error, Lsn, Result};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::locks::{LockWaits, sample_lock_waits};
@@ -31,7 +31,6 @@ pub struct Replacement<'a> {
 
 pub struct Readiness<'a> {
     pub has_slots: bool,
-    pub writer_id: u64,
     pub lowered_limits: LoweredLimits,
     /// On the primary.
     pub lock_waits: LockWaits,
@@ -84,29 +83,32 @@ impl<'a> Replacement<'a> {
         let lowered_limits = timeout(CALL_TIMEOUT, LoweredLimits::find_limits(&session, &status.capacities)).await;
         let lowered_limits = lowered_limits.map_err(Error::unavailable)?.map_err(Error::unavailable)?;
         let lock_waits = sample_lock_waits(&session).await?;
-        Ok(Readiness { has_slots, writer_id: status.writer_id, lowered_limits, lock_waits, session, unlogged_copy })
+        Ok(Readiness { has_slots, lowered_limits, lock_waits, session, unlogged_copy })
     }
 
-    /// Call it in the pause. Only a replacement with a lowered limit can fail on the old server's last changes.
-    pub async fn check_limits(
+    /// Call it in the pause, because the replacement can have failed or restarted since the last readiness check. Returns
+    /// the ID of its log writer, which each status call can renew.
+    pub async fn confirm_readiness(
         &self,
         server: &ServerAddress,
         limits: &LoweredLimits,
         session: &tokio_postgres::Client,
-    ) -> Result<()> {
-        if limits.is_empty() {
-            return Ok(());
-        }
-        let check_state = async {
+    ) -> Result<u64> {
+        let get_status = async {
+            // Only a replacement with a lowered limit can fail on the old server's last changes.
+            if limits.is_empty() {
+                let request = GetStandbyStatus { compute: self.call.replacement, head_lsn: Lsn::ZERO };
+                return self.rpc.send_call(&self.call.replacement_address, &request, CALL_TIMEOUT / 2).await;
+            }
             limits.check_use(session).await?;
             // Replay also fails on a transaction that was prepared and has ended since.
-            match self.wait_for_standby(CALL_TIMEOUT / 2).await? {
-                status if status.pid == server.pid => Ok(()),
-                _ => Err(Error::unavailable("the replacement has restarted")),
-            }
+            self.wait_for_standby(CALL_TIMEOUT / 2).await
         };
-        let result = timeout(CALL_TIMEOUT / 2, check_state).await;
-        result.map_err(|_| Error::unavailable("the replacement's lowered limits were not checked in time"))?
+        let status = timeout(CALL_TIMEOUT / 2, get_status).await;
+        match status.map_err(|_| Error::unavailable("the replacement did not confirm its readiness in time"))?? {
+            status if status.pid == server.pid => Ok(status.writer_id),
+            _ => Err(Error::unavailable("the replacement has restarted")),
+        }
     }
 
     /// Returns once the replacement is warm and current.

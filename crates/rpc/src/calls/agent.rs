@@ -174,6 +174,7 @@ pub enum SwitchOutcome {
 #[derive(Debug, Serialize, Deserialize)]
 pub struct GetStandbyStatus {
     pub compute: ComputeId,
+    /// With zero, the call waits for nothing.
     pub head_lsn: Lsn,
 }
 define_call!(GetStandbyStatus => StandbyStatus);
