@@ -39,6 +39,11 @@ impl ClusterClock {
         self.samples.lock().insert(node, Sample(time, Instant::now()));
     }
 
+    /// Tells whether `node` has answered a probe of this controller within `MAX_SAMPLE_AGE`.
+    pub fn has_recent_sample(&self, node: &NodeName) -> bool {
+        self.samples.lock().get(node).is_some_and(|sample| sample.is_recent(Instant::now()))
+    }
+
     pub fn get_time(&self) -> Timestamp {
         let (mut samples, now): (Vec<_>, _) = (self.samples.lock().values().copied().collect(), Instant::now());
         // After a pause or in a partition, old samples are still better than the local clock alone.

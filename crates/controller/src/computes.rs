@@ -95,7 +95,7 @@ pub fn build_restore_assignment(
     let reserve_among =
         |nodes| placement::reserve_compute_agent(controller, branch, Priority::Production, source_node, nodes);
     let standby = compute.as_ref().and_then(|compute| find_restore_standby(controller, compute));
-    let standby = standby.filter(|standby| !controller.recent_faults.has_lasting_fault(&standby.node));
+    let standby = standby.filter(|standby| !placement::has_healthier_peer(controller, &standby.node));
     let node =
         reserve_among(standby.map(|standby| std::slice::from_ref(&standby.node))).or_else(|_| reserve_among(None))?;
     Ok(build_record(branch, node, source.postgres_directory, Priority::Production))

@@ -50,12 +50,13 @@ mod views;
 
 use std::num::NonZeroU64;
 use std::path::PathBuf;
+use std::time::Duration;
 
 use branchline_metadata_backup::{UploadTrigger, back_up_metadata, claim_metadata};
 use branchline_node::{Listeners, NodeContext};
 use branchline_rpc::RpcRouter;
 use branchline_rpc::calls::controller::EnsureCompute;
-use branchline_types::Result;
+use branchline_types::{BranchId, Error, Result};
 use serde::Deserialize;
 
 use crate::controller::Controller;
@@ -96,13 +97,25 @@ impl Default for Config {
     }
 }
 
+/// Shorter than the gateways' timeout of `EnsureCompute`, so that their clients get its error.
+const ENSURE_COMPUTE_TIMEOUT: Duration = Duration::from_secs(25);
+
+/// A start that waits for storage can outlast a client's login before it reports a failure.
+fn describe_slow_start(controller: &Controller, branch: BranchId) -> Error {
+    let compute = controller.computes.get_record(&branch);
+    let node = compute.and_then(|compute| controller.nodes.get_record(&compute.primary.node));
+    let faults = node.iter().flat_map(|node| node.faults.iter().map(|fault| format!("; {}: {fault}", node.name)));
+    Error::unavailable(format!("the branch's server is still starting{}", faults.collect::<String>()))
+}
+
 pub async fn run_service(context: NodeContext, listeners: Listeners, config: Config) -> Result<()> {
     drop(listeners.data);
     claim_metadata(&context.metadata, &context.objects).await?;
     let controller = Controller::start(context.clone(), config).await?;
     let calls = RpcRouter::new(controller.clone()).add_handler(|controller, EnsureCompute { branch }| async move {
         computes::assign_compute(&controller, branch, placement::Priority::TestBranch).await?;
-        Ok(computes::wait_for_compute(&controller, branch).await?.address)
+        let start = tokio::time::timeout(ENSURE_COMPUTE_TIMEOUT, computes::wait_for_compute(&controller, branch)).await;
+        Ok(start.map_err(|_| describe_slow_start(&controller, branch))??.address)
     });
     let routes = http::build_routes(controller.clone())?.merge(calls.into_routes(&context.cluster_secret));
     let serve_requests = async {

@@ -101,6 +101,13 @@ pub fn has_host_fault(controller: &Controller, name: &NodeName) -> bool {
     controller.nodes.get_record(name).is_some_and(|node| is_host_faulty(&node))
 }
 
+/// Tells whether the agent has a lasting fault that another agent lacks.
+pub fn has_healthier_peer(controller: &Controller, name: &NodeName) -> bool {
+    let is_healthy = |node: &NodeRecord| node.is_eligible_for(NodeRole::ComputeAgent) && !is_host_faulty(node);
+    controller.recent_faults.has_lasting_fault(name)
+        && controller.nodes.list_records(&()).iter().any(|node| is_healthy(node))
+}
+
 fn is_host_faulty(node: &NodeRecord) -> bool {
     let faults = [NodeFault::ObjectStoreUnreachable, NodeFault::DiskUnresponsive, NodeFault::DiskUnwritable];
     faults.iter().any(|fault| node.faults.contains(fault))

@@ -65,6 +65,7 @@ async fn confirm_or_fence<C: Call<Response = ()>>(
     let metadata = &controller.metadata;
     let wait_deadline = Instant::now() + wait;
     let mut first_failure_time = None;
+    let mut has_checked_link = false;
     loop {
         // A failure of etcd says nothing about the server, so it ends the step.
         let compute = metadata.get_record::<ComputeRecord>(&branch).await?;
@@ -83,6 +84,10 @@ async fn confirm_or_fence<C: Call<Response = ()>>(
                 continue;
             }
             check_own_link(controller, &compute.primary.node).await?;
+            // This controller's link can have returned just before the first check.
+            if !std::mem::replace(&mut has_checked_link, true) && controller.is_reachable(&compute.primary.node) {
+                continue;
+            }
             tracing::warn!(%error, %branch, "a server did not confirm a route change");
         }
         let key = endpoint.get_key();
@@ -105,7 +110,7 @@ async fn confirm_or_fence<C: Call<Response = ()>>(
         // A server that has replaced the silent one gets the whole timeout.
         let get_id = |compute: &ComputeRecord| compute.primary.id;
         if metadata.get_record(&branch).await?.as_deref().map(get_id) != compute.as_deref().map(get_id) {
-            first_failure_time = None;
+            (first_failure_time, has_checked_link) = (None, false);
         }
     }
 }

@@ -165,7 +165,7 @@ async fn choose_spec(
 ) -> Result<ComputeSpec> {
     let is_test_branch = old.is_some_and(|old| old.is_test_branch) && !controller.has_endpoint(branch.id);
     let demand = CacheDemand::from_branch(controller, branch.id, is_test_branch);
-    let standby = standby.filter(|standby| !controller.recent_faults.has_lasting_fault(&standby.node));
+    let standby = standby.filter(|standby| !placement::has_healthier_peer(controller, &standby.node));
     let node = match (&options.node, standby) {
         (Some(name), _) => check_agent(controller, name).await?,
         // The replacement loads its cache from that host's disk.
@@ -203,10 +203,14 @@ async fn probe_primary(controller: &Controller, primary: &ComputeSpec) -> Result
         }
         controller.call_node(&primary.node, &ProbePrimary { compute: primary.id }, PROBE_TIMEOUT).await
     };
-    match retry_until_timeout(PROBE_TIMEOUT, send_probe).await {
-        Err(_) => computes::check_own_link(controller, &primary.node).await.map(|()| PrimaryState::Unresponsive),
-        state => state,
+    // This controller's link can have returned just before the first check, so only a second failure is the server's.
+    for _ in 0..2 {
+        match retry_until_timeout(PROBE_TIMEOUT, send_probe).await {
+            Err(_) => computes::check_own_link(controller, &primary.node).await?,
+            state => return state,
+        }
     }
+    Ok(PrimaryState::Unresponsive)
 }
 
 /// Such a replacement serves clients before etcd names it, so removing it would be a crash.
