@@ -5,6 +5,7 @@ from psycopg.conninfo import make_conninfo
 
 from .harness import (
     assert_equal,
+    assert_true,
     define_case,
     kill_processes,
     require_condition,
@@ -15,7 +16,7 @@ from .harness import (
     try_query,
     wait_until,
 )
-from .operators_import import COUNT_ORDERS, start_import, start_source
+from .operators_import import COUNT_ORDERS, INSERT_ORDERS, start_import, start_source
 from .operators_support import CLUSTER_FLAGS, wait_for_query
 
 
@@ -171,3 +172,41 @@ def check_import_keeps_rows_of_database_whose_template_changes_during_copy(conte
     cluster.require_command("database", "cutover", "shop")
     rows = try_query(make_conninfo(cluster.get_uri("shop"), dbname="copy"), "SELECT count(*) FROM events")
     assert_equal("rows of the copied database", rows, [(10000,)])
+
+
+@define_case(timeout_seconds=200)
+def check_cutover_notices_source_that_recovered_from_crash(context):
+    """Trigger: the import's last record is the checkpoint that ends the source's crash recovery. The source then becomes
+    unreachable, and commits.
+
+    Control: it stays reachable.
+    """
+    cluster = context.start_cluster(*CLUSTER_FLAGS)
+    # Hint bits and pruning must write no WAL after the recovery.
+    source = start_source(context, "--no-data-checksums", wal_keep_size="1GB", autovacuum="off")
+    run_query(source.uri, "VACUUM FREEZE")
+    start_import(cluster, source.uri)
+    source.stop_server("immediate")
+    source.start_server()
+    has_caught_up = "SELECT flush_lsn = pg_current_wal_flush_lsn() FROM pg_stat_replication"
+    require_condition(wait_until(lambda: run_query(source.uri, has_caught_up) == [(True,)], 60), "no reconnection")
+    port = source.port + context.should_inject_fault
+    source.stop_server("immediate")
+    source.start_server(port=port)
+    run_query(make_conninfo(source.uri, port=port), INSERT_ORDERS)
+    cutover = cluster.run_command("database", "cutover", "shop")
+    if cutover.exit_code == 0:
+        assert_equal("imported rows", try_query(cluster.get_uri("shop"), COUNT_ORDERS), [(200,)])
+    else:
+        assert_true(context.should_inject_fault and "--force" in str(cutover), f"cutover: {cutover}")
+
+
+@define_case(timeout_seconds=150)
+def check_import_reads_branch_that_options_of_uri_name(context):
+    """Trigger: the source is a gateway, and the URI's options name the branch. Control: a stock server without options."""
+    cluster = context.start_cluster(*CLUSTER_FLAGS, "--gateways", 1)
+    uri = cluster.create_database("source") if context.should_inject_fault else start_source(context).uri
+    run_query(uri, "CREATE TABLE notes AS SELECT 1 AS id")
+    result = cluster.run_command("database", "import", "shop", "--from", uri, "--cache-size", "32MB", "--cutover")
+    assert_true(result.exit_code == 0, f"import: {result}")
+    assert_equal("imported rows", try_query(cluster.get_uri("shop"), "TABLE notes"), [(1,)])

@@ -83,13 +83,15 @@ impl SourceConnection {
 
     async fn start_session(&mut self, config: &Config, kind: ConnectionKind) -> Result<()> {
         let user = config.get_user().unwrap_or_default();
+        // A proxy can choose the server by the URI's options.
+        let options = format!("{} {SESSION_OPTIONS}", config.get_options().unwrap_or_default());
         let parameters = [
             ("user", user),
             ("database", config.get_dbname().unwrap_or("postgres")),
             ("replication", if kind == ConnectionKind::Replication { "database" } else { "off" }),
             ("application_name", "branchline import"),
             ("client_encoding", "UTF8"),
-            ("options", SESSION_OPTIONS),
+            ("options", &options),
         ];
         self.send_message(|output| frontend::startup_message(parameters, output)).await?;
         let get_password = || {

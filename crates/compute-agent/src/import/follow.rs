@@ -11,7 +11,7 @@ use branchline_types::{ComputeId, Error, LogPosition, Lsn, Result, Timestamp};
 use bytes::{Buf, BufMut, Bytes};
 use tokio::sync::watch;
 
-use super::connection::{SourceConnection, build_protocol_error};
+use super::connection::{SourceConnection, build_protocol_error, parse_column};
 use super::record::{Import, PROGRESS_INTERVAL};
 use super::repair::{Repairs, collect_repairs};
 
@@ -52,6 +52,7 @@ pub async fn follow_wal(
     state: &mut FollowState,
 ) -> Result<()> {
     let log = import.cluster.context.metadata.get_required::<LogRecord>(&import.branch).await?;
+    let connection_lsn = parse_column(connection.run_command("IDENTIFY_SYSTEM").await?.first(), 2)?;
     let repairs = import.load_record().await?.value.repairs;
     let authority = || async { Ok(Transaction::new().require_unchanged(&import.load_record().await?)) };
     let (sender, commits) = watch::channel(Ok((Lsn::ZERO, Lsn::ZERO)));
@@ -66,8 +67,17 @@ pub async fn follow_wal(
     .await?;
     let start_lsn = writer.get_start().lsn;
     let decoder = WalDecoder::new(start_lsn, SegmentSize::new(log.wal_segment_bytes)?);
-    let mut follower =
-        Follower { import, writer: &writer, commits, start_lsn, decoder, shutdown_lsn: None, repairs, state };
+    let mut follower = Follower {
+        import,
+        writer: &writer,
+        commits,
+        start_lsn,
+        decoder,
+        connection_lsn,
+        shutdown_lsn: None,
+        repairs,
+        state,
+    };
     let result = follower.stream_wal(&mut connection, slot).await;
     let end_lsn = writer.close().await?.lsn;
     follower.state.is_source_shut_down =
@@ -82,7 +92,9 @@ struct Follower<'a> {
     commits: watch::Receiver<Result<(Lsn, Lsn)>>,
     start_lsn: Lsn,
     decoder: WalDecoder,
-    /// The end of the last shutdown checkpoint that was appended.
+    /// The end of the source's WAL when this connection began. The source has started since any earlier shutdown.
+    connection_lsn: Lsn,
+    /// The end of the shutdown checkpoint that the source wrote during this connection.
     shutdown_lsn: Option<Lsn>,
     repairs: Repairs,
     state: &'a mut FollowState,
@@ -149,7 +161,9 @@ impl Follower<'_> {
             let event = record.decode_event()?;
             collect_repairs(&record, &event, &mut self.repairs);
             match event {
-                Event::Checkpoint { is_shutdown: true, .. } => self.shutdown_lsn = Some(record.end_lsn),
+                Event::Checkpoint { is_shutdown: true, .. } if record.start_lsn >= self.connection_lsn => {
+                    self.shutdown_lsn = Some(record.end_lsn);
+                }
                 Event::CreateTablespace { .. } => {
                     return Err(Error::refused("the source created a tablespace, which cannot be imported"));
                 }
