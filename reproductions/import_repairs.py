@@ -1,0 +1,129 @@
+"""The repairs that a cutover applies to databases that the source created during the import (IMP1, IMP8)."""
+
+import time
+
+import psutil
+from psycopg.conninfo import make_conninfo
+
+from .harness import (
+    assert_equal,
+    assert_true,
+    define_case,
+    require_condition,
+    require_equal,
+    run_query,
+    run_statement,
+    start_thread,
+    try_query,
+    wait_until,
+)
+from .operators_import import start_import, start_source
+from .operators_support import CLUSTER_FLAGS
+
+CREATE_EVENTS = ("CREATE TABLE events (id int)", "CREATE INDEX ON events USING brin (id)")
+
+
+def import_with_tenant(context):
+    """Return the cluster and the source's URI of the database `tenant`, which only the trigger creates during the import."""
+    cluster, source = context.start_cluster(*CLUSTER_FLAGS), start_source(context, max_prepared_transactions=2)
+    if context.should_inject_fault:
+        start_import(cluster, source.uri)
+    run_query(source.uri, "CREATE DATABASE tenant")
+    if not context.should_inject_fault:
+        start_import(cluster, source.uri)
+    return cluster, make_conninfo(source.uri, dbname="tenant")
+
+
+def finish_cutover(cluster):
+    """Return the imported URI of the database `tenant`. A failed cutover is repeated as docs/import.md describes."""
+    result = cluster.run_command("database", "cutover", "shop")
+    if result.exit_code != 0:
+        forced_result = cluster.run_command("database", "cutover", "shop", "--force")
+        assert_true(forced_result.exit_code == 0, f"cutover: {result}; cutover --force: {forced_result}")
+    return make_conninfo(cluster.get_uri("shop"), dbname="tenant")
+
+
+@define_case(timeout_seconds=200)
+def check_cutover_finishes_with_prepared_insert_in_new_database(context):
+    """Trigger: a database that the source created during the import has a prepared INSERT into a table with a BRIN index.
+
+    Control: the source created the database before the import.
+    """
+    cluster, source_uri = import_with_tenant(context)
+    run_query(source_uri, *CREATE_EVENTS, "BEGIN", "INSERT INTO events VALUES (1)", "PREPARE TRANSACTION 'pending'")
+    assert_equal("rows", try_query(finish_cutover(cluster), "COMMIT PREPARED 'pending'", "TABLE events"), [(1,)])
+
+
+@define_case(timeout_seconds=200)
+def check_cutover_finishes_with_temporary_brin_index_in_new_database(context):
+    """Trigger: an idle session has a temporary table with a BRIN index, in a database that was created during the import.
+
+    Control: the source created the database before the import.
+    """
+    cluster, source_uri = import_with_tenant(context)
+    connection = context.open_connection(source_uri)
+    run_statement(connection, "CREATE TEMPORARY TABLE staging (id int); CREATE INDEX ON staging USING brin (id)")
+    assert_equal("query", try_query(finish_cutover(cluster), "SELECT 1"), [(1,)])
+
+
+@define_case(timeout_seconds=200)
+def check_import_repairs_database_whose_creation_spans_its_start(context):
+    """Trigger: the source's CREATE DATABASE begins before the import's base backup, and ends after it.
+
+    Control: it ends before the import starts. A signal holds the statement, as a large template would.
+    """
+    cluster, source = context.start_cluster(*CLUSTER_FLAGS), start_source(context)
+    insert_ids = "INSERT INTO copied SELECT FROM generate_series(1, {})"
+    insert_events = "INSERT INTO events SELECT id, id, repeat('x', 500) FROM generate_series({}, {}) id"
+    run_query(source.uri, "CREATE DATABASE seed")
+    run_query(
+        make_conninfo(source.uri, dbname="seed"),
+        "CREATE TABLE ballast WITH (fillfactor = 10) AS SELECT generate_series(1, 100000)",
+        "VACUUM FULL pg_class",
+        "CREATE TABLE copied (id serial)",
+        insert_ids.format(5),
+        "CREATE TABLE events (id int, amount int, padding text) WITH (fillfactor = 10, autovacuum_enabled = off)",
+        insert_events.format(1, 1000),
+        "CREATE INDEX ON events USING brin (amount) WITH (pages_per_range = 1)",
+    )
+    run_query(source.uri, "ALTER DATABASE seed ALLOW_CONNECTIONS false")
+    connection, directory = context.open_connection(source.uri), source.data_directory / "base" / "90000"
+    backend = psutil.Process(connection.info.backend_pid)
+    creation = start_thread(run_statement, connection, "CREATE DATABASE tenant TEMPLATE seed OID 90000")
+    if context.should_inject_fault:
+        require_condition(wait_until((directory / "pg_filenode.map").exists, 30, 0), "no copy was observed")
+
+        def suspend_without_locks():
+            backend.resume()
+            time.sleep(0.001)
+            backend.suspend()
+            statements = ("SELECT pg_switch_wal()", "CHECKPOINT")
+            return try_query(source.uri, *statements, timeout_seconds=1) == "CHECKPOINT"
+
+        try:
+            require_condition(wait_until(suspend_without_locks, 40, 0), "the backend always held a lock")
+            require_condition(not creation.done(), "CREATE DATABASE has finished")
+            start_import(cluster, source.uri)
+        finally:
+            backend.resume()
+    creation.result(60)
+    if not context.should_inject_fault:
+        start_import(cluster, source.uri)
+    source_uri = make_conninfo(source.uri, dbname="tenant")
+    run_query(source_uri, insert_ids.format(10))
+
+    def read_state(uri):
+        reused_ids = try_query(uri, "SELECT id FROM copied, nextval('copied_id_seq') WHERE id = nextval")
+        updated_rows = try_query(
+            uri,
+            "UPDATE events SET amount = amount + 1000000 WHERE id <= 100",
+            insert_events.format(1001, 1500),
+            "VACUUM events",
+            "SET enable_seqscan = off",
+            "SELECT count(*) FROM events WHERE amount > 1000000",
+        )
+        return reused_ids, updated_rows
+
+    uri, description = finish_cutover(cluster), "reused IDs, and rows of the BRIN scan"
+    require_equal(f"the source's {description}", read_state(source_uri), ([], [(100,)]))
+    assert_equal(description, read_state(uri), ([], [(100,)]))
