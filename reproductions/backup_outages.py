@@ -104,3 +104,20 @@ def check_writes_keeps_its_commits_when_backups_fail_during_its_move(context):
     move.result()
     assert_equal("acknowledged rows", wait_for_query(uri, COUNT_ORDERS, 60), [(2000 if is_acknowledged else 1000,)])
     return f"result={result}"
+
+
+@define_case(timeout_seconds=200)
+def check_first_commits_after_a_restore_survive_the_loss_of_etcd(context):
+    """Trigger: backups fail from the end of `restore --route writes`, a client commits, and etcd is lost at once.
+
+    Control: the backups work.
+    """
+    cluster, _, proxy = start_database_with_proxy(context)
+    uri = cluster.get_uri("shop", "writes")
+    cluster.require_command("restore", "shop", "--at", "now", "--name", "restored", "--route", "writes")
+    if context.should_inject_fault:
+        proxy.set_rules(FAILING_BACKUPS)
+    require_condition(try_commits([uri], 60) == 1, "the commit failed")
+    lose_and_restore_etcd(cluster)
+    rows = [wait_for_query(route_uri, COUNT_ORDERS, 60) for route_uri in (uri, cluster.get_uri("shop/restored"))]
+    assert_equal("rows on writes and on the new branch", rows, [[(2000,)], [(2000,)]])

@@ -84,6 +84,7 @@ pub async fn set_endpoint(
     login_policy: LoginPolicy,
 ) -> Result<Option<DivergedCommits>> {
     if let Some(diverged) = leave_lost_branch(controller, request, database, name, options).await? {
+        controller.metadata.wait_for_backup().await?;
         return Ok(Some(diverged));
     }
     let build_transaction =

@@ -80,6 +80,8 @@ pub async fn drain_node(controller: &Controller, request: &RequestId, name: &str
             }
         }
         match count {
+            // A backup without the archives' latest ends still needs the server's journal.
+            0 if node.role == NodeRole::LogServer => controller.metadata.wait_for_backup().await.map(|()| node),
             0 => Ok(node),
             _ => Err(Error::unavailable(format!("node {name} is still draining, with {count} assignments"))),
         }

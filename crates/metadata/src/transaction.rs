@@ -1,8 +1,9 @@
 //! Conditional multi-record writes.
 
 use crate::record::format_key;
+use crate::store::etcd_guard::LAST_CHANGE_KEY;
 use crate::store::{Condition, Operation};
-use crate::{Record, RecordKey, Versioned};
+use crate::{Record, RecordKey, Revision, Versioned};
 
 /// Applies all operations if all conditions hold, and otherwise none. etcd allows 128 of each, and one write per key.
 #[derive(Clone, Debug, Default)]
@@ -46,6 +47,11 @@ impl Transaction {
 
     pub fn require_present<R: Record>(self, key: &R::Key) -> Self {
         self.add_condition(Condition::Exists { key: format_key::<R>(key) })
+    }
+
+    /// Requires that no transaction has followed the one with `revision`.
+    pub fn require_last_change(self, revision: Revision) -> Self {
+        self.add_condition(Condition::HasRevision { key: LAST_CHANGE_KEY.into(), revision })
     }
 
     pub fn put_record<R: Record>(self, record: &R) -> Self {

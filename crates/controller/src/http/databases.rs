@@ -121,6 +121,7 @@ async fn undelete_database(
 ) -> ApiResult<Database> {
     let new_name = options.name.unwrap_or_else(|| database.clone());
     database_deletion::undelete_database(&controller, &request, &database, &new_name).await?;
+    views::wait_for_database_backup(&controller, &new_name, BACKUP_TIMEOUT).await?;
     show_database(State(controller), caller, Path(new_name)).await
 }
 

@@ -13,7 +13,7 @@ use tokio::sync::Semaphore;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::archiver::archive_wal;
-use super::redundancy::{complete_local_replica, count_degraded_epochs};
+use super::redundancy::{RedundancyMonitor, complete_local_replica};
 use super::store::{Branch, Store};
 use super::{Config, decoded::DecodedWal};
 use crate::clock::BootTime;
@@ -68,6 +68,7 @@ pub async fn maintain_journal(metadata: &Metadata, store: &Arc<Store>) -> Infall
 pub async fn maintain_branches(client: &LogClient, store: &Arc<Store>, config: Config) -> Infallible {
     let archive_permits = Arc::new(Semaphore::new(MAX_ARCHIVE_JOBS));
     let mut maintainers: HashMap<BranchId, Maintainer> = HashMap::new();
+    let mut redundancy = RedundancyMonitor::start(client);
     loop {
         let now = BootTime::now();
         let journal_bytes = store.journal.get_used_bytes();
@@ -99,7 +100,7 @@ pub async fn maintain_branches(client: &LogClient, store: &Arc<Store>, config: C
             .metrics
             .unarchived_bytes
             .set(maintainers.values().map(|maintainer| maintainer.unarchived_bytes as i64).sum());
-        store.metrics.degraded_epochs.set(count_degraded_epochs(client, store) as i64);
+        store.metrics.degraded_epochs.set(redundancy.count_degraded_epochs(client, store) as i64);
         tokio::time::sleep(TICK_INTERVAL).await;
     }
 }

@@ -1,9 +1,12 @@
 //! Finds the WAL that has fewer copies than it should, and restores the copies of closed epochs.
 
+use std::collections::HashSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use branchline_metadata::records::Epoch;
-use branchline_types::{BranchId, Error, Result};
+use branchline_types::{BranchId, EpochNumber, Error, Result};
+use tokio_util::task::AbortOnDropHandle;
 
 use super::connection::check_chunk;
 use super::journal::Origin;
@@ -13,16 +16,49 @@ use crate::protocol::REPLICA_COUNT;
 use crate::protocol::messages::ReplicaAddress;
 use crate::{LogClient, run_blocking};
 
+const RETRY_DELAY: Duration = Duration::from_secs(1);
+
 /// Counts the unarchived epochs that name this server, and that lack its copy or a reachable server.
 ///
 /// It starts from etcd's records, because a server with an empty disk holds no replica. Only the server itself knows
 /// that its copy is missing, so redundancy is complete when the count is 0 on every log server.
-pub fn count_degraded_epochs(client: &LogClient, store: &Store) -> usize {
-    let logs = client.get_logs().list_records(&());
-    let count_in_log = |branch, log| {
-        client.iterate_unarchived_epochs(log).filter(|epoch| is_degraded(client, store, branch, epoch)).count()
-    };
-    logs.iter().map(|log| count_in_log(log.branch, log)).sum()
+pub struct RedundancyMonitor {
+    degraded_epochs: HashSet<(BranchId, EpochNumber)>,
+    /// A restored etcd needs the journals up to its own archive ends. So the archive replaces a lost copy only once the
+    /// metadata backup has its record, and an unfinished wait counts as one epoch.
+    backup_wait: AbortOnDropHandle<()>,
+}
+
+fn start_backup_wait(client: &LogClient) -> AbortOnDropHandle<()> {
+    let metadata = client.get_metadata().clone();
+    AbortOnDropHandle::new(tokio::spawn(async move {
+        while metadata.wait_for_backup().await.is_err() {
+            tokio::time::sleep(RETRY_DELAY).await;
+        }
+    }))
+}
+
+impl RedundancyMonitor {
+    /// It begins with a wait, because the disk may have lost epochs that are already archived.
+    pub fn start(client: &LogClient) -> Self {
+        Self { degraded_epochs: HashSet::new(), backup_wait: start_backup_wait(client) }
+    }
+
+    pub fn count_degraded_epochs(&mut self, client: &LogClient, store: &Store) -> usize {
+        let mut archived_epochs = std::mem::take(&mut self.degraded_epochs);
+        for log in client.get_logs().list_records(&()) {
+            for epoch in client.iterate_unarchived_epochs(&log) {
+                archived_epochs.remove(&(log.branch, epoch.number));
+                if is_degraded(client, store, log.branch, epoch) {
+                    self.degraded_epochs.insert((log.branch, epoch.number));
+                }
+            }
+        }
+        if !archived_epochs.is_empty() {
+            self.backup_wait = start_backup_wait(client);
+        }
+        self.degraded_epochs.len().max(usize::from(!self.backup_wait.is_finished()))
+    }
 }
 
 fn is_degraded(client: &LogClient, store: &Store, branch: BranchId, epoch: &Epoch) -> bool {

@@ -223,7 +223,11 @@ impl EtcdStore {
                 result => result,
             }
         };
-        let timeout_status = |_| Status::unavailable(format!("no response within {REQUEST_TIMEOUT:?}"));
+        let timeout_status = |_| {
+            // A token names a Raft index. An etcd that has gone back in time waits for that index, and does not reject it.
+            member.token.lock().take();
+            Status::unavailable(format!("no response within {REQUEST_TIMEOUT:?}"))
+        };
         tokio::time::timeout(REQUEST_TIMEOUT, attempt).await.map_err(timeout_status).flatten().map_err(|status| {
             self.member_index.store((index + 1) % self.members.len(), Ordering::Relaxed);
             convert_status(status).add_context(&self.config.endpoints[index])

@@ -104,8 +104,10 @@ impl Requirement {
             Some(cluster) if cluster == self.cluster => {
                 let value = encode_cluster(&ClusterRecord { is_rolled_back: true, ..cluster });
                 let success = vec![RequestOp::put_value(format_key::<ClusterRecord>(&()), value)];
-                rollback_mark =
-                    Some(TxnRequest { compare: vec![self.compare_cluster()], success, failure: Vec::new() });
+                // A write is ordered by Raft, so a member that answered a read wrongly cannot mark a current etcd.
+                let is_outdated = Compare::for_revision(LAST_CHANGE_KEY.into(), COMPARE_LESS, self.min_revision);
+                let compare = vec![self.compare_cluster(), is_outdated];
+                rollback_mark = Some(TxnRequest { compare, success, failure: Vec::new() });
                 ROLLBACK_MESSAGE.to_owned()
             }
             Some(cluster) if cluster.id.is_some() && cluster.id != self.cluster.id => {

@@ -57,6 +57,7 @@ pub struct PutRequest {
 
 pub const COMPARE_EQUAL: i32 = 0;
 pub const COMPARE_GREATER: i32 = 1;
+pub const COMPARE_LESS: i32 = 2;
 pub const TARGET_MOD_REVISION: i32 = 2;
 pub const TARGET_VALUE: i32 = 3;
 

@@ -122,8 +122,14 @@ impl NodeStorage<'_> {
         // It is read last, so that it cannot be older in a healthy cluster.
         let revision = self.metadata.get_store().get_entry(LAST_CHANGE_KEY).await?.map_or(0, |entry| entry.revision);
         if revision < known_revision {
-            let mark = ClusterRecord { is_rolled_back: true, ..cluster.value };
-            self.metadata.commit_transaction(Transaction::new().require_unchanged(&cluster).put_record(&mark)).await?;
+            // The write repeats the comparison, so that one wrong read cannot mark a current etcd.
+            let mark = Transaction::new()
+                .require_unchanged(&cluster)
+                .require_last_change(revision)
+                .put_record(&ClusterRecord { is_rolled_back: true, ..cluster.value });
+            if self.metadata.commit_transaction(mark).await?.is_none() {
+                return Err(Error::unavailable("etcd has changed during the check of its revision"));
+            }
             return Err(build_rollback_error(format!(
                 "etcd is at revision {revision}, but this node or the metadata backup has seen revision {known_revision}"
             )));
