@@ -127,3 +127,24 @@ def check_import_repairs_database_whose_creation_spans_its_start(context):
     uri, description = finish_cutover(cluster), "reused IDs, and rows of the BRIN scan"
     require_equal(f"the source's {description}", read_state(source_uri), ([], [(100,)]))
     assert_equal(description, read_state(uri), ([], [(100,)]))
+
+
+@define_case(timeout_seconds=200)
+def check_import_continues_sequence_that_prepared_transaction_rewrote(context):
+    """Trigger: a transaction that has rewritten a sequence and taken five IDs is still prepared at the cutover.
+
+    Control: the source commits it before the cutover.
+    """
+    cluster, source = context.start_cluster(*CLUSTER_FLAGS), start_source(context, max_prepared_transactions=2)
+    insert, commit = "INSERT INTO items SELECT FROM generate_series(1, 5)", "COMMIT PREPARED 'pending'"
+    list_reused_ids = "SELECT id FROM items, nextval('items_id_seq') WHERE id = nextval"
+    run_query(source.uri, "CREATE TABLE items (id serial)")
+    start_import(cluster, source.uri)
+    run_query(source.uri, insert)
+    run_query(source.uri, "BEGIN", "ALTER SEQUENCE items_id_seq START WITH 2", insert, "PREPARE TRANSACTION 'pending'")
+    if not context.should_inject_fault:
+        run_query(source.uri, commit)
+    cluster.require_command("database", "cutover", "shop")
+    statements = (commit, list_reused_ids) if context.should_inject_fault else (list_reused_ids,)
+    require_equal("committed IDs that the source issues again", run_query(source.uri, *statements), [])
+    assert_equal("committed IDs that are issued again", try_query(cluster.get_uri("shop"), *statements), [])
