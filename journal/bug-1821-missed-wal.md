@@ -19,6 +19,8 @@ or restarted the server in 4 of 71 rounds, against 0 of 33 with cb91853. With th
   keeps its lease, so reads continue and a returning holder costs no restart. It stops after 20 s, because its lease prevents
   `branch recover`. It stops at once only if every holder has answered that it lacks the WAL.
 
+A suspended writer refuses a handover, because its successor would commit until its own first check. No test covers that.
+
 The second item also fixes a variant that a unit test showed: when all log servers were down for 2 s, two checks could fail
 within the last lease, which stopped the writer. Time without a quorum no longer counts.
 

@@ -80,7 +80,7 @@ impl HedgingService {
         let byte_count = request.body().content_length() as u64;
         let transfer_time = Duration::from_secs_f64(byte_count as f64 / MIN_UPLOAD_BYTES_PER_SECOND);
         let duration = self.added_latency + BASE_TIMEOUT + transfer_time;
-        let permit = self.uploads.acquire_permit(byte_count).await;
+        let permit = self.uploads.acquire_permit(request.uri().path(), byte_count).await;
         let result = timeout(duration, self.client.execute(request)).await;
         let result = result.unwrap_or_else(|_| Err(self.record_timeout(duration)));
         if let Some(permit) = permit {

@@ -3,6 +3,7 @@
 //! Uploads share the link, and the client library does not report their progress. On a slow link, too many would all
 //! time out and restart together, for ever. With fewer, each gets the rate that its timeout assumes.
 
+use std::collections::{HashMap, HashSet};
 use std::time::Duration;
 
 use tokio::sync::{Mutex, watch};
@@ -17,12 +18,15 @@ const DECREASE_DIVISOR: u64 = 4;
 /// An upload that needs at most this fraction of its timeout adds its size to the limit.
 const PROMPT_TIME_DIVISOR: u32 = 3;
 
-#[derive(Debug)]
+#[derive(Debug, Default)]
 struct Usage {
     limit_bytes: u64,
     used_bytes: u64,
     /// Uploads that began before a decrease say nothing about the new limit.
     decrease_count: u64,
+    /// The running uploads of each database that has any.
+    upload_counts: HashMap<String, usize>,
+    timed_out_databases: HashSet<String>,
 }
 
 #[derive(Debug)]
@@ -34,40 +38,87 @@ pub(crate) struct UploadWindow {
 
 impl Default for UploadWindow {
     fn default() -> Self {
-        let usage = Usage { limit_bytes: INITIAL_LIMIT_BYTES, used_bytes: 0, decrease_count: 0 };
+        let usage = Usage { limit_bytes: INITIAL_LIMIT_BYTES, ..Usage::default() };
         Self { usage: watch::Sender::new(usage), queue: Mutex::default() }
     }
 }
 
 pub(crate) struct UploadPermit<'a> {
     window: &'a UploadWindow,
+    database: String,
     byte_count: u64,
     decrease_count: u64,
     started_at: Instant,
 }
 
+impl Usage {
+    fn has_room(&self, byte_count: u64) -> bool {
+        self.used_bytes == 0 || self.used_bytes + byte_count <= self.limit_bytes
+    }
+
+    /// The uploads that fill the window may hang for a reason that does not apply to this database.
+    fn is_exempt(&self, database: &str) -> bool {
+        !self.upload_counts.contains_key(database) && !self.timed_out_databases.contains(database)
+    }
+}
+
+/// Returns an empty string for an object that belongs to no database.
+fn parse_database(path: &str) -> &str {
+    path.split('/').skip_while(|part| *part != "databases").nth(1).unwrap_or_default()
+}
+
 impl UploadWindow {
-    /// One upload may always run. Returns `None` if the limit does not apply.
-    pub async fn acquire_permit(&self, byte_count: u64) -> Option<UploadPermit<'_>> {
+    /// Returns the decrease count at the admission.
+    async fn admit_upload(&self, database: &str, byte_count: u64, is_admitted: impl Fn(&Usage) -> bool) -> u64 {
+        let mut changes = self.usage.subscribe();
+        let mut decrease_count = 0;
+        let mut try_admission = |usage: &mut Usage| {
+            let is_admitted = is_admitted(usage);
+            if is_admitted {
+                usage.used_bytes += byte_count;
+                *usage.upload_counts.entry(database.to_owned()).or_default() += 1;
+                decrease_count = usage.decrease_count;
+            }
+            is_admitted
+        };
+        while !self.usage.send_if_modified(&mut try_admission) {
+            changes.changed().await.expect("self owns the sender");
+        }
+        decrease_count
+    }
+
+    /// One upload may always run, and one of each database that has had no timeout since its last prompt upload. Returns
+    /// `None` if the limit does not apply.
+    pub async fn acquire_permit(&self, path: &str, byte_count: u64) -> Option<UploadPermit<'_>> {
         if byte_count < MIN_LIMITED_BYTES {
             return None;
         }
-        let _queue_guard = self.queue.lock().await;
-        let has_room = |usage: &Usage| usage.used_bytes == 0 || usage.used_bytes + byte_count <= usage.limit_bytes;
-        let decrease_count =
-            self.usage.subscribe().wait_for(has_room).await.expect("self owns the sender").decrease_count;
-        self.usage.send_modify(|usage| usage.used_bytes += byte_count);
-        Some(UploadPermit { window: self, byte_count, decrease_count, started_at: Instant::now() })
+        let database = parse_database(path);
+        let wait_in_queue = async {
+            let _queue_guard = self.queue.lock().await;
+            self.admit_upload(database, byte_count, |usage| usage.has_room(byte_count)).await
+        };
+        let decrease_count = tokio::select! {
+            biased;
+            count = self.admit_upload(database, byte_count, |usage| usage.is_exempt(database)) => count,
+            count = wait_in_queue => count,
+        };
+        let database = database.to_owned();
+        Some(UploadPermit { window: self, database, byte_count, decrease_count, started_at: Instant::now() })
     }
 }
 
 impl UploadPermit<'_> {
     pub fn report_outcome(self, has_timed_out: bool, timeout: Duration) {
         self.window.usage.send_modify(|usage| {
+            if has_timed_out {
+                usage.timed_out_databases.insert(self.database.clone());
+            }
             if has_timed_out && usage.decrease_count == self.decrease_count {
                 usage.limit_bytes = usage.used_bytes / DECREASE_DIVISOR;
                 usage.decrease_count += 1;
             } else if !has_timed_out && self.started_at.elapsed() <= timeout / PROMPT_TIME_DIVISOR {
+                usage.timed_out_databases.remove(&self.database);
                 let max_bytes = INITIAL_LIMIT_BYTES.max(2 * usage.used_bytes);
                 usage.limit_bytes = max_bytes.min(usage.limit_bytes + self.byte_count);
             }
@@ -77,7 +128,11 @@ impl UploadPermit<'_> {
 
 impl Drop for UploadPermit<'_> {
     fn drop(&mut self) {
-        self.window.usage.send_modify(|usage| usage.used_bytes -= self.byte_count);
+        self.window.usage.send_modify(|usage| {
+            usage.used_bytes -= self.byte_count;
+            usage.upload_counts.entry(self.database.clone()).and_modify(|count| *count -= 1);
+            usage.upload_counts.retain(|_, count| *count > 0);
+        });
     }
 }
 
@@ -87,14 +142,16 @@ mod tests {
 
     use super::*;
 
+    const PATH: &str = "/bucket/databases/1/layer";
     const UPLOAD_BYTES: u64 = 4 << 20;
     const TIMEOUT: Duration = Duration::from_secs(3600);
 
     /// Returns how many of 32 uploads may run at once, after they have all reported `has_timed_out`.
     fn run_uploads(window: &UploadWindow, has_timed_out: bool) -> usize {
-        let acquire_permit = |_| tokio::task::unconstrained(window.acquire_permit(UPLOAD_BYTES)).now_or_never()?;
+        let acquire_permit =
+            |_| tokio::task::unconstrained(window.acquire_permit(PATH, UPLOAD_BYTES)).now_or_never()?;
         let permits: Vec<_> = (0..32).map_while(acquire_permit).collect();
-        assert!(window.acquire_permit(0).now_or_never().is_some(), "a probe waits");
+        assert!(window.acquire_permit(PATH, 0).now_or_never().is_some(), "a probe waits");
         permits.into_iter().map(|permit| permit.report_outcome(has_timed_out, TIMEOUT)).count()
     }
 
@@ -106,9 +163,21 @@ mod tests {
     }
 
     #[tokio::test]
+    async fn database_without_timeouts_passes_the_hung_uploads_of_another() {
+        let window = UploadWindow::default();
+        (0..4).for_each(|_| _ = run_uploads(&window, true));
+        let _hung_permit = window.acquire_permit(PATH, UPLOAD_BYTES).await;
+        let acquire_permit = || window.acquire_permit("/bucket/databases/2/layer", UPLOAD_BYTES).now_or_never()?;
+        let permit = acquire_permit().unwrap();
+        assert!(acquire_permit().is_none());
+        permit.report_outcome(true, TIMEOUT);
+        assert!(acquire_permit().is_none());
+    }
+
+    #[tokio::test]
     async fn limit_grows_while_prompt_uploads_fill_it() {
         let window = UploadWindow::default();
-        let acquire_permit = || tokio::task::unconstrained(window.acquire_permit(UPLOAD_BYTES)).now_or_never()?;
+        let acquire_permit = || tokio::task::unconstrained(window.acquire_permit(PATH, UPLOAD_BYTES)).now_or_never()?;
         let mut permits = Vec::new();
         for expected_count in 8..64 {
             permits.extend(std::iter::from_fn(acquire_permit));

@@ -32,6 +32,10 @@ impl WriterState {
     /// PostgreSQL must know of the revocation before the result leaves this process. It may reach only one successor.
     pub fn hand_over_epoch(&mut self) -> Option<EpochHandover> {
         let end = self.commit_state.commit;
+        // A successor would commit until its own first check of the earlier WAL.
+        if self.are_commits_suspended {
+            return None;
+        }
         if self.failure.is_some() || self.proposed.is_some() || self.end_lsn != end.get_lsn() {
             return None;
         }
