@@ -10,7 +10,7 @@ patches (209, 1064, 1841) had added a history of names and a partial definition,
 
 **Fix.** One rule replaces them. Each type of a statement has a description of where it was last seen: branch, OID, name, a
 hash of what converts a value (kind, base types, modifiers and fields, recursively), and a hash of its labels and constraint
-names. A restoration, or a commit after a renaming, replaces the description.
+names. A restoration, or a commit after a change of the type, replaces the description.
 
 - On that branch, the OID is the type. So a swap searches for nothing.
 - On another, a type with the same OID and name is the type.

@@ -2,7 +2,7 @@
 //!
 //! A volatile PL/pgSQL function takes a new snapshot for each simple expression that is not immutable. Most such
 //! expressions, such as `now()`, never use it. So a transaction fails only if it has both taken such a snapshot after the
-//! release, and a function that reads the database by itself.
+//! release, and a simple expression with a function that reads the database by itself.
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
@@ -28,13 +28,18 @@ const READING_PREFIXES: &[&str] = &[
     "to_reg",
     "txid_",
 ];
-const EXEMPT_PREFIXES: &[&str] = &["pg_backend_pid", "pg_sleep", "pg_stat_file", "pg_typeof"];
+const EXEMPT_PREFIXES: &[&str] = &["pg_backend_pid", "pg_column_size", "pg_sleep", "pg_stat_file", "pg_typeof"];
 
-pub static IMPORTS: &[Interception] = define_interceptions!(take_snapshot => [GetTransactionSnapshot]);
+pub static IMPORTS: &[Interception] = define_interceptions! {
+    take_snapshot => [GetTransactionSnapshot],
+    initialize_simple_expression => [ExecInitExprWithParams],
+};
 
 thread_local! {
-    /// The transaction's functions, until `HAS_STALE_SNAPSHOT` makes their kind matter.
+    /// The functions of the transaction's simple expressions, until `HAS_STALE_SNAPSHOT` makes their kind matter.
     static UNCHECKED_FUNCTIONS: RefCell<BTreeSet<Oid>> = const { RefCell::new(BTreeSet::new()) };
+    /// After an error it stays true, which only records more functions.
+    static IS_INITIALIZING: Cell<bool> = const { Cell::new(false) };
     static HAS_STALE_SNAPSHOT: Cell<bool> = const { Cell::new(false) };
 }
 
@@ -73,9 +78,16 @@ fn take_snapshot(call: Call) -> usize {
     call.run_original()
 }
 
+fn initialize_simple_expression(call: Call) -> usize {
+    let was_initializing = IS_INITIALIZING.replace(true);
+    let result = call.run_original();
+    IS_INITIALIZING.set(was_initializing);
+    result
+}
+
 /// Runs when an expression with `function` is initialized, which a transaction may do only once.
 pub fn record_function_call(function: Oid) {
-    if is_read_only_endpoint() {
+    if IS_INITIALIZING.get() && is_read_only_endpoint() {
         UNCHECKED_FUNCTIONS.with_borrow_mut(|functions| functions.insert(function));
         if HAS_STALE_SNAPSHOT.get() {
             check_functions();
@@ -87,4 +99,5 @@ pub fn finish_transaction() {
     // The set is gone if the transaction ends while the process exits.
     _ = UNCHECKED_FUNCTIONS.try_with(RefCell::take);
     HAS_STALE_SNAPSHOT.set(false);
+    IS_INITIALIZING.set(false);
 }

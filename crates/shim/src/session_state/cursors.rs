@@ -93,6 +93,18 @@ pub unsafe fn has_shared_snapshot(query: *mut sys::QueryDesc) -> bool {
     }
 }
 
+/// Loading a library turns its custom settings into defined ones, which changes their context and the format of a number.
+fn has_changed_settings(previous: &[Setting]) -> bool {
+    let parse_number = |setting: &Setting| setting.value.to_str().ok()?.parse::<f64>().ok();
+    let is_same = |(old, new): (&Setting, &Setting)| {
+        let is_defined = old.is_placeholder && !new.is_placeholder && old.name == new.name;
+        let is_same_number = || parse_number(old).is_some() && parse_number(old) == parse_number(new);
+        old == new || (is_defined && (old.value == new.value || is_same_number()))
+    };
+    let current = list_session_settings();
+    previous.len() != current.len() || !previous.iter().zip(&current).all(is_same)
+}
+
 /// PostgreSQL drops the placeholders with their transaction, or at `CLOSE ALL`.
 pub fn clear_remote_cursors() {
     REMOTE_CURSORS.take();
@@ -125,7 +137,7 @@ pub fn set_remote_cursors(names: &[CString]) {
 /// A local unnamed portal replaces the remote one. A change of a setting closes all remote cursors.
 pub fn read_remote_cursors() -> StateChange {
     let has_remote_cursors = REMOTE_CURSORS.with_borrow(|names| !names.is_empty());
-    if has_remote_cursors && REMOTE_SETTINGS.with_borrow(|settings| *settings != list_session_settings()) {
+    if has_remote_cursors && REMOTE_SETTINGS.with_borrow(|settings| has_changed_settings(settings)) {
         set_remote_cursors(&[]);
     }
     REMOTE_CURSORS.with_borrow_mut(|names| {
@@ -158,7 +170,7 @@ pub fn record_report_after_release() {
 
 /// Runs before a statement's completion is sent. A setting that a cursor changes here would not reach the new server.
 pub fn check_moved_settings() {
-    if MOVED_SETTINGS.with_borrow(|moved| moved.as_ref().is_some_and(|moved| *moved != list_session_settings())) {
+    if MOVED_SETTINGS.with_borrow(|moved| moved.as_ref().is_some_and(|moved| has_changed_settings(moved))) {
         crate::release::refuse_statement();
     }
 }

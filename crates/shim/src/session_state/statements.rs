@@ -14,7 +14,7 @@ use branchline_session_protocol::{BlockingReason, PreparedStatement, StateChange
 use super::blocking::record_permanent_reason;
 use super::hash_table::HashTable;
 use super::sys::{self, CachedPlanSource, RawStmt, TupleDescData};
-use super::type_names::{self, describe_moved_type, describe_renamed_type, describe_type};
+use super::type_names::{self, describe_changed_type, describe_moved_type, describe_type};
 use crate::errors::{FEATURE_NOT_SUPPORTED, raise_error};
 
 /// Bounds the memory that one connection takes in its gateway.
@@ -102,11 +102,11 @@ pub fn record_changes() {
 /// Returns `statement` with the descriptions that `find_replacement` gives, or `None` if it gives none.
 fn replace_types(
     statement: &PreparedStatement,
-    find_replacement: fn(&TypeDescription) -> Option<TypeDescription>,
+    mut find_replacement: impl FnMut(sys::Oid, &TypeDescription) -> Option<TypeDescription>,
 ) -> Option<PreparedStatement> {
     let mut changed = None;
     for (&prepared_id, known) in &statement.types {
-        if let Some(replacement) = find_replacement(known) {
+        if let Some(replacement) = find_replacement(prepared_id, known) {
             changed.get_or_insert_with(|| statement.clone()).types.insert(prepared_id, replacement);
         }
     }
@@ -122,15 +122,24 @@ fn get_current_type(statement: &PreparedStatement, prepared_id: sys::Oid) -> sys
     }
 }
 
-/// Runs before each commit, so that the gateway learns the new name of a renamed type.
+/// Runs before each commit, so that the gateway learns of a renamed or altered type.
 pub fn update_type_names() {
     if !type_names::take_change() {
         return;
     }
     // An error leaks the copy.
     let statements = ManuallyDrop::new(lock_known_statements().typed_statements.clone());
+    let mut unchanged_types: Vec<TypeDescription> = Vec::new();
+    let mut find_change = |_, known: &TypeDescription| {
+        if unchanged_types.contains(known) {
+            return None;
+        }
+        let change = describe_changed_type(known);
+        unchanged_types.extend(change.is_none().then(|| known.clone()));
+        change
+    };
     for (name, statement) in statements.iter() {
-        if let Some(statement) = replace_types(statement, describe_renamed_type) {
+        if let Some(statement) = replace_types(statement, &mut find_change) {
             let mut known = lock_known_statements();
             known.remove_statement(name);
             known.add_statement(name, statement);

@@ -26,13 +26,13 @@ pub fn install_callback() {
     extern "C" fn record_change(_: Datum, _: c_int, _: u32) {
         MAY_HAVE_CHANGED.store(true, Relaxed);
     }
-    for cache in [sys::TYPEOID, sys::NAMESPACENAME] {
+    for cache in [sys::TYPEOID, sys::NAMESPACENAME, sys::ATTNUM, sys::CONSTROID, sys::ENUMOID] {
         // SAFETY: the callback ignores its arguments.
         unsafe { sys::CacheRegisterSyscacheCallback(cache, Some(record_change), 0) };
     }
 }
 
-/// Tells whether a type or a schema can have been renamed since the last call.
+/// Tells whether a type's description can have changed since the last call.
 pub fn take_change() -> bool {
     MAY_HAVE_CHANGED.swap(false, Relaxed)
 }
@@ -146,15 +146,15 @@ pub fn describe_type(type_id: Oid) -> Option<TypeDescription> {
 
 /// Returns the type of this branch that corresponds to `known`, which is from another. A transaction is open.
 ///
-/// Unless both its OID and its name agree, it must convert values in the same way. It then has the same name, as after a
-/// repeated migration, or the same OID and members, as after a renaming. Of two such types the more similar one counts.
-fn find_type(known: &TypeDescription) -> Option<TypeDescription> {
+/// Unless both its name and its last or original OID agree, it must convert values in the same way. It then has the same
+/// name, as after a repeated migration, or the same OID and members, as after a renaming. The more similar of two counts.
+fn find_type(prepared_id: Oid, known: &TypeDescription) -> Option<TypeDescription> {
     // SAFETY: the cache accepts a C string as a name.
     let named_type = unsafe {
         let schema = sys::get_namespace_oid(known.name.0.as_ptr(), true) as Datum;
         sys::GetSysCacheOid(sys::TYPENAMENSP, sys::Anum_pg_type_oid, known.name.1.as_ptr() as Datum, schema, 0, 0)
     };
-    if named_type == known.type_id {
+    if [known.type_id, prepared_id].contains(&named_type) {
         return describe_type(named_type);
     }
     let find_equivalent =
@@ -167,14 +167,13 @@ fn find_type(known: &TypeDescription) -> Option<TypeDescription> {
 }
 
 /// Returns what must replace `known`, if it is from another branch and this one has the type. A transaction is open.
-pub fn describe_moved_type(known: &TypeDescription) -> Option<TypeDescription> {
-    (known.branch != find_branch()).then(|| find_type(known))?
+pub fn describe_moved_type(prepared_id: Oid, known: &TypeDescription) -> Option<TypeDescription> {
+    (known.branch != find_branch()).then(|| find_type(prepared_id, known))?
 }
 
-/// Returns what must replace `known`, if it is a type of this branch that has been renamed. A transaction is open.
-pub fn describe_renamed_type(known: &TypeDescription) -> Option<TypeDescription> {
-    let is_renamed = known.branch == find_branch() && read_type_name(known.type_id)? != known.name;
-    is_renamed.then(|| describe_type(known.type_id))?
+/// Returns what must replace `known`, if it is a type of this branch that has changed. A transaction is open.
+pub fn describe_changed_type(known: &TypeDescription) -> Option<TypeDescription> {
+    (known.branch == find_branch()).then(|| describe_type(known.type_id))?.filter(|current| current != known)
 }
 
 pub fn record_missing_parameter_type(known: &TypeDescription) {
