@@ -10,7 +10,10 @@ use branchline_rpc::calls::endpoint_state::{Logins, Membership, ReplaceLogins, R
 use branchline_types::{BranchId, CatalogText, Lsn, Result, Secret};
 use tokio_postgres::Client;
 
-use super::role_origins::{ForkCounters, RoleOrigins, build_empty_marker_insertion, build_marker_change};
+use super::role_origins::{
+    ForkCounters, RoleOrigins, build_dropped_marker_insertion, build_empty_marker_insertion, build_marker_change,
+    has_dropped_roles,
+};
 use crate::admin::{
     AdminSessions, BOOTSTRAP_SUPERUSER_OID, build_comment_change, build_membership_deletion, build_name_expression,
     build_text_expression, query_json,
@@ -59,7 +62,8 @@ pub async fn replace_logins(agent: &Agent, admin: &AdminSessions, call: &Replace
         tokio::try_join!(read_logins(session), query_json::<Vec<(CatalogText, u32)>>(session, DATABASES_QUERY))?;
     let identities: HashSet<_> = current.roles.iter().map(|role| (role.oid, &role.name, &role.settings)).collect();
     let is_unchanged = |role: &Role| identities.contains(&(role.oid, &role.name, &role.settings));
-    let (history, origins) = match call.source.filter(|_| !expected.roles.iter().all(is_unchanged)) {
+    let needs_history = !expected.roles.iter().all(is_unchanged) || !has_dropped_roles(&current, expected);
+    let (history, origins) = match call.source.filter(|_| needs_history) {
         Some(source) => {
             let counters = &mut ForkCounters::new(agent);
             let history = SharedHistory::fetch(counters, call.branch, source.shared_end).await?;
@@ -193,7 +197,8 @@ impl Replacement<'_> {
     /// Gives each copy, and each role that corresponds only by name, the origin of the source's role.
     fn build_marker_changes(&self, origins: &RoleOrigins) -> Vec<String> {
         let unmatched_origins = origins.source_origins.iter().filter(|(oid, _)| !origins.matches.contains_key(oid));
-        unmatched_origins.map(|(oid, origin)| build_marker_change(self.target_oids[oid], origin)).collect()
+        let changes = unmatched_origins.map(|(oid, origin)| build_marker_change(self.target_oids[oid], origin));
+        changes.chain(origins.new_dropped_origins.iter().map(|origin| build_dropped_marker_insertion(origin))).collect()
     }
 
     /// The settings of a role from the shared history go back in time with the data.

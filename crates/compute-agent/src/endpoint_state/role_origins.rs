@@ -2,7 +2,7 @@
 //!
 //! A role's origin is the branch that created it and its OID there, as `BRANCH:OID`. A copy stores that in a marker: a row of
 //! `pg_shdescription` whose class is that catalog itself, which no dump includes and `DROP ROLE` leaves behind. The other
-//! roles of a production branch get empty markers, so that their drops show too.
+//! roles of a production branch get empty markers, so that their drops show too. A copy passes on the markers of dropped roles.
 
 use std::collections::{HashMap, HashSet};
 
@@ -41,22 +41,23 @@ impl<'a> ForkCounters<'a> {
         Ok(next_oid)
     }
 
-    async fn find_origin(&mut self, mut branch: BranchId, role: &Role) -> Result<String> {
-        if let Some(origin) = &role.origin {
+    async fn find_origin(&mut self, mut branch: BranchId, oid: u32, marker: &Option<String>) -> Result<String> {
+        if let Some(origin) = marker {
             return Ok(origin.clone());
         }
         for fork in self.list_forks(branch)? {
-            if role.oid >= self.fetch_next_oid(fork.branch, fork.position.lsn).await? {
+            if oid >= self.fetch_next_oid(fork.branch, fork.position.lsn).await? {
                 break;
             }
             branch = fork.branch;
         }
-        Ok(format!("{branch}:{}", role.oid))
+        Ok(format!("{branch}:{oid}"))
     }
 }
 
-fn parse_origin_oid(origin: &str) -> Option<u32> {
-    origin.rsplit_once(':')?.1.parse().ok()
+fn parse_origin(origin: &str) -> Option<(&str, u32)> {
+    let (branch, oid) = origin.rsplit_once(':')?;
+    Some((branch, oid.parse().ok()?))
 }
 
 /// Covers the roles that have no shared OID.
@@ -68,6 +69,8 @@ pub struct RoleOrigins {
     pub matches: HashMap<u32, u32>,
     /// The target's roles that the source has had, and has dropped.
     pub dropped_oids: HashSet<u32>,
+    /// The origins of the source's dropped roles for which the target has no such marker yet.
+    pub new_dropped_origins: HashSet<String>,
 }
 
 impl RoleOrigins {
@@ -85,28 +88,55 @@ impl RoleOrigins {
         let mut result = Self::default();
         let mut oids_by_origin = HashMap::new();
         for role in expected.roles.iter().filter(is_unshared) {
-            let origin = counters.find_origin(source, role).await?;
+            let origin = counters.find_origin(source, role.oid, &role.origin).await?;
             oids_by_origin.insert(origin.clone(), role.oid);
             result.source_origins.insert(role.oid, origin);
         }
-        let dropped_origins: HashSet<_> = expected.dropped_roles.values().flatten().collect();
-        let known_origins = oids_by_origin.keys().chain(dropped_origins.iter().copied());
-        let origin_oids: HashSet<_> = known_origins.filter_map(|origin| parse_origin_oid(origin)).collect();
+        let mut dropped_origins = HashSet::new();
+        for (&oid, marker) in &expected.dropped_roles {
+            dropped_origins.insert(counters.find_origin(source, oid, marker).await?);
+        }
+        let known_origins = result.source_origins.values().chain(&dropped_origins);
+        let origin_oids: HashSet<_> = known_origins.filter_map(|origin| Some(parse_origin(origin)?.1)).collect();
+        let get_creator = |role: &Role| Some(parse_origin(result.source_origins.get(&role.oid)?)?.0);
+        let creators_by_name: HashMap<_, _> =
+            expected.roles.iter().filter_map(|role| Some((&role.name, get_creator(role)?))).collect();
+        let source_id = source.to_string();
         for role in current.roles.iter().filter(is_unshared) {
+            let namesake_creator = creators_by_name.get(&role.name);
             // The origin of an old role costs a read for each ancestor.
-            let is_relevant = role.origin.is_some() || origin_oids.contains(&role.oid);
-            let origin = if is_relevant { counters.find_origin(target, role).await? } else { String::new() };
-            let is_dropped_original = parse_origin_oid(&origin)
-                .is_some_and(|oid| origin == format!("{source}:{oid}") && !source_oids.contains(&oid));
-            let is_dropped_shared = role.oid < first_unshared_oid && expected.dropped_roles.contains_key(&role.oid);
+            if role.origin.is_none() && namesake_creator.is_none() && !origin_oids.contains(&role.oid) {
+                continue;
+            }
+            let origin = counters.find_origin(target, role.oid, &role.origin).await?;
+            // A branch that has created both roles did not do so independently.
+            let is_replaced = parse_origin(&origin).is_some_and(|(creator, oid)| {
+                namesake_creator == Some(&creator) || (creator == source_id && !source_oids.contains(&oid))
+            });
             if let Some(oid) = oids_by_origin.remove(&origin) {
                 result.matches.insert(oid, role.oid);
-            } else if is_dropped_original || is_dropped_shared || dropped_origins.contains(&origin) {
+            } else if is_replaced || dropped_origins.contains(&origin) {
                 result.dropped_oids.insert(role.oid);
             }
         }
+        current.dropped_roles.values().flatten().for_each(|origin| _ = dropped_origins.remove(origin));
+        result.new_dropped_origins = dropped_origins;
         Ok(result)
     }
+}
+
+/// Tells whether the target certainly has the markers of the source's dropped roles.
+pub fn has_dropped_roles(current: &Logins, expected: &Logins) -> bool {
+    let origins: HashSet<_> = current.dropped_roles.values().flatten().collect();
+    expected.dropped_roles.values().all(|origin| origin.as_ref().is_some_and(|origin| origins.contains(origin)))
+}
+
+/// The marker's OID is new, so no role has it.
+pub fn build_dropped_marker_insertion(origin: &str) -> String {
+    format!(
+        "INSERT INTO pg_shdescription VALUES (pg_nextoid('pg_authid', 'oid', 'pg_authid_oid_index'), {MARKER_CLASS}, {})",
+        build_text_expression(origin)
+    )
 }
 
 pub fn build_marker_change(oid: u32, origin: &str) -> String {
