@@ -306,6 +306,18 @@ struct TableCounts {
     has_mostly_changed_partition: bool,
 }
 
+impl TableCounts {
+    /// Tells whether this is a parent whose children were changed only under their own names. They may be unrelated tables
+    /// with common columns, so their sum must not make a batch, or link their runs.
+    fn is_unused_parent(&self) -> bool {
+        // SAFETY: it only reads the process's table of locks. A statement locks the table that it names.
+        self.includes_children
+            && !unsafe {
+                crate::sequences::sys::CheckRelationOidLockedByMe(self.counts.table, sys::RowExclusiveLock, true)
+            }
+    }
+}
+
 impl RowCounts {
     fn get_total(self) -> i64 {
         self.updated + self.deleted
@@ -393,11 +405,12 @@ fn add_row_counts(tables: &mut Vec<TableCounts>, table: sys::Oid, includes_child
 
 fn classify_row_counts(tables: &[TableCounts]) -> ChangeSize {
     let total: i64 = tables.iter().filter(|table| !table.includes_children).map(|table| table.counts.get_total()).sum();
+    let mut used_tables = tables.iter().filter(|table| !table.is_unused_parent());
     let is_mostly_changed =
         |table: &TableCounts| table.has_mostly_changed_partition || table.counts.is_most_of(table.estimated_row_count);
-    if total >= LARGE_ROW_COUNT || tables.iter().any(is_mostly_changed) {
+    if total >= LARGE_ROW_COUNT || used_tables.clone().any(is_mostly_changed) {
         ChangeSize::Notable
-    } else if tables.iter().any(|table| table.counts.get_total() >= MIN_BATCH_ROW_COUNT) {
+    } else if used_tables.any(|table| table.counts.get_total() >= MIN_BATCH_ROW_COUNT) {
         ChangeSize::Batch
     } else {
         ChangeSize::Ordinary
@@ -405,12 +418,13 @@ fn classify_row_counts(tables: &[TableCounts]) -> ChangeSize {
 }
 
 fn record_row_counts(tables: &[TableCounts]) {
-    for &TableCounts { counts: RowCounts { table, updated, deleted }, includes_children, .. } in tables {
+    for total @ &TableCounts { counts: RowCounts { table, updated, deleted }, includes_children, .. } in tables {
         let (schema, name) = read_name(table);
         let actions = if includes_children { TableChange::INHERITED_ACTIONS } else { TableChange::ROW_ACTIONS };
         for (action, row_count) in actions.into_iter().zip([updated, deleted]).filter(|(_, count)| *count > 0) {
+            let row_count = (!total.is_unused_parent()).then_some(row_count as u64);
             // SAFETY: the names are null or C strings.
-            lock_collector().add_change(action, Some(unsafe { format_table(schema, name) }), Some(row_count as u64));
+            lock_collector().add_change(action, Some(unsafe { format_table(schema, name) }), row_count);
         }
     }
 }

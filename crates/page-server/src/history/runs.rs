@@ -90,10 +90,15 @@ pub fn extend_run(run: &mut BatchRun, addition: BatchRun) {
     }
 }
 
+/// A parent's sum counts its children's rows again, but a summary can lack some of those children.
 fn count_rows(commit: &NotableCommit) -> u64 {
-    let changes =
-        commit.summary.changes.iter().filter(|change| !TableChange::INHERITED_ACTIONS.contains(&&*change.action));
-    changes.filter_map(|change| change.row_count).fold(0, u64::saturating_add)
+    let list_counts = |is_inherited| {
+        let changes = commit.summary.changes.iter();
+        let changes =
+            changes.filter(move |change| TableChange::INHERITED_ACTIONS.contains(&&*change.action) == is_inherited);
+        changes.filter_map(|change| change.row_count)
+    };
+    list_counts(true).fold(list_counts(false).fold(0, u64::saturating_add), u64::max)
 }
 
 pub fn is_row_change(change: &TableChange) -> bool {

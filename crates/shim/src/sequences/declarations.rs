@@ -43,6 +43,7 @@ declare_postgres_interface! {
     arrays {}
 
     functions {
+        fn CheckRelationOidLockedByMe(relation: Oid, mode: c_int, or_stronger: bool) -> bool;
         fn IsInParallelMode() -> bool;
         fn TransactionIdIsCurrentTransactionId(xid: TransactionId) -> bool;
         fn has_subclass(relation: Oid) -> bool;
