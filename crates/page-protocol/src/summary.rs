@@ -3,8 +3,8 @@
 //! It is an `XLOG_NOOP` record with the transaction's XID. Its main data is [`MAGIC`], whose last byte is the format
 //! version, then `postcard` of a `TransactionSummary`. Stock PostgreSQL ignores it, and SQL cannot forge it.
 //!
-//! A transaction that is notable only as part of a run of batches writes the same record with [`BATCH_MAGIC`]. A
-//! `SequenceRewind` has [`REWIND_MAGIC`], and is followed by its `RewindCause` unless an earlier release wrote it.
+//! A transaction that is notable only as part of a run of batches writes the same record with [`BATCH_MAGIC`]. An
+//! ordinary transaction of the agent does too, with the default summary. A `SequenceRewind` has [`REWIND_MAGIC`], and is followed by its `RewindCause` unless an earlier release wrote it.
 
 use branchline_types::{RewindCause, SequenceRewind, TransactionSummary};
 

@@ -438,14 +438,24 @@ fn log_summary() {
     }
     drop(ManuallyDrop::into_inner(tables));
     let encode_summary = match size {
-        ChangeSize::Ordinary if !has_ddl => return,
+        ChangeSize::Ordinary if !has_ddl => {
+            if crate::agent_slots::is_agent_session() {
+                log_record(encode_batch_summary(&TransactionSummary::default()));
+            }
+            return;
+        }
         ChangeSize::Batch if !has_ddl => encode_batch_summary,
         _ => encode_transaction_summary,
     };
+    // SAFETY: the transaction is in progress, and the name is null or a C string.
+    let record = encode_summary(&unsafe { take_summary(sys::get_database_name(read_global!(MyDatabaseId))) });
+    log_record(record);
+}
+
+fn log_record(record: Vec<u8>) {
     // SAFETY: the transaction has an XID, so the process can write WAL. The record's data outlives its insertion, and
     // the commit's flush covers it.
     unsafe {
-        let record = encode_summary(&take_summary(sys::get_database_name(read_global!(MyDatabaseId))));
         let record = ManuallyDrop::new(record);
         sys::XLogBeginInsert();
         sys::XLogRegisterData(record.as_ptr().cast(), record.len() as u32);

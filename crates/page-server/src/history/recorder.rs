@@ -91,7 +91,9 @@ impl HistoryRecorder {
         let lsn = record.end_lsn;
         let commit_time = self.counters.commit_time.max(completion.time);
         self.counters.commit_time = commit_time;
-        if completion.is_commit && completion.xid >= FIRST_NORMAL_XID {
+        // The agent's copies of logins and sequences are not commits that a user could lose.
+        let is_from_agent = batch_summary.as_ref().is_some_and(|summary| *summary == TransactionSummary::default());
+        if completion.is_commit && completion.xid >= FIRST_NORMAL_XID && !is_from_agent {
             self.count_commit(lsn, batch);
             let build_commit = |summary| NotableCommit { commit_time, xid: completion.xid, lsn, summary };
             if let Some(commit) = notable_summary.map(build_commit) {
