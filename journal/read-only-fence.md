@@ -30,8 +30,8 @@ read the replay position.
 
 ## Limits
 
-An extension that begins a WAL record inside a critical section, with no earlier check, lock or XID, still writes. It
-would crash a stock standby.
+An extension that begins a WAL record inside a critical section is refused at its buffer lock
+(bug-2303-extension-writes-through-reads.md).
 
 Replication commands pass no hook. The shim refuses the `rename` that creates or drops a persistent slot, and ends a WAL
 sender that streams from one before it reads the consumer's first reply.

@@ -67,6 +67,9 @@ static WRITING_IMPORTS: &[Interception] = define_interceptions! {
         log_newpage, log_newpage_buffer, log_newpage_range, PreventCommandDuringRecovery,
         GetCurrentFullTransactionId, GetCurrentTransactionId, GetTopFullTransactionId, GetTopTransactionId,
     ],
+    // A page's change and its WAL record are in a critical section, which is too late for a refusal.
+    refuse_write_lock => [ConditionalLockBuffer, ConditionalLockBufferForCleanup, LockBufferForCleanup],
+    refuse_exclusive_lock => [LockBuffer],
     refuse_strong_lock => [
         ConditionalLockRelation, ConditionalLockRelationOid, LockRelation, LockRelationOid, RangeVarGetRelidExtended,
         index_open, relation_open, relation_openrv, relation_openrv_extended, table_open, table_openrv,
@@ -122,7 +125,7 @@ fn enforce_after_call(call: Call) -> usize {
     result
 }
 
-fn refuse_write(call: Call) -> usize {
+fn check_write(call: &Call) {
     // An error in a critical section would stop the server, and the page has already changed.
     if let Some(reason) = explain_refusal().filter(|_| read_global!(CritSectionCount) == 0) {
         raise_error(
@@ -131,8 +134,21 @@ fn refuse_write(call: Call) -> usize {
             format!("cannot execute {}(): {reason}", call.function_name),
         );
     }
+}
+
+fn refuse_write(call: Call) -> usize {
+    check_write(&call);
     without_xid::record_write();
     call.run_original()
+}
+
+fn refuse_write_lock(call: Call) -> usize {
+    check_write(&call);
+    call.run_original()
+}
+
+fn refuse_exclusive_lock(call: Call) -> usize {
+    if call.arguments[1] as c_int == sys::BUFFER_LOCK_EXCLUSIVE { refuse_write_lock(call) } else { call.run_original() }
 }
 
 /// A standby has its own slots and statistics, while these are the writer's. A branch that the read-write endpoint has

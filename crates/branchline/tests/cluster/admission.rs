@@ -230,6 +230,53 @@ async fn no_server_starts_with_a_custom_resource_manager() {
 }
 
 #[tokio::test]
+async fn extension_cannot_change_a_page_through_a_read_only_endpoint() {
+    let source = r#"
+        #include "postgres.h"
+        #include "access/relation.h"
+        #include "access/xloginsert.h"
+        #include "fmgr.h"
+        #include "miscadmin.h"
+        #include "storage/bufmgr.h"
+        PG_MODULE_MAGIC;
+        PG_FUNCTION_INFO_V1(empty_page);
+        Datum empty_page(PG_FUNCTION_ARGS) {
+            Relation table = relation_open(PG_GETARG_OID(0), AccessShareLock);
+            Buffer buffer = ReadBuffer(table, 0);
+            switch (PG_GETARG_INT32(1)) {
+                case 0: LockBuffer(buffer, BUFFER_LOCK_EXCLUSIVE); break;
+                case 1: LockBufferForCleanup(buffer); break;
+                case 2: while (!ConditionalLockBuffer(buffer)) {} break;
+                default: while (!ConditionalLockBufferForCleanup(buffer)) {}
+            }
+            START_CRIT_SECTION();
+            PageInit(BufferGetPage(buffer), BLCKSZ, 0);
+            MarkBufferDirty(buffer);
+            log_newpage_buffer(buffer, true);
+            END_CRIT_SECTION();
+            UnlockReleaseBuffer(buffer);
+            relation_close(table, AccessShareLock);
+            PG_RETURN_VOID();
+        }"#;
+    let directory = create_postgres_temp_directory().unwrap();
+    let source_path = directory.path().join("example.c");
+    std::fs::write(&source_path, source).unwrap();
+    let library = compile_server_library(&source_path, directory.path());
+    let cluster = start_with_table().await;
+    let create_function =
+        format!("CREATE FUNCTION empty_page(regclass, int) RETURNS void LANGUAGE c AS '{}'", library.display());
+    cluster.run_sql("shop", &create_function).await;
+    let reader = connect_to_uri(&cluster.get_endpoint_uri("shop", "reads").await).await.unwrap();
+    for lock_method in 0..4 {
+        let error = reader.batch_execute(&format!("SELECT empty_page('orders', {lock_method})")).await.unwrap_err();
+        assert_eq!(error.code(), Some(&SqlState::READ_ONLY_SQL_TRANSACTION), "{error:?}");
+        assert_eq!(cluster.run_sql("shop", "SELECT count(*) FROM orders").await, "1");
+    }
+    cluster.run_sql("shop", "SELECT empty_page('orders', 0)").await;
+    assert_eq!(cluster.run_sql("shop", "SELECT count(*) FROM orders").await, "0");
+}
+
+#[tokio::test]
 async fn direct_connection_commits_after_discarding_its_sequences() {
     let cluster = start_with_table().await;
     let client = connect_to_uri(&cluster.get_compute("shop").await.unwrap().direct_uri).await.unwrap();
