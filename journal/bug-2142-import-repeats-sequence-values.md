@@ -5,7 +5,7 @@
 
 **Cause.** That of bug 404, whose fix is in the shim, which a stock source lacks. Its WAL has a tuple whose `log_cnt` no record covers.
 
-**Fix.** The follower records each database that is copied, or that gets such a tuple, in etcd before it appends that WAL. Before the
+**Fix.** The follower records each database that gets such a tuple, in etcd before it appends that WAL. Before the
 cutover publishes the database, it advances the sequences there by their `log_cnt`.
 
 **Rejected.** Failing the import: a source that creates tenants from a template could never be imported. Checking every database

@@ -5,7 +5,7 @@
 **Cause.** Those of bugs 405 and 412, whose fixes are in the shim. A stock source's WAL omits the contents of a copied range map, and
 the init fork of an index with generic WAL.
 
-**Fix.** As for bug 2142, the follower records the databases. The cutover rebuilds the BRIN indexes of each copied database, and the
+**Fix.** As for bug 2142, the follower records the databases. The cutover rebuilds the BRIN indexes of each database with a copied range map, and the
 unlogged indexes of extensions' access methods, whose tables are empty. A copy's visibility maps stay empty, which is safe.
 
 **Cost.** The cutover scans each table with a BRIN index in a database that was created during the import. Not measured.

@@ -8,7 +8,7 @@ complete copy from a partial one.
 
 **Fix.** A refused file blocks later ones, as on a stock server. That alone would have stopped such a command's archive at most swaps
 under load, because the replaced server was ended in the middle of a copy. It now waits for its archiver's attempt and records the
-outcome, outside the swap's pause. Meanwhile the new server retries the same file.
+outcome, outside the swap's pause. The new server waits for it (bug-2283-concurrent-archive-commands.md).
 
 After a restore of etcd, the history files of lost timelines keep the backoff. They can differ from the archive's copies, so even a
 command that compares contents refuses them for good, and recovery needs only their existence.

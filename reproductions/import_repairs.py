@@ -21,6 +21,7 @@ from .operators_import import start_import, start_source
 from .operators_support import CLUSTER_FLAGS
 
 CREATE_EVENTS = ("CREATE TABLE events (id int)", "CREATE INDEX ON events USING brin (id)")
+IS_INDEX_VALID = "SELECT indisvalid FROM pg_index WHERE indrelid = 'events'::regclass"
 
 
 def import_with_tenant(context):
@@ -133,7 +134,7 @@ def check_import_repairs_database_whose_creation_spans_its_start(context):
 def check_import_continues_sequence_that_prepared_transaction_rewrote(context):
     """Trigger: a transaction that has rewritten a sequence and taken five IDs is still prepared at the cutover.
 
-    Control: the source commits it before the cutover.
+    Control: the source commits it before the cutover. A refusal that names the cause is followed.
     """
     cluster, source = context.start_cluster(*CLUSTER_FLAGS), start_source(context, max_prepared_transactions=2)
     insert, commit = "INSERT INTO items SELECT FROM generate_series(1, 5)", "COMMIT PREPARED 'pending'"
@@ -144,7 +145,34 @@ def check_import_continues_sequence_that_prepared_transaction_rewrote(context):
     run_query(source.uri, "BEGIN", "ALTER SEQUENCE items_id_seq START WITH 2", insert, "PREPARE TRANSACTION 'pending'")
     if not context.should_inject_fault:
         run_query(source.uri, commit)
-    cluster.require_command("database", "cutover", "shop")
     statements = (commit, list_reused_ids) if context.should_inject_fault else (list_reused_ids,)
+    cutover = cluster.run_command("database", "cutover", "shop")
+    if context.should_inject_fault and cutover.exit_code == 3 and "prepared transaction" in str(cutover):
+        run_query(source.uri, commit)
+        statements, cutover = (list_reused_ids,), cluster.run_command("database", "cutover", "shop")
+    assert_true(cutover.exit_code == 0, f"cutover: {cutover}")
     require_equal("committed IDs that the source issues again", run_query(source.uri, *statements), [])
     assert_equal("committed IDs that are issued again", try_query(cluster.get_uri("shop"), *statements), [])
+
+
+@define_case(timeout_seconds=200)
+def check_cutover_finishes_with_locked_copy_of_brin_index(context):
+    """Trigger: the source copies a BRIN index during the import, and a prepared INSERT locks its table.
+
+    Control: the INSERT is committed.
+    """
+    cluster, source = context.start_cluster(*CLUSTER_FLAGS), start_source(context, max_prepared_transactions=2)
+    start_import(cluster, source.uri)
+    run_query(source.uri, "CREATE DATABASE seed")
+    run_query(make_conninfo(source.uri, dbname="seed"), *CREATE_EVENTS)
+    run_query(source.uri, "CREATE DATABASE tenant TEMPLATE seed")
+    end = "PREPARE TRANSACTION 'pending'" if context.should_inject_fault else "COMMIT"
+    run_query(make_conninfo(source.uri, dbname="tenant"), "BEGIN", "INSERT INTO events VALUES (1)", end)
+    uri = finish_cutover(cluster)
+    if context.should_inject_fault:
+        run_query(uri, "COMMIT PREPARED 'pending'")
+    assert_equal("indisvalid", run_query(uri, IS_INDEX_VALID), [(not context.should_inject_fault,)])
+    scan = ("INSERT INTO events VALUES (2)", "SET enable_seqscan = off", "SELECT count(*) FROM events WHERE id > 0")
+    assert_equal("rows", try_query(uri, *scan), [(2,)])
+    assert_equal("rows after REINDEX", try_query(uri, "REINDEX TABLE events", *scan), [(3,)])
+    assert_equal("indisvalid after REINDEX", run_query(uri, IS_INDEX_VALID), [(True,)])

@@ -89,7 +89,7 @@ impl WalService {
             let Handler { server, directory, archive_queue, .. } = &*task_handler;
             tokio::select! {
                 never = publish_pins(&metadata, branch, server, directory) => match never {},
-                _ = async { tokio::join!(task_handler.accept_connections(listener), archive_queue.delete_unused_cursor()) } => {}
+                _ = async { tokio::join!(task_handler.accept_connections(listener), archive_queue.delete_unused_cursor(), archive_queue.renew_claims()) } => {}
             }
         };
         Ok(Self { handler, _task: AbortOnDropHandle::new(tokio::spawn(run_tasks.in_current_span())) })

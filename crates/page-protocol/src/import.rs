@@ -55,6 +55,7 @@ fn is_stored_file(path: &str) -> bool {
         CONTROL_FILE_PATH | "postgresql.auto.conf" | "pg_stat/pgstat.stat" | "pg_logical/replorigin_checkpoint"
     ) || matches!(name, "PG_VERSION" | "pg_filenode.map")
         || directory == "pg_twophase"
+        || path == crate::TIMELINE_HISTORY_PATH
 }
 
 impl Importer {

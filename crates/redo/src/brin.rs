@@ -124,6 +124,13 @@ fn register_range_map_page(page: &mut Page, delta: &Delta) -> Result<()> {
     update_at(page, PAGE_HEADER_SIZE, |meta: &mut Meta| meta.last_range_map_block = block)
 }
 
+/// `page` can belong to any kind of relation.
+pub fn is_range_map_page(page: &Page) -> bool {
+    let is_range_map =
+        |bytes: &[u8]| bytes.len() == Special::SIZE && Special::unpack(bytes).page_type == RANGE_MAP_PAGE_TYPE;
+    page.get_special_space().is_ok_and(is_range_map)
+}
+
 fn build_range_map_page(page: &mut Page, _: &Delta) -> Result<()> {
     initialize_brin_page(page, RANGE_MAP_PAGE_TYPE);
     Ok(())

@@ -51,10 +51,12 @@ mod split;
 mod tests;
 mod visibility_map;
 
+pub use brin::is_range_map_page;
 pub use btree::links::{BtreePage, BtreeTuple};
 pub use check::{
     ConsistencyChecker, RelationSet, SELF_TEST_SQL, check_self_test_wal, compare_pages, compare_written_page,
 };
 pub use delta::apply_delta;
+pub use image::restore_image;
 pub use route::{Route, is_database_row_update, route_record};
 pub use split::{ChangeKind, PageChange, RecordSplitter};

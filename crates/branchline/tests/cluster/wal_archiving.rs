@@ -120,15 +120,20 @@ async fn interrupted_copy_blocks_the_archive_only_after_a_crash() {
         let name = fs::read_to_string(&hanging_path).unwrap().trim().to_owned();
         event.replace_server(&cluster, "shop").await;
         insert_rows(&cluster, "shop", "later").await;
-        // Each series of attempts has three failures and takes 3 s, so a replaced server has passed its minimum lifetime.
-        let is_blocked = format!(
-            "SELECT failed_count > 9 AND last_failed_wal = '{name}' AND archived_count = 0 FROM pg_stat_archiver"
-        );
-        cluster.run_sql("shop", "SELECT pg_stat_reset_shared('archiver')").await;
-        wait_until("the partial copy blocks later files", async || cluster.run_sql("shop", &is_blocked).await == "t")
+        if matches!(event, ServerEvent::Swap) {
+            // It exceeds a replaced server's minimum lifetime, and the time after which an unrenewed claim expires.
+            tokio::time::sleep(std::time::Duration::from_secs(10)).await;
+            fs::remove_file(&hang_path).unwrap();
+        } else {
+            cluster.run_sql("shop", "SELECT pg_stat_reset_shared('archiver')").await;
+            let is_blocked = format!(
+                "SELECT failed_count > 9 AND last_failed_wal = '{name}' AND archived_count = 0 FROM pg_stat_archiver"
+            );
+            wait_until("the partial copy blocks later files", async || {
+                cluster.run_sql("shop", &is_blocked).await == "t"
+            })
             .await;
-        fs::remove_file(&hang_path).unwrap();
-        if !matches!(event, ServerEvent::Swap) {
+            fs::remove_file(&hang_path).unwrap();
             fs::remove_file(archive.directory.path().join(name)).unwrap();
         }
         archive.check_recovery(&cluster, "shop").await;

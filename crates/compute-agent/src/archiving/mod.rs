@@ -4,6 +4,7 @@
 //! so any later server continues where this one ended, and a name always has the same contents. Only the target of
 //! `writes` gets files.
 
+mod claim;
 mod schedule;
 mod status_files;
 mod timelines;
@@ -21,6 +22,7 @@ use futures::future::try_join_all;
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep};
 
+use self::claim::ClaimHolder;
 use self::schedule::{LogPart, Schedule};
 pub use self::timelines::{allocate_timeline, configure_promotion, format_history_path};
 use crate::directory::ServerDirectory;
@@ -63,6 +65,7 @@ pub struct ArchiveQueue {
     /// `None` if the server runs without `archive_mode`.
     timeline: Option<u32>,
     state: Mutex<QueueState>,
+    claim_holder: ClaimHolder,
     has_backlog: AtomicBool,
     shutdown_deadline: OnceLock<Instant>,
 }
@@ -83,6 +86,7 @@ impl ArchiveQueue {
             branch: server.get_routing()?.branch,
             timeline,
             state: Mutex::default(),
+            claim_holder: ClaimHolder::new(),
             has_backlog: AtomicBool::new(false),
             shutdown_deadline: OnceLock::new(),
         })
@@ -112,6 +116,24 @@ impl ArchiveQueue {
                 return tracing::warn!(timeout = ?ATTEMPT_TIMEOUT, "interrupting the archiver of a replaced server");
             }
             sleep(ATTEMPT_POLL_INTERVAL).await;
+        }
+    }
+
+    /// Keeps other archivers waiting while the command runs, and for at most `ATTEMPT_TIMEOUT` after `writes` has left.
+    pub async fn renew_claims(&self) {
+        let mut duty_time = Instant::now();
+        while self.timeline.is_some() {
+            sleep(claim::RENEWAL_INTERVAL).await;
+            if self.server.get_routing().is_ok_and(|routing| routing.has_duty(Duty::ReplicateExternally)) {
+                duty_time = Instant::now();
+            }
+            let state = self.state.lock().await;
+            if state.attempt.is_some()
+                && duty_time.elapsed() < ATTEMPT_TIMEOUT
+                && let Err(error) = self.claim_holder.renew_claim(&self.metadata, self.branch.get_database()).await
+            {
+                tracing::debug!(%error, "the archiver's claim was not renewed");
+            }
         }
     }
 
@@ -194,6 +216,10 @@ impl ArchiveQueue {
     async fn update_schedule(&self, state: &mut QueueState, should_begin: bool) -> Result<()> {
         let (mut schedule, mut transaction) = self.load_schedule().await?;
         let stored = schedule.clone();
+        let should_begin = should_begin && self.claim_holder.may_claim(schedule.archiving.claim);
+        if !should_begin && state.outcome.is_none() {
+            return Ok(());
+        }
         if let Some((file, is_archived)) = state.outcome {
             schedule.finish_attempt(file, is_archived);
         }
@@ -207,6 +233,7 @@ impl ArchiveQueue {
                 Err(error) => return Err(error),
             }
         }
+        self.claim_holder.update_claim(&mut schedule.archiving.claim, attempt.is_some());
         for (part, _) in schedule.parts.iter().zip(&stored.parts).filter(|(part, old)| part.cursor != old.cursor) {
             transaction = transaction.put_record(&part.cursor);
         }

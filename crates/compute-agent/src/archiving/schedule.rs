@@ -201,6 +201,7 @@ mod tests {
             remaining_history_timelines: 0..0,
             pending_files: Vec::new(),
             lost_timelines: Vec::new(),
+            claim: None,
         };
         let parts = vec![build_part(1, 1, fork_lsn), build_part(3, 2, Lsn(5 * MEGABYTE + 8))];
         Schedule { archiving, parts, segment_size: SegmentSize::DEFAULT, timeline: 3, history }
@@ -253,6 +254,9 @@ mod tests {
             assert_eq!(run_attempts(&mut schedule, |file| file != *refused_file), expected_files[..index]);
             schedule.begin_attempt();
             assert_eq!(run_attempts(&mut schedule, |file| file != *refused_file), []);
+            if let WalFile::Segment { lsn, .. } = refused_file {
+                assert_eq!(schedule.get_archived_lsn(), *lsn);
+            }
             assert_eq!(run_attempts(&mut schedule, |_| true), expected_files[index..]);
             assert_eq!(schedule.archiving.pending_files, []);
         }

@@ -6,20 +6,23 @@ use serde::Deserialize;
 use super::connection::{SourceConnection, parse_column};
 
 /// The view omits quotes, so a name that is also a keyword is ambiguous if its file, or a file of names that it refers to
-/// with `@`, quotes it anywhere. PostgreSQL nests such files at most 10 deep.
+/// with `@`, quotes it anywhere. PostgreSQL nests such files at most 10 deep. Words and paths are in the
+/// `escape` format of `bytea`, because the files can have any encoding.
 const RULES_QUERY: &str = r##"WITH RECURSIVE words (file_name, path, word, depth) AS (
-    SELECT DISTINCT file_name, '', '@' || file_name, 0 FROM pg_hba_file_rules
+    SELECT DISTINCT file_name, '', '@"' || encode(convert_to(file_name, getdatabaseencoding()), 'escape') || '"', 0 FROM pg_hba_file_rules
     UNION SELECT file_name, included_path, matches[1], depth + 1
     FROM words, replace(substr(word, 2), '"', '') name,
         concat(CASE WHEN name NOT LIKE '/%' THEN substring(path FROM '.*/') END, name) included_path,
-        regexp_matches(CASE WHEN word LIKE '@_%' THEN pg_read_file(included_path, true) END,
-            '#[^\n]*|((?:"[^"\n]*"|[^\s,#"])+)', 'g') matches
+        regexp_matches(CASE WHEN word LIKE '@_%' THEN encode(pg_read_binary_file(
+            convert_from(decode(included_path, 'escape'), getdatabaseencoding()), true), 'escape') END,
+            '#[^\n]*|((?:"[^"\r\n]*"?|[^\s,#"])+)', 'g') matches
     WHERE word LIKE '@_%' AND depth <= 10)
 SELECT to_json(rule) FROM (
     SELECT *, EXISTS (
         SELECT FROM unnest(database || user_name) token, words
         WHERE token ~ '^(all|sameuser|samerole|samegroup|replication|[+].*)$' AND words.file_name = rules.file_name
-            AND word LIKE '"%' AND replace(word, '"', '') = replace(token, '"', '')
+            AND word LIKE '"%'
+            AND replace(word, '"', '') = replace(encode(convert_to(token, getdatabaseencoding()), 'escape'), '"', '')
     ) AS is_ambiguous
     FROM pg_hba_file_rules rules WHERE type IS DISTINCT FROM 'local' ORDER BY rule_number) rule"##;
 

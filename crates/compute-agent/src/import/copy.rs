@@ -5,7 +5,7 @@ use std::io::Read;
 use std::time::Instant;
 
 use branchline_metadata::records::{FollowState, ImportState};
-use branchline_page_protocol::Importer;
+use branchline_page_protocol::{Importer, TIMELINE_HISTORY_PATH};
 use branchline_postgres_format::{CONTROL_FILE_PATH, ControlFile, RelationPath, SegmentSize, WalDecoder};
 use branchline_types::{Error, Fork, LogPosition, Lsn, PAGE_SIZE, Result};
 use bytes::{Buf, Bytes};
@@ -72,10 +72,19 @@ pub async fn copy_base_backup(
         }
     }
     drop(sender);
-    let (importer, unlogged_relation_count) = extraction.await.map_err(Error::internal)??;
+    let (mut importer, unlogged_relation_count) = extraction.await.map_err(Error::internal)??;
     // The source reports wrong checksums only now, so nothing is published earlier.
     let end_lsn = parse_column(connection.receive_rows().await?.first(), 0)?;
-    run_blocking(move || importer.finish_import()).await?;
+    // A base backup omits it, and without it no later timeline would lead back to the source's own backups.
+    let history = match timeline {
+        1 => None,
+        _ => Some(connection.query_row::<2>(&format!("TIMELINE_HISTORY {timeline}")).await?),
+    };
+    run_blocking(move || {
+        history.map_or(Ok(()), |[_, contents]| importer.add_file(TIMELINE_HISTORY_PATH, contents.as_bytes()))?;
+        importer.finish_import()
+    })
+    .await?;
     let state = FollowState {
         system_identifier,
         timeline,

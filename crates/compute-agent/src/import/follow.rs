@@ -159,7 +159,7 @@ impl Follower<'_> {
         while let Some(record) = self.decoder.decode_record(&mut input)? {
             // This also fails for a record that page servers cannot replay, such as one of an extension's own type.
             let event = record.decode_event()?;
-            collect_repairs(&record, &event, &mut self.repairs);
+            collect_repairs(&record, &event, &mut self.repairs)?;
             match event {
                 Event::Checkpoint { is_shutdown: true, .. } if record.start_lsn >= self.connection_lsn => {
                     self.shutdown_lsn = Some(record.end_lsn);

@@ -8,6 +8,8 @@ use postgres_protocol::escape::{escape_identifier, escape_literal};
 
 use super::connection::{SourceConnection, is_source_running, parse_column, parse_source_uri};
 use super::follow::reserve_wal;
+use super::record::PROGRESS_INTERVAL;
+use super::repair::check_prepared_transactions;
 use crate::admin::AdminSessions;
 
 const SUPPORTED_MAJOR_VERSION: u32 = 18;
@@ -101,10 +103,23 @@ pub async fn find_cutover_lsn(metadata: &Metadata, name: &String, is_forced: boo
         check_identity(parse_column::<i64>(rows.first(), 0)? as u64, parse_column(rows.first(), 1)?, state)?;
         let rows =
             connection.run_command("SELECT pg_logical_emit_message(false, 'branchline.cutover', '', true)").await?;
-        parse_column(rows.first(), 0)
+        Ok::<_, Error>((parse_column::<Lsn>(rows.first(), 0)?, connection))
     };
     match flush_wal.await {
-        Ok(lsn) => Ok(lsn),
+        Ok((lsn, _)) if is_forced => Ok(lsn),
+        Ok((lsn, mut connection)) => {
+            // The follower records a repair before it appends the WAL that needs it.
+            let wait_for_follower = async {
+                loop {
+                    let import = metadata.get_required::<ImportRecord>(name).await?.value;
+                    match import.state {
+                        ImportState::Following(state) if state.imported_lsn < lsn => tokio::time::sleep(PROGRESS_INTERVAL).await,
+                        _ => return Ok::<_, Error>(import.repairs),
+                    }
+                }
+            };
+            check_prepared_transactions(&mut connection, wait_for_follower).await.map(|()| lsn)
+        }
         Err(error) if state.imported_lsn < state.consistent_lsn => Err(error),
         Err(_) if is_forced => Ok(state.imported_lsn),
         Err(_) if state.is_source_shut_down && !is_source_running(&import.source_uri).await => {

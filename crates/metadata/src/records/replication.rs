@@ -49,6 +49,14 @@ pub struct PendingWalFile {
     pub backoff_file_count: u32,
 }
 
+/// It expires when another server has seen it unchanged for a while, so it needs no common clock.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ArchiverClaim {
+    pub owner: u64,
+    /// Each attempt and each renewal changes it.
+    pub version: u64,
+}
+
 /// The state of the user's archive, which all branches of a database share.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ArchivingRecord {
@@ -65,6 +73,9 @@ pub struct ArchivingRecord {
     /// The timelines that may have been allocated after a backup from which etcd was restored.
     #[serde(default)]
     pub lost_timelines: Vec<RangeInclusive<u32>>,
+    /// Two commands that write one file at once can corrupt it, so only one archiver has a file at a time.
+    #[serde(default)]
+    pub claim: Option<ArchiverClaim>,
 }
 define_record!(ArchivingRecord, "archiving", DatabaseId, |archiving| archiving.database);
 
