@@ -6,7 +6,8 @@ copied database had none of its 10,000 rows.
 **Cause.** That record copies the template as storage has it, and before the base backup's end those pages can be newer than the record.
 PostgreSQL's manual states the same limit for any base backup.
 
-**Fix.** The import fails at such a record before the backup's end. The default strategy logs each page, and is not affected.
+**Fix.** The import fails if the template changes between such a record and the backup's end. The default strategy logs each page, and
+is not affected. A first version failed at the record itself, which broke an existing test that copies the unchanged `template1`.
 
 **Cost.** That import must be repeated.
 

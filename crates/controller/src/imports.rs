@@ -98,6 +98,7 @@ pub async fn start_import(controller: &Controller, request: &RequestId, options:
             unlogged_relation_count: 0,
             cutover: None,
             repairs: Default::default(),
+            copied_templates: Default::default(),
         };
         let creation = CreationRecord {
             database: pending.database.id,

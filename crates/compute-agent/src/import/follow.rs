@@ -1,12 +1,13 @@
 //! Appends the source's WAL to the branch's log, byte for byte, until the cutover.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use branchline_log::{LogWriter, WriterObserver};
 use branchline_metadata::Transaction;
-use branchline_metadata::records::{FollowState, ImportState, LogRecord};
-use branchline_postgres_format::{Event, SegmentSize, WalDecoder};
+use branchline_metadata::records::{FollowState, ImportRecord, ImportState, LogRecord};
+use branchline_postgres_format::{Event, Record, ResourceManager, SegmentSize, WalDecoder};
 use branchline_types::{ComputeId, Error, LogPosition, Lsn, Result, Timestamp};
 use bytes::{Buf, BufMut, Bytes};
 use tokio::sync::watch;
@@ -16,6 +17,7 @@ use super::record::{Import, PROGRESS_INTERVAL};
 use super::repair::{Repairs, collect_repairs};
 
 const MAX_UNCOMMITTED_BYTES: u64 = 32 << 20;
+const XLOG_FPI_FOR_HINT: u8 = 0xA0;
 const WAL_LEVEL_MINIMAL: u32 = 0;
 /// Each status update asks for a reply, so a longer silence means that the source is unreachable.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(60);
@@ -53,7 +55,7 @@ pub async fn follow_wal(
 ) -> Result<()> {
     let log = import.cluster.context.metadata.get_required::<LogRecord>(&import.branch).await?;
     let connection_lsn = parse_column(connection.run_command("IDENTIFY_SYSTEM").await?.first(), 2)?;
-    let repairs = import.load_record().await?.value.repairs;
+    let ImportRecord { repairs, copied_templates, .. } = import.load_record().await?.value;
     let authority = || async { Ok(Transaction::new().require_unchanged(&import.load_record().await?)) };
     let (sender, commits) = watch::channel(Ok((Lsn::ZERO, Lsn::ZERO)));
     let observer = Arc::new(CommitObserver(sender));
@@ -76,6 +78,7 @@ pub async fn follow_wal(
         connection_lsn,
         shutdown_lsn: None,
         repairs,
+        copied_templates,
         state,
     };
     let result = follower.stream_wal(&mut connection, slot).await;
@@ -97,6 +100,7 @@ struct Follower<'a> {
     /// The end of the shutdown checkpoint that the source wrote during this connection.
     shutdown_lsn: Option<Lsn>,
     repairs: Repairs,
+    copied_templates: BTreeSet<u32>,
     state: &'a mut FollowState,
 }
 
@@ -155,11 +159,19 @@ impl Follower<'_> {
             return Err(build_protocol_error(&format!("WAL at {}", self.decoder.get_input_lsn())));
         }
         let mut input = &message[..];
-        let repair_count = self.repairs.len();
+        let stored_counts = (self.repairs.len(), self.copied_templates.len());
         while let Some(record) = self.decoder.decode_record(&mut input)? {
             // This also fails for a record that page servers cannot replay, such as one of an extension's own type.
             let event = record.decode_event()?;
             collect_repairs(&record, &event, &mut self.repairs)?;
+            let is_during_copy = record.start_lsn < self.state.consistent_lsn;
+            // The copy was made from the template's pages in the base backup, which can have this later change.
+            if is_during_copy && self.copied_templates.iter().any(|oid| changes_database(&record, &event, *oid)) {
+                return Err(Error::refused(
+                    "during the copy, the source created a database with STRATEGY file_copy and then changed its template; \
+                     repeat the import",
+                ));
+            }
             match event {
                 Event::Checkpoint { is_shutdown: true, .. } if record.start_lsn >= self.connection_lsn => {
                     self.shutdown_lsn = Some(record.end_lsn);
@@ -167,11 +179,8 @@ impl Follower<'_> {
                 Event::CreateTablespace { .. } => {
                     return Err(Error::refused("the source created a tablespace, which cannot be imported"));
                 }
-                // The template's pages in the base backup can be newer than this record.
-                Event::CreateDatabase { copy_from: Some(_), .. } if record.start_lsn < self.state.consistent_lsn => {
-                    return Err(Error::refused(
-                        "the source created a database with STRATEGY file_copy during the copy; repeat the import",
-                    ));
+                Event::CreateDatabase { copy_from: Some(template), .. } if is_during_copy => {
+                    self.copied_templates.insert(template.database);
                 }
                 Event::ParameterChange(parameters) if parameters.wal_level == WAL_LEVEL_MINIMAL => {
                     return Err(Error::refused("the source ran with wal_level=minimal, so its WAL can lack rows"));
@@ -179,10 +188,28 @@ impl Follower<'_> {
                 _ => {}
             }
         }
-        if self.repairs.len() > repair_count {
-            self.import.update_record(|record| record.repairs.extend(&self.repairs)).await?;
+        if (self.repairs.len(), self.copied_templates.len()) != stored_counts {
+            let extend_record = |record: &mut ImportRecord| {
+                record.repairs.extend(&self.repairs);
+                record.copied_templates.extend(&self.copied_templates);
+            };
+            self.import.update_record(extend_record).await?;
         }
         self.writer.append_wal(lsn, &message)
+    }
+}
+
+/// Tells whether `record` changes the files of the database `oid`, apart from hint bits.
+fn changes_database(record: &Record, event: &Event, oid: u32) -> bool {
+    match event {
+        Event::DropDatabase { database, .. } => *database == oid,
+        Event::TruncateRelation(truncation) => truncation.relation.database == oid,
+        _ if record.header.resource_manager == ResourceManager::XLOG
+            && record.header.get_opcode() == XLOG_FPI_FOR_HINT =>
+        {
+            false
+        }
+        _ => record.iterate_blocks().any(|block| block.file.relation.database == oid),
     }
 }
 

@@ -23,6 +23,9 @@ pub struct ImportRecord {
     /// By the OID of a PostgreSQL database. Each is recorded before the log has the WAL that needs it.
     #[serde(default)]
     pub repairs: BTreeSet<(u32, ImportRepair)>,
+    /// The OIDs of the databases that `STRATEGY file_copy` copied during the base backup. Recorded like `repairs`.
+    #[serde(default)]
+    pub copied_templates: BTreeSet<u32>,
 }
 define_record!(ImportRecord, "imports", String, |import| import.name.clone());
 
