@@ -19,7 +19,8 @@ branch: when `writes` returned, the new role got the old one's privileges. Each 
 and the OID there. Origins match after shared OIDs and before names. The marker is a row of `pg_shdescription` under a class that no
 object has, so it is transactional, inherited by forks, absent from dumps, and outlives `DROP ROLE`. A branch that becomes production gets
 empty markers for its other roles, which proves later that it dropped them. Copies that an earlier release made get their markers at the
-next copy that matches them by name. A move with `--restore-logins` writes none.
+next copy that matches them by name. A move with `--restore-logins` writes none. If only markers differ, their failure is
+logged and the move goes on, because a server close to wraparound refuses their XID (`writes_moves_to_a_server_without_xids`).
 
 We rejected a mapping in etcd, which would have to follow forks and interrupted copies, and a security label, which `pg_dumpall` would dump.
 

@@ -50,3 +50,15 @@ async fn server_without_xids_is_restored_after_its_last_commit_and_swapped() {
     }
     assert_eq!(cluster.run_sql("shop/second", "SELECT gid FROM pg_prepared_xacts").await, "lock");
 }
+
+#[tokio::test]
+async fn writes_moves_to_a_server_without_xids() {
+    let cluster = TestCluster::start().await;
+    cluster.create_database("shop", &["--set=max_prepared_transactions=1", "--set=autovacuum=off"]).await;
+    cluster.run_sql("shop", "CREATE ROLE clerk").await;
+    cluster.run_json(&["branch", "create", "shop/aged"]).await;
+    // A move logs in to each database, which a prepared rename would block.
+    cluster.run_sql("shop/aged", &APPROACH_XID_LIMIT.replace("RENAME TO locked", "CONNECTION LIMIT 50")).await;
+    use_remaining_xids(&cluster.connect_to_branch("shop/aged").await).await;
+    cluster.run_json(&["endpoint", "set", "shop", "writes", "--branch=aged"]).await;
+}

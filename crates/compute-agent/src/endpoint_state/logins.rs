@@ -92,14 +92,23 @@ pub async fn replace_logins(agent: &Agent, admin: &AdminSessions, call: &Replace
         replacement.build_role_changes(),
         replacement.build_setting_changes(&databases.into_iter().collect()),
         replacement.build_membership_changes(),
-        replacement.build_marker_changes(&origins),
-        Vec::from_iter(call.is_production.then(build_empty_marker_insertion)),
     ]
     .concat();
-    if statements.is_empty() {
+    let mut markers = replacement.build_marker_changes(&origins);
+    markers.extend(call.is_production.then(build_empty_marker_insertion));
+    let has_equal_logins = statements.is_empty();
+    if has_equal_logins && markers.is_empty() {
         return Ok(());
     }
-    admin.execute_with_priority(session, &format!("{PLANNER_SETTINGS}; {}", statements.join(";"))).await
+    let statements = format!("{PLANNER_SETTINGS}; {}", [statements, markers].concat().join(";"));
+    match admin.execute_with_priority(session, &statements).await {
+        // Close to wraparound, PostgreSQL refuses the XID. That must not stop a move, and the names still match.
+        Err(error) if has_equal_logins => {
+            tracing::warn!(%error, "the origins of the roles were not stored");
+            Ok(())
+        }
+        result => result,
+    }
 }
 
 /// Maps the OID of each expected role that the target already has to its OID there.
