@@ -111,7 +111,9 @@ async fn run_child_process(seed: u64) -> Result<(bool, String)> {
     let child = command.stdout(Stdio::piped()).kill_on_drop(true).spawn()?;
     let build_error = |_| Error::internal(format!("seed={seed} did not end within {RUN_TIMEOUT:?}"));
     let output = tokio::time::timeout(RUN_TIMEOUT, child.wait_with_output()).await.map_err(build_error)??;
-    Ok((output.status.success(), format!("seed={seed} {}", String::from_utf8_lossy(&output.stdout).trim_end())))
+    let summary = String::from_utf8_lossy(&output.stdout);
+    let summary = if summary.is_empty() { output.status.to_string() } else { summary.trim_end().to_owned() };
+    Ok((output.status.success(), format!("seed={seed} {summary}")))
 }
 
 async fn run_seeds(arguments: &Arguments) -> Result<ExitCode> {
