@@ -5,7 +5,7 @@ for bug 1044 made it happen at the cutover instead of the first swap.
 
 **Cause.** A base backup omits the timeline history, so the next history file named only the source's last timeline.
 
-**Fix.** The import fetches it with `TIMELINE_HISTORY`, and stores it with the copy.
+**Fix.** The import reads it from the source, and stores it with the copy.
 
 **Cost.** None. A database that an earlier release imported from such a source keeps its short history.
 

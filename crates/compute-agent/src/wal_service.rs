@@ -13,6 +13,7 @@ use branchline_metadata::Metadata;
 use branchline_postgres_format::{TimelineHistory, WalIdentity};
 use branchline_types::{Lsn, Result};
 use parking_lot::Mutex;
+use rustix::process::Pid;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{UnixListener, UnixStream};
 use tokio::task::JoinSet;
@@ -135,7 +136,8 @@ impl Handler {
         let reply = if !self.server.is_primary() {
             Ok(None)
         } else if let Some(archived_name) = request.strip_prefix(ARCHIVE_REQUEST) {
-            Ok(self.archive_queue.prepare_next_file(archived_name).await.map(String::into_bytes))
+            let archiver_pid = socket.peer_cred()?.pid().and_then(Pid::from_raw);
+            Ok(self.archive_queue.prepare_next_file(archived_name, archiver_pid).await.map(String::into_bytes))
         } else if let Some((timeline, lsn)) = self.origin.identity.segment_size.parse_file_name(&request) {
             self.restore_segment(request, timeline, lsn).await
         } else {

@@ -13,7 +13,7 @@
 #![allow(unsafe_code)]
 
 use std::collections::BTreeSet;
-use std::ffi::{CStr, c_char, c_int, c_void};
+use std::ffi::{CStr, c_char, c_int, c_uint, c_void};
 use std::ptr;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
@@ -70,6 +70,7 @@ static WRITING_IMPORTS: &[Interception] = define_interceptions! {
     // A page's change and its WAL record are in a critical section, which is too late for a refusal.
     refuse_write_lock => [ConditionalLockBuffer, ConditionalLockBufferForCleanup, LockBufferForCleanup],
     refuse_exclusive_lock => [LockBuffer],
+    refuse_locking_read => [ReadBufferExtended],
     refuse_strong_lock => [
         ConditionalLockRelation, ConditionalLockRelationOid, LockRelation, LockRelationOid, RangeVarGetRelidExtended,
         index_open, relation_open, relation_openrv, relation_openrv_extended, table_open, table_openrv,
@@ -145,6 +146,11 @@ fn refuse_write(call: Call) -> usize {
 fn refuse_write_lock(call: Call) -> usize {
     check_write(&call);
     call.run_original()
+}
+
+fn refuse_locking_read(call: Call) -> usize {
+    let is_locking = [sys::RBM_ZERO_AND_LOCK, sys::RBM_ZERO_AND_CLEANUP_LOCK].contains(&(call.arguments[3] as c_uint));
+    if is_locking { refuse_write_lock(call) } else { call.run_original() }
 }
 
 fn refuse_exclusive_lock(call: Call) -> usize {

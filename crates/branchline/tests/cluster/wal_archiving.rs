@@ -121,8 +121,13 @@ async fn interrupted_copy_blocks_the_archive_only_after_a_crash() {
         event.replace_server(&cluster, "shop").await;
         insert_rows(&cluster, "shop", "later").await;
         if matches!(event, ServerEvent::Swap) {
+            cluster.run_sql("shop", "SELECT pg_stat_reset_shared('archiver')").await;
             // It exceeds a replaced server's minimum lifetime, and the time after which an unrenewed claim expires.
             tokio::time::sleep(std::time::Duration::from_secs(10)).await;
+            assert_eq!(
+                cluster.run_sql("shop", "SELECT failed_count + archived_count FROM pg_stat_archiver").await,
+                "0"
+            );
             fs::remove_file(&hang_path).unwrap();
         } else {
             cluster.run_sql("shop", "SELECT pg_stat_reset_shared('archiver')").await;

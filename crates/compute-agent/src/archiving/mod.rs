@@ -19,6 +19,7 @@ use branchline_metadata::{Metadata, Transaction};
 use branchline_postgres_format::TimelineHistory;
 use branchline_types::{BranchId, Error, Lsn, Result};
 use futures::future::try_join_all;
+use rustix::process::{Pid, Signal, kill_process_group};
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep};
 
@@ -47,6 +48,8 @@ struct Attempt {
 #[derive(Default)]
 struct QueueState {
     attempt: Option<Attempt>,
+    /// The archiver leads a process group, which includes its command.
+    archiver_pid: Option<Pid>,
     /// The last attempt's file and whether it succeeded, until etcd has recorded that.
     outcome: Option<(WalFile, bool)>,
     archived_lsn: Lsn,
@@ -68,6 +71,16 @@ pub struct ArchiveQueue {
     claim_holder: ClaimHolder,
     has_backlog: AtomicBool,
     shutdown_deadline: OnceLock<Instant>,
+}
+
+/// A command outlives a postmaster that was killed, and would write its file beside the next server's command.
+impl Drop for ArchiveQueue {
+    fn drop(&mut self) {
+        let state = self.state.get_mut();
+        if let Some(pid) = state.archiver_pid.filter(|_| state.attempt.is_some()) {
+            kill_process_group(pid, Signal::KILL).ok();
+        }
+    }
 }
 
 impl ArchiveQueue {
@@ -154,8 +167,9 @@ impl ArchiveQueue {
 
     /// Ends the previous attempt, and returns the name of the file in `pg_wal` that the archiver must archive next.
     /// `archived_name` is the file that it has archived since its last call, or empty.
-    pub async fn prepare_next_file(&self, archived_name: &str) -> Option<String> {
+    pub async fn prepare_next_file(&self, archived_name: &str, archiver_pid: Option<Pid>) -> Option<String> {
         let mut state = self.state.lock().await;
+        state.archiver_pid = archiver_pid;
         self.advance_queue(&mut state, archived_name).await.unwrap_or_else(|error| {
             tracing::warn!(%error, "no file was passed to the archiver");
             state.retry_time = Some(Instant::now() + RETRY_DELAY);

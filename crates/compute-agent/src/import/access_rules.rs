@@ -15,7 +15,7 @@ const RULES_QUERY: &str = r##"WITH RECURSIVE words (file_name, path, word, depth
         concat(CASE WHEN name NOT LIKE '/%' THEN substring(path FROM '.*/') END, name) included_path,
         regexp_matches(CASE WHEN word LIKE '@_%' THEN encode(pg_read_binary_file(
             convert_from(decode(included_path, 'escape'), getdatabaseencoding()), true), 'escape') END,
-            '#[^\n]*|((?:"[^"\r\n]*"?|[^\s,#"])+)', 'g') matches
+            '#[^\n]*|((?:"[^"\r\n]*(?:"|(?=[\r\n])|$)|[^\s,#"])+)', 'g') matches
     WHERE word LIKE '@_%' AND depth <= 10)
 SELECT to_json(rule) FROM (
     SELECT *, EXISTS (

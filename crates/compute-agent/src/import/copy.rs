@@ -14,6 +14,7 @@ use tokio::sync::mpsc;
 use super::connection::{SourceConnection, build_protocol_error, parse_column};
 use super::record::{Import, PROGRESS_INTERVAL};
 use super::source;
+use crate::archiving::format_history_path;
 use crate::blocking::run_blocking;
 
 /// The source sends chunks of 32 kB, so at most 8 MB wait for the page servers.
@@ -76,12 +77,14 @@ pub async fn copy_base_backup(
     // The source reports wrong checksums only now, so nothing is published earlier.
     let end_lsn = parse_column(connection.receive_rows().await?.first(), 0)?;
     // A base backup omits it, and without it no later timeline would lead back to the source's own backups.
-    let history = match timeline {
-        1 => None,
-        _ => Some(connection.query_row::<2>(&format!("TIMELINE_HISTORY {timeline}")).await?),
-    };
+    let history_path = format_history_path(timeline);
+    let query = format!("SELECT encode(pg_read_binary_file('{history_path}', true), 'hex')");
+    let [history] = connection.query_row(&query).await?;
+    let history = hex::decode(history).map_err(|_| build_protocol_error("its timeline history"))?;
     run_blocking(move || {
-        history.map_or(Ok(()), |[_, contents]| importer.add_file(TIMELINE_HISTORY_PATH, contents.as_bytes()))?;
+        if !history.is_empty() {
+            importer.add_file(TIMELINE_HISTORY_PATH, &history[..])?;
+        }
         importer.finish_import()
     })
     .await?;

@@ -21,10 +21,12 @@ const PREPARED_LOCKS: &str = "pg_locks WHERE pid IS NULL AND locktype = 'relatio
 fn build_advance_statement() -> String {
     format!(
         "DO $$ DECLARE definition record; state record; BEGIN
-            FOR definition IN SELECT seqrelid::regclass AS name FROM pg_sequence WHERE seqrelid IN (SELECT relation
-                FROM {PREPARED_LOCKS} AND database = (SELECT oid FROM pg_database WHERE datname = current_database()))
+            -- A relation that such a transaction has created is invisible, and may be a sequence.
+            FOR definition IN SELECT relation::regclass AS name FROM {PREPARED_LOCKS}
+                AND database = (SELECT oid FROM pg_database WHERE datname = current_database())
+                AND relation NOT IN (SELECT oid FROM pg_class WHERE relkind <> 'S')
             LOOP
-                RAISE 'a prepared transaction changes the sequence %; finish it on the source, and import again', definition.name;
+                RAISE 'a prepared transaction changes the relation %; finish it on the source, and import again', definition.name;
             END LOOP;
             FOR definition IN SELECT pg_sequence.* FROM pg_sequence JOIN pg_class ON oid = seqrelid WHERE relpersistence = 'p' LOOP
                 EXECUTE format('SELECT last_value, log_cnt FROM %s', definition.seqrelid::regclass) INTO state;
@@ -93,7 +95,7 @@ pub fn collect_repairs(record: &Record, event: &Event, repairs: &mut Repairs) ->
     Ok(())
 }
 
-/// Returns `Refused` if the source has a prepared transaction that may hide a sequence's new file from the repair.
+/// Returns `Refused` if the source has a prepared transaction that may block a repair, or hide an object from it.
 pub async fn check_prepared_transactions(
     source: &mut SourceConnection,
     load_repairs: impl Future<Output = Result<Repairs>>,
@@ -103,8 +105,8 @@ pub async fn check_prepared_transactions(
     match rows
         .iter()
         .flatten()
-        .flat_map(|oid| oid.parse())
-        .find(|oid| repairs.contains(&(*oid, ImportRepair::Sequences)))
+        .flat_map(|oid| oid.parse::<u32>())
+        .find(|oid| repairs.iter().any(|(database, _)| database == oid))
     {
         Some(oid) => Err(Error::refused(format!(
             "a prepared transaction has DDL in the source's database with OID {oid}; commit it or roll it back first"

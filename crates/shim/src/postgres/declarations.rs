@@ -43,6 +43,8 @@ declare_postgres_interface! {
         B_WAL_RECEIVER: BackendType = 14;
         BUFFER_LOCK_EXCLUSIVE: c_int = 2;
         BUFFER_LOCK_SHARE: c_int = 1;
+        RBM_ZERO_AND_LOCK: c_uint = 1;
+        RBM_ZERO_AND_CLEANUP_LOCK: c_uint = 2;
         BM_DIRTY: u32 = 1 << 23;
         BM_VALID: u32 = 1 << 24;
         BM_PERMANENT: u32 = 1 << 31;
