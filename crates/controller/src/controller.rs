@@ -89,6 +89,11 @@ impl Controller {
         self.nodes.get_record(name).is_some_and(|node| node.is_reachable)
     }
 
+    /// A node that has only missed a few probes may return with its connections.
+    pub fn may_be_running(&self, node: &NodeRecord) -> bool {
+        node.is_reachable || self.clock.has_recent_sample(&node.name)
+    }
+
     pub async fn call_node<C: Call>(&self, name: &NodeName, request: &C, timeout: Duration) -> Result<C::Response> {
         let node = self.nodes.get_record(name).ok_or_else(|| Error::unavailable(format!("node {name} is unknown")))?;
         self.context.rpc.send_call(&node.control_address, request, timeout).await.add_context(|| name)

@@ -40,8 +40,8 @@ pub async fn describe_agent_work(controller: &Controller, node: &NodeRecord) -> 
         _ => describe_swap(controller, compute),
     };
     let mut items: Vec<_> = computes.iter().map(describe_compute).collect();
-    // A lost agent's statuses stay, and its imports count as failed. One that has only missed a few probes may return.
-    if !node.is_reachable && !controller.clock.has_recent_sample(&node.name) {
+    // A lost agent's statuses stay, and its imports count as failed.
+    if !controller.may_be_running(node) {
         return Ok(items);
     }
     for status in metadata.list_records::<ComputeStatusRecord>(&()).await? {

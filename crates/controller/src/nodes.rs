@@ -36,9 +36,9 @@ pub async fn require_undrained(
     }
 }
 
-/// Returns the client count of a gateway once it follows `node`. Other roles and unreachable gateways have none.
+/// Returns the client count of a gateway once it follows `node`. Other roles and lost gateways have none.
 async fn sync_gateway(controller: &Controller, node: &NodeRecord) -> Result<usize> {
-    if node.role != NodeRole::Gateway || !node.is_reachable {
+    if node.role != NodeRole::Gateway || !controller.may_be_running(node) {
         return Ok(0);
     }
     controller.call_node(&node.name, &SyncDrain { is_draining: node.is_draining }, GATEWAY_CALL_TIMEOUT).await

@@ -209,6 +209,10 @@ impl Standby {
         if let Ok(Err(_)) = replay {
             return Err(Error::internal(format!("the replacement server failed: {}", self.wait_for_failure().await)));
         }
+        // Replay continues without the postmaster, but a promotion does not.
+        if self.server.postmaster.is_stopped() {
+            return Err(Error::internal("the replacement's postmaster was stopped by a signal"));
+        }
         Ok(StandbyStatus {
             missing_settings: crate::ignored_settings::list_missing_settings(&self.server)?,
             capacities: self.capacities.clone(),

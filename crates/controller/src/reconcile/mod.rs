@@ -28,6 +28,7 @@ use tokio::sync::Semaphore;
 
 pub use self::garbage_collection::collect_garbage;
 use self::leader::Leadership;
+pub use self::replacements::confirm_lost_host;
 use crate::controller::Controller;
 use crate::storage_size::refresh_storage_sizes;
 

@@ -133,7 +133,7 @@ async fn list_better_hosts(controller: &Controller, current: &ComputeRecord, fau
 
 /// A host that misses probes while its writer renews its lease is busy, or cut off from the controllers. Returns false
 /// if it answers again within the grace period. A successor must wait for the lease anyway, so a dead host loses no time.
-async fn confirm_lost_host(controller: &Controller, current: &ComputeRecord) -> bool {
+pub async fn confirm_lost_host(controller: &Controller, current: &ComputeRecord) -> bool {
     let grace_period = if current.primary.is_test_branch { TEST_BRANCH_GRACE_PERIOD } else { PRODUCTION_GRACE_PERIOD };
     let is_lost = || !controller.is_reachable(&current.primary.node);
     let wait_for_last_renewal = async {

@@ -128,7 +128,7 @@ async fn wait_for_swappable_server(
         {
             return Err(Error::refused("another swap of this branch is in progress"));
         }
-        let state = probe_primary(controller, &current.primary).await?;
+        let state = confirm_primary_state(controller, &current).await?;
         let status = controller.compute_statuses.get_record(&(branch, current.primary.id));
         let has_failed = status.is_some_and(|status| status.is_faulty());
         let is_overdue = Instant::now() >= start_deadline;
@@ -213,6 +213,18 @@ async fn probe_primary(controller: &Controller, primary: &ComputeSpec) -> Result
     Ok(PrimaryState::Unresponsive)
 }
 
+/// Gives a host that misses probes the same grace period as healing does.
+async fn confirm_primary_state(controller: &Controller, current: &ComputeRecord) -> Result<PrimaryState> {
+    loop {
+        let state = probe_primary(controller, &current.primary).await?;
+        if controller.is_reachable(&current.primary.node)
+            || crate::reconcile::confirm_lost_host(controller, current).await
+        {
+            return Ok(state);
+        }
+    }
+}
+
 /// Such a replacement serves clients before etcd names it, so removing it would be a crash.
 async fn holds_handover(controller: &Controller, replacement: &ComputeSpec) -> Result<bool> {
     Ok(matches!(probe_primary(controller, replacement).await?, PrimaryState::Serving | PrimaryState::Switching))
@@ -251,7 +263,8 @@ pub async fn clean_up_swaps(controller: &Controller) -> Result<()> {
         let node = status.and_then(|status| controller.nodes.get_record(&status.node));
         let is_reading = |compute: &ComputeRecord| {
             let is_assigned = compute.iterate_specs().any(|spec| spec.id == pin.holder);
-            compute.primary.id != pin.holder && (is_assigned || node.is_some_and(|node| node.is_reachable))
+            compute.primary.id != pin.holder
+                && (is_assigned || node.is_some_and(|node| controller.may_be_running(&node)))
         };
         if !compute.as_deref().is_some_and(is_reading) {
             let key = (pin.branch, pin.holder);

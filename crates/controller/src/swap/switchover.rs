@@ -13,7 +13,9 @@ use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::{INITIAL_PROGRESS, build_abandonment, holds_handover, probe_primary, set_replacement, summarize_restart};
+use super::{
+    INITIAL_PROGRESS, build_abandonment, confirm_primary_state, holds_handover, set_replacement, summarize_restart,
+};
 use crate::api::SwapSummary;
 use crate::computes;
 use crate::controller::{Controller, retry_until_timeout};
@@ -90,7 +92,7 @@ impl Switchover<'_> {
                     "the swap was abandoned, because the server was stopped or replaced meanwhile",
                 ));
             };
-            let state = probe_primary(self.controller, &record.primary).await?;
+            let state = confirm_primary_state(self.controller, &record).await?;
             // An earlier try of this request is in its pause.
             if state == PrimaryState::Switching {
                 sleep(RETRY_DELAY).await;
