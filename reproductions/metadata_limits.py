@@ -1,0 +1,232 @@
+"""Commits that an old metadata backup, an old etcd or a copy of the bucket does not have."""
+
+import re
+import shutil
+import signal
+import time
+
+from .backup_outages import FAILING_BACKUPS, lose_and_restore_etcd, start_database_with_proxy
+from .cluster_identity import commit_in_new_epoch, read_node_log
+from .consensus_nodes import start_replacement_node
+from .harness import (
+    FIRST_PROXY_PORT,
+    SERVICE_ROLES,
+    assert_equal,
+    assert_true,
+    define_case,
+    is_running,
+    require_condition,
+    require_equal,
+    run_query,
+    send_signal,
+    try_query,
+    wait_until,
+)
+from .infrastructure import FAST_ARCHIVING, try_restart_node
+from .infrastructure_support import replace_configuration, start_extra_node, start_second_cluster, stop_extra_node
+from .operators import COUNT_ORDERS, INSERT_ORDERS
+from .operators_known import assert_rows_or_error, copy_node_directories, start_database
+from .operators_support import erase_nodes_together, kill_nodes_together, restore_metadata, wait_for_query
+from .unsaved_metadata import start_backup_proxy
+
+# Only a full segment of a journal is recycled.
+FILL_JOURNAL_SEGMENTS = (
+    "SELECT count(pg_logical_emit_message(true, 'test', repeat('x', 1 << 20))) FROM generate_series(1, 14)"
+)
+
+
+def count_archived_branches(cluster):
+    return len(list(cluster.get_data_directory("object-store-1").rglob("wal")))
+
+
+@define_case(timeout_seconds=200)
+def check_restore_finds_archived_wal_that_its_backup_lacks(context):
+    """Trigger: backups fail while a stopped branch starts, commits and stops, and its WAL is archived. Then every disk
+    but the bucket is lost.
+
+    Control: the backups work. A restore that fails, or a branch that waits for an operator, is correct too.
+    """
+    cluster, _ = start_database(context, settings={"controller.idle_timeout_seconds": 2, **FAST_ARCHIVING})
+    proxy = start_backup_proxy(cluster)
+    cluster.require_command("branch", "create", "shop/child")
+    uri = cluster.get_uri("shop/child")
+    cluster.require_command("gc", "shop")  # It waits for a metadata backup.
+    if context.should_inject_fault:
+        proxy.set_rules(FAILING_BACKUPS)
+    run_query(uri, INSERT_ORDERS)
+    require_condition(wait_until(lambda: not cluster.get_compute("shop/child"), 40), "the child has not stopped")
+    require_condition(wait_until(lambda: count_archived_branches(cluster) == 2, 40), "the child has no archived WAL")
+    time.sleep(5)
+    erase_nodes_together(cluster, cluster.list_nodes("etcd", *SERVICE_ROLES))
+    proxy.set_rules()
+    restore = restore_metadata(cluster)
+    if restore.exit_code != 0:
+        require_condition(context.should_inject_fault, f"metadata restore: {restore}")
+        return f"metadata restore: {restore}"
+    cluster.require_command("cluster", "up")
+    return assert_rows_or_error(uri, 2000)
+
+
+@define_case(timeout_seconds=200)
+def check_direct_read_write_transaction_survives_the_loss_of_etcd(context):
+    """Trigger: backups fail while `restore --route reads` runs, and a client of its `direct_uri` sends BEGIN READ WRITE,
+    as drivers do when their read-only option is false. Then etcd is lost.
+
+    Control: the backups work. A refused commit is correct too.
+    """
+    cluster, _, proxy = start_database_with_proxy(context)
+    if context.should_inject_fault:
+        proxy.set_rules(FAILING_BACKUPS)
+    branch = cluster.require_command("restore", "shop", "--at", "now", "--name", "restored", "--route", "reads")
+    uri = cluster.get_uri("shop/restored")
+    result = try_query(branch["compute"]["direct_uri"], "BEGIN READ WRITE", INSERT_ORDERS, "COMMIT", timeout_seconds=10)
+    if result != "COMMIT":
+        require_condition(context.should_inject_fault, f"result={result}")
+        return f"result={result}"
+    lose_and_restore_etcd(cluster)
+    assert_equal("acknowledged rows", wait_for_query(uri, COUNT_ORDERS, 15), [(2000,)])
+
+
+@define_case(timeout_seconds=200)
+def check_old_etcd_is_refused_after_a_new_controller_ran_alone(context):
+    """Backups fail, and etcd gets a disk from that time. A controller with an empty disk starts first.
+
+    Trigger: it serves commands before the other nodes start. Control: the log servers start before it. Nodes that
+    refuse to start are correct.
+    """
+    cluster, uri, proxy = start_database_with_proxy(context)
+    proxy.set_rules(FAILING_BACKUPS)
+    time.sleep(1)
+    roll_back_etcd = copy_node_directories(context, cluster, cluster.list_nodes("etcd"))
+    commit_in_new_epoch(cluster, uri)
+    kill_nodes_together(cluster, cluster.list_nodes("etcd", *SERVICE_ROLES))
+    erase_nodes_together(cluster, cluster.list_nodes("controller"))
+    roll_back_etcd()
+    cluster.start_node("etcd-1")
+    if not context.should_inject_fault:
+        cluster.run_command("cluster", "start-node", "log-server-1")
+    elif cluster.run_command("cluster", "start-node", "controller-1").exit_code == 0:
+        for index in range(20):
+            cluster.run_command("token", "create", f"client-{index}", "--scope", "read")
+    start = cluster.run_command("cluster", "up")
+    if start.exit_code != 0:
+        assert_true("gone back in time" in str(start.value), f"cluster up: {start}")
+        return f"cluster up: {start}"
+    return assert_rows_or_error(uri, 2000)
+
+
+@define_case(timeout_seconds=180)
+def check_rebooted_host_does_not_end_its_paused_replacement(context):
+    """An agent's host loses power, a new host takes its name, and the old host boots.
+
+    Trigger: the new agent is paused meanwhile. Control: it runs.
+    """
+    cluster, uri = start_database(context, cluster_flags=("--compute-agents", "1"))
+    cluster.kill_node("compute-agent-1")
+    replacement = start_replacement_node(context, cluster, "compute-agent-1")
+    require_equal("insert on the replacement", wait_for_query(uri, INSERT_ORDERS, 60), "INSERT 0 1000")
+    if context.should_inject_fault:
+        send_signal([replacement], signal.SIGSTOP)
+    cluster.run_command("cluster", "start-node", "compute-agent-1")
+    send_signal([replacement], signal.SIGCONT)
+    has_exited = wait_until(lambda: not is_running(replacement), 5)
+    is_locked_out = (cluster.directory / "nodes" / "replacement" / "replaced").exists()
+    assert_true(not has_exited, f"the new host's agent: {has_exited=} {is_locked_out=}")
+
+
+@define_case(timeout_seconds=200)
+def check_protected_branch_does_not_expire_after_the_loss_of_etcd(context):
+    """Trigger: backups fail while a branch with a TTL is protected and commits. Then etcd is lost.
+
+    Control: the backups work. A `branch protect` that fails is correct too.
+    """
+    cluster, _, proxy = start_database_with_proxy(context)
+    cluster.require_command("branch", "create", "shop/child", "--ttl", "15s")
+    uri = cluster.get_uri("shop/child")
+    run_query(uri, COUNT_ORDERS)
+    if context.should_inject_fault:
+        proxy.set_rules(FAILING_BACKUPS)
+    protection = cluster.run_command("branch", "protect", "shop/child")
+    if protection.exit_code != 0:
+        require_condition(context.should_inject_fault, f"branch protect: {protection}")
+        return f"branch protect: {protection}"
+    time.sleep(16)
+    run_query(uri, INSERT_ORDERS)
+    lose_and_restore_etcd(cluster)
+    wait_until(lambda: cluster.run_command("branch", "show", "shop/child").exit_code != 0, 10)
+    assert_equal("acknowledged rows", wait_for_query(uri, COUNT_ORDERS, 15), [(2000,)])
+
+
+@define_case(timeout_seconds=200)
+def check_log_servers_with_copy_of_the_bucket_lose_no_commit(context):
+    """Trigger: the log servers run with the name of a copy of the bucket while a client commits, and then with their own.
+
+    Control: they have their own throughout. A log server that refuses to start is correct too.
+    """
+    cluster, uri = start_database(context, settings=FAST_ARCHIVING)
+    other_uri = cluster.create_database("other")
+    cluster.require_command("cluster", "down")
+    buckets = cluster.get_data_directory("object-store-1") / "objects"
+    shutil.copytree(buckets / "branchline", buckets / "staging")
+    cluster.require_command("cluster", "up")
+    bucket = "staging" if context.should_inject_fault else "branchline"
+    configuration = replace_configuration(cluster, 'bucket = "branchline"', f'bucket = "{bucket}"')
+    for name in cluster.list_nodes("log-server"):
+        try_restart_node(cluster, name, configuration)
+    result = wait_for_query(uri, COUNT_ORDERS, 20)
+    if result == [(1000,)]:
+        result = try_query(uri, INSERT_ORDERS)
+    require_condition(context.should_inject_fault or result == "INSERT 0 1000", f"result={result}")
+    try_query(other_uri, FILL_JOURNAL_SEGMENTS)
+    time.sleep(12)
+    kill_nodes_together(cluster, cluster.list_nodes(*SERVICE_ROLES))
+    cluster.require_command("cluster", "up")
+    expected_count = 2000 if result == "INSERT 0 1000" else 1000
+    rows = wait_for_query(uri, COUNT_ORDERS, 30)
+    log_text = "".join(read_node_log(cluster, name) for name in cluster.list_nodes("page-server", "compute-agent"))
+    missing_objects = set(re.findall(r"/wal/\S+ is missing", log_text))
+    assert_equal(f"rows with the correct configuration, with {missing_objects=}", rows, [(expected_count,)])
+
+
+def get_secret_line(cluster):
+    return re.search(r"(?m)^cluster_secret.*", cluster.configuration_path.read_text())[0]
+
+
+@define_case(timeout_seconds=240)
+def check_log_servers_keep_their_journals_in_restored_copy_with_same_secret(context):
+    """Trigger: a second cluster with the same cluster_secret is restored from a copy of the bucket, and the log servers
+    run for 12 s with that cluster's file.
+
+    Control: they run with their own file. A log server that refuses to start is correct too.
+    """
+    cluster, _ = start_database(context)
+    cluster.require_command("gc", "shop")
+    cluster.require_command("cluster", "down")
+    copy = start_second_cluster(context)
+    copy.require_command("cluster", "down")
+    for name in copy.get_node_statuses():
+        shutil.rmtree(copy.get_data_directory(name))
+    shutil.copytree(cluster.get_data_directory("object-store-1"), copy.get_data_directory("object-store-1"))
+    for name in ("etcd-1", "object-store-1"):
+        copy.start_node(name)
+    copy_path = cluster.directory / "copy.toml"
+    copy_path.write_text(replace_configuration(copy, get_secret_line(copy), get_secret_line(cluster)))
+    copy.require_command("metadata", "restore", "--config", copy_path)
+    cluster.require_command("cluster", "up")
+    cluster.require_command("branch", "create", "shop/child")
+    uri = cluster.get_uri("shop/child")
+    run_query(uri, FILL_JOURNAL_SEGMENTS, INSERT_ORDERS, FILL_JOURNAL_SEGMENTS.replace("14", "9"))
+    kill_nodes_together(cluster, cluster.list_nodes(*SERVICE_ROLES))
+    path = copy_path if context.should_inject_fault else cluster.configuration_path
+    processes = [
+        start_extra_node(context, cluster, "log-server", name, FIRST_PROXY_PORT + 2 * index, name, path)
+        for index, name in enumerate(cluster.list_nodes("log-server"))
+    ]
+    time.sleep(12)
+    for process in processes:
+        stop_extra_node(process)
+    # A refusal to return to the first cluster is lifted as docs/operations.md describes.
+    for name in cluster.list_nodes("log-server"):
+        (cluster.get_data_directory(name) / "etcd-position").unlink(missing_ok=True)
+    cluster.require_command("cluster", "up")
+    assert_equal("rows with the correct configuration", wait_for_query(uri, COUNT_ORDERS, 30), [(2000,)])
