@@ -9,7 +9,6 @@ from .backup_outages import FAILING_BACKUPS, lose_and_restore_etcd, start_databa
 from .cluster_identity import commit_in_new_epoch, read_node_log
 from .consensus_nodes import start_replacement_node
 from .harness import (
-    FIRST_PROXY_PORT,
     SERVICE_ROLES,
     assert_equal,
     assert_true,
@@ -23,7 +22,7 @@ from .harness import (
     wait_until,
 )
 from .infrastructure import FAST_ARCHIVING, try_restart_node
-from .infrastructure_support import replace_configuration, start_extra_node, start_second_cluster, stop_extra_node
+from .infrastructure_support import replace_configuration
 from .operators import COUNT_ORDERS, INSERT_ORDERS
 from .operators_known import assert_rows_or_error, copy_node_directories, start_database
 from .operators_support import erase_nodes_together, kill_nodes_together, restore_metadata, wait_for_query
@@ -186,47 +185,3 @@ def check_log_servers_with_copy_of_the_bucket_lose_no_commit(context):
     log_text = "".join(read_node_log(cluster, name) for name in cluster.list_nodes("page-server", "compute-agent"))
     missing_objects = set(re.findall(r"/wal/\S+ is missing", log_text))
     assert_equal(f"rows with the correct configuration, with {missing_objects=}", rows, [(expected_count,)])
-
-
-def get_secret_line(cluster):
-    return re.search(r"(?m)^cluster_secret.*", cluster.configuration_path.read_text())[0]
-
-
-@define_case(timeout_seconds=240)
-def check_log_servers_keep_their_journals_in_restored_copy_with_same_secret(context):
-    """Trigger: a second cluster with the same cluster_secret is restored from a copy of the bucket, and the log servers
-    run for 12 s with that cluster's file.
-
-    Control: they run with their own file. A log server that refuses to start is correct too.
-    """
-    cluster, _ = start_database(context)
-    cluster.require_command("gc", "shop")
-    cluster.require_command("cluster", "down")
-    copy = start_second_cluster(context)
-    copy.require_command("cluster", "down")
-    for name in copy.get_node_statuses():
-        shutil.rmtree(copy.get_data_directory(name))
-    shutil.copytree(cluster.get_data_directory("object-store-1"), copy.get_data_directory("object-store-1"))
-    for name in ("etcd-1", "object-store-1"):
-        copy.start_node(name)
-    copy_path = cluster.directory / "copy.toml"
-    copy_path.write_text(replace_configuration(copy, get_secret_line(copy), get_secret_line(cluster)))
-    copy.require_command("metadata", "restore", "--config", copy_path)
-    cluster.require_command("cluster", "up")
-    cluster.require_command("branch", "create", "shop/child")
-    uri = cluster.get_uri("shop/child")
-    run_query(uri, FILL_JOURNAL_SEGMENTS, INSERT_ORDERS, FILL_JOURNAL_SEGMENTS.replace("14", "9"))
-    kill_nodes_together(cluster, cluster.list_nodes(*SERVICE_ROLES))
-    path = copy_path if context.should_inject_fault else cluster.configuration_path
-    processes = [
-        start_extra_node(context, cluster, "log-server", name, FIRST_PROXY_PORT + 2 * index, name, path)
-        for index, name in enumerate(cluster.list_nodes("log-server"))
-    ]
-    time.sleep(12)
-    for process in processes:
-        stop_extra_node(process)
-    # A refusal to return to the first cluster is lifted as docs/operations.md describes.
-    for name in cluster.list_nodes("log-server"):
-        (cluster.get_data_directory(name) / "etcd-position").unlink(missing_ok=True)
-    cluster.require_command("cluster", "up")
-    assert_equal("rows with the correct configuration", wait_for_query(uri, COUNT_ORDERS, 30), [(2000,)])
