@@ -10,7 +10,7 @@ branch the statement failed with 42704. An enum that had got a label and a new n
 **Fix.** It is renewed at the session's first commit after any change of a type, a field, a label or a constraint. A type of
 the right name with the OID of the preparation is accepted too.
 
-**Limit.** A session that stays idle from the change to the move compares with the definition that it last saw.
+bug-2446-types-at-the-move.md has the rule that completed this one.
 
 **Cost.** After such a change, which includes any temporary table, a commit scans three catalog indexes for each distinct
 user-defined type of the session's statements. Not timed.

@@ -1,6 +1,9 @@
 """Prepared statements of sessions that commit nothing between a change of a type and a move (CON1, CON8)."""
 
-from .clients_support import Database, open_wire_client
+import os
+import signal
+
+from .clients_support import Database, list_rows, open_wire_client
 from .harness import assert_equal, assert_true, define_case, require_equal, run_query
 from .outcomes import FAST_STORAGE_FLAGS
 from .type_changes_and_reports import convert_value
@@ -47,3 +50,62 @@ def check_prepared_parameter_keeps_changed_enum_in_session_that_rolls_back(conte
     database.cluster.require_command("branch", "create", "shop/restored")
     database.cluster.require_command("endpoint", "set", "shop", "reads", "--branch", "restored")
     assert_equal("the result after the move", convert_value(client, "paid"), ["paid"])
+
+
+@define_case(timeout_seconds=90)
+def check_prepared_parameter_is_not_rounded_by_sibling_type_with_same_oid(context):
+    """Trigger: `reads` moves to a sibling branch whose own type has the same name and OID, and a smaller scale.
+
+    Control: the scales are equal.
+    """
+    database = Database(context, cluster_flags=FAST_STORAGE_FLAGS)
+    cluster, type_ids = database.cluster, []
+    for branch, scale in (("first", 4), ("second", 2 if context.should_inject_fault else 4)):
+        cluster.require_command("branch", "create", f"shop/{branch}")
+        creation = f"CREATE DOMAIN price AS numeric(12, {scale})"
+        type_ids += run_query(cluster.get_uri(f"shop/{branch}"), creation, "SELECT 'price'::regtype::oid")
+    require_equal("the OID on the second branch", type_ids[1], type_ids[0])
+    cluster.require_command("endpoint", "set", "shop", "reads", "--branch", "first")
+    client = open_wire_client(context, database.reads_uri)
+    client.require_query("PREPARE convert_value(price) AS SELECT $1::text")
+    cluster.require_command("endpoint", "set", "shop", "reads", "--branch", "second")
+    expected = ["E:42704" if context.should_inject_fault else "1.2345"]
+    assert_equal("the result after the move", convert_value(client, "1.2345"), expected)
+
+
+@define_case(timeout_seconds=90)
+def check_prepared_parameter_of_hung_backend_is_not_rounded_after_move(context):
+    """Trigger: a field's scale grows while the session's backend is paused, so it cannot describe its types at a move.
+
+    A statement whose type is older than the fork must still work. Control: the backend is not paused.
+    """
+    database = Database(context, "CREATE TYPE pair AS (id int)", cluster_flags=FAST_STORAGE_FLAGS)
+    cluster, creation = database.cluster, "CREATE TYPE price AS (rate numeric(12, 2))"
+    cluster.require_command("branch", "create", "shop/other")
+    run_query(database.writes_uri, "CREATE TABLE orders (id int)", creation)
+    run_query(cluster.get_uri("shop/other"), creation)
+    client = open_wire_client(context, database.reads_uri, timeout_seconds=60)
+    client.require_query("PREPARE convert_value(price) AS SELECT $1::text", "PREPARE get_id(pair) AS SELECT ($1).id")
+    backend_pid = int(list_rows(client.run_query("SELECT pg_backend_pid()"))[0])
+    run_query(database.writes_uri, "ALTER TYPE price ALTER ATTRIBUTE rate TYPE numeric(12, 4)")
+    if context.should_inject_fault:
+        os.kill(backend_pid, signal.SIGSTOP)
+    cluster.require_command("endpoint", "set", "shop", "reads", "--branch", "other")
+    results = convert_value(client, "(1.2345)") + list_rows(client.run_query("EXECUTE get_id('(1)')"))
+    assert_equal("the results after the move", results, ["E:42704", "1"])
+
+
+@define_case(timeout_seconds=90)
+def check_prepared_row_parameter_survives_restore_of_dropped_column(context):
+    """Trigger: a parameter has a table's row type, a column is dropped, and `reads` moves to a branch that has it.
+
+    Control: no column is dropped.
+    """
+    database = Database(context, "CREATE TABLE orders (id int, price int)", cluster_flags=FAST_STORAGE_FLAGS)
+    client = open_wire_client(context, database.reads_uri)
+    client.require_query("PREPARE convert_value(orders[]) AS SELECT $1::text")
+    database.cluster.require_command("branch", "create", "shop/restored")
+    if context.should_inject_fault:
+        run_query(database.writes_uri, "ALTER TABLE orders DROP COLUMN price")
+    database.cluster.require_command("endpoint", "set", "shop", "reads", "--branch", "restored")
+    assert_equal("the result after the move", convert_value(client, '{"(1,2)"}'), ['{"(1,2)"}'])

@@ -74,13 +74,26 @@ impl Backend {
     pub async fn adopt_route_version(&mut self, version: u64) -> SqlResult<()> {
         let mut requests = InternalRequests { may_open_transaction: true, ..Default::default() };
         requests.put_query(b"/* branchline session state */ BEGIN");
-        let mut changes = vec![StateChange::RouteVersion(version)];
-        for name in std::mem::take(&mut self.changed_statements) {
-            changes.push(StateChange::Statement { statement: self.state.statements.get(&name).cloned(), name });
-        }
+        let mut changes = self.take_statement_corrections();
+        changes.insert(0, StateChange::RouteVersion(version));
         let mut requests = self.append_changes(requests, changes, false);
         requests.put_query(b"/* branchline session state */ COMMIT");
         self.run_requests(&requests).await?.check_success()
+    }
+
+    /// Returns the changes that undo the `Parse` and `Close` messages of refused requests.
+    fn take_statement_corrections(&mut self) -> Vec<StateChange> {
+        let names = std::mem::take(&mut self.changed_statements).into_iter();
+        names
+            .map(|name| StateChange::Statement { statement: self.state.statements.get(&name).cloned(), name })
+            .collect()
+    }
+
+    /// Gives `self.state` the current descriptions of its statements' types. The backend must serve no later request.
+    pub async fn describe_final_types(&mut self) -> SqlResult<()> {
+        let mut changes = self.take_statement_corrections();
+        changes.push(StateChange::BranchDeparture);
+        self.run_requests(&self.append_changes(InternalRequests::default(), changes, false)).await?.check_success()
     }
 
     pub async fn restore_state(&mut self, state: &SessionState) -> SqlResult<()> {

@@ -127,7 +127,7 @@ impl StateChange {
             | Self::RemoteCursors(_)
             | Self::TransferredLocks { .. } => self,
             // The backend compares it with what its agent knows.
-            Self::RouteVersion(_) => self,
+            Self::RouteVersion(_) | Self::BranchDeparture => self,
         })
     }
 }

@@ -49,6 +49,10 @@ pub struct TypeDescription {
     pub conversion_hash: u64,
     /// Covers its labels and the names of its constraints.
     pub member_hash: u64,
+    /// The number of fields of its outermost composite type. Only a type that has one can change its `conversion_hash`.
+    pub field_count: Option<usize>,
+    /// It is from the time at which the connection left `branch`. Otherwise the type may have changed since.
+    pub is_final: bool,
 }
 
 #[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -183,6 +187,9 @@ pub enum StateChange {
     },
     /// Only in a restoration. This later version of the connection's route points to the backend's branch again.
     RouteVersion(u64),
+    /// Only in a restoration. The connection leaves this backend for another branch, so the next report has a final
+    /// [`TypeDescription`] of each type of its statements.
+    BranchDeparture,
     /// In a restoration, it makes the backend warm its caches before it answers.
     CacheProfile(Arc<[u8]>),
 }
@@ -245,7 +252,7 @@ impl SessionState {
             StateChange::BlockingReason(reason) => self.blocking_reason == *reason,
             StateChange::OpenTransaction(transaction) => self.open_transaction == *transaction,
             StateChange::RemoteCursors(names) => self.remote_cursors == *names,
-            StateChange::TransferredLocks { .. } | StateChange::RouteVersion(_) => false,
+            StateChange::TransferredLocks { .. } | StateChange::RouteVersion(_) | StateChange::BranchDeparture => false,
         }
     }
 
@@ -265,7 +272,7 @@ impl SessionState {
             StateChange::BlockingReason(reason) => self.blocking_reason = reason,
             StateChange::OpenTransaction(transaction) => self.open_transaction = transaction,
             StateChange::RemoteCursors(names) => self.remote_cursors = names,
-            StateChange::TransferredLocks { .. } | StateChange::RouteVersion(_) => {}
+            StateChange::TransferredLocks { .. } | StateChange::RouteVersion(_) | StateChange::BranchDeparture => {}
         }
     }
 

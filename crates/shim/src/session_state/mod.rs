@@ -212,6 +212,7 @@ fn restore_state() {
             StateChange::RemoteCursors(names) => cursors::set_remote_cursors(names),
             StateChange::TransferredLocks { locks, is_awaited } => locks::replace_transferred_locks(locks, *is_awaited),
             StateChange::RouteVersion(version) => crate::admission::adopt_route_version(*version),
+            StateChange::BranchDeparture => statements::describe_final_types(),
             StateChange::CacheProfile(profile) => warming::request_warming(profile),
             StateChange::BlockingReason(_) | StateChange::OpenTransaction(_) => {}
         }

@@ -102,11 +102,11 @@ pub fn record_changes() {
 /// Returns `statement` with the descriptions that `find_replacement` gives, or `None` if it gives none.
 fn replace_types(
     statement: &PreparedStatement,
-    mut find_replacement: impl FnMut(sys::Oid, &TypeDescription) -> Option<TypeDescription>,
+    mut find_replacement: impl FnMut(&TypeDescription) -> Option<TypeDescription>,
 ) -> Option<PreparedStatement> {
     let mut changed = None;
     for (&prepared_id, known) in &statement.types {
-        if let Some(replacement) = find_replacement(prepared_id, known) {
+        if let Some(replacement) = find_replacement(known) {
             changed.get_or_insert_with(|| statement.clone()).types.insert(prepared_id, replacement);
         }
     }
@@ -122,20 +122,28 @@ fn get_current_type(statement: &PreparedStatement, prepared_id: sys::Oid) -> sys
     }
 }
 
-/// Runs before each commit, so that the gateway learns of a renamed or altered type.
+/// Runs before each commit, so that the gateway has recent descriptions if this backend is lost.
 pub fn update_type_names() {
-    if !type_names::take_change() {
-        return;
+    if type_names::take_change() {
+        describe_types(false);
     }
+}
+
+/// Runs when the connection leaves the branch.
+pub fn describe_final_types() {
+    describe_types(true);
+}
+
+fn describe_types(is_final: bool) {
     // An error leaks the copy.
     let statements = ManuallyDrop::new(lock_known_statements().typed_statements.clone());
-    let mut unchanged_types: Vec<TypeDescription> = Vec::new();
-    let mut find_change = |_, known: &TypeDescription| {
-        if unchanged_types.contains(known) {
-            return None;
+    let mut changes: Vec<(TypeDescription, Option<TypeDescription>)> = Vec::new();
+    let mut find_change = |known: &TypeDescription| {
+        if let Some((_, change)) = changes.iter().find(|(previous, _)| previous == known) {
+            return change.clone();
         }
-        let change = describe_changed_type(known);
-        unchanged_types.extend(change.is_none().then(|| known.clone()));
+        let change = describe_changed_type(known, is_final);
+        changes.push((known.clone(), change.clone()));
         change
     };
     for (name, statement) in statements.iter() {

@@ -1,7 +1,8 @@
 //! Finds a prepared statement's types on the branch of this backend.
 //!
 //! A [`TypeDescription`] says where a type was last seen. On that branch its OID identifies it. On another, the OID and
-//! the name can each belong to an unrelated type, so either counts only together with other evidence: see `find_type`.
+//! the name can each belong to an unrelated type, even both together. So they only select the candidates, and a candidate
+//! must convert values as the type did when the connection left its branch: see `find_type`.
 
 use std::cell::RefCell;
 use std::collections::BTreeSet;
@@ -78,7 +79,7 @@ fn extend_hash(hash: &mut u64, bytes: &[u8]) {
     *hash = unsafe { sys::hash_bytes_extended(bytes.as_ptr(), bytes.len() as c_int, *hash) };
 }
 
-/// Extends the two hashes of `description` with `type_id` and the types that it is made of. A transaction is open.
+/// Extends `description` with `type_id` and the types that it is made of. A transaction is open.
 fn hash_type(type_id: Oid, modifier: u32, description: &mut TypeDescription) {
     extend_hash(&mut description.conversion_hash, &modifier.to_le_bytes());
     if type_id < sys::FirstNormalObjectId {
@@ -103,7 +104,7 @@ fn hash_type(type_id: Oid, modifier: u32, description: &mut TypeDescription) {
             hash_type(inner_type, 0, description);
         }
         if relation != 0 {
-            let column = sys::Anum_pg_attribute_attrelid;
+            let (column, mut field_count) = (sys::Anum_pg_attribute_attrelid, 0);
             scan_catalog(sys::AttributeRelationId, sys::AttributeRelidNumIndexId, column, relation, |row| {
                 let [name, field_type, field_modifier] =
                     [sys::Anum_pg_attribute_attname, sys::Anum_pg_attribute_atttypid, sys::Anum_pg_attribute_atttypmod]
@@ -112,8 +113,10 @@ fn hash_type(type_id: Oid, modifier: u32, description: &mut TypeDescription) {
                 if field_type != 0 {
                     extend_hash(&mut description.conversion_hash, borrow_text(name as _));
                     hash_type(field_type as Oid, field_modifier as u32, description);
+                    field_count += 1;
                 }
             });
+            description.field_count = Some(field_count);
         }
         let mut hash_name = |cache, row: &mut HeapTupleData, column| {
             extend_hash(&mut description.member_hash, borrow_text(sys::SysCacheGetAttrNotNull(cache, row, column) as _))
@@ -139,41 +142,60 @@ pub fn describe_type(type_id: Oid) -> Option<TypeDescription> {
         return None;
     }
     let name = read_type_name(type_id)?;
-    let mut description = TypeDescription { branch: find_branch(), type_id, name, conversion_hash: 0, member_hash: 0 };
+    let mut description = TypeDescription {
+        branch: find_branch(),
+        type_id,
+        name,
+        conversion_hash: 0,
+        member_hash: 0,
+        field_count: None,
+        is_final: false,
+    };
     hash_type(type_id, 0, &mut description);
     Some(description)
 }
 
+/// Tells whether `found` can replace `known`, which is from another branch, without changing any parameter's value.
+fn is_compatible(known: &TypeDescription, found: &TypeDescription) -> bool {
+    let has_same_id = known.type_id == found.type_id;
+    if known.conversion_hash == found.conversion_hash {
+        // An unnoticed change of a field can have made a separately created type differ.
+        return known.is_final || known.field_count.is_none() || has_same_id;
+    }
+    // It rejects each value of `known`. So a statement survives the restore of a table's dropped column.
+    let has_other_field_count = known.field_count.zip(found.field_count).is_some_and(|(old, new)| old != new);
+    has_same_id && known.name == found.name && has_other_field_count
+}
+
 /// Returns the type of this branch that corresponds to `known`, which is from another. A transaction is open.
 ///
-/// Unless both its name and its last or original OID agree, it must convert values in the same way. It then has the same
-/// name, as after a repeated migration, or the same OID and members, as after a renaming. The more similar of two counts.
-fn find_type(prepared_id: Oid, known: &TypeDescription) -> Option<TypeDescription> {
+/// It has the same name, as after a repeated migration, or the same OID and members, as after a renaming. The more similar
+/// of two counts.
+fn find_type(known: &TypeDescription) -> Option<TypeDescription> {
     // SAFETY: the cache accepts a C string as a name.
     let named_type = unsafe {
         let schema = sys::get_namespace_oid(known.name.0.as_ptr(), true) as Datum;
         sys::GetSysCacheOid(sys::TYPENAMENSP, sys::Anum_pg_type_oid, known.name.1.as_ptr() as Datum, schema, 0, 0)
     };
-    if [known.type_id, prepared_id].contains(&named_type) {
-        return describe_type(named_type);
-    }
-    let find_equivalent =
-        |type_id| describe_type(type_id).filter(|found| found.conversion_hash == known.conversion_hash);
+    let find_compatible = |type_id| describe_type(type_id).filter(|found| is_compatible(known, found));
     let has_same_members = |found: &TypeDescription| found.member_hash == known.member_hash;
-    match find_equivalent(named_type) {
+    match find_compatible(named_type) {
         Some(found) if has_same_members(&found) => Some(found),
-        found => find_equivalent(known.type_id).filter(has_same_members).or(found),
+        found => find_compatible(known.type_id).filter(has_same_members).or(found),
     }
 }
 
-/// Returns what must replace `known`, if it is from another branch and this one has the type. A transaction is open.
-pub fn describe_moved_type(prepared_id: Oid, known: &TypeDescription) -> Option<TypeDescription> {
-    (known.branch != find_branch()).then(|| find_type(prepared_id, known))?
+/// Returns what must replace `known` in a restoration. A transaction is open.
+pub fn describe_moved_type(known: &TypeDescription) -> Option<TypeDescription> {
+    let found = (known.branch != find_branch()).then(|| find_type(known)).flatten();
+    // The type can change before the next move.
+    found.or_else(|| known.is_final.then(|| TypeDescription { is_final: false, ..known.clone() }))
 }
 
-/// Returns what must replace `known`, if it is a type of this branch that has changed. A transaction is open.
-pub fn describe_changed_type(known: &TypeDescription) -> Option<TypeDescription> {
-    (known.branch == find_branch()).then(|| describe_type(known.type_id))?.filter(|current| current != known)
+/// Returns what must replace `known`, if it is a type of this branch and its description differs. A transaction is open.
+pub fn describe_changed_type(known: &TypeDescription, is_final: bool) -> Option<TypeDescription> {
+    let current = (known.branch == find_branch()).then(|| describe_type(known.type_id))??;
+    Some(TypeDescription { is_final: is_final || known.is_final, ..current }).filter(|current| current != known)
 }
 
 pub fn record_missing_parameter_type(known: &TypeDescription) {
