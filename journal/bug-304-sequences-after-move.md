@@ -45,10 +45,21 @@ since the fork. The shim logs every lost position, and the first shard indexes t
 the state before each later commit that drops, truncates or alters an object of the same name, up to 32. A fixture has such history for
 `sequence_continues_after_old_release_dropped_it_twice`.
 
-Still open, only for a target from before the upgrade: a file that one transaction created and replaced, and a value that raced `setval`. No
-committed state has those positions, and the summary of such a transaction equals that of an ordinary one, so a refusal would hit every
-`ALTER SEQUENCE`. `sequence_continues_after_old_release_restarted_it_twice_in_one_transaction` shows the first. A name that only the target has
-reused, or that the source freed by a rename, is not followed there either. The first 0.1.0 build recorded no `setval` at all.
+That left four gaps for a target from before the upgrade: a file that one transaction created and replaced, a value that raced `setval`, a name
+that only the target reused or that the source freed by a rename, and every `setval` of the first 0.1.0 build. So such history now counts as
+an unknown position. Each log's record has the LSN of the last commit or abort before this release's first epoch, and the first pass fails if
+the source's history after the fork begins before it. With `--force` the search still runs, and its positions are carried over.
+
+|Rejected option|Reason|
+|---|---|
+|Fail only if the old range has DDL or a `setval`|The first build logged no `setval`, and cb91853 logged none that looked like an advance just before it raced `nextval`. No summary proves a range harmless|
+|Read the old range's WAL|Its sequence records name files, and a file that one transaction created and replaced is in no catalog state. The time grows with the WAL, which cleanup may have deleted|
+|Compare the fork's time with that of the upgrade|A fork's time is that of its last commit, so an idle database would be refused for good|
+
+The cost is one more read of etcd for each log since the fork, and `--force` for a target from before the upgrade, even if no sequence was
+touched. The rule looks at where transactions end, so it does not cover one that the old release prepared and this one committed, if the
+target lacks no other old transaction. The search above still reads that one's committed states.
+`sequence_continues_after_old_release_restarted_it_twice_in_one_transaction` shows the refusal, and that a target after the upgrade needs no `--force`.
 
 **Cost.** A commit does one catalog look-up for each file that it removes, and reads each dropped sequence's page. While
 gateways hold the endpoint, the move also reads the target's sequences and asks the first shard. An unlogged sequence makes a

@@ -10,6 +10,7 @@ from .operators_support import erase_nodes_together, restore_metadata
 
 FIXTURE_PATH = Path(__file__).parent / "fixtures" / "old-sequence-history.tar.xz"
 LAST_ISSUED_ID = 1000
+MOVE_WRITES = ("endpoint", "set", "shop", "writes", "--branch")
 
 
 def start_from_fixture(context):
@@ -22,11 +23,9 @@ def start_from_fixture(context):
     return cluster
 
 
-def assert_ids_are_new_after_move(context, tables):
-    """Each of tables is a PostgreSQL database and a table. The control checks a table that was only dropped."""
-    cluster = start_from_fixture(context)
-    cluster.require_command("endpoint", "set", "shop", "writes", "--branch", "earlier")
-    for database, table in tables if context.should_inject_fault else [("postgres", "dropped")]:
+def assert_ids_are_new(cluster, tables):
+    """Each of tables is a PostgreSQL database and a table."""
+    for database, table in tables:
         uri = make_conninfo(cluster.get_uri("shop", "writes"), dbname=database)
         [(next_id,)] = run_query(uri, f"INSERT INTO {table} DEFAULT VALUES RETURNING id")
         assert_true(next_id > LAST_ISSUED_ID, f"{table=} received {next_id=} after {LAST_ISSUED_ID=}")
@@ -34,14 +33,43 @@ def assert_ids_are_new_after_move(context, tables):
 
 @define_case(timeout_seconds=180)
 def check_sequence_continues_after_old_release_dropped_it_twice(context):
-    """Trigger: the old release dropped a table and a database, created both again, and dropped them again."""
-    assert_ids_are_new_after_move(context, [("postgres", "recreated"), ("sales", "orders")])
+    """Trigger: the old release dropped a table and a database, created both again, and dropped them again.
+
+    The control checks a table that was only dropped.
+    """
+    cluster = start_from_fixture(context)
+    warning = cluster.require_command(*MOVE_WRITES, "earlier", "--force")["left_behind"].get("warning")
+    assert_true("before the upgrade" in str(warning), f"{warning=}")
+    tables = [("postgres", "recreated"), ("sales", "orders")]
+    assert_ids_are_new(cluster, tables if context.should_inject_fault else [("postgres", "dropped")])
+    # The old history does not affect later moves.
+    cluster.require_command("restore", "shop", "--at", "now", "--route", "writes")
 
 
 @define_case(timeout_seconds=180)
 def check_sequence_continues_after_old_release_restarted_it_twice_in_one_transaction(context):
-    """Trigger: one transaction of the old release restarted a sequence, used it, and restarted it again."""
-    assert_ids_are_new_after_move(context, [("postgres", "restarted")])
+    """A move of `writes` without --force either issues no ID again, or fails and leaves the endpoint where it was.
+
+    Trigger: one transaction of the old release restarted a sequence, used it, and restarted it again.
+    Control: this release does that, after the target.
+    """
+    cluster = start_from_fixture(context)
+    target, table = ("earlier", "restarted") if context.should_inject_fault else ("later", "recent")
+    if not context.should_inject_fault:
+        restart = "ALTER SEQUENCE recent_id_seq RESTART"
+        insert = f"INSERT INTO recent SELECT FROM generate_series(1, {LAST_ISSUED_ID})"
+        run_query(cluster.get_uri("shop"), "CREATE TABLE recent (id serial)")
+        cluster.require_command("branch", "create", "shop/later")
+        run_query(cluster.get_uri("shop"), "BEGIN", restart, insert, restart, "COMMIT")
+    move = cluster.run_command(*MOVE_WRITES, target)
+    if context.should_inject_fault and move.exit_code != 0:
+        assert_true("before the upgrade" in str(move.error) and "--force" in str(move.error), f"endpoint set: {move}")
+        assert_equal("branch of writes", cluster.require_command("branch", "show", "shop")["name"], "main")
+        # A target with all of the old release's commits needs no --force.
+        move = cluster.run_command("restore", "shop", "--at", "now", "--route", "writes")
+        return assert_true(move.exit_code == 0, f"restore: {move}")
+    assert_true(move.exit_code == 0, f"endpoint set: {move}")
+    assert_ids_are_new(cluster, [("postgres", table)])
 
 
 @define_case(timeout_seconds=180)

@@ -121,3 +121,24 @@ def check_swap_waits_for_transaction_on_gateway_that_misses_probes(context):
     if context.should_inject_fault:
         pause_gateway()
     return swap.assert_no_loss()
+
+
+@define_case(timeout_seconds=150)
+def check_swap_names_transaction_of_unreachable_gateway(context):
+    """A swap refuses to end a write transaction that no gateway reports, and --force lists it.
+
+    Trigger: the transaction's gateway is paused. Control: the transaction is on a direct connection, which is not awaited.
+    """
+    cluster = context.start_cluster(*NO_LATENCY, "--gateways", 1)
+    uri = cluster.create_database("shop")
+    if not context.should_inject_fault:
+        uri = cluster.require_command("branch", "show", "shop")["compute"]["direct_uri"]
+    run_statement(context.open_connection(uri, application_name="writer"), "BEGIN; CREATE TABLE orders ()")
+    send_signal(cluster.list_processes("gateway-1"), signal.SIGSTOP)
+    is_unreachable = wait_until(lambda: not cluster.get_registered_nodes()["gateway-1"]["reachable"], 60)
+    require_condition(is_unreachable, "the paused gateway is reachable")
+    swap = cluster.run_command("swap", "shop", "--timeout", "15s" if context.should_inject_fault else "100s")
+    assert_true(swap.exit_code == (3 if context.should_inject_fault else 0), f"swap: {swap}")
+    if context.should_inject_fault:
+        ended = cluster.require_command("swap", "shop", "--force")["swap"]["ended_connections"]
+        assert_true(len(ended) == 1 and "writer" in ended[0] and "gateway-1" in ended[0], f"{ended=}")

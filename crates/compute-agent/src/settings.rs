@@ -18,7 +18,7 @@ pub const CONFIGURATION_PATH: &str = "postgresql.conf";
 /// The file that `ALTER SYSTEM` writes.
 pub const AUTO_CONFIGURATION_PATH: &str = "postgresql.auto.conf";
 
-const DEFAULT_SETTINGS: [(&str, &str); 14] = [
+const DEFAULT_SETTINGS: [(&str, &str); 16] = [
     ("max_connections", "400"),
     ("max_prepared_transactions", "50"),
     // The automatic size is at most one WAL segment.
@@ -32,6 +32,9 @@ const DEFAULT_SETTINGS: [(&str, &str); 14] = [
     ("dynamic_shared_memory_type", "mmap"),
     // These are the only tablespaces in storage, and a standby refuses to start with them otherwise.
     ("allow_in_place_tablespaces", "on"),
+    // Ends the transactions of a gateway whose machine is lost, which hold locks and delay swaps.
+    ("tcp_keepalives_idle", "30"),
+    ("tcp_keepalives_interval", "5"),
     ("timezone", "UTC"),
     ("log_timezone", "UTC"),
     ("default_text_search_config", "pg_catalog.english"),

@@ -26,6 +26,7 @@
 //! ```
 
 mod duties;
+mod gateway_backends;
 mod huge_pages;
 mod lease;
 mod local_files;

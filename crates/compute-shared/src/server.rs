@@ -15,6 +15,7 @@ use branchline_wire::Credential;
 use rustix::event::{EventfdFlags, eventfd};
 use zerocopy::FromBytes;
 
+use crate::gateway_backends::GatewayBackends;
 use crate::lease::Lease;
 use crate::local_files::checksums::ChecksumTable;
 use crate::memory::SharedMemory;
@@ -58,6 +59,7 @@ pub(crate) struct Header {
     pub lease: Lease,
     pub routing: SharedRouting,
     pub socket_permits: SocketPermits,
+    pub gateway_backends: GatewayBackends,
     pub pages: PageState,
     pub unlogged: UnloggedState,
     pub wal: WalRing,

@@ -328,7 +328,7 @@ async fn run_transfer(
     let preconditions = id.require_uncommitted(&Preconditions::default().require_unchanged(endpoint), TRANSFER_STEP);
     let build_transaction = || async {
         let outcome =
-            endpoint_transfer::complete_transfer(controller, transfer, endpoint.branch, fence_result, &preconditions);
+            endpoint_transfer::complete_transfer(controller, transfer, endpoint, fence_result, &preconditions);
         Ok((Transaction::new(), outcome.await?))
     };
     let outcome = id.commit_once(controller, TRANSFER_STEP, build_transaction).await?;

@@ -73,6 +73,9 @@ pub fn check_login(socket: c_int) {
     if is_stopping && !matches!(origin, LoginOrigin::Agent) {
         raise_error(sys::FATAL, CANNOT_CONNECT_NOW, "the server is stopping, because it was idle".to_owned());
     }
+    if let Some(server) = find_server() {
+        server.record_login(matches!(origin, LoginOrigin::Gateway));
+    }
     drop(ORIGIN.set(origin));
 }
 

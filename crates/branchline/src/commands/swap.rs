@@ -7,7 +7,7 @@ use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use branchline_controller::api::{Branch, DatabaseSummary, Installation, SwapCompute, SwapSummary};
-use branchline_types::{Error, Result, Timestamp};
+use branchline_types::{Error, ErrorKind, Result, Timestamp};
 use futures::{StreamExt, TryStreamExt, stream};
 use reqwest::Method;
 
@@ -97,10 +97,14 @@ impl SwapArguments {
         let swap_unless_failed = async |name: &BranchName| {
             if first_error.borrow().is_none() {
                 progress.set_message(name.to_string());
-                let result = swap_server(client, name, request).await.and_then(|branch| {
-                    swapped_branches.borrow_mut().push(branch.clone());
-                    branch.swap.map_or(Ok(()), |summary| self.check_regression(&summary))
-                });
+                let result = match swap_server(client, name, request).await {
+                    Ok(branch) => {
+                        swapped_branches.borrow_mut().push(branch.clone());
+                        branch.swap.map_or(Ok(()), |summary| self.check_regression(&summary))
+                    }
+                    Err(_) if is_branch_deleted(client, name).await => Ok(()),
+                    Err(error) => Err(error),
+                };
                 if let Err(error) = result {
                     first_error.borrow_mut().get_or_insert(error.add_context(name));
                 }
@@ -108,8 +112,11 @@ impl SwapArguments {
             }
         };
         // The first swap runs alone, so that a bad --postgres reaches only one server.
-        let first_count = names.len().min(1);
-        stream::iter(&names[..first_count]).for_each(&swap_unless_failed).await;
+        let mut first_count = 0;
+        while first_count < names.len() && swapped_branches.borrow().is_empty() && first_error.borrow().is_none() {
+            swap_unless_failed(&names[first_count]).await;
+            first_count += 1;
+        }
         let is_accepted = first_error.borrow().is_none();
         let mut is_installation_set = false;
         if is_accepted && let Some(postgres_directory) = request.postgres_directory.clone() {
@@ -199,10 +206,20 @@ async fn swap_server(client: &ApiClient, name: &BranchName, request: &SwapComput
     client.send_body(Method::POST, &name.build_path(&["swap"]), request).await
 }
 
+async fn is_branch_deleted(client: &ApiClient, name: &BranchName) -> bool {
+    client.get_resource::<Branch>(&name.build_path(&[])).await.is_err_and(|error| error.kind == ErrorKind::NotFound)
+}
+
+/// Omits a database that is deleted during the listing.
 async fn list_branches(client: &ApiClient) -> Result<Vec<Branch>> {
     let databases: Vec<DatabaseSummary> = client.get_resource(&["databases"]).await?;
     stream::iter(&databases)
-        .map(async |database| client.get_resource::<Vec<Branch>>(&["databases", &database.name, "branches"]).await)
+        .map(async |database| {
+            match client.get_resource::<Vec<Branch>>(&["databases", &database.name, "branches"]).await {
+                Err(error) if error.kind == ErrorKind::NotFound => Ok(Vec::new()),
+                result => result,
+            }
+        })
         .buffered(MAX_CONCURRENT_LISTINGS)
         .try_concat()
         .await

@@ -62,6 +62,7 @@ impl ManualSwap {
             replacement: self.new.id,
             replacement_address,
             gateway_addresses,
+            unreachable_gateways: Vec::new(),
             is_forced: false,
             remaining_time: TIMEOUT,
         };

@@ -16,6 +16,12 @@ const MAX_CONCURRENT_SESSIONS: usize = 3;
 const ADVANCES_PER_TRANSACTION: usize = 250;
 /// A closed `template0` has no sequences, and a session there would delay `CREATE DATABASE`.
 const DATABASES_QUERY: &str = "SELECT to_json(ARRAY(SELECT json_build_array(oid::int8, datname) FROM pg_database WHERE datallowconn OR oid <> 4))";
+/// Such a lock, which `ALTER DATABASE ... RENAME` takes, blocks every login to its database.
+const DATABASE_LOCKS_QUERY: &str = "SELECT to_json(ARRAY(
+    WITH locks AS MATERIALIZED (SELECT * FROM pg_locks WHERE pid IS NULL)
+    SELECT json_build_array(held.objid::int8, format('%L in database %I', gid, prepared.database))
+    FROM pg_prepared_xacts prepared JOIN locks own ON own.transactionid = transaction JOIN locks held USING (virtualtransaction)
+    WHERE held.locktype = 'object' AND held.classid = 'pg_database'::regclass AND held.mode = 'AccessExclusiveLock'))";
 const LOCK_TIMEOUT: Duration = Duration::from_secs(1);
 const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(100);
 const LOCK_CONDITION: &str = "oid IN (SELECT relation FROM pg_locks
@@ -64,7 +70,14 @@ pub async fn read_sequences(
 ) -> Result<Vec<DatabaseSequences>> {
     let databases: Vec<(u32, CatalogText)> = query_json(session, DATABASES_QUERY).await?;
     let query = &build_sequences_query(mode);
+    let database_locks = &BTreeMap::from_iter(match mode {
+        SequenceReadMode::SkipLocked => query_json::<Vec<(u32, CatalogText)>>(session, DATABASE_LOCKS_QUERY).await?,
+        _ => Vec::new(),
+    });
     let read_database = |(oid, name): (u32, CatalogText)| async move {
+        if let locking_transaction @ Some(_) = database_locks.get(&oid).cloned() {
+            return Ok(DatabaseSequences { oid, name, locking_transaction, ..Default::default() });
+        }
         let sequences = match admin.open_unfenced_session_in(&name).await? {
             Some(session) => Some(query_sequences(&session, query).await?),
             None => None,
@@ -74,6 +87,7 @@ pub async fn read_sequences(
             name,
             is_invalid: sequences.is_none(),
             sequences: sequences.unwrap_or_default(),
+            locking_transaction: None,
         })
     };
     let reads = futures::stream::iter(databases).map(read_database).buffered(MAX_CONCURRENT_SESSIONS);

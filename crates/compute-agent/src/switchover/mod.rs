@@ -8,6 +8,7 @@ mod drain;
 mod gateways;
 mod locks;
 mod readiness;
+mod unreported;
 
 use std::sync::Arc;
 
@@ -24,6 +25,7 @@ use tokio::time::{Instant, timeout};
 use self::drain::{DrainOptions, DrainOutcome, drain_transactions};
 use self::gateways::Gateways;
 use self::readiness::{Readiness, Replacement};
+use self::unreported::list_unreported_writers;
 use crate::admin::convert_sql_error;
 use crate::compute::Compute;
 use crate::handover::ServerHandover;
@@ -103,12 +105,24 @@ impl Attempt<'_> {
             is_forced: self.call.is_forced,
             hold_lifetime: HOLD_LIFETIME,
         };
-        let (report, readiness, start_time) =
+        let (mut report, readiness, start_time) =
             match drain_transactions(&self.gateways, options, || self.replacement.check_readiness(server)).await? {
                 DrainOutcome::Drained { report, readiness, pause_start_time } => (report, readiness, pause_start_time),
                 DrainOutcome::TimedOut(description) => return Err(Error::unavailable(description)),
             };
         let Readiness { has_slots, lowered_limits, session, unlogged_copy, .. } = *readiness;
+        let shared = &self.primary.server.shared;
+        match list_unreported_writers(&session, shared, &report, &self.call.unreachable_gateways).await {
+            Ok(writers) if writers.is_empty() || self.call.is_forced => report.blockers.extend(writers),
+            Ok(writers) => {
+                let (count, first) = (writers.len(), &writers[0]);
+                return Err(Error::unavailable(format!(
+                    "{count} transactions stayed open, which --force would end, such as {first}"
+                )));
+            }
+            Err(error) if self.call.is_forced => tracing::warn!(%error, "a forced swap cannot list all that it ends"),
+            Err(error) => return Err(error),
+        }
         let blocker_pids: Vec<_> = report.blockers.iter().map(|blocker| blocker.backend_pid).collect();
         if !blocker_pids.is_empty() {
             // Otherwise their gateways end these connections with an unknown outcome.

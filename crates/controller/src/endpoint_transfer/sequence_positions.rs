@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use branchline_rpc::calls::endpoint_state::{DatabaseSequences, Sequence, SequenceAdvance};
 use branchline_rpc::calls::history::FormerNames;
-use branchline_types::CatalogText;
+use branchline_types::{CatalogText, Error};
 
 /// The OID counter wraps around, so only this many OIDs after a fork's counter count as newer than the fork.
 const MAX_UNSHARED_OID_COUNT: u32 = 1 << 30;
@@ -25,12 +25,21 @@ pub struct TargetSequences {
     databases_by_logged_name: HashMap<String, Vec<u32>>,
     /// By database and name hash.
     sequences_by_name: HashMap<(u32, i64), u32>,
+    /// Names a database whose sequences were not read.
+    pub lock_error: Option<Error>,
 }
 
 impl TargetSequences {
     pub fn new(databases: Vec<DatabaseSequences>) -> Self {
         let mut target = Self::default();
         for database in databases {
+            if let Some(transaction) = database.locking_transaction {
+                target.lock_error = Some(Error::internal(format!(
+                    "the new branch's prepared transaction {transaction} has locked database {}; commit it or roll it \
+                    back there first",
+                    database.name
+                )));
+            }
             for sequence in database.sequences {
                 target.sequences_by_name.insert((database.oid, sequence.name_hash), sequence.oid);
                 target.sequences.insert((database.oid, sequence.oid), sequence);
@@ -175,7 +184,8 @@ mod tests {
     use super::*;
 
     fn build_target(sequence: Sequence) -> TargetSequences {
-        let database = DatabaseSequences { oid: 5, name: "sales".into(), sequences: vec![sequence], is_invalid: false };
+        let database =
+            DatabaseSequences { oid: 5, name: "sales".into(), sequences: vec![sequence], ..Default::default() };
         TargetSequences::new(vec![database])
     }
 
@@ -214,7 +224,7 @@ mod tests {
     fn logged_database_name_matches_a_name_that_is_not_utf8() {
         let name = CatalogText(b"caf\xe9".to_vec());
         let (sequences, logged_name) = (vec![Sequence::default()], name.to_string());
-        let target = TargetSequences::new(vec![DatabaseSequences { oid: 5, name, sequences, is_invalid: false }]);
+        let target = TargetSequences::new(vec![DatabaseSequences { oid: 5, name, sequences, ..Default::default() }]);
         let mut source = SourcePositions::new(&target);
         source.former_names.databases.insert((30_000, logged_name));
         assert_eq!(source.list_database_counterparts(30_000, None), [5].into());

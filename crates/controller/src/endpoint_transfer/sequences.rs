@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 use std::time::Duration;
 
 use branchline_log::MAX_CLOCK_SKEW;
-use branchline_metadata::records::{BranchRecord, DatabaseRecord, EndpointRecord};
+use branchline_metadata::records::{BranchRecord, DatabaseRecord, EndpointRecord, LogRecord};
 use branchline_rpc::calls::endpoint_state::{
     AdvanceSequences, DatabaseSequences, ReadSequences, ReadWriteState, Sequence, SequenceReadMode, WriteState,
 };
@@ -63,6 +63,31 @@ async fn list_commits(
     }
 }
 
+/// Fails if a server of an earlier release has ended a transaction of `source` after `shared_end`. Such a server could
+/// lose a position without any record, so no search of its history proves that a mark is complete.
+async fn check_history_is_complete(
+    controller: &Controller,
+    source: &BranchRecord,
+    (shared_log, shared_lsn): (BranchId, Lsn),
+) -> Result<()> {
+    let ancestors = source.ancestry.iter().map(|fork| (fork.branch, fork.position.lsn));
+    for (branch, end_lsn) in [(source.id, Lsn::MAX)].into_iter().chain(ancestors) {
+        let log = controller.metadata.get_required::<LogRecord>(&branch).await?;
+        let start_lsn = if branch == shared_log { shared_lsn } else { log.start.lsn };
+        if start_lsn < end_lsn.min(log.get_sequence_history_start()) {
+            return Err(Error::internal(format!(
+                "the new branch lacks transactions that {} ran before the upgrade, and the earlier release did not log \
+                every restart, drop and setval of a sequence; check the sequences that had one",
+                source.name
+            )));
+        }
+        if branch == shared_log {
+            break;
+        }
+    }
+    Ok(())
+}
+
 pub struct SequenceTransfer<'a> {
     controller: &'a Controller,
     database: &'a DatabaseRecord,
@@ -89,7 +114,7 @@ impl<'a> SequenceTransfer<'a> {
             marks,
             has_missing_sequence: false,
             is_identical: HashMap::new(),
-            first_error: None,
+            first_error: sequences.lock_error.clone(),
         }
     }
 
@@ -243,7 +268,10 @@ impl<'a> SequenceTransfer<'a> {
         match searched_lsn {
             // Since the earlier pass, the shim has logged every other removal.
             Some(_) => result,
-            None => search.add_positions(positions, head).await.and(result),
+            None => {
+                search.add_positions(positions, head).await.and(result)?;
+                check_history_is_complete(controller, &source_record, shared_end).await
+            }
         }
     }
 

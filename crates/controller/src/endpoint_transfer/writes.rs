@@ -7,9 +7,11 @@
 use std::fmt::Display;
 use std::time::Duration;
 
-use branchline_metadata::records::{DatabaseRecord, EndpointRecord, PendingTransfer, Transfer};
+use branchline_log::MAX_CLOCK_SKEW;
+use branchline_metadata::records::{DatabaseRecord, EndpointRecord, PendingTransfer, ShardMapRecord, Transfer};
 use branchline_rpc::calls::endpoint_state::WriteState;
 use branchline_types::{BranchId, Error, Result, ResultExt};
+use futures::future::try_join_all;
 
 use super::logins::transfer_logins;
 use super::reader::BranchReader;
@@ -124,16 +126,29 @@ async fn carry_over_history(
     sequences.first_error.map_or(Ok(()), Err)
 }
 
+/// Returns `Unavailable` if only this controller is cut off from a node of `branches`. Another one then decides the outcome.
+async fn check_own_links(controller: &Controller, branches: [BranchId; 2]) -> Result<()> {
+    let servers = branches.iter().filter_map(|branch| controller.computes.get_record(branch));
+    let mut nodes: Vec<_> = servers.map(|compute| compute.primary.node.clone()).collect();
+    let shard_map = controller.metadata.get_required::<ShardMapRecord>(&branches[0].get_database()).await?;
+    nodes.extend(shard_map.shards.first().map(|shard| shard.node.clone()));
+    try_join_all(nodes.iter().map(|node| crate::computes::check_own_link(controller, node))).await.map(drop)
+}
+
 /// Returns the endpoint's next `transfer`, which is not `Pending`. `fence_result` tells whether the source is fenced.
 ///
 /// Several controllers can run it at once, so `preconditions` must fail once one of them has recorded its result.
 pub async fn complete_transfer(
     controller: &Controller,
     transfer: &PendingTransfer,
-    target: BranchId,
+    endpoint: &EndpointRecord,
     fence_result: &Result<()>,
     preconditions: &Preconditions,
 ) -> Result<Option<Transfer>> {
+    let target = endpoint.branch;
+    // The fence ends before the deadline only if every open transaction has finished.
+    let has_timed_out =
+        endpoint.commit_deadline.is_some_and(|deadline| controller.clock.get_time() + MAX_CLOCK_SKEW >= deadline);
     let database = controller.metadata.get_required::<DatabaseRecord>(&target.get_database()).await?;
     let copy_state = async {
         fence_result.clone()?;
@@ -144,7 +159,12 @@ pub async fn complete_transfer(
         if let Err(error) = check_prepared_transactions(&state)
             && !transfer.is_forced
         {
-            return Ok(Some(Transfer::Reverted(error)));
+            return Ok(Some(Transfer::Reverted(match has_timed_out {
+                true => {
+                    error.report_change("transactions that outlasted --timeout may have failed with SQLSTATE 40001")
+                }
+                false => error,
+            })));
         }
         let stranded = describe_prepared_transactions(&state).map(|names| format!("the previous branch keeps {names}"));
         let advance_result = async {
@@ -166,6 +186,9 @@ pub async fn complete_transfer(
     };
     let result: Result<_> =
         tokio::time::timeout(COMPLETION_TIMEOUT, copy_state).await.map_err(Error::unavailable).flatten();
+    if result.is_err() {
+        check_own_links(controller, [transfer.source, target]).await?;
+    }
     Ok(result.unwrap_or_else(|error| {
         Some(if transfer.is_forced {
             Transfer::Forced { warning: format!("the logins and sequences were not carried over: {error}") }

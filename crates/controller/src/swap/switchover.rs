@@ -168,8 +168,8 @@ impl Switchover<'_> {
     async fn cancel_at_gateways(&self) {
         let request = CancelSwap { branch: self.branch };
         let rpc = &self.controller.context.rpc;
-        join_all(self.list_gateway_addresses().iter().map(|address| rpc.send_call(address, &request, CALL_TIMEOUT)))
-            .await;
+        let (addresses, _) = self.list_gateways();
+        join_all(addresses.iter().map(|address| rpc.send_call(address, &request, CALL_TIMEOUT))).await;
     }
 
     fn get_replacement<'r>(&self, record: &'r ComputeRecord) -> Option<&'r Replacement> {
@@ -190,21 +190,24 @@ impl Switchover<'_> {
         }
     }
 
-    /// Gateways that the probes found unreachable are left out. If one is alive after all, the log still fences its
-    /// clients.
-    fn list_gateway_addresses(&self) -> Vec<String> {
+    /// Returns the addresses of the reachable gateways, and the names of the others.
+    fn list_gateways(&self) -> (Vec<String>, Vec<NodeName>) {
         let nodes = self.controller.nodes.list_records(&());
-        let gateways = nodes.iter().filter(|node| node.role == NodeRole::Gateway && node.is_reachable);
-        gateways.map(|gateway| gateway.control_address.clone()).collect()
+        let (reachable, unreachable): (Vec<_>, Vec<_>) =
+            nodes.iter().filter(|node| node.role == NodeRole::Gateway).partition(|node| node.is_reachable);
+        let addresses = reachable.iter().map(|gateway| gateway.control_address.clone()).collect();
+        (addresses, unreachable.iter().map(|gateway| gateway.name.clone()).collect())
     }
 
     async fn attempt_switch(&self, old: &ComputeSpec, new: &ComputeSpec) -> Result<SwitchOutcome> {
         let nodes = &self.controller.nodes;
+        let (gateway_addresses, unreachable_gateways) = self.list_gateways();
         let request = AttemptSwitch {
             compute: old.id,
             replacement: new.id,
             replacement_address: find_control_address(nodes, &new.node)?,
-            gateway_addresses: self.list_gateway_addresses(),
+            gateway_addresses,
+            unreachable_gateways,
             is_forced: self.is_forced,
             remaining_time: self.deadline.saturating_duration_since(Instant::now()).min(self.drain_timeout),
         };

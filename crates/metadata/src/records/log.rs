@@ -116,6 +116,10 @@ pub struct LogRecord {
     pub missing_commit: Option<CommitEvidence>,
     #[serde(default, skip_serializing_if = "Incarnation::is_first")]
     pub incarnation: Incarnation,
+    /// Transactions that end after this LSN have logged every position that their sequences lost. Earlier releases did not,
+    /// so it is `None` in their logs until the next epoch opens.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub sequence_history_start: Option<Lsn>,
 }
 define_record!(LogRecord, "logs", BranchId, |log| log.branch);
 
@@ -130,6 +134,7 @@ impl LogRecord {
             may_lack_epochs: false,
             missing_commit: None,
             incarnation: Incarnation::default(),
+            sequence_history_start: Some(start.lsn),
         }
     }
 
@@ -150,6 +155,13 @@ impl LogRecord {
     /// Returns the epoch that holds the byte at `lsn`, or that will hold it if it stays open.
     pub fn find_epoch(&self, lsn: Lsn) -> Option<&Epoch> {
         self.epochs.iter().find(|epoch| epoch.start.get_lsn() <= lsn && epoch.end.is_none_or(|end| lsn < end.get_lsn()))
+    }
+
+    /// Returns the `sequence_history_start` that the log has, or will have once its next epoch opens.
+    pub fn get_sequence_history_start(&self) -> Lsn {
+        // A forced recovery can end the log before the recorded value.
+        let closed_lsn = self.get_open_epoch().map_or(self.get_closed_cursor().last_completion.lsn, |_| Lsn::MAX);
+        self.sequence_history_start.map_or(closed_lsn, |lsn| lsn.min(closed_lsn))
     }
 
     pub fn get_next_number(&self) -> EpochNumber {
@@ -174,6 +186,7 @@ impl LogRecord {
     /// Appends `epoch`, and removes the epochs that end at or before `archived_lsn`.
     pub fn open_epoch(&mut self, epoch: Epoch, archived_lsn: Lsn) {
         assert_eq!((epoch.number, epoch.start), (self.get_next_number(), self.get_next_start()));
+        self.sequence_history_start = Some(self.get_sequence_history_start());
         self.epochs.retain(|old| old.end.is_some_and(|end| end.get_lsn() > archived_lsn.max(self.start.lsn)));
         self.epochs.push(epoch);
     }

@@ -152,6 +152,8 @@ pub struct AttemptSwitch {
     pub replacement_address: String,
     /// Control addresses.
     pub gateway_addresses: Vec<String>,
+    /// The gateways that `gateway_addresses` omits, which may still have transactions.
+    pub unreachable_gateways: Vec<NodeName>,
     /// Open transactions do not prevent the switch.
     pub is_forced: bool,
     /// The time until the swap's timeout.

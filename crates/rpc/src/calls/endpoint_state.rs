@@ -92,7 +92,8 @@ pub struct WriteState {
 pub enum SequenceReadMode {
     All,
     UnloggedOnly,
-    /// A sequence that stays locked against `setval` is returned with `is_locked`.
+    /// A sequence that stays locked against `setval` is returned with `is_locked`, and a locked database with
+    /// `locking_transaction`.
     SkipLocked,
 }
 
@@ -124,13 +125,15 @@ pub struct SequenceAdvance {
 }
 
 /// The sequences of one PostgreSQL database.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct DatabaseSequences {
     pub oid: u32,
     pub name: CatalogText,
     pub sequences: Vec<Sequence>,
     /// An unfinished `DROP DATABASE` keeps its sequences from being read.
     pub is_invalid: bool,
+    /// The prepared transaction whose lock keeps its sequences from being read, as `'GID' in database NAME`.
+    pub locking_transaction: Option<CatalogText>,
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
