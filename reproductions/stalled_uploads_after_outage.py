@@ -27,5 +27,7 @@ def check_stalled_uploads_of_one_database_spare_one_that_had_a_timeout(context):
     time.sleep(25)
     action = "stall" if context.should_inject_fault else "status"
     proxy.set_rules(stall_rule, {"action": action, "status": 503, "method": "PUT", "path": "layer", "max_count": 1})
+    start_time = time.monotonic()
     rows = try_query(uri, CREATE_TABLE.format(300000), "SELECT count(*) FROM orders", timeout_seconds=120)
     assert_equal(f"rows with request_counts={dict(proxy.get_request_counts())}", rows, [(300000,)])
+    return f"load_seconds={time.monotonic() - start_time:.0f}"

@@ -6,7 +6,7 @@
 use std::collections::{HashMap, HashSet};
 use std::time::Duration;
 
-use tokio::sync::{Mutex, watch};
+use tokio::sync::watch;
 use tokio::time::Instant;
 
 /// Smaller uploads, such as probes and manifests, never wait.
@@ -27,19 +27,32 @@ struct Usage {
     /// The running uploads of each database that has any.
     upload_counts: HashMap<String, usize>,
     timed_out_databases: HashSet<String>,
+    /// The ID and database of each waiting upload. Admission is in this order, so that small ones do not starve a large one.
+    queue: Vec<(u64, String)>,
+    last_upload_id: u64,
 }
 
 #[derive(Debug)]
 pub(crate) struct UploadWindow {
     usage: watch::Sender<Usage>,
-    /// Admits uploads in order, so that small ones do not starve a large one.
-    queue: Mutex<()>,
 }
 
 impl Default for UploadWindow {
     fn default() -> Self {
         let usage = Usage { limit_bytes: INITIAL_LIMIT_BYTES, ..Usage::default() };
-        Self { usage: watch::Sender::new(usage), queue: Mutex::default() }
+        Self { usage: watch::Sender::new(usage) }
+    }
+}
+
+/// Removes an upload from `Usage::queue` when it is admitted or canceled.
+struct QueueEntry<'a> {
+    window: &'a UploadWindow,
+    upload_id: u64,
+}
+
+impl Drop for QueueEntry<'_> {
+    fn drop(&mut self) {
+        self.window.usage.send_modify(|usage| usage.queue.retain(|(id, _)| *id != self.upload_id));
     }
 }
 
@@ -68,12 +81,24 @@ fn parse_database(path: &str) -> &str {
 }
 
 impl UploadWindow {
+    fn enqueue_upload(&self, database: &str) -> QueueEntry<'_> {
+        let mut upload_id = 0;
+        self.usage.send_modify(|usage| {
+            usage.last_upload_id += 1;
+            upload_id = usage.last_upload_id;
+            usage.queue.push((upload_id, database.to_owned()));
+        });
+        QueueEntry { window: self, upload_id }
+    }
+
     /// Returns the decrease count at the admission.
-    async fn admit_upload(&self, database: &str, byte_count: u64, is_admitted: impl Fn(&Usage) -> bool) -> u64 {
+    async fn admit_upload(&self, database: &str, byte_count: u64) -> u64 {
+        let entry = self.enqueue_upload(database);
         let mut changes = self.usage.subscribe();
         let mut decrease_count = 0;
         let mut try_admission = |usage: &mut Usage| {
-            let is_admitted = is_admitted(usage);
+            let is_first = usage.queue[0].0 == entry.upload_id;
+            let is_admitted = usage.is_exempt(database) || (is_first && usage.has_room(byte_count));
             if is_admitted {
                 usage.used_bytes += byte_count;
                 *usage.upload_counts.entry(database.to_owned()).or_default() += 1;
@@ -94,15 +119,7 @@ impl UploadWindow {
             return None;
         }
         let database = parse_database(path);
-        let wait_in_queue = async {
-            let _queue_guard = self.queue.lock().await;
-            self.admit_upload(database, byte_count, |usage| usage.has_room(byte_count)).await
-        };
-        let decrease_count = tokio::select! {
-            biased;
-            count = self.admit_upload(database, byte_count, |usage| usage.is_exempt(database)) => count,
-            count = wait_in_queue => count,
-        };
+        let decrease_count = self.admit_upload(database, byte_count).await;
         let database = database.to_owned();
         Some(UploadPermit { window: self, database, byte_count, decrease_count, started_at: Instant::now() })
     }
@@ -113,6 +130,8 @@ impl UploadPermit<'_> {
         self.window.usage.send_modify(|usage| {
             if has_timed_out {
                 usage.timed_out_databases.insert(self.database.clone());
+                // Its other uploads may hang too, so every other database goes first. The sort is stable.
+                usage.queue.sort_by_key(|(_, database)| *database == self.database);
             }
             if has_timed_out && usage.decrease_count == self.decrease_count {
                 usage.limit_bytes = usage.used_bytes / DECREASE_DIVISOR;
@@ -172,6 +191,20 @@ mod tests {
         assert!(acquire_permit().is_none());
         permit.report_outcome(true, TIMEOUT);
         assert!(acquire_permit().is_none());
+    }
+
+    #[tokio::test]
+    async fn database_with_a_timeout_waits_for_one_hung_upload_of_another() {
+        const OTHER_PATH: &str = "/bucket/databases/2/layer";
+        let window = UploadWindow::default();
+        (0..4).for_each(|_| _ = run_uploads(&window, true));
+        let hung_permit = window.acquire_permit(PATH, UPLOAD_BYTES).await.unwrap();
+        window.acquire_permit(OTHER_PATH, UPLOAD_BYTES).await.unwrap().report_outcome(true, TIMEOUT);
+        let mut waiters = [PATH, PATH, OTHER_PATH].map(|path| Box::pin(window.acquire_permit(path, UPLOAD_BYTES)));
+        let mut poll_waiters = || waiters.each_mut().map(|waiter| waiter.now_or_never());
+        assert_eq!(poll_waiters().map(|permit| permit.is_some()), [false; 3]);
+        hung_permit.report_outcome(true, TIMEOUT);
+        assert_eq!(poll_waiters().map(|permit| permit.is_some()), [false, false, true]);
     }
 
     #[tokio::test]
