@@ -4,6 +4,7 @@ import re
 import shutil
 import signal
 import time
+from urllib.request import urlopen
 
 from .backup_outages import FAILING_BACKUPS, lose_and_restore_etcd, start_database_with_proxy
 from .cluster_identity import commit_in_new_epoch, read_node_log
@@ -32,6 +33,12 @@ from .unsaved_metadata import start_backup_proxy
 FILL_JOURNAL_SEGMENTS = (
     "SELECT count(pg_logical_emit_message(true, 'test', repeat('x', 1 << 20))) FROM generate_series(1, 14)"
 )
+JOURNAL_SEGMENT_BYTES = 8 << 20
+
+
+def get_journal_bytes(node):
+    with urlopen(f"http://127.0.0.1:{node['control_port']}/metrics", timeout=20) as response:
+        return float(re.search(r"(?m)^branchline_log_journal_bytes (\S+)", response.read().decode())[1])
 
 
 def count_archived_branches(cluster):
@@ -177,7 +184,14 @@ def check_log_servers_with_copy_of_the_bucket_lose_no_commit(context):
         result = try_query(uri, INSERT_ORDERS)
     require_condition(context.should_inject_fault or result == "INSERT 0 1000", f"result={result}")
     try_query(other_uri, FILL_JOURNAL_SEGMENTS)
-    time.sleep(12)
+
+    def has_settled(name):
+        node = cluster.get_registered_nodes()[name]
+        is_refused = not node["reachable"] or "cannot reach the object store" in node["faults"]
+        return is_refused or get_journal_bytes(cluster.nodes[name]) <= JOURNAL_SEGMENT_BYTES
+
+    has_all_settled = wait_until(lambda: all(map(has_settled, cluster.list_nodes("log-server"))), 60)
+    require_condition(has_all_settled, "a log server has neither recycled its journal nor refused the bucket")
     kill_nodes_together(cluster, cluster.list_nodes(*SERVICE_ROLES))
     cluster.require_command("cluster", "up")
     expected_count = 2000 if result == "INSERT 0 1000" else 1000

@@ -152,6 +152,15 @@ impl ClusterBucket {
         combine_stores(self.0.iter().map(|store| Arc::new(store.clone()) as _).collect())
     }
 
+    /// While `refusal` is set, every request to a store of `get_store` fails with it.
+    pub fn set_refusal(&self, refusal: Option<Error>) {
+        self.0.iter().for_each(|store| store.set_refusal(refusal.clone()));
+    }
+
+    pub fn is_refused(&self) -> bool {
+        self.0.iter().any(VerifiedStore::is_refused)
+    }
+
     /// Reads every marker again. A mismatch takes precedence over an unavailable endpoint.
     pub async fn verify_markers(&self) -> Result<()> {
         let results = join_all(self.0.iter().map(VerifiedStore::verify_marker)).await;

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use async_trait::async_trait;
+use branchline_types::Error;
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryFutureExt};
 use object_store::path::Path;
@@ -12,6 +13,7 @@ use object_store::{
     CopyOptions, GetOptions, GetResult, ListResult, MultipartUpload, ObjectMeta, ObjectStore, PutMultipartOptions,
     PutOptions, PutPayload, PutResult, Result,
 };
+use parking_lot::Mutex;
 
 use crate::marker::Marker;
 
@@ -21,11 +23,21 @@ pub(crate) struct VerifiedStore {
     store: Arc<dyn ObjectStore>,
     expected_marker: Marker,
     is_verified: Arc<AtomicBool>,
+    /// Every request fails with it, whatever the marker says.
+    refusal: Arc<Mutex<Option<Error>>>,
 }
 
 impl VerifiedStore {
     pub fn new(store: Arc<dyn ObjectStore>, expected_marker: Marker) -> Self {
-        Self { store, expected_marker, is_verified: Arc::default() }
+        Self { store, expected_marker, is_verified: Arc::default(), refusal: Arc::default() }
+    }
+
+    pub fn is_refused(&self) -> bool {
+        self.refusal.lock().is_some()
+    }
+
+    pub fn set_refusal(&self, refusal: Option<Error>) {
+        *self.refusal.lock() = refusal;
     }
 
     /// A failed request leaves the previous result in effect.
@@ -36,11 +48,11 @@ impl VerifiedStore {
     }
 
     async fn get_verified_store(&self) -> Result<&dyn ObjectStore> {
+        let convert_error = |error: Error| object_store::Error::Generic { store: "S3", source: error.into() };
         if !self.is_verified.load(Ordering::Relaxed) {
-            let result = self.verify_marker().await;
-            result.map_err(|error| object_store::Error::Generic { store: "S3", source: error.into() })?;
+            self.verify_marker().await.map_err(convert_error)?;
         }
-        Ok(&*self.store)
+        self.refusal.lock().clone().map_or(Ok(&*self.store), |error| Err(convert_error(error)))
     }
 
     fn open_verified_stream<T: 'static>(

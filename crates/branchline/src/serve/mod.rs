@@ -13,7 +13,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use branchline_metadata::Metadata;
-use branchline_metadata::records::{NodeRecord, NodeRole};
+use branchline_metadata::records::{BucketLocationRecord, NodeRecord, NodeRole};
 use branchline_metadata::store::etcd::EtcdStore;
 use branchline_node::{
     Listeners, NodeContext, NodeHealth, add_metadata_relay, check_not_replaced, check_protocol_versions,
@@ -151,7 +151,8 @@ impl<C: clap::Args> ServeArguments<C> {
             directory: DataDirectory::read_files(&data_directory, &cluster_secret)?,
             bucket: &bucket,
             uses_bucket: role != NodeRole::Gateway,
-            bucket_location: format!("the bucket {} at {}", object_store.bucket, object_store.endpoints.join(", ")),
+            bucket_location: BucketLocationRecord { bucket: object_store.bucket, endpoints: object_store.endpoints },
+            is_controller: role == NodeRole::Controller,
         };
         let membership = storage.join_cluster(&etcd_guard).await?;
         let listeners = Listeners {

@@ -1,5 +1,7 @@
 //! Records of the cluster as a whole.
 
+use std::fmt::{self, Display};
+
 use branchline_types::{ClusterId, NodeName};
 use serde::{Deserialize, Serialize};
 
@@ -32,6 +34,20 @@ pub struct PendingBucketRecord {
     pub location: String,
 }
 define_record!(PendingBucketRecord, "pending-bucket", (), |_pending| ());
+
+/// The `[object_store]` section of the controller that started last. Other nodes compare theirs with it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BucketLocationRecord {
+    pub bucket: String,
+    pub endpoints: Vec<String>,
+}
+define_record!(BucketLocationRecord, "bucket-location", (), |_location| ());
+
+impl Display for BucketLocationRecord {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "the bucket {} at {}", self.bucket, self.endpoints.join(", "))
+    }
+}
 
 /// The leading controller rewrites this record regularly. Another takes it once its revision stops changing.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -78,7 +78,7 @@ async fn start_assignment(storage: &NodeStorage<'_>, cluster: Option<Versioned<C
     let transaction = Transaction::new()
         .require_current(&(), cluster.as_ref())
         .put_record(&ClusterRecord { id, ..cluster.as_deref().copied().unwrap_or_default() })
-        .put_record(&PendingBucketRecord { location: storage.bucket_location.clone() });
+        .put_record(&PendingBucketRecord { location: storage.bucket_location.to_string() });
     metadata.commit_transaction(transaction).await.map(drop)
 }
 
@@ -99,7 +99,7 @@ pub async fn ensure_cluster_id(storage: &NodeStorage<'_>) -> Result<(Versioned<C
             )));
         }
         let Some(pending) = metadata.get_record::<PendingBucketRecord>(&()).await? else { return Ok((cluster, id)) };
-        if !storage.uses_bucket || pending.location != storage.bucket_location {
+        if !storage.uses_bucket || pending.location != storage.bucket_location.to_string() {
             return Err(Error::unavailable(format!("no node has stored the cluster ID in {} yet", pending.location)));
         }
         if let Some(bucket_id) = storage.bucket.read_cluster_id().await?.filter(|bucket_id| *bucket_id != id) {

@@ -5,21 +5,26 @@
 
 mod assignment;
 mod directory;
+mod location;
 #[cfg(test)]
 mod tests;
 
 use std::convert::Infallible;
+use std::sync::Arc;
 use std::time::Duration;
 
 use branchline_log::has_foreign_journal;
-use branchline_metadata::records::{ClusterRecord, NodeRecord};
+use branchline_metadata::records::{BucketLocationRecord, ClusterRecord, NodeRecord};
 use branchline_metadata::store::etcd_guard::{EtcdGuard, LAST_CHANGE_KEY, ROLLBACK_MESSAGE};
 use branchline_metadata::{Metadata, Revision, Transaction};
 use branchline_metadata_backup::find_latest_sequence;
 use branchline_objects::{Bucket, ClusterBucket};
 use branchline_types::{ClusterId, Error, Result};
 pub use directory::DataDirectory;
+use object_store::ObjectStore;
 use tokio::time::{sleep, timeout};
+
+use self::location::LocationCheck;
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(250);
 /// Commits need no object store, so a node starts without its answer after this time.
@@ -33,8 +38,8 @@ pub struct NodeStorage<'a> {
     pub bucket: &'a Bucket,
     /// False on a gateway, which may have no access to the object store.
     pub uses_bucket: bool,
-    /// The bucket's name and endpoints.
-    pub bucket_location: String,
+    pub bucket_location: BucketLocationRecord,
+    pub is_controller: bool,
 }
 
 pub struct Membership {
@@ -43,6 +48,10 @@ pub struct Membership {
     cluster: ClusterRecord,
     /// `None` until the object store has answered.
     backup_revision: Option<Revision>,
+    /// For the checks, which run while `bucket` refuses requests.
+    unverified_store: Arc<dyn ObjectStore>,
+    /// `None` once it has passed.
+    location_check: Option<LocationCheck>,
 }
 
 fn build_rollback_error(evidence: String) -> Error {
@@ -54,7 +63,7 @@ impl Membership {
     async fn check_bucket(&mut self) -> Result<()> {
         self.bucket.verify_markers().await?;
         if self.backup_revision.is_none() {
-            let latest = find_latest_sequence(&self.bucket.get_store(), self.cluster_id).await?.unwrap_or_default();
+            let latest = find_latest_sequence(&self.unverified_store, self.cluster_id).await?.unwrap_or_default();
             if latest.restore_count > self.cluster.restore_count {
                 return Err(build_rollback_error("the object store has the backup of a restored etcd".into()));
             }
@@ -64,13 +73,31 @@ impl Membership {
         Ok(())
     }
 
+    /// Call it after `check_bucket` has passed.
+    async fn check_location(&mut self) -> Result<()> {
+        let Some(check) = &self.location_check else { return Ok(()) };
+        let result = check.verify_location(&self.unverified_store, &self.cluster).await;
+        // A failed request to etcd does not close a bucket that is in use.
+        if result.is_ok() || self.bucket.is_refused() {
+            self.bucket.set_refusal(result.clone().err());
+        }
+        self.location_check.take_if(|_| result.is_ok());
+        result
+    }
+
     /// Returns only if a check that the object store did not answer at the start fails later.
     pub async fn monitor_bucket(mut self, guard: &EtcdGuard) -> Result<Infallible> {
         loop {
             let is_start_checked = self.backup_revision.is_some();
-            sleep(if is_start_checked { MARKER_INTERVAL } else { RETRY_INTERVAL * 4 }).await;
+            sleep(if is_start_checked && self.location_check.is_none() { MARKER_INTERVAL } else { RETRY_INTERVAL * 4 })
+                .await;
             match self.check_bucket().await {
-                Ok(()) => guard.raise_min_revision(self.backup_revision.unwrap_or(0)),
+                Ok(()) => {
+                    guard.raise_min_revision(self.backup_revision.unwrap_or(0));
+                    if let Err(error) = self.check_location().await {
+                        tracing::warn!(%error, "cannot verify the bucket's location");
+                    }
+                }
                 Err(error) if !is_start_checked && !error.is_retryable() => return Err(error),
                 Err(error) => tracing::warn!(%error, "cannot verify the bucket"),
             }
@@ -106,7 +133,21 @@ impl NodeStorage<'_> {
             return Err(Error::refused(ROLLBACK_MESSAGE));
         }
         let bucket = self.bucket.require_cluster(cluster_id);
-        let mut membership = Membership { cluster_id, bucket, cluster: cluster.value, backup_revision: None };
+        let location = self.bucket_location.clone();
+        let check = LocationCheck { metadata: self.metadata.clone(), location, is_controller: self.is_controller };
+        bucket.set_refusal(
+            check.find_other_location().await?.map(|recorded| {
+                Error::unavailable(format!("{} is not yet known to be {recorded}", self.bucket_location))
+            }),
+        );
+        let mut membership = Membership {
+            cluster_id,
+            bucket,
+            cluster: cluster.value,
+            backup_revision: None,
+            unverified_store: self.bucket.get_unverified_store(),
+            location_check: Some(check),
+        };
         if self.uses_bucket {
             match timeout(BUCKET_TIMEOUT, membership.check_bucket()).await.map_err(Error::unavailable).flatten() {
                 Err(error) if error.is_retryable() => tracing::warn!(%error, "starting without the object store"),
@@ -140,7 +181,7 @@ impl NodeStorage<'_> {
     /// Waits until the checks pass or fail. Afterwards `guard` admits only this cluster's etcd.
     pub async fn join_cluster(self, guard: &EtcdGuard) -> Result<Membership> {
         let mut reported_error = None;
-        let (membership, revision) = loop {
+        let (mut membership, revision) = loop {
             match self.check_storage().await {
                 Err(error) if error.is_retryable() => {
                     if reported_error.replace(error.clone()).as_ref() != Some(&error) {
@@ -155,6 +196,10 @@ impl NodeStorage<'_> {
         guard.require_cluster(membership.cluster);
         guard.raise_min_revision(revision);
         tokio::spawn(self.directory.record_positions(membership.cluster, guard.subscribe_min_revision()));
+        if membership.backup_revision.is_some() {
+            // `monitor_bucket` repeats it after a failure, and logs the error.
+            timeout(BUCKET_TIMEOUT, membership.check_location()).await.ok();
+        }
         Ok(membership)
     }
 }

@@ -15,6 +15,10 @@ fn create_bucket() -> Bucket {
     Bucket::new(vec![Arc::new(InMemory::new())])
 }
 
+fn build_location(bucket: &str) -> BucketLocationRecord {
+    BucketLocationRecord { bucket: bucket.into(), endpoints: Vec::new() }
+}
+
 /// Stores a cluster with one database and no ID. Its backup has at least `change_count` revisions.
 async fn create_earlier_cluster(database: DatabaseId, change_count: usize) -> (Metadata, Bucket) {
     let (metadata, bucket) = (Metadata::create_in_memory(), create_bucket());
@@ -47,7 +51,8 @@ async fn ensure_id(metadata: &Metadata, bucket: &Bucket, location: &str) -> Resu
         directory,
         bucket,
         uses_bucket: true,
-        bucket_location: location.into(),
+        bucket_location: build_location(location),
+        is_controller: false,
     };
     assignment::ensure_cluster_id(&storage).await.map(|(_, id)| id)
 }
@@ -77,7 +82,7 @@ async fn upgrade_refuses_an_etcd_that_is_older_than_the_bucket() {
 async fn interrupted_assignment_resumes_only_in_its_bucket() {
     let (metadata, bucket, other_bucket) = (Metadata::create_in_memory(), create_bucket(), create_bucket());
     metadata.put_record(&ClusterRecord { id: Some(ClusterId(1)), ..ClusterRecord::default() }).await.unwrap();
-    metadata.put_record(&PendingBucketRecord { location: "right".into() }).await.unwrap();
+    metadata.put_record(&PendingBucketRecord { location: build_location("right").to_string() }).await.unwrap();
     assert!(ensure_id(&metadata, &other_bucket, "wrong").await.unwrap_err().is_retryable());
     assert_eq!(ensure_id(&metadata, &bucket, "right").await, Ok(ClusterId(1)));
     assert_eq!(bucket.read_cluster_id().await, Ok(Some(ClusterId(1))));

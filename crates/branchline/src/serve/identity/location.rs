@@ -1,0 +1,60 @@
+//! Keeps a node from using a copy of the bucket. A copy has valid markers, and no other node finds what is stored in it.
+//!
+//! etcd records the location that a controller has used. Another location can be a second path to that bucket, a copy to
+//! which the whole cluster has moved, or a mistake. The metadata backups tell them apart.
+
+use std::time::Duration;
+
+use branchline_metadata::Metadata;
+use branchline_metadata::records::{BackupConfirmationRecord, BucketLocationRecord, ClusterRecord};
+use branchline_metadata_backup::find_latest_sequence;
+use branchline_types::{Error, Result};
+use object_store::ObjectStore;
+use tokio::time::timeout;
+
+/// No node may be running that could answer.
+const BACKUP_TIMEOUT: Duration = Duration::from_secs(2);
+
+pub struct LocationCheck {
+    pub metadata: Metadata,
+    pub location: BucketLocationRecord,
+    /// Only controllers move the cluster to another bucket.
+    pub is_controller: bool,
+}
+
+impl LocationCheck {
+    /// Returns the recorded location if it differs from this node's.
+    pub async fn find_other_location(&self) -> Result<Option<BucketLocationRecord>> {
+        let recorded = self.metadata.get_record::<BucketLocationRecord>(&()).await?;
+        Ok(recorded.map(|recorded| recorded.value).filter(|recorded| *recorded != self.location))
+    }
+
+    /// Succeeds if the node may use `objects`, whose markers are valid. It writes to etcd, which must be verified first.
+    pub async fn verify_location(&self, objects: &dyn ObjectStore, cluster: &ClusterRecord) -> Result<()> {
+        if let Some(recorded) = self.find_other_location().await? {
+            // A backup from after this node's start is in no copy that was made before it.
+            let has_new_backup = timeout(BACKUP_TIMEOUT, self.metadata.wait_for_backup()).await == Ok(Ok(()));
+            let is_eligible = has_new_backup || self.is_controller || recorded.bucket == self.location.bucket;
+            if !(is_eligible && self.has_confirmed_backup(objects, cluster).await?) {
+                return Err(Error::unavailable(format!(
+                    "{} is not used, because the cluster's metadata backups go to {recorded}; correct the \
+                     [object_store] section or, to move the cluster, stop all nodes and copy all objects",
+                    self.location
+                )));
+            }
+        }
+        if self.is_controller {
+            self.metadata.put_record(&self.location).await?;
+        }
+        Ok(())
+    }
+
+    async fn has_confirmed_backup(&self, objects: &dyn ObjectStore, cluster: &ClusterRecord) -> Result<bool> {
+        let Some(confirmation) = self.metadata.get_record::<BackupConfirmationRecord>(&()).await? else {
+            return Ok(true);
+        };
+        let latest = find_latest_sequence(objects, cluster.id.expect("the cluster has an ID")).await?;
+        let confirmed = (cluster.restore_count, confirmation.included_revision);
+        Ok(latest.is_some_and(|latest| (latest.restore_count, latest.revision) >= confirmed))
+    }
+}

@@ -1,0 +1,33 @@
+# 2405: Log servers archived WAL in a copy of the bucket
+
+**Found by** a model-run test of the limits that bug 609's journal admits. The log servers ran with the name of a copy, a client
+committed, and the journals were recycled. With the correct configuration the branch never started: its WAL was only in the copy.
+
+**Cause.** A copy has the cluster's marker, and nothing else tied a node to the bucket. Page servers and controllers had the same bug.
+
+It is no regression. Two earlier builds had passed the case once each, but 1a381ee failed it in a further run, with the same
+missing objects. The case waited a fixed 12 s for the recycling, so the passes probably preceded it. It now waits for a condition.
+
+**Fix.** A controller records its bucket name and endpoints in etcd. A node with the same ones uses the bucket, as before. Any other
+node refuses its own requests to the bucket until a check has passed, which it repeats each second:
+
+1. It asks for a metadata backup, and waits up to 2 s.
+2. Its bucket must list the last backup that etcd confirms. After an answer in step 1, no earlier copy has that.
+3. Without that answer, only a controller may use another bucket name. So a stopped cluster can move, and the other nodes follow.
+
+|Rejected|Reason|
+|---|---|
+|Trim WAL only after another node has seen its object|etcd would already name objects that the bucket lacks, and it would cover only log servers|
+|Check the backups on every node|A cluster whose backups were deleted could never write a new one|
+|Require an answer in step 1 for other endpoints too|A node behind its own proxy could not restart while backups fail|
+
+**Not covered.** These cannot be told from a move or from a second path to the bucket:
+
+- A copy that has the last confirmed backup, while no node answers within the 2 s, if the node is a controller or the copy has the
+  original's name.
+- A copy that the same name and endpoints lead to, such as through another DNS server.
+
+**Cost.** One etcd read at a node's start, and one write at a controller's. A node with another location starts up to 2 s later.
+
+**Tests.** `log_servers_with_copy_of_the_bucket_lose_no_commit`, `controller_and_page_server_store_nothing_in_copy_of_the_bucket`
+and `stopped_cluster_moves_to_copy_of_its_bucket`.

@@ -1,0 +1,61 @@
+"""Nodes whose configuration names a copy of the cluster's bucket."""
+
+import shutil
+
+from .harness import SERVICE_ROLES, assert_equal, assert_true, define_case, run_query, wait_until
+from .infrastructure import FAST_ARCHIVING, try_restart_node
+from .infrastructure_support import replace_configuration
+from .operators import COUNT_ORDERS, INSERT_ORDERS
+from .operators_known import start_database
+from .operators_support import wait_for_query
+
+
+def stop_cluster_and_copy_bucket(cluster):
+    """Return the directory of the buckets, and a configuration that names the copy."""
+    cluster.require_command("cluster", "down")
+    buckets = cluster.get_data_directory("object-store-1") / "objects"
+    shutil.copytree(buckets / "branchline", buckets / "staging")
+    return buckets, replace_configuration(cluster, 'bucket = "branchline"', 'bucket = "staging"')
+
+
+def list_objects(bucket):
+    return set(bucket.glob("databases/**/*")) | set(bucket.glob("metadata/*"))
+
+
+@define_case(timeout_seconds=200)
+def check_controller_and_page_server_store_nothing_in_copy_of_the_bucket(context):
+    """Trigger: a controller and a page server restart with the name of an earlier copy. Control: with their own."""
+    cluster, uri = start_database(context, settings=FAST_ARCHIVING)
+    buckets, configuration = stop_cluster_and_copy_bucket(cluster)
+    copied_objects = list_objects(buckets / "staging")
+    cluster.require_command("cluster", "up")
+    cluster.create_database("other")
+    names = ["controller-1", "page-server-1"]
+    for name in names:
+        try_restart_node(
+            cluster, name, configuration if context.should_inject_fault else cluster.configuration_path.read_text()
+        )
+    if context.should_inject_fault:
+        has_fault = wait_until(lambda: cluster.get_registered_nodes()["page-server-1"]["faults"], 60)
+        assert_true(has_fault, "node list shows no fault of page-server-1")
+    assert_equal("objects in the copy", list_objects(buckets / "staging"), copied_objects)
+    for name in names:
+        try_restart_node(cluster, name, cluster.configuration_path.read_text())
+    cluster.create_database("third")
+    assert_equal("rows", wait_for_query(uri, COUNT_ORDERS, 60), [(1000,)])
+
+
+@define_case(timeout_seconds=200)
+def check_stopped_cluster_moves_to_copy_of_its_bucket(context):
+    """Trigger: all nodes start with the name of the copy, and the original is deleted. Control: they keep the original."""
+    cluster, uri = start_database(context, settings=FAST_ARCHIVING)
+    buckets, configuration = stop_cluster_and_copy_bucket(cluster)
+    if context.should_inject_fault:
+        cluster.configuration_path.write_text(configuration)
+        shutil.rmtree(buckets / "branchline")
+    # `cluster up` would rewrite the configuration.
+    for name in cluster.list_nodes("etcd", "object-store") + cluster.list_nodes(*SERVICE_ROLES):
+        cluster.start_node(name)
+    assert_equal("rows", wait_for_query(uri, COUNT_ORDERS, 60), [(1000,)])
+    run_query(uri, INSERT_ORDERS)
+    assert_equal("rows of a new database", run_query(cluster.create_database("other"), "SELECT 1"), [(1,)])
