@@ -8,7 +8,7 @@ minutes.
 
 **Fix.** An attempt holds a claim in the archiving record, renewed each second. Another server waits until it is released, or has
 been unchanged for 5 s. A branch that `writes` has left stops renewing after 2 minutes. A server that is cut off from etcd cannot
-renew, so its command can still overlap.
+renew; bug-2442-paused-archive-command.md covers that.
 
 **Cost.** Archiving resumes 5 s later after a crash during an attempt, and a slow command costs one etcd transaction a second.
 

@@ -5,10 +5,12 @@ import time
 
 from .harness import (
     assert_equal,
+    assert_true,
     define_case,
     is_running,
     kill_processes,
     require_condition,
+    run_query,
     send_signal,
     try_query,
     wait_until,
@@ -62,14 +64,65 @@ def check_crash_of_postmaster_during_archive_command_keeps_archive_valid(context
     recover_after_fault(context, kill_postmaster)
 
 
-@define_case(timeout_seconds=200)
-def check_pause_of_replaced_host_keeps_archive_valid(context):
-    """Trigger: the replaced server's host pauses for 10 s after a swap, while its command runs. Control: no pause."""
-
+def recover_after_pause(context, duration_seconds):
     def pause_host(cluster, compute):
         cluster.require_command("swap", "shop")
         require_condition(cluster.get_compute("shop")["node"] != compute["node"], "the swap kept the host")
         if context.should_inject_fault:
-            pause_processes(cluster.list_processes(compute["node"]), 10)
+            pause_processes(cluster.list_processes(compute["node"]), duration_seconds)
 
     recover_after_fault(context, pause_host)
+
+
+@define_case(timeout_seconds=200)
+def check_pause_of_replaced_host_keeps_archive_valid(context):
+    """Trigger: the replaced server's host pauses for 10 s after a swap, while its command runs. Control: no pause."""
+    recover_after_pause(context, 10)
+
+
+@define_case(timeout_seconds=400)
+def check_long_pause_of_replaced_host_keeps_archive_valid(context):
+    """Trigger: that pause lasts 200 s, so the host counts as lost. Control: no pause."""
+    recover_after_pause(context, 200)
+
+
+@define_case(timeout_seconds=400)
+def check_archiving_continues_after_host_stops_answering_during_its_command(context):
+    """Trigger: the server's host is paused for good while its command runs, and is then removed. Control: it is killed."""
+    directory = create_shared_directory(context)
+    cluster, uri = create_database(
+        context, f"{build_slow_reader(directory)} > {directory}/%f.$$ && mv {directory}/%f.$$ {directory}/%f"
+    )
+    name, compute = stall_command(uri, directory), cluster.get_compute("shop")
+    processes = cluster.list_processes(compute["node"])
+    context.callback(kill_processes, processes)
+    if context.should_inject_fault:
+        send_signal(processes, signal.SIGSTOP)
+    else:
+        kill_processes(processes)
+    cluster.wait_for_compute("shop", compute["pid"])
+    if context.should_inject_fault:
+        cluster.run_command("node", "drain", compute["node"])
+        is_removed = wait_until(lambda: cluster.run_command("node", "remove", compute["node"]).exit_code == 0, 60)
+        require_condition(is_removed, "the node was not removed")
+    assert_true(wait_until((directory / name).exists, 90), f"segment {name} was not archived")
+
+
+@define_case(timeout_seconds=400)
+def check_hung_archive_command_ends_before_next_target_of_writes_runs_it(context):
+    """Trigger: `writes` moves to a child branch while the command is stalled. Control: the command finishes first."""
+    directory = create_shared_directory(context)
+    cluster, uri = create_database(
+        context, f"{build_slow_reader(directory)} > {directory}/%f.$$ && mv {directory}/%f.$$ {directory}/%f"
+    )
+    name, compute = stall_command(uri, directory), cluster.get_compute("shop")
+    commands = [process for process in cluster.list_server_processes(compute) if process.name() == "sh"]
+    context.callback(kill_processes, commands)
+    require_condition(commands, "the command has no process")
+    if not context.should_inject_fault:
+        (directory / "resume").touch()
+    cluster.require_command("branch", "create", "shop/child")
+    cluster.require_command("endpoint", "set", "shop", "writes", "--branch", "child")
+    run_query(uri, "SELECT 1")
+    assert_true(wait_until((directory / name).exists, 240), f"segment {name} was not archived")
+    assert_equal("processes of the first command", list(filter(is_running, commands)), [])

@@ -16,6 +16,7 @@ use branchline_types::{BranchId, DatabaseId, Error, Generation, Lsn, Result, Res
 use tokio::time::{sleep, timeout};
 
 use self::state_timeouts::StateTimeouts;
+use crate::archiving::ActiveArchivers;
 use crate::records::Records;
 use crate::routes::RouteTable;
 
@@ -27,6 +28,7 @@ pub struct ClusterClient {
     pub log: LogClient,
     pub records: Records,
     pub routes: RouteTable,
+    pub active_archivers: Arc<ActiveArchivers>,
     state_timeouts: Arc<StateTimeouts>,
 }
 
@@ -35,7 +37,7 @@ impl ClusterClient {
         let log = LogClient::start(&context).await?;
         let routes = RouteTable::new(context.metadata.watch_table().await?, log.get_nodes().clone());
         let records = Records::watch_tables(&context.metadata, log.get_nodes().clone()).await?;
-        Ok(Self { context, log, records, routes, state_timeouts: Arc::default() })
+        Ok(Self { context, log, records, routes, active_archivers: Arc::default(), state_timeouts: Arc::default() })
     }
 
     /// Returns the lowest generation in the current shard map, once the cache has that map.

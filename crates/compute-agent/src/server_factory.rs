@@ -212,7 +212,7 @@ impl PreparedServer<'_> {
         let state_settings: Vec<_> = state_settings.iter().map(|(name, value)| (*name, value.as_str())).collect();
         let extra_settings = &[cleared_settings, extra_settings, &state_settings, tls_settings].concat();
         settings::add_managed_settings(&mut command, factory.listen_address, port, shared_buffer_bytes, extra_settings);
-        let wal_service = wal_setup.start_service(&factory.cluster.log, &context.metadata, &shared, &directory).await?;
+        let wal_service = wal_setup.start_service(&factory.cluster, &shared, &directory).await?;
         let (server_directory, shared_server) = (directory.clone(), shared.clone());
         let command = run_blocking(move || {
             server_directory.transfer_ownership()?;

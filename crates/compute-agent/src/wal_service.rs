@@ -8,8 +8,6 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use branchline_compute_shared::{ARCHIVE_REQUEST, SharedServer, WAL_SERVICE_PORT, encode_wal_service_reply};
-use branchline_log::LogClient;
-use branchline_metadata::Metadata;
 use branchline_postgres_format::{TimelineHistory, WalIdentity};
 use branchline_types::{Lsn, Result};
 use parking_lot::Mutex;
@@ -21,6 +19,7 @@ use tokio_util::task::AbortOnDropHandle;
 use tracing::Instrument;
 
 use crate::archiving::{ArchiveQueue, format_history_path};
+use crate::cluster_client::ClusterClient;
 use crate::directory::{ServerDirectory, get_socket_path};
 use crate::segment_reader::SegmentReader;
 use crate::slots::pin::publish_pins;
@@ -64,8 +63,7 @@ impl WalService {
     /// Call it before PostgreSQL starts. `archive_timeline` is the timeline on which the server will write, if it runs
     /// with `archive_mode`.
     pub fn start(
-        log: &LogClient,
-        metadata: &Metadata,
+        cluster: &ClusterClient,
         server: &Arc<SharedServer>,
         directory: &Arc<ServerDirectory>,
         origin: WalOrigin,
@@ -73,9 +71,10 @@ impl WalService {
     ) -> Result<Self> {
         let listener = UnixListener::bind(get_socket_path(&directory.open_socket_directory()?, WAL_SERVICE_PORT))?;
         let branch = server.get_routing()?.branch;
-        let reader = Arc::new(SegmentReader::new(log.clone(), metadata.clone(), branch, origin.identity));
+        let metadata = cluster.context.metadata.clone();
+        let reader = Arc::new(SegmentReader::new(cluster.log.clone(), metadata.clone(), branch, origin.identity));
         let handler = Arc::new(Handler {
-            archive_queue: ArchiveQueue::new(metadata, &reader, server, directory, archive_timeline)?,
+            archive_queue: ArchiveQueue::new(cluster, &reader, server, directory, archive_timeline)?,
             archive_timeline,
             origin,
             reader,
@@ -85,7 +84,6 @@ impl WalService {
             verification_times: Mutex::default(),
         });
         let task_handler = handler.clone();
-        let metadata = metadata.clone();
         let run_tasks = async move {
             let Handler { server, directory, archive_queue, .. } = &*task_handler;
             tokio::select! {

@@ -3,7 +3,6 @@
 use std::sync::Arc;
 
 use branchline_compute_shared::{SharedServer, SlotLog};
-use branchline_log::LogClient;
 use branchline_metadata::Metadata;
 use branchline_metadata::records::Incarnation;
 use branchline_page_protocol::{ClusterState, SmallFile, TIMELINE_HISTORY_PATH};
@@ -12,6 +11,7 @@ use branchline_types::{BranchId, LogPosition, Lsn, Result};
 
 use crate::archiving::{allocate_timeline, configure_promotion};
 use crate::blocking::run_blocking;
+use crate::cluster_client::ClusterClient;
 use crate::directory::ServerDirectory;
 use crate::ignored_settings::read_configuration;
 use crate::primary::XLOG_NOOP;
@@ -137,14 +137,13 @@ impl WalSetup {
     /// Call it once the data directory exists, and before its ownership passes to PostgreSQL's user.
     pub async fn start_service(
         self,
-        log: &LogClient,
-        metadata: &Metadata,
+        cluster: &ClusterClient,
         server: &Arc<SharedServer>,
         directory: &Arc<ServerDirectory>,
     ) -> Result<WalService> {
         let slot_directory = directory.clone();
         run_blocking(move || self.slots.write_files(&slot_directory, self.is_standby)).await?;
-        let service = WalService::start(log, metadata, server, directory, self.origin, self.archive_timeline)?;
+        let service = WalService::start(cluster, server, directory, self.origin, self.archive_timeline)?;
         if !self.is_standby {
             // The archiver's first request can precede the end of the start, and segment names follow from this file.
             service.write_timeline_history()?;

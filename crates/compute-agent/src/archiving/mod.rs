@@ -23,9 +23,11 @@ use rustix::process::{Pid, Signal, kill_process_group};
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep};
 
+pub use self::claim::ActiveArchivers;
 use self::claim::ClaimHolder;
 use self::schedule::{LogPart, Schedule};
 pub use self::timelines::{allocate_timeline, configure_promotion, format_history_path};
+use crate::cluster_client::ClusterClient;
 use crate::directory::ServerDirectory;
 use crate::segment_reader::SegmentReader;
 
@@ -33,7 +35,7 @@ const RETRY_DELAY: Duration = Duration::from_secs(1);
 const STATUS_SCAN_INTERVAL: Duration = Duration::from_millis(400);
 /// A shutdown waits for the archiver. The next server archives what remains after this time.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(5);
-/// How long a replaced server waits for the file that its archiver is copying.
+/// How long a command may continue on a server that is replaced, has lost `writes`, or cannot renew its claim.
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(120);
 const ATTEMPT_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -43,6 +45,7 @@ struct Attempt {
     name: String,
     /// The file is in `pg_wal` only for this attempt.
     is_temporary: bool,
+    start_time: Instant,
 }
 
 #[derive(Default)]
@@ -85,21 +88,21 @@ impl Drop for ArchiveQueue {
 
 impl ArchiveQueue {
     pub fn new(
-        metadata: &Metadata,
+        cluster: &ClusterClient,
         reader: &Arc<SegmentReader>,
         server: &Arc<SharedServer>,
         directory: &Arc<ServerDirectory>,
         timeline: Option<u32>,
     ) -> Result<Self> {
         Ok(Self {
-            metadata: metadata.clone(),
+            metadata: cluster.context.metadata.clone(),
             reader: reader.clone(),
             server: server.clone(),
             directory: directory.clone(),
             branch: server.get_routing()?.branch,
             timeline,
             state: Mutex::default(),
-            claim_holder: ClaimHolder::new(),
+            claim_holder: ClaimHolder::new(cluster.context.clone(), cluster.active_archivers.clone()),
             has_backlog: AtomicBool::new(false),
             shutdown_deadline: OnceLock::new(),
         })
@@ -132,20 +135,35 @@ impl ArchiveQueue {
         }
     }
 
-    /// Keeps other archivers waiting while the command runs, and for at most `ATTEMPT_TIMEOUT` after `writes` has left.
+    /// Keeps other archivers waiting while the command runs. It interrupts the command if another server has taken the
+    /// claim, and `ATTEMPT_TIMEOUT` after `writes` has left or the renewals began to fail.
     pub async fn renew_claims(&self) {
-        let mut duty_time = Instant::now();
+        let mut renewal_time = Instant::now();
         while self.timeline.is_some() {
             sleep(claim::RENEWAL_INTERVAL).await;
-            if self.server.get_routing().is_ok_and(|routing| routing.has_duty(Duty::ReplicateExternally)) {
-                duty_time = Instant::now();
-            }
+            self.claim_holder.probe_observed_claim().await;
             let state = self.state.lock().await;
-            if state.attempt.is_some()
-                && duty_time.elapsed() < ATTEMPT_TIMEOUT
-                && let Err(error) = self.claim_holder.renew_claim(&self.metadata, self.branch.get_database()).await
-            {
-                tracing::debug!(%error, "the archiver's claim was not renewed");
+            let Some(Attempt { name, start_time, .. }) = &state.attempt else {
+                self.claim_holder.report_end_of_attempt();
+                continue;
+            };
+            let mut must_interrupt = renewal_time.max(*start_time).elapsed() > ATTEMPT_TIMEOUT;
+            if !must_interrupt {
+                let has_duty =
+                    self.server.get_routing().is_ok_and(|routing| routing.has_duty(Duty::ReplicateExternally));
+                match self.claim_holder.renew_claim(self.branch.get_database()).await {
+                    Ok(true) if has_duty => renewal_time = Instant::now(),
+                    Ok(has_claim) => must_interrupt = !has_claim,
+                    Err(error) => tracing::debug!(%error, "the archiver's claim was not renewed"),
+                }
+            }
+            if must_interrupt && let Some(pid) = state.archiver_pid {
+                tracing::warn!(
+                    name,
+                    "interrupting the archive command, because another server may run it for this file"
+                );
+                // The archiver itself survives this signal, so the server does not restart.
+                kill_process_group(pid, Signal::HUP).ok();
             }
         }
     }
@@ -200,7 +218,7 @@ impl ArchiveQueue {
     }
 
     fn collect_outcome(&self, state: &mut QueueState, archived_name: &str) -> Result<()> {
-        let Some(Attempt { file, name, is_temporary }) = state.attempt.take() else { return Ok(()) };
+        let Some(Attempt { file, name, is_temporary, .. }) = state.attempt.take() else { return Ok(()) };
         let is_archived = name == archived_name;
         state.outcome = Some((file, is_archived));
         state.retry_time = (!is_archived).then(|| Instant::now() + RETRY_DELAY);
@@ -230,7 +248,7 @@ impl ArchiveQueue {
     async fn update_schedule(&self, state: &mut QueueState, should_begin: bool) -> Result<()> {
         let (mut schedule, mut transaction) = self.load_schedule().await?;
         let stored = schedule.clone();
-        let should_begin = should_begin && self.claim_holder.may_claim(schedule.archiving.claim);
+        let should_begin = should_begin && self.claim_holder.may_claim(schedule.archiving.claim.as_ref());
         if !should_begin && state.outcome.is_none() {
             return Ok(());
         }
@@ -268,7 +286,8 @@ impl ArchiveQueue {
             status_files::mark_ready(&self.directory, &name)?;
             let is_temporary = !self.directory.has_file(&path)?;
             self.directory.replace_file(&path, &contents)?;
-            (state.outcome, state.attempt) = (None, Some(Attempt { file, name, is_temporary }));
+            (state.outcome, state.attempt) =
+                (None, Some(Attempt { file, name, is_temporary, start_time: Instant::now() }));
         }
         Ok(())
     }

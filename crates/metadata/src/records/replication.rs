@@ -2,7 +2,7 @@
 
 use std::ops::{Range, RangeInclusive};
 
-use branchline_types::{BranchId, DatabaseId, Lsn};
+use branchline_types::{BranchId, DatabaseId, Lsn, NodeName};
 use serde::{Deserialize, Serialize};
 
 use crate::define_record;
@@ -50,11 +50,14 @@ pub struct PendingWalFile {
 }
 
 /// It expires when another server has seen it unchanged for a while, so it needs no common clock.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ArchiverClaim {
     pub owner: u64,
     /// Each attempt and each renewal changes it.
     pub version: u64,
+    /// The owner's compute agent. Earlier releases omitted it.
+    #[serde(default)]
+    pub node: Option<NodeName>,
 }
 
 /// The state of the user's archive, which all branches of a database share.

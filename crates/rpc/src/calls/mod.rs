@@ -2,6 +2,7 @@
 
 pub mod access;
 pub mod agent;
+pub mod archiving;
 pub mod conditional;
 pub mod controller;
 pub mod endpoint_state;
