@@ -207,7 +207,8 @@ pub async fn cut_over(controller: &Controller, request: &RequestId, name: &Strin
                 Some(lsn) => stop_following(controller, request, &import, lsn, options.force).await?,
                 None => import,
             };
-            build_publication(controller, &import).await
+            // Only a request that follows a failed cutover, whose error gave the consequence, may leave objects unrepaired.
+            build_publication(controller, &import, options.force && lsn.is_none() && !is_repeated).await
         };
         Ok((complete_cutover.await.map_err(report_stop)?, ()))
     };
@@ -215,14 +216,19 @@ pub async fn cut_over(controller: &Controller, request: &RequestId, name: &Strin
 }
 
 /// The database gets its name only after its server has started and committed a transaction. History starts there.
-async fn build_publication(controller: &Controller, import: &Versioned<ImportRecord>) -> Result<Transaction> {
+async fn build_publication(
+    controller: &Controller,
+    import: &Versioned<ImportRecord>,
+    skips_locked_objects: bool,
+) -> Result<Transaction> {
     let branch = import.branch;
     let database = controller.metadata.get_required::<DatabaseRecord>(&branch.get_database()).await?.value;
     computes::assign_compute(controller, branch, Priority::Production).await?;
     // The source's writers are stopped, so a failed start is reported after a few attempts.
     let wait_for_server = || computes::wait_for_state(controller, branch, FAILED_START_TIMEOUT, |_| true);
     let node = retry_until_timeout(CATCH_UP_TIMEOUT, wait_for_server).await?.node;
-    controller.call_node(&node, &RepairImport { name: import.name.clone() }, REPAIR_TIMEOUT).await?;
+    let repair = RepairImport { name: import.name.clone(), skips_locked_objects };
+    controller.call_node(&node, &repair, REPAIR_TIMEOUT).await?;
     let password =
         SetRolePassword { branch, role: database.superuser.clone(), password: database.superuser_password.clone() };
     controller.call_node(&node, &password, CALL_TIMEOUT).await?;

@@ -51,11 +51,12 @@ pub fn build_routes(agent: &Arc<Agent>) -> Router {
             dependencies::check_dependencies(&agent.cluster.context.name, installation, directory, call).await
         })
         .add_handler(|agent, FindCutoverLsn { name, is_forced }| async move {
-            source::find_cutover_lsn(&agent.cluster.records.metadata, &name, is_forced).await
+            source::find_cutover_lsn(&agent.cluster, &name, is_forced).await
         })
-        .add_handler(|agent, RepairImport { name }| async move {
+        .add_handler(|agent, RepairImport { name, skips_locked_objects }| async move {
             let import = agent.cluster.records.metadata.get_required::<ImportRecord>(&name).await?;
-            repair::apply_repairs(&agent.get_primary(import.branch).await?.server.admin, &import).await
+            repair::apply_repairs(&agent.get_primary(import.branch).await?.server.admin, &import, skips_locked_objects)
+                .await
         })
         .add_handler(|agent, SetRolePassword { branch, role, password }| async move {
             source::set_role_password(&agent.get_primary(branch).await?.server.admin, &role, &password).await

@@ -1,6 +1,5 @@
 //! Questions about the source server, and the login of the imported one.
 
-use branchline_metadata::Metadata;
 use branchline_metadata::records::{FollowState, ImportRecord, ImportState};
 use branchline_rpc::calls::import::SourceDescription;
 use branchline_types::{Error, Lsn, Result, Secret};
@@ -9,8 +8,9 @@ use postgres_protocol::escape::{escape_identifier, escape_literal};
 use super::connection::{SourceConnection, is_source_running, parse_column, parse_source_uri};
 use super::follow::reserve_wal;
 use super::record::PROGRESS_INTERVAL;
-use super::repair::check_prepared_transactions;
+use super::repair::{check_imported_transactions, check_prepared_transactions};
 use crate::admin::AdminSessions;
+use crate::cluster_client::ClusterClient;
 
 const SUPPORTED_MAJOR_VERSION: u32 = 18;
 
@@ -86,7 +86,8 @@ fn check_identity(system_identifier: u64, timeline: u32, state: &FollowState) ->
 }
 
 /// Returns an LSN that covers every commit that the source has acknowledged, asynchronous ones included.
-pub async fn find_cutover_lsn(metadata: &Metadata, name: &String, is_forced: bool) -> Result<Lsn> {
+pub async fn find_cutover_lsn(cluster: &ClusterClient, name: &String, is_forced: bool) -> Result<Lsn> {
+    let metadata = &cluster.records.metadata;
     let import = metadata.get_required::<ImportRecord>(name).await?;
     let ImportState::Following(state) = &import.state else {
         return Err(Error::unavailable(format!("the import of {name} is not following its source")));
@@ -123,7 +124,7 @@ pub async fn find_cutover_lsn(metadata: &Metadata, name: &String, is_forced: boo
         Err(error) if state.imported_lsn < state.consistent_lsn => Err(error),
         Err(_) if is_forced => Ok(state.imported_lsn),
         Err(_) if state.is_source_shut_down && !is_source_running(&import.source_uri).await => {
-            Ok(state.imported_lsn)
+            check_imported_transactions(cluster, &import, state.imported_lsn).await.map(|()| state.imported_lsn)
         }
         Err(error) => Err(error.add_context(format!(
             "the source may have commits after {}; let the import connect to it again, or pass --force to leave them behind",

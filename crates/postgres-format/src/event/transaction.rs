@@ -81,6 +81,22 @@ struct TwoPhaseEntryHeader {
 }
 define_layout!(TwoPhaseEntryHeader, size = 8, { length @ 0, kind @ 4 });
 
+/// A `LOCKTAG` and a `LOCKMODE`.
+struct LockEntry {
+    database: u32,
+    class: u32,
+    object: u32,
+    tag_type: u8,
+    mode: u32,
+}
+define_layout!(LockEntry, size = 20, { database @ 0, class @ 4, object @ 8, tag_type @ 14, mode @ 16 });
+
+const RELATION_TAG_TYPE: u8 = 0;
+const OBJECT_TAG_TYPE: u8 = 8;
+const DATABASE_CLASS: u32 = 1262;
+const SHARE_ROW_EXCLUSIVE_MODE: u32 = 6;
+const ACCESS_EXCLUSIVE_MODE: u32 = 8;
+
 const END_ENTRY_KIND: u8 = 0;
 const LOCK_ENTRY_KIND: u8 = 1;
 const PREDICATE_LOCK_ENTRY_KIND: u8 = 4;
@@ -108,6 +124,30 @@ impl<'a> Prepare<'a> {
     }
 
     pub fn count_locks(&self) -> Result<PreparedLockCounts> {
+        let entries = self.list_entries()?;
+        let count_entries = |kind| entries.iter().filter(|entry| entry.0 == kind).count();
+        Ok(PreparedLockCounts {
+            lock_count: count_entries(LOCK_ENTRY_KIND),
+            predicate_lock_count: count_entries(PREDICATE_LOCK_ENTRY_KIND),
+        })
+    }
+
+    /// Returns the OID of a database for each lock that a change of it, or of one of its relations' definitions, has taken.
+    pub fn list_databases_with_ddl(&self) -> Result<Vec<u32>> {
+        let mut databases = Vec::new();
+        for (_, bytes) in self.list_entries()?.into_iter().filter(|entry| entry.0 == LOCK_ENTRY_KIND) {
+            let LockEntry { database, class, object, tag_type, mode } = ByteReader::new(bytes).read_value()?;
+            databases.extend(match (tag_type, mode) {
+                (RELATION_TAG_TYPE, SHARE_ROW_EXCLUSIVE_MODE | ACCESS_EXCLUSIVE_MODE) => Some(database),
+                (OBJECT_TAG_TYPE, ACCESS_EXCLUSIVE_MODE) if class == DATABASE_CLASS => Some(object),
+                _ => None,
+            });
+        }
+        Ok(databases)
+    }
+
+    /// Returns each entry's kind and data.
+    fn list_entries(&self) -> Result<Vec<(u8, &'a [u8])>> {
         let mut reader = ByteReader::new(self.state);
         let header: PrepareHeader = reader.read_value()?;
         for (item_count, item_size) in [
@@ -121,16 +161,13 @@ impl<'a> Prepare<'a> {
         ] {
             reader.skip_bytes(align_to_eight(item_count as usize * item_size))?;
         }
-        let mut counts = PreparedLockCounts::default();
+        let mut entries = Vec::new();
         loop {
             let TwoPhaseEntryHeader { length, kind } = reader.read_value()?;
-            match kind {
-                END_ENTRY_KIND => return Ok(counts),
-                LOCK_ENTRY_KIND => counts.lock_count += 1,
-                PREDICATE_LOCK_ENTRY_KIND => counts.predicate_lock_count += 1,
-                _ => {}
+            if kind == END_ENTRY_KIND {
+                return Ok(entries);
             }
-            reader.skip_bytes(align_to_eight(length as usize))?;
+            entries.push((kind, reader.read_bytes(align_to_eight(length as usize))?));
         }
     }
 }

@@ -66,6 +66,8 @@ define_call!(FindCutoverLsn => Lsn);
 #[derive(Debug, Serialize, Deserialize)]
 pub struct RepairImport {
     pub name: String,
+    /// An object that a prepared transaction keeps from being repaired is no error.
+    pub skips_locked_objects: bool,
 }
 define_call!(RepairImport => ());
 
