@@ -22,12 +22,14 @@ pub async fn apply_password_rotation(records: &Records, branch: BranchId, admin:
         return Ok(());
     }
     let branch_label = record.owner.as_ref().map_or(String::new(), |_| format!("{BRANCH_SEPARATOR}{branch}"));
-    let format_comment = |rotation_number: u64| format!("{ROTATION_COMMENT_PREFIX} {rotation_number}{branch_label}");
     let role_oid = admin.build_superuser_oid();
     // A copy of the logins that is in progress could replace the comment after the check.
     let _lock = admin.lock_roles().await;
     let database = find_database().unwrap_or(database);
-    let expected_comment = format_comment(database.get_rotation_number());
+    let id = database.password_rotation.as_ref().and_then(|rotation| rotation.id);
+    let id_label = id.map_or(String::new(), |id| format!(" with ID {id:016x}"));
+    let expected_comment =
+        format!("{ROTATION_COMMENT_PREFIX} {}{id_label}{branch_label}", database.get_rotation_number());
     let comment =
         admin.get_role_comment(&role_oid).await?.filter(|comment| comment.starts_with(ROTATION_COMMENT_PREFIX));
     if comment.unwrap_or_else(|| format!("{ROTATION_COMMENT_PREFIX} 0")) == expected_comment {

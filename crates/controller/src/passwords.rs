@@ -28,6 +28,7 @@ pub async fn rotate_password(controller: &Controller, request: &RequestId, name:
         let rotation = PasswordRotation {
             verifier: Secret::new(postgres_protocol::password::scram_sha_256(password.expose_value().as_bytes())),
             number,
+            id: Some(rand::random()),
         };
         let database =
             DatabaseRecord { superuser_password: password, password_rotation: Some(rotation), ..current.value.clone() };

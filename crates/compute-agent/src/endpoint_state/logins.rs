@@ -7,13 +7,14 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 
 use branchline_rpc::calls::agent::BRANCH_OWNER_ROLE;
 use branchline_rpc::calls::endpoint_state::{Logins, Membership, ReplaceLogins, Role};
-use branchline_types::{BranchId, CatalogText, Lsn, Result, Secret};
+use branchline_types::{CatalogText, Result, Secret};
 use tokio_postgres::Client;
 
 use super::role_origins::{
     ForkCounters, RoleOrigins, build_dropped_marker_insertion, build_empty_marker_insertion, build_marker_change,
     has_dropped_roles,
 };
+use super::shared_history::SharedHistory;
 use crate::admin::{
     AdminSessions, BOOTSTRAP_SUPERUSER_OID, build_comment_change, build_membership_deletion, build_name_expression,
     build_text_expression, query_json,
@@ -24,29 +25,6 @@ use crate::superuser_password::ROTATION_COMMENT_PREFIX;
 /// The catalogs' statistics can be outdated, and a scan in each statement would take quadratic time.
 const PLANNER_SETTINGS: &str = "SET LOCAL enable_seqscan = off; SET LOCAL enable_indexscan = on";
 const DATABASES_QUERY: &str = "SELECT to_json(ARRAY(SELECT json_build_array(datname, oid::int8) FROM pg_database))";
-
-/// Tells which roles of the source and the target are the same role.
-#[derive(Clone, Copy)]
-struct SharedHistory {
-    /// The two branches can give an OID from this one on to unrelated roles.
-    first_unshared_oid: u32,
-    /// All lower OIDs of the target are from the shared history. The log that continues past a fork still assigns some.
-    is_target_fork: bool,
-    /// The same for the source.
-    is_source_fork: bool,
-}
-
-impl SharedHistory {
-    /// The source is the target's own past.
-    const COMPLETE: Self = Self { first_unshared_oid: u32::MAX, is_target_fork: true, is_source_fork: true };
-
-    async fn fetch(counters: &mut ForkCounters<'_>, target: BranchId, (log, lsn): (BranchId, Lsn)) -> Result<Self> {
-        let is_target_fork =
-            counters.list_forks(target)?.iter().any(|fork| (fork.branch, fork.position.lsn) == (log, lsn));
-        let first_unshared_oid = counters.fetch_next_oid(log, lsn).await?;
-        Ok(Self { first_unshared_oid, is_target_fork, is_source_fork: !is_target_fork })
-    }
-}
 
 pub async fn read_logins(session: &Client) -> Result<Logins> {
     let query = include_str!("read_logins.sql").replace("{owner_role}", BRANCH_OWNER_ROLE);
@@ -66,9 +44,10 @@ pub async fn replace_logins(agent: &Agent, admin: &AdminSessions, call: &Replace
     let (history, origins) = match call.source.filter(|_| needs_history) {
         Some(source) => {
             let counters = &mut ForkCounters::new(agent);
-            let history = SharedHistory::fetch(counters, call.branch, source.shared_end).await?;
+            let head_lsn = agent.get_primary(call.branch).await?.writer.get_committed_position().lsn;
+            let history = SharedHistory::fetch(counters, (call.branch, head_lsn), source.shared_end).await?;
             let (source, target) = ((source.branch, expected), (call.branch, &current));
-            (history, RoleOrigins::find_origins(counters, source, target, history.first_unshared_oid).await?)
+            (history, RoleOrigins::find_origins(counters, source, target, history).await?)
         }
         None => (SharedHistory::COMPLETE, RoleOrigins::default()),
     };
@@ -83,8 +62,7 @@ pub async fn replace_logins(agent: &Agent, admin: &AdminSessions, call: &Replace
     let unused_oids: Vec<u32> = if new_roles.is_empty() { Vec::new() } else { query_json(session, &query).await? };
     for (role, unused_oid) in new_roles.into_iter().zip(unused_oids) {
         // A role that the target has dropped gets its OID back, so that a later copy recognizes it.
-        let is_shared = history.is_source_fork && role.oid < history.first_unshared_oid;
-        target_oids.insert(role.oid, if is_shared { role.oid } else { unused_oid });
+        target_oids.insert(role.oid, if history.is_restorable(role.oid) { role.oid } else { unused_oid });
     }
 
     let replacement = Replacement { current: &current, expected, target_oids, history };
@@ -121,13 +99,11 @@ fn match_roles(
     origins: &RoleOrigins,
 ) -> HashMap<u32, u32> {
     let current_oids: HashSet<_> = current.roles.iter().map(|role| role.oid).collect();
-    let is_shared = |oid: &u32| *oid < history.first_unshared_oid && current_oids.contains(oid);
+    let is_shared = |oid: &u32| history.is_shared(*oid) && current_oids.contains(oid);
     let mut matches = origins.matches.clone();
     matches.extend(expected.roles.iter().map(|role| role.oid).filter(is_shared).map(|oid| (oid, oid)));
     let matched_oids: HashSet<_> = matches.values().collect();
-    let is_dropped = |role: &Role| {
-        (history.is_target_fork && role.oid < history.first_unshared_oid) || origins.dropped_oids.contains(&role.oid)
-    };
+    let is_dropped = |role: &Role| history.is_inherited_by_target(role.oid) || origins.dropped_oids.contains(&role.oid);
     let other_roles = current.roles.iter().filter(|role| !matched_oids.contains(&role.oid) && !is_dropped(role));
     let oids_by_name: HashMap<_, _> = other_roles.map(|role| (&role.name, role.oid)).collect();
     let find_match = |role: &Role| Some((role.oid, *matches.get(&role.oid).or(oids_by_name.get(&role.name))?));
@@ -222,7 +198,7 @@ impl Replacement<'_> {
         };
         let mut statements = Vec::new();
         for (role, oid, existing) in self.iterate_pairs() {
-            let is_shared = existing.is_some() && role.oid == oid && oid < self.history.first_unshared_oid;
+            let is_shared = existing.is_some() && role.oid == oid && self.history.is_shared(oid);
             let rows = build_rows(role, oid);
             if !is_shared && rows != existing.map_or_else(Vec::new, |existing| build_rows(existing, oid)) {
                 statements.push(format!("DELETE FROM pg_db_role_setting WHERE setrole = {oid}"));

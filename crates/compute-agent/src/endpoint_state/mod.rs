@@ -4,6 +4,7 @@ mod conditional;
 mod logins;
 mod role_origins;
 mod sequences;
+mod shared_history;
 
 use std::sync::Arc;
 

@@ -9,6 +9,7 @@ use std::collections::{HashMap, HashSet};
 use branchline_rpc::calls::endpoint_state::{Logins, Role};
 use branchline_types::{BranchId, Error, ForkPoint, Lsn, Result};
 
+use super::shared_history::SharedHistory;
 use crate::admin::build_text_expression;
 use crate::agent::Agent;
 
@@ -78,12 +79,12 @@ impl RoleOrigins {
         counters: &mut ForkCounters<'_>,
         (source, expected): (BranchId, &Logins),
         (target, current): (BranchId, &Logins),
-        first_unshared_oid: u32,
+        history: SharedHistory,
     ) -> Result<Self> {
         let list_oids = |logins: &Logins| logins.roles.iter().map(|role| role.oid).collect::<HashSet<_>>();
         let (source_oids, target_oids) = (list_oids(expected), list_oids(current));
         let is_unshared = |role: &&Role| {
-            role.oid >= first_unshared_oid || !source_oids.contains(&role.oid) || !target_oids.contains(&role.oid)
+            !history.is_shared(role.oid) || !source_oids.contains(&role.oid) || !target_oids.contains(&role.oid)
         };
         let mut result = Self::default();
         let mut oids_by_origin = HashMap::new();

@@ -81,6 +81,9 @@ pub struct PasswordRotation {
     pub verifier: Secret,
     /// Counts the rotations.
     pub number: u64,
+    /// Random, because a branch's data can include another database's rotation with the same number. Earlier releases had none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub id: Option<u64>,
 }
 
 /// Reserves a database's name.

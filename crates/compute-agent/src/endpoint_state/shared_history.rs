@@ -1,0 +1,85 @@
+//! Tells which OIDs name the same role on the source and the target of a copy of the logins.
+//!
+//! The OID counter wraps around, so an OID's size says nothing about its age. But the target has assigned only the OIDs
+//! between the counter's value at the fork and its current one.
+
+use branchline_types::{BranchId, Lsn, Result};
+
+use super::role_origins::ForkCounters;
+
+/// The counter skips lower OIDs when it wraps around.
+const FIRST_NORMAL_OID: u32 = 16_384;
+/// PostgreSQL logs the counter ahead, so a clean stop lowers it by up to this much.
+const PREFETCHED_OID_COUNT: u32 = 8192;
+
+#[derive(Clone, Copy)]
+pub struct SharedHistory {
+    /// The counter at the fork.
+    first_unshared_oid: u32,
+    /// How far the target's counter has advanced since.
+    target_oid_count: u32,
+    /// The target's log begins at the fork. The log that continues past a fork still assigns some prefetched OIDs.
+    is_target_fork: bool,
+    /// The same for the source.
+    is_source_fork: bool,
+}
+
+impl SharedHistory {
+    /// The source is the target's own past.
+    pub const COMPLETE: Self =
+        Self { first_unshared_oid: u32::MAX, target_oid_count: 0, is_target_fork: true, is_source_fork: true };
+
+    fn new(first_unshared_oid: u32, target_next_oid: u32, is_target_fork: bool) -> Self {
+        let was_lowered = first_unshared_oid.wrapping_sub(target_next_oid) <= PREFETCHED_OID_COUNT;
+        let target_oid_count = if was_lowered { 0 } else { target_next_oid.wrapping_sub(first_unshared_oid) };
+        Self { first_unshared_oid, target_oid_count, is_target_fork, is_source_fork: !is_target_fork }
+    }
+
+    /// `head_lsn` must follow the creation of each of the target's roles.
+    pub async fn fetch(
+        counters: &mut ForkCounters<'_>,
+        (target, head_lsn): (BranchId, Lsn),
+        (log, lsn): (BranchId, Lsn),
+    ) -> Result<Self> {
+        let is_target_fork =
+            counters.list_forks(target)?.iter().any(|fork| (fork.branch, fork.position.lsn) == (log, lsn));
+        let first_unshared_oid = counters.fetch_next_oid(log, lsn).await?;
+        Ok(Self::new(first_unshared_oid, counters.fetch_next_oid(target, head_lsn).await?, is_target_fork))
+    }
+
+    /// Tells whether `oid`, if both branches have it, is one role.
+    pub fn is_shared(self, oid: u32) -> bool {
+        oid < FIRST_NORMAL_OID || oid.wrapping_sub(self.first_unshared_oid) >= self.target_oid_count
+    }
+
+    /// Tells whether the source has certainly had the target's role `oid`.
+    pub fn is_inherited_by_target(self, oid: u32) -> bool {
+        self.is_shared(oid) && (self.is_target_fork || oid >= self.first_unshared_oid)
+    }
+
+    /// Tells whether the source's role `oid`, which the target lacks, had that OID there.
+    pub fn is_restorable(self, oid: u32) -> bool {
+        self.is_source_fork && oid < self.first_unshared_oid && self.is_shared(oid)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn oid_is_shared_unless_the_target_has_assigned_it_since_the_fork() {
+        for (fork_counter, target_counter, oid, expected) in [
+            (30_000, 40_000, 29_999, true),
+            (30_000, 40_000, 30_000, false),
+            (30_000, 40_000, 40_000, true),
+            (30_000, 25_000, 20_000, true),
+            (u32::MAX - 5, 20_000, 17_000, false),
+            (u32::MAX - 5, 20_000, 10, true),
+            (u32::MAX - 5, 20_000, 30_000, true),
+        ] {
+            let history = SharedHistory::new(fork_counter, target_counter, true);
+            assert_eq!(history.is_shared(oid), expected, "{fork_counter} {target_counter} {oid}");
+        }
+    }
+}
