@@ -12,6 +12,7 @@ from .harness import (
     require_condition,
     run_query,
     send_signal,
+    start_thread,
     try_query,
     wait_until,
 )
@@ -64,12 +65,12 @@ def check_crash_of_postmaster_during_archive_command_keeps_archive_valid(context
     recover_after_fault(context, kill_postmaster)
 
 
-def recover_after_pause(context, duration_seconds):
+def recover_after_pause(context, pause_node):
     def pause_host(cluster, compute):
         cluster.require_command("swap", "shop")
         require_condition(cluster.get_compute("shop")["node"] != compute["node"], "the swap kept the host")
         if context.should_inject_fault:
-            pause_processes(cluster.list_processes(compute["node"]), duration_seconds)
+            pause_node(cluster.list_processes(compute["node"]))
 
     recover_after_fault(context, pause_host)
 
@@ -77,13 +78,23 @@ def recover_after_pause(context, duration_seconds):
 @define_case(timeout_seconds=200)
 def check_pause_of_replaced_host_keeps_archive_valid(context):
     """Trigger: the replaced server's host pauses for 10 s after a swap, while its command runs. Control: no pause."""
-    recover_after_pause(context, 10)
+    recover_after_pause(context, lambda processes: pause_processes(processes, 10))
 
 
 @define_case(timeout_seconds=400)
 def check_long_pause_of_replaced_host_keeps_archive_valid(context):
-    """Trigger: that pause lasts 200 s, so the host counts as lost. Control: no pause."""
-    recover_after_pause(context, 200)
+    """Trigger: that pause lasts 200 s, so the host counts as lost. Afterwards the command runs before the agent does.
+
+    Control: no pause.
+    """
+
+    def pause_node(processes):
+        agent, *descendants = processes
+        agent.suspend()
+        pause_processes(descendants, 200)
+        start_thread(lambda: (time.sleep(5), agent.resume()))
+
+    recover_after_pause(context, pause_node)
 
 
 @define_case(timeout_seconds=400)
