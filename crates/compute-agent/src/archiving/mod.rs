@@ -33,6 +33,8 @@ use crate::segment_reader::SegmentReader;
 
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 const STATUS_SCAN_INTERVAL: Duration = Duration::from_millis(400);
+/// A backup history file that the command has refused precedes the schedule's files again after this time.
+const BACKUP_RETRY_INTERVAL: Duration = Duration::from_secs(20);
 /// A shutdown waits for the archiver. The next server archives what remains after this time.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long a command may continue on a server that is replaced, has lost `writes`, or cannot renew its claim.
@@ -60,6 +62,10 @@ struct QueueState {
     idle_until_lsn: Lsn,
     retry_time: Option<Instant>,
     last_scan_time: Option<Instant>,
+    /// A backup history file that was ready at the last scan. Those are not in the log, so they bypass the schedule.
+    backup_name: Option<String>,
+    /// The last of them that the archiver has received, and when.
+    last_backup: Option<(String, Instant)>,
 }
 
 pub struct ArchiveQueue {
@@ -209,12 +215,21 @@ impl ArchiveQueue {
             && self.server.has_lease()
             && state.retry_time.is_none_or(|time| time <= now)
             && self.shutdown_deadline.get().is_none_or(|deadline| now < *deadline);
-        let backup_name = self.scan_status_files(state, has_duty)?.filter(|_| may_archive);
-        let should_begin = may_archive && has_backlog;
+        self.scan_status_files(state, has_duty)?;
+        // `pg_backup_stop` waits for this file, and the schedule may never run out of files.
+        let is_backup_due = state.backup_name.as_ref().is_some_and(|name| {
+            state.last_backup.as_ref().is_none_or(|(last, time)| last != name || now > *time + BACKUP_RETRY_INTERVAL)
+        });
+        let should_begin = may_archive && has_backlog && !is_backup_due;
         if should_begin || state.outcome.is_some() {
             self.update_schedule(state, should_begin).await?;
         }
-        Ok(state.attempt.as_ref().map(|attempt| attempt.name.clone()).or(backup_name))
+        if let Some(attempt) = &state.attempt {
+            return Ok(Some(attempt.name.clone()));
+        }
+        let Some(name) = state.backup_name.take_if(|_| may_archive) else { return Ok(None) };
+        state.last_backup = Some((name.clone(), now));
+        Ok(Some(name))
     }
 
     fn collect_outcome(&self, state: &mut QueueState, archived_name: &str) -> Result<()> {
@@ -225,23 +240,22 @@ impl ArchiveQueue {
         if is_temporary { status_files::remove_wal_file(&self.directory, &name) } else { Ok(()) }
     }
 
-    /// Marks the files that this server will never archive as done. Returns the name of a backup history file that is
-    /// ready: those are informational and not in the log, so they bypass the schedule.
-    fn scan_status_files(&self, state: &mut QueueState, has_duty: bool) -> Result<Option<String>> {
+    /// Marks the files that this server will never archive as done, and updates `state.backup_name`.
+    fn scan_status_files(&self, state: &mut QueueState, has_duty: bool) -> Result<()> {
         if state.last_scan_time.is_some_and(|time| time.elapsed() < STATUS_SCAN_INTERVAL) {
-            return Ok(None);
+            return Ok(());
         }
-        let mut backup_name = None;
+        state.backup_name = None;
         for name in status_files::list_ready_names(&self.directory)? {
             let segment = self.server.get_segment_size().parse_file_name(&name);
             if has_duty && name.ends_with(".backup") {
-                backup_name = Some(name);
+                state.backup_name = Some(name);
             } else if !has_duty || segment.is_none_or(|(_, lsn)| lsn < state.archived_lsn) {
                 status_files::mark_done(&self.directory, &name)?;
             }
         }
         state.last_scan_time = Some(Instant::now());
-        Ok(backup_name)
+        Ok(())
     }
 
     /// Records `state.outcome` and, if `should_begin`, the next attempt, in one etcd transaction.
