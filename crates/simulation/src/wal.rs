@@ -12,7 +12,7 @@ pub const RELATION_PATH: &str = "base/5/16384";
 const FIRST_XID: u32 = 750;
 const PAGE_HEADER_BYTES: usize = 24;
 const SLOT_COUNT: usize = (PAGE_SIZE - PAGE_HEADER_BYTES) / 8;
-const SEGMENT_BYTES: u32 = 1 << 20;
+pub const SEGMENT_BYTES: u32 = 1 << 20;
 const RELATION: RelationFork =
     RelationFork { relation: RelationId { tablespace: 1663, database: 5, number: 16_384 }, fork: Fork::Main };
 const XLOG_NOOP: u8 = 0x20;

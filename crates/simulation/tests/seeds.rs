@@ -17,6 +17,7 @@ fn no_fault_schedule_breaks_a_guarantee() {
     let seeds = std::env::var("BRANCHLINE_SIMULATION_SEEDS").unwrap_or(DEFAULT_SEEDS.into());
     let (has_passed, output) = run_simulation(&["--seeds", &seeds, "--jobs", "2"]);
     assert!(has_passed, "{output}");
+    assert!(output.lines().any(|line| !line.contains("deleted_segments=0")), "no run deleted WAL: {output}");
 }
 
 #[test]

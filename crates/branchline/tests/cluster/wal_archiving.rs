@@ -1,5 +1,6 @@
 //! The archive of `archive_command` and `archive_library`, checked by recovery on stock PostgreSQL.
 
+use std::collections::HashMap;
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
 use std::process::Command;
@@ -147,6 +148,26 @@ async fn interrupted_copy_blocks_the_archive_only_after_a_crash() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn clean_stop_finishes_the_copy_of_a_command_that_refuses_existing_files() {
+    let cluster = TestCluster::start().await;
+    let archive = Archive::create();
+    // After a marker file appears, one copy stays partial until 1 s after the start of the shutdown.
+    let command = format!(
+        "--set=archive_command=d={}; test ! -f $d/%f && head -c 10 %p > $d/%f && \
+         if mv $d/hang $d/hanging; then until grep -q stopping postmaster.pid; do sleep 0.1; done; sleep 1; fi && \
+         cp %p $d/%f",
+        archive.get_path()
+    );
+    archive.create_database(&cluster, &[&command]).await;
+    fs::write(archive.directory.path().join("hang"), "").unwrap();
+    insert_rows(&cluster, "shop", "interrupted").await;
+    wait_until("the command has begun a copy", async || archive.has_file("hanging")).await;
+    ServerEvent::CleanStop.replace_server(&cluster, "shop").await;
+    archive.check_recovery(&cluster, "shop").await;
+    assert_eq!(cluster.run_sql("shop", "SELECT failed_count FROM pg_stat_archiver").await, "0");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn archive_follows_the_writes_endpoint() {
     let cluster = TestCluster::start().await;
     let archive = Archive::create();
@@ -222,4 +243,39 @@ async fn archive_is_complete_after_a_restore_of_an_old_metadata_backup() {
     fs::remove_file(fail_path).unwrap();
     archive.check_recovery(&cluster, "shop").await;
     assert!(!archive.has_file("conflict"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn refused_segments_block_the_archive_after_a_metadata_restore_until_they_are_removed() {
+    let cluster = TestCluster::start().await;
+    let archive = Archive::create();
+    let command = format!("--set=archive_command=test ! -f {0}/%f && cp %p {0}/%f", archive.get_path());
+    archive.create_database(&cluster, &[&command]).await;
+    archive.check_recovery(&cluster, "shop").await;
+    block_backups(&cluster).await;
+    archive.check_recovery(&cluster, "shop").await;
+    restore_blocked_backup(&cluster).await;
+    let switch_segment = "INSERT INTO items VALUES ('later'); SELECT pg_walfile_name(pg_switch_wal() - 1)";
+    let later_name = cluster.run_sql("shop", switch_segment).await;
+    let find_refused_segment = async || {
+        let query = "SELECT coalesce(last_failed_wal, '') FROM pg_stat_archiver";
+        Some(cluster.run_sql("shop", query).await).filter(|name| !name.is_empty() && !name.contains('.'))
+    };
+    wait_until("a segment is refused", async || find_refused_segment().await.is_some()).await;
+    assert!(!archive.has_file(&later_name));
+
+    let mut removed_segments = HashMap::new();
+    wait_until("the later segment is archived", async || {
+        if let Some(name) = find_refused_segment().await.filter(|name| !removed_segments.contains_key(name)) {
+            let path = archive.directory.path().join(&name);
+            removed_segments.insert(name, fs::read(&path).unwrap());
+            fs::remove_file(path).unwrap();
+        }
+        archive.has_file(&later_name)
+    })
+    .await;
+    archive.check_recovery(&cluster, "shop").await;
+    for (name, contents) in removed_segments {
+        assert!(fs::read(archive.directory.path().join(&name)).unwrap() == contents, "segment {name} has changed");
+    }
 }
