@@ -26,6 +26,19 @@ server lacks the commit, all page servers have restarted, and one of these holds
 - The writer's host has lost its disk, or its agent does not answer within those 10 s.
 - The agent was killed within about 10 ms of the commit, or its host lost power within about 1 s.
 
+Three further rules were examined for that remainder. Run the failing case again without its commit: that needs no rollback, only a
+power loss and the loss of a compute disk, which the cluster must survive without an operator. Both runs leave equivalent disks, so
+a rule either accepts both or refuses both.
+
+|Rule|Result|
+|---|---|
+|Refuse a takeover after a restart of all log servers, unless an agent has the writer's file|Every branch of a host with an ephemeral disk needs `branch recover --accept-data-loss` after a power loss|
+|The same, only if one log server was down at the time|The same outage after one more ordinary fault. The logs of both runs end at one LSN on all three servers|
+|Write the position to etcd before each acknowledgement, while a log server is down|It closes the case, but commits then stop whenever etcd and one log server are down together, such as on one shared machine of a degraded etcd. It adds an etcd write to each commit just when the cluster is short of a machine|
+
+Each trades a loss that needs four simultaneous faults, two of them silent rollbacks, for an outage after two or three ordinary ones.
+None was built.
+
 **Cost.** Up to 100 small writes and one sync per second for each committing branch, off the commit path. After a restart of all
 log servers, a takeover takes up to 10 s while the writer's process is gone and a registered agent is down.
 
