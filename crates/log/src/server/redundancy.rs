@@ -47,10 +47,15 @@ impl RedundancyMonitor {
     pub fn count_degraded_epochs(&mut self, client: &LogClient, store: &Store) -> usize {
         let mut archived_epochs = std::mem::take(&mut self.degraded_epochs);
         for log in client.get_logs().list_records(&()) {
+            let archived_lsn = client.get_archived_cursor(log.branch).get_lsn();
             for epoch in client.iterate_unarchived_epochs(&log) {
-                archived_epochs.remove(&(log.branch, epoch.number));
-                if is_degraded(client, store, log.branch, epoch) {
+                let is_degraded = is_degraded(client, store, log.branch, epoch);
+                if is_degraded {
                     self.degraded_epochs.insert((log.branch, epoch.number));
+                }
+                // A copy begins at the archive's end, so a partly archived epoch depends on the archive too.
+                if is_degraded || archived_lsn <= epoch.start.get_lsn() {
+                    archived_epochs.remove(&(log.branch, epoch.number));
                 }
             }
         }

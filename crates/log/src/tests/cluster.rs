@@ -17,6 +17,8 @@ use branchline_wire::Credential;
 use branchline_wire::asynchronous::Connection;
 use object_store::memory::InMemory;
 use object_store::throttle::{ThrottleConfig, ThrottledStore};
+use parking_lot::Mutex;
+use prometheus_client::registry::Registry;
 use tempfile::TempDir;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
@@ -78,6 +80,7 @@ async fn run_proxy(
 }
 
 struct Server {
+    metrics: Arc<Mutex<Registry>>,
     is_paused: watch::Sender<bool>,
     task: AbortOnDropHandle<Result<()>>,
 }
@@ -186,7 +189,7 @@ impl Cluster {
                 ..self.context.clone()
             };
             let ((is_paused, receiver), config) = (watch::channel(false), self.config.clone());
-            let copied_bytes = self.copied_bytes.clone();
+            let (copied_bytes, metrics) = (self.copied_bytes.clone(), context.metrics.clone());
             let mut task = AbortOnDropHandle::new(tokio::spawn(async move {
                 tokio::select! {
                     result = run_service(context, listeners, config) => result,
@@ -198,7 +201,7 @@ impl Cluster {
                 .get_nodes()
                 .wait_until(|nodes| nodes.get_record(&name).filter(|node| node.data_address == address));
             tokio::select! {
-                _ = limit_time(registration) => return self.servers[index] = Some(Server { is_paused, task }),
+                _ = limit_time(registration) => return self.servers[index] = Some(Server { metrics, is_paused, task }),
                 result = &mut task => assert_eq!(result.unwrap().unwrap_err().kind, ErrorKind::Refused),
             }
             tokio::time::sleep(Duration::from_millis(20)).await;
@@ -226,6 +229,13 @@ impl Cluster {
 
     pub fn set_paused(&self, index: usize, is_paused: bool) {
         self.servers[index].as_ref().expect("the server runs").is_paused.send_replace(is_paused);
+    }
+
+    pub fn has_degraded_epochs(&self, index: usize) -> bool {
+        let metrics = self.servers[index].as_ref().expect("the server runs").metrics.lock();
+        let mut text = String::new();
+        prometheus_client::encoding::text::encode(&mut text, &metrics).unwrap();
+        !text.contains("degraded_epochs 0")
     }
 
     pub async fn drain_server(&self, index: usize) {
