@@ -29,19 +29,29 @@ restored a closed epoch's redundancy. A server now also copies what its replica 
 
 That was not enough; bug-1821-missed-wal.md has the rest.
 
-**Remaining window.** If the servers of an earlier, unarchived epoch are lost while the open epoch uses others, the writer
-commits until its next check fails. That takes about 1 s if the servers answer with empty disks or refuse connections, and
-about 11 s if they time out; the first failed check now suspends commits. `branch recover` discards those commits.
-`no_commit_follows_the_loss_of_an_earlier_epochs_disks` shows it, and is expected to fail.
+**A window that the periodic check left.** If the servers of an earlier, unarchived epoch were lost while the open epoch used others,
+the writer committed for 1 to 11 s, until its next check failed. `branch recover` discarded those commits.
 
-Closing it needs a reply from a holder of each earlier unarchived epoch, also of the ancestors, between the start of every commit
-and its acknowledgement. That puts further servers on the commit path of each new branch and after each change of servers, and
-would still lose a commit that is acknowledged just before the disks fail. It was not built.
+While such an epoch exists, also in an ancestor, a commit now waits for one of its holders to answer a request that was sent after the
+append. One request covers all WAL that was appended before it, and it overlaps the replicas' disk writes. A commit whose request was
+answered just before the disks failed is still lost, like every earlier one. If no holder confirms and etcd is unreachable, the writer
+cannot know whether the WAL is archived, and commits continue as before.
+
+The first version asked all holders each time. With one of them paused, the agent had 2,900 to 4,600 open files instead of 82. It now
+asks the best holder, and the others only after 20 ms. Single inserts in that state, on an overloaded machine:
+
+|Version|Median latency of each run|
+|---|---|
+|No wait|0.95, 0.93, 0.87 ms|
+|All holders, alternating with the first row|0.80, 1.11, 1.55 ms|
+|Best holder, with 78 open files|1.09 ms|
 
 **Cost.** A start reads one more record, and asks the log servers about unarchived epochs, in parallel with the takeover. A
 branch commits nothing while no holder of its earlier unarchived WAL answers, although the page servers could still serve it. A writer
-with a failed replica holds its unarchived WAL in memory.
+with a failed replica holds its unarchived WAL in memory. Until a fork point or a closed epoch is archived, normally within 30 s, each
+group of commits costs one more request.
 
 **Tests.** `writer_does_not_continue_after_lost_wal`, `branch_is_recoverable_when_its_server_outlives_two_log_disks`,
-`commits_after_loss_of_two_log_disks_are_readable`, `commits_continue_with_two_log_servers_after_a_missed_commit_is_copied`,
+`commits_after_loss_of_two_log_disks_are_readable`, `no_commit_follows_the_loss_of_an_earlier_epochs_disks`,
+`commits_continue_with_two_log_servers_after_a_missed_commit_is_copied`,
 and `crates/log/src/tests/lost_wal.rs`.

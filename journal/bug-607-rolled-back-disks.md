@@ -33,8 +33,8 @@ a rule either accepts both or refuses both.
 |Rule|Result|
 |---|---|
 |Refuse a takeover after a restart of all log servers, unless an agent has the writer's file|Every branch of a host with an ephemeral disk needs `branch recover --accept-data-loss` after a power loss|
-|The same, only if one log server was down at the time|The same outage after one more ordinary fault. The logs of both runs end at one LSN on all three servers|
-|Write the position to etcd before each acknowledgement, while a log server is down|It closes the case, but commits then stop whenever etcd and one log server are down together, such as on one shared machine of a degraded etcd. It adds an etcd write to each commit just when the cluster is short of a machine|
+|The same, only if one log server was down at the time|The same outage after one more ordinary fault|
+|Write the position to etcd before each acknowledgement, while a log server is down|It closes the case, but commits then stop whenever etcd and one log server are down together. It adds an etcd write to each commit just when the cluster is short of a machine|
 
 Each trades a loss that needs four simultaneous faults, two of them silent rollbacks, for an outage after two or three ordinary ones.
 None was built.

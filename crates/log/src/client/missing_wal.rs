@@ -3,9 +3,12 @@
 //! A commit is readable only while all WAL before it exists, also in the logs of the branch's ancestors. So a writer
 //! starts, and changes its log servers, only after this check. It is repeated until that WAL is archived.
 
+use std::time::Duration;
+
 use branchline_metadata::records::{BranchRecord, Epoch, LogRecord};
 use branchline_types::{BranchId, Error, ForkPoint, Lsn, Result};
 use futures::StreamExt;
+use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 
 use super::LogClient;
@@ -13,6 +16,15 @@ use crate::protocol::messages::{Chunk, ReplicaAddress};
 use crate::protocol::recoverer::Network;
 
 const MAX_RESENT_BATCH_BYTES: u64 = 2 << 20;
+/// A repeated check asks the other replicas after this time. Asking all would open a connection to a silent one for each commit.
+const HEDGE_DELAY: Duration = Duration::from_millis(20);
+
+/// An epoch whose WAL up to `end_lsn` the next commit depends on, and which is not archived that far.
+pub struct EarlierEpoch {
+    branch: BranchId,
+    epoch: Epoch,
+    end_lsn: Lsn,
+}
 
 /// Committed WAL of which no log server has confirmed a copy.
 #[derive(Debug)]
@@ -165,6 +177,68 @@ impl LogClient {
             self.find_missing_wal(log.branch, log.get_closed_end().lsn)
         )?;
         Ok(ancestors.or(own))
+    }
+
+    /// Returns what `find_missing_earlier_wal` has to confirm, according to the caches.
+    pub(crate) fn list_earlier_epochs(&self, log: &LogRecord, ancestry: &[ForkPoint]) -> Vec<EarlierEpoch> {
+        let mut epochs = Vec::new();
+        let mut add_epochs = |log: &LogRecord, log_end_lsn: Lsn| {
+            let archived_lsn = self.get_archived_cursor(log.branch).get_lsn();
+            for epoch in &log.epochs {
+                let end_lsn = epoch.end.map_or(log_end_lsn, |end| end.get_lsn().min(log_end_lsn));
+                if end_lsn > epoch.start.get_lsn().max(archived_lsn) {
+                    epochs.push(EarlierEpoch { branch: log.branch, epoch: epoch.clone(), end_lsn });
+                }
+            }
+        };
+        add_epochs(log, log.get_closed_end().lsn);
+        for fork in ancestry {
+            if let Some(log) = self.0.logs.get_record(&fork.branch) {
+                add_epochs(&log, fork.position.lsn);
+            }
+        }
+        epochs
+    }
+
+    /// Asks only the best replica. If it fails or is slow, another is the best from then on.
+    async fn probe_epoch(&self, EarlierEpoch { branch, epoch, end_lsn }: &EarlierEpoch) -> bool {
+        let index = self.0.pool.rank_replicas(epoch)[0];
+        let demote_replica = || self.0.pool.demote_server(&epoch.replicas[index].node);
+        let mut call = std::pin::pin!(self.complete_replica(*branch, (epoch, index), *end_lsn, &[]));
+        let result = match tokio::time::timeout(HEDGE_DELAY / 2, &mut call).await {
+            Ok(result) => result,
+            Err(_) => {
+                demote_replica();
+                call.await
+            }
+        };
+        let is_confirmed = result.is_ok_and(|lsn| lsn >= *end_lsn);
+        if !is_confirmed {
+            demote_replica();
+        }
+        is_confirmed
+    }
+
+    /// Like `find_missing_earlier_wal`, but it usually sends only one request for each of `epochs`.
+    pub(crate) async fn recheck_earlier_wal(
+        &self,
+        log: &LogRecord,
+        ancestry: &[ForkPoint],
+        epochs: &[EarlierEpoch],
+    ) -> Result<Option<MissingWal>> {
+        let probe_epochs = async {
+            !epochs.is_empty() && !join_all(epochs.iter().map(|epoch| self.probe_epoch(epoch))).await.contains(&false)
+        };
+        let mut probes = std::pin::pin!(probe_epochs);
+        let early_result = tokio::time::timeout(HEDGE_DELAY, &mut probes).await;
+        if early_result == Ok(true) {
+            return Ok(None);
+        }
+        tokio::select! {
+            biased;
+            true = probes, if early_result.is_err() => Ok(None),
+            result = self.find_missing_earlier_wal(log, ancestry) => result,
+        }
     }
 
     pub(crate) async fn require_earlier_wal(&self, log: &LogRecord) -> Result<()> {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use branchline_metadata::records::{BranchRecord, LogRecord};
+use branchline_metadata::records::{BranchRecord, LogRecord, NodeRecord};
 use branchline_types::{BranchId, DatabaseId, ErrorKind, ForkPoint, LogPosition, Timestamp};
 use object_store::throttle::ThrottleConfig;
 
@@ -131,22 +131,50 @@ async fn commits_wait_while_no_holder_of_earlier_wal_answers() {
     }
     wait_until(async || cluster.list_members(branch).await.iter().filter(|index| holders.contains(index)).count() == 1)
         .await;
+    writer.commit_transactions(3, 100).await;
     for &index in &holders {
         cluster.stop_server(index).await;
     }
-    let mut end = writer.get_observed().commit;
-    wait_until(async || {
-        writer.encode_transaction(100);
-        end = writer.append_encoded();
-        let commit = writer.wait_for(|observed| observed.commit == end);
-        tokio::time::timeout(Duration::from_secs(3), commit).await.is_err()
-    })
-    .await;
+    writer.encode_transaction(100);
+    let end = writer.append_encoded();
+    let commit = writer.wait_for(|observed| observed.commit == end);
+    assert!(tokio::time::timeout(Duration::from_secs(3), commit).await.is_err());
     for &index in &holders {
         cluster.start_server(index).await;
     }
     assert_eq!(writer.wait_for(|observed| observed.commit == end || observed.failure.is_some()).await.failure, None);
     cluster.verify_wal(branch, &writer.wal).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn child_commits_while_one_holder_of_its_parents_wal_answers() {
+    let cluster = Cluster::start(6).await;
+    let parent = cluster.create_branch().await;
+    stall_archiving(&cluster);
+    let mut parent_writer = cluster.open_writer(parent).await;
+    let position = parent_writer.commit_transactions(3, 100).await;
+    let holders = cluster.list_members(parent).await;
+    for &index in &holders {
+        wait_until(async || cluster.get_status(parent, index, false).await.durable_lsn == position.lsn).await;
+    }
+    parent_writer.writer.close().await.unwrap();
+    for &index in &holders {
+        cluster.drain_server(index).await;
+    }
+    let child = create_child(&cluster, parent, position).await;
+    let mut writer = cluster.open_writer(child).await;
+    wait_until(async || cluster.list_members(child).await.iter().all(|index| !holders.contains(index))).await;
+    for &running_index in &holders {
+        holders.iter().for_each(|&index| cluster.set_paused(index, index != running_index));
+        writer.commit_transactions(20, 100).await;
+    }
+    holders.iter().for_each(|&index| cluster.set_paused(index, true));
+    writer.encode_transaction(100);
+    let end = writer.append_encoded();
+    let wait_for_commit = || writer.wait_for(|observed| observed.commit == end);
+    assert!(tokio::time::timeout(Duration::from_secs(1), wait_for_commit()).await.is_err());
+    cluster.set_paused(holders[0], false);
+    wait_for_commit().await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -167,6 +195,30 @@ async fn returning_server_copies_a_closed_epoch_while_archiving_stalls() {
     wait_until(async || get_status().await.is_ok_and(|status| status.durable_lsn == end.lsn)).await;
     cluster.stop_server(1).await;
     cluster.verify_wal(branch, &writer.wal).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn partly_archived_epoch_stays_degraded_until_a_backup() {
+    let cluster = Cluster::start(3).await;
+    let branch = cluster.create_branch().await;
+    let mut writer = cluster.open_writer(branch).await;
+    let set_reachable = async |is_reachable| {
+        let update_node = |node: &mut NodeRecord| {
+            node.is_reachable = is_reachable;
+            Ok(())
+        };
+        cluster.context.metadata.update_record(&format_server_name(2), update_node).await.unwrap();
+    };
+    wait_until(async || !cluster.has_degraded_epochs(0)).await;
+    set_reachable(false).await;
+    wait_until(async || cluster.has_degraded_epochs(0)).await;
+    let end = writer.commit_transactions(3, 100).await;
+    cluster.client.archive_wal_up_to(branch, end.lsn).await.unwrap();
+    // It stalls the metadata backups too.
+    stall_archiving(&cluster);
+    set_reachable(true).await;
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    assert!(cluster.has_degraded_epochs(0));
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -1,6 +1,7 @@
 //! The writer of a branch's log, which runs in the compute agent.
 
 mod connector;
+mod earlier_wal;
 mod handover;
 mod io_thread;
 mod link;
@@ -172,6 +173,7 @@ impl LogWriter {
     fn start_supervisor(start: LogPosition, transport: StopOnDrop, recorder: Recorder, connector: Connector) -> Self {
         let client = recorder.client.clone();
         let LogRecord { branch, incarnation, .. } = recorder.log.value;
+        let recorded_log = tokio::sync::watch::Sender::new(recorder.log.clone());
         let recorder = Arc::new(Mutex::new(recorder));
         let supervisor = Supervisor {
             client,
@@ -179,6 +181,7 @@ impl LogWriter {
             transport: transport.0.clone(),
             connector,
             recorder: recorder.clone(),
+            recorded_log,
             failed_servers: HashMap::new(),
         };
         let supervisor = AbortOnDropHandle::new(tokio::spawn(supervisor.supervise_epochs()));

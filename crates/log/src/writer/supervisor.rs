@@ -4,12 +4,14 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use branchline_metadata::Versioned;
 use branchline_metadata::records::{EpochReplica, LogRecord, NodeRecord};
 use branchline_types::{BranchId, Error, NodeName, Result};
-use tokio::sync::Mutex;
+use tokio::sync::{Mutex, watch};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::connector::{Connector, select_replicas};
+use super::earlier_wal::wait_for_missing_wal;
 use super::placement::{Score, rank_servers};
 use super::recorder::Recorder;
 use super::transport::{State, Transport};
@@ -22,10 +24,6 @@ use crate::protocol::writer::ReplicaState;
 /// The supervisor looks for better log servers at this interval, and soon after a failure.
 const REPAIR_INTERVAL: Duration = Duration::from_millis(250);
 const MIN_REPAIR_INTERVAL: Duration = Duration::from_millis(20);
-/// At this interval, it checks that the unarchived WAL before the open epoch still exists.
-const WAL_CHECK_INTERVAL: Duration = Duration::from_secs(1);
-/// A writer stops if no holder of that WAL answers for this long, because its lease prevents a forced recovery.
-const SUSPENSION_TIMEOUT: Duration = Duration::from_secs(20);
 /// A server that refused appends is not chosen for this long, unless the quorum needs it.
 const FAILED_SERVER_DELAY: Duration = Duration::from_secs(10);
 
@@ -47,6 +45,8 @@ pub struct Supervisor {
     pub transport: Arc<Transport>,
     pub connector: Connector,
     pub recorder: Arc<Mutex<Recorder>>,
+    /// The recorder's log, which can be read during a replacement.
+    pub recorded_log: watch::Sender<Versioned<LogRecord>>,
     /// The epoch in which each server last refused appends, and when.
     pub failed_servers: HashMap<NodeName, (EpochKey, Instant)>,
 }
@@ -62,48 +62,15 @@ fn find_better_replicas(state: &State, ranked: &[&NodeRecord]) -> Option<Vec<Epo
     (replicas.len() >= QUORUM_SIZE && score > current_score).then_some(replicas)
 }
 
-/// Suspends commits while WAL before the open epoch is unconfirmed. Returns once that WAL is lost, or after
-/// `SUSPENSION_TIMEOUT`.
-async fn wait_for_missing_wal(client: &LogClient, branch: BranchId, transport: &Transport) -> Error {
-    let set_suspended = |is_suspended| {
-        transport.update_state(|state| state.protocol.set_commits_suspended(is_suspended, BootTime::now()));
-    };
-    let mut ancestry = None;
-    let mut suspended_since = None;
-    loop {
-        sleep(if suspended_since.is_some() { REPAIR_INTERVAL } else { WAL_CHECK_INTERVAL }).await;
-        if ancestry.is_none() {
-            ancestry = client.load_ancestry(branch).await.ok();
-        }
-        let Some(log) = client.get_logs().get_record(&branch) else { continue };
-        let had_quorum = transport.state.lock().protocol.has_healthy_quorum(BootTime::now());
-        match client.find_missing_earlier_wal(&log, ancestry.as_deref().unwrap_or_default()).await {
-            Ok(Some(missing)) => {
-                // Without a quorum, this host may be the one that is cut off.
-                let since = suspended_since.filter(|_| had_quorum).unwrap_or_else(Instant::now);
-                if missing.is_proven || since.elapsed() >= SUSPENSION_TIMEOUT {
-                    return missing.error;
-                }
-                if suspended_since.replace(since).is_none() {
-                    tracing::warn!(%branch, error = %missing.error, "commits wait for a log server");
-                    set_suspended(true);
-                }
-            }
-            Ok(None) if suspended_since.take().is_some() => set_suspended(false),
-            // Without etcd, the writer cannot know whether that WAL has been archived.
-            Ok(None) | Err(_) => {}
-        }
-    }
-}
-
 impl Supervisor {
     /// Returns once the writer has stopped.
     pub async fn supervise_epochs(mut self) {
-        let (client, branch, transport) = (self.client.clone(), self.branch, self.transport.clone());
+        let (client, transport, recorded_log) =
+            (self.client.clone(), self.transport.clone(), self.recorded_log.subscribe());
         tokio::select! {
             biased;
             () = self.repair_epochs() => {}
-            error = wait_for_missing_wal(&client, branch, &transport) => {
+            error = wait_for_missing_wal(&client, &transport, recorded_log) => {
                 transport.update_state(|state| state.protocol.record_failure(error));
             }
         }
@@ -194,6 +161,8 @@ impl Supervisor {
             }
             return Err(missing.error);
         }
-        recorder.replace_epoch(transport, |state| find_better_replicas(state, &ranked)).await
+        let result = recorder.replace_epoch(transport, |state| find_better_replicas(state, &ranked)).await;
+        self.recorded_log.send_replace(recorder.log.clone());
+        result
     }
 }

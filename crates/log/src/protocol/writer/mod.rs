@@ -57,6 +57,8 @@ pub struct WriterState {
     commit_state: CommitState,
     /// While it is set, the lease is renewed but the committed position does not advance.
     are_commits_suspended: bool,
+    /// The committed position does not advance beyond this chunk boundary.
+    commit_limit: Lsn,
     /// The uncommitted ends of the WAL that became sendable at each time.
     send_times: VecDeque<(Lsn, BootTime)>,
     announcement_deadline: Option<BootTime>,
@@ -80,6 +82,7 @@ impl WriterState {
             is_submitted: false,
             commit_state: CommitState { durable_lsn: start_lsn, commit: start, lease_expiry: BootTime::ZERO },
             are_commits_suspended: false,
+            commit_limit: Lsn::MAX,
             send_times: VecDeque::new(),
             announcement_deadline: None,
             failure: None,
@@ -93,6 +96,10 @@ impl WriterState {
 
     pub fn get_failure(&self) -> Option<&Error> {
         self.failure.as_ref()
+    }
+
+    pub fn get_end_lsn(&self) -> Lsn {
+        self.end_lsn
     }
 
     pub fn get_uncommitted_bytes(&self) -> u64 {
@@ -125,6 +132,11 @@ impl WriterState {
 
     pub fn set_commits_suspended(&mut self, is_suspended: bool, now: BootTime) {
         self.are_commits_suspended = is_suspended;
+        self.advance_commit_state(now);
+    }
+
+    pub fn set_commit_limit(&mut self, lsn: Lsn, now: BootTime) {
+        self.commit_limit = lsn;
         self.advance_commit_state(now);
     }
 
@@ -236,6 +248,7 @@ impl WriterState {
         let lease_expiry = self.iterate_epochs().map(Replication::get_lease_expiry).min();
         self.commit_state.lease_expiry = self.commit_state.lease_expiry.max(lease_expiry.unwrap_or_default());
         let durable_lsn = self.iterate_epochs().map(Replication::get_durable_lsn).min().unwrap_or_default();
+        let durable_lsn = durable_lsn.min(self.commit_limit);
         if durable_lsn > self.commit_state.durable_lsn && !self.are_commits_suspended {
             self.commit_state.durable_lsn = durable_lsn;
             let durable_count = self.chunks.partition_point(|chunk| chunk.get_end_lsn() <= durable_lsn);
