@@ -4,15 +4,17 @@ import time
 
 from .consensus_nodes import start_replacement_node
 from .harness import (
+    assert_equal,
     assert_true,
     define_case,
     is_running,
+    kill_processes,
     require_condition,
     run_query,
     try_statement,
     wait_until,
 )
-from .operators import INSERT_ORDERS
+from .operators import COUNT_ORDERS, INSERT_ORDERS
 from .operators_known import assert_rows_or_error, copy_node_directories, start_database
 from .operators_support import kill_nodes_together, wait_for_query
 
@@ -67,3 +69,26 @@ def check_rebooted_host_does_not_end_its_replacement(context):
     assert_true(
         not has_exited and result == "COMMIT", f"the new host's agent: {has_exited=} {is_locked_out=} {result=}"
     )
+
+
+@define_case(timeout_seconds=240)
+def check_replaced_host_that_boots_first_does_not_lock_out_its_replacement(context):
+    """A new host takes the name of an agent whose host is off, and then loses power too.
+
+    Trigger: the old host boots first. Control: it stays off. In the end, the operator gives the name back to it.
+    """
+    cluster, uri = start_database(context, cluster_flags=("--compute-agents", "1"))
+    cluster.kill_node("compute-agent-1")
+    replacement = start_replacement_node(context, cluster, "compute-agent-1")
+    require_condition(wait_for_query(uri, INSERT_ORDERS, 60) == "INSERT 0 1000", "the replacement runs no server")
+    kill_processes([replacement, *replacement.children(recursive=True)])
+    if context.should_inject_fault:
+        start = cluster.run_command("cluster", "start-node", "compute-agent-1")
+        assert_true(start.exit_code != 0, f"the old host has taken the name: {start}")
+    replacement = start_replacement_node(context, cluster, "compute-agent-1")
+    assert_equal("rows on the new host", wait_for_query(uri, COUNT_ORDERS, 60), [(2000,)])
+    if context.should_inject_fault:
+        kill_processes([replacement, *replacement.children(recursive=True)])
+        (cluster.get_data_directory("compute-agent-1") / "replaced").unlink()
+        cluster.start_node("compute-agent-1")
+        assert_equal("rows on the old host", wait_for_query(uri, COUNT_ORDERS, 60), [(2000,)])

@@ -1,20 +1,19 @@
 //! Lets only the process that started last work under a node's name.
 
+use std::io::Write;
 use std::path::Path;
 use std::time::Duration;
 
 use branchline_metadata::records::{NodeProcessRecord, NodeRecord};
 use branchline_metadata::{Transaction, Versioned};
-use branchline_rpc::calls::ProbeNode;
 use branchline_types::{Error, Result};
 
 use crate::NodeContext;
 
 /// Without it, a service manager would restart the replaced process, and the two would replace each other for ever.
 const REPLACED_FILE_NAME: &str = "replaced";
-/// Marks a data directory on which a process has claimed the name.
+/// Holds the number of the last claim that a process on this data directory has made.
 const CLAIMED_FILE_NAME: &str = "claimed";
-const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
 const RETRY_DELAY: Duration = Duration::from_millis(200);
 
 /// Fails if the last process on `data_directory` has exited because another one took its name.
@@ -49,20 +48,38 @@ impl NodeContext {
         let path = self.data_directory.join(REPLACED_FILE_NAME);
         if let Err(error) = std::fs::write(&path, &reason) {
             tracing::warn!(%error, "cannot record the replacement in the data directory");
+        } else {
+            // Deleting the other file must then suffice to take the name back.
+            std::fs::remove_file(self.data_directory.join(CLAIMED_FILE_NAME)).ok();
         }
         build_refusal(&reason, &path)
     }
 
-    /// Fails if the node was replaced while its host was down, and the replacement still runs. Only a new data directory
-    /// takes the name from a running process.
-    pub async fn check_no_successor(&self) -> Result<()> {
-        if !self.data_directory.join(CLAIMED_FILE_NAME).exists() {
-            return Ok(());
+    fn read_claim_number(&self) -> Option<u64> {
+        std::fs::read_to_string(self.data_directory.join(CLAIMED_FILE_NAME)).ok()?.parse().ok()
+    }
+
+    /// The file is synced, and absent after a failure, because an old number would look like a replacement.
+    fn write_claim_number(&self, number: u64) {
+        let path = self.data_directory.join(CLAIMED_FILE_NAME);
+        let write_file = || {
+            let mut file = std::fs::File::create(&path)?;
+            file.write_all(number.to_string().as_bytes()).and_then(|()| file.sync_all())
+        };
+        // A full disk must not prevent a start.
+        if write_file().is_err() {
+            std::fs::remove_file(&path).ok();
         }
-        let record = self.metadata.get_record::<NodeProcessRecord>(&self.name).await?;
-        let Some(other) = record.filter(|record| record.control_address != self.control_address) else { return Ok(()) };
-        match self.rpc.send_call(&other.control_address, &ProbeNode, PROBE_TIMEOUT).await {
-            Ok(reply) if reply.name == self.name => Err(self.record_replacement(&other)),
+    }
+
+    /// Fails if a process at another address has taken the name since this data directory last had it. Whether that
+    /// process answers is irrelevant, because it may be paused, or its host may boot later.
+    pub async fn check_no_successor(&self) -> Result<()> {
+        let Some(number) = self.read_claim_number() else { return Ok(()) };
+        match self.metadata.get_record::<NodeProcessRecord>(&self.name).await? {
+            Some(other) if other.number > number && other.control_address != self.control_address => {
+                Err(self.record_replacement(&other))
+            }
             _ => Ok(()),
         }
     }
@@ -72,13 +89,14 @@ impl NodeContext {
         loop {
             let (previous, _) =
                 tokio::try_join!(self.metadata.get_record::<NodeProcessRecord>(&self.name), self.load_own_record())?;
-            let number = previous.as_ref().map_or(1, |previous| previous.number + 1);
+            // A restored etcd can lack this directory's last claim.
+            let number =
+                previous.as_ref().map(|previous| previous.number).max(self.read_claim_number()).unwrap_or(0) + 1;
             let record =
                 NodeProcessRecord { name: self.name.clone(), number, control_address: self.control_address.clone() };
             let transaction = Transaction::new().require_current(&self.name, previous.as_ref()).put_record(&record);
             if self.metadata.commit_transaction(transaction).await?.is_some() {
-                // A full disk must not prevent a start.
-                std::fs::write(self.data_directory.join(CLAIMED_FILE_NAME), "").ok();
+                self.write_claim_number(number);
                 return Ok(NameClaim { context: self.clone(), number });
             }
         }
