@@ -26,6 +26,21 @@ pub(crate) fn compute_store_index(location: &Path, store_count: usize) -> usize 
     (hash % store_count as u64) as usize
 }
 
+/// The result is sorted and lazy like S3's, so that callers see no difference from a single store.
+fn merge_listings(
+    listings: impl Iterator<Item = BoxStream<'static, Result<ObjectMeta>>>,
+) -> BoxStream<'static, Result<ObjectMeta>> {
+    let listings: Vec<_> = listings.map(StreamExt::peekable).collect();
+    let take_next = |mut listings: Vec<Peekable<BoxStream<'static, Result<ObjectMeta>>>>| async move {
+        let heads = join_all(listings.iter_mut().map(|listing| Pin::new(listing).peek())).await;
+        // An error has no location, so it sorts first.
+        let locations = heads.into_iter().map(|head| Some(head?.as_ref().ok().map(|object| &object.location)));
+        let (_, index) = locations.enumerate().filter_map(|(index, location)| Some((location?, index))).min()?;
+        Some((listings[index].next().await?, listings))
+    };
+    stream::unfold(listings, take_next).boxed()
+}
+
 pub(crate) fn combine_stores(mut stores: Vec<Arc<dyn ObjectStore>>) -> Arc<dyn ObjectStore> {
     if stores.len() == 1 { stores.remove(0) } else { Arc::new(PartitionedStore::new(stores)) }
 }
@@ -99,16 +114,11 @@ impl ObjectStore for PartitionedStore {
     }
 
     fn list(&self, prefix: Option<&Path>) -> BoxStream<'static, Result<ObjectMeta>> {
-        // Sorted and lazy like S3's, so that callers see no difference from a single store.
-        let listings: Vec<_> = self.stores.iter().map(|store| store.list(prefix).peekable()).collect();
-        let take_next = |mut listings: Vec<Peekable<BoxStream<'static, Result<ObjectMeta>>>>| async move {
-            let heads = join_all(listings.iter_mut().map(|listing| Pin::new(listing).peek())).await;
-            // An error has no location, so it sorts first.
-            let locations = heads.into_iter().map(|head| Some(head?.as_ref().ok().map(|object| &object.location)));
-            let (_, index) = locations.enumerate().filter_map(|(index, location)| Some((location?, index))).min()?;
-            Some((listings[index].next().await?, listings))
-        };
-        stream::unfold(listings, take_next).boxed()
+        merge_listings(self.stores.iter().map(|store| store.list(prefix)))
+    }
+
+    fn list_with_offset(&self, prefix: Option<&Path>, offset: &Path) -> BoxStream<'static, Result<ObjectMeta>> {
+        merge_listings(self.stores.iter().map(|store| store.list_with_offset(prefix, offset)))
     }
 
     async fn list_with_delimiter(&self, prefix: Option<&Path>) -> Result<ListResult> {

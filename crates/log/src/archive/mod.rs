@@ -13,6 +13,7 @@
 
 mod builder;
 mod reader;
+mod unrecorded;
 
 use std::ops::RangeInclusive;
 

@@ -79,19 +79,15 @@ pub async fn verify_archive(
     let Some(record) = metadata.get_record::<ArchiveRecord>(&branch).await? else { return Ok(()) };
     let archive = Archive { branch, metadata: metadata.clone(), objects: objects.clone(), cache: Arc::default() };
     archive.load_root(&record).await?;
-    let mut lsn = from;
-    while lsn < record.end.get_lsn() {
-        lsn = archive.read_wal(&record, lsn).await?.last().expect("a read returns a batch").get_end_lsn();
-    }
-    Ok(())
+    archive.verify_wal(&record, from).await
 }
 
 impl Archive {
-    fn get_prefix(&self) -> Path {
+    pub(super) fn get_prefix(&self) -> Path {
         Path::from(format!("{}/wal", self.branch.get_object_prefix()))
     }
 
-    fn get_path(&self, extent: &ArchiveExtent) -> Path {
+    pub(super) fn get_path(&self, extent: &ArchiveExtent) -> Path {
         Path::from(format!("{}/{:016x}-{:016x}", self.get_prefix(), extent.object_end.0, extent.object_nonce))
     }
 
@@ -140,7 +136,7 @@ impl Archive {
         run_blocking(move || zstd::decode_all(&compressed[..]).map(Bytes::from).map_err(describe_error)).await
     }
 
-    async fn load_frame(&self, extent: &ArchiveExtent) -> Result<Bytes> {
+    pub(super) async fn load_frame(&self, extent: &ArchiveExtent) -> Result<Bytes> {
         let contents = match self.cache.remove_frame(extent) {
             Some(contents) => contents,
             None => self.read_frames(extent).await?,
@@ -172,6 +168,19 @@ impl Archive {
             }
             entries = decode_frame(&self.load_frame(&first.extent).await?)?;
         }
+    }
+
+    /// Returns the block that holds the last byte before `end_lsn`.
+    pub(super) async fn find_last_block(&self, record: &ArchiveRecord, end_lsn: Lsn) -> Result<IndexEntry> {
+        Ok(self.find_blocks(record, Target::Lsn(Lsn(end_lsn.0 - 1))).await?.swap_remove(0))
+    }
+
+    /// Reads all WAL after the record boundary `lsn`.
+    pub(super) async fn verify_wal(&self, record: &ArchiveRecord, mut lsn: Lsn) -> Result<()> {
+        while lsn < record.end.get_lsn() {
+            lsn = self.read_wal(record, lsn).await?.last().expect("a read returns a batch").get_end_lsn();
+        }
+        Ok(())
     }
 
     /// Returns the last cursor that is not past `target`. The archive must end past it.

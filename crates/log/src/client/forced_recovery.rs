@@ -9,7 +9,7 @@ use branchline_postgres_format::SegmentSize;
 use branchline_types::{BranchId, Error, LogPosition, Lsn, Result, ResultExt, Timestamp};
 
 use super::evidence::find_later_commit;
-use super::takeover::RecoveryMode;
+use super::missed_epochs::RecoveryMode;
 use super::{Backoff, LogClient};
 use crate::protocol::GRANTED_LEASE_DURATION;
 use crate::protocol::recoverer::Recoverer;
@@ -80,8 +80,10 @@ impl LogClient {
         Ok(self.take_over_log(log).await?.position)
     }
 
-    /// Returns `log` with every epoch closed, up to the first byte that neither a replica nor `archived` covers.
-    async fn close_at_first_gap(&self, log: &LogRecord, archived: LogCursor) -> Result<LogRecord> {
+    /// Returns `log` with every epoch closed, up to the first byte that neither a replica nor `archive` covers. After a
+    /// restore of the metadata, it can replace `archive` by a longer one.
+    async fn close_at_first_gap(&self, log: &LogRecord, archive: &mut Option<ArchiveRecord>) -> Result<LogRecord> {
+        let archived = archive.as_ref().map(|archive| archive.end).unwrap_or_default();
         let create_recoverer = |epoch| Recoverer { archived, ..self.create_recoverer(log.branch, epoch) };
         if let Some(epoch) = log.get_open_epoch() {
             create_recoverer(epoch).survey_replicas(true).await;
@@ -105,7 +107,7 @@ impl LogClient {
             }
         }
         if log.may_lack_epochs {
-            self.append_missed_epochs(log, &mut closed, RecoveryMode::AcceptDataLoss).await?;
+            self.append_missed_epochs(log, &mut closed, RecoveryMode::AcceptDataLoss { archive }).await?;
         }
         Ok(closed)
     }
@@ -114,12 +116,12 @@ impl LogClient {
     async fn discard_lost_wal(
         &self,
         log: &Versioned<LogRecord>,
-        archive: Option<ArchiveRecord>,
+        mut archive: Option<ArchiveRecord>,
     ) -> Result<Option<LogPosition>> {
         let (branch, metadata) = (log.branch, self.get_metadata());
         // Silence is taken as a lost disk, so this node itself must not be cut off.
         self.get_cluster_time().await.add_context(|| "a recovery needs two running log servers")?;
-        let mut closed = self.close_at_first_gap(log, archive.map(|archive| archive.end).unwrap_or_default()).await?;
+        let mut closed = self.close_at_first_gap(log, &mut archive).await?;
         let end = closed.get_closed_end();
         closed.incarnation = Incarnation { number: log.incarnation.number + 1, start_lsn: end.lsn };
         let current_archive = metadata.get_record::<ArchiveRecord>(&branch).await?;
@@ -135,6 +137,11 @@ impl LogClient {
             .require_unchanged(log)
             .require_current(&branch, current_archive.as_ref())
             .put_record(&closed);
+        let archived_lsn = current_archive.as_ref().map_or(Lsn::ZERO, |current| current.end.get_lsn());
+        if let Some(longer) = archive.filter(|archive| archive.end.get_lsn() > archived_lsn) {
+            let deleted_below = current_archive.as_ref().map_or(Lsn::ZERO, |current| current.deleted_below);
+            transaction = transaction.put_record(&ArchiveRecord { deleted_below, ..longer });
+        }
         // A shard can have fetched lost WAL again, from a log server that has just returned.
         if let Some(mut map) = metadata.get_record::<ShardMapRecord>(&branch.get_database()).await? {
             advance_generations(&mut map.value);

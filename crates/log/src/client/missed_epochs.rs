@@ -5,6 +5,8 @@
 //! - A writer sends chunks only once its first epoch is recorded. So chunks with a new tag prove a takeover,
 //!   and the first of them starts where the previous writer's WAL ends. Any later WAL of that writer is void.
 //! - A writer's further epochs, recorded or not, continue one byte string. So the longest holds all of its commits.
+//!
+//! An empty disk lists no epochs, but archive objects after the recovered end prove that some are lost.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -15,7 +17,6 @@ use branchline_types::{BranchId, ComputeId, Error, Lsn, Result};
 use futures::future::join_all;
 
 use super::LogClient;
-use super::takeover::RecoveryMode;
 use crate::protocol::QUORUM_SIZE;
 use crate::protocol::messages::{EpochKey, Inventory};
 use crate::request::{ReplicaRequest, Request, Scan};
@@ -23,6 +24,15 @@ use crate::scan::Target;
 
 /// No writer or server process has this identity. A takeover of a rebuilt epoch therefore waits for all its replicas.
 const UNKNOWN_IDENTITY: u64 = 0;
+
+pub(super) enum RecoveryMode<'a> {
+    Safe,
+    /// An operator has chosen to continue from whatever the object store and the log servers that answer hold. The
+    /// recovery replaces `archive` if it finds a longer one, which the caller must record together with the log.
+    AcceptDataLoss {
+        archive: &'a mut Option<ArchiveRecord>,
+    },
+}
 
 struct StoredEpoch {
     key: EpochKey,
@@ -53,6 +63,19 @@ impl ClusterInventory {
     }
 }
 
+/// Replaces the epochs of `log`, which the archive covers up to `end`, by an empty one at `end`.
+fn skip_archived_wal(log: &mut LogRecord, end: LogCursor, inventory: &ClusterInventory) {
+    let epoch = Epoch {
+        number: log.epochs.last().map(|epoch| epoch.number).unwrap_or_default(),
+        nonce: rand::random(),
+        writer: ComputeId(UNKNOWN_IDENTITY),
+        replicas: inventory.servers.iter().take(QUORUM_SIZE).cloned().collect(),
+        start: end,
+        end: Some(end),
+    };
+    log.epochs = vec![epoch];
+}
+
 impl StoredEpoch {
     fn get_tag(&self) -> WriterTag {
         WriterTag::from_nonce(self.key.nonce)
@@ -68,7 +91,7 @@ fn build_recovery_error(branch: BranchId, cause: String) -> Error {
 
 impl LogClient {
     /// An epoch that the backup lacks can be on any log server.
-    async fn load_inventory(&self, branch: BranchId, mode: RecoveryMode) -> Result<ClusterInventory> {
+    async fn load_inventory(&self, branch: BranchId, mode: &RecoveryMode<'_>) -> Result<ClusterInventory> {
         let mut nodes = self.get_nodes().list_records(&());
         nodes.retain(|node| node.role == NodeRole::LogServer);
         let mut calls = Vec::new();
@@ -79,7 +102,7 @@ impl LogClient {
         for (reply, node) in join_all(calls).await.into_iter().zip(nodes) {
             let Inventory { identity, epochs } = match reply {
                 Ok(reply) => reply,
-                Err(_) if mode == RecoveryMode::AcceptDataLoss => continue,
+                Err(_) if matches!(mode, RecoveryMode::AcceptDataLoss { .. }) => continue,
                 Err(error) => return Err(build_recovery_error(branch, format!("a search for them failed ({error})"))),
             };
             let identity = LogServerIdentity { process: UNKNOWN_IDENTITY, ..identity };
@@ -114,10 +137,11 @@ impl LogClient {
         &self,
         restored: &LogRecord,
         log: &mut LogRecord,
-        mode: RecoveryMode,
+        mut mode: RecoveryMode<'_>,
     ) -> Result<()> {
         let branch = log.branch;
-        let inventory = self.load_inventory(branch, mode).await?;
+        let inventory = self.load_inventory(branch, &mode).await?;
+        let archive = self.open_archive(branch);
         let later_epochs: Vec<_> =
             inventory.epochs.values().filter(|stored| stored.key.number >= restored.get_next_number()).collect();
         let final_lsn = restored.get_closed_end().lsn.max(self.get_archived_cursor(branch).get_lsn());
@@ -136,14 +160,27 @@ impl LogClient {
             let number = stored.key.number;
             let start_lsn = stored.range.start;
             let end_lsn = log.get_closed_end().lsn;
-            match mode {
+            match &mut mode {
                 RecoveryMode::Safe if has_rival => {
                     return Err(build_recovery_error(branch, format!("two writers have an epoch {number}")));
                 }
                 RecoveryMode::Safe if start_lsn > end_lsn => {
                     return Err(build_recovery_error(branch, format!("no server has the WAL {end_lsn}..{start_lsn}")));
                 }
-                RecoveryMode::AcceptDataLoss if start_lsn > end_lsn => break,
+                RecoveryMode::AcceptDataLoss { archive: record } if start_lsn > end_lsn => {
+                    let continuation = archive.find_continuation(log, record.as_ref()).await?;
+                    let Some(longer) = continuation.filter(|longer| longer.end.get_lsn() >= start_lsn) else { break };
+                    let mut start = longer.end;
+                    if start.get_lsn() > start_lsn {
+                        let segment_size = SegmentSize::new(log.wal_segment_bytes)?;
+                        start = archive.find_cursor(&longer, segment_size, Target::Lsn(start_lsn)).await?;
+                    }
+                    if start.get_lsn() != start_lsn {
+                        break;
+                    }
+                    skip_archived_wal(log, start, &inventory);
+                    **record = Some(longer);
+                }
                 _ => {}
             }
             if is_new_writer(stored) {
@@ -154,6 +191,23 @@ impl LogClient {
             let end = self.create_recoverer(branch, &epoch).recover_epoch().await?;
             tracing::info!(%branch, %number, end = %end.get_lsn(), "recovered an epoch that the metadata backup missed");
             log.epochs.push(Epoch { end: Some(end), ..epoch });
+        }
+        let end_lsn = log.get_closed_end().lsn;
+        match mode {
+            RecoveryMode::Safe => {
+                if let Some(object) = archive.list_objects_after(end_lsn).await?.pop() {
+                    let cause = format!("only the object store has the WAL {end_lsn}..{}", object.object_end);
+                    return Err(build_recovery_error(branch, cause));
+                }
+            }
+            RecoveryMode::AcceptDataLoss { archive: record } => {
+                if let Some(longer) = archive.find_continuation(log, record.as_ref()).await? {
+                    *record = Some(longer);
+                }
+                if let Some(record) = record.as_ref().filter(|record| record.end.get_lsn() > end_lsn) {
+                    skip_archived_wal(log, record.end, &inventory);
+                }
+            }
         }
         // An empty epoch uses up the remaining numbers, so that a second restore does not consider their chunks again.
         if let Some(stored) = later_epochs.last().filter(|stored| stored.key.number >= log.get_next_number()) {

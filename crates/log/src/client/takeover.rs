@@ -7,18 +7,12 @@ use branchline_metadata::{Transaction, Versioned};
 use branchline_types::{BranchId, Error, LogPosition, Lsn, Result, ResultExt, Timestamp};
 
 use super::evidence::find_later_commit;
+use super::missed_epochs::RecoveryMode;
 use super::pool::ServerPool;
 use super::{Backoff, LogClient};
 use crate::clock::BootTime;
 use crate::protocol::MAX_CLOCK_SKEW;
 use crate::protocol::recoverer::Recoverer;
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum RecoveryMode {
-    Safe,
-    /// An operator has chosen to continue from whatever the log servers that answer hold.
-    AcceptDataLoss,
-}
 
 impl LogClient {
     pub(crate) fn create_recoverer<'a>(&'a self, branch: BranchId, epoch: &'a Epoch) -> Recoverer<'a, ServerPool> {

@@ -5,7 +5,7 @@ use branchline_metadata::records::{ArchiveRecord, Epoch, LogCursor, LogRecord, W
 use branchline_node::NodeContext;
 use branchline_types::{BranchId, LogPosition};
 
-use super::cluster::{Cluster, wait_until};
+use super::cluster::{Cluster, build_eager_config, wait_until};
 use super::workload::TestWriter;
 use crate::LogClient;
 use crate::client::commit_files::CommitFiles;
@@ -69,6 +69,76 @@ async fn missed_epochs_are_recovered_without_the_tails_and_proposals_of_replaced
         assert_eq!(cluster.open_writer(branch).await.writer.get_start(), end);
         cluster.verify_wal(branch, &wal).await;
     }
+}
+
+/// Commits with a new writer, and waits for the archive. Returns the end and the WAL.
+async fn commit_and_archive(cluster: &Cluster, branch: BranchId, byte_count: usize) -> (LogPosition, Vec<u8>) {
+    let mut writer = cluster.open_writer(branch).await;
+    let end = writer.commit_transactions(3, byte_count).await;
+    writer.writer.close().await.unwrap();
+    wait_until(async || cluster.client.get_archived_cursor(branch).get_lsn() == end.lsn).await;
+    (end, writer.wal)
+}
+
+async fn erase_servers(cluster: &mut Cluster) {
+    for index in 0..3 {
+        cluster.erase_server(index).await;
+    }
+}
+
+async fn restore_and_restart(cluster: &mut Cluster, log: &LogRecord) {
+    restore_log(cluster, log).await;
+    wait_until(async || cluster.client.get_archives().get_record(&log.branch).is_none()).await;
+    for index in 0..3 {
+        cluster.start_server(index).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn forced_recovery_takes_missed_epochs_from_the_archive() {
+    for has_later_epoch in [false, true] {
+        let mut cluster = Cluster::start_with(3, build_eager_config()).await;
+        let branch = cluster.create_branch().await;
+        let backup = cluster.get_log(branch).await;
+        let (mut end, mut wal) = commit_and_archive(&cluster, branch, 100).await;
+        erase_servers(&mut cluster).await;
+        if has_later_epoch {
+            let (later_end, later_wal) = commit_and_archive(&cluster, branch, 200).await;
+            end = later_end;
+            wal.extend(later_wal);
+        }
+
+        restore_and_restart(&mut cluster, &backup).await;
+        let error = cluster.client.get_head(branch).await.unwrap_err();
+        assert!(error.message.contains("branch recover"), "{error}");
+        assert_eq!(cluster.client.force_recovery(branch).await.unwrap(), end);
+        wal.extend(commit_and_archive(&cluster, branch, 300).await.1);
+        cluster.verify_wal(branch, &wal).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn forced_recovery_ignores_archive_objects_of_discarded_wal() {
+    let mut cluster = Cluster::start_with(3, build_eager_config()).await;
+    let branch = cluster.create_branch().await;
+    let empty_log = cluster.get_log(branch).await;
+    commit_and_archive(&cluster, branch, 5000).await;
+    let rewind = Transaction::new().put_record(&empty_log).delete_record::<ArchiveRecord>(&branch);
+    for index in 0..3 {
+        cluster.stop_server(index).await;
+        std::fs::remove_dir_all(cluster.get_directory(index)).unwrap();
+    }
+    cluster.context.metadata.commit_transaction(rewind).await.unwrap();
+    wait_until(async || cluster.client.get_archives().get_record(&branch).is_none()).await;
+    for index in 0..3 {
+        cluster.start_server(index).await;
+    }
+    let (end, wal) = commit_and_archive(&cluster, branch, 100).await;
+
+    let backup = cluster.get_log(branch).await;
+    restore_and_restart(&mut cluster, &backup).await;
+    assert_eq!(cluster.client.force_recovery(branch).await.unwrap(), end);
+    cluster.verify_wal(branch, &wal).await;
 }
 
 /// Returns the end of the WAL on the restarted servers, and the end of the commits. The writer has ended.

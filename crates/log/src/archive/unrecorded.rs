@@ -1,0 +1,95 @@
+//! Finds the archive objects that a restored metadata backup does not refer to.
+
+use branchline_metadata::records::{ArchiveExtent, ArchiveRecord, LogCursor, LogRecord};
+use branchline_postgres_format::SegmentSize;
+use branchline_types::{Error, Lsn, Result};
+use futures::TryStreamExt;
+use object_store::path::Path;
+use object_store::{ObjectMeta, ObjectStoreExt};
+
+use super::Archive;
+use crate::scan::Target;
+
+/// Returns the extent of the whole object.
+fn parse_extent(object: &ObjectMeta) -> Option<ArchiveExtent> {
+    let (end, nonce) = object.location.filename()?.split_once('-')?;
+    let (object_end, object_nonce) = (Lsn(u64::from_str_radix(end, 16).ok()?), u64::from_str_radix(nonce, 16).ok()?);
+    Some(ArchiveExtent { object_end, object_nonce, byte_range: 0..object.size })
+}
+
+fn find_last_frame_offset(bytes: &[u8]) -> Result<u64> {
+    let mut offset = 0;
+    loop {
+        let frame_size = zstd::zstd_safe::find_frame_compressed_size(&bytes[offset..])
+            .map_err(|_| Error::corruption(format!("an archive object has no zstd frame at offset={offset}")))?;
+        if offset + frame_size == bytes.len() {
+            return Ok(offset as u64);
+        }
+        offset += frame_size;
+    }
+}
+
+impl Archive {
+    /// Returns the objects that end after `lsn`, in the order of their ends. Only committed WAL is ever uploaded.
+    pub async fn list_objects_after(&self, lsn: Lsn) -> Result<Vec<ArchiveExtent>> {
+        let offset = Path::from(format!("{}/{:016x}", self.get_prefix(), lsn.0 + 1));
+        let listing = self.objects.list_with_offset(Some(&self.get_prefix()), &offset);
+        let objects: Vec<_> = listing.try_collect().await.map_err(Error::unavailable)?;
+        let mut extents: Vec<_> = objects.iter().filter_map(parse_extent).collect();
+        extents.sort_by_key(|extent| extent.object_end);
+        Ok(extents)
+    }
+
+    /// Returns the longest readable archive that agrees with the closed epochs of `log`, and ends after them.
+    pub async fn find_continuation(
+        &self,
+        log: &LogRecord,
+        current: Option<&ArchiveRecord>,
+    ) -> Result<Option<ArchiveRecord>> {
+        for object in self.list_objects_after(log.get_closed_end().lsn).await?.into_iter().rev() {
+            let path = self.get_path(&object);
+            match self.build_continuation(log, current, object).await {
+                Err(error) if !error.is_retryable() => tracing::warn!(%path, %error, "skipping an archive object"),
+                result => return result.map(Some),
+            }
+        }
+        Ok(None)
+    }
+
+    async fn build_continuation(
+        &self,
+        log: &LogRecord,
+        current: Option<&ArchiveRecord>,
+        object: ArchiveExtent,
+    ) -> Result<ArchiveRecord> {
+        let segment_size = SegmentSize::new(log.wal_segment_bytes)?;
+        let response = self.objects.get(&self.get_path(&object)).await.map_err(Error::unavailable)?;
+        let root_offset = find_last_frame_offset(&response.bytes().await.map_err(Error::unavailable)?)?;
+        let root = ArchiveExtent { byte_range: root_offset..object.byte_range.end, ..object };
+        let deleted_below = current.map_or(Lsn::ZERO, |current| current.deleted_below);
+        let mut record = ArchiveRecord { branch: self.branch, end: LogCursor::default(), root, deleted_below };
+        let last_block = self.find_last_block(&record, object.object_end).await?;
+        let last_wal = self.load_frame(&last_block.extent).await?;
+        record.end = Target::Lsn(object.object_end).find_cursor(last_block.start, segment_size, &last_wal)?;
+
+        // An upload can have overlapped an earlier forced recovery, which discarded its WAL.
+        let log_end = log.get_closed_cursor();
+        if log_end.get_lsn() > log.start.lsn {
+            let cursor = self.find_cursor(&record, segment_size, Target::Lsn(log_end.get_lsn())).await?;
+            if (cursor.get_lsn(), cursor.last_completion) != (log_end.get_lsn(), log_end.last_completion) {
+                return Err(Error::corruption(format!("it has {cursor:?} where the log has {log_end:?}")));
+            }
+        }
+        // An archiver that loses a race deletes its objects, so every block that `current` lacks is read.
+        let mut common_lsn = current.map_or(log.start.lsn, |current| current.end.get_lsn());
+        while let Some(current) = current.filter(|_| common_lsn > deleted_below.max(log.start.lsn)) {
+            let block = self.find_last_block(&record, common_lsn).await?;
+            if block.extent == self.find_last_block(current, common_lsn).await?.extent {
+                break;
+            }
+            common_lsn = block.start.get_lsn();
+        }
+        self.verify_wal(&record, common_lsn).await?;
+        Ok(record)
+    }
+}
