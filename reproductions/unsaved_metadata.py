@@ -9,12 +9,14 @@ from .harness import (
     SERVICE_ROLES,
     QueryFailure,
     assert_equal,
+    assert_true,
     define_case,
     kill_processes,
     require_condition,
     require_equal,
     run_query,
     send_signal,
+    start_thread,
     try_query,
     wait_until,
 )
@@ -31,34 +33,42 @@ from .operators_support import (
     wait_for_query,
 )
 
+INSERTED = "INSERT 0 1000"
+NEW_LOG_SERVERS = {f"log-server-{4 + index}": FIRST_PROXY_PORT + 2 + 2 * index for index in range(3)}
+
 
 def start_backup_proxy(cluster):
     clients = cluster.list_nodes("controller", "log-server")
     return cluster.start_proxy("http", "object-store-1", clients, is_permanent=True)
 
 
-def start_new_log_servers(context, cluster):
-    """Return their processes, or None if one does not become reachable.
+def spawn_new_log_servers(context, cluster):
+    """Return their processes. `cluster up` would rewrite the configuration file, and so bypass the proxy."""
+    return [
+        start_extra_node(context, cluster, "log-server", name, port, name) for name, port in NEW_LOG_SERVERS.items()
+    ]
 
-    `cluster up` would rewrite the configuration file, and so bypass the proxy.
-    """
-    ports = {f"log-server-{4 + index}": FIRST_PROXY_PORT + 2 + 2 * index for index in range(3)}
-    processes = [start_extra_node(context, cluster, "log-server", name, port, name) for name, port in ports.items()]
 
+def wait_for_log_servers(cluster, timeout_seconds):
     def are_reachable():
         nodes = cluster.get_registered_nodes()
-        return all(name in nodes and nodes[name]["reachable"] for name in ports)
+        return all(name in nodes and nodes[name]["reachable"] for name in NEW_LOG_SERVERS)
 
-    return processes if wait_until(are_reachable, 30) else None
+    return wait_until(are_reachable, timeout_seconds)
 
 
-@define_case(timeout_seconds=240)
+def start_new_log_servers(context, cluster):
+    processes = spawn_new_log_servers(context, cluster)
+    require_condition(wait_for_log_servers(cluster, 60), "a new log server is unreachable after 60 s")
+    return processes
+
+
+@define_case(timeout_seconds=300)
 def check_restored_etcd_waits_for_log_servers_that_its_backup_lacks(context):
-    """Trigger: backups fail while three log servers are added and the old ones drain. A stopped branch starts and
-    commits. Then etcd is lost, and after the restore the new servers start last.
+    """Three log servers are added, and the old ones drain. A stopped branch starts and commits while backups fail. Then
+    etcd is lost, and after the restore the new servers start last.
 
-    Control: the backups work. New servers that wait for the backup, a refused commit, and a branch that waits for
-    the new servers, are correct.
+    Trigger: backups also fail when the servers are added, and resume only if those wait. Control: they always work.
     """
     cluster, _ = start_database(context)
     proxy = start_backup_proxy(cluster)
@@ -67,23 +77,22 @@ def check_restored_etcd_waits_for_log_servers_that_its_backup_lacks(context):
     cluster.require_command("gc", "shop")  # It waits for a metadata backup.
     if context.should_inject_fault:
         proxy.set_rules(FAILING_BACKUPS)
-    new_processes = start_new_log_servers(context, cluster)
-    if new_processes is None:
-        require_condition(context.should_inject_fault, "a new log server is unreachable after 30 s")
-        assert_equal("rows while the new servers wait", try_query(uri, INSERT_ORDERS, COUNT_ORDERS), [(2000,)])
+    new_processes = spawn_new_log_servers(context, cluster)
+    if context.should_inject_fault and not wait_for_log_servers(cluster, 15):
+        assert_equal("insert while the new servers wait", try_query(cluster.get_uri("shop"), INSERT_ORDERS), INSERTED)
         drain = cluster.run_command("node", "drain", "log-server-1")
         assert_equal(f"exit code of a drain onto the waiting servers: {drain}", drain.exit_code, 3)
         proxy.set_rules()
-        has_joined = wait_until(lambda: all(node["reachable"] for node in cluster.get_registered_nodes().values()), 60)
-        assert_equal("the new servers are reachable after the outage", has_joined, True)
-        return "the new servers waited for the backup"
+        assert_true(wait_for_log_servers(cluster, 60), "a new log server is unreachable after the outage")
+        proxy.set_rules(FAILING_BACKUPS)
+    require_condition(wait_for_log_servers(cluster, 60), "a new log server is unreachable")
     for name in cluster.list_nodes("log-server"):
         # It only selects the new servers, so it need not finish.
-        cluster.run_command("node", "drain", name, timeout_seconds=3)
-    result = try_query(uri, INSERT_ORDERS)
-    if isinstance(result, QueryFailure):
-        require_condition(context.should_inject_fault, f"result={result}")
-        return f"result={result}"
+        with cluster.start_command("node", "drain", name) as drain:
+            is_draining = wait_until(lambda name=name: cluster.get_registered_nodes()[name]["draining"], 30)
+            drain.kill()
+        require_condition(is_draining, f"{name} is not draining")
+    assert_equal("insert on the new servers", try_query(uri, INSERT_ORDERS, timeout_seconds=60), INSERTED)
     send_signal(new_processes, signal.SIGSTOP)
     kill_nodes_together(cluster, cluster.list_nodes(*SERVICE_ROLES))
     kill_processes(new_processes)
@@ -93,19 +102,17 @@ def check_restored_etcd_waits_for_log_servers_that_its_backup_lacks(context):
     for name in cluster.list_nodes(*SERVICE_ROLES):
         cluster.start_node(name)
     early_rows = wait_for_query(uri, COUNT_ORDERS, 10)
-    require_condition(start_new_log_servers(context, cluster), "a new log server is unreachable after 30 s")
-    rows = wait_for_query(uri, COUNT_ORDERS, 60)
-    assert_equal(f"rows with all log servers, after early_rows={early_rows}", rows, [(2000,)])
-    if not isinstance(early_rows, QueryFailure):
-        assert_equal("rows without the new log servers", early_rows, [(2000,)])
-    return f"early_rows={early_rows}"
+    start_new_log_servers(context, cluster)
+    assert_true(isinstance(early_rows, QueryFailure), f"rows without the new log servers: {early_rows}")
+    assert_equal("rows with all log servers", wait_for_query(uri, COUNT_ORDERS, 60), [(2000,)])
 
 
-@define_case(timeout_seconds=240)
+@define_case(timeout_seconds=300)
 def check_direct_commit_after_cutover_survives_the_loss_of_etcd(context):
-    """Trigger: backups fail from just before a cutover, a client commits through `direct_uri`, and etcd is lost.
+    """A client commits through `direct_uri` after a cutover, and etcd is lost.
 
-    Control: the backups work. A failed cutover, or a refused commit, is correct too.
+    Trigger: backups fail from just before the cutover. They resume only if the server refuses the login for that reason,
+    and only until the next attempt has committed. Control: they work.
     """
     cluster, source = context.start_cluster(*CLUSTER_FLAGS), start_source(context, wal_keep_size="1GB")
     proxy = start_backup_proxy(cluster)
@@ -113,17 +120,28 @@ def check_direct_commit_after_cutover_survives_the_loss_of_etcd(context):
     time.sleep(2)
     if context.should_inject_fault:
         proxy.set_rules(FAILING_BACKUPS)
-    cutover = cluster.run_command("database", "cutover", "shop")
-    result = try_query(cluster.get_compute("shop/main")["direct_uri"], INSERT_ORDERS)
-    if result != "INSERT 0 1000":
-        require_condition(context.should_inject_fault, f"cutover: {cutover}; result={result}")
-        return f"cutover: {cutover}; result={result}"
+    cutover = start_thread(cluster.run_command, "database", "cutover", "shop")
+    has_server = wait_until(lambda: cluster.run_command("branch", "show", "shop/main").value.get("compute"), 90)
+    require_condition(has_server, "the cutover has started no server")
+    direct_uri = cluster.get_compute("shop/main")["direct_uri"]
+    statements = ("BEGIN READ WRITE", INSERT_ORDERS, "COMMIT")
+    result = try_query(direct_uri, *statements, timeout_seconds=90)
+    cutover = cutover.result()
+    if context.should_inject_fault and result != "COMMIT":
+        assert_true("metadata backup" in result.message, f"result={result}")
+        assert_true(cutover.exit_code == 1 and "metadata backup" in str(cutover), f"cutover: {cutover}")
+        attempt = start_thread(try_query, direct_uri, *statements, timeout_seconds=90)
+        proxy.set_rules()
+        result = attempt.result()
+        proxy.set_rules(FAILING_BACKUPS)
+    elif not context.should_inject_fault:
+        assert_equal(f"exit code of the cutover: {cutover}", cutover.exit_code, 0)
+    assert_equal("result of the direct transaction", result, "COMMIT")
     uri = cluster.get_uri("shop/main")
     lose_and_restore_etcd(cluster)
-    rows = wait_for_query(uri, COUNT_ORDERS, 20)
+    rows = wait_for_query(uri, COUNT_ORDERS, 60)
     imports = cluster.require_command("database", "list-imports")
     assert_equal(f"acknowledged rows, with imports={imports}", rows, [(1100,)])
-    return f"cutover: {cutover}"
 
 
 @define_case(timeout_seconds=280)

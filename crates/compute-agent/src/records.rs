@@ -1,9 +1,12 @@
 //! The cluster's metadata. The cached tables stay readable while etcd is unreachable.
 
+use std::sync::Arc;
+
 use branchline_metadata::records::{
-    BranchRecord, ComputeRecord, DatabaseRecord, EndpointRecord, NodeRecord, TokenGrantRecord,
+    BranchNameRecord, BranchRecord, ComputeRecord, DatabaseNameRecord, DatabaseRecord, EndpointRecord, NodeRecord,
+    TokenGrantRecord,
 };
-use branchline_metadata::{Metadata, TableCache};
+use branchline_metadata::{BackupProgress, Metadata, TableCache};
 use branchline_types::{BranchId, Result};
 
 #[derive(Clone)]
@@ -16,6 +19,9 @@ pub struct Records {
     pub assignments: TableCache<ComputeRecord>,
     pub nodes: TableCache<NodeRecord>,
     pub token_grants: TableCache<TokenGrantRecord>,
+    database_names: TableCache<DatabaseNameRecord>,
+    branch_names: TableCache<BranchNameRecord>,
+    backup_progress: Arc<BackupProgress>,
 }
 
 impl Records {
@@ -28,6 +34,9 @@ impl Records {
             assignments: metadata.watch_table().await?,
             nodes,
             token_grants: metadata.watch_table().await?,
+            database_names: metadata.watch_table().await?,
+            branch_names: metadata.watch_table().await?,
+            backup_progress: Arc::new(BackupProgress::start(metadata).await?),
         })
     }
 
@@ -35,6 +44,19 @@ impl Records {
     pub fn get_cache_bytes(&self, branch: BranchId) -> Option<u64> {
         let database = self.databases.get_record(&branch.get_database())?;
         Some(self.branches.get_record(&branch)?.cache_bytes.unwrap_or(database.cache_bytes))
+    }
+
+    /// Tells whether the metadata backup is known to have the names of the branch and of its database.
+    pub fn is_in_backup(&self, branch: BranchId) -> bool {
+        let database = branch.get_database();
+        let find_revision = || {
+            let database_name = self.database_names.get_record(&self.databases.get_record(&database)?.name)?;
+            let branch_name =
+                self.branch_names.get_record(&(database, self.branches.get_record(&branch)?.name.clone()))?;
+            (database_name.id == database && branch_name.id == branch)
+                .then(|| database_name.revision.max(branch_name.revision))
+        };
+        find_revision().is_some_and(|revision| self.backup_progress.includes_revision(revision))
     }
 
     pub fn may_have_owner(&self, branch: BranchId) -> bool {

@@ -1,10 +1,11 @@
 //! One PostgreSQL server with its disposable directory, whether primary or standby.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use branchline_compute_shared::SharedServer;
 use branchline_metadata::records::DatabaseRecord;
-use branchline_types::PAGE_SIZE;
+use branchline_types::{BranchId, PAGE_SIZE, Result};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::admin::AdminSessions;
@@ -13,16 +14,39 @@ use crate::directory::ServerDirectory;
 use crate::hot_set::Warmer;
 use crate::huge_pages::HugePages;
 use crate::postmaster::Postmaster;
+use crate::records::Records;
 use crate::routes::RouteTable;
 use crate::settings::Settings;
 use crate::unlogged::{Staging, UnloggedSender};
 use crate::wal_service::WalService;
+
+const BACKUP_POLL_INTERVAL: Duration = Duration::from_millis(20);
+
+/// If the metadata backup may lack `branch`, direct logins wait until the returned task has seen it there.
+pub fn hold_direct_logins(
+    records: &Records,
+    branch: BranchId,
+    server: &Arc<SharedServer>,
+) -> Result<Option<AbortOnDropHandle<()>>> {
+    if records.is_in_backup(branch) {
+        return Ok(None);
+    }
+    server.set_lacks_backup(true)?;
+    let (records, server) = (records.clone(), server.clone());
+    Ok(Some(AbortOnDropHandle::new(tokio::spawn(async move {
+        // It polls, because the answer depends on five tables.
+        while !records.is_in_backup(branch) || server.set_lacks_backup(false).is_err() {
+            tokio::time::sleep(BACKUP_POLL_INTERVAL).await;
+        }
+    }))))
+}
 
 /// Keeps a server's shard addresses current. Dropping it fails the reads that wait for a page server, and frees the cache.
 pub struct SharedServerGuard {
     shared: Arc<SharedServer>,
     cache_reservation: Option<Reservation>,
     _task: AbortOnDropHandle<()>,
+    _backup_wait: Option<AbortOnDropHandle<()>>,
 }
 
 impl SharedServerGuard {
@@ -30,6 +54,7 @@ impl SharedServerGuard {
         table: RouteTable,
         database: &DatabaseRecord,
         local_service: Option<impl Future<Output = ()> + Send + 'static>,
+        backup_wait: Option<AbortOnDropHandle<()>>,
         shared: Arc<SharedServer>,
         cache_reservation: Option<Reservation>,
     ) -> Self {
@@ -48,7 +73,7 @@ impl SharedServerGuard {
                 }
             }
         });
-        Self { shared, cache_reservation, _task: AbortOnDropHandle::new(task) }
+        Self { shared, cache_reservation, _task: AbortOnDropHandle::new(task), _backup_wait: backup_wait }
     }
 }
 
@@ -95,7 +120,7 @@ impl Server {
     /// Returns once each commit that passed the write fence is durable. It has no timeout.
     pub async fn wait_for_pending_commits(&self) {
         while self.shared.has_pending_commits() {
-            tokio::time::sleep(std::time::Duration::from_millis(1)).await;
+            tokio::time::sleep(Duration::from_millis(1)).await;
         }
     }
 }

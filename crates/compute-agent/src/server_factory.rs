@@ -28,7 +28,7 @@ use crate::isolation::PortAllocator;
 use crate::local_versions::{LocalPageService, VersionRegistry};
 use crate::metrics::Metrics;
 use crate::postmaster::Postmaster;
-use crate::server::{Server, SharedServerGuard};
+use crate::server::{Server, SharedServerGuard, hold_direct_logins};
 use crate::server_logs::{BranchLog, ServerLogs};
 use crate::settings;
 use crate::start_queue::StartQueue;
@@ -126,6 +126,7 @@ impl ServerFactory {
         let directory = Arc::new(self.directories.create_directory()?.assign_user(self.directories.allocate_user_id()));
         let shared = Arc::new(SharedServer::create(&directory.get_shared_path(), config)?);
         shared.set_has_access_rules(database.access_rules.is_some())?;
+        let backup_wait = hold_direct_logins(records, branch, &shared)?;
         if branch_record.allows_outbound {
             shared.allow_outbound()?;
         }
@@ -143,8 +144,14 @@ impl ServerFactory {
         };
         let warmer = Warmer::start(&self.warming, branch, read_lsn, &state, shared.clone(), limits);
         let local_service = local_service.map(|service| service.serve_until(warmer.wait_until_complete()));
-        let shared_guard =
-            SharedServerGuard::start(route_table.clone(), &database, local_service, shared.clone(), reservation);
+        let shared_guard = SharedServerGuard::start(
+            route_table.clone(),
+            &database,
+            local_service,
+            backup_wait,
+            shared.clone(),
+            reservation,
+        );
         let new_directory = directory.clone();
         let server = shared.clone();
         let user_settings = database.settings.clone();

@@ -27,6 +27,8 @@ pub(crate) struct Duties {
     allows_outbound: bool,
     /// The agent is about to stop the server as idle.
     refuses_clients: bool,
+    /// The metadata backup may lack the branch, so the loss of etcd could lose its commits.
+    lacks_backup: bool,
 }
 
 impl Routing {
@@ -42,6 +44,10 @@ impl Routing {
 
     pub fn refuses_clients(&self) -> bool {
         self.duties.refuses_clients
+    }
+
+    pub fn lacks_backup(&self) -> bool {
+        self.duties.lacks_backup
     }
 
     pub fn may_connect_outbound(&self) -> bool {
@@ -65,6 +71,10 @@ impl SharedServer {
     /// A login that does not see a refusal is already visible in `pg_stat_activity`.
     pub fn set_refuses_clients(&self, refuses_clients: bool) -> Result<()> {
         self.update_routing(|routing| routing.duties.refuses_clients = refuses_clients)
+    }
+
+    pub fn set_lacks_backup(&self, lacks_backup: bool) -> Result<()> {
+        self.update_routing(|routing| routing.duties.lacks_backup = lacks_backup)
     }
 
     pub fn allow_outbound(&self) -> Result<()> {

@@ -30,11 +30,10 @@ fn format_credentials(role: &str, password: Option<&str>) -> String {
 }
 
 /// The URI names `branch`, because another branch's server can get the port later, and accepts the same password.
-pub fn format_direct_uri((role, password): Login<'_>, address: &str, branch: BranchId, is_read_only: bool) -> String {
-    let setting = if is_read_only { "%20-c%20default_transaction_read_only%3Don" } else { "" };
+pub fn format_direct_uri((role, password): Login<'_>, address: &str, branch: BranchId) -> String {
     let credentials = format_credentials(role, Some(password.expose_value()));
     format!(
-        "postgresql://{credentials}@{address}/{DEFAULT_DATABASE}?options=-c%20branchline.direct_branch_id%3D{branch}{setting}"
+        "postgresql://{credentials}@{address}/{DEFAULT_DATABASE}?options=-c%20branchline.direct_branch_id%3D{branch}"
     )
 }
 

@@ -7,7 +7,6 @@ use branchline_metadata::records::*;
 use branchline_metadata::{RecordKey, Versioned};
 use branchline_rpc::calls::page_server::{EstimateLogicalSize, GetLogicalSize};
 use branchline_types::{BranchId, Error, ErrorKind, Result, ResultExt};
-use tokio::time::Instant;
 
 use crate::computes::RunningCompute;
 use crate::controller::{Controller, retry_until_timeout};
@@ -17,7 +16,6 @@ use crate::uris::format_direct_uri;
 use crate::{api, endpoints, targets};
 
 const SIZE_TIMEOUT: Duration = Duration::from_secs(30);
-const BACKUP_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// `prefix` covers all of `databases`. The number of requests to etcd does not depend on how many they are.
 pub async fn build_database_summaries(
@@ -71,26 +69,11 @@ pub async fn build_database(controller: &Controller, database: &DatabaseRecord) 
     Ok(api::Database { summary, logical_bytes, storage_bytes, storage_measured_at, readiness })
 }
 
-/// Gateways admit no writer before the metadata backup has the database's name.
+/// Gateways and servers admit no writer before the metadata backup has the database's name.
 pub async fn wait_for_database_backup(controller: &Controller, name: &String, max_wait: Duration) -> Result<()> {
     let record = controller.metadata.get_required::<DatabaseNameRecord>(name).await?;
     let result = controller.backup_progress.wait_for_revision(record.revision, max_wait).await;
     result.add_context(|| format!("database {name} exists"))
-}
-
-/// Returns false if the metadata backup still lacks the branch at `deadline`.
-async fn wait_for_branch_backup(
-    controller: &Controller,
-    branch: &Versioned<BranchRecord>,
-    deadline: Instant,
-) -> Result<bool> {
-    let progress = &controller.backup_progress;
-    if progress.includes_revision(branch.revision) {
-        return Ok(true);
-    }
-    let key = (branch.id.get_database(), branch.name.clone());
-    let Some(name) = controller.metadata.get_record::<BranchNameRecord>(&key).await? else { return Ok(false) };
-    Ok(progress.wait_for_revision(name.revision, deadline.saturating_duration_since(Instant::now())).await.is_ok())
 }
 
 /// Builds the branches under `prefix` that are not deleted, oldest first.
@@ -119,9 +102,6 @@ pub async fn list_branches(
     };
     let running_computes: HashMap<_, _> = statuses.iter().filter_map(find_running).collect();
     let listed_names: HashMap<_, _> = branches.iter().map(|branch| (branch.id, branch.name.clone())).collect();
-    let backup_deadline = Instant::now() + BACKUP_TIMEOUT;
-    let is_database_saved = !running_computes.is_empty()
-        && wait_for_database_backup(controller, &database.name, BACKUP_TIMEOUT).await.is_ok();
     let mut views = Vec::new();
     for branch in branches.iter().filter(|branch| branch.deleted_at.is_none()) {
         // A purged parent contributed no WAL, so the nearest ancestor is the true parent.
@@ -132,9 +112,6 @@ pub async fn list_branches(
                 parent = metadata.get_record::<BranchRecord>(&id).await?.map(|record| record.value.name);
             }
         }
-        // A direct connection passes no gateway, which would hold it until the backup has the branch.
-        let is_read_only = running_computes.contains_key(&branch.id)
-            && !(is_database_saved && wait_for_branch_backup(controller, branch, backup_deadline).await?);
         views.push(api::Branch {
             name: branch.name.clone(),
             database: database.name.clone(),
@@ -154,7 +131,6 @@ pub async fn list_branches(
                     (&database.superuser, branch.get_superuser_password(database)),
                     &compute.address,
                     branch.id,
-                    is_read_only,
                 ),
                 started_at: compute.started_at,
                 postgres_version: compute.postgres_version.clone(),

@@ -8,6 +8,7 @@ use std::ffi::{c_char, c_int};
 use std::net::SocketAddr;
 use std::os::fd::BorrowedFd;
 use std::sync::OnceLock;
+use std::time::{Duration, Instant};
 
 use branchline_session_protocol::{REPORT_TOKEN_SETTING, STANDBY_LOGIN_SETTING, SessionKey, Ticket};
 use branchline_types::Timestamp;
@@ -18,6 +19,9 @@ use crate::postgres::{borrow_text, is_in_recovery, read_global};
 use crate::session_state::sys::{self, Port};
 use crate::session_state::{get_session_keys, is_report_token};
 use crate::startup::find_server;
+
+const BACKUP_TIMEOUT: Duration = Duration::from_secs(30);
+const BACKUP_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 enum LoginOrigin {
     Agent,
@@ -68,6 +72,9 @@ pub fn check_login(socket: c_int) {
         }
         raise_error(sys::FATAL, CANNOT_CONNECT_NOW, "the login began before this server's promotion".to_owned());
     }
+    if matches!(origin, LoginOrigin::DirectClient) {
+        wait_for_backup();
+    }
     let is_stopping =
         find_server().is_some_and(|server| server.get_routing().is_ok_and(|routing| routing.refuses_clients()));
     if is_stopping && !matches!(origin, LoginOrigin::Agent) {
@@ -77,6 +84,19 @@ pub fn check_login(socket: c_int) {
         server.record_login(matches!(origin, LoginOrigin::Gateway));
     }
     drop(ORIGIN.set(origin));
+}
+
+/// The loss of etcd would lose the commits of a branch that the metadata backup lacks. Gateways hold their own clients.
+fn wait_for_backup() {
+    let deadline = Instant::now() + BACKUP_TIMEOUT;
+    while find_server().is_some_and(|server| server.get_routing().is_ok_and(|routing| routing.lacks_backup())) {
+        if read_global!(ProcDiePending) != 0 || Instant::now() >= deadline {
+            let message =
+                "the metadata backup in the object store still lacks this branch, so its commits could be lost";
+            raise_error(sys::FATAL, CANNOT_CONNECT_NOW, message.to_owned());
+        }
+        std::thread::sleep(BACKUP_POLL_INTERVAL);
+    }
 }
 
 /// A standby can lack acknowledged commits, such as a new password, a new database or `NOLOGIN`.
