@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use branchline_metadata::records::{ArchivingRecord, ClusterRecord, LogRecord};
+use branchline_metadata::records::{ArchivingRecord, BranchRecord, ClusterRecord, LogRecord, UNDO_WINDOW};
 use branchline_metadata::store::{Condition, Operation};
 use branchline_metadata::{KEY_ROOT, Metadata, Record, Transaction, format_key};
 use branchline_types::{ClusterId, Error, Result, Timestamp};
@@ -90,6 +90,13 @@ impl MetadataSnapshot {
         backup.entries.remove(&format_key::<ClusterRecord>(&()));
         update_records(&mut backup, |log: &mut LogRecord| log.may_lack_epochs = true)?;
         update_records(&mut backup, ArchivingRecord::skip_lost_timelines)?;
+        // The backup can lack the protection or the endpoint that has kept a branch from expiring.
+        let min_expiry = Timestamp::now() + UNDO_WINDOW;
+        update_records(&mut backup, |branch: &mut BranchRecord| {
+            if let Some(expires_at) = branch.expires_at.as_mut().filter(|_| branch.deleted_at.is_none()) {
+                *expires_at = min_expiry.max(*expires_at);
+            }
+        })?;
         let (restore_count, id) = (backup.restore_count + 1, parse_cluster_id(object));
         let cluster = ClusterRecord { restore_count, id, ..ClusterRecord::default() };
         Ok(Self { backup, sequence: parse_sequence(object)?, cluster })

@@ -9,10 +9,11 @@ use axum::http::Method;
 use axum::http::header::AUTHORIZATION;
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
-use branchline_types::{Error, Result};
+use branchline_types::{Error, Result, ResultExt};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
+use super::databases::BACKUP_TIMEOUT;
 use super::{ApiError, ApiResult, Body, Shared};
 use crate::api::*;
 use crate::controller::Controller;
@@ -34,6 +35,16 @@ const ROUTE_SCOPES: [(Method, &str, TokenScope); 12] = [
     (Method::DELETE, "/v1/databases/{database}/branches/{branch}", TokenScope::Branches),
     (Method::POST, "/v1/databases/{database}/branches/{branch}/restore", TokenScope::Restore),
     (Method::PUT, "/v1/databases/{database}/endpoints/{endpoint}", TokenScope::Restore),
+];
+
+/// These protect data or revoke access, so they succeed only once the loss of etcd cannot undo them.
+const DURABLE_ROUTES: [(Method, &str); 6] = [
+    (Method::POST, "/v1/databases/{database}/branches/{branch}/protect"),
+    (Method::POST, "/v1/databases/{database}/branches/{branch}/undelete"),
+    (Method::PATCH, "/v1/databases/{database}"),
+    (Method::POST, "/v1/databases/{database}/rotate-password"),
+    (Method::PUT, "/v1/databases/{database}/access-rules"),
+    (Method::DELETE, "/v1/tokens/{name}"),
 ];
 
 pub fn build_routes() -> OpenApiRouter<Arc<Controller>> {
@@ -77,6 +88,15 @@ fn can_reveal_password(caller: &Caller, route: &str) -> bool {
     route.ends_with("/uri") || (returns_branches && caller.get_limited_token().is_none())
 }
 
+async fn wait_for_change_backup(controller: &Controller) -> Result<()> {
+    // Requests of other tasks can be ahead of this one, each with a timeout of its own.
+    let result = tokio::time::timeout(BACKUP_TIMEOUT, controller.metadata.wait_for_backup()).await;
+    let result = result.map_err(|_| Error::unavailable(format!("no upload succeeded within {BACKUP_TIMEOUT:?}")));
+    result
+        .flatten()
+        .add_context(|| "the change is in effect, but the metadata backup lacks it, so the loss of etcd would undo it")
+}
+
 pub async fn serve_request(
     State((controller, cluster_token_hash)): State<(Arc<Controller>, blake3::Hash)>,
     route: MatchedPath,
@@ -107,13 +127,20 @@ pub async fn serve_request(
         audit::record_request(controller.clone(), entry)
     });
     let authorization = authorize_request(&caller, &parts.method, route.as_str(), &path_parameters);
+    let needs_backup = DURABLE_ROUTES.iter().any(|(method, path)| *method == parts.method && *path == route.as_str());
     parts.extensions.insert(caller);
     // A separate task finishes the operation even if the client disconnects.
     let operation = tokio::spawn(async move {
-        let response = match authorization {
+        let mut response = match authorization {
             Ok(()) => next.run(Request::from_parts(parts, body.into())).await,
             Err(error) => ApiError(error).into_response(),
         };
+        if needs_backup
+            && response.status().is_success()
+            && let Err(error) = wait_for_change_backup(&controller).await
+        {
+            response = ApiError(error).into_response();
+        }
         status_sender.map(|sender| sender.send(response.status().as_u16()));
         response
     });
