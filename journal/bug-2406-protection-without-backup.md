@@ -11,7 +11,7 @@ expiring, and must work while uploads fail. So a restore leaves every branch wit
 
 Deletions of branches and databases do not wait, because undoing one loses nothing.
 
-**Cost.** One backup for each such command. While uploads fail, they exit with 1 after about 40 s. Expired branches stay a day longer
+**Cost.** One backup for each such command. While uploads fail, they exit with 1 after about 60 s. Expired branches stay a day longer
 after a restore.
 
 **Tests.** `protected_branch_does_not_expire_after_the_loss_of_etcd`, `protections_and_revocations_succeed_only_with_a_backup` and

@@ -15,7 +15,8 @@ use parking_lot::Mutex;
 
 use crate::format::{Backup, FORMAT_VERSION, Sequence};
 
-/// etcd's contents between two transactions, without the heartbeat, `LAST_CHANGE_KEY` and the records of backup requests.
+/// etcd's contents between two transactions, without the heartbeat, the keys from `LAST_CHANGE_KEY` down and the
+/// records of backup requests.
 #[derive(Default)]
 pub struct Mirror {
     /// The first cluster that this process saw. It follows no other.
@@ -59,7 +60,9 @@ impl Mirror {
             self.confirmation = record.map(|value| Versioned { value, revision: self.sequence.revision });
             return Ok(());
         }
-        if key == LAST_CHANGE_KEY || key == format_key::<LeaderRecord>(&()) || self.entries.get(&key) == value.as_ref()
+        if key.starts_with(LAST_CHANGE_KEY)
+            || key == format_key::<LeaderRecord>(&())
+            || self.entries.get(&key) == value.as_ref()
         {
             return Ok(());
         }

@@ -15,7 +15,7 @@ pub struct Transaction {
 
 impl Transaction {
     /// It leaves room for the conditions and the operation that `EtcdStore` adds.
-    pub const MAX_OPERATION_COUNT: usize = 126;
+    pub const MAX_OPERATION_COUNT: usize = 125;
 
     pub fn new() -> Self {
         Self::default()

@@ -19,10 +19,11 @@ use tonic::transport::{Channel, Endpoint};
 use tonic::{Code, Request, Status, Streaming};
 use tonic_prost::ProstCodec;
 
-use super::etcd_guard::{EtcdGuard, LAST_CHANGE_KEY};
+use super::etcd_guard::{EtcdGuard, LAST_CHANGE_KEY, Verdict};
 use super::etcd_messages::*;
 use super::{Condition, Entry, Event, EventStream, Operation, Store};
 use crate::Revision;
+use crate::records::HistoryPosition;
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 /// etcd closes a connection that pings more often than every 5 s.
@@ -234,21 +235,39 @@ impl EtcdStore {
         })
     }
 
-    /// Adds the guard's conditions. A member that violates them has failed.
-    async fn send_transaction(&self, mut request: TxnRequest) -> Result<TxnResponse> {
+    /// Adds the guard's conditions. A member that violates them has failed. `find_last_change` returns the revision of
+    /// `LAST_CHANGE_KEY` if a successful response shows it.
+    async fn send_transaction(
+        &self,
+        request: TxnRequest,
+        find_last_change: impl Fn(&TxnResponse) -> Option<Revision> + Sync,
+    ) -> Result<TxnResponse> {
         const METHOD: &str = "/etcdserverpb.KV/Txn";
-        let requirement = self.guard.get_requirement();
-        requirement.iter().for_each(|requirement| requirement.add_conditions(&mut request));
-        let (request, requirement) = (&request, &requirement);
+        let (request, find_last_change) = (&request, &find_last_change);
         self.call_member(|member, token| async move {
-            let response = member.send_request(METHOD, request.clone(), token.clone()).await?;
-            let violation = requirement.as_ref().and_then(|requirement| requirement.find_violation(&response));
-            self.guard.record_result(violation.as_ref());
-            let Some(violation) = violation else { return Ok(response) };
-            if let Some(mark) = violation.rollback_mark {
-                member.send_request::<TxnResponse>(METHOD, mark, token).await?;
+            loop {
+                let (mut request, requirement) = (request.clone(), self.guard.get_requirement());
+                requirement.iter().for_each(|requirement| requirement.add_conditions(&mut request));
+                let response = member.send_request(METHOD, request, token.clone()).await?;
+                let Some(requirement) = requirement else { return Ok(response) };
+                match requirement.check_response(&response) {
+                    Verdict::Satisfied => {
+                        self.guard.record_result(None);
+                        if let Some(revision) = find_last_change(&response).filter(|_| response.succeeded) {
+                            self.guard.advance_position(HistoryPosition { period: requirement.get_period(), revision });
+                        }
+                        return Ok(response);
+                    }
+                    Verdict::LaterPeriod(position) => self.guard.advance_position(position),
+                    Verdict::Violated(violation) => {
+                        self.guard.record_result(Some(&violation));
+                        if let Some(mark) = violation.rollback_mark {
+                            member.send_request::<TxnResponse>(METHOD, mark, token).await?;
+                        }
+                        return Err(Status::unavailable(violation.message));
+                    }
+                }
             }
-            Err(Status::unavailable(violation.message))
         })
         .await
     }
@@ -258,19 +277,20 @@ impl EtcdStore {
     async fn read_range(&self, range: KeyRange) -> Result<(Vec<Entry>, Revision)> {
         let success = [range, KeyRange::for_key(LAST_CHANGE_KEY.into())].map(RequestOp::read_range).into();
         let request = TxnRequest { success, ..TxnRequest::default() };
+        let find_last_change =
+            |response: &TxnResponse| Some(response.responses.get(1)?.range.as_ref()?.kvs.first()?.mod_revision);
         let mut remaining_attempts = self.members.len();
         let response = loop {
             remaining_attempts -= 1;
-            match self.send_transaction(request.clone()).await {
+            match self.send_transaction(request.clone(), find_last_change).await {
                 Err(error) if error.is_retryable() && remaining_attempts > 0 => {}
                 result => break result?,
             }
         };
         let ranges: Vec<_> = response.responses.into_iter().filter_map(|response| response.range).collect();
-        let (true, Ok([range, last_change])) = (response.succeeded, <[_; 2]>::try_from(ranges)) else {
+        let (true, Ok([range, _])) = (response.succeeded, <[_; 2]>::try_from(ranges)) else {
             return Err(Error::unavailable("etcd did not return the requested keys"));
         };
-        last_change.kvs.iter().for_each(|pair| self.guard.raise_min_revision(pair.mod_revision));
         Ok((range.kvs.into_iter().map(convert_key_value).collect(), range.header.revision))
     }
 }
@@ -312,10 +332,7 @@ impl Store for EtcdStore {
             success: operations.into_iter().map(convert_operation).chain(last_change).collect(),
             failure: Vec::new(),
         };
-        let response = self.send_transaction(request).await?;
-        if response.succeeded && is_change {
-            self.guard.raise_min_revision(response.header.revision);
-        }
+        let response = self.send_transaction(request, |response| is_change.then_some(response.header.revision)).await?;
         Ok(response.succeeded.then_some(response.header.revision))
     }
 
@@ -330,9 +347,7 @@ impl Store for EtcdStore {
             if event.is_delete {
                 return Event::Delete { key: event.kv.key };
             }
-            if event.kv.key == LAST_CHANGE_KEY {
-                guard.raise_min_revision(event.kv.mod_revision);
-            }
+            guard.observe_put(&event.kv);
             Event::Put(convert_key_value(event.kv))
         };
         let convert_response = move |response: Result<WatchResponse, Status>| match response.map_err(convert_status)? {

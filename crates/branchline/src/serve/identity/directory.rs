@@ -6,14 +6,14 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use branchline_metadata::Revision;
-use branchline_metadata::records::ClusterRecord;
+use branchline_metadata::records::{ClusterRecord, HistoryPosition, PeriodRecord};
 use branchline_runtime::write_private_file;
 use branchline_types::{ClusterId, Error, Result, ResultExt, Secret};
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
 const ID_FILE_NAME: &str = "cluster-id";
-const POSITION_FILE_NAME: &str = "etcd-position";
+pub(super) const POSITION_FILE_NAME: &str = "etcd-position";
 /// Less than a sector, so that an overwrite is atomic and needs no free space.
 const POSITION_FILE_BYTES: usize = 256;
 const MIN_WRITE_INTERVAL: Duration = Duration::from_millis(20);
@@ -24,6 +24,8 @@ pub struct EtcdPosition {
     pub restore_count: u32,
     pub restore_nonce: u64,
     pub revision: Revision,
+    #[serde(default)]
+    pub period: Option<PeriodRecord>,
     /// A hash of the node's `cluster_secret` at that time.
     #[serde(default)]
     pub secret_hash: Option<String>,
@@ -90,12 +92,13 @@ impl DataDirectory {
     }
 
     /// Never syncs, because that would delay a log server's commits, and an older position is still true.
-    pub async fn record_positions(self, cluster: ClusterRecord, mut revisions: watch::Receiver<Revision>) {
+    pub async fn record_positions(self, cluster: ClusterRecord, mut positions: watch::Receiver<HistoryPosition>) {
         let ClusterRecord { restore_count, restore_nonce, .. } = cluster;
         let mut has_failed = false;
         loop {
-            let (revision, secret_hash) = (*revisions.borrow_and_update(), Some(self.secret_hash.clone()));
-            let position = EtcdPosition { restore_count, restore_nonce, revision, secret_hash };
+            let HistoryPosition { period, revision } = *positions.borrow_and_update();
+            let secret_hash = Some(self.secret_hash.clone());
+            let position = EtcdPosition { restore_count, restore_nonce, revision, period: Some(period), secret_hash };
             let json = serde_json::to_string(&position).expect("a position serializes as JSON");
             let path = self.path.join(POSITION_FILE_NAME);
             let write_file = move || {
@@ -107,7 +110,7 @@ impl DataDirectory {
                 tracing::warn!(%error, directory = %self.path.display(), "cannot write {POSITION_FILE_NAME}");
             }
             tokio::time::sleep(MIN_WRITE_INTERVAL).await;
-            if revisions.changed().await.is_err() {
+            if positions.changed().await.is_err() {
                 return;
             }
         }

@@ -6,6 +6,7 @@
 mod assignment;
 mod directory;
 mod location;
+mod period;
 #[cfg(test)]
 mod tests;
 
@@ -14,7 +15,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use branchline_log::has_foreign_journal;
-use branchline_metadata::records::{BucketLocationRecord, ClusterRecord, NodeRecord};
+use branchline_metadata::records::{BucketLocationRecord, ClusterRecord, HistoryPosition, NodeRecord};
 use branchline_metadata::store::etcd_guard::{EtcdGuard, LAST_CHANGE_KEY, ROLLBACK_MESSAGE};
 use branchline_metadata::{Metadata, Revision, Transaction};
 use branchline_metadata_backup::find_latest_sequence;
@@ -93,7 +94,7 @@ impl Membership {
                 .await;
             match self.check_bucket().await {
                 Ok(()) => {
-                    guard.raise_min_revision(self.backup_revision.unwrap_or(0));
+                    guard.require_backup_revision(self.backup_revision.unwrap_or(0));
                     if let Err(error) = self.check_location().await {
                         tracing::warn!(%error, "cannot verify the bucket's location");
                     }
@@ -124,8 +125,8 @@ impl NodeStorage<'_> {
         )))
     }
 
-    /// Returns the cluster, and etcd's current position in its history.
-    async fn check_storage(&self) -> Result<(Membership, Revision)> {
+    /// Returns the cluster, and the position of this start in etcd's history.
+    async fn check_storage(&self) -> Result<(Membership, HistoryPosition)> {
         let (cluster, cluster_id) = assignment::ensure_cluster_id(self).await?;
         self.check_earlier_journal().await?;
         self.directory.check_restored_cluster(&cluster)?;
@@ -175,13 +176,15 @@ impl NodeStorage<'_> {
                 "etcd is at revision {revision}, but this node or the metadata backup has seen revision {known_revision}"
             )));
         }
-        Ok((membership, revision))
+        let known_position = position
+            .and_then(|position| Some(HistoryPosition { period: position.period?, revision: position.revision }));
+        Ok((membership, period::begin_period(self.metadata, &cluster, known_position).await?))
     }
 
     /// Waits until the checks pass or fail. Afterwards `guard` admits only this cluster's etcd.
     pub async fn join_cluster(self, guard: &EtcdGuard) -> Result<Membership> {
         let mut reported_error = None;
-        let (mut membership, revision) = loop {
+        let (mut membership, position) = loop {
             match self.check_storage().await {
                 Err(error) if error.is_retryable() => {
                     if reported_error.replace(error.clone()).as_ref() != Some(&error) {
@@ -193,9 +196,8 @@ impl NodeStorage<'_> {
             }
         };
         self.directory.write_cluster_id(membership.cluster_id)?;
-        guard.require_cluster(membership.cluster);
-        guard.raise_min_revision(revision);
-        tokio::spawn(self.directory.record_positions(membership.cluster, guard.subscribe_min_revision()));
+        guard.require_cluster(membership.cluster, position);
+        tokio::spawn(self.directory.record_positions(membership.cluster, guard.subscribe_position()));
         if membership.backup_revision.is_some() {
             // `monitor_bucket` repeats it after a failure, and logs the error.
             timeout(BUCKET_TIMEOUT, membership.check_location()).await.ok();

@@ -1,0 +1,48 @@
+//! Checks that etcd's history includes the node's last position, and begins the next period of that history.
+
+use branchline_metadata::records::{ClosedPeriodRecord, ClusterRecord, HistoryPosition, PeriodRecord};
+use branchline_metadata::store::etcd_guard::{LAST_CHANGE_KEY, ROLLBACK_MESSAGE};
+use branchline_metadata::{Metadata, Transaction, Versioned};
+use branchline_types::{Error, Result};
+
+use super::directory::POSITION_FILE_NAME;
+
+/// Nodes that start together conflict with each other.
+const MAX_ATTEMPT_COUNT: usize = 32;
+
+pub async fn begin_period(
+    metadata: &Metadata,
+    cluster: &Versioned<ClusterRecord>,
+    known_position: Option<HistoryPosition>,
+) -> Result<HistoryPosition> {
+    for attempt_index in 0..MAX_ATTEMPT_COUNT {
+        let current = metadata.get_record::<PeriodRecord>(&()).await?;
+        let current_period = current.as_deref().copied();
+        let mut transaction = Transaction::new().require_unchanged(cluster).require_current(&(), current.as_ref());
+        if let Some(known) = known_position {
+            let closed = metadata.get_record::<ClosedPeriodRecord>(&known.period.get_closed_key()).await?;
+            if known.has_diverged(current_period, closed.as_ref()) {
+                // Either history can be the old one, so etcd gets no mark.
+                return Err(Error::refused(format!(
+                    "etcd's history lacks revision {}, which this node has seen. If it saw that in an old etcd, delete \
+                     {POSITION_FILE_NAME} in its data directory. Otherwise {ROLLBACK_MESSAGE}",
+                    known.revision
+                )));
+            }
+        }
+        if let Some(period) = current_period {
+            // Only an idle etcd allows this condition. The first node on an old etcd finds it idle.
+            let mut last_revision = None;
+            if attempt_index == 0 {
+                last_revision = metadata.get_store().get_entry(LAST_CHANGE_KEY).await?.map(|entry| entry.revision);
+                transaction = transaction.require_last_change(last_revision.unwrap_or(0));
+            }
+            transaction = transaction.put_record(&ClosedPeriodRecord { period, last_revision });
+        }
+        let period = PeriodRecord { number: current_period.unwrap_or_default().number + 1, nonce: rand::random() };
+        if let Some(revision) = metadata.commit_transaction(transaction.put_record(&period)).await? {
+            return Ok(HistoryPosition { period, revision });
+        }
+    }
+    Err(Error::unavailable(format!("etcd has changed during {MAX_ATTEMPT_COUNT} checks of its history")))
+}
