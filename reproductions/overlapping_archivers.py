@@ -137,3 +137,19 @@ def check_hung_archive_command_ends_before_next_target_of_writes_runs_it(context
     run_query(uri, "SELECT 1")
     assert_true(wait_until((directory / name).exists, 240), f"segment {name} was not archived")
     assert_equal("processes of the first command", list(filter(is_running, commands)), [])
+
+
+@define_case(timeout_seconds=200)
+def check_archiving_resumes_after_crash_of_replaced_server(context):
+    """Trigger: after a swap, the replaced server is killed with its running archive_command. Control: there is no swap."""
+    directory = create_shared_directory(context)
+    target = f"{directory}/%f"
+    cluster, uri = create_database(context, f"{build_slow_reader(directory)} > {target}.$$ && mv {target}.$$ {target}")
+    stall_command(uri, directory)
+    compute = cluster.get_compute("shop")
+    processes = cluster.list_server_processes(compute)
+    if context.should_inject_fault:
+        cluster.require_command("swap", "shop")
+    kill_processes(processes)
+    cluster.wait_for_compute("shop", compute["pid"])
+    assert_true(wait_for_archive(uri, directory, 60), "archiving has not resumed after timeout_seconds=60")

@@ -285,7 +285,11 @@ impl Supervisor<'_> {
             let pin = ReaderPinRecord { branch: self.spec.branch, holder: self.compute.id, lsn };
             let reader_pids = primary.reader_pids.get().filter(|_| can_read).map_or(&[][..], Vec::as_slice);
             retirement::wait_for_connections(&self.cluster.context.metadata, &pin, reader_pids).await;
-            primary.server.wal_service.get_archive_queue().wait_for_attempt().await;
+            tokio::select! {
+                () = primary.server.wal_service.get_archive_queue().wait_for_attempt() => {}
+                // Its archiver will never report an outcome.
+                _ = primary.server.postmaster.wait_for_exit() => {}
+            }
         };
         let wait_for_revocation = async {
             // The switch can still fail, or be taking the last WAL.
