@@ -133,9 +133,16 @@ impl Handler {
         (&mut socket).take(MAX_REQUEST_BYTES).read_to_string(&mut request).await?;
         let reply = if !self.server.is_primary() {
             Ok(None)
-        } else if let Some(archived_name) = request.strip_prefix(ARCHIVE_REQUEST) {
+        } else if let Some((checksum, archived_name)) =
+            request.strip_prefix(ARCHIVE_REQUEST).and_then(|text| text.split_once(' '))
+            && let Ok(settings_checksum) = checksum.parse()
+        {
             let archiver_pid = socket.peer_cred()?.pid().and_then(Pid::from_raw);
-            Ok(self.archive_queue.prepare_next_file(archived_name, archiver_pid).await.map(String::into_bytes))
+            Ok(self
+                .archive_queue
+                .prepare_next_file(archived_name, archiver_pid, settings_checksum)
+                .await
+                .map(String::into_bytes))
         } else if let Some((timeline, lsn)) = self.origin.identity.segment_size.parse_file_name(&request) {
             self.restore_segment(request, timeline, lsn).await
         } else {

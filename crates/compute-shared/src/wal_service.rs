@@ -14,8 +14,9 @@ use crate::SharedServer;
 
 /// Names the agent's socket, beside the server's own.
 pub const WAL_SERVICE_PORT: u16 = 2;
-/// Asks for the name of the next file to archive. The name of the last file that was archived follows it, if any.
-pub const ARCHIVE_REQUEST: &str = "archive after ";
+/// Asks for the name of the next file to archive. A checksum of the settings that name the destination follows it, then
+/// a space, and the name of the last file that was archived, if any.
+pub const ARCHIVE_REQUEST: &str = "archive ";
 
 const CANCEL_POLL_INTERVAL: Duration = Duration::from_millis(100);
 const EMPTY_REPLY: u8 = 1;

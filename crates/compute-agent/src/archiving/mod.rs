@@ -55,6 +55,8 @@ struct QueueState {
     attempt: Option<Attempt>,
     /// The archiver leads a process group, which includes its command.
     archiver_pid: Option<Pid>,
+    /// Of the archiver's settings that name its destination.
+    settings_checksum: u32,
     /// The last attempt's file and whether it succeeded, until etcd has recorded that.
     outcome: Option<(WalFile, bool)>,
     archived_lsn: Lsn,
@@ -191,9 +193,18 @@ impl ArchiveQueue {
 
     /// Ends the previous attempt, and returns the name of the file in `pg_wal` that the archiver must archive next.
     /// `archived_name` is the file that it has archived since its last call, or empty.
-    pub async fn prepare_next_file(&self, archived_name: &str, archiver_pid: Option<Pid>) -> Option<String> {
+    pub async fn prepare_next_file(
+        &self,
+        archived_name: &str,
+        archiver_pid: Option<Pid>,
+        settings_checksum: u32,
+    ) -> Option<String> {
         let mut state = self.state.lock().await;
         state.archiver_pid = archiver_pid;
+        if std::mem::replace(&mut state.settings_checksum, settings_checksum) != settings_checksum {
+            // A new destination may need history files.
+            state.idle_until_lsn = Lsn::ZERO;
+        }
         self.advance_queue(&mut state, archived_name).await.unwrap_or_else(|error| {
             tracing::warn!(%error, "no file was passed to the archiver");
             state.retry_time = Some(Instant::now() + RETRY_DELAY);
@@ -272,6 +283,7 @@ impl ArchiveQueue {
         let mut attempt = None;
         if should_begin {
             let mut next_schedule = schedule.clone();
+            next_schedule.set_destination(state.settings_checksum);
             match self.begin_attempt(&mut next_schedule).await {
                 Ok(next_attempt) => (schedule, attempt) = (next_schedule, next_attempt),
                 // The outcome is recorded regardless, and the next request reports the error.

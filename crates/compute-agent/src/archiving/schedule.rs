@@ -1,6 +1,10 @@
 //! Chooses the next file to archive, without I/O.
 
-use branchline_metadata::records::{ArchivingCursorRecord, ArchivingRecord, PendingWalFile, WalFile};
+use std::ops::Range;
+
+use branchline_metadata::records::{
+    ArchiveDestination, ArchivingCursorRecord, ArchivingRecord, PendingWalFile, WalFile,
+};
 use branchline_postgres_format::{SegmentSize, TimelineHistory};
 use branchline_types::Lsn;
 
@@ -8,6 +12,8 @@ use branchline_types::Lsn;
 const MAX_BACKOFF_EXPONENT: u32 = 12;
 /// Bounds the size of the record in etcd, and exceeds the number of timelines that a restore of etcd skips.
 const MAX_PENDING_FILE_COUNT: usize = 256;
+/// After this many backoffs of a resent history file, between which other files were archived, the destination has it.
+const MAX_RESENT_REFUSAL_COUNT: u32 = 3;
 
 /// The WAL that the branch or one of its ancestors contributes.
 #[derive(Clone)]
@@ -31,11 +37,18 @@ impl Schedule {
     /// Records the outcome of an attempt. Only a success ends a file's attempts, and a refused file blocks later ones: a
     /// refusal does not tell a complete copy from a partial or an absent one.
     pub fn finish_attempt(&mut self, file: WalFile, is_archived: bool) {
-        let is_deferrable = self.is_deferrable(file);
+        let (is_deferrable, is_resent) = (self.is_deferrable(file), self.is_resent(file));
         let pending_files = &mut self.archiving.pending_files;
         let Some(index) = pending_files.iter().position(|pending| pending.file == file) else { return };
         let pending = &mut pending_files[index];
+        let mut resent_timelines = self
+            .archiving
+            .destination
+            .as_mut()
+            .map(|destination| &mut destination.resent_timelines)
+            .filter(|_| is_resent);
         if is_archived {
+            resent_timelines.and_then(Iterator::next);
             pending_files.remove(index);
             for pending in pending_files {
                 pending.backoff_file_count = pending.backoff_file_count.saturating_sub(1);
@@ -46,9 +59,45 @@ impl Schedule {
                 pending.backoff_file_count = 1 << (3 * pending.refusal_count).min(MAX_BACKOFF_EXPONENT);
                 pending.refusal_count += 1;
             }
-            // Refused files are retried in rotation.
-            pending_files[index..].rotate_left(1);
+            if let Some(timelines) = resent_timelines.take_if(|_| pending.refusal_count >= MAX_RESENT_REFUSAL_COUNT) {
+                // The settings have changed, but not the destination, which therefore has the later files too.
+                *timelines = 0..0;
+                pending_files.remove(index);
+            } else {
+                // Refused files are retried in rotation.
+                pending_files[index..].rotate_left(1);
+            }
         }
+    }
+
+    /// Recovery probes every number after the timeline of its base backup. If the branch is on a timeline before the last
+    /// history file, a new destination therefore needs the files in between.
+    pub fn set_destination(&mut self, settings_checksum: u32) {
+        let archiving = &mut self.archiving;
+        let destination = archiving.destination.get_or_insert(ArchiveDestination {
+            settings_checksum,
+            first_timeline: 0,
+            resent_timelines: 0..0,
+        });
+        let ArchiveDestination { first_timeline, resent_timelines, .. } = destination;
+        if std::mem::replace(&mut destination.settings_checksum, settings_checksum) != settings_checksum {
+            *first_timeline = archiving.last_history_timeline + 1;
+            let resent_file = std::mem::take(resent_timelines).next().map(|timeline| WalFile::History { timeline });
+            archiving.pending_files.retain(|pending| Some(pending.file) != resent_file);
+        }
+        if Range::is_empty(resent_timelines) && self.timeline + 1 < *first_timeline {
+            *resent_timelines = self.timeline + 1..std::mem::replace(first_timeline, self.timeline + 1);
+        }
+    }
+
+    /// Returns the next history file for a new destination. They are resent one at a time, because a command can refuse all.
+    fn get_resent_file(&self) -> Option<WalFile> {
+        let timeline = self.archiving.destination.as_ref()?.resent_timelines.clone().next()?;
+        Some(WalFile::History { timeline })
+    }
+
+    fn is_resent(&self, file: WalFile) -> bool {
+        self.get_resent_file() == Some(file)
     }
 
     /// Returns the next file, which is pending from then on.
@@ -62,6 +111,7 @@ impl Schedule {
     /// refuses it for good. Recovery needs only the existence of such a file, because an alias follows it.
     fn is_deferrable(&self, file: WalFile) -> bool {
         matches!(file, WalFile::History { timeline } if self.archiving.may_have_history_file(timeline))
+            || self.is_resent(file)
     }
 
     /// Returns the same contents for each attempt of a pending history file, unless it is deferrable.
@@ -98,7 +148,10 @@ impl Schedule {
         if own_files.count() >= MAX_PENDING_FILE_COUNT {
             return None;
         }
-        let file = self.take_history_file().or_else(|| self.take_segment())?;
+        let resent_file = self
+            .get_resent_file()
+            .filter(|file| self.archiving.pending_files.iter().all(|pending| pending.file != *file));
+        let file = self.take_history_file().or(resent_file).or_else(|| self.take_segment())?;
         let history = match file {
             WalFile::History { timeline } if !self.is_deferrable(file) => {
                 Some(String::from_utf8_lossy(&self.encode_history(timeline)).into_owned())
@@ -202,6 +255,7 @@ mod tests {
             pending_files: Vec::new(),
             lost_timelines: Vec::new(),
             claim: None,
+            destination: None,
         };
         let parts = vec![build_part(1, 1, fork_lsn), build_part(3, 2, Lsn(5 * MEGABYTE + 8))];
         Schedule { archiving, parts, segment_size: SegmentSize::DEFAULT, timeline: 3, history }
@@ -235,6 +289,40 @@ mod tests {
         let mut expected = schedule.history.clone();
         expected.add_entry(6, Lsn(5 * MEGABYTE));
         assert_eq!(schedule.build_history(7), expected);
+    }
+
+    /// Returns a schedule of timeline 3 that has archived everything, and an alias with the number 6.
+    fn build_schedule_behind_alias() -> Schedule {
+        let mut schedule = build_schedule();
+        let archiving = &mut schedule.archiving;
+        (archiving.last_history_timeline, archiving.recovery_timeline, archiving.last_timeline) = (4, 4, 5);
+        schedule.set_destination(1);
+        run_attempts(&mut schedule, |_| true);
+        schedule.set_destination(1);
+        assert_eq!(schedule.begin_attempt(), None);
+        schedule
+    }
+
+    #[test]
+    fn new_destination_gets_the_history_files_after_the_current_timeline_also_after_an_outage() {
+        let mut schedule = build_schedule_behind_alias();
+        for settings_checksum in [2, 3] {
+            schedule.set_destination(settings_checksum);
+            assert_eq!(run_attempts(&mut schedule, |_| false), []);
+        }
+        assert_eq!(run_attempts(&mut schedule, |_| true), [4, 5, 6].map(|timeline| WalFile::History { timeline }));
+        schedule.set_destination(3);
+        assert_eq!(schedule.begin_attempt(), None);
+    }
+
+    #[test]
+    fn destination_that_has_the_history_files_may_refuse_them() {
+        let mut schedule = build_schedule_behind_alias();
+        schedule.set_destination(2);
+        schedule.parts[1].end_lsn = Lsn(25 * MEGABYTE);
+        assert_eq!(run_attempts(&mut schedule, |file| matches!(file, WalFile::Segment { .. })).len(), 20);
+        schedule.set_destination(2);
+        assert_eq!(schedule.begin_attempt(), None);
     }
 
     #[test]

@@ -52,6 +52,7 @@ pub async fn allocate_timeline(
             pending_files: Vec::new(),
             lost_timelines: Vec::new(),
             claim: None,
+            destination: None,
         };
         let mut archiving = stored_archiving.map_or(new_archiving, |archiving| archiving.value);
         if archiving.last_timeline.is_multiple_of(ArchivingRecord::TIMELINES_PER_BACKUP) {

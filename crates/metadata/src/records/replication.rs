@@ -43,7 +43,7 @@ pub struct PendingWalFile {
     /// The contents of a history file, which a later server would derive differently.
     #[serde(default)]
     pub history: Option<String>,
-    /// The number of backoffs, each of which began with a refusal. Only the history file of a lost timeline has any.
+    /// The number of backoffs, each of which began with a refusal. Only a lost timeline's or a resent history file has any.
     pub refusal_count: u32,
     /// This many other files are archived before the next attempt, if there are that many.
     pub backoff_file_count: u32,
@@ -58,6 +58,16 @@ pub struct ArchiverClaim {
     /// The owner's compute agent. Earlier releases omitted it.
     #[serde(default)]
     pub node: Option<NodeName>,
+}
+
+/// Which history files the command has received since the archiver's settings last changed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ArchiveDestination {
+    pub settings_checksum: u32,
+    /// The command has received every history file from this one on, or will.
+    pub first_timeline: u32,
+    /// The files from before the change that are still to be passed to it again. The first may be pending.
+    pub resent_timelines: Range<u32>,
 }
 
 /// The state of the user's archive, which all branches of a database share.
@@ -79,6 +89,9 @@ pub struct ArchivingRecord {
     /// Two commands that write one file at once can corrupt it, so only one archiver has a file at a time.
     #[serde(default)]
     pub claim: Option<ArchiverClaim>,
+    /// Absent until an archiver of this release has run.
+    #[serde(default)]
+    pub destination: Option<ArchiveDestination>,
 }
 define_record!(ArchivingRecord, "archiving", DatabaseId, |archiving| archiving.database);
 
