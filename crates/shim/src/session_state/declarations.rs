@@ -20,6 +20,7 @@ declare_postgres_interface! {
         Anum_pg_constraint_contypid: AttrNumber = 10;
         Anum_pg_depend_refclassid: AttrNumber = 4;
         Anum_pg_depend_refobjid: AttrNumber = 5;
+        Anum_pg_enum_oid: AttrNumber = 1;
         Anum_pg_enum_enumtypid: AttrNumber = 2;
         Anum_pg_enum_enumlabel: AttrNumber = 4;
         Anum_pg_language_lanplcallfoid: AttrNumber = 6;
@@ -36,6 +37,9 @@ declare_postgres_interface! {
         ATTNUM: c_int = 7;
         AttributeRelationId: Oid = 1249;
         AttributeRelidNumIndexId: Oid = 2659;
+        AUTHMEMROLEMEM: c_int = 9;
+        AUTHOID: c_int = 11;
+        DATABASEOID: c_int = 21;
         BACKSLASH_QUOTE_ON: c_int = 1;
         BTEqualStrategyNumber: StrategyNumber = 3;
         CMDTAG_SELECT: CommandTag = 179;
@@ -50,6 +54,7 @@ declare_postgres_interface! {
         DependReferenceIndexId: Oid = 2674;
         DependRelationId: Oid = 2608;
         ENUMOID: c_int = 23;
+        ENUMTYPOIDNAME: c_int = 24;
         EnumRelationId: Oid = 3501;
         EnumTypIdSortOrderIndexId: Oid = 3534;
         ExprEndResult: ExprDoneCond = 2;
@@ -74,10 +79,12 @@ declare_postgres_interface! {
         HASH_REMOVE: HASHACTION = 2;
         IDLE_IN_TRANSACTION_SESSION_TIMEOUT: TimeoutId = 7;
         LANGOID: c_int = 36;
+        LOCKACQUIRE_NOT_AVAIL: LockAcquireResult = 0;
         LOCKACQUIRE_OK: LockAcquireResult = 1;
         LOG: c_int = 15;
         LOCKTAG_RELATION: u8 = 0;
         NAMEDATALEN: usize = 64;
+        P_NEW: BlockNumber = 0xFFFF_FFFF;
         NAMESPACENAME: c_int = 37;
         NamespaceRelationId: Oid = 2615;
         PGC_REAL: c_uint = 2;
@@ -114,6 +121,7 @@ declare_postgres_interface! {
         FUNCTION_INFO_SIZE = 48 => "sizeof(FmgrInfo)";
         HASH_CONTROL_SIZE = 96 => "sizeof(HASHCTL)";
         HASH_SCAN_SIZE = 32 => "sizeof(HASH_SEQ_STATUS)";
+        INVALIDATION_SIZE = 16 => "sizeof(SharedInvalidationMessage)";
         LOCAL_TRANSACTION_OFFSET = 72 => "offsetof(PGPROC, vxid.lxid)";
         LOCK_COUNT_OFFSET = 40 => "offsetof(LOCALLOCK, nLocks)";
         LOCK_OWNERS_OFFSET = 56 => "offsetof(LOCALLOCK, lockOwners) + offsetof(LOCALLOCKOWNER, owner)";
@@ -166,6 +174,7 @@ declare_postgres_interface! {
         ResourceOwnerData {}
         ReturnSetInfo { econtext: *mut ExprContext = 8, isDone: ExprDoneCond = 32 }
         ScanKeyData {}
+        SharedInvalidationMessage {}
         SnapshotData {}
         StringInfoData { data: *mut c_char = 0, len: c_int = 8 }
         SysScanDescData {}
@@ -247,6 +256,7 @@ declare_postgres_interface! {
         );
         fn PortalDrop(portal: *mut PortalData, is_commit: bool);
         fn ProcArraySetReplicationSlotXmin(xmin: TransactionId, catalog_xmin: TransactionId, is_locked: bool);
+        fn ProcessInterrupts();
         fn ProcessNotifyInterrupt(must_flush: bool);
         fn ReadBuffer(relation: *mut RelationData, block: BlockNumber) -> c_int;
         fn ResetSequenceCaches();
@@ -306,6 +316,9 @@ declare_postgres_interface! {
         fn systable_getnext(scan: *mut SysScanDescData) -> *mut HeapTupleData;
         fn table_close(table: *mut RelationData, lock_mode: c_int);
         fn table_open(table: Oid, lock_mode: c_int) -> *mut RelationData;
+        fn xactGetCommittedInvalidationMessages(
+            messages: *mut *mut SharedInvalidationMessage, affects_init_file: *mut bool
+        ) -> c_int;
     }
 
     variadic_functions {}

@@ -120,36 +120,57 @@ fn build_tag(lock: RelationLock) -> [u32; 4] {
     tag
 }
 
+fn release_lock(lock: RelationLock, is_for_session: bool) {
+    // SAFETY: the caller has acquired the lock, and the function copies the tag.
+    unsafe { sys::LockRelease(build_tag(lock).as_ptr().cast(), sys::AccessShareLock, is_for_session) };
+}
+
+/// Returns false if the lock is not available and `must_not_wait` is set. A transaction is open.
+fn acquire_lock(lock: RelationLock, is_for_session: bool, must_not_wait: bool) -> bool {
+    // A local gateway can name any relation. In the session's own database, SQL can take this lock on each of them.
+    if ![0, read_global!(MyDatabaseId)].contains(&lock.database) {
+        let message = format!("a session cannot lock a relation in the database with OID {}", lock.database);
+        raise_error(sys::ERROR, FEATURE_NOT_SUPPORTED, message);
+    }
+    // SAFETY: the function copies the tag.
+    let result = unsafe {
+        sys::LockAcquire(build_tag(lock).as_ptr().cast(), sys::AccessShareLock, is_for_session, must_not_wait)
+    };
+    let is_new = result == sys::LOCKACQUIRE_OK;
+    if is_new && find_server().is_some_and(|server| server.get_lock_transfers().may_have_changed(lock.relation)) {
+        let message = format!("the relation with OID {} was changed after the open transaction read it", lock.relation);
+        raise_error(sys::ERROR, SERIALIZATION_FAILURE, message);
+    }
+    result != sys::LOCKACQUIRE_NOT_AVAIL
+}
+
+/// The order in which the transaction took `locks` is unknown, and another order could deadlock with DDL. So this holds
+/// none of them while it waits.
 fn acquire_locks(locks: &[RelationLock], is_for_session: bool) {
-    for &lock in locks {
-        // A local gateway can name any relation. In the session's own database, SQL can take this lock on each of them.
-        if ![0, read_global!(MyDatabaseId)].contains(&lock.database) {
-            let message = format!("a session cannot lock a relation in the database with OID {}", lock.database);
-            raise_error(sys::ERROR, FEATURE_NOT_SUPPORTED, message);
-        }
-        // SAFETY: a transaction is open, and the function copies the tag.
-        let result =
-            unsafe { sys::LockAcquire(build_tag(lock).as_ptr().cast(), sys::AccessShareLock, is_for_session, false) };
-        let was_held = result != sys::LOCKACQUIRE_OK;
-        if !was_held && find_server().is_some_and(|server| server.get_lock_transfers().may_have_changed(lock.relation))
-        {
-            let message =
-                format!("the relation with OID {} was changed after the open transaction read it", lock.relation);
-            raise_error(sys::ERROR, SERIALIZATION_FAILURE, message);
-        }
+    let mut first_index = 0;
+    loop {
+        let indexes = (first_index..locks.len()).chain(0..first_index);
+        let is_unavailable = |&index: &usize| !acquire_lock(locks[index], is_for_session, index != first_index);
+        let Some(blocked_index) = indexes.clone().find(is_unavailable) else { return };
+        indexes
+            .take_while(|&index| index != blocked_index)
+            .for_each(|index| release_lock(locks[index], is_for_session));
+        first_index = blocked_index;
     }
 }
 
 /// Gives each lock to its subtransaction, so that `ROLLBACK TO` releases it. The savepoints exist already.
 pub fn restore_transaction_locks(locks: &[(RelationLock, u32)]) {
     let owners = list_transaction_owners();
+    acquire_locks(&locks.iter().map(|(lock, _)| *lock).collect::<Vec<_>>(), false);
     for &(lock, savepoint_count) in locks {
         // SAFETY: the owner is live, and an error resets the variable.
         unsafe {
             let previous_owner = (&raw mut sys::CurrentResourceOwner).replace(owners[savepoint_count as usize]);
-            acquire_locks(&[lock], false);
+            acquire_lock(lock, false, false);
             sys::CurrentResourceOwner = previous_owner;
         }
+        release_lock(lock, false);
     }
 }
 
@@ -163,10 +184,7 @@ pub fn replace_transferred_locks(locks: &[RelationLock], is_awaited: bool) {
     // SAFETY: the callback ignores its arguments.
     REGISTRATION.call_once(|| unsafe { sys::before_shmem_exit(Some(release_at_exit), 0) });
     acquire_locks(locks, true);
-    for lock in TRANSFERRED_LOCKS.replace(locks.to_vec()) {
-        // SAFETY: the previous call has acquired the lock.
-        unsafe { sys::LockRelease(build_tag(lock).as_ptr().cast(), sys::AccessShareLock, true) };
-    }
+    TRANSFERRED_LOCKS.replace(locks.to_vec()).into_iter().for_each(|lock| release_lock(lock, true));
     if let Some(server) = find_server().filter(|_| is_awaited) {
         server.get_lock_transfers().complete_transfer();
     }
