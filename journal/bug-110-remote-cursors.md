@@ -19,6 +19,9 @@
 for every cursor would avoid it. `cursor_on_old_server_is_found_by_any_valid_use` passes that part only because its other
 cursors make the swap wait. `function_fetches_from_cursor_after_swap` shows it, and is expected to fail.
 
+A later review wrote no code for it. The gateway cannot tell from a request that a function will fetch, and the failure has aborted the
+transaction by then. Copying a cursor's remaining rows to the new server in advance would run queries of unbounded size that the client may never fetch.
+
 **Cost.** One more round trip for each batch on the old server.
 
 **Tests.** `unnamed_statement_follows_batch_on_old_server`, `cancel_reaches_cursor_on_old_server`,

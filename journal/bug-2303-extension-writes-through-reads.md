@@ -6,8 +6,7 @@ at its commit, but the change was saved.
 **Cause.** The shim refused an extension's WAL calls, but not inside a critical section, where an error stops the server.
 
 **Fix.** It also refuses an extension's exclusive buffer lock, which comes before the critical section. A second test
-(bug 2448) got its lock from `RBM_ZERO_AND_LOCK`, which is now refused too. `ExtendBufferedRel` passes a structure on the stack, so it
-cannot be intercepted, and an extension can still add a page with it. That would crash a stock standby.
+(bug 2448) got its lock from `RBM_ZERO_AND_LOCK`, which is now refused too. bug-3141-extension-adds-page.md covers added pages.
 
 **Cost.** One more call for each buffer lock of an extension. Not measured.
 

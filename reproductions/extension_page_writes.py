@@ -1,4 +1,4 @@
-"""An extension that changes a page through a read-only endpoint. The case needs `cc`."""
+"""An extension that changes or adds a page through a read-only endpoint. The cases need `cc`."""
 
 import os
 import subprocess
@@ -15,6 +15,8 @@ SOURCE = """
 #include "fmgr.h"
 #include "miscadmin.h"
 #include "storage/bufmgr.h"
+#include "storage/smgr.h"
+#include "utils/rel.h"
 PG_MODULE_MAGIC;
 PG_FUNCTION_INFO_V1(empty_page);
 Datum empty_page(PG_FUNCTION_ARGS) {
@@ -29,6 +31,28 @@ Datum empty_page(PG_FUNCTION_ARGS) {
     UnlockReleaseBuffer(buffer);
     relation_close(table, AccessShareLock);
     PG_RETURN_VOID();
+}
+PG_FUNCTION_INFO_V1(access_page);
+Datum access_page(PG_FUNCTION_ARGS) {
+    Relation table = relation_open(PG_GETARG_OID(0), AccessShareLock);
+    BlockNumber block_count = RelationGetNumberOfBlocks(table);
+    BufferManagerRelation handle = BMR_REL(table);
+    Buffer buffer = InvalidBuffer;
+    uint32 added_count;
+    switch (PG_GETARG_INT32(1)) {
+        case 0: buffer = ReadBuffer(table, 0); break;
+        case 1: buffer = ReadBufferWithoutRelcache(table->rd_locator, MAIN_FORKNUM, 0, RBM_NORMAL, NULL, true); break;
+        case 2: buffer = ExtendBufferedRel(handle, MAIN_FORKNUM, NULL, 0); break;
+        case 3: ExtendBufferedRelBy(handle, MAIN_FORKNUM, NULL, 0, 1, &buffer, &added_count); break;
+        case 4: buffer = ExtendBufferedRelTo(handle, MAIN_FORKNUM, NULL, 0, block_count + 1, RBM_NORMAL); break;
+        case 5: buffer = ReadBuffer(table, P_NEW); break;
+        case 6: buffer = ReadBufferExtended(table, MAIN_FORKNUM, P_NEW, RBM_NORMAL, NULL); break;
+        case 7: buffer = ReleaseAndReadBuffer(InvalidBuffer, table, P_NEW); break;
+        case 8: smgrzeroextend(RelationGetSmgr(table), MAIN_FORKNUM, block_count, 1, false); break;
+    }
+    if (BufferIsValid(buffer)) ReleaseBuffer(buffer);
+    relation_close(table, AccessShareLock);
+    PG_RETURN_BOOL(true);
 }
 """
 
@@ -53,3 +77,20 @@ def check_extension_cannot_initialize_page_through_read_only_endpoint(context):
     )
     result = try_query(database.reads_uri, f"SELECT empty_page('orders', {context.should_inject_fault})")
     assert_equal(f"rows after {result}", run_query(database.writes_uri, "TABLE orders"), [(1,)])
+
+
+@define_case(timeout_seconds=90)
+def check_extension_cannot_add_page_through_read_only_endpoint(context):
+    """Trigger: through `reads`, an extension reads a page in two ways, and adds one in seven. Control: through `writes`."""
+    library = compile_library(create_shared_directory(context))
+    database = Database(
+        context,
+        "CREATE TABLE orders AS SELECT 1 AS id",
+        f"CREATE FUNCTION access_page(regclass, int) RETURNS bool LANGUAGE c AS '{library}'",
+    )
+    uri = database.reads_uri if context.should_inject_fault else database.writes_uri
+    results = [try_query(uri, f"SELECT access_page('orders', {method})") for method in range(9)]
+    page_count = run_query(database.writes_uri, "SELECT pg_relation_size('orders') / 8192")[0][0]
+    actual = [getattr(result, "sqlstate", result) for result in results], page_count
+    expected = ([[(True,)]] * 2 + ["25006"] * 7, 1) if context.should_inject_fault else ([[(True,)]] * 9, 8)
+    assert_equal("results and page_count", actual, expected)

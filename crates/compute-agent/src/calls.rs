@@ -15,6 +15,7 @@ use branchline_types::{Error, Result};
 use tokio::time::timeout;
 
 use crate::agent::Agent;
+use crate::catalog_lease::{GrantCatalogLease, grant_lease};
 use crate::compute::StandbyRequest;
 use crate::endpoint_state::run_conditional_change;
 use crate::owner_role::{create_owner_role, revoke_stale_login};
@@ -150,6 +151,9 @@ pub fn build_routes(agent: &Arc<Agent>) -> Router {
         })
         .add_handler(|agent, FillWalPage { branch }| async move {
             agent.get_primary(branch).await?.server.admin.run_task(FILL_WAL_PAGE_SQL).await
+        })
+        .add_handler(|agent, GrantCatalogLease { compute }| async move {
+            Ok(grant_lease(&*agent.find_compute(compute)?.get_primary()?))
         })
         .add_handler(|agent, GetSwitchReport { branch }| async move {
             Ok(agent.get_primary(branch).await?.switch_report.clone())

@@ -26,6 +26,7 @@ mod blocking;
 mod branch_metrics;
 mod cache_memory;
 mod calls;
+mod catalog_lease;
 mod cluster_client;
 mod compute;
 mod config;

@@ -19,10 +19,15 @@ pub(crate) struct Lease {
     renewal: Notifier,
 }
 
+/// Returns the nanoseconds of `CLOCK_BOOTTIME`.
+pub(crate) fn read_boot_time() -> u64 {
+    let now = clock_gettime(ClockId::Boottime);
+    now.tv_sec as u64 * 1_000_000_000 + now.tv_nsec as u64
+}
+
 impl Lease {
     fn is_valid(&self) -> bool {
-        let now = clock_gettime(ClockId::Boottime);
-        now.tv_sec as u64 * 1_000_000_000 + (now.tv_nsec as u64) < self.expiry.load(SeqCst)
+        read_boot_time() < self.expiry.load(SeqCst)
     }
 }
 

@@ -3,6 +3,8 @@
 //! A released server can finish its running reads. It is then a private fork of the branch at the released LSN: it
 //! fetches no later page version, keeps the pages that it writes on local disk, and discards its WAL.
 
+mod catalog_lease;
+
 use std::collections::BTreeMap;
 use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::SeqCst;
@@ -11,6 +13,7 @@ use branchline_types::{Error, Result};
 use serde::{Deserialize, Serialize};
 use zerocopy::FromBytes;
 
+use self::catalog_lease::{GrantedCatalogLease, HeldCatalogLease};
 use crate::duties::Duties;
 use crate::lock_transfer::LockTransfers;
 use crate::sync::Notifier;
@@ -28,6 +31,8 @@ pub(crate) struct ReleaseState {
     recovery_end: Notifier,
     promotion_waiter_count: AtomicU32,
     has_notified: AtomicU32,
+    granted_catalog_lease: GrantedCatalogLease,
+    held_catalog_lease: HeldCatalogLease,
 }
 
 /// What the controllers have told a primary about its branch's endpoints.
@@ -80,6 +85,16 @@ impl SharedServer {
 
     pub fn get_lock_transfers(&self) -> &LockTransfers {
         &self.get_header().release.lock_transfers
+    }
+
+    /// It is for this server's predecessor.
+    pub fn get_granted_catalog_lease(&self) -> &GrantedCatalogLease {
+        &self.get_header().release.granted_catalog_lease
+    }
+
+    /// It is from this server's successor.
+    pub fn get_held_catalog_lease(&self) -> &HeldCatalogLease {
+        &self.get_header().release.held_catalog_lease
     }
 
     /// Call it on a standby, before `begin_writing`.

@@ -101,6 +101,8 @@ pub struct RestartableTransaction {
     pub is_deferrable: bool,
     /// `SET TRANSACTION` is restricted after the first query.
     pub has_run_query: bool,
+    /// It has passed the check of its route. One that `AND CHAIN` has opened does so at its first statement.
+    pub is_admitted: bool,
     /// The settings of those three modes that the transaction has set, and that its failure resets.
     pub assigned_modes: Vec<CString>,
     /// When its `transaction_timeout` expires.

@@ -135,8 +135,24 @@ pub fn wait_for_lease() {
         // A WAL sender can send straight from the WAL buffers, without opening a segment.
         pipeline::suspend_for_process();
     }
-    if let Err(error) = get_server().wait_for_lease(LEASE_TIMEOUT, || read_global!(ProcDiePending) != 0) {
+    require_lease(|| false);
+}
+
+/// Ends the connection unless the lease becomes valid, or `is_exempt` is true after the wait.
+fn require_lease(is_exempt: impl FnOnce() -> bool) {
+    if let Err(error) = get_server().wait_for_lease(LEASE_TIMEOUT, || read_global!(ProcDiePending) != 0)
+        && !is_exempt()
+    {
         raise_error(sys::FATAL, ADMIN_SHUTDOWN, format!("terminating connection because {error}"));
+    }
+}
+
+/// Runs after a request has taken a new snapshot, which can be long after its arrival and after a failover. A released
+/// server has its own rules.
+pub fn check_snapshot_lease() {
+    let is_released = || get_server().is_released();
+    if is_serving_client() && !is_released() {
+        require_lease(is_released);
     }
 }
 
@@ -194,13 +210,17 @@ fn prepare_spare_backend() {
     }
 }
 
-/// `has_old_snapshot` tells whether the statement may continue a transaction on a released server.
-fn admit_statement(has_old_snapshot: impl FnOnce() -> bool) {
+/// `has_old_snapshot` tells whether the statement needs no new snapshot, and so may run on a replaced server.
+fn admit_statement(has_old_snapshot: impl Fn() -> bool) {
     // A transaction that an endpoint admitted may finish with its outbound connections.
     if !IS_ADMITTED.load(Relaxed) || ENDPOINT.lock().expect("a panic aborts").is_empty() {
         crate::outbound::shut_down_revoked_sockets();
     }
     take_io_error();
+    if !get_server().has_lease() && !has_failed_transaction() && !has_old_snapshot() {
+        check_snapshot_lease();
+    }
+    crate::commit::late_cancellation::resume_cancellation();
     release::begin_statement();
     crate::read_only::take_simulated_recovery();
     prepare_spare_backend();
@@ -278,6 +298,10 @@ pub fn adopt_route_version(version: u64) {
         std::thread::sleep(ROUTE_POLL_INTERVAL);
     }
     set_route_version(version);
+}
+
+pub fn is_admitted() -> bool {
+    IS_ADMITTED.load(Relaxed)
 }
 
 /// The transaction began on the previous server, so it may finish although its endpoint has left the branch since.
@@ -376,6 +400,7 @@ unsafe extern "C" fn process_utility(
         let tag = sys::CreateCommandTag(sys::PlannedStmt::utilityStmt.read_value(statement));
         if borrow_text(sys::GetCommandTagName(tag)).ends_with(b" PREPARED") {
             outcome::record_commit();
+            release::catalog_lookups::record_prepared_commit();
         }
         crate::early_release::observe_utility_statement(sys::PlannedStmt::utilityStmt.read_value(statement));
         next_hook(statement, text, is_tree_read_only, context, parameters, environment, destination, completion);

@@ -5,6 +5,7 @@
 
 #![allow(unsafe_code)]
 
+pub mod late_cancellation;
 pub mod without_xid;
 
 use std::ffi::c_void;
@@ -97,10 +98,13 @@ extern "C" fn handle_transaction_event(event: sys::XactEvent, _: *mut c_void) {
 
 /// Runs once the transaction is aborted, or durable on the quorum.
 pub fn finish_transaction(is_committed: bool) {
-    HAS_PASSED_CHECK.store(false, Relaxed);
+    let has_written = HAS_PASSED_CHECK.swap(false, Relaxed);
     without_xid::clear_state();
     early_release::finish_transaction(is_committed);
     pipeline::finish_transaction();
+    if is_committed && has_written {
+        late_cancellation::defer_cancellation();
+    }
     admission::finish_transaction();
 }
 

@@ -8,7 +8,7 @@
 //! |Utility statement|[`restrictions`](crate::restrictions)|
 //! |Built-in function|[`BUILTINS`]. The set is fixed in a major version, and a test compares all of it with a standby|
 //! |Replication command|It fails as soon as it has acquired a persistent slot|
-//! |Any extension|Its calls of [`WRITING_IMPORTS`] fail. One that can write pages is told that recovery is in progress|
+//! |Any extension|Its calls of [`WRITING_IMPORTS`] and [`PAGE_IMPORTS`] fail. One that can write pages is told that recovery is in progress|
 
 #![allow(unsafe_code)]
 
@@ -27,8 +27,8 @@ use crate::commit::without_xid;
 use crate::errors::{READ_ONLY_SQL_TRANSACTION, raise_error};
 use crate::interception::builtins::{disable_jit_if_intercepted, intercept_builtins};
 use crate::interception::libraries::list_loaded_objects;
-use crate::interception::{Call, Interception, define_interceptions};
-use crate::postgres::{is_in_recovery, read_global};
+use crate::interception::{Call, Interception, define_checks, define_interceptions};
+use crate::postgres::{borrow_text, is_in_recovery, read_global};
 use crate::session_state::sys;
 use crate::startup::find_server;
 
@@ -54,6 +54,10 @@ static BUILTINS: &[Interception] = define_interceptions! {
         pg_stat_reset_single_function_counters, pg_stat_reset_single_table_counters, pg_stat_reset_slru,
         pg_stat_reset_subscription_stats,
     ],
+    refuse_after_release => [
+        pg_backup_start, pg_cancel_backend, pg_log_backend_memory_contexts, pg_reload_conf, pg_rotate_logfile,
+        pg_terminate_backend,
+    ],
     report_recovery_to_client => [pg_is_in_recovery],
     report_replay_lsn => [pg_last_wal_receive_lsn, pg_last_wal_replay_lsn],
     report_replay_time => [pg_last_xact_replay_timestamp],
@@ -67,15 +71,29 @@ static WRITING_IMPORTS: &[Interception] = define_interceptions! {
         log_newpage, log_newpage_buffer, log_newpage_range, PreventCommandDuringRecovery,
         GetCurrentFullTransactionId, GetCurrentTransactionId, GetTopFullTransactionId, GetTopTransactionId,
     ],
-    // A page's change and its WAL record are in a critical section, which is too late for a refusal.
-    refuse_write_lock => [ConditionalLockBuffer, ConditionalLockBufferForCleanup, LockBufferForCleanup],
-    refuse_exclusive_lock => [LockBuffer],
-    refuse_locking_read => [ReadBufferExtended],
     refuse_strong_lock => [
         ConditionalLockRelation, ConditionalLockRelationOid, LockRelation, LockRelationOid, RangeVarGetRelidExtended,
         index_open, relation_open, relation_openrv, relation_openrv_extended, table_open, table_openrv,
         table_openrv_extended, try_index_open, try_relation_open, try_table_open,
     ],
+};
+
+/// The ways to get a page for writing, or to add one. A page's change and its WAL record are in a critical section, which is
+/// too late for a refusal.
+static PAGE_IMPORTS: &[Interception] = define_checks! {
+    check_write => [
+        ConditionalLockBuffer, ConditionalLockBufferForCleanup, LockBufferForCleanup,
+        ExtendBufferedRel, ExtendBufferedRelBy, ExtendBufferedRelTo, RelationGetBufferForTuple, RelationTruncate,
+        smgr_bulk_start_rel, smgr_bulk_start_smgr, smgrextend, smgrtruncate, smgrwritev, smgrzeroextend,
+        GinNewBuffer, _bt_allocbuf, gistNewBuffer, visibilitymap_pin,
+        heap_insert, heap_multi_insert, heap_update, index_insert, simple_heap_insert, simple_heap_update,
+    ],
+    check_buffer_lock => [LockBuffer],
+    check_block_number::<1> => [ReadBuffer],
+    check_block_number::<2> => [ReleaseAndReadBuffer],
+    check_block_and_mode::<2> => [ReadBufferExtended],
+    // Its first argument takes two registers.
+    check_block_and_mode::<3> => [ReadBufferWithoutRelcache],
 };
 
 /// They are installed in each library when it is loaded. A procedure's next transaction begins as read-write without any
@@ -88,6 +106,9 @@ pub static IMPORTS: &[Interception] = define_interceptions! {
 /// Other libraries, such as `pg_walinspect`, ask about recovery only to choose how to read, and need the true answer.
 const PAGE_WRITING_SYMBOLS: [&CStr; 3] = [c"MarkBufferDirty", c"GenericXLogFinish", c"XLogInsert"];
 static RECOVERY_IMPORTS: &[Interception] = define_interceptions!(report_recovery_to_library => [RecoveryInProgress]);
+
+/// The start of the C names of an extension's functions that reset the writer's statistics, and call nothing that writes.
+const STATISTICS_RESET_PREFIX: &[u8] = b"pg_stat_statements_reset";
 
 pub const SLOT_REFUSAL: &str = "cannot change a replication slot: the connection's endpoint is read-only";
 
@@ -143,24 +164,43 @@ fn refuse_write(call: Call) -> usize {
     call.run_original()
 }
 
-fn refuse_write_lock(call: Call) -> usize {
-    check_write(&call);
-    call.run_original()
+fn check_buffer_lock(call: &Call) {
+    if call.arguments[1] as c_int == sys::BUFFER_LOCK_EXCLUSIVE {
+        check_write(call);
+    }
 }
 
-fn refuse_locking_read(call: Call) -> usize {
-    let is_locking = [sys::RBM_ZERO_AND_LOCK, sys::RBM_ZERO_AND_CLEANUP_LOCK].contains(&(call.arguments[3] as c_uint));
-    if is_locking { refuse_write_lock(call) } else { call.run_original() }
+/// Reading the block `P_NEW` adds a page.
+fn check_block_number<const BLOCK_INDEX: usize>(call: &Call) {
+    if call.arguments[BLOCK_INDEX] as sys::BlockNumber == sys::P_NEW {
+        check_write(call);
+    }
 }
 
-fn refuse_exclusive_lock(call: Call) -> usize {
-    if call.arguments[1] as c_int == sys::BUFFER_LOCK_EXCLUSIVE { refuse_write_lock(call) } else { call.run_original() }
+/// The read mode follows the block number.
+fn check_block_and_mode<const BLOCK_INDEX: usize>(call: &Call) {
+    check_block_number::<BLOCK_INDEX>(call);
+    if [sys::RBM_ZERO_AND_LOCK, sys::RBM_ZERO_AND_CLEANUP_LOCK].contains(&(call.arguments[BLOCK_INDEX + 1] as c_uint)) {
+        check_write(call);
+    }
 }
 
-/// A standby has its own slots and statistics, while these are the writer's. A branch that the read-write endpoint has
-/// left allows the call, so that a consumer can drain its slot.
+/// A standby has its own slots and statistics, while these are the writer's, and a replaced server's changes are lost. A
+/// branch that the read-write endpoint has left allows them, so that a consumer can drain its slot.
+pub fn may_change_server_state() -> bool {
+    !is_read_only_endpoint() && !crate::release::is_released_snapshot_reader()
+}
+
 fn refuse_server_state_change(call: Call) -> usize {
-    if is_read_only_endpoint() { refuse_write(call) } else { call.run_original() }
+    if may_change_server_state() { call.run_original() } else { refuse_write(call) }
+}
+
+/// A standby allows these. On a replaced server they would report success, and miss the server that clients use.
+fn refuse_after_release(call: Call) -> usize {
+    if crate::release::is_released_reader() {
+        crate::release::refuse_statement();
+    }
+    call.run_original()
 }
 
 fn is_read_only_wal_sender() -> bool {
@@ -311,17 +351,23 @@ fn restrict_function(function: sys::Oid) {
     if RESTRICTED_FUNCTIONS.lock().expect("a panic aborts").contains(&function) {
         return;
     }
-    // SAFETY: a transaction is open. The attribute is text, which is copied before the row is released.
+    // SAFETY: a transaction is open. The attributes are text, which is copied before the row is released.
     unsafe {
         let row = sys::SearchSysCache1(sys::PROCOID, function as sys::Datum);
         if row.is_null() {
             return;
         }
-        let mut is_null = false;
-        let library = sys::SysCacheGetAttr(sys::PROCOID, row, sys::Anum_pg_proc_probin, &mut is_null);
-        let library = (!is_null).then(|| sys::text_to_cstring(ptr::with_exposed_provenance(library)));
+        let [library, symbol] = [sys::Anum_pg_proc_probin, sys::Anum_pg_proc_prosrc].map(|column| {
+            let mut is_null = false;
+            let text = sys::SysCacheGetAttr(sys::PROCOID, row, column, &mut is_null);
+            (!is_null).then(|| sys::text_to_cstring(ptr::with_exposed_provenance(text)))
+        });
         sys::ReleaseSysCache(row);
-        if let Some(library) = library {
+        if let Some((library, symbol)) = library.zip(symbol) {
+            let resets_statistics = borrow_text(symbol).starts_with(STATISTICS_RESET_PREFIX);
+            if let Some(reason) = explain_refusal().filter(|_| resets_statistics && !may_change_server_state()) {
+                raise_error(sys::ERROR, READ_ONLY_SQL_TRANSACTION, format!("cannot reset statistics: {reason}"));
+            }
             sys::load_file(library, false);
         }
     }
@@ -340,6 +386,7 @@ fn restrict_libraries() -> std::io::Result<()> {
                 library.intercept_imports(RECOVERY_IMPORTS, &[])?;
             }
             library.intercept_imports(WRITING_IMPORTS, crate::explicit_flush::IMPORTS)?;
+            library.intercept_imports(PAGE_IMPORTS, &[])?;
         }
         visited_addresses.insert(library.base_address);
     }

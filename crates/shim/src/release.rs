@@ -5,10 +5,12 @@
 
 #![allow(unsafe_code)]
 
+pub mod catalog_lookups;
 mod direct_reads;
 
 use std::cell::Cell;
 use std::ffi::c_int;
+use std::num::NonZeroU32;
 use std::sync::Once;
 use std::time::{Duration, Instant};
 
@@ -40,8 +42,9 @@ const RELEASE_POLL_MILLIS: c_int = 1000;
 thread_local! {
     /// When the statement first waited for another transaction after the release.
     static WAIT_START_TIME: Cell<Option<Instant>> = const { Cell::new(None) };
-    /// The transaction has the snapshot of all its statements, and took it before the release.
-    static HAS_OLD_SNAPSHOT: Cell<bool> = const { Cell::new(false) };
+    /// The local ID of the last transaction that took the snapshot of all its statements before the release. An ID cannot
+    /// outlast its transaction as a flag can, because no callback follows the `ROLLBACK` of a failed one.
+    static OLD_SNAPSHOT_OWNER: Cell<Option<NonZeroU32>> = const { Cell::new(None) };
     static HAS_INPUT_AFTER_RELEASE: Cell<bool> = const { Cell::new(false) };
     /// The pending cancellation is a refusal.
     static IS_REFUSING: Cell<bool> = const { Cell::new(false) };
@@ -52,18 +55,37 @@ thread_local! {
     static HAS_ONLY_OLD_OUTPUT: Cell<bool> = const { Cell::new(false) };
 }
 
+/// Returns `None` outside a transaction, and in one that has aborted.
+fn get_local_transaction_id() -> Option<NonZeroU32> {
+    // SAFETY: a process that serves a client has an entry, and only it writes this field.
+    NonZeroU32::new(unsafe { sys::MyProc.byte_add(sys::LOCAL_TRANSACTION_OFFSET).cast::<u32>().read() })
+}
+
+/// The server is not released.
+fn record_old_snapshot() {
+    OLD_SNAPSHOT_OWNER.set(has_fixed_snapshot().then(get_local_transaction_id).flatten());
+}
+
+fn has_old_snapshot() -> bool {
+    OLD_SNAPSHOT_OWNER.get().is_some_and(|owner| Some(owner) == get_local_transaction_id())
+}
+
 pub fn record_report(is_idle: bool, is_snapshot_reader: bool) {
     if find_server().is_some_and(|server| !server.is_released()) {
         // No callback follows the `ROLLBACK` of a failed transaction.
         HAS_ONLY_OLD_OUTPUT.set(is_idle || HAS_ONLY_OLD_OUTPUT.get());
         IS_SNAPSHOT_READER.set(is_snapshot_reader);
-        HAS_OLD_SNAPSHOT.set(has_fixed_snapshot());
+        record_old_snapshot();
     }
 }
 
 /// Such a backend has the restrictions of a read-only endpoint.
 pub fn is_released_snapshot_reader() -> bool {
     IS_SNAPSHOT_READER.get() && get_server().is_released()
+}
+
+pub fn is_released_reader() -> bool {
+    get_server().is_released() && is_reader()
 }
 
 fn is_reader() -> bool {
@@ -81,10 +103,7 @@ pub fn accept_input() -> bool {
 
 /// Parallel workers use the snapshot of their leader.
 pub fn refuses_new_snapshots() -> bool {
-    get_server().is_released()
-        && is_reader()
-        && !HAS_OLD_SNAPSHOT.get()
-        && read_global!(MyBackendType) == sys::B_BACKEND
+    is_released_reader() && !has_old_snapshot() && read_global!(MyBackendType) == sys::B_BACKEND
 }
 
 /// The client gets SQLSTATE 40001. Until then it is a cancellation, which PL/pgSQL's `WHEN OTHERS` does not catch.
@@ -135,7 +154,7 @@ pub unsafe fn needs_no_new_snapshot(statement: *mut sys::Node) -> bool {
     let command = unsafe { borrow_text(sys::GetCommandTagName(sys::CreateCommandTag(statement))) };
     // A later request is for a transaction that has moved, and whose other backend would not have these changes.
     let changes_only_session = matches!(command, b"DEALLOCATE" | b"RESET" | b"SAVEPOINT" | b"SET" | b"SHOW");
-    matches!(command, b"COMMIT" | b"FETCH" | b"MOVE" | b"RELEASE" | b"ROLLBACK")
+    matches!(command, b"COMMIT" | b"FETCH" | b"MOVE" | b"PREPARE TRANSACTION" | b"RELEASE" | b"ROLLBACK")
         || command.starts_with(b"CLOSE")
         || (changes_only_session && !HAS_INPUT_AFTER_RELEASE.get())
 }
@@ -144,7 +163,7 @@ pub fn begin_statement() {
     HAS_ONLY_OLD_OUTPUT.set(false);
     WAIT_START_TIME.set(None);
     if !get_server().is_released() {
-        HAS_OLD_SNAPSHOT.set(has_fixed_snapshot());
+        record_old_snapshot();
     }
 }
 
@@ -154,7 +173,6 @@ pub fn finish_transaction() {
         HAS_ONLY_OLD_OUTPUT.set(true);
         IS_SNAPSHOT_READER.set(false);
     }
-    HAS_OLD_SNAPSHOT.set(false);
     direct_reads::finish_transaction();
 }
 

@@ -77,7 +77,8 @@ async fn open_shared_server(client: &Client, pid: u32) -> SharedServer {
     SharedServer::open(&directory, numbers.split(',').map(reopen_descriptor).collect()).unwrap()
 }
 
-/// An agent closes a fenced server just before it ends its processes. This runs `statement` in between, on a new branch.
+/// An agent closes a fenced server just before it ends its processes. In between, `statement` gets the advisory lock
+/// for which it waits, on a new branch. It has its snapshot by then, because a closed server starts no statement.
 /// It returns `None` if a background process fails first, which ends the connection without an error message.
 async fn run_on_closed_server(cluster: &TestCluster, branch: &str, statement: &str, is_read: bool) -> Option<DbError> {
     cluster.run_json(&["branch", "create", branch]).await;
@@ -87,19 +88,23 @@ async fn run_on_closed_server(cluster: &TestCluster, branch: &str, statement: &s
     let lock_holder = connect_to_uri(&compute.direct_uri).await.unwrap();
     let server = open_shared_server(&client, compute.pid).await;
     lock_holder.batch_execute("SELECT pg_advisory_lock(1)").await.unwrap();
-    let request = format!("SELECT pg_advisory_lock(1); {statement}");
+    let request = statement.to_owned();
     let result = tokio::spawn(async move { client.batch_execute(&request).await });
     let list_waiters = "SELECT FROM pg_locks WHERE NOT granted";
     wait_until("the client waits", async || !lock_holder.query(list_waiters, &[]).await.unwrap().is_empty()).await;
     lock_holder.batch_execute("CHECKPOINT").await.unwrap();
-    // A read fails only if it has to wait.
-    if is_read {
-        cluster.signal_node("page-server-1", Signal::STOP);
-    }
+    // A read or a commit fails only if it has to wait.
+    let role = if is_read { "page-server" } else { "log-server" };
+    let signal_storage = |signal| {
+        for node in cluster.list_nodes().iter().filter(|node| node.name.starts_with(role)) {
+            cluster.signal_node(&node.name, signal);
+        }
+    };
+    signal_storage(Signal::STOP);
     server.close();
     drop(lock_holder);
     let error = result.await.unwrap().unwrap_err();
-    cluster.signal_node("page-server-1", Signal::CONT);
+    signal_storage(Signal::CONT);
     error.as_db_error().cloned()
 }
 
@@ -111,9 +116,12 @@ async fn fenced_server_names_the_cause_of_failed_reads_and_commits() {
     cluster.run_sql("shop", "CREATE TABLE items AS SELECT 1 AS id").await;
     let mut branches = (0..).map(|number| format!("shop/attempt-{number}"));
     for (statement, code) in [
-        ("TABLE items", SqlState::ADMIN_SHUTDOWN),
-        ("INSERT INTO items VALUES (2)", SqlState::TRANSACTION_RESOLUTION_UNKNOWN),
-        ("BEGIN; INSERT INTO items VALUES (2); PREPARE TRANSACTION 'order'", SqlState::TRANSACTION_RESOLUTION_UNKNOWN),
+        ("SELECT (TABLE items) FROM pg_advisory_lock(1)", SqlState::ADMIN_SHUTDOWN),
+        ("INSERT INTO items SELECT 2 FROM pg_advisory_lock(1)", SqlState::TRANSACTION_RESOLUTION_UNKNOWN),
+        (
+            "BEGIN; INSERT INTO items SELECT 2 FROM pg_advisory_lock(1); PREPARE TRANSACTION 'order'",
+            SqlState::TRANSACTION_RESOLUTION_UNKNOWN,
+        ),
     ] {
         let mut error = None;
         for branch in branches.by_ref().take(MAX_ATTEMPT_COUNT) {

@@ -27,6 +27,7 @@ use self::gateways::Gateways;
 use self::readiness::{Readiness, Replacement};
 use self::unreported::list_unreported_writers;
 use crate::admin::convert_sql_error;
+use crate::catalog_lease::{GrantCatalogLease, renew_lease};
 use crate::compute::Compute;
 use crate::handover::ServerHandover;
 use crate::primary::Primary;
@@ -176,6 +177,8 @@ impl Attempt<'_> {
         let reader_pids = self.primary.reader_pids.get_or_init(|| report.reader_pids.clone());
         let routes = shared.begin_release()?;
         let release = self.compute.begin_release(server.compute)?;
+        let (address, call) = (self.call.replacement_address.clone(), GrantCatalogLease { compute: server.compute });
+        tokio::spawn(renew_lease(self.rpc.clone(), Arc::downgrade(self.primary), address, call));
         let release_log = async {
             // Only connections that bypass the gateways can still be committing.
             timeout(CALL_TIMEOUT / 16, self.primary.server.wait_for_pending_commits()).await.ok();

@@ -12,9 +12,8 @@ use branchline_compute_shared::SlotLog;
 use branchline_postgres_format::{SLOT_DIRECTORY, SlotState};
 use branchline_types::{Error, Result, ResultExt};
 
-use crate::admission::is_read_only_endpoint;
 use crate::postgres::{is_in_recovery, read_global, sys};
-use crate::read_only::SLOT_REFUSAL;
+use crate::read_only::{SLOT_REFUSAL, may_change_server_state};
 use crate::slots::log_slot_records;
 use crate::startup::get_server;
 
@@ -52,7 +51,9 @@ pub fn log_rename(source: &str, target: &str) -> Result<()> {
         let old_file = read_file_if_present(&SlotState::format_path(name))?;
         let new_file = new_state_path.map(std::fs::read).transpose()?;
         // A base backup needs a temporary slot.
-        if is_read_only_endpoint() && !old_file.iter().chain(&new_file).all(|file| SlotState::is_temporary_file(file)) {
+        if !may_change_server_state()
+            && !old_file.iter().chain(&new_file).all(|file| SlotState::is_temporary_file(file))
+        {
             return Err(Error::refused(SLOT_REFUSAL));
         }
         slot_log.encode_slot_change(name, old_file.as_deref(), new_file.as_deref(), read_file_if_present)

@@ -59,13 +59,46 @@ macro_rules! define_interceptions {
                 original_address: &ORIGINAL_ADDRESS,
             })
         }
-        let Ok(symbol) = std::ffi::CStr::from_bytes_with_nul(concat!(stringify!($name), "\0").as_bytes()) else {
-            panic!("an identifier has no NUL")
-        };
+        let symbol = $crate::interception::parse_symbol(concat!(stringify!($name), "\0"));
         $crate::interception::Interception { symbol, original_address: &ORIGINAL_ADDRESS, wrapper: handle_call }
     }),+),+]};
 }
 pub(crate) use define_interceptions;
+
+/// Like [`define_interceptions`], for handlers of type `fn(&Call)` that only check a call. The wrapper then jumps to the
+/// function, which may therefore have further arguments on the stack. `Call::arguments` are those in registers.
+macro_rules! define_checks {
+    ($($handler:path => [$($name:ident),+ $(,)?]),+ $(,)?) => {&[$($({
+        static ORIGINAL_ADDRESS: std::sync::atomic::AtomicUsize = std::sync::atomic::AtomicUsize::new(0);
+        extern "C" fn check_call(arguments: &[usize; 6]) -> usize {
+            let (function_name, original_address) = (stringify!($name), &ORIGINAL_ADDRESS);
+            $handler(&$crate::interception::Call { function_name, arguments: *arguments, original_address });
+            original_address.load(std::sync::atomic::Ordering::Relaxed)
+        }
+        #[unsafe(naked)]
+        extern "C" fn handle_call(_: usize, _: usize, _: usize, _: usize, _: usize, _: usize) -> usize {
+            std::arch::naked_asm!(
+                "push r9; push r8; push rcx; push rdx; push rsi; push rdi",
+                "mov rdi, rsp",
+                // The stack must be 16-byte aligned at a call.
+                "sub rsp, 8",
+                "call {check_call}",
+                "add rsp, 8",
+                "pop rdi; pop rsi; pop rdx; pop rcx; pop r8; pop r9",
+                "jmp rax",
+                check_call = sym check_call,
+            )
+        }
+        let symbol = $crate::interception::parse_symbol(concat!(stringify!($name), "\0"));
+        $crate::interception::Interception { symbol, original_address: &ORIGINAL_ADDRESS, wrapper: handle_call }
+    }),+),+]};
+}
+pub(crate) use define_checks;
+
+pub const fn parse_symbol(name: &'static str) -> &'static CStr {
+    let Ok(symbol) = CStr::from_bytes_with_nul(name.as_bytes()) else { panic!("a name ends with its only NUL") };
+    symbol
+}
 
 /// Runs `change` while `addresses` are writable.
 ///

@@ -8,7 +8,7 @@ use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
 
 use super::{refuse_statement, refuses_new_snapshots};
-use crate::admission::is_read_only_endpoint;
+use crate::admission::{check_snapshot_lease, is_read_only_endpoint};
 use crate::interception::{Call, Interception, define_interceptions};
 use crate::postgres::borrow_text;
 use crate::session_state::sys::{self, Oid};
@@ -32,14 +32,16 @@ const EXEMPT_PREFIXES: &[&str] = &["pg_backend_pid", "pg_column_size", "pg_sleep
 
 pub static IMPORTS: &[Interception] = define_interceptions! {
     take_snapshot => [GetTransactionSnapshot],
+    pop_snapshot => [PopActiveSnapshot],
     initialize_simple_expression => [ExecInitExprWithParams],
 };
 
 thread_local! {
     /// The functions of the transaction's simple expressions, until `HAS_STALE_SNAPSHOT` makes their kind matter.
     static UNCHECKED_FUNCTIONS: RefCell<BTreeSet<Oid>> = const { RefCell::new(BTreeSet::new()) };
-    /// After an error it stays true, which only records more functions.
-    static IS_INITIALIZING: Cell<bool> = const { Cell::new(false) };
+    /// The simple expressions that are being initialized, or evaluated with their own snapshot. An evaluation can
+    /// initialize a domain's check. After an error the count stays too high, which only records more functions.
+    static EXPRESSION_DEPTH: Cell<usize> = const { Cell::new(0) };
     static HAS_STALE_SNAPSHOT: Cell<bool> = const { Cell::new(false) };
 }
 
@@ -71,23 +73,33 @@ fn check_functions() {
 }
 
 fn take_snapshot(call: Call) -> usize {
-    if find_server().is_some() && refuses_new_snapshots() {
-        HAS_STALE_SNAPSHOT.set(true);
-        check_functions();
+    let snapshot = call.run_original();
+    if find_server().is_some() {
+        check_snapshot_lease();
+        if refuses_new_snapshots() {
+            HAS_STALE_SNAPSHOT.set(true);
+            check_functions();
+        }
     }
+    EXPRESSION_DEPTH.set(EXPRESSION_DEPTH.get() + 1);
+    snapshot
+}
+
+fn pop_snapshot(call: Call) -> usize {
+    EXPRESSION_DEPTH.set(EXPRESSION_DEPTH.get().saturating_sub(1));
     call.run_original()
 }
 
 fn initialize_simple_expression(call: Call) -> usize {
-    let was_initializing = IS_INITIALIZING.replace(true);
+    let depth = EXPRESSION_DEPTH.replace(EXPRESSION_DEPTH.get() + 1);
     let result = call.run_original();
-    IS_INITIALIZING.set(was_initializing);
+    EXPRESSION_DEPTH.set(depth);
     result
 }
 
 /// Runs when an expression with `function` is initialized, which a transaction may do only once.
 pub fn record_function_call(function: Oid) {
-    if IS_INITIALIZING.get() && is_read_only_endpoint() {
+    if EXPRESSION_DEPTH.get() > 0 && is_read_only_endpoint() {
         UNCHECKED_FUNCTIONS.with_borrow_mut(|functions| functions.insert(function));
         if HAS_STALE_SNAPSHOT.get() {
             check_functions();
@@ -99,5 +111,5 @@ pub fn finish_transaction() {
     // The set is gone if the transaction ends while the process exits.
     _ = UNCHECKED_FUNCTIONS.try_with(RefCell::take);
     HAS_STALE_SNAPSHOT.set(false);
-    IS_INITIALIZING.set(false);
+    EXPRESSION_DEPTH.set(0);
 }

@@ -9,7 +9,7 @@ use branchline_session_protocol::{OpenTransaction, RestartableTransaction, Sessi
 
 use super::sys::{self, TransactionStmt};
 use super::{blocking, cursors, libraries, locks, output, settings, statements, type_names};
-use crate::admission::{admit_moved_transaction, is_read_only_endpoint};
+use crate::admission::{admit_moved_transaction, is_admitted, is_read_only_endpoint};
 use crate::errors::{ADMIN_SHUTDOWN, raise_error};
 use crate::postgres::{borrow_text, has_transaction_id};
 
@@ -195,6 +195,7 @@ fn describe_restart(last_state: &SessionState) -> Option<RestartableTransaction>
             is_read_only: sys::XactReadOnly,
             is_deferrable: sys::XactDeferrable,
             has_run_query: sys::FirstSnapshotSet,
+            is_admitted: is_admitted(),
             assigned_modes: settings::list_assigned_modes(),
             timeout_time: sys::get_timeout_active(sys::TRANSACTION_TIMEOUT)
                 .then(|| sys::get_timeout_finish_time(sys::TRANSACTION_TIMEOUT)),
@@ -223,7 +224,7 @@ fn restore_outermost_level(transaction: &RestartableTransaction) {
     if unsafe { !sys::IsTransactionBlock() || sys::FirstSnapshotSet } {
         raise_error(sys::ERROR, ADMIN_SHUTDOWN, "the connection's transaction could not be restarted".to_owned());
     }
-    if is_read_only_endpoint() {
+    if transaction.is_admitted && is_read_only_endpoint() {
         admit_moved_transaction();
     }
     settings::save_modes(&transaction.assigned_modes);

@@ -1,0 +1,36 @@
+//! Keeps a cancel request that arrives during a commit from failing the statement that has committed.
+//!
+//! A commit can wait long for the log. PostgreSQL would act on the request at its next log message, such as the statement's
+//! duration, and the client would take that error for a rollback.
+
+use std::cell::Cell;
+
+use crate::postgres::read_global;
+use crate::session_state::sys;
+
+thread_local! {
+    /// The start time of the protocol message that was cancelled during its commit.
+    static CANCELLED_MESSAGE_TIME: Cell<Option<sys::TimestampTz>> = const { Cell::new(None) };
+}
+
+/// Runs once a write has committed.
+pub fn defer_cancellation() {
+    // A statement that commits internally, such as CALL, has more work that the request must stop.
+    let is_statement_over = read_global!(MyBackendType) == sys::B_BACKEND && read_global!(ActivePortal).is_null();
+    // SAFETY: these are plain variables of this process.
+    unsafe {
+        if is_statement_over && (&raw mut sys::QueryCancelPending).replace(0) != 0 {
+            CANCELLED_MESSAGE_TIME.set(Some(sys::GetCurrentStatementStartTimestamp()));
+        }
+    }
+}
+
+/// Runs before each statement. A deferred request cancels only a later statement of its own query.
+pub fn resume_cancellation() {
+    // SAFETY: this is what the handler of a cancel request does.
+    unsafe {
+        if CANCELLED_MESSAGE_TIME.take().is_some_and(|time| time == sys::GetCurrentStatementStartTimestamp()) {
+            (sys::QueryCancelPending, sys::InterruptPending) = (1, 1);
+        }
+    }
+}
