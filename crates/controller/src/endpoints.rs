@@ -140,6 +140,7 @@ async fn leave_lost_branch(
         }
         let mut endpoint = EndpointRecord { transfer: None, commit_deadline: None, ..current.value.clone() };
         (endpoint.branch, endpoint.version) = (target.id, current.version + 1);
+        endpoint.last_move_version = endpoint.version;
         endpoint.unfenced_branches.retain(|branch| *branch != target.id);
         if !endpoint.is_read_only {
             endpoint.read_only_branches.retain(|branch| *branch != target.id);
@@ -217,6 +218,7 @@ async fn build_route_change(
     set_branch(&mut endpoint, branch.id);
     // A read-write endpoint's backends must log in after its transfer has replaced the logins.
     if endpoint.is_read_only && current.branch != branch.id {
+        endpoint.last_move_version = endpoint.version;
         let preparation = PrepareRoute {
             endpoint: endpoint.name.clone(),
             current_branch: current.branch,
@@ -357,6 +359,7 @@ async fn end_transfer(
             ended.read_only_branches.clone_from(&transfer.previous_read_only_branches);
             ended.commit_deadline = None;
         } else {
+            ended.last_move_version = ended.version;
             // The branch gets production's commits, so it must not expire once the endpoint has left it. Its logins are
             // production's, so `--restore-logins` must not replace them.
             let branch = metadata.get_required::<BranchRecord>(&endpoint.branch).await?;

@@ -94,7 +94,11 @@ pub async fn build_limited_creation(
     // Each creation rewrites the token's record, so concurrent ones conflict and count again.
     let record = controller.metadata.get_required::<TokenRecord>(name).await?;
     let branches = controller.metadata.list_records::<BranchRecord>(&()).await?;
-    let owned = branches.iter().filter(|branch| branch.owner.as_ref() == Some(name) && branch.deleted_at.is_none());
+    let mut deleted_databases = controller.metadata.list_records::<DatabaseRecord>(&()).await?;
+    deleted_databases.retain(|database| database.deleted_at.is_some());
+    let owned = (branches.iter())
+        .filter(|branch| branch.owner.as_ref() == Some(name) && branch.deleted_at.is_none())
+        .filter(|branch| deleted_databases.iter().all(|database| database.id != branch.id.get_database()));
     if owned.count() >= max_count as usize {
         return Err(Error::refused(format!(
             "token {name} has reached its limit of {max_count} branches; delete one first"

@@ -1,6 +1,8 @@
 //! What only a gateway that is a node has: etcd's records, calls to other nodes, and the cluster's secret.
 
 use std::fmt::Display;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use branchline_metadata::records::{
@@ -38,6 +40,7 @@ pub struct Cluster {
     computes: TableCache<ComputeRecord>,
     statuses: TableCache<ComputeStatusRecord>,
     nodes: TableCache<NodeRecord>,
+    was_registered: AtomicBool,
     backup_progress: BackupProgress,
 }
 
@@ -63,6 +66,7 @@ impl Cluster {
             computes: metadata.watch_table().await?,
             statuses: metadata.watch_table().await?,
             nodes: metadata.watch_table().await?,
+            was_registered: AtomicBool::new(false),
             backup_progress: BackupProgress::start(metadata).await?,
         })
     }
@@ -86,6 +90,7 @@ impl Cluster {
         self.endpoints.get_record(key).map(|record| EndpointState {
             branch: record.branch,
             version: record.version,
+            last_move_version: record.last_move_version,
             is_read_only: record.is_read_only,
             has_pending_transfer: record.get_pending_transfer().is_some(),
         })
@@ -162,8 +167,11 @@ impl Cluster {
         self.backup_progress.wait_for_revision(revision, BACKUP_TIMEOUT).await.add_context(|| format!("{name} is new"))
     }
 
+    /// A removed gateway stays drained, because no swap or route change waits for it.
     pub fn is_draining(&self) -> bool {
-        self.nodes.get_record(&self.own_name).is_some_and(|node| node.is_draining)
+        let node = self.nodes.get_record(&self.own_name);
+        let was_registered = self.was_registered.fetch_or(node.is_some(), SeqCst);
+        node.map_or(was_registered, |node| node.is_draining)
     }
 
     pub async fn wait_for_drain_state(&self, is_draining: bool) {

@@ -110,6 +110,12 @@ impl Directory {
         Ok(self.find_server(branch).map(|server| Target { branch, endpoint, server }))
     }
 
+    /// Tells whether the route has served no other branch since it pointed to `target`.
+    pub fn has_stayed_at(&self, route: &Route, target: &Target) -> bool {
+        let (Route::Endpoint(key), Some(endpoint)) = (route, &target.endpoint) else { return false };
+        self.upstream.find_endpoint(key).is_some_and(|state| state.last_move_version <= endpoint.version)
+    }
+
     pub fn find_server(&self, branch: BranchId) -> Option<ServerAddress> {
         let promoted_server = self.promotions.lock().get(&branch).map(|promotion| promotion.server.clone());
         promoted_server.or_else(|| self.find_cached_server(branch))

@@ -18,6 +18,8 @@ use crate::route::{ENDPOINT_SETTING, RouteName, StartupParameters};
 pub struct EndpointState {
     pub branch: BranchId,
     pub version: u64,
+    /// As in `EndpointRecord`.
+    pub last_move_version: u64,
     pub is_read_only: bool,
     /// `branch` is still getting the endpoint's logins and sequences.
     pub has_pending_transfer: bool,

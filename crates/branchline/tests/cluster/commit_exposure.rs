@@ -4,11 +4,12 @@
 //! and waits in the server until a file appears.
 
 use std::path::Path;
+use std::time::Duration;
 
 use branchline_local_cluster::Role;
 use branchline_runtime::create_postgres_temp_directory;
 use futures::future::{join_all, join3};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 use tokio_postgres::{Client, SimpleQueryMessage};
 
 use crate::admission::build_wait_loop;
@@ -18,6 +19,8 @@ use crate::server_library::compile_server_library;
 const FLUSH_WAIT_EVENTS: &str = "'WalSync', 'WALWrite'";
 const PIPELINED_WAIT_EVENTS: &str = "'SyncRep'";
 const VISIBLE_STATE: &str = "concat_ws(' ', (SELECT count(*) FROM orders), (SELECT count(*) FROM drafts), (SELECT count(*) FROM pg_prepared_xacts))";
+const DESCRIBE_PROCESSES: &str =
+    "string_agg(concat_ws(' ', pid, backend_type, state, wait_event, right(query, 60)), '; ') FROM pg_stat_activity";
 
 pub struct Session {
     pub client: Client,
@@ -43,6 +46,13 @@ pub fn build_wait_for_event(session: &Session, wait_events: &str) -> String {
     ))
 }
 
+async fn query_last_value(client: &Client, sql: &str) -> String {
+    match &client.simple_query(sql).await.unwrap()[..] {
+        [.., SimpleQueryMessage::Row(row), _] => row.get(0).unwrap().to_owned(),
+        messages => panic!("{sql} returned {messages:?}"),
+    }
+}
+
 /// Pauses two log servers and runs `statements`. Another session runs `observer_sql` and evaluates `expression`, and
 /// then the servers resume. Returns that value, and whether each statement succeeded.
 pub async fn observe_without_quorum(
@@ -53,15 +63,19 @@ pub async fn observe_without_quorum(
 ) -> (String, Vec<bool>) {
     let observer = open_session(cluster).await;
     let monitor = open_session(cluster).await.client;
+    let reporter = open_session(cluster).await.client;
     let signal_two_log_servers = |signal| {
         for name in &cluster.list_node_names(Role::LogServer)[1..] {
             cluster.signal_node(name, signal);
         }
     };
     let gate_directory = create_postgres_temp_directory().unwrap();
-    let gate_path = gate_directory.path().join("open");
-    let wait_for_gate =
-        build_wait_loop(&format!("pg_stat_file('{}', true) IS DISTINCT FROM NULL", gate_path.display()));
+    let [gate_path, report_path] = ["open", "report"].map(|name| gate_directory.path().join(name));
+    let [wait_for_gate, wait_for_report] = [&gate_path, &report_path]
+        .map(|path| build_wait_loop(&format!("pg_stat_file('{}', true) IS DISTINCT FROM NULL", path.display())));
+    // After a timeout, this tells what each process awaits.
+    let report_sql = format!("{wait_for_report}; SELECT {DESCRIBE_PROCESSES}");
+    let report = tokio::spawn(async move { query_last_value(&reporter, &report_sql).await });
     let run_statement = async |(session, sql): &(&Session, &str)| {
         if sql.starts_with("COMMIT PREPARED") {
             // It needs a request of its own. The client sends both in one write, and the server reads them together.
@@ -73,13 +87,10 @@ pub async fn observe_without_quorum(
     };
     let observation = async {
         let sql = format!("SET update_process_title = on; {wait_for_gate}; {observer_sql}; SELECT {expression}");
-        match &observer.client.simple_query(&sql).await.unwrap()[..] {
-            [.., SimpleQueryMessage::Row(row), _] => row.get(0).unwrap().to_owned(),
-            messages => panic!("{expression} returned {messages:?}"),
-        }
+        query_last_value(&observer.client, &sql).await
     };
     let pause_quorum = async {
-        let session_count = statements.len() + 1;
+        let session_count = statements.len() + 2;
         let all_wait =
             format!("(SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'PgSleep') = {session_count}");
         monitor.batch_execute(&build_wait_loop(&all_wait)).await.unwrap();
@@ -91,7 +102,14 @@ pub async fn observe_without_quorum(
         signal_two_log_servers(Signal::CONT);
     };
     let sessions = join3(join_all(statements.iter().map(run_statement)), observation, pause_quorum);
-    let (results, value, ()) = timeout(TIMEOUT, sessions).await.expect(observer_sql);
+    let outcome = timeout(TIMEOUT, sessions).await;
+    std::fs::write(&report_path, "").unwrap();
+    let Ok((results, value, ())) = outcome else {
+        sleep(Duration::from_secs(5)).await;
+        signal_two_log_servers(Signal::CONT);
+        panic!("{observer_sql} timed out: {:?}", timeout(TIMEOUT, report).await);
+    };
+    report.await.unwrap();
     (value, results)
 }
 

@@ -154,7 +154,10 @@ async fn stop_idle_compute(controller: &Controller, compute: &ComputeRecord) -> 
     let branch = compute.branch;
     let branch_revision = controller.metadata.get_required::<BranchRecord>(&branch).await?.revision;
     let endpoints = controller.metadata.list_records::<EndpointRecord>(&branch.get_database()).await?;
-    if endpoints.iter().any(|endpoint| endpoint.branch == branch) && !is_database_deleted(controller, branch) {
+    // A route change seals the log of a previous branch without an assigned server, which would interrupt a clean stop.
+    let is_target =
+        endpoints.iter().any(|record| record.branch == branch || record.unfenced_branches.contains(&branch));
+    if is_target && !is_database_deleted(controller, branch) {
         return Ok(());
     }
     tracing::info!(%branch, "stopping an idle server");

@@ -123,8 +123,10 @@ impl Session<'_> {
         if let Some(backend) = departure.backend.take_if(|backend| backend.target == *target) {
             return Ok(Ok(backend));
         }
-        // A refused move of an endpoint leaves it on its branch, with a later version.
+        // A refused move of an endpoint leaves it on its branch, with a later version. So does a return from another
+        // branch, but the session's registrations and locks had no effect there.
         if let Some(version) = departure.backend.as_ref().and_then(|backend| backend.find_adoptable_version(target))
+            && self.gateway.directory.has_stayed_at(route, &departure.target)
             && !self.relay.tracker.is_in_transaction()
             && let Some(mut backend) = departure.backend.take()
             && self.gateway.run_attempt(route, route_target, backend.adopt_route_version(version)).await.is_ok()

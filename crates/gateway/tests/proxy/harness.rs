@@ -198,6 +198,7 @@ impl Setup {
             unfenced_branches: Vec::new(),
             read_only_branches: Vec::new(),
             departure_times: Default::default(),
+            last_move_version: 0,
             commit_deadline: None,
             transfer: None,
         };

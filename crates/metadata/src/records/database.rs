@@ -101,6 +101,9 @@ pub struct EndpointRecord {
     pub is_read_only: bool,
     /// Increases with every change of `branch`.
     pub version: u64,
+    /// The version of the latest move that has served clients. Any later one belongs to a pending or reverted move.
+    #[serde(default)]
+    pub last_move_version: u64,
     /// Previous targets whose servers may still accept an older version.
     pub unfenced_branches: Vec<BranchId>,
     /// Previous targets of a read-write endpoint. They refuse every client's writes until the endpoint returns.
