@@ -6,8 +6,8 @@
 
 use std::ffi::{CStr, c_int};
 use std::sync::Once;
-use std::sync::atomic::AtomicI64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicI64};
 
 use branchline_compute_shared::Backend;
 use branchline_types::Result;
@@ -48,6 +48,35 @@ fn create_physical_slot(call: Call) -> usize {
         prepare_wal_reservation();
     }
     call.run_original()
+}
+
+/// Runs before any output. A physical slot that reserved no WAL gets its first position from its consumer, in memory, and
+/// cleanup keeps only the WAL of saved positions. So a WAL sender then asks for a checkpoint, which saves the slot.
+pub fn save_first_position() {
+    /// This process has held a persistent slot without a position.
+    static HAD_NO_POSITION: AtomicBool = AtomicBool::new(false);
+    static REGISTRATION: Once = Once::new();
+    extern "C" fn save_at_exit(_: c_int, _: sys::Datum) {
+        save_first_position();
+    }
+
+    let slot = read_global!(MyReplicationSlot);
+    if read_global!(MyBackendType) != sys::B_WAL_SENDER || slot.is_null() {
+        return;
+    }
+    // SAFETY: this process owns the slot. A request without `CHECKPOINT_WAIT` takes only a spinlock, and the callback runs
+    // before the earlier one that releases the slot.
+    unsafe {
+        let data = slot.byte_add(sys::SLOT_DATA_OFFSET).cast::<sys::ReplicationSlotPersistentData>();
+        if sys::ReplicationSlotPersistentData::restart_lsn.read_value(data) != 0 {
+            if HAD_NO_POSITION.swap(false, Relaxed) {
+                sys::RequestCheckpoint(sys::CHECKPOINT_IMMEDIATE | sys::CHECKPOINT_FORCE);
+            }
+        } else if sys::ReplicationSlotPersistentData::persistency.read_value(data) == sys::RS_PERSISTENT {
+            HAD_NO_POSITION.store(true, Relaxed);
+            REGISTRATION.call_once(|| sys::before_shmem_exit(Some(save_at_exit), 0));
+        }
+    }
 }
 
 /// Call it for each log message. A replication command logs its first one before it takes any lock.

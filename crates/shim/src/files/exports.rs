@@ -124,6 +124,7 @@ fn send_to_client(socket: c_int, bytes: &[u8]) -> rustix::io::Result<usize> {
         return Err(Errno::PIPE);
     }
     crate::wal_sender::commit_partial_record(socket);
+    crate::slots::save_first_position();
     // SAFETY: PostgreSQL never closes the socket, and passes no flags.
     let send_directly = || rustix::net::send(unsafe { BorrowedFd::borrow_raw(socket) }, bytes, SendFlags::empty());
     use_borrower(socket, |borrower| borrower.send_responses(bytes)).unwrap_or_else(send_directly)

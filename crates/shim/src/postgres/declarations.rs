@@ -167,7 +167,7 @@ declare_postgres_interface! {
         RelFileLocator { spcOid: Oid = 0, dbOid: Oid = 4, relNumber: Oid = 8 }
         RelationData { rd_rel: *mut FormData_pg_class = 56 }
         ReplicationSlot { effective_xmin: TransactionId = 12, effective_catalog_xmin: TransactionId = 16 }
-        ReplicationSlotPersistentData { persistency: ReplicationSlotPersistency = 68, xmin: TransactionId = 72, catalog_xmin: TransactionId = 76 }
+        ReplicationSlotPersistentData { persistency: ReplicationSlotPersistency = 68, xmin: TransactionId = 72, catalog_xmin: TransactionId = 76, restart_lsn: XLogRecPtr = 80 }
         RmgrData { rm_name: *const c_char = 0 }
         RunningTransactionsData {
             xcnt: c_int = 0, subxcnt: c_int = 4, subxid_status: c_uint = 8, nextXid: TransactionId = 12,
