@@ -14,6 +14,7 @@ use branchline_rpc::RpcRouter;
 use branchline_rpc::calls::conditional::Conditional;
 use branchline_rpc::calls::endpoint_state::*;
 use branchline_types::{BranchId, CatalogText, Result};
+use tokio_postgres::types::Type;
 
 pub use self::conditional::run_conditional_change;
 use crate::admin::{AdminSessions, convert_sql_error, query_json, roll_back_prepared_transactions};
@@ -25,6 +26,10 @@ use crate::superuser_password::apply_password_rotation;
 const MAX_REQUEST_BYTES: usize = 512 << 20;
 const PREPARED_TRANSACTIONS_QUERY: &str = "SELECT to_json(ARRAY(\
     SELECT format('%L in database %I', gid, database) FROM pg_prepared_xacts ORDER BY prepared))::text";
+const LOGICAL_SLOTS_QUERY: &str = "SELECT to_json(ARRAY(\
+    SELECT slot_name FROM pg_replication_slots WHERE slot_type = 'logical' AND NOT temporary))::text";
+const DROP_SLOTS_STATEMENT: &str = "SELECT pg_drop_replication_slot(slot_name)::text FROM pg_replication_slots \
+    WHERE slot_type = 'logical' AND NOT active AND slot_name::text = ANY($1)";
 
 pub fn build_routes(agent: &Arc<Agent>) -> Router {
     RpcRouter::new(agent.clone())
@@ -57,6 +62,14 @@ pub fn build_routes(agent: &Arc<Agent>) -> Router {
                 let result = sequences::advance_sequences(&server.admin, &databases).await;
                 server.shared.record_sequence_advance();
                 result
+            })
+            .await
+        })
+        .add_handler(|agent, Conditional { revisions, call: DropLogicalSlots { branch, names } }| async move {
+            run_conditional_change(&agent, branch, &revisions, async |server| {
+                let session = server.admin.open_unfenced_session().await?;
+                let result = session.query_typed(DROP_SLOTS_STATEMENT, &[(&names, Type::TEXT_ARRAY)]).await;
+                result.map(drop).map_err(convert_sql_error)
             })
             .await
         })
@@ -93,5 +106,6 @@ async fn read_write_state(admin: &AdminSessions, is_temporary: bool) -> Result<W
     // The history must have each `setval` that `sequences` reflect, also of a transaction that never commits.
     session.batch_execute("SET branchline.run_task = flush_wal").await.map_err(convert_sql_error)?;
     let prepared_transactions = prepared_transactions.iter().map(CatalogText::to_string).collect();
-    Ok(WriteState { logins, sequences, prepared_transactions, is_temporary })
+    let logical_slots = query_json(&session, LOGICAL_SLOTS_QUERY).await?;
+    Ok(WriteState { logins, sequences, prepared_transactions, logical_slots, is_temporary })
 }

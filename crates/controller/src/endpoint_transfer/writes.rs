@@ -9,12 +9,12 @@ use std::time::Duration;
 
 use branchline_log::MAX_CLOCK_SKEW;
 use branchline_metadata::records::{DatabaseRecord, EndpointRecord, PendingTransfer, ShardMapRecord, Transfer};
-use branchline_rpc::calls::endpoint_state::WriteState;
+use branchline_rpc::calls::endpoint_state::{DropLogicalSlots, WriteState};
 use branchline_types::{BranchId, Error, Result, ResultExt};
 use futures::future::try_join_all;
 
 use super::logins::transfer_logins;
-use super::reader::BranchReader;
+use super::reader::{BranchReader, call_server};
 use super::sequences::{SequenceTransfer, read_target_sequences, read_write_state};
 use crate::controller::Controller;
 use crate::preconditions::Preconditions;
@@ -179,6 +179,11 @@ pub async fn complete_transfer(
             Err(error) if transfer.is_forced => Some(describe_sequence_error(error)),
             Err(error) => return Err(error),
         };
+        // A consumer of such a slot would resume the target's at an LSN of the source, and skip the commits before it.
+        if !state.logical_slots.is_empty() {
+            let request = preconditions.wrap_call(DropLogicalSlots { branch: target, names: state.logical_slots });
+            call_server(controller, target, &request).await?;
+        }
         // The logins go last, because `reads` may point to the target, and a reverted move must not change its logins.
         transfer_logins(&reader, target, transfer.copies_logins.then_some(state.logins), preconditions).await?;
         let warning = stranded.into_iter().chain(sequence_warning).reduce(|first, second| format!("{first}; {second}"));

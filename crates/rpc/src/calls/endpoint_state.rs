@@ -84,6 +84,8 @@ pub struct WriteState {
     pub sequences: Vec<DatabaseSequences>,
     /// Each has the form `'GID' in database NAME`.
     pub prepared_transactions: Vec<String>,
+    /// The names of the persistent logical replication slots.
+    pub logical_slots: Vec<String>,
     /// The state is that of a temporary branch, which lacks the positions of unlogged sequences.
     pub is_temporary: bool,
 }
@@ -154,6 +156,14 @@ pub struct Sequence {
     /// The position was not read.
     pub is_locked: bool,
 }
+
+/// Drops each logical replication slot that has one of `names` and is not in use.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct DropLogicalSlots {
+    pub branch: BranchId,
+    pub names: Vec<String>,
+}
+define_call!(DropLogicalSlots => ());
 
 /// Does nothing if no transaction with this XID is prepared.
 #[derive(Debug, Serialize, Deserialize)]
