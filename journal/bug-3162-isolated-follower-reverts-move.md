@@ -10,4 +10,4 @@ lacks, it records nothing, and the command continues with the next controller.
 
 **Cost.** Such a follower answers about 5 s later. The leader does not wait for it.
 
-**Test.** `isolated_follower_does_not_revert_writes_move`.
+**Test.** `isolated_follower_does_not_revert_writes_move`. It depends on which controller finishes first, so it can pass without the fix.

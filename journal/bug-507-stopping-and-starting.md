@@ -14,4 +14,4 @@ The upload itself still has no timeout: giving up would lose the unlogged rows.
 **Cost.** A start that waits over 120 s for page servers is repeated.
 
 **Tests.** `stopping_agent_does_not_block_other_databases`, `postmaster_stopped_during_start_is_replaced` and
-`child_stopped_during_start_is_replaced`. No test waits for the 120 s.
+`child_stopped_during_start_is_replaced`. The unit test in `postmaster.rs` covers the 120 s.

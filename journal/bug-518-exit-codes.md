@@ -24,4 +24,5 @@ its target's server and advanced its sequences, which only leaves gaps.
 **Cost.** A forced swap whose replacement never became ready exits with 1, although it rolled nothing back.
 
 **Tests.** `refused_forced_swap_rolls_nothing_back`, `refused_cutover_stores_no_setting`, `refused_restore_creates_no_branch`,
-`refused_import_keeps_earlier_copy` and `refused_branch_creation_creates_no_branch`.
+`refused_import_keeps_earlier_copy` and `refused_branch_creation_creates_no_branch`. `late_refusals` covers `import --cutover`, `branch recover`
+and `cluster up`. No trigger of a late refusal is known for `gc` and `rotate-password`.

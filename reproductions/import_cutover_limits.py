@@ -172,3 +172,16 @@ def check_cutover_repairs_database_without_plpgsql(context):
     uri, list_languages = cluster.get_uri("shop"), "SELECT lanname FROM pg_language ORDER BY 1"
     assert_equal("committed IDs that are issued again", try_query(uri, LIST_REUSED_IDS), [])
     assert_equal("languages", run_query(uri, list_languages), run_query(source.uri, list_languages))
+
+
+@define_case(timeout_seconds=150)
+def check_import_refuses_missing_library_of_closed_database(context):
+    """Trigger: a database that allows no connections uses a library that no compute host has. Control: it allows them."""
+    cluster, source = context.start_cluster(*CLUSTER_FLAGS), start_source(context)
+    run_query(source.uri, "CREATE DATABASE seed")
+    # Only the catalog entry matters, and CREATE FUNCTION would load the library.
+    rename_library = "UPDATE pg_proc SET probin = '$libdir/absent' WHERE proname = 'plpgsql_validator'"
+    run_query(make_conninfo(source.uri, dbname="seed"), rename_library)
+    run_query(source.uri, f"ALTER DATABASE seed ALLOW_CONNECTIONS {not context.should_inject_fault}")
+    result = cluster.run_command("database", "import", "shop", "--from", source.uri, "--cache-size", "32MB")
+    assert_true(result.exit_code == 3 and "absent" in str(result.error), f"import: {result}")

@@ -223,3 +223,27 @@ async fn forward_log(
     }
     Ok(())
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::directory::DirectoryAllocator;
+
+    #[tokio::test]
+    async fn start_that_never_becomes_ready_times_out_and_is_killed() {
+        let parent = tempfile::tempdir().unwrap();
+        let directory =
+            DirectoryAllocator::new(parent.path().join("servers"), None).unwrap().create_directory().unwrap();
+        let mut command = Command::new("/bin/sleep");
+        command.arg("3600");
+        let postmaster = Postmaster::spawn(command, &directory, None, None).await.unwrap();
+        let mut start = std::pin::pin!(postmaster.wait_until_ready());
+        assert!(futures::poll!(&mut start).is_pending());
+        tokio::time::pause();
+        tokio::time::advance(START_TIMEOUT).await;
+        tokio::time::resume();
+        let error = tokio::time::timeout(START_TIMEOUT / 2, start).await.expect("the start has ended").unwrap_err();
+        assert!(error.message.contains("did not start"), "{error}");
+        assert!(postmaster.exit_status.borrow().is_some());
+    }
+}

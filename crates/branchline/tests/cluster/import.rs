@@ -1,15 +1,17 @@
 //! `database import` from a running stock server.
 
+use std::path::Path;
 use std::process::Stdio;
 use std::sync::Arc;
 
 use branchline_local_cluster::Role;
-use branchline_runtime::{StockServer, StopMode, install_postgres, run_command};
+use branchline_runtime::{StockServer, StopMode, create_postgres_temp_directory, install_postgres, run_command};
 use tokio::process::{Child, Command};
 
 use crate::cold_branch::check_cold_branch;
 use crate::cold_branch::run_client_program;
 use crate::harness::{TestCluster, get_text, wait_until};
+use crate::server_library::compile_server_library;
 
 const CONTENTS_QUERY: &str = "
     SELECT count(*), sum(hashtext(t::text)) FROM pgbench_accounts t UNION ALL
@@ -220,6 +222,29 @@ async fn failed_cutover_is_not_finished_unnoticed_without_the_later_commits() {
     cluster.run_json(&cutover).await;
     assert_eq!(cluster.run_sql("shop", "COMMIT PREPARED 'early'; TABLE notes").await, "1");
     wait_until("the setting applies", async || cluster.run_sql("shop", "SHOW min_wal_size").await == "96MB").await;
+}
+
+#[tokio::test]
+async fn cutover_whose_server_cannot_start_is_finished_with_force_and_another_setting() {
+    let cluster = TestCluster::start().await;
+    let source = start_source(&[]);
+    source
+        .run_sql("CREATE TABLE notes (id int); BEGIN; INSERT INTO notes VALUES (1); PREPARE TRANSACTION 'early'")
+        .unwrap();
+    let directory = create_postgres_temp_directory().unwrap();
+    let source_path = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/extensions/failing_library.c");
+    let library = compile_server_library(&source_path, directory.path());
+    let setting = format!("--set=shared_preload_libraries={}", library.display());
+    cluster.run_json(&["database", "import", "shop", "--from", &source.get_uri(), "--cache-size=32MB", &setting]).await;
+    let message = cluster.expect_failure(1, &["database", "cutover", "shop"]).await;
+    assert!(message.contains("failing_library found a prepared transaction"), "{message}");
+    assert_eq!(cluster.run_json(&["database", "list"]).await, serde_json::json!([]));
+
+    source.run_sql("INSERT INTO notes VALUES (2)").unwrap();
+    let cutover = ["database", "cutover", "shop", "--set=shared_preload_libraries=", "--force"];
+    assert!(cluster.expect_failure(3, &cutover[..4]).await.contains("--force"));
+    cluster.run_json(&cutover).await;
+    assert_eq!(cluster.run_sql("shop", "COMMIT PREPARED 'early'; TABLE notes").await, "1");
 }
 
 #[tokio::test]

@@ -94,6 +94,17 @@ fn the_third_replica_gets_batches_until_a_commit_needs_it() {
 }
 
 #[test]
+fn a_writer_with_suspended_commits_refuses_a_handover() {
+    let mut writer = Writer::new();
+    writer.append_record(100);
+    writer.acknowledge_chunks(&[0, 1, 2]);
+    writer.protocol.set_commits_suspended(true, writer.now);
+    assert!(writer.protocol.hand_over_epoch().is_none() && !writer.protocol.has_handed_over());
+    writer.protocol.set_commits_suspended(false, writer.now);
+    assert!(writer.protocol.hand_over_epoch().is_some());
+}
+
+#[test]
 fn a_lagging_replica_catches_up_gradually_until_a_commit_needs_it() {
     let mut writer = Writer::new();
     for _ in 0..140 {
