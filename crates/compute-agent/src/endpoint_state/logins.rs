@@ -41,7 +41,7 @@ pub async fn replace_logins(agent: &Agent, admin: &AdminSessions, call: &Replace
     let identities: HashSet<_> = current.roles.iter().map(|role| (role.oid, &role.name, &role.settings)).collect();
     let is_unchanged = |role: &Role| identities.contains(&(role.oid, &role.name, &role.settings));
     let needs_history = !expected.roles.iter().all(is_unchanged) || !has_dropped_roles(&current, expected);
-    let (history, origins) = match call.source.filter(|_| needs_history) {
+    let (history, mut origins) = match call.source.filter(|_| needs_history) {
         Some(source) => {
             let counters = &mut ForkCounters::new(agent);
             let head_lsn = agent.get_primary(call.branch).await?.writer.get_committed_position().lsn;
@@ -51,6 +51,9 @@ pub async fn replace_logins(agent: &Agent, admin: &AdminSessions, call: &Replace
         }
         None => (SharedHistory::COMPLETE, RoleOrigins::default()),
     };
+    if let Some(source) = call.source.filter(|_| call.is_production) {
+        origins.add_previous_production(source.branch, &current);
+    }
 
     let mut target_oids = match_roles(&current, expected, history, &origins);
     let new_roles: Vec<_> = expected.roles.iter().filter(|role| !target_oids.contains_key(&role.oid)).collect();

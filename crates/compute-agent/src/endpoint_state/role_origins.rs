@@ -3,8 +3,11 @@
 //! A role's origin is the branch that created it and its OID there, as `BRANCH:OID`. A copy stores that in a marker: a row of
 //! `pg_shdescription` whose class is that catalog itself, which no dump includes and `DROP ROLE` leaves behind. The other
 //! roles of a production branch get empty markers, so that their drops show too. A copy passes on the markers of dropped roles.
+//!
+//! A move of `writes` adds one for `BRANCH:*`: the target has received all roles of that branch, so any that it lacks was dropped.
 
 use std::collections::{HashMap, HashSet};
+use std::fmt::Display;
 
 use branchline_rpc::calls::endpoint_state::{Logins, Role};
 use branchline_types::{BranchId, Error, ForkPoint, Lsn, Result};
@@ -54,6 +57,10 @@ impl<'a> ForkCounters<'a> {
         }
         Ok(format!("{branch}:{oid}"))
     }
+}
+
+fn format_wildcard_origin(branch: impl Display) -> String {
+    format!("{branch}:*")
 }
 
 fn parse_origin(origin: &str) -> Option<(&str, u32)> {
@@ -112,7 +119,11 @@ impl RoleOrigins {
             let origin = counters.find_origin(target, role.oid, &role.origin).await?;
             // A branch that has created both roles did not do so independently.
             let is_replaced = parse_origin(&origin).is_some_and(|(creator, oid)| {
-                namesake_creator == Some(&creator) || (creator == source_id && !source_oids.contains(&oid))
+                namesake_creator == Some(&creator)
+                    || match creator == source_id {
+                        true => !source_oids.contains(&oid),
+                        false => dropped_origins.contains(&format_wildcard_origin(creator)),
+                    }
             });
             if let Some(oid) = oids_by_origin.remove(&origin) {
                 result.matches.insert(oid, role.oid);
@@ -123,6 +134,14 @@ impl RoleOrigins {
         current.dropped_roles.values().flatten().for_each(|origin| _ = dropped_origins.remove(origin));
         result.new_dropped_origins = dropped_origins;
         Ok(result)
+    }
+
+    /// Records that the target, whose logins are `current`, succeeds `source` as production.
+    pub fn add_previous_production(&mut self, source: BranchId, current: &Logins) {
+        let origin = format_wildcard_origin(source);
+        if !current.dropped_roles.values().flatten().any(|known| *known == origin) {
+            self.new_dropped_origins.insert(origin);
+        }
     }
 }
 

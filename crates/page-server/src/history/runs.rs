@@ -45,8 +45,13 @@ fn is_in_succession(run: &BatchRun, commit: &NotableCommit) -> bool {
             == (&batch.database, &batch.role, &batch.application_name)
 }
 
+/// A parent has no count if only its children were named. Such a change is listed, but links no batches.
+fn iterate_counted_changes(run: &BatchRun) -> impl Iterator<Item = &TableChange> {
+    run.first_commit.summary.changes.iter().filter(|change| change.row_count.is_some())
+}
+
 fn has_target(run: &BatchRun, change: &TableChange) -> bool {
-    run.first_commit.summary.changes.iter().any(|existing| is_same_target(existing, change))
+    iterate_counted_changes(run).any(|existing| is_same_target(existing, change))
 }
 
 /// Cascades and triggers change other tables in some batches only, so one of the batch's large changes in the run suffices.
@@ -80,8 +85,7 @@ pub fn extend_run(run: &mut BatchRun, addition: BatchRun) {
     total.is_incomplete |= commit.summary.is_incomplete;
     for change in commit.summary.changes {
         if let Some(existing) = total.changes.iter_mut().find(|existing| is_same_target(existing, &change)) {
-            existing.row_count =
-                existing.row_count.zip(change.row_count).map(|(left, right)| left.saturating_add(right));
+            existing.row_count = existing.row_count.into_iter().chain(change.row_count).reduce(u64::saturating_add);
         } else if total.changes.len() < MAX_RUN_CHANGES {
             total.changes.push(change);
         } else {
@@ -228,8 +232,7 @@ impl RunTable {
         let Some(&oldest_index) = indexes.first() else { return vec![self.open_run(batch, writes)] };
         // A batch that changes the tables of several runs joins them, so that their rows count towards one total.
         let oldest_run = &self.open_runs[oldest_index];
-        let is_disjoint =
-            |run: &BatchRun| !run.first_commit.summary.changes.iter().all(|change| has_target(oldest_run, change));
+        let is_disjoint = |run: &BatchRun| !iterate_counted_changes(run).all(|change| has_target(oldest_run, change));
         indexes.retain(|&index| {
             index == oldest_index || (is_unlisted(&self.open_runs[index]) && is_disjoint(&self.open_runs[index]))
         });
