@@ -171,7 +171,8 @@ def use_connection_during_refused_move(context, database, uri):
     preparation = start_thread(writer.execute, f"SELECT pg_sleep({delay_seconds}); PREPARE TRANSACTION 'order'")
     wait_until(preparation.done, 0.3 if context.should_inject_fault else 60)
     result = cluster.run_command("endpoint", "set", "shop", "writes", "--branch", "other")
-    require_equal(f"exit code of {result}", result.exit_code, REFUSED_EXIT_CODE)
+    # With the trigger, the waiting query outlasts the move's timeout, after which a revert is a failure.
+    require_equal(f"exit code of {result}", result.exit_code, 1 if context.should_inject_fault else REFUSED_EXIT_CODE)
     path.touch()
     responses = client.receive_responses(final_count=2)
     assert_equal(f"errors ({client.last_error})", list_errors(responses), [])

@@ -231,9 +231,10 @@ mod tests {
 
     #[tokio::test]
     async fn start_that_never_becomes_ready_times_out_and_is_killed() {
-        let parent = tempfile::tempdir().unwrap();
+        let parent = branchline_runtime::create_postgres_temp_directory().unwrap();
         let directory =
             DirectoryAllocator::new(parent.path().join("servers"), None).unwrap().create_directory().unwrap();
+        directory.transfer_ownership().unwrap();
         let mut command = Command::new("/bin/sleep");
         command.arg("3600");
         let postmaster = Postmaster::spawn(command, &directory, None, None).await.unwrap();

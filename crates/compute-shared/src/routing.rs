@@ -28,6 +28,8 @@ pub struct Routing {
     pub(crate) min_versions: BTreeMap<String, u64>,
     /// The latest decision of the read-write endpoint about this branch, with its route version.
     pub(crate) write_fence: (u64, WriteFence),
+    /// The route version of the latest [`WriteFence::AllTransactions`], which stays when the endpoint returns.
+    pub(crate) closing_version: u64,
     pub(crate) duties: Duties,
     /// Only gateways evaluate the rules, so other hosts must not connect directly.
     pub has_access_rules: bool,
@@ -52,6 +54,16 @@ impl Routing {
     /// Tells whether `route_version` of the read-write endpoint is known to point to this branch.
     pub fn is_writing_route(&self, route_version: u64) -> bool {
         self.write_fence == (route_version, WriteFence::None)
+    }
+
+    /// Returns the latest version of the read-write endpoint that the server or a connection knows of.
+    pub fn get_known_version(&self, route_version: Option<u64>) -> u64 {
+        self.write_fence.0.max(route_version.unwrap_or(0))
+    }
+
+    /// Tells whether a transaction that began at `known_version` has outlasted a move, whatever has followed it.
+    pub fn has_closed_since(&self, known_version: u64) -> bool {
+        self.closing_version > known_version
     }
 
     /// A connection with a later `route_version` shows that the endpoint has returned, before the agent learns of it.
@@ -178,7 +190,12 @@ impl SharedServer {
 
     /// Has no effect after a call with a later `route_version`, or with the same one and a stricter `fence`.
     pub fn set_write_fence(&self, route_version: u64, fence: WriteFence) -> Result<()> {
-        self.update_routing(|routing| routing.write_fence = routing.write_fence.max((route_version, fence)))?;
+        self.update_routing(|routing| {
+            routing.write_fence = routing.write_fence.max((route_version, fence));
+            if let (version, WriteFence::AllTransactions) = routing.write_fence {
+                routing.closing_version = version;
+            }
+        })?;
         self.confirm_route_change()
     }
 }

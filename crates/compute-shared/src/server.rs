@@ -141,6 +141,7 @@ impl SharedServer {
             routes,
             min_versions: Default::default(),
             write_fence: Default::default(),
+            closing_version: 0,
             duties: Default::default(),
             has_access_rules: false,
         };

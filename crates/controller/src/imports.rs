@@ -99,6 +99,7 @@ pub async fn start_import(controller: &Controller, request: &RequestId, options:
             cutover: None,
             repairs: Default::default(),
             copied_templates: Default::default(),
+            has_all_repairs: true,
         };
         let creation = CreationRecord {
             database: pending.database.id,
@@ -270,6 +271,12 @@ async fn check_cutover(
     databases::assign_settings(&mut database.settings, &options.settings)?;
     if !options.settings.is_empty() {
         controller.call_node(&import.node, &databases::build_validation(&database), CALL_TIMEOUT).await?;
+    }
+    if !import.has_all_repairs && !options.force {
+        return Err(Error::refused(format!(
+            "an earlier release began this import, so sequences and databases that the source has rewritten or copied \
+             since can be wrong; run `branchline database cancel-import {name}` and import again, or pass --force"
+        )));
     }
     check_cutover_is_current(import, request, options.force)?;
     match describe_import(controller, import).state {

@@ -42,6 +42,8 @@ static IS_ADMITTED: AtomicBool = AtomicBool::new(false);
 static HAS_COMMITTED_INTERNALLY: AtomicBool = AtomicBool::new(false);
 /// The current transaction began after the read-write endpoint had left the branch.
 static IS_WRITE_FENCED: AtomicBool = AtomicBool::new(false);
+/// The read-write endpoint's version when the current transaction began, or the maximum before its first statement.
+static ADMISSION_VERSION: AtomicU64 = AtomicU64::new(u64::MAX);
 /// The current transaction counts among the server's pending commits.
 static IS_COMMITTING: AtomicBool = AtomicBool::new(false);
 static IS_GATEWAY_CONNECTION: AtomicBool = AtomicBool::new(false);
@@ -253,6 +255,9 @@ fn admit_statement(has_old_snapshot: impl Fn() -> bool) {
 /// Makes the current transaction read-only if its endpoint or the branch's fence requires it.
 pub fn enforce_read_only() {
     if !IS_ADMITTED.load(Relaxed) || HAS_COMMITTED_INTERNALLY.load(Relaxed) {
+        // This goes first, so that no fence falls between the two reads unnoticed.
+        let version = get_server().get_routing().map_or(0, |routing| routing.get_known_version(get_writing_version()));
+        ADMISSION_VERSION.store(version, Relaxed);
         IS_WRITE_FENCED.store(get_write_fence() != WriteFence::None, Relaxed);
     }
     // PostgreSQL then refuses writes by itself, also after BEGIN READ WRITE.
@@ -274,10 +279,14 @@ fn get_write_fence() -> WriteFence {
     if read_global!(MyBackendType) == sys::B_AUTOVAC_WORKER {
         return WriteFence::None;
     }
+    let routing = get_server().get_routing();
+    routing.map_or(WriteFence::AllTransactions, |routing| routing.get_write_fence(get_writing_version()))
+}
+
+/// Returns the connection's route version, if a gateway has routed it through the read-write endpoint.
+fn get_writing_version() -> Option<u64> {
     let is_writing_route = !IS_READ_ONLY.load(Relaxed) && !ENDPOINT.lock().expect("a panic aborts").is_empty();
-    let route_version =
-        (is_writing_route && !crate::login_origin::is_direct_client()).then(|| ROUTE_VERSION.load(Relaxed));
-    get_server().get_routing().map_or(WriteFence::AllTransactions, |routing| routing.get_write_fence(route_version))
+    (is_writing_route && !crate::login_origin::is_direct_client()).then(|| ROUTE_VERSION.load(Relaxed))
 }
 
 fn set_route_version(version: u64) {
@@ -348,7 +357,10 @@ pub fn check_transaction_may_write() {
     if get_server().is_released() {
         raise_error(sys::ERROR, SERIALIZATION_FAILURE, REPLACEMENT_MESSAGE.to_owned());
     }
-    if get_write_fence() == WriteFence::AllTransactions {
+    // After a return of the endpoint, the transaction can hold sequence values that the other branch has issued too.
+    let has_outlasted_move =
+        || get_server().get_routing().is_ok_and(|routing| routing.has_closed_since(ADMISSION_VERSION.load(Relaxed)));
+    if get_write_fence() == WriteFence::AllTransactions || has_outlasted_move() {
         let message = "cannot commit: the endpoint \"writes\" has moved to another branch since the transaction began";
         raise_error(sys::ERROR, SERIALIZATION_FAILURE, message.to_owned());
     }
@@ -363,6 +375,7 @@ pub fn finish_transaction() {
     // A statement that commits internally, such as CALL, has had effects, so it cannot move to another server.
     let is_internal = !read_global!(ActivePortal).is_null();
     HAS_COMMITTED_INTERNALLY.store(is_internal, Relaxed);
+    ADMISSION_VERSION.store(u64::MAX, Relaxed);
     if !is_internal {
         IS_ADMITTED.store(false, Relaxed);
         IS_WRITE_FENCED.store(false, Relaxed);

@@ -5,6 +5,7 @@ use std::process::Stdio;
 use std::sync::Arc;
 
 use branchline_local_cluster::Role;
+use branchline_metadata::records::ImportRecord;
 use branchline_runtime::{StockServer, StopMode, create_postgres_temp_directory, install_postgres, run_command};
 use tokio::process::{Child, Command};
 
@@ -245,6 +246,22 @@ async fn cutover_whose_server_cannot_start_is_finished_with_force_and_another_se
     assert!(cluster.expect_failure(3, &cutover[..4]).await.contains("--force"));
     cluster.run_json(&cutover).await;
     assert_eq!(cluster.run_sql("shop", "COMMIT PREPARED 'early'; TABLE notes").await, "1");
+}
+
+#[tokio::test]
+async fn cutover_of_an_earlier_releases_import_needs_force() {
+    let cluster = TestCluster::start().await;
+    let source = start_source(&[]);
+    cluster.run_json(&["database", "import", "shop", "--from", &source.get_uri(), "--cache-size=32MB"]).await;
+    let remove_field = |import: &mut ImportRecord| {
+        let mut value = serde_json::to_value(&*import).unwrap();
+        value.as_object_mut().unwrap().remove("has_all_repairs").unwrap();
+        *import = serde_json::from_value(value).unwrap();
+        Ok(())
+    };
+    cluster.open_metadata().update_record(&"shop".to_owned(), remove_field).await.unwrap();
+    assert!(cluster.expect_failure(3, &["database", "cutover", "shop"]).await.contains("cancel-import"));
+    cluster.run_json(&["database", "cutover", "shop", "--force"]).await;
 }
 
 #[tokio::test]

@@ -26,6 +26,9 @@ pub struct ImportRecord {
     /// The OIDs of the databases that `STRATEGY file_copy` copied during the base backup. Recorded like `repairs`.
     #[serde(default)]
     pub copied_templates: BTreeSet<u32>,
+    /// False if an earlier release began the import, and so recorded neither `repairs` nor `copied_templates`.
+    #[serde(default)]
+    pub has_all_repairs: bool,
 }
 define_record!(ImportRecord, "imports", String, |import| import.name.clone());
 
