@@ -8,4 +8,4 @@ lost timeline is retried whenever nothing else is pending, so the schedule alway
 **Fix.** A new `.backup` file goes first. If the command refuses it, it goes first again only after 20 s, because each refusal costs the
 segments 2 s.
 
-**Test.** `base_backup_ends_beside_refused_history_file_of_lost_timeline`.
+**Tests.** `base_backup_ends_beside_refused_history_file_of_lost_timeline` and `base_backup_ends_while_archiver_is_never_idle`.

@@ -1,9 +1,19 @@
 """Base backups of an archiving database after `metadata restore`, or after another cause of an alias."""
 
 from .backup_outages import FAILING_BACKUPS, lose_and_restore_etcd
-from .harness import assert_equal, assert_true, define_case, require_condition, run_query, try_query, wait_until
+from .harness import (
+    assert_equal,
+    assert_true,
+    define_case,
+    require_condition,
+    run_query,
+    start_thread,
+    try_query,
+    wait_until,
+)
 from .operators import COUNT_ORDERS, INSERT_ORDERS, start_archiving_database, start_test_branch
 from .operators_support import (
+    CLUSTER_FLAGS,
     StockServer,
     build_archive_flags,
     create_shared_directory,
@@ -102,3 +112,27 @@ def check_new_backup_recovers_after_deletion_of_older_history_files(context):
     for path in archive_directory.glob("*.history"):
         path.unlink()
     assert_new_backup_recovers_after_swap(context, cluster, uri, archive_directory)
+
+
+@define_case(timeout_seconds=200)
+def check_base_backup_ends_while_archiver_is_never_idle(context):
+    """Trigger: writes keep the archiver a few segments behind. Control: they stop once the backup has begun."""
+    cluster, archive_directory = context.start_cluster(*CLUSTER_FLAGS), create_shared_directory(context)
+    *flags, command = build_archive_flags(archive_directory)
+    uri = cluster.create_database("shop", *flags, command.replace("archive_command=", "archive_command=sleep 0.5; "))
+    pending_paths = []
+
+    def add_segment(connection):
+        pending_paths[:] = [path for path in pending_paths if not path.exists()]
+        if len(pending_paths) < 8:
+            connection.execute("SELECT pg_logical_emit_message(false, 'test', '')")
+            [(name,)] = connection.execute("SELECT pg_walfile_name(pg_switch_wal() - 1)")
+            pending_paths.append(archive_directory / name)
+
+    clients = context.start_clients(uri, [add_segment], 0.02)
+    require_condition(wait_until(lambda: len(pending_paths) == 8, 30), "the archiver has no backlog")
+    backup = start_thread(run_query, uri, *RUN_BACKUP)
+    if not context.should_inject_fault:
+        clients.stop_threads()
+    wait_until(lambda: backup.done() or len(list(archive_directory.iterdir())) > 80, 150)
+    assert_true(backup.done(), f"pg_backup_stop still waits, with {run_query(uri, ARCHIVER_QUERY)} archived and failed")

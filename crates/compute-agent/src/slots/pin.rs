@@ -7,7 +7,7 @@ use branchline_compute_shared::SharedServer;
 use branchline_metadata::records::{BranchRecord, SlotPinRecord};
 use branchline_metadata::{Metadata, Transaction};
 use branchline_postgres_format::SlotState;
-use branchline_types::{BranchId, Error, Lsn, Result};
+use branchline_types::{BranchId, Error, Result};
 
 use super::read_state_files;
 use crate::directory::ServerDirectory;
@@ -25,10 +25,10 @@ pub async fn publish_pins(
     loop {
         tokio::time::sleep(POLL_INTERVAL).await;
         let update_pin = async {
-            let pin = find_needed_lsn(server, directory)?;
-            if published_pin != Some(pin) {
+            let pin = build_pin(branch, server, directory)?;
+            if published_pin.as_ref() != Some(&pin) {
                 published_pin = None;
-                write_pin(metadata, branch, server, pin).await?;
+                write_pin(metadata, branch, server, pin.as_ref()).await?;
                 published_pin = Some(pin);
             }
             Ok::<_, Error>(())
@@ -42,20 +42,29 @@ pub async fn publish_pins(
 }
 
 /// A physical consumer resumes at the start of a segment.
-fn find_needed_lsn(server: &SharedServer, directory: &ServerDirectory) -> Result<Option<Lsn>> {
-    let mut restart_lsns = Vec::new();
-    for (_, contents) in read_state_files(directory)? {
-        restart_lsns.extend(SlotState::parse_file(&contents)?.and_then(|slot| slot.get_restart_lsn()));
+fn build_pin(branch: BranchId, server: &SharedServer, directory: &ServerDirectory) -> Result<Option<SlotPinRecord>> {
+    let (mut restart_lsns, mut logical_slots) = (Vec::new(), Vec::new());
+    for (name, contents) in read_state_files(directory)? {
+        let Some(slot) = SlotState::parse_file(&contents)? else { continue };
+        restart_lsns.extend(slot.get_restart_lsn());
+        logical_slots.extend(slot.is_logical().then_some(name));
     }
-    Ok(restart_lsns.into_iter().min().map(|lsn| server.get_segment_size().get_segment_start(lsn)))
+    logical_slots.sort_unstable();
+    let lsn = restart_lsns.into_iter().min().map(|lsn| server.get_segment_size().get_segment_start(lsn));
+    Ok(lsn.map(|lsn| SlotPinRecord { branch, lsn, logical_slots }))
 }
 
-async fn write_pin(metadata: &Metadata, branch: BranchId, server: &SharedServer, lsn: Option<Lsn>) -> Result<()> {
+async fn write_pin(
+    metadata: &Metadata,
+    branch: BranchId,
+    server: &SharedServer,
+    pin: Option<&SlotPinRecord>,
+) -> Result<()> {
     let current = metadata.get_record::<SlotPinRecord>(&branch).await?;
     let transaction =
         Transaction::new().require_current(&branch, current.as_ref()).require_present::<BranchRecord>(&branch);
-    let transaction = match lsn {
-        Some(lsn) => transaction.put_record(&SlotPinRecord { branch, lsn }),
+    let transaction = match pin {
+        Some(pin) => transaction.put_record(pin),
         None if current.is_some() => transaction.delete_record::<SlotPinRecord>(&branch),
         None => return Ok(()),
     };

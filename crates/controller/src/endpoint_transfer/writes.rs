@@ -8,7 +8,9 @@ use std::fmt::Display;
 use std::time::Duration;
 
 use branchline_log::MAX_CLOCK_SKEW;
-use branchline_metadata::records::{DatabaseRecord, EndpointRecord, PendingTransfer, ShardMapRecord, Transfer};
+use branchline_metadata::records::{
+    DatabaseRecord, EndpointRecord, PendingTransfer, ShardMapRecord, SlotPinRecord, Transfer,
+};
 use branchline_rpc::calls::endpoint_state::{DropLogicalSlots, WriteState};
 use branchline_types::{BranchId, Error, Result, ResultExt};
 use futures::future::try_join_all;
@@ -126,6 +128,26 @@ async fn carry_over_history(
     sequences.first_error.map_or(Ok(()), Err)
 }
 
+/// Drops the target's logical slots whose names a later target of the endpoint has too. Their consumers would resume them
+/// at an LSN of that branch, and skip the commits before it. `names` are those that the source's server has reported.
+async fn drop_stale_slots(
+    controller: &Controller,
+    transfer: &PendingTransfer,
+    target: BranchId,
+    mut names: Vec<String>,
+    preconditions: &Preconditions,
+) -> Result<()> {
+    let later_branches = transfer.previous_read_only_branches.iter().skip_while(|branch| **branch != target).skip(1);
+    for branch in later_branches.chain([&transfer.source]) {
+        let pin = controller.metadata.get_record::<SlotPinRecord>(branch).await?;
+        names.extend(pin.into_iter().flat_map(|pin| pin.value.logical_slots));
+    }
+    if names.is_empty() {
+        return Ok(());
+    }
+    call_server(controller, target, &preconditions.wrap_call(DropLogicalSlots { branch: target, names })).await
+}
+
 /// Returns `Unavailable` if only this controller is cut off from a node of `branches`. Another one then decides the outcome.
 async fn check_own_links(controller: &Controller, branches: [BranchId; 2]) -> Result<()> {
     let servers = branches.iter().filter_map(|branch| controller.computes.get_record(branch));
@@ -179,11 +201,7 @@ pub async fn complete_transfer(
             Err(error) if transfer.is_forced => Some(describe_sequence_error(error)),
             Err(error) => return Err(error),
         };
-        // A consumer of such a slot would resume the target's at an LSN of the source, and skip the commits before it.
-        if !state.logical_slots.is_empty() {
-            let request = preconditions.wrap_call(DropLogicalSlots { branch: target, names: state.logical_slots });
-            call_server(controller, target, &request).await?;
-        }
+        drop_stale_slots(controller, transfer, target, state.logical_slots, preconditions).await?;
         // The logins go last, because `reads` may point to the target, and a reverted move must not change its logins.
         transfer_logins(&reader, target, transfer.copies_logins.then_some(state.logins), preconditions).await?;
         let warning = stranded.into_iter().chain(sequence_warning).reduce(|first, second| format!("{first}; {second}"));

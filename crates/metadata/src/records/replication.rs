@@ -12,6 +12,9 @@ use crate::define_record;
 pub struct SlotPinRecord {
     pub branch: BranchId,
     pub lsn: Lsn,
+    /// The names of the logical slots, which a move of `writes` needs also while the branch has no server.
+    #[serde(default)]
+    pub logical_slots: Vec<String>,
 }
 define_record!(SlotPinRecord, "slot-pins", BranchId, |pin| pin.branch);
 
