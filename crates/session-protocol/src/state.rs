@@ -290,8 +290,11 @@ impl SessionState {
         ];
         // Removing a default also removes its placeholder, which this state may have for another reason.
         let may_lose_placeholder = self.defaults != base.defaults;
-        changes.retain(|change| {
-            !base.contains_change(change) || (may_lose_placeholder && matches!(change, StateChange::Placeholders(_)))
+        changes.retain(|change| match change {
+            StateChange::Placeholders(_) if may_lose_placeholder => true,
+            // `RESTORE_QUERY` removes the registrations of `base`, and their restoration checks for missed notifications.
+            StateChange::Channels(channels) if !channels.is_empty() => true,
+            _ => !base.contains_change(change),
         });
         let removed_names = base.statements.keys().filter(|name| !self.statements.contains_key(*name));
         for name in removed_names.chain(self.statements.keys()) {
