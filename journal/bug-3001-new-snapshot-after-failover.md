@@ -18,3 +18,5 @@ ends with 57P01 after 10 s, as a new request does.
 `later_statement_of_request_sees_commit_after_failover`, which a second test wrote as bug 3025.
 `fenced_server_names_the_cause_of_failed_reads_and_commits` started its statements on a closed server, which now refuses them. They now
 wait inside the statement, and the log servers are paused, because a commit once succeeded before it noticed the closing.
+The tests of `commit_exposure` and `early_release` take snapshots while the quorum is paused, and one failed after the lease's 2 s.
+They now extend the lease in shared memory.

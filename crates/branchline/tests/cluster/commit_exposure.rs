@@ -1,7 +1,7 @@
 //! Nothing shows a commit before a quorum of log servers has it, with one flush in flight or with many.
 //!
-//! Without a quorum the lease lapses, and the server reads no more requests. So each session sends everything first,
-//! and waits in the server until a file appears.
+//! Each session sends everything first, and waits in the server until a file appears. Without a quorum the lease would lapse,
+//! and the server would take no more snapshots. So the tests extend it in shared memory, however long an observation takes.
 
 use std::path::Path;
 use std::time::Duration;
@@ -13,6 +13,7 @@ use tokio::time::{sleep, timeout};
 use tokio_postgres::{Client, SimpleQueryMessage};
 
 use crate::admission::build_wait_loop;
+use crate::fencing::open_shared_server;
 use crate::harness::{Signal, TIMEOUT, TestCluster, connect_to_uri, wait_until};
 use crate::server_library::compile_server_library;
 
@@ -64,6 +65,7 @@ pub async fn observe_without_quorum(
     let observer = open_session(cluster).await;
     let monitor = open_session(cluster).await.client;
     let reporter = open_session(cluster).await.client;
+    let server = open_shared_server(&monitor, cluster.get_compute("shop").await.unwrap().pid).await;
     let signal_two_log_servers = |signal| {
         for name in &cluster.list_node_names(Role::LogServer)[1..] {
             cluster.signal_node(name, signal);
@@ -98,7 +100,12 @@ pub async fn observe_without_quorum(
         std::fs::write(&gate_path, "").unwrap();
         // After an early commit the observer's reply waits for the quorum, but its process title does not.
         let read_title = || std::fs::read_to_string(format!("/proc/{}/cmdline", observer.pid)).unwrap();
-        wait_until("the observer has its result", async || read_title().contains(" idle")).await;
+        let has_result = async || {
+            // The agent overwrites the value at each reply of a log server.
+            server.set_lease_expiry(u64::MAX);
+            read_title().contains(" idle")
+        };
+        wait_until("the observer has its result", has_result).await;
         signal_two_log_servers(Signal::CONT);
     };
     let sessions = join3(join_all(statements.iter().map(run_statement)), observation, pause_quorum);

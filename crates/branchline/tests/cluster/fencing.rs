@@ -4,6 +4,7 @@ use std::fs::File;
 use std::path::Path;
 
 use branchline_compute_shared::{DESCRIPTORS_VARIABLE, SHARED_DIRECTORY_NAME, SharedServer};
+use branchline_runtime::create_postgres_temp_directory;
 use futures::FutureExt;
 use tokio_postgres::Client;
 use tokio_postgres::error::{DbError, SqlState};
@@ -62,19 +63,20 @@ async fn resumed_server_without_its_agent_neither_commits_nor_reads() {
 }
 
 /// Maps the shared memory of the postmaster `pid`.
-async fn open_shared_server(client: &Client, pid: u32) -> SharedServer {
+pub async fn open_shared_server(client: &Client, pid: u32) -> SharedServer {
     // PostgreSQL overwrites the memory that /proc shows as its environment.
-    let copy_variable =
-        format!("CREATE TABLE numbers (list text); COPY numbers FROM PROGRAM 'echo ${DESCRIPTORS_VARIABLE}'");
-    client.batch_execute(&copy_variable).await.unwrap();
-    let numbers: String = client.query_one("TABLE numbers", &[]).await.unwrap().get(0);
+    let output_directory = create_postgres_temp_directory().unwrap();
+    let path = output_directory.path().join("descriptors");
+    let program = format!("echo ${DESCRIPTORS_VARIABLE} > {0} && chmod a+r {0}", path.display());
+    client.batch_execute(&format!("COPY (SELECT WHERE false) TO PROGRAM '{program}'")).await.unwrap();
+    let numbers = std::fs::read_to_string(path).unwrap();
     // The WAL event cannot be reopened, and only the agent waits for it.
     let reopen_descriptor = |number| {
         let file = File::options().read(true).write(true).open(format!("/proc/{pid}/fd/{number}"));
         file.or_else(|_| tempfile::tempfile()).unwrap().into()
     };
     let directory = Path::new(&format!("/proc/{pid}/cwd/..")).join(SHARED_DIRECTORY_NAME);
-    SharedServer::open(&directory, numbers.split(',').map(reopen_descriptor).collect()).unwrap()
+    SharedServer::open(&directory, numbers.trim().split(',').map(reopen_descriptor).collect()).unwrap()
 }
 
 /// An agent closes a fenced server just before it ends its processes. In between, `statement` gets the advisory lock
