@@ -48,3 +48,26 @@ def check_role_name_reused_between_two_restores_gets_no_privileges(context):
         run_query(writes_uri, create_role)
     move_endpoints(cluster, "later")
     assert_equal("roles that read salaries", list_table_readers(writes_uri, ["alex"]), [])
+
+
+@define_case(timeout_seconds=150)
+def check_reused_role_name_with_equal_oid_gets_no_privileges(context):
+    """Trigger: a restored branch drops its first new role, and another role takes the name. The endpoints move to a second
+    restore, whose copy of that role gets the old role's OID, and then to a branch that has the old role.
+
+    Control: a table is created before the old role, so the OIDs differ.
+    """
+    cluster = context.start_cluster()
+    run_query(cluster.create_database("shop"), "CREATE TABLE salaries AS SELECT 1 AS amount")
+    writes_uri = cluster.get_uri("shop", "writes")
+    for branch in ("first", "second"):
+        cluster.require_command("branch", "create", f"shop/{branch}")
+    move_endpoints(cluster, "first")
+    if not context.should_inject_fault:
+        run_query(writes_uri, "CREATE TABLE orders ()")
+    run_query(writes_uri, "CREATE ROLE alex; GRANT SELECT ON salaries TO alex")
+    cluster.require_command("branch", "create", "shop/later")
+    run_query(writes_uri, "DROP OWNED BY alex; DROP ROLE alex", "CREATE ROLE alex LOGIN PASSWORD 'other person'")
+    move_endpoints(cluster, "second")
+    move_endpoints(cluster, "later")
+    assert_equal("roles that read salaries", list_table_readers(writes_uri, ["alex"]), [])

@@ -38,8 +38,9 @@ pub async fn replace_logins(agent: &Agent, admin: &AdminSessions, call: &Replace
     let _lock = admin.lock_roles().await;
     let (current, databases) =
         tokio::try_join!(read_logins(session), query_json::<Vec<(CatalogText, u32)>>(session, DATABASES_QUERY))?;
-    let identities: HashSet<_> = current.roles.iter().map(|role| (role.oid, &role.name, &role.settings)).collect();
-    let is_unchanged = |role: &Role| identities.contains(&(role.oid, &role.name, &role.settings));
+    let identities: HashSet<_> =
+        current.roles.iter().map(|role| (role.oid, &role.name, &role.settings, &role.origin)).collect();
+    let is_unchanged = |role: &Role| identities.contains(&(role.oid, &role.name, &role.settings, &role.origin));
     let needs_history = !expected.roles.iter().all(is_unchanged) || !has_dropped_roles(&current, expected);
     let (history, mut origins) = match call.source.filter(|_| needs_history) {
         Some(source) => {
