@@ -7,7 +7,6 @@
 use std::fmt::Display;
 use std::time::Duration;
 
-use branchline_log::MAX_CLOCK_SKEW;
 use branchline_metadata::records::{
     DatabaseRecord, EndpointRecord, PendingTransfer, ShardMapRecord, SlotPinRecord, Transfer,
 };
@@ -169,8 +168,7 @@ pub async fn complete_transfer(
 ) -> Result<Option<Transfer>> {
     let target = endpoint.branch;
     // The fence ends before the deadline only if every open transaction has finished.
-    let has_timed_out =
-        endpoint.commit_deadline.is_some_and(|deadline| controller.clock.get_time() + MAX_CLOCK_SKEW >= deadline);
+    let has_timed_out = endpoint.commit_deadline.is_some_and(|deadline| controller.clock.get_time() >= deadline);
     let database = controller.metadata.get_required::<DatabaseRecord>(&target.get_database()).await?;
     let copy_state = async {
         fence_result.clone()?;
