@@ -10,7 +10,7 @@
 use std::fs::{DirBuilder, File};
 use std::io::{ErrorKind, Read, Write};
 use std::os::fd::AsRawFd;
-use std::os::unix::fs::{DirBuilderExt, FileExt};
+use std::os::unix::fs::{DirBuilderExt, FileExt, fchown};
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
@@ -19,7 +19,7 @@ use branchline_page_protocol::ClusterState;
 use branchline_postgres_format::{CONTROL_FILE_PATH, ControlFile, RelationPath, SparseFile};
 use branchline_runtime::{get_postgres_user, run_command, transfer_to_user};
 use branchline_types::{Lsn, Result, ResultExt};
-use rustix::fs::{Mode, OFlags, ResolveFlags, openat2};
+use rustix::fs::{AtFlags, Mode, OFlags, ResolveFlags, linkat, openat2, unlinkat};
 use walkdir::WalkDir;
 
 use crate::confinement::confine_command;
@@ -182,13 +182,31 @@ impl ServerDirectory {
         entries.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned())).collect()
     }
 
-    /// Opens or creates a file for a running server, which gets to own it.
+    /// Opens or creates a file for a running server, which gets to own it. The server can open the same path at any time,
+    /// so a new file has its owner before it has its name.
     pub fn open_for_update(&self, relative_path: &str) -> Result<File> {
-        let file = self.open_path(relative_path, OFlags::WRONLY | OFlags::CREATE)?;
-        if let Some((user_id, group_id)) = self.owner {
-            std::os::unix::fs::fchown(&file, Some(user_id), Some(group_id))?;
+        let set_owner = |file: &File| self.owner.map_or(Ok(()), |(user, group)| fchown(file, Some(user), Some(group)));
+        loop {
+            match self.open_path(relative_path, OFlags::WRONLY) {
+                Err(_) if self.get_data_path().join(relative_path).symlink_metadata().is_err() => {}
+                // The server may have created it since.
+                result => {
+                    let file = result.or_else(|_| self.open_path(relative_path, OFlags::WRONLY))?;
+                    set_owner(&file)?;
+                    return Ok(file);
+                }
+            }
+            let (parent, name) = self.open_parent(relative_path)?;
+            let temporary_name = format!("new-{:016x}", rand::random::<u64>());
+            let file =
+                self.open_path(&format!("../{temporary_name}"), OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL)?;
+            let result = set_owner(&file)
+                .and_then(|()| Ok(linkat(&self.handle, &temporary_name, parent, name, AtFlags::empty())?));
+            unlinkat(&self.handle, &temporary_name, AtFlags::empty()).map_err(std::io::Error::from)?;
+            if !result.as_ref().is_err_and(|error| error.kind() == ErrorKind::AlreadyExists) {
+                return result.map(|()| file).add_context(|| format!("creating {relative_path}"));
+            }
         }
-        Ok(file)
     }
 
     pub fn read_control_file(&self) -> Result<ControlFile> {

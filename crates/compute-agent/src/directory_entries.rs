@@ -11,7 +11,7 @@ use crate::directory::ServerDirectory;
 
 impl ServerDirectory {
     /// Returns the directory that contains `relative_path`, and the last component.
-    fn open_parent<'a>(&self, relative_path: &'a str) -> Result<(File, &'a str)> {
+    pub fn open_parent<'a>(&self, relative_path: &'a str) -> Result<(File, &'a str)> {
         let (parent, name) = relative_path.rsplit_once('/').unwrap_or((".", relative_path));
         Ok((self.open_file(parent)?, name))
     }

@@ -241,7 +241,7 @@ fn apply_file_change(record: &Record, source: &FeedSource, progress: &watch::Sen
     let Some(change) = decode_file_change(record.main_data)? else { return Ok(()) };
     let contents = change.contents.map(|contents| contents.0);
     if change.path == AUTO_CONFIGURATION_PATH {
-        source.directory.write_file(change.path, contents.unwrap_or_default())?;
+        source.directory.replace_file(change.path, contents.unwrap_or_default())?;
         progress.send_modify(|progress| progress.has_new_configuration = true);
     } else if let Some(change) = SlotLog(source.shared.get_routing()?.branch).decode_change(change.path, contents) {
         crate::slots::stage_change(&source.directory, change)?;

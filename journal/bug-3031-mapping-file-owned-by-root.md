@@ -1,0 +1,12 @@
+# 3031: `VACUUM FULL` of a catalog killed a swap's replacement
+
+**Found by** a model-run random test of the clients, with a logical slot. The replacement's startup process failed with "Permission denied"
+for a file in `pg_logical/mappings`.
+
+**Cause.** The agent stages that file from the log, and replay writes it too. The agent created it as root and changed its owner
+afterwards, and replay opened it in between.
+
+**Fix.** Every file that the agent creates for a running server gets its owner under a temporary name, and is then linked. A standby's
+`postgresql.auto.conf` was truncated and written in place, so a reload could read a part of it. It is now replaced.
+
+**Test.** `swap_succeeds_during_catalog_rewrites_with_logical_slot`, which repeats the race. No deterministic test exists.
