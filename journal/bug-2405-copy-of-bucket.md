@@ -6,7 +6,9 @@ committed, and the journals were recycled. With the correct configuration the br
 **Cause.** A copy has the cluster's marker, and nothing else tied a node to the bucket. Page servers and controllers had the same bug.
 
 It is no regression. Two earlier builds had passed the case once each, but 1a381ee failed it in a further run, with the same
-missing objects. The case waited a fixed 12 s for the recycling, so the passes probably preceded it. It now waits for a condition.
+missing objects. The case waited a fixed 12 s for the recycling, and passed if none had happened. It now waits for that
+condition. In one of two runs without the fix, no recycling came within 60 s. By reading, that happens if the real archive advances after
+the copy: the log servers then cannot read its root in the copy, archive nothing, and lose nothing. No log of such a run was kept.
 
 **Fix.** A controller records its bucket name and endpoints in etcd. A node with the same ones uses the bucket, as before. Any other
 node refuses its own requests to the bucket until a check has passed, which it repeats each second:
