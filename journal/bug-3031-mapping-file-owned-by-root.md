@@ -9,4 +9,5 @@ afterwards, and replay opened it in between.
 **Fix.** Every file that the agent creates for a running server gets its owner under a temporary name, and is then linked. A standby's
 `postgresql.auto.conf` was truncated and written in place, so a reload could read a part of it. It is now replaced.
 
-**Test.** `swap_succeeds_during_catalog_rewrites_with_logical_slot`, which repeats the race. No deterministic test exists.
+**Test.** `replacement_survives_catalog_rewrites_with_logical_slot`, which repeats the race. No deterministic test exists. The case that
+first showed the bug now reaches [bug 3122](bug-3122-swap-during-catalog-rewrites.md).
