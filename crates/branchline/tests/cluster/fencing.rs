@@ -89,6 +89,10 @@ async fn run_on_closed_server(cluster: &TestCluster, branch: &str, statement: &s
     let client = connect_to_uri(&compute.direct_uri).await.unwrap();
     let lock_holder = connect_to_uri(&compute.direct_uri).await.unwrap();
     let server = open_shared_server(&client, compute.pid).await;
+    if !is_read {
+        // A slow read of an uncached page would fail before the commit.
+        client.batch_execute("BEGIN; INSERT INTO items VALUES (2); ROLLBACK").await.unwrap();
+    }
     lock_holder.batch_execute("SELECT pg_advisory_lock(1)").await.unwrap();
     let request = statement.to_owned();
     let result = tokio::spawn(async move { client.batch_execute(&request).await });
