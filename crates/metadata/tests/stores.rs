@@ -4,7 +4,7 @@ use std::path::Path;
 use std::process::Stdio;
 use std::time::Duration;
 
-use branchline_metadata::records::HorizonRecord;
+use branchline_metadata::records::{ClosedPeriodRecord, ClusterRecord, HistoryPosition, HorizonRecord, PeriodRecord};
 use branchline_metadata::store::Store;
 use branchline_metadata::store::etcd::EtcdStore;
 use branchline_metadata::{Change, EtcdConfig, Metadata, Transaction, format_key};
@@ -133,4 +133,27 @@ async fn requests_and_watches_renew_a_jwt_after_a_user_is_added() {
     metadata.put_record(&build_horizon(1, 1, 8)).await.unwrap();
     let mut batches = store.watch_entries(&format_key::<HorizonRecord>(&()), revision + 1).await.unwrap();
     assert_eq!(timeout(TIMEOUT, batches.next()).await.unwrap().unwrap().unwrap().len(), 1);
+}
+
+#[tokio::test]
+async fn relayed_start_is_no_rollback() {
+    let directory = tempfile::tempdir().unwrap();
+    let ports = branchline_runtime::reserve_ports(directory.path(), 2).unwrap();
+    let endpoints = vec![format!("http://127.0.0.1:{}", ports[0])];
+    let config = EtcdConfig { endpoints, user: "root".into(), password: Secret::new("correct") };
+    let _etcd = start_etcd(directory.path(), &ports, &config, "simple").await;
+    let store = EtcdStore::new(config, None).unwrap();
+    let guard = store.get_guard();
+    let metadata = Metadata::new(std::sync::Arc::new(store));
+    let (cluster, period) = (ClusterRecord::default(), PeriodRecord { number: 1, nonce: 1 });
+    let own_start = Transaction::new().put_record(&cluster).put_record(&period);
+    let revision = metadata.commit_transaction(own_start).await.unwrap().unwrap();
+    guard.require_cluster(cluster, HistoryPosition { period, revision });
+
+    let relayed_start = Transaction::new()
+        .put_record(&ClosedPeriodRecord { period, last_revision: Some(revision) })
+        .put_record(&PeriodRecord { number: 2, nonce: 2 });
+    metadata.commit_transaction(relayed_start).await.unwrap().unwrap();
+    metadata.put_record(&build_horizon(1, 1, 8)).await.unwrap();
+    assert_eq!(guard.subscribe_position().borrow().period.number, 2);
 }

@@ -22,8 +22,8 @@ use tonic_prost::ProstCodec;
 use super::etcd_guard::{EtcdGuard, LAST_CHANGE_KEY, Verdict};
 use super::etcd_messages::*;
 use super::{Condition, Entry, Event, EventStream, Operation, Store};
-use crate::Revision;
-use crate::records::HistoryPosition;
+use crate::records::{HistoryPosition, PeriodRecord};
+use crate::{Revision, format_key};
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 /// etcd closes a connection that pings more often than every 5 s.
@@ -326,13 +326,19 @@ impl Store for EtcdStore {
         );
         let last_change = (!operations.is_empty() && !deletes_last_change)
             .then(|| RequestOp::put_value(LAST_CHANGE_KEY.into(), Vec::new()));
-        let is_change = last_change.is_some();
+        // A controller relays other nodes' starts, whose revision is not in the period that the request required.
+        let period_key = format_key::<PeriodRecord>(&());
+        let is_change_in_period = last_change.is_some()
+            && !operations
+                .iter()
+                .any(|operation| matches!(operation, Operation::Put { key, .. } if *key == period_key));
         let request = TxnRequest {
             compare: conditions.into_iter().map(convert_condition).collect(),
             success: operations.into_iter().map(convert_operation).chain(last_change).collect(),
             failure: Vec::new(),
         };
-        let response = self.send_transaction(request, |response| is_change.then_some(response.header.revision)).await?;
+        let response =
+            self.send_transaction(request, |response| is_change_in_period.then_some(response.header.revision)).await?;
         Ok(response.succeeded.then_some(response.header.revision))
     }
 
