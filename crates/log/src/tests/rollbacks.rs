@@ -77,6 +77,7 @@ async fn commit_and_archive(cluster: &Cluster, branch: BranchId, byte_count: usi
     let end = writer.commit_transactions(3, byte_count).await;
     writer.writer.close().await.unwrap();
     wait_until(async || cluster.client.get_archived_cursor(branch).get_lsn() == end.lsn).await;
+    cluster.client.discard_retained_chunks();
     (end, writer.wal)
 }
 
@@ -112,6 +113,7 @@ async fn forced_recovery_takes_missed_epochs_from_the_archive() {
         let error = cluster.client.get_head(branch).await.unwrap_err();
         assert!(error.message.contains("branch recover"), "{error}");
         assert_eq!(cluster.client.force_recovery(branch).await.unwrap(), end);
+        wait_until(async || !cluster.client.get_incarnation(branch).is_first()).await;
         wal.extend(commit_and_archive(&cluster, branch, 300).await.1);
         cluster.verify_wal(branch, &wal).await;
     }
@@ -138,6 +140,7 @@ async fn forced_recovery_ignores_archive_objects_of_discarded_wal() {
     let backup = cluster.get_log(branch).await;
     restore_and_restart(&mut cluster, &backup).await;
     assert_eq!(cluster.client.force_recovery(branch).await.unwrap(), end);
+    wait_until(async || !cluster.client.get_incarnation(branch).is_first()).await;
     cluster.verify_wal(branch, &wal).await;
 }
 
