@@ -29,9 +29,15 @@ impl Sample {
     }
 }
 
-#[derive(Default)]
 pub struct ClusterClock {
     samples: Mutex<HashMap<NodeName, Sample>>,
+    started_at: Instant,
+}
+
+impl Default for ClusterClock {
+    fn default() -> Self {
+        Self { samples: Mutex::default(), started_at: Instant::now() }
+    }
 }
 
 impl ClusterClock {
@@ -39,9 +45,9 @@ impl ClusterClock {
         self.samples.lock().insert(node, Sample(time, Instant::now()));
     }
 
-    /// Tells whether `node` has answered a probe of this controller within `MAX_SAMPLE_AGE`.
-    pub fn has_recent_sample(&self, node: &NodeName) -> bool {
-        self.samples.lock().get(node).is_some_and(|sample| sample.is_recent(Instant::now()))
+    /// Tells whether this controller has probed `node` for `MAX_SAMPLE_AGE` without an answer.
+    pub fn is_silent(&self, node: &NodeName) -> bool {
+        self.samples.lock().get(node).map_or(self.started_at, |sample| sample.1).elapsed() >= MAX_SAMPLE_AGE
     }
 
     pub fn get_time(&self) -> Timestamp {

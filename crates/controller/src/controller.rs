@@ -91,7 +91,7 @@ impl Controller {
 
     /// A node that has only missed a few probes may return with its connections.
     pub fn may_be_running(&self, node: &NodeRecord) -> bool {
-        node.is_reachable || self.clock.has_recent_sample(&node.name)
+        node.is_reachable || !self.clock.is_silent(&node.name)
     }
 
     pub async fn call_node<C: Call>(&self, name: &NodeName, request: &C, timeout: Duration) -> Result<C::Response> {
