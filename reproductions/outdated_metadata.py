@@ -16,12 +16,20 @@ from .harness import (
     run_query,
     send_signal,
     start_thread,
+    try_query,
     wait_until,
 )
 from .infrastructure import FAST_ARCHIVING
 from .operators import COUNT_ORDERS, INSERT_ORDERS
+from .operators_import import start_import, start_source
 from .operators_known import copy_node_directories, start_database
-from .operators_support import erase_nodes_together, kill_nodes_together, restore_metadata, wait_for_query
+from .operators_support import (
+    CLUSTER_FLAGS,
+    erase_nodes_together,
+    kill_nodes_together,
+    restore_metadata,
+    wait_for_query,
+)
 from .unsaved_metadata import start_backup_proxy
 
 
@@ -173,3 +181,47 @@ def check_paused_nodes_refuse_old_etcd_that_a_new_controller_used(context):
         assert_true(has_reported, "the log server accepts the old etcd")
         lose_and_restore_etcd(cluster)
     assert_equal("acknowledged rows", wait_for_query(uri, COUNT_ORDERS, 60), [(2000,)])
+
+
+@define_case(timeout_seconds=300)
+def check_import_can_be_repeated_when_only_the_bucket_is_left(context):
+    """An import follows its source, and etcd is lost.
+
+    Trigger: the nodes' disks are lost too, so the operator repeats the import. Control: they survive, and it continues.
+    """
+    cluster, source = context.start_cluster(*CLUSTER_FLAGS), start_source(context, wal_keep_size="1GB")
+    start_import(cluster, source.uri)
+    cluster.require_command("token", "create", "client", "--scope", "read")
+    cluster.require_command("token", "delete", "client")  # It waits for a metadata backup.
+    run_query(source.uri, INSERT_ORDERS)
+    if context.should_inject_fault:
+        erase_nodes_together(cluster, cluster.list_nodes(*SERVICE_ROLES))
+    lose_and_restore_etcd(cluster)
+    if context.should_inject_fault:
+        cluster.require_command("database", "cancel-import", "shop")
+        start_import(cluster, source.uri)
+    cutover = cluster.run_command("database", "cutover", "shop")
+    assert_equal(f"exit code of the cutover: {cutover}", cutover.exit_code, 0)
+    assert_equal("rows", wait_for_query(cluster.get_uri("shop/main"), COUNT_ORDERS, 60), [(1100,)])
+
+
+@define_case(timeout_seconds=300)
+def check_password_rotation_can_be_repeated_after_the_loss_of_etcd(context):
+    """Trigger: backups fail during a rotation, etcd is lost, and the operator rotates again. Control: they work."""
+    cluster, first_uri, proxy = start_database_with_proxy(context)
+    if context.should_inject_fault:
+        proxy.set_rules(FAILING_BACKUPS)
+    with cluster.start_command("database", "rotate-password", "shop") as rotation:
+        is_rotated = wait_until(lambda: isinstance(try_query(first_uri, COUNT_ORDERS), QueryFailure), 60)
+        rotation.kill()
+    require_condition(is_rotated, "the first password still works")
+    second_uri = cluster.get_uri("shop/main")
+    lose_and_restore_etcd(cluster)
+    require_condition(wait_until(lambda: cluster.get_compute("shop/main"), 60), "the server has not started")
+    cluster.require_command("database", "rotate-password", "shop")
+    assert_equal(
+        "rows with the last password", wait_for_query(cluster.get_uri("shop/main"), COUNT_ORDERS, 60), [(1000,)]
+    )
+    for uri in (first_uri, second_uri):
+        result = try_query(uri, COUNT_ORDERS)
+        assert_true("password authentication failed" in str(result), f"result with an earlier password: {result}")
