@@ -18,9 +18,7 @@ Starting nodes check their file. Running nodes make each request conditional on 
 |One key for each process|Such keys cannot be deleted, because an absent one would be the evidence|
 |Take a period's end only from the next start's revision|`--bump-revision` raises that. A start in an idle etcd records the exact end|
 
-**A false alarm.** The first version paired each write's revision with the period that the write required. A controller that relayed
-another node's start thus held a position after its period's end, and refused a healthy etcd. `nodes_restart_without_their_links_to_etcd`
-showed it, and `relayed_start_is_no_rollback` tests it without a race. A write that begins a period now advances no position.
+The first version caused [3241](bug-3241-relayed-start.md).
 
 **Limits.** A backup's name has only a revision, so it is no evidence against a node that started without the object store and has
 passed that revision. A process that was paused since before the old state, and then writes alone, begins no period. A position that is
