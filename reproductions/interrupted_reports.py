@@ -7,7 +7,7 @@ import psutil
 
 from .clients_support import Database, encode_query, list_errors, list_rows, open_wire_client
 from .connectors import WAIT_FUNCTION
-from .harness import assert_equal, assert_true, define_case, require_condition, send_signal, wait_until
+from .harness import assert_equal, assert_true, define_case, require_condition, run_query, send_signal, wait_until
 from .outcomes import FAST_STORAGE_FLAGS
 from .replaced_server_reads import run_across_swap, wait_for_backends
 
@@ -97,7 +97,8 @@ def check_running_repeatable_read_report_outlasts_loss_of_quorum(context):
     """
     database = Database(context, cluster_flags=FAST_STORAGE_FLAGS)
     path = database.cluster.directory / "continue"
-    reader, *probes = [open_wire_client(context, database.reads_uri, timeout_seconds=60) for _ in range(3)]
+    reader = open_wire_client(context, database.reads_uri, timeout_seconds=60)
+    probes = [open_wire_client(context, database.cluster.get_compute("shop/main")["direct_uri"]) for _ in range(2)]
     reader.require_query("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY", "SELECT 1")
     reader.send_messages(encode_query(build_wait_loop(path)))
     wait_for_backends(database, "wait_event = 'PgSleep'", 1)
@@ -144,3 +145,61 @@ def check_running_statement_finds_new_search_configuration_and_type_after_swap(c
         CREATE TEXT SEARCH DICTIONARY words (TEMPLATE = simple); CREATE TYPE status AS ENUM ('open')"""
     results = run_across_swap(context, database, expressions, changes)
     assert_true(set(results) <= {"D:t", "E:40001"}, f"{results=}")
+
+
+@define_case(timeout_seconds=90)
+def check_transaction_continues_after_running_catalog_function_in_swap(context):
+    """Trigger: a connection has once run an expensive query, and a statement with `format_type` runs during a swap.
+
+    Control: the earlier query is cheap.
+    """
+    database = Database(context, WAIT_FUNCTION, cluster_flags=FAST_STORAGE_FLAGS)
+    path = database.cluster.directory / "continue"
+    client = open_wire_client(context, database.reads_uri)
+    client.require_query(EXPENSIVE_QUERY if context.should_inject_fault else "SELECT 1", "BEGIN")
+    client.send_messages(encode_query(f"SELECT format_type(22 + wait_for_file('{path}'), NULL)"))
+    wait_for_backends(database, "wait_event = 'PgSleep'", 1)
+    database.cluster.require_command("swap", "shop")
+    path.touch()
+    assert_equal("the statement's responses", client.receive_responses(), ["D:integer", "C:SELECT 1", "Z:T"])
+    assert_equal("the next responses", client.run_query("SELECT 1"), ["D:1", "C:SELECT 1", "Z:T"])
+
+
+def assert_new_table_is_found(context, database, uri, replace_server):
+    """Two running requests first name a table after `replace_server` and the table's acknowledged creation."""
+    path = database.cluster.directory / "continue"
+    function = """CREATE FUNCTION count_orders(int) RETURNS bigint LANGUAGE plpgsql AS $$
+        BEGIN RETURN (SELECT count(*) FROM orders); EXCEPTION WHEN undefined_table THEN RETURN 0; END $$"""
+    run_query(database.writes_uri, WAIT_FUNCTION, function)
+    queries = ["SELECT count_orders(wait_for_file('{}'))", "SELECT wait_for_file('{}'); TABLE orders"]
+    clients = [open_wire_client(context, uri, timeout_seconds=60) for _ in queries]
+    for client, query in zip(clients, queries, strict=True):
+        client.run_query(query.format("/"))  # It caches the catalogs' pages.
+        client.send_messages(encode_query(query.format(path)))
+    wait_for_backends(database, "wait_event = 'PgSleep'", len(clients))
+    if context.should_inject_fault:
+        replace_server()
+    run_query(database.writes_uri, "CREATE TABLE orders AS SELECT 1 AS id")
+    path.touch()
+    responses = [response for client in clients for response in client.receive_responses()]
+    assert_true(not {"D:0", "E:42P01"} & set(responses), f"{responses=} after the table's creation")
+
+
+@define_case(timeout_seconds=90)
+def check_later_query_of_running_request_finds_new_table_after_swap(context):
+    """Trigger: a swap precedes the table's creation. Control: no swap."""
+    database = Database(context, cluster_flags=FAST_STORAGE_FLAGS)
+    assert_new_table_is_found(context, database, database.reads_uri, database.require_swap)
+
+
+@define_case(timeout_seconds=200)
+def check_later_query_of_running_request_finds_new_table_after_failover(context):
+    """Trigger: the compute agent is paused, and its server is replaced, before the table's creation. Control: no pause."""
+    database = Database(context)
+    cluster, compute = database.cluster, database.cluster.get_compute("shop/main")
+
+    def replace_server():
+        send_signal(cluster.list_processes(compute["node"])[:1], signal.SIGSTOP)
+        cluster.wait_for_compute("shop/main", compute["pid"])
+
+    assert_new_table_is_found(context, database, compute["direct_uri"], replace_server)
