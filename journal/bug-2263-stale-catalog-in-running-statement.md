@@ -25,8 +25,8 @@ Rejected:
 server. A JIT-compiled cast calls the input function directly, so an absent label there still gives 22P02.
 
 **Cost.** Such a statement's first look-up waits for the promotion and one call between the agents. DDL can wait 100 ms once for each part.
-A look-up also fails after unrelated DDL in its part, which for `to_regclass` includes a temporary table. A transaction that calls
-a look-up function in a JIT plan runs without JIT. Nothing was timed.
+A look-up also fails after unrelated DDL in its part, which for `to_regclass` includes a temporary table. A JIT plan is compiled
+only up to its first look-up function. Nothing was timed.
 
 **Tests.** `running_statement_reads_no_stale_catalog_after_swap`, `catalog_lookup_spans_swap_unless_its_catalog_changes` and
 `change_waits_until_the_lease_of_its_part_has_ended`.

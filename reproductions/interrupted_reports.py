@@ -192,9 +192,7 @@ def check_later_query_of_running_request_finds_new_table_after_swap(context):
     assert_new_table_is_found(context, database, database.reads_uri, database.require_swap)
 
 
-@define_case(timeout_seconds=200)
-def check_later_query_of_running_request_finds_new_table_after_failover(context):
-    """Trigger: the compute agent is paused, and its server is replaced, before the table's creation. Control: no pause."""
+def assert_new_table_is_found_after_failover(context, is_direct):
     database = Database(context)
     cluster, compute = database.cluster, database.cluster.get_compute("shop/main")
 
@@ -202,4 +200,27 @@ def check_later_query_of_running_request_finds_new_table_after_failover(context)
         send_signal(cluster.list_processes(compute["node"])[:1], signal.SIGSTOP)
         cluster.wait_for_compute("shop/main", compute["pid"])
 
-    assert_new_table_is_found(context, database, compute["direct_uri"], replace_server)
+    uri = compute["direct_uri"] if is_direct else database.reads_uri
+    assert_new_table_is_found(context, database, uri, replace_server)
+
+
+@define_case(timeout_seconds=200)
+def check_later_query_of_running_request_finds_new_table_after_failover(context):
+    """Trigger: the compute agent is paused, and its server is replaced, before the table's creation. Control: no pause."""
+    assert_new_table_is_found_after_failover(context, is_direct=True)
+
+
+@define_case(timeout_seconds=200)
+def check_later_query_through_gateway_finds_new_table_after_failover(context):
+    """Trigger: the same failover, with requests on `reads`. Control: no pause."""
+    assert_new_table_is_found_after_failover(context, is_direct=False)
+
+
+@define_case(timeout_seconds=90)
+def check_compiled_statement_reads_no_stale_catalog_after_swap(context):
+    """Trigger: a running statement with a JIT plan looks up a table that DDL has created after a swap. Control: no swap."""
+    flags = ("--set", "jit_above_cost=0")
+    database = Database(context, WAIT_FUNCTION, cluster_flags=FAST_STORAGE_FLAGS, database_flags=flags)
+    expressions = ["to_regclass('orders' || {}) IS NOT NULL FROM generate_series(1, 1)"]
+    results = run_across_swap(context, database, expressions, "CREATE TABLE orders (id int)")
+    assert_true(set(results) <= {"D:t", "E:40001"}, f"{results=}")

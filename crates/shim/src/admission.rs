@@ -14,6 +14,7 @@ use std::time::{Duration, Instant};
 
 use branchline_compute_shared::{PageReader, WriteFence};
 use branchline_session_protocol::REPLACEMENT_MESSAGE;
+use branchline_types::ErrorKind;
 
 use crate::errors::{
     ADMIN_SHUTDOWN, READ_ONLY_SQL_TRANSACTION, SERIALIZATION_FAILURE, STALE_ROUTE, outcome, raise_error, take_io_error,
@@ -27,6 +28,7 @@ use crate::startup::get_server;
 
 /// Long enough for the writer to replace failed log servers.
 const LEASE_TIMEOUT: Duration = Duration::from_secs(10);
+const INTERRUPT_POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// A gateway can learn of a route before the agent does.
 const ROUTE_CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(2);
 const ROUTE_POLL_INTERVAL: Duration = Duration::from_millis(10);
@@ -137,24 +139,37 @@ pub fn wait_for_lease() {
         // A WAL sender can send straight from the WAL buffers, without opening a segment.
         pipeline::suspend_for_process();
     }
-    require_lease(|| false);
+    if let Err(error) = get_server().wait_for_lease(LEASE_TIMEOUT, || read_global!(ProcDiePending) != 0) {
+        raise_lease_error(&error);
+    }
 }
 
-/// Ends the connection unless the lease becomes valid, or `is_exempt` is true after the wait.
-fn require_lease(is_exempt: impl FnOnce() -> bool) {
-    if let Err(error) = get_server().wait_for_lease(LEASE_TIMEOUT, || read_global!(ProcDiePending) != 0)
-        && !is_exempt()
-    {
-        raise_error(sys::FATAL, ADMIN_SHUTDOWN, format!("terminating connection because {error}"));
+fn raise_lease_error(error: &branchline_types::Error) -> ! {
+    raise_error(sys::FATAL, ADMIN_SHUTDOWN, format!("terminating connection because {error}"))
+}
+
+/// Waits inside a statement, where a timeout or a cancel request must take effect.
+fn wait_for_lease_or_release() {
+    let deadline = Instant::now() + LEASE_TIMEOUT;
+    loop {
+        match get_server().wait_for_lease(INTERRUPT_POLL_INTERVAL, || false) {
+            Ok(()) => return,
+            Err(_) if get_server().is_released() => return,
+            Err(error) if error.kind == ErrorKind::Unavailable && Instant::now() < deadline => {}
+            Err(error) => raise_lease_error(&error),
+        }
+        release::process_interrupts();
     }
 }
 
 /// Runs after a request has taken a new snapshot, which can be long after its arrival and after a failover. A released
-/// server has its own rules.
+/// server has its own rules, and a transaction with a fixed snapshot needs the lease only once.
 pub fn check_snapshot_lease() {
-    let is_released = || get_server().is_released();
-    if is_serving_client() && !is_released() {
-        require_lease(is_released);
+    if is_serving_client() && !get_server().is_released() && !release::has_leased_snapshot() {
+        if !get_server().has_lease() {
+            wait_for_lease_or_release();
+        }
+        release::record_leased_snapshot();
     }
 }
 
@@ -219,10 +234,10 @@ fn admit_statement(has_old_snapshot: impl Fn() -> bool) {
         crate::outbound::shut_down_revoked_sockets();
     }
     take_io_error();
-    if !get_server().has_lease() && !has_failed_transaction() && !has_old_snapshot() {
+    crate::commit::late_cancellation::resume_cancellation();
+    if !has_failed_transaction() && (get_server().has_lease() || !has_old_snapshot()) {
         check_snapshot_lease();
     }
-    crate::commit::late_cancellation::resume_cancellation();
     release::begin_statement();
     crate::read_only::take_simulated_recovery();
     prepare_spare_backend();
@@ -369,6 +384,7 @@ pub fn check_transaction_may_write() {
 /// Runs once the transaction is aborted, or durable on the quorum.
 pub fn finish_transaction() {
     release::finish_transaction();
+    crate::interception::builtins::finish_transaction();
     if IS_COMMITTING.swap(false, Relaxed) {
         get_server().finish_commit();
     }
@@ -388,8 +404,8 @@ unsafe extern "C" fn start_executor(query: *mut sys::QueryDesc, flags: c_int) {
     let next_hook = NEXT_HOOKS.get().and_then(|hooks| hooks.0).unwrap_or(sys::standard_ExecutorStart);
     // SAFETY: the arguments are PostgreSQL's.
     unsafe {
-        crate::interception::builtins::record_plan(sys::QueryDesc::plannedstmt.read_value(query));
-        next_hook(query, flags)
+        let plan = sys::QueryDesc::plannedstmt.read_value(query);
+        crate::interception::builtins::start_plan(plan, || next_hook(query, flags));
     }
 }
 

@@ -138,6 +138,13 @@ unsafe extern "C" fn amend_report(report: *mut ErrorData) {
                 ErrorData::sqlerrcode.write_value(report, QUERY_CANCELED.0);
             }
         }
+        // Outdated catalogs can cause such an error. `outcome` checks it again, but only for a gateway.
+        if level == sys::ERROR
+            && crate::release::catalog_lookups::is_catalog_report(report)
+            && !admission::has_failed_transaction()
+        {
+            admission::check_snapshot_lease();
+        }
         // This is how a library refuses to write during recovery.
         if ErrorData::sqlerrcode.read_value(report) == OBJECT_NOT_IN_PREREQUISITE_STATE.0
             && crate::read_only::take_simulated_recovery()

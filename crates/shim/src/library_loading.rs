@@ -69,6 +69,7 @@ unsafe extern "C" fn open_server_library(path: *const c_char, flags: c_int) -> *
                 crate::commit::IMPORTS,
                 crate::read_only::IMPORTS,
                 crate::release::IMPORTS,
+                crate::release::catalog_lookups::IMPORTS,
             ];
             lists.into_iter().try_for_each(|imports| object.intercept_imports(imports, &[]))
         });

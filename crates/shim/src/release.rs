@@ -45,6 +45,8 @@ thread_local! {
     /// The local ID of the last transaction that took the snapshot of all its statements before the release. An ID cannot
     /// outlast its transaction as a flag can, because no callback follows the `ROLLBACK` of a failed one.
     static OLD_SNAPSHOT_OWNER: Cell<Option<NonZeroU32>> = const { Cell::new(None) };
+    /// The same for the last transaction that saw a valid lease after it had taken that snapshot.
+    static LEASED_SNAPSHOT_OWNER: Cell<Option<NonZeroU32>> = const { Cell::new(None) };
     static HAS_INPUT_AFTER_RELEASE: Cell<bool> = const { Cell::new(false) };
     /// The pending cancellation is a refusal.
     static IS_REFUSING: Cell<bool> = const { Cell::new(false) };
@@ -68,6 +70,25 @@ fn record_old_snapshot() {
 
 fn has_old_snapshot() -> bool {
     OLD_SNAPSHOT_OWNER.get().is_some_and(|owner| Some(owner) == get_local_transaction_id())
+}
+
+/// The lease has just been valid, unless the server is a standby or released.
+pub fn record_leased_snapshot() {
+    if has_fixed_snapshot() && get_server().has_lease() {
+        LEASED_SNAPSHOT_OWNER.set(get_local_transaction_id());
+    }
+}
+
+pub fn has_leased_snapshot() -> bool {
+    LEASED_SNAPSHOT_OWNER.get().is_some_and(|owner| Some(owner) == get_local_transaction_id())
+}
+
+/// The caller is a statement hook or an SQL function, and owns no value with a destructor.
+pub fn process_interrupts() {
+    if read_global!(InterruptPending) != 0 {
+        // SAFETY: such a caller can raise an error.
+        unsafe { sys::ProcessInterrupts() };
+    }
 }
 
 pub fn record_report(is_idle: bool, is_snapshot_reader: bool) {

@@ -4,8 +4,10 @@
 //! duration, and the client would take that error for a rollback.
 
 use std::cell::Cell;
+use std::ffi::c_int;
 
 use crate::postgres::read_global;
+use crate::release::is_waiting_for_lock;
 use crate::session_state::sys;
 
 thread_local! {
@@ -23,6 +25,16 @@ pub fn defer_cancellation() {
             CANCELLED_MESSAGE_TIME.set(Some(sys::GetCurrentStatementStartTimestamp()));
         }
     }
+}
+
+/// Runs before the process sleeps, and returns the sleep's new timeout. Parse analysis and planning wait for locks before
+/// any statement hook.
+pub fn interrupt_lock_wait(timeout_millis: c_int) -> c_int {
+    if CANCELLED_MESSAGE_TIME.get().is_none() || read_global!(debug_query_string).is_null() || !is_waiting_for_lock() {
+        return timeout_millis;
+    }
+    resume_cancellation();
+    if read_global!(QueryCancelPending) != 0 { 0 } else { timeout_millis }
 }
 
 /// Runs before each statement. A deferred request cancels only a later statement of its own query.

@@ -366,6 +366,7 @@ export_functions! {
             0
         } else {
             let timeout = crate::release::limit_reader_wait(early_release::prepare_sleep(timeout));
+            let timeout = crate::commit::late_cancellation::interrupt_lock_wait(timeout);
             syscall(libc::SYS_epoll_pwait, descriptor, events, max_count, timeout, no_mask, 0)
         }
     }

@@ -12,19 +12,32 @@ use branchline_types::{Error, Result};
 
 use super::libraries::list_loaded_objects;
 use super::{Call, Interception};
-use crate::postgres::sys::{self, FmgrBuiltin};
 use crate::postgres::{borrow_text, read_global};
+use crate::session_state::sys::{self, FmgrBuiltin};
 
 unsafe extern "C" {
     static fmgr_nbuiltins: c_int;
 }
 
 static INTERCEPTED_SYMBOLS: Mutex<Vec<&CStr>> = Mutex::new(Vec::new());
+/// The functions of `intercept_query_builtins`.
+static QUERY_SYMBOLS: Mutex<Vec<&CStr>> = Mutex::new(Vec::new());
+static IS_STARTING_JIT_PLAN: AtomicBool = AtomicBool::new(false);
 /// This process has started a plan whose expressions PostgreSQL may compile.
 static HAS_JIT_PLAN: AtomicBool = AtomicBool::new(false);
 
 /// Runs in the postmaster. A function that is intercepted twice calls the later handler first.
 pub fn intercept_builtins(interceptions: &'static [Interception]) -> Result<()> {
+    replace_builtins(interceptions, &INTERCEPTED_SYMBOLS)
+}
+
+/// For functions that ordinary queries call. They disable JIT only for the start of a plan that has them, because a
+/// changed setting would keep the transaction from moving in a swap.
+pub fn intercept_query_builtins(interceptions: &'static [Interception]) -> Result<()> {
+    replace_builtins(interceptions, &QUERY_SYMBOLS)
+}
+
+fn replace_builtins(interceptions: &'static [Interception], symbols: &Mutex<Vec<&CStr>>) -> Result<()> {
     let mut replacements = Vec::new();
     // SAFETY: the table has `fmgr_nbuiltins` entries, whose names are static.
     unsafe {
@@ -41,17 +54,30 @@ pub fn intercept_builtins(interceptions: &'static [Interception]) -> Result<()> 
     if let Some(missing) = interceptions.iter().find(|interception| interception.original_address.load(Relaxed) == 0) {
         return Err(Error::refused(format!("PostgreSQL has no built-in function {:?}", missing.symbol)));
     }
-    INTERCEPTED_SYMBOLS.lock().expect("a panic aborts").extend(interceptions.iter().map(|entry| entry.symbol));
+    symbols.lock().expect("a panic aborts").extend(interceptions.iter().map(|entry| entry.symbol));
     Ok(list_loaded_objects()[0].install_wrappers(&replacements)?)
 }
 
+/// Runs `start_executor`, and then undoes what `disable_jit_if_intercepted` has set during it.
+///
 /// # Safety
 /// `plan` is about to be executed.
-pub unsafe fn record_plan(plan: *const sys::PlannedStmt) {
-    // SAFETY: the plan is live.
-    if unsafe { sys::PlannedStmt::jitFlags.read_value(plan) } != 0 {
+pub unsafe fn start_plan(plan: *const sys::PlannedStmt, start_executor: impl FnOnce()) {
+    // SAFETY: the plan is live, and a transaction is open. Its abort ends the level too.
+    unsafe {
+        if sys::PlannedStmt::jitFlags.read_value(plan) == 0 {
+            return start_executor();
+        }
         HAS_JIT_PLAN.store(true, Relaxed);
+        let (level, was_starting) = (sys::NewGUCNestLevel(), IS_STARTING_JIT_PLAN.swap(true, Relaxed));
+        start_executor();
+        IS_STARTING_JIT_PLAN.store(was_starting, Relaxed);
+        sys::AtEOXact_GUC(true, level);
     }
+}
+
+pub fn finish_transaction() {
+    IS_STARTING_JIT_PLAN.store(false, Relaxed);
 }
 
 /// Compiled expressions call a function by its symbol, and would bypass its wrapper.
@@ -65,7 +91,10 @@ pub fn disable_jit_if_intercepted(function: sys::Oid) {
         let mut symbol = std::ptr::null_mut();
         sys::fmgr_symbol(function, &mut library, &mut symbol);
         let symbol = borrow_text(symbol);
-        if INTERCEPTED_SYMBOLS.lock().expect("a panic aborts").iter().any(|known| known.to_bytes() == symbol) {
+        let is_listed = |symbols: &Mutex<Vec<&CStr>>| {
+            symbols.lock().expect("a panic aborts").iter().any(|known| known.to_bytes() == symbol)
+        };
+        if is_listed(&INTERCEPTED_SYMBOLS) || (IS_STARTING_JIT_PLAN.load(Relaxed) && is_listed(&QUERY_SYMBOLS)) {
             let name = c"jit".as_ptr();
             let value = c"off".as_ptr();
             let context = sys::PGC_SUSET;

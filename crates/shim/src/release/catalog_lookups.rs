@@ -1,8 +1,10 @@
 //! Refuses a catalog look-up on a released server, once the successor has changed that part of the catalogs.
 //!
 //! These functions ignore the statement's snapshot, so on one server they can see DDL that follows its start. Refusing all of
-//! them would fail ordinary reports, so they need the successor's catalog lease instead.
+//! them would fail ordinary reports, so they need the successor's catalog lease instead. So does an error that says
+//! that an object is absent or inaccessible, because parse analysis reads the catalogs before any statement hook.
 
+use std::cell::Cell;
 use std::ffi::{c_int, c_void};
 use std::time::{Duration, Instant};
 use std::{ptr, thread};
@@ -10,14 +12,14 @@ use std::{ptr, thread};
 use branchline_session_protocol::REPLACEMENT_MESSAGE;
 use branchline_types::Result;
 
-use super::{RELEASED_WAIT_TIMEOUT, refuse_statement, refuses_new_snapshots};
+use super::{RELEASED_WAIT_TIMEOUT, process_interrupts, refuse_statement, refuses_new_snapshots};
 use crate::admission::{check_snapshot_lease, is_read_only_endpoint};
 use crate::errors::{SERIALIZATION_FAILURE, raise_error};
-use crate::interception::builtins::intercept_builtins;
-use crate::interception::{Call, Interception, define_checks};
+use crate::interception::builtins::intercept_query_builtins;
+use crate::interception::{Call, Interception, define_checks, define_interceptions};
 use crate::postgres::{has_transaction_id, read_global};
 use crate::session_state::sys;
-use crate::startup::get_server;
+use crate::startup::{find_server, get_server};
 
 /// The parts of the catalogs. The first two are separate, because reports use them and they rarely change.
 const ENUM_LABELS: u8 = 1;
@@ -27,17 +29,31 @@ const OBJECTS: u8 = 4;
 
 const LEASE_POLL_INTERVAL: Duration = Duration::from_millis(1);
 
+/// The starts of the SQLSTATEs of parse analysis and privilege checks, and that of an absent schema.
+const CATALOG_ERROR_PREFIXES: [&[u8]; 2] = [b"42", b"3F"];
+
+thread_local! {
+    static HAS_CAUGHT_CATALOG_ERROR: Cell<bool> = const { Cell::new(false) };
+}
+
+/// A procedural language calls these in turn when it catches an error.
+pub static IMPORTS: &[Interception] = define_interceptions! {
+    copy_error => [CopyErrorData],
+    roll_back_subtransaction => [RollbackAndReleaseCurrentSubTransaction],
+};
+
 static BUILTINS: &[Interception] = define_checks! {
     check_label => [enum_in],
+    check_type_name => [pg_input_error_info, pg_input_is_valid],
     check_lookup::<ENUM_LABELS> => [enum_first, enum_last, enum_range_all, enum_range_bounds],
     check_lookup::<ROLES> => [
         pg_get_userbyid, pg_has_role_id, pg_has_role_id_id, pg_has_role_id_name, pg_has_role_name, pg_has_role_name_id,
-        pg_has_role_name_name, regrolein, to_regrole,
+        pg_has_role_name_name, regrolein, to_regrole, aclitemin,
     ],
     check_lookup::<OBJECTS> => [
         regclassin, regcollationin, regnamespacein, regoperatorin, regoperin, regprocedurein, regprocin, regtypein,
         text_regclass, to_regclass, to_regcollation, to_regnamespace, to_regoper, to_regoperator, to_regproc,
-        to_regprocedure, to_regtype, to_regtypemod,
+        to_regprocedure, to_regtype, to_regtypemod, regconfigin, regdictionaryin,
         current_schema, current_schemas, pg_collation_is_visible, pg_conversion_is_visible, pg_function_is_visible,
         pg_opclass_is_visible, pg_operator_is_visible, pg_opfamily_is_visible, pg_statistics_obj_is_visible,
         pg_table_is_visible, pg_ts_config_is_visible, pg_ts_dict_is_visible, pg_ts_parser_is_visible,
@@ -82,7 +98,7 @@ static BUILTINS: &[Interception] = define_checks! {
 };
 
 pub fn install_hooks() -> Result<()> {
-    intercept_builtins(BUILTINS)
+    intercept_query_builtins(BUILTINS)
 }
 
 /// Must follow the registration of the commit's callback, so that a wait precedes the commit's first step.
@@ -105,9 +121,47 @@ fn needs_lease() -> bool {
     }
 }
 
-fn check_lookup<const PARTS: u8>(_: &Call) {
+fn are_parts_current(parts: u8) -> bool {
     check_snapshot_lease();
-    if needs_lease() && !wait_for_lease(PARTS) {
+    !needs_lease() || wait_for_lease(parts)
+}
+
+fn is_catalog_error(code: &[u8]) -> bool {
+    CATALOG_ERROR_PREFIXES.iter().any(|prefix| code.starts_with(prefix))
+}
+
+/// Tells whether the current catalogs might not cause the error with the SQLSTATE `code`.
+pub fn is_outdated_error(code: &[u8]) -> bool {
+    is_catalog_error(code) && !are_parts_current(OBJECTS)
+}
+
+/// # Safety
+/// `report` is live.
+pub unsafe fn is_catalog_report(report: *const sys::ErrorData) -> bool {
+    // SAFETY: the report is live.
+    let code = unsafe { sys::ErrorData::sqlerrcode.read_value(report) };
+    // Each character of a SQLSTATE has six bits.
+    is_catalog_error(&[code, code >> 6].map(|bits| b'0' + (bits & 0x3F) as u8))
+}
+
+fn copy_error(call: Call) -> usize {
+    let error = call.run_original();
+    // SAFETY: the function returns an `ErrorData`.
+    HAS_CAUGHT_CATALOG_ERROR.set(unsafe { is_catalog_report(ptr::with_exposed_provenance(error)) });
+    error
+}
+
+/// The handler runs next. An error before the rollback would leave its subtransaction open.
+fn roll_back_subtransaction(call: Call) -> usize {
+    let result = call.run_original();
+    if HAS_CAUGHT_CATALOG_ERROR.take() && find_server().is_some() {
+        check_lookup::<OBJECTS>(&call);
+    }
+    result
+}
+
+fn check_lookup<const PARTS: u8>(_: &Call) {
+    if !are_parts_current(PARTS) {
         if is_parallel_worker() {
             raise_error(sys::ERROR, SERIALIZATION_FAILURE, REPLACEMENT_MESSAGE.to_owned());
         }
@@ -124,10 +178,7 @@ fn wait_for_lease(parts: u8) -> bool {
         } else if start_time.elapsed() >= RELEASED_WAIT_TIMEOUT {
             return false;
         }
-        if read_global!(InterruptPending) != 0 {
-            // SAFETY: any SQL function can check for interrupts.
-            unsafe { sys::ProcessInterrupts() };
-        }
+        process_interrupts();
         thread::sleep(LEASE_POLL_INTERVAL);
     }
 }
@@ -141,6 +192,18 @@ fn check_label(call: &Call) {
     };
     if !get_server().has_lease() && is_absent() {
         check_lookup::<ENUM_LABELS>(call);
+    }
+}
+
+/// Only an absent type needs the lease. The input function of an existing one has its own check.
+fn check_type_name(call: &Call) {
+    // SAFETY: the second argument is a text, and a transaction is open. The original raises the same syntax errors.
+    let is_absent = || unsafe {
+        let name = sys::text_to_cstring(ptr::with_exposed_provenance(call.locate_sql_argument(1).read()));
+        sys::LookupTypeNameOid(ptr::null_mut(), sys::typeStringToTypeName(name, ptr::null_mut()), true) == 0
+    };
+    if !get_server().has_lease() && is_absent() {
+        check_lookup::<OBJECTS>(call);
     }
 }
 

@@ -10,7 +10,7 @@ use std::collections::BTreeSet;
 use super::{refuse_statement, refuses_new_snapshots};
 use crate::admission::{check_snapshot_lease, is_read_only_endpoint};
 use crate::interception::{Call, Interception, define_interceptions};
-use crate::postgres::borrow_text;
+use crate::postgres::{borrow_text, read_global};
 use crate::session_state::sys::{self, Oid};
 use crate::startup::find_server;
 
@@ -39,9 +39,10 @@ pub static IMPORTS: &[Interception] = define_interceptions! {
 thread_local! {
     /// The functions of the transaction's simple expressions, until `HAS_STALE_SNAPSHOT` makes their kind matter.
     static UNCHECKED_FUNCTIONS: RefCell<BTreeSet<Oid>> = const { RefCell::new(BTreeSet::new()) };
-    /// The simple expressions that are being initialized, or evaluated with their own snapshot. An evaluation can
-    /// initialize a domain's check. After an error the count stays too high, which only records more functions.
-    static EXPRESSION_DEPTH: Cell<usize> = const { Cell::new(0) };
+    /// The error contexts of the functions that are initializing a simple expression, or evaluating one with its own
+    /// snapshot, which can initialize a domain's check. A nested query has another context, and is checked by itself.
+    /// So an entry that an error leaves behind does not cover later queries.
+    static EXPRESSION_CONTEXTS: RefCell<Vec<usize>> = const { RefCell::new(Vec::new()) };
     static HAS_STALE_SNAPSHOT: Cell<bool> = const { Cell::new(false) };
 }
 
@@ -72,6 +73,24 @@ fn check_functions() {
     }
 }
 
+fn get_error_context() -> usize {
+    read_global!(error_context_stack).addr()
+}
+
+fn is_in_expression() -> bool {
+    EXPRESSION_CONTEXTS.try_with(|contexts| contexts.borrow().contains(&get_error_context())).unwrap_or(false)
+}
+
+fn enter_expression() {
+    if is_read_only_endpoint() && get_error_context() != 0 && !is_in_expression() {
+        _ = EXPRESSION_CONTEXTS.try_with(|contexts| contexts.borrow_mut().push(get_error_context()));
+    }
+}
+
+fn leave_expression() {
+    _ = EXPRESSION_CONTEXTS.try_with(|contexts| contexts.borrow_mut().retain(|&found| found != get_error_context()));
+}
+
 fn take_snapshot(call: Call) -> usize {
     let snapshot = call.run_original();
     if find_server().is_some() {
@@ -81,25 +100,25 @@ fn take_snapshot(call: Call) -> usize {
             check_functions();
         }
     }
-    EXPRESSION_DEPTH.set(EXPRESSION_DEPTH.get() + 1);
+    enter_expression();
     snapshot
 }
 
 fn pop_snapshot(call: Call) -> usize {
-    EXPRESSION_DEPTH.set(EXPRESSION_DEPTH.get().saturating_sub(1));
+    leave_expression();
     call.run_original()
 }
 
 fn initialize_simple_expression(call: Call) -> usize {
-    let depth = EXPRESSION_DEPTH.replace(EXPRESSION_DEPTH.get() + 1);
+    enter_expression();
     let result = call.run_original();
-    EXPRESSION_DEPTH.set(depth);
+    leave_expression();
     result
 }
 
 /// Runs when an expression with `function` is initialized, which a transaction may do only once.
 pub fn record_function_call(function: Oid) {
-    if EXPRESSION_DEPTH.get() > 0 && is_read_only_endpoint() {
+    if is_in_expression() {
         UNCHECKED_FUNCTIONS.with_borrow_mut(|functions| functions.insert(function));
         if HAS_STALE_SNAPSHOT.get() {
             check_functions();
@@ -111,5 +130,5 @@ pub fn finish_transaction() {
     // The set is gone if the transaction ends while the process exits.
     _ = UNCHECKED_FUNCTIONS.try_with(RefCell::take);
     HAS_STALE_SNAPSHOT.set(false);
-    EXPRESSION_DEPTH.set(0);
+    _ = EXPRESSION_CONTEXTS.try_with(RefCell::take);
 }

@@ -167,6 +167,7 @@ declare_postgres_interface! {
         }
         PQcommMethods { flush: FlushMethod = 8, putmessage: PutMessageMethod = 32 }
         ParseState {}
+        TypeName {}
         PrepareStmt { query: *mut Node = 24 }
         PreparedStatement { plansource: *mut CachedPlanSource = 64, from_sql: bool = 72 }
         RawStmt { stmt: *mut Node = 8, stmt_location: c_int = 16 }
@@ -250,6 +251,10 @@ declare_postgres_interface! {
         fn IsTransactionBlock() -> bool;
         fn LockAcquire(tag: *const LOCKTAG, mode: c_int, is_for_session: bool, must_not_wait: bool) -> LockAcquireResult;
         fn LockRelease(tag: *const LOCKTAG, mode: c_int, is_for_session: bool) -> bool;
+        fn LookupTypeNameOid(state: *mut ParseState, name: *const TypeName, may_be_missing: bool) -> Oid;
+        fn NewGUCNestLevel() -> c_int;
+        fn AtEOXact_GUC(is_commit: bool, level: c_int);
+        fn typeStringToTypeName(text: *const c_char, error_context: *mut Node) -> *mut TypeName;
         fn PortalDefineQuery(
             portal: *mut PortalData, statement_name: *const c_char, text: *const c_char, tag: CommandTag,
             statements: *mut List, plan: *mut CachedPlan
