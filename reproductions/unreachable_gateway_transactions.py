@@ -48,6 +48,23 @@ def check_forced_swap_gives_transaction_of_paused_gateway_its_timeout(context):
     assert_true(swap.result().exit_code == 0, f"swap: {swap.result()}")
 
 
+@define_case(timeout_seconds=200)
+def check_forced_swap_ends_transaction_of_paused_gateway_at_its_timeout(context):
+    """A forced swap succeeds when `--timeout` expires, and not earlier.
+
+    Trigger: the open transaction's gateway is paused. Control: the gateway runs.
+    """
+    cluster = context.start_cluster(*NO_LATENCY, "--gateways", 1)
+    run_statement(context.open_connection(cluster.create_database("shop")), "BEGIN; CREATE TABLE orders ()")
+    if context.should_inject_fault:
+        send_signal(cluster.list_processes("gateway-1"), signal.SIGSTOP)
+        wait_until_unreachable(cluster, "gateway-1")
+    start_time = time.monotonic()
+    swap = cluster.run_command("swap", "shop", "--force", "--timeout", "30s", timeout_seconds=90)
+    duration = time.monotonic() - start_time
+    assert_true(swap.exit_code == 0 and duration >= 29, f"{duration=}; swap: {swap}")
+
+
 @define_case(timeout_seconds=400)
 def check_transaction_of_lost_gateway_ends_with_reply_in_flight(context):
     """The server ends a transaction whose gateway's machine is lost, so a swap with a timeout of 180 s succeeds.

@@ -65,6 +65,7 @@ impl ManualSwap {
             unreachable_gateways: Vec::new(),
             is_forced: false,
             remaining_time: TIMEOUT,
+            unreported_writer_timeout: TIMEOUT,
         };
         let has_switched = async || {
             matches!(call_agent(&self.cluster, &old.node, &request).await.unwrap(), SwitchOutcome::Switched { .. })

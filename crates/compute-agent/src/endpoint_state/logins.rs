@@ -53,7 +53,7 @@ pub async fn replace_logins(agent: &Agent, admin: &AdminSessions, call: &Replace
         None => (SharedHistory::COMPLETE, RoleOrigins::default()),
     };
     if let Some(source) = call.source.filter(|_| call.is_production) {
-        origins.add_previous_production(source.branch, &current);
+        origins.add_previous_production(source.branch, expected.lsn, &current);
     }
 
     let mut target_oids = match_roles(&current, expected, history, &origins);

@@ -27,5 +27,6 @@ SELECT json_build_object(
     'roles', ARRAY(SELECT to_json(roles) FROM roles ORDER BY oid),
     'dropped_roles', (SELECT coalesce(json_object_agg(objoid, origin ORDER BY objoid), '{}') FROM markers
         WHERE NOT EXISTS (SELECT FROM pg_authid WHERE oid = objoid)),
-    'memberships', ARRAY(SELECT to_json(memberships) FROM memberships)
+    'memberships', ARRAY(SELECT to_json(memberships) FROM memberships),
+    'lsn', pg_current_wal_insert_lsn()
 )

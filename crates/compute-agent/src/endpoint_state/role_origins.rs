@@ -4,10 +4,10 @@
 //! `pg_shdescription` whose class is that catalog itself, which no dump includes and `DROP ROLE` leaves behind. The other
 //! roles of a production branch get empty markers, so that their drops show too. A copy passes on the markers of dropped roles.
 //!
-//! A move of `writes` adds one for `BRANCH:*`: the target has received all roles of that branch, so any that it lacks was dropped.
+//! A move of `writes` adds one for `BRANCH:*LSN`: the target has received all roles that the branch created up to that LSN,
+//! so any that it lacks was dropped. The bound is needed because `writes` can return to the branch.
 
 use std::collections::{HashMap, HashSet};
-use std::fmt::Display;
 
 use branchline_rpc::calls::endpoint_state::{Logins, Role};
 use branchline_types::{BranchId, Error, ForkPoint, Lsn, Result};
@@ -59,8 +59,10 @@ impl<'a> ForkCounters<'a> {
     }
 }
 
-fn format_wildcard_origin(branch: impl Display) -> String {
-    format!("{branch}:*")
+/// Returns the LSN of the latest wildcard marker for `branch`.
+fn find_wildcard_lsn(logins: &Logins, branch: &str) -> Option<Lsn> {
+    let parse_lsn = |origin: &String| origin.strip_prefix(branch)?.strip_prefix(":*")?.parse().ok();
+    logins.dropped_roles.values().flatten().filter_map(parse_lsn).max()
 }
 
 fn parse_origin(origin: &str) -> Option<(&str, u32)> {
@@ -110,6 +112,15 @@ impl RoleOrigins {
         let creators_by_name: HashMap<_, _> =
             expected.roles.iter().filter_map(|role| Some((&role.name, get_creator(role)?))).collect();
         let source_id = source.to_string();
+        let mut inherited_lsns = HashMap::from([(target.to_string(), Lsn::MAX)]);
+        inherited_lsns
+            .extend(counters.list_forks(target)?.iter().map(|fork| (fork.branch.to_string(), fork.position.lsn)));
+        // A target that has later history of `creator` needs no wildcard: its roles were alive at the move, or are newer.
+        let is_covered_by_wildcard = |role: &Role, creator: &str| {
+            let copied_lsn = role.origin.as_ref().and_then(|_| find_wildcard_lsn(current, creator));
+            let target_lsn = copied_lsn.max(inherited_lsns.get(creator).copied());
+            find_wildcard_lsn(expected, creator).is_some_and(|lsn| target_lsn <= Some(lsn))
+        };
         for role in current.roles.iter().filter(is_unshared) {
             let namesake_creator = creators_by_name.get(&role.name);
             // The origin of an old role costs a read for each ancestor.
@@ -122,7 +133,7 @@ impl RoleOrigins {
                 namesake_creator == Some(&creator)
                     || match creator == source_id {
                         true => !source_oids.contains(&oid),
-                        false => dropped_origins.contains(&format_wildcard_origin(creator)),
+                        false => is_covered_by_wildcard(role, creator),
                     }
             });
             if let Some(oid) = oids_by_origin.remove(&origin) {
@@ -136,11 +147,10 @@ impl RoleOrigins {
         Ok(result)
     }
 
-    /// Records that the target, whose logins are `current`, succeeds `source` as production.
-    pub fn add_previous_production(&mut self, source: BranchId, current: &Logins) {
-        let origin = format_wildcard_origin(source);
-        if !current.dropped_roles.values().flatten().any(|known| *known == origin) {
-            self.new_dropped_origins.insert(origin);
+    /// Records that the target, whose logins are `current`, succeeds `source` as production at its `lsn`.
+    pub fn add_previous_production(&mut self, source: BranchId, lsn: Lsn, current: &Logins) {
+        if find_wildcard_lsn(current, &source.to_string()) < Some(lsn) {
+            self.new_dropped_origins.insert(format!("{source}:*{lsn}"));
         }
     }
 }

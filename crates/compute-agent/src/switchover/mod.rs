@@ -43,6 +43,7 @@ struct Attempt<'a> {
     call: &'a AttemptSwitch,
     gateways: Gateways<'a>,
     replacement: Replacement<'a>,
+    receipt_time: Instant,
 }
 
 /// The state in which no write transaction is open.
@@ -60,12 +61,13 @@ pub async fn attempt_switch(
     compute: &Compute,
     call: AttemptSwitch,
 ) -> Result<SwitchOutcome> {
+    let receipt_time = Instant::now();
     // Another controller can continue the swap while the attempt of a failed one still runs.
     let _guard = compute.switch_lock.lock().await;
     let primary = &compute.get_primary()?;
     let gateways = Gateways { rpc, addresses: &call.gateway_addresses };
     let replacement = Replacement { rpc, primary, call: &call };
-    Attempt { rpc, assignments, compute, primary, call: &call, gateways, replacement }.run_steps().await
+    Attempt { rpc, assignments, compute, primary, call: &call, gateways, replacement, receipt_time }.run_steps().await
 }
 
 impl Attempt<'_> {
@@ -113,15 +115,16 @@ impl Attempt<'_> {
             };
         let Readiness { has_slots, lowered_limits, session, unlogged_copy, .. } = *readiness;
         let shared = &self.primary.server.shared;
+        let can_end_writers = self.call.is_forced && self.receipt_time.elapsed() >= self.call.unreported_writer_timeout;
         match list_unreported_writers(&session, shared, &report, &self.call.unreachable_gateways).await {
-            Ok(writers) if writers.is_empty() || self.call.is_forced => report.blockers.extend(writers),
+            Ok(writers) if writers.is_empty() || can_end_writers => report.blockers.extend(writers),
             Ok(writers) => {
                 let (count, first) = (writers.len(), &writers[0]);
                 return Err(Error::unavailable(format!(
                     "{count} transactions stayed open, which --force would end, such as {first}"
                 )));
             }
-            Err(error) if self.call.is_forced => tracing::warn!(%error, "a forced swap cannot list all that it ends"),
+            Err(error) if can_end_writers => tracing::warn!(%error, "a forced swap cannot list all that it ends"),
             Err(error) => return Err(error),
         }
         let blocker_pids: Vec<_> = report.blockers.iter().map(|blocker| blocker.backend_pid).collect();

@@ -125,7 +125,9 @@ async fn describe_source(source: &BranchReader<'_>, target: BranchId) -> Result<
 }
 
 fn compute_digest(logins: &Logins) -> String {
-    blake3::hash(&serde_json::to_vec(logins).expect("logins serialize as JSON")).to_string()
+    let Logins { roles, dropped_roles, memberships, lsn: _ } = logins;
+    blake3::hash(&serde_json::to_vec(&(roles, dropped_roles, memberships)).expect("logins serialize as JSON"))
+        .to_string()
 }
 
 /// A branch whose logins are about to be replaced. Load it before reading the new logins.

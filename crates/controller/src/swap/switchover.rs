@@ -76,6 +76,7 @@ impl Switchover<'_> {
     async fn repeat_attempts(&self, summary: &mut SwapSummary, progress: &Mutex<String>) -> Result<()> {
         let metadata = &self.controller.metadata;
         let mut has_switched = false;
+        let drain_deadline = self.deadline.min(Instant::now() + self.drain_timeout);
         loop {
             // The switch needs no etcd, so it may have happened during an outage.
             let remaining_time = self.deadline.saturating_duration_since(Instant::now());
@@ -109,9 +110,13 @@ impl Switchover<'_> {
                 retry_until_timeout(remaining_time, record_promotion).await?;
                 continue;
             }
-            let outcome = self.attempt_switch(&record.primary, spec).await;
+            let unreported_writer_timeout = drain_deadline.saturating_duration_since(Instant::now());
+            let outcome = self.attempt_switch(&record.primary, spec, unreported_writer_timeout).await;
             // A failed replacement has no faulty status, and the next swap would choose its host again.
             let outcome = outcome.inspect_err(|_| self.controller.recent_faults.record_failure(&spec.node))?;
+            // Only an attempt that reaches `drain_deadline` ends the transactions of unreachable gateways.
+            let needs_forced_attempt =
+                self.is_forced && !unreported_writer_timeout.is_zero() && matches!(outcome, SwitchOutcome::Blocked(_));
             let (description, retry_delay) = match outcome {
                 SwitchOutcome::Switched { pause, ended_listeners } => {
                     summary.ended_connections = ended_listeners.iter().map(ToString::to_string).collect();
@@ -130,7 +135,7 @@ impl Switchover<'_> {
                     (description, PAUSE_INTERVAL)
                 }
             };
-            if Instant::now() + retry_delay > self.deadline {
+            if Instant::now() + retry_delay > self.deadline && !needs_forced_attempt {
                 return Err(Error::refused(format!("the swap timed out, and the old server stays: {description}")));
             }
             *progress.lock() = description;
@@ -199,7 +204,12 @@ impl Switchover<'_> {
         (addresses, unreachable.iter().map(|gateway| gateway.name.clone()).collect())
     }
 
-    async fn attempt_switch(&self, old: &ComputeSpec, new: &ComputeSpec) -> Result<SwitchOutcome> {
+    async fn attempt_switch(
+        &self,
+        old: &ComputeSpec,
+        new: &ComputeSpec,
+        unreported_writer_timeout: Duration,
+    ) -> Result<SwitchOutcome> {
         let nodes = &self.controller.nodes;
         let (gateway_addresses, unreachable_gateways) = self.list_gateways();
         let request = AttemptSwitch {
@@ -210,6 +220,7 @@ impl Switchover<'_> {
             unreachable_gateways,
             is_forced: self.is_forced,
             remaining_time: self.deadline.saturating_duration_since(Instant::now()).min(self.drain_timeout),
+            unreported_writer_timeout,
         };
         let result = tokio::select! {
             result = self.controller.call_node(&old.node, &request, request.remaining_time + MAX_ATTEMPT_OVERHEAD) => result,

@@ -158,6 +158,8 @@ pub struct AttemptSwitch {
     pub is_forced: bool,
     /// The time until the swap's timeout.
     pub remaining_time: Duration,
+    /// The time until a forced swap may end the transactions of `unreachable_gateways`.
+    pub unreported_writer_timeout: Duration,
 }
 define_call!(AttemptSwitch => SwitchOutcome);
 

@@ -39,6 +39,8 @@ pub struct Logins {
     /// The [`Role::origin`] of each role that had a marker when it was dropped, by OID.
     pub dropped_roles: BTreeMap<u32, Option<String>>,
     pub memberships: BTreeSet<Membership>,
+    /// The end of the server's WAL at the read.
+    pub lsn: Lsn,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
