@@ -49,6 +49,7 @@ def check_sequence_continues_after_old_release_dropped_it_twice(context):
 @define_case(timeout_seconds=180)
 def check_sequence_continues_after_old_release_restarted_it_twice_in_one_transaction(context):
     """A move of `writes` without --force either issues no ID again, or fails and leaves the endpoint where it was.
+    With --force it then moves, and gives the reason.
 
     Trigger: one transaction of the old release restarted a sequence, used it, and restarted it again.
     Control: this release does that, after the target.
@@ -67,7 +68,10 @@ def check_sequence_continues_after_old_release_restarted_it_twice_in_one_transac
         assert_equal("branch of writes", cluster.require_command("branch", "show", "shop")["name"], "main")
         # A target with all of the old release's commits needs no --force.
         move = cluster.run_command("restore", "shop", "--at", "now", "--route", "writes")
-        return assert_true(move.exit_code == 0, f"restore: {move}")
+        assert_true(move.exit_code == 0, f"restore: {move}")
+        warning = cluster.require_command(*MOVE_WRITES, target, "--force")["left_behind"].get("warning")
+        assert_true("before the upgrade" in str(warning), f"{warning=}")
+        return assert_equal("branch of writes", cluster.require_command("branch", "show", "shop")["name"], target)
     assert_true(move.exit_code == 0, f"endpoint set: {move}")
     assert_ids_are_new(cluster, [("postgres", table)])
 

@@ -23,6 +23,8 @@ def check_forced_writes_move_carries_over_state_beside_open_rename_of_database(c
     run_statement(renamer, "BEGIN; ALTER DATABASE sales RENAME TO renamed")
     if not context.should_inject_fault:
         run_statement(renamer, "PREPARE TRANSACTION 'renaming'")
+    move = cluster.run_command(*MOVE_WRITES, timeout_seconds=90)
+    assert_true(move.exit_code == 1 and "has locked database sales" in str(move.error), f"without --force: {move}")
     move = cluster.run_command(*MOVE_WRITES, "--force", timeout_seconds=200)
     assert_true(move.exit_code == 0, f"endpoint set: {move}")
     warning = move.value["left_behind"].get("warning")

@@ -16,12 +16,17 @@ const MAX_CONCURRENT_SESSIONS: usize = 3;
 const ADVANCES_PER_TRANSACTION: usize = 250;
 /// A closed `template0` has no sequences, and a session there would delay `CREATE DATABASE`.
 const DATABASES_QUERY: &str = "SELECT to_json(ARRAY(SELECT json_build_array(oid::int8, datname) FROM pg_database WHERE datallowconn OR oid <> 4))";
-/// Such a lock, which `ALTER DATABASE ... RENAME` takes, blocks every login to its database.
+/// Such a lock, which `ALTER DATABASE ... RENAME` takes, blocks every login to its database. The first statement of a
+/// transaction is omitted while it runs, because `DROP DATABASE` releases its lock without any action by its client.
 const DATABASE_LOCKS_QUERY: &str = "SELECT to_json(ARRAY(
-    WITH locks AS MATERIALIZED (SELECT * FROM pg_locks WHERE pid IS NULL)
-    SELECT json_build_array(held.objid::int8, format('%L in database %I', gid, prepared.database))
-    FROM pg_prepared_xacts prepared JOIN locks own ON own.transactionid = transaction JOIN locks held USING (virtualtransaction)
-    WHERE held.locktype = 'object' AND held.classid = 'pg_database'::regclass AND held.mode = 'AccessExclusiveLock'))";
+    WITH locks AS MATERIALIZED (SELECT * FROM pg_locks WHERE granted), held AS (
+        SELECT * FROM locks WHERE locktype = 'object' AND classid = 'pg_database'::regclass AND mode = 'AccessExclusiveLock')
+    SELECT json_build_array(held.objid::int8, format('prepared transaction %L in database %I', gid, prepared.database))
+    FROM pg_prepared_xacts prepared JOIN locks own ON own.transactionid = transaction JOIN held USING (virtualtransaction)
+    WHERE held.pid IS NULL
+    UNION ALL
+    SELECT json_build_array(objid::int8, format('open transaction of backend %s', pid))
+    FROM held JOIN pg_stat_activity USING (pid) WHERE state = 'idle in transaction' OR xact_start < query_start))";
 const LOCK_TIMEOUT: Duration = Duration::from_secs(1);
 const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(100);
 const LOCK_CONDITION: &str = "oid IN (SELECT relation FROM pg_locks
@@ -63,17 +68,29 @@ async fn query_sequences(session: &Client, query: &str) -> Result<Vec<Sequence>>
     }
 }
 
+/// Returns the transaction of each database that stays locked for `LOCK_TIMEOUT`.
+async fn query_database_locks(session: &Client) -> Result<Vec<(u32, CatalogText)>> {
+    let start_time = Instant::now();
+    loop {
+        let locks: Vec<_> = query_json(session, DATABASE_LOCKS_QUERY).await?;
+        if locks.is_empty() || start_time.elapsed() > LOCK_TIMEOUT {
+            return Ok(locks);
+        }
+        tokio::time::sleep(LOCK_POLL_INTERVAL).await;
+    }
+}
+
 pub async fn read_sequences(
     admin: &AdminSessions,
     session: &Client,
     mode: SequenceReadMode,
 ) -> Result<Vec<DatabaseSequences>> {
-    let databases: Vec<(u32, CatalogText)> = query_json(session, DATABASES_QUERY).await?;
     let query = &build_sequences_query(mode);
     let database_locks = &BTreeMap::from_iter(match mode {
-        SequenceReadMode::SkipLocked => query_json::<Vec<(u32, CatalogText)>>(session, DATABASE_LOCKS_QUERY).await?,
+        SequenceReadMode::SkipLocked => query_database_locks(session).await?,
         _ => Vec::new(),
     });
+    let databases: Vec<(u32, CatalogText)> = query_json(session, DATABASES_QUERY).await?;
     let read_database = |(oid, name): (u32, CatalogText)| async move {
         if let locking_transaction @ Some(_) = database_locks.get(&oid).cloned() {
             return Ok(DatabaseSequences { oid, name, locking_transaction, ..Default::default() });

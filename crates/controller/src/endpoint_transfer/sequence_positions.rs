@@ -35,7 +35,7 @@ impl TargetSequences {
         for database in databases {
             if let Some(transaction) = database.locking_transaction {
                 target.lock_error = Some(Error::internal(format!(
-                    "the new branch's prepared transaction {transaction} has locked database {}; commit it or roll it \
+                    "the new branch's {transaction} has locked database {}; commit it or roll it \
                     back there first",
                     database.name
                 )));

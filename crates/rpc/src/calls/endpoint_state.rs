@@ -136,7 +136,7 @@ pub struct DatabaseSequences {
     pub sequences: Vec<Sequence>,
     /// An unfinished `DROP DATABASE` keeps its sequences from being read.
     pub is_invalid: bool,
-    /// The prepared transaction whose lock keeps its sequences from being read, as `'GID' in database NAME`.
+    /// Describes the open or prepared transaction whose lock keeps its sequences from being read.
     pub locking_transaction: Option<CatalogText>,
 }
 
