@@ -173,7 +173,7 @@ def use_connection_during_refused_move(context, database, uri):
     result = cluster.run_command("endpoint", "set", "shop", "writes", "--branch", "other")
     # With the trigger, the waiting query outlasts the move's timeout, after which a revert is a failure.
     require_equal(f"exit code of {result}", result.exit_code, 1 if context.should_inject_fault else REFUSED_EXIT_CODE)
-    assert_true("prepared transactions (1 in all): order" in str(result.error), f"endpoint set: {result}")
+    assert_true("(1 in all): 'order' in database postgres" in str(result.error), f"endpoint set: {result}")
     path.touch()
     responses = client.receive_responses(final_count=2)
     assert_equal(f"errors ({client.last_error})", list_errors(responses), [])
