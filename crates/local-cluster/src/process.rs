@@ -109,20 +109,23 @@ impl Process {
         }
     }
 
+    /// Linux does not reuse an ID while a group has it, so a reused ID means that the group is gone.
+    fn list_own_tree(&self) -> Vec<Process> {
+        let tree = list_process_tree(self.pid);
+        let is_reused = tree.iter().any(|found| found.pid == self.pid && found.start_ticks != self.start_ticks);
+        if is_reused { Vec::new() } else { tree }
+    }
+
     /// Stops the process if it runs, and then whatever it left behind, such as a killed agent's PostgreSQL servers.
     pub(crate) async fn stop_tree(&self) -> Result<()> {
-        // Linux does not reuse an ID while a group has it, so a reused ID means that the group is gone.
-        if ProcessStatistics::read(self.pid).is_some_and(|statistics| statistics.start_ticks != self.start_ticks) {
-            return Ok(());
-        }
-        let mut tree = list_process_tree(self.pid);
+        let mut tree = self.list_own_tree();
         if self.get_state() != ProcessState::Stopped {
             self.send_signal(Signal::TERM);
             tree.iter().for_each(|process| process.send_signal(Signal::CONT));
             wait_until(GRACEFUL_STOP_TIMEOUT, || self.get_state() == ProcessState::Stopped).await;
         }
         let kill_remaining_processes = || {
-            tree.extend(list_process_tree(self.pid));
+            tree.extend(self.list_own_tree());
             tree.retain(|process| process.get_state() != ProcessState::Stopped);
             tree.iter().for_each(|process| process.send_signal(Signal::KILL));
             tree.is_empty()
@@ -172,4 +175,18 @@ async fn wait_until(timeout: Duration, mut is_satisfied: impl FnMut() -> bool) -
         tokio::time::sleep(POLL_INTERVAL).await;
     }
     true
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn tree_of_a_reused_id_is_empty() {
+        let pid = std::process::id() as i32;
+        let start_ticks = ProcessStatistics::read(pid).unwrap().start_ticks;
+        let process = Process { pid, start_ticks, boot_id: read_boot_id() };
+        assert!(process.list_own_tree().iter().any(|found| found.pid == pid));
+        assert!(Process { start_ticks: start_ticks - 1, ..process }.list_own_tree().is_empty());
+    }
 }
