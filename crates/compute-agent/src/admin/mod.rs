@@ -29,6 +29,8 @@ pub use self::text::{build_name_expression, build_text_expression, query_json};
 use crate::directory::get_socket_path;
 
 pub const BOOTSTRAP_SUPERUSER_OID: u32 = 10;
+/// Lower OIDs belong to the objects that `initdb` creates. The counter skips them when it wraps around.
+pub const FIRST_NORMAL_OID: u32 = 16_384;
 /// DROP DATABASE and CREATE DATABASE wait 5 s for other sessions of a database to end, so ours must be shorter.
 const SESSION_LIFETIME: Duration = Duration::from_secs(2);
 const LOGIN_TIMEOUT: Duration = Duration::from_secs(5);

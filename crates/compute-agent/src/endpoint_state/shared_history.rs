@@ -6,9 +6,8 @@
 use branchline_types::{BranchId, Lsn, Result};
 
 use super::role_origins::ForkCounters;
+use crate::admin::FIRST_NORMAL_OID;
 
-/// The counter skips lower OIDs when it wraps around.
-const FIRST_NORMAL_OID: u32 = 16_384;
 /// PostgreSQL logs the counter ahead, so a clean stop lowers it by up to this much.
 const PREFETCHED_OID_COUNT: u32 = 8192;
 

@@ -11,6 +11,7 @@ use branchline_types::{BranchId, Error, Lsn, PAGE_SIZE, Result};
 use tokio::time::{sleep, timeout};
 
 use super::feed::{FEED_PORT, FeedSource, WalFeed};
+use crate::admin::FIRST_NORMAL_OID;
 use crate::confinement::DATA_DIRECTORY_ALIAS;
 use crate::directory::SOCKET_DIRECTORY;
 use crate::retirement::record_reader_pin;
@@ -22,6 +23,9 @@ use crate::writer::PreparedWalWriter;
 const CATCH_UP_TIMEOUT: Duration = Duration::from_millis(200);
 /// A standby that lags by less than this is never restarted.
 const MIN_RESTART_LAG: Duration = Duration::from_secs(10);
+/// While replay lags, it ends every login that conflicts with it.
+const LOGIN_RETRY_TIMEOUT: Duration = Duration::from_secs(30);
+const LOGIN_RETRY_DELAY: Duration = Duration::from_millis(100);
 const LOG_CONNECTION_LIFETIME: Duration = Duration::from_secs(branchline_log::IDLE_TIMEOUT.as_secs() / 3);
 
 const STANDBY_SETTINGS: [(&str, &str); 17] = [
@@ -90,6 +94,30 @@ pub struct Standby {
     pub(super) lag_marker: LagMarker,
 }
 
+/// Also returns the server's capacities.
+async fn open_promotion_session(server: &Server) -> Result<(tokio_postgres::Client, Vec<i64>)> {
+    let session = server.admin.open_session().await?;
+    let capacities = crate::state_limits::read_capacities(&session).await?;
+    Ok((session, capacities))
+}
+
+async fn open_session_during_replay(server: &Server, feed: &WalFeed) -> Result<(tokio_postgres::Client, Vec<i64>)> {
+    let deadline = Instant::now() + LOGIN_RETRY_TIMEOUT;
+    let retry_login = async {
+        loop {
+            match open_promotion_session(server).await {
+                Err(error) if error.is_retryable() && Instant::now() < deadline => sleep(LOGIN_RETRY_DELAY).await,
+                result => return result,
+            }
+        }
+    };
+    tokio::select! {
+        result = retry_login => result,
+        error = server.postmaster.wait_for_failure() => Err(error),
+        Err(error) = feed.wait_for_replay(Lsn::MAX) => Err(error),
+    }
+}
+
 impl Standby {
     /// Starts at the log's current head. Warming continues in the background.
     pub async fn start(factory: &ServerFactory, spec: &ServerSpec, is_standing: bool) -> Result<Self> {
@@ -112,6 +140,7 @@ impl Standby {
         };
         let control = state.cluster.control.clone();
         let files = build_standby_start(&control, start, &state.list_running_xids()?, &state.cluster.standby_locks)?;
+        let has_catalog_lock = state.cluster.standby_locks.iter().any(|lock| lock.relation < FIRST_NORMAL_OID);
 
         let start_point =
             StartPoint { state, start_files: files, state_lsn: start.lsn, read_lsn: start.lsn, is_standby: true };
@@ -124,9 +153,9 @@ impl Standby {
         let source = format!("host={DATA_DIRECTORY_ALIAS}/{SOCKET_DIRECTORY} port={FEED_PORT} user=standby");
         let settings = [&STANDBY_SETTINGS[..], &[("primary_conninfo", &source)]].concat();
         let server = prepared.start_postgres(&settings).await?;
-        // Replay would end a starting session that conflicts with it, so the feed starts last.
-        let session = server.admin.open_session().await?;
-        let capacities = crate::state_limits::read_capacities(&session).await?;
+        // Replay would end a starting session that conflicts with it, so the feed starts last if it can. But a login can
+        // wait for a catalog's lock, which only replay releases.
+        let early_session = if has_catalog_lock { None } else { Some(open_promotion_session(&server).await?) };
         let writer = PreparedWalWriter::connect(&cluster.log, spec.branch).await?;
         let shared = server.shared.clone();
         let directory = server.directory.clone();
@@ -138,6 +167,10 @@ impl Standby {
             listener,
             FeedSource { subscription, control, start, shared, directory, follows_one_primary: is_standing },
         )?;
+        let (session, capacities) = match early_session {
+            Some(session) => session,
+            None => open_session_during_replay(&server, &feed).await?,
+        };
         if let Err(error) = server.admin.execute_statements(LOAD_STATUS_FILES_SQL).await {
             tracing::warn!(%error, "the standby will fetch its status files on demand");
         }
