@@ -136,6 +136,10 @@ async fn drop_stale_slots(
     mut names: Vec<String>,
     preconditions: &Preconditions,
 ) -> Result<()> {
+    // On a branch that was never the target, every slot was created for this move.
+    if !transfer.previous_read_only_branches.contains(&target) {
+        return Ok(());
+    }
     let later_branches = transfer.previous_read_only_branches.iter().skip_while(|branch| **branch != target).skip(1);
     for branch in later_branches.chain([&transfer.source]) {
         let pin = controller.metadata.get_record::<SlotPinRecord>(branch).await?;
