@@ -48,7 +48,7 @@ impl Schedule {
             .map(|destination| &mut destination.resent_timelines)
             .filter(|_| is_resent);
         if is_archived {
-            resent_timelines.and_then(Iterator::next);
+            resent_timelines.and_then(DoubleEndedIterator::next_back);
             pending_files.remove(index);
             for pending in pending_files {
                 pending.backoff_file_count = pending.backoff_file_count.saturating_sub(1);
@@ -60,7 +60,7 @@ impl Schedule {
                 pending.refusal_count += 1;
             }
             if let Some(timelines) = resent_timelines.take_if(|_| pending.refusal_count >= MAX_RESENT_REFUSAL_COUNT) {
-                // The settings have changed, but not the destination, which therefore has the later files too.
+                // The destination has been used before, so it has the earlier files too.
                 *timelines = 0..0;
                 pending_files.remove(index);
             } else {
@@ -82,7 +82,8 @@ impl Schedule {
         let ArchiveDestination { first_timeline, resent_timelines, .. } = destination;
         if std::mem::replace(&mut destination.settings_checksum, settings_checksum) != settings_checksum {
             *first_timeline = archiving.last_history_timeline + 1;
-            let resent_file = std::mem::take(resent_timelines).next().map(|timeline| WalFile::History { timeline });
+            let resent_file =
+                std::mem::take(resent_timelines).next_back().map(|timeline| WalFile::History { timeline });
             archiving.pending_files.retain(|pending| Some(pending.file) != resent_file);
         }
         if Range::is_empty(resent_timelines) && self.timeline + 1 < *first_timeline {
@@ -91,8 +92,9 @@ impl Schedule {
     }
 
     /// Returns the next history file for a new destination. They are resent one at a time, because a command can refuse all.
+    /// The order is descending, because a destination that was used before lacks the last files.
     fn get_resent_file(&self) -> Option<WalFile> {
-        let timeline = self.archiving.destination.as_ref()?.resent_timelines.clone().next()?;
+        let timeline = self.archiving.destination.as_ref()?.resent_timelines.clone().next_back()?;
         Some(WalFile::History { timeline })
     }
 
@@ -310,7 +312,7 @@ mod tests {
             schedule.set_destination(settings_checksum);
             assert_eq!(run_attempts(&mut schedule, |_| false), []);
         }
-        assert_eq!(run_attempts(&mut schedule, |_| true), [4, 5, 6].map(|timeline| WalFile::History { timeline }));
+        assert_eq!(run_attempts(&mut schedule, |_| true), [6, 5, 4].map(|timeline| WalFile::History { timeline }));
         schedule.set_destination(3);
         assert_eq!(schedule.begin_attempt(), None);
     }
@@ -323,6 +325,14 @@ mod tests {
         assert_eq!(run_attempts(&mut schedule, |file| matches!(file, WalFile::Segment { .. })).len(), 20);
         schedule.set_destination(2);
         assert_eq!(schedule.begin_attempt(), None);
+    }
+
+    #[test]
+    fn earlier_destination_gets_the_history_files_that_it_has_missed() {
+        let mut schedule = build_schedule_behind_alias();
+        schedule.set_destination(2);
+        let archived_files = run_attempts(&mut schedule, |file| file != WalFile::History { timeline: 4 });
+        assert_eq!(archived_files, [6, 5].map(|timeline| WalFile::History { timeline }));
     }
 
     #[test]
