@@ -31,22 +31,35 @@ impl LocationCheck {
 
     /// Succeeds if the node may use `objects`, whose markers are valid. It writes to etcd, which must be verified first.
     pub async fn verify_location(&self, objects: &dyn ObjectStore, cluster: &ClusterRecord) -> Result<()> {
-        if let Some(recorded) = self.find_other_location().await? {
-            // A backup from after this node's start is in no copy that was made before it.
-            let has_new_backup = timeout(BACKUP_TIMEOUT, self.metadata.wait_for_backup()).await == Ok(Ok(()));
-            let is_eligible = has_new_backup || self.is_controller || recorded.bucket == self.location.bucket;
-            if !(is_eligible && self.has_confirmed_backup(objects, cluster).await?) {
-                return Err(Error::unavailable(format!(
-                    "{} is not used, because the cluster's metadata backups go to {recorded}; correct the \
-                     [object_store] section or, to move the cluster, stop all nodes and copy all objects",
-                    self.location
-                )));
-            }
+        if let Some(recorded) = self.find_other_location().await?
+            && let Some(refusal) = self.find_refusal(&recorded, objects, cluster).await?
+        {
+            return Err(refusal);
         }
         if self.is_controller {
             self.metadata.put_record(&self.location).await?;
         }
         Ok(())
+    }
+
+    /// Returns the reason if `objects` is not known to be the bucket at `recorded`. An error is a failed request.
+    pub async fn find_refusal(
+        &self,
+        recorded: &BucketLocationRecord,
+        objects: &dyn ObjectStore,
+        cluster: &ClusterRecord,
+    ) -> Result<Option<Error>> {
+        // A backup from after this node's start is in no copy that was made before it.
+        let has_new_backup = timeout(BACKUP_TIMEOUT, self.metadata.wait_for_backup()).await == Ok(Ok(()));
+        let is_eligible = has_new_backup || self.is_controller || recorded.bucket == self.location.bucket;
+        if is_eligible && self.has_confirmed_backup(objects, cluster).await? {
+            return Ok(None);
+        }
+        Ok(Some(Error::unavailable(format!(
+            "{} is not used, because the cluster's metadata backups go to {recorded}; correct the [object_store] \
+             section or, to move the cluster, stop all nodes and copy all objects",
+            self.location
+        ))))
     }
 
     async fn has_confirmed_backup(&self, objects: &dyn ObjectStore, cluster: &ClusterRecord) -> Result<bool> {

@@ -51,8 +51,10 @@ pub struct Membership {
     backup_revision: Option<Revision>,
     /// For the checks, which run while `bucket` refuses requests.
     unverified_store: Arc<dyn ObjectStore>,
-    /// `None` once it has passed.
-    location_check: Option<LocationCheck>,
+    location_check: LocationCheck,
+    is_location_verified: bool,
+    /// The recorded location, other than this node's, with which `follow_location` last found the bucket to agree.
+    accepted_location: Option<BucketLocationRecord>,
 }
 
 fn build_rollback_error(evidence: String) -> Error {
@@ -76,21 +78,38 @@ impl Membership {
 
     /// Call it after `check_bucket` has passed.
     async fn check_location(&mut self) -> Result<()> {
-        let Some(check) = &self.location_check else { return Ok(()) };
-        let result = check.verify_location(&self.unverified_store, &self.cluster).await;
+        if self.is_location_verified {
+            return self.follow_location().await;
+        }
+        let result = self.location_check.verify_location(&self.unverified_store, &self.cluster).await;
         // A failed request to etcd does not close a bucket that is in use.
         if result.is_ok() || self.bucket.is_refused() {
             self.bucket.set_refusal(result.clone().err());
         }
-        self.location_check.take_if(|_| result.is_ok());
+        self.is_location_verified = result.is_ok();
         result
+    }
+
+    /// Closes the bucket if a controller that started after this node has moved the cluster to a copy of it.
+    async fn follow_location(&mut self) -> Result<()> {
+        let recorded = self.location_check.find_other_location().await?;
+        if let Some(recorded) = recorded.as_ref().filter(|_| recorded != self.accepted_location)
+            && let Some(refusal) =
+                self.location_check.find_refusal(recorded, &self.unverified_store, &self.cluster).await?
+        {
+            self.bucket.set_refusal(Some(refusal.clone()));
+            self.is_location_verified = false;
+            return Err(refusal);
+        }
+        self.accepted_location = recorded;
+        Ok(())
     }
 
     /// Returns only if a check that the object store did not answer at the start fails later.
     pub async fn monitor_bucket(mut self, guard: &EtcdGuard) -> Result<Infallible> {
         loop {
             let is_start_checked = self.backup_revision.is_some();
-            sleep(if is_start_checked && self.location_check.is_none() { MARKER_INTERVAL } else { RETRY_INTERVAL * 4 })
+            sleep(if is_start_checked && self.is_location_verified { MARKER_INTERVAL } else { RETRY_INTERVAL * 4 })
                 .await;
             match self.check_bucket().await {
                 Ok(()) => {
@@ -147,7 +166,9 @@ impl NodeStorage<'_> {
             cluster: cluster.value,
             backup_revision: None,
             unverified_store: self.bucket.get_unverified_store(),
-            location_check: Some(check),
+            location_check: check,
+            is_location_verified: false,
+            accepted_location: None,
         };
         if self.uses_bucket {
             match timeout(BUCKET_TIMEOUT, membership.check_bucket()).await.map_err(Error::unavailable).flatten() {
