@@ -17,7 +17,8 @@ fn no_fault_schedule_breaks_a_guarantee() {
     let seeds = std::env::var("BRANCHLINE_SIMULATION_SEEDS").unwrap_or(DEFAULT_SEEDS.into());
     let (has_passed, output) = run_simulation(&["--seeds", &seeds, "--jobs", "2"]);
     assert!(has_passed, "{output}");
-    assert!(output.lines().any(|line| !line.contains("deleted_segments=0")), "no run deleted WAL: {output}");
+    let parse_count = |word: &str| word.strip_prefix("deleted_segments=")?.parse::<u64>().ok();
+    assert!(output.split_whitespace().filter_map(parse_count).any(|count| count > 0), "no run deleted WAL: {output}");
 }
 
 #[test]
