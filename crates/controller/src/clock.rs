@@ -29,25 +29,27 @@ impl Sample {
     }
 }
 
+#[derive(Default)]
 pub struct ClusterClock {
     samples: Mutex<HashMap<NodeName, Sample>>,
-    started_at: Instant,
-}
-
-impl Default for ClusterClock {
-    fn default() -> Self {
-        Self { samples: Mutex::default(), started_at: Instant::now() }
-    }
+    /// The start of the first probe that failed after each node's last answer.
+    silence_starts: Mutex<HashMap<NodeName, Instant>>,
 }
 
 impl ClusterClock {
     pub fn record_sample(&self, node: NodeName, time: Timestamp) {
+        self.silence_starts.lock().remove(&node);
         self.samples.lock().insert(node, Sample(time, Instant::now()));
+    }
+
+    /// The age of the last sample would also count a pause of this controller.
+    pub fn record_failure(&self, node: NodeName, probe_timeout: Duration) {
+        self.silence_starts.lock().entry(node).or_insert_with(|| Instant::now() - probe_timeout);
     }
 
     /// Tells whether this controller has probed `node` for `MAX_SAMPLE_AGE` without an answer.
     pub fn is_silent(&self, node: &NodeName) -> bool {
-        self.samples.lock().get(node).map_or(self.started_at, |sample| sample.1).elapsed() >= MAX_SAMPLE_AGE
+        self.silence_starts.lock().get(node).is_some_and(|start| start.elapsed() >= MAX_SAMPLE_AGE)
     }
 
     pub fn get_time(&self) -> Timestamp {

@@ -48,6 +48,9 @@ pub async fn run_probes(controller: &Arc<Controller>, leadership: &Arc<Leadershi
                     controller.clock.record_sample(reply.name, reply.time);
                     changed.is_reachable = true;
                     changed.faults = list_faults(reply.links, &node.faults);
+                } else {
+                    let probe_timeout = Duration::from_millis(controller.config.failure_timeout_millis);
+                    controller.clock.record_failure(node.name.clone(), probe_timeout);
                 }
                 leadership.record_probe(&node.name, changed.is_reachable);
                 if is_leader && leadership.is_leader() {
