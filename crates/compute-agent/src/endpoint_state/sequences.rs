@@ -16,8 +16,8 @@ const MAX_CONCURRENT_SESSIONS: usize = 3;
 const ADVANCES_PER_TRANSACTION: usize = 250;
 /// A closed `template0` has no sequences, and a session there would delay `CREATE DATABASE`.
 const DATABASES_QUERY: &str = "SELECT to_json(ARRAY(SELECT json_build_array(oid::int8, datname) FROM pg_database WHERE datallowconn OR oid <> 4))";
-/// Such a lock, which `ALTER DATABASE ... RENAME` takes, blocks every login to its database. The first statement of a
-/// transaction is omitted while it runs, because `DROP DATABASE` releases its lock without any action by its client.
+/// Such a lock, which `ALTER DATABASE ... RENAME` takes, blocks every login to its database. A running statement is
+/// omitted, because `DROP DATABASE` releases its lock without any action by its client.
 const DATABASE_LOCKS_QUERY: &str = "SELECT to_json(ARRAY(
     WITH locks AS MATERIALIZED (SELECT * FROM pg_locks WHERE granted), held AS (
         SELECT * FROM locks WHERE locktype = 'object' AND classid = 'pg_database'::regclass AND mode = 'AccessExclusiveLock')
@@ -26,7 +26,7 @@ const DATABASE_LOCKS_QUERY: &str = "SELECT to_json(ARRAY(
     WHERE held.pid IS NULL
     UNION ALL
     SELECT json_build_array(objid::int8, format('open transaction of backend %s', pid))
-    FROM held JOIN pg_stat_activity USING (pid) WHERE state = 'idle in transaction' OR xact_start < query_start))";
+    FROM held JOIN pg_stat_activity USING (pid) WHERE state = 'idle in transaction'))";
 const LOCK_TIMEOUT: Duration = Duration::from_secs(1);
 const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(100);
 const LOCK_CONDITION: &str = "oid IN (SELECT relation FROM pg_locks

@@ -111,7 +111,11 @@ impl Switchover<'_> {
                 continue;
             }
             let unreported_writer_timeout = drain_deadline.saturating_duration_since(Instant::now());
-            let outcome = self.attempt_switch(&record.primary, spec, unreported_writer_timeout).await;
+            // A forced drain rolls back what is open at its timeout, which must not shrink with each abandoned pause.
+            let is_repeated_force = self.is_forced && summary.abandoned_pause_count > 0;
+            let drain_time =
+                if is_repeated_force { self.drain_timeout } else { remaining_time.min(self.drain_timeout) };
+            let outcome = self.attempt_switch(&record.primary, spec, drain_time, unreported_writer_timeout).await;
             // A failed replacement has no faulty status, and the next swap would choose its host again.
             let outcome = outcome.inspect_err(|_| self.controller.recent_faults.record_failure(&spec.node))?;
             // Only an attempt that reaches `drain_deadline` ends the transactions of unreachable gateways.
@@ -208,6 +212,7 @@ impl Switchover<'_> {
         &self,
         old: &ComputeSpec,
         new: &ComputeSpec,
+        remaining_time: Duration,
         unreported_writer_timeout: Duration,
     ) -> Result<SwitchOutcome> {
         let nodes = &self.controller.nodes;
@@ -219,7 +224,7 @@ impl Switchover<'_> {
             gateway_addresses,
             unreachable_gateways,
             is_forced: self.is_forced,
-            remaining_time: self.deadline.saturating_duration_since(Instant::now()).min(self.drain_timeout),
+            remaining_time,
             unreported_writer_timeout,
         };
         let result = tokio::select! {
