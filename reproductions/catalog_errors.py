@@ -1,8 +1,10 @@
 """Errors that depend on the catalogs, in a swap or without the log quorum (SW5, SW7, WR4)."""
 
+import signal
+
 from .clients_support import Database, encode_query, list_errors, open_wire_client
 from .connectors import WAIT_FUNCTION
-from .harness import assert_equal, assert_true, define_case, require_equal, run_query
+from .harness import assert_equal, assert_true, define_case, require_equal, run_query, send_signal
 from .interrupted_reports import EXPENSIVE_QUERY, pause_log_servers
 from .outcomes import FAST_STORAGE_FLAGS
 from .replaced_server_reads import run_across_swap, wait_for_backends
@@ -73,3 +75,28 @@ def check_running_request_sets_new_role_and_search_configuration_after_swap(cont
     changes = "CREATE ROLE clerk; CREATE TEXT SEARCH CONFIGURATION titles (COPY = simple)"
     results = run_across_swap(context, database, expressions, changes)
     assert_true(set(results) <= {"D:clerk", "D:public.titles", "E:40001"}, f"{results=}")
+
+
+@define_case(timeout_seconds=200)
+def check_parallel_worker_finds_new_table_after_failover(context):
+    """Trigger: the compute agent is paused, and its server is replaced, before the table's creation. Control: no pause."""
+    database = Database(
+        context,
+        WAIT_FUNCTION,
+        "ALTER FUNCTION wait_for_file PARALLEL SAFE",
+        """CREATE FUNCTION has_orders(int) RETURNS bool STABLE PARALLEL SAFE LANGUAGE plpgsql AS $$
+            BEGIN PERFORM FROM orders; RETURN true; EXCEPTION WHEN undefined_table THEN RETURN false; END $$""",
+    )
+    cluster, compute = database.cluster, database.cluster.get_compute("shop/main")
+    path, query = cluster.directory / "continue", "SELECT has_orders(wait_for_file('{}'))"
+    client = open_wire_client(context, compute["direct_uri"], timeout_seconds=60)
+    client.require_query("SET debug_parallel_query = on", query.format("/"))  # It caches the catalogs' pages.
+    client.send_messages(encode_query(query.format(path)))
+    wait_for_backends(database, "wait_event = 'PgSleep' AND backend_type = 'parallel worker'", 1)
+    if context.should_inject_fault:
+        send_signal(cluster.list_processes(compute["node"])[:1], signal.SIGSTOP)
+        cluster.wait_for_compute("shop/main", compute["pid"])
+    run_query(database.writes_uri, "CREATE TABLE orders (id int)")
+    path.touch()
+    responses = client.receive_responses()
+    assert_true("D:f" not in responses, f"{responses=} after the table's creation")
