@@ -17,7 +17,8 @@ use branchline_session_protocol::REPLACEMENT_MESSAGE;
 use branchline_types::ErrorKind;
 
 use crate::errors::{
-    ADMIN_SHUTDOWN, READ_ONLY_SQL_TRANSACTION, SERIALIZATION_FAILURE, STALE_ROUTE, outcome, raise_error, take_io_error,
+    ADMIN_SHUTDOWN, QUERY_CANCELED, READ_ONLY_SQL_TRANSACTION, SERIALIZATION_FAILURE, STALE_ROUTE, outcome,
+    raise_error, take_io_error,
 };
 use crate::files::use_page_reader;
 use crate::pipeline;
@@ -148,14 +149,19 @@ fn raise_lease_error(error: &branchline_types::Error) -> ! {
     raise_error(sys::FATAL, ADMIN_SHUTDOWN, format!("terminating connection because {error}"))
 }
 
-/// Waits inside a statement, where a timeout or a cancel request must take effect.
-fn wait_for_lease_or_release() {
+/// Waits inside a statement, where a timeout or a cancel request must take effect. Returns false once `is_cancelled`.
+pub fn wait_for_lease_or_release(is_cancelled: impl Fn() -> bool) -> bool {
     let deadline = Instant::now() + LEASE_TIMEOUT;
     loop {
         match get_server().wait_for_lease(INTERRUPT_POLL_INTERVAL, || false) {
-            Ok(()) => return,
-            Err(_) if get_server().is_released() => return,
+            Ok(()) => return true,
+            Err(_) if get_server().is_released() => return true,
+            Err(_) if is_cancelled() => return false,
             Err(error) if error.kind == ErrorKind::Unavailable && Instant::now() < deadline => {}
+            // The leader would turn a FATAL into an ERROR that `WHEN OTHERS` catches.
+            Err(error) if !is_serving_client() => {
+                raise_error(sys::ERROR, QUERY_CANCELED, format!("canceling statement because {error}"))
+            }
             Err(error) => raise_lease_error(&error),
         }
         release::process_interrupts();
@@ -165,12 +171,16 @@ fn wait_for_lease_or_release() {
 /// Runs after a request has taken a new snapshot, which can be long after its arrival and after a failover. A released
 /// server has its own rules, and a transaction with a fixed snapshot needs the lease only once.
 pub fn check_snapshot_lease() {
-    if is_serving_client() && !get_server().is_released() && !release::has_leased_snapshot() {
+    if needs_snapshot_lease() {
         if !get_server().has_lease() {
-            wait_for_lease_or_release();
+            wait_for_lease_or_release(|| false);
         }
         release::record_leased_snapshot();
     }
+}
+
+pub fn needs_snapshot_lease() -> bool {
+    is_serving_client() && !get_server().is_released() && !release::has_leased_snapshot()
 }
 
 /// Parallel workers inherit the settings, but their leader has already been admitted.

@@ -142,8 +142,13 @@ unsafe extern "C" fn amend_report(report: *mut ErrorData) {
         if level == sys::ERROR
             && crate::release::catalog_lookups::is_catalog_report(report)
             && !admission::has_failed_transaction()
+            && admission::needs_snapshot_lease()
+            && !admission::wait_for_lease_or_release(crate::release::catalog_lookups::take_cancellation)
         {
-            admission::check_snapshot_lease();
+            let message = "canceling statement due to statement timeout or user request";
+            ErrorData::sqlerrcode.write_value(report, QUERY_CANCELED.0);
+            ErrorData::message.write_value(report, allocate_text(message));
+            ErrorData::detail.write_value(report, std::ptr::null_mut());
         }
         // This is how a library refuses to write during recovery.
         if ErrorData::sqlerrcode.read_value(report) == OBJECT_NOT_IN_PREREQUISITE_STATE.0

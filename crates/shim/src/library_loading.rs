@@ -56,7 +56,8 @@ fn find_libc_implementation() -> OpenFunction {
 
 unsafe extern "C" fn open_server_library(path: *const c_char, flags: c_int) -> *mut c_void {
     // SAFETY: PostgreSQL passes a C string.
-    crate::early_release::observe_library(&String::from_utf8_lossy(unsafe { borrow_text(path) }));
+    let path_text = unsafe { borrow_text(path) };
+    crate::early_release::observe_library(&String::from_utf8_lossy(path_text));
     let previous_addresses: Vec<_> = list_loaded_objects().iter().map(|object| object.base_address).collect();
     // SAFETY: the arguments are PostgreSQL's.
     let handle = unsafe { find_libc_implementation()(path, flags) };
@@ -69,7 +70,7 @@ unsafe extern "C" fn open_server_library(path: *const c_char, flags: c_int) -> *
                 crate::commit::IMPORTS,
                 crate::read_only::IMPORTS,
                 crate::release::IMPORTS,
-                crate::release::catalog_lookups::IMPORTS,
+                crate::release::catalog_lookups::select_imports(path_text),
             ];
             lists.into_iter().try_for_each(|imports| object.intercept_imports(imports, &[]))
         });

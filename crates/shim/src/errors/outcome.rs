@@ -55,6 +55,10 @@ pub fn has_field(body: &[u8], expected: &[u8]) -> bool {
     body.split(|&byte| byte == 0).any(|field| field == expected)
 }
 
+fn find_field<'a>(body: &'a [u8], tag: &[u8]) -> &'a [u8] {
+    body.split(|&byte| byte == 0).find_map(|field| field.strip_prefix(tag)).unwrap_or_default()
+}
+
 /// Returns what the gateway must get in place of the `ErrorResponse` with `body`. `has_cursors` tells whether the batch
 /// can have continued a portal, which passes no hook.
 pub fn amend_error(body: &[u8], has_cursors: impl FnOnce() -> bool) -> Option<Vec<u8>> {
@@ -78,7 +82,9 @@ pub fn amend_error(body: &[u8], has_cursors: impl FnOnce() -> bool) -> Option<Ve
 /// a statement that this server would not admit is a refusal, apart from a timeout or a cancellation, which must end it.
 fn encode_refusal(body: &[u8], has_cursors: impl FnOnce() -> bool) -> Option<Vec<u8>> {
     let is_cancelled = has_field(body, b"C57014");
-    let is_refused = release::take_refusal() && is_cancelled;
+    // The refusal of a parallel worker reaches its leader only as an error.
+    let has_refusal_message = || find_field(body, b"M") == REPLACEMENT_MESSAGE.as_bytes();
+    let is_refused = (release::take_refusal() || has_refusal_message()) && is_cancelled;
     if is_cancelled && !is_refused {
         return None;
     }
@@ -95,8 +101,8 @@ fn encode_refusal(body: &[u8], has_cursors: impl FnOnce() -> bool) -> Option<Vec
     if !HAS_EXECUTED.get() && (is_refused || is_inadmissible()) {
         return Some(ErrorMark::RefusedUnexecuted.prepend_to(&error));
     }
-    let code = body.split(|&byte| byte == 0).find_map(|field| field.strip_prefix(b"C")).unwrap_or_default();
+    let (code, routine) = (find_field(body, b"C"), find_field(body, b"R"));
     // Before the first execution, the check of the input has covered the catalogs.
-    let is_outdated = || HAS_EXECUTED.get() && !admission::has_failed_transaction() && is_outdated_error(code);
+    let is_outdated = || HAS_EXECUTED.get() && !admission::has_failed_transaction() && is_outdated_error(code, routine);
     (is_refused || is_outdated()).then_some(error)
 }

@@ -3,6 +3,7 @@
 //! PostgreSQL's hook for functions runs when an expression is initialized, also for a branch that is never evaluated.
 //! A wrapper in `fmgr_builtins` runs at the call, sees the result, and covers aliases in `LANGUAGE internal`.
 
+use std::collections::BTreeSet;
 use std::ffi::{CStr, c_int};
 use std::sync::Mutex;
 use std::sync::atomic::AtomicBool;
@@ -22,7 +23,8 @@ unsafe extern "C" {
 static INTERCEPTED_SYMBOLS: Mutex<Vec<&CStr>> = Mutex::new(Vec::new());
 /// The functions of `intercept_query_builtins`.
 static QUERY_SYMBOLS: Mutex<Vec<&CStr>> = Mutex::new(Vec::new());
-static IS_STARTING_JIT_PLAN: AtomicBool = AtomicBool::new(false);
+/// The subtransactions that are starting a JIT plan. An error leaves its entry behind, but also ends that subtransaction.
+static STARTING_SUBTRANSACTIONS: Mutex<BTreeSet<sys::SubTransactionId>> = Mutex::new(BTreeSet::new());
 /// This process has started a plan whose expressions PostgreSQL may compile.
 static HAS_JIT_PLAN: AtomicBool = AtomicBool::new(false);
 
@@ -69,15 +71,18 @@ pub unsafe fn start_plan(plan: *const sys::PlannedStmt, start_executor: impl FnO
             return start_executor();
         }
         HAS_JIT_PLAN.store(true, Relaxed);
-        let (level, was_starting) = (sys::NewGUCNestLevel(), IS_STARTING_JIT_PLAN.swap(true, Relaxed));
+        let (level, subtransaction) = (sys::NewGUCNestLevel(), sys::GetCurrentSubTransactionId());
+        let is_outermost = STARTING_SUBTRANSACTIONS.lock().expect("a panic aborts").insert(subtransaction);
         start_executor();
-        IS_STARTING_JIT_PLAN.store(was_starting, Relaxed);
+        if is_outermost {
+            STARTING_SUBTRANSACTIONS.lock().expect("a panic aborts").remove(&subtransaction);
+        }
         sys::AtEOXact_GUC(true, level);
     }
 }
 
 pub fn finish_transaction() {
-    IS_STARTING_JIT_PLAN.store(false, Relaxed);
+    STARTING_SUBTRANSACTIONS.lock().expect("a panic aborts").clear();
 }
 
 /// Compiled expressions call a function by its symbol, and would bypass its wrapper.
@@ -94,7 +99,9 @@ pub fn disable_jit_if_intercepted(function: sys::Oid) {
         let is_listed = |symbols: &Mutex<Vec<&CStr>>| {
             symbols.lock().expect("a panic aborts").iter().any(|known| known.to_bytes() == symbol)
         };
-        if is_listed(&INTERCEPTED_SYMBOLS) || (IS_STARTING_JIT_PLAN.load(Relaxed) && is_listed(&QUERY_SYMBOLS)) {
+        let subtransaction = sys::GetCurrentSubTransactionId();
+        let is_starting_plan = STARTING_SUBTRANSACTIONS.lock().expect("a panic aborts").contains(&subtransaction);
+        if is_listed(&INTERCEPTED_SYMBOLS) || (is_starting_plan && is_listed(&QUERY_SYMBOLS)) {
             let name = c"jit".as_ptr();
             let value = c"off".as_ptr();
             let context = sys::PGC_SUSET;

@@ -132,7 +132,7 @@ declare_postgres_interface! {
         CreateTableSpaceStmt { location: *mut c_char = 24 }
         DestReceiver {}
         ErrorContextCallback {}
-        ErrorData { elevel: c_int = 0, output_to_server: bool = 4, sqlerrcode: c_int = 48, message: *mut c_char = 56, detail: *mut c_char = 64 }
+        ErrorData { elevel: c_int = 0, output_to_server: bool = 4, funcname: *const c_char = 24, sqlerrcode: c_int = 48, message: *mut c_char = 56, detail: *mut c_char = 64 }
         FormData_pg_class { oid: Oid = 0, relnamespace: Oid = 68, relpersistence: c_char = 118, relkind: c_char = 119 }
         FmgrBuiltin { funcName: *const c_char = 8 }
         HeapTupleData {}

@@ -13,13 +13,14 @@ use branchline_session_protocol::REPLACEMENT_MESSAGE;
 use branchline_types::Result;
 
 use super::{RELEASED_WAIT_TIMEOUT, process_interrupts, refuse_statement, refuses_new_snapshots};
-use crate::admission::{check_snapshot_lease, is_read_only_endpoint};
-use crate::errors::{SERIALIZATION_FAILURE, raise_error};
+use crate::admission::{check_snapshot_lease, is_read_only_endpoint, wait_for_lease_or_release};
+use crate::errors::{QUERY_CANCELED, SERIALIZATION_FAILURE, raise_error};
 use crate::interception::builtins::intercept_query_builtins;
 use crate::interception::{Call, Interception, define_checks, define_interceptions};
-use crate::postgres::{has_transaction_id, read_global};
+use crate::postgres::{borrow_text, has_transaction_id, read_global};
 use crate::session_state::sys;
 use crate::startup::{find_server, get_server};
+use crate::warming::sys::PG_exception_stack;
 
 /// The parts of the catalogs. The first two are separate, because reports use them and they rarely change.
 const ENUM_LABELS: u8 = 1;
@@ -31,15 +32,23 @@ const LEASE_POLL_INTERVAL: Duration = Duration::from_millis(1);
 
 /// The starts of the SQLSTATEs of parse analysis and privilege checks, and that of an absent schema.
 const CATALOG_ERROR_PREFIXES: [&[u8]; 2] = [b"42", b"3F"];
+/// It reports 22023 for a setting's value, such as the name of an absent role.
+const SETTING_CHECK_ROUTINE: &[u8] = b"call_string_check_hook";
 
 thread_local! {
     static HAS_CAUGHT_CATALOG_ERROR: Cell<bool> = const { Cell::new(false) };
 }
 
-/// A procedural language calls these in turn when it catches an error.
-pub static IMPORTS: &[Interception] = define_interceptions! {
+/// PL/pgSQL calls these in turn when it catches an error.
+static PLPGSQL_IMPORTS: &[Interception] = define_interceptions! {
     copy_error => [CopyErrorData],
     roll_back_subtransaction => [RollbackAndReleaseCurrentSubTransaction],
+};
+
+/// The same for any other library, such as PL/Python.
+static INTERPRETER_IMPORTS: &[Interception] = define_interceptions! {
+    copy_error => [CopyErrorData],
+    roll_back_interpreter_subtransaction => [RollbackAndReleaseCurrentSubTransaction],
 };
 
 static BUILTINS: &[Interception] = define_checks! {
@@ -97,6 +106,10 @@ static BUILTINS: &[Interception] = define_checks! {
     ],
 };
 
+pub fn select_imports(library_path: &[u8]) -> &'static [Interception] {
+    if library_path.ends_with(b"/plpgsql.so") { PLPGSQL_IMPORTS } else { INTERPRETER_IMPORTS }
+}
+
 pub fn install_hooks() -> Result<()> {
     intercept_query_builtins(BUILTINS)
 }
@@ -112,9 +125,12 @@ fn is_parallel_worker() -> bool {
 }
 
 /// A transaction with a fixed snapshot, such as that of `pg_dump`, needs the catalogs that match it.
-fn needs_lease() -> bool {
+fn has_fixed_snapshot() -> bool {
     // SAFETY: it is a plain variable of this process.
-    let has_fixed_snapshot = || unsafe { sys::XactIsoLevel } >= sys::XACT_REPEATABLE_READ;
+    unsafe { sys::XactIsoLevel >= sys::XACT_REPEATABLE_READ }
+}
+
+fn needs_lease() -> bool {
     match is_parallel_worker() {
         true => get_server().is_released() && is_read_only_endpoint() && !has_fixed_snapshot(),
         false => refuses_new_snapshots(),
@@ -123,25 +139,41 @@ fn needs_lease() -> bool {
 
 fn are_parts_current(parts: u8) -> bool {
     check_snapshot_lease();
+    if is_parallel_worker() && !has_fixed_snapshot() {
+        wait_for_lease_or_release(|| false);
+    }
     !needs_lease() || wait_for_lease(parts)
 }
 
-fn is_catalog_error(code: &[u8]) -> bool {
-    CATALOG_ERROR_PREFIXES.iter().any(|prefix| code.starts_with(prefix))
+fn is_catalog_error(code: &[u8], routine: &[u8]) -> bool {
+    CATALOG_ERROR_PREFIXES.iter().any(|prefix| code.starts_with(prefix)) || routine == SETTING_CHECK_ROUTINE
 }
 
-/// Tells whether the current catalogs might not cause the error with the SQLSTATE `code`.
-pub fn is_outdated_error(code: &[u8]) -> bool {
-    is_catalog_error(code) && !are_parts_current(OBJECTS)
+/// Tells whether the current catalogs might not cause the error with the SQLSTATE `code`, which `routine` has raised.
+pub fn is_outdated_error(code: &[u8], routine: &[u8]) -> bool {
+    is_catalog_error(code, routine) && !are_parts_current(OBJECTS)
+}
+
+/// Tells whether the statement has timed out or is cancelled. While PostgreSQL reports an uncaught error, it has stopped
+/// its timers and processes no interrupts.
+pub fn take_cancellation() -> bool {
+    // SAFETY: these use plain variables of this process. A stopped timer keeps its finish time.
+    unsafe {
+        let is_requested = (&raw mut sys::QueryCancelPending).replace(0) != 0;
+        let deadline = sys::get_timeout_finish_time(sys::STATEMENT_TIMEOUT);
+        is_requested || (sys::StatementTimeout > 0 && sys::GetCurrentTimestamp() >= deadline)
+    }
 }
 
 /// # Safety
 /// `report` is live.
 pub unsafe fn is_catalog_report(report: *const sys::ErrorData) -> bool {
     // SAFETY: the report is live.
-    let code = unsafe { sys::ErrorData::sqlerrcode.read_value(report) };
+    let (code, routine) = unsafe {
+        (sys::ErrorData::sqlerrcode.read_value(report), borrow_text(sys::ErrorData::funcname.read_value(report)))
+    };
     // Each character of a SQLSTATE has six bits.
-    is_catalog_error(&[code, code >> 6].map(|bits| b'0' + (bits & 0x3F) as u8))
+    is_catalog_error(&[code, code >> 6].map(|bits| b'0' + (bits & 0x3F) as u8), routine)
 }
 
 fn copy_error(call: Call) -> usize {
@@ -160,11 +192,25 @@ fn roll_back_subtransaction(call: Call) -> usize {
     result
 }
 
+/// An ERROR would jump over the interpreter's frames, so only FATAL is safe, also for a cancellation during the wait.
+fn roll_back_interpreter_subtransaction(call: Call) -> usize {
+    let result = call.run_original();
+    if HAS_CAUGHT_CATALOG_ERROR.take() && find_server().is_some() {
+        // SAFETY: it is a plain variable of this process. While it is null, PostgreSQL promotes an ERROR to FATAL.
+        let exception_stack = unsafe { (&raw mut PG_exception_stack).replace(ptr::null_mut()) };
+        if !are_parts_current(OBJECTS) {
+            // The leader of a worker must get the error of `refuse_statement`.
+            let state = if is_parallel_worker() { QUERY_CANCELED } else { SERIALIZATION_FAILURE };
+            raise_error(sys::FATAL, state, REPLACEMENT_MESSAGE.to_owned());
+        }
+        // SAFETY: the caller's jump buffer is still live.
+        unsafe { PG_exception_stack = exception_stack };
+    }
+    result
+}
+
 fn check_lookup<const PARTS: u8>(_: &Call) {
     if !are_parts_current(PARTS) {
-        if is_parallel_worker() {
-            raise_error(sys::ERROR, SERIALIZATION_FAILURE, REPLACEMENT_MESSAGE.to_owned());
-        }
         refuse_statement();
     }
 }

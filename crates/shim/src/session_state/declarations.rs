@@ -203,6 +203,7 @@ declare_postgres_interface! {
         FirstSnapshotSet: bool;
         IdleInTransactionSessionTimeout: c_int;
         InterruptHoldoffCount: u32;
+        StatementTimeout: c_int;
         MyProcPid: c_int;
         MyXactFlags: c_int;
         PqCommMethods: *const PQcommMethods;
@@ -242,6 +243,7 @@ declare_postgres_interface! {
         fn DropPreparedStatement(name: *const c_char, must_exist: bool);
         fn FetchPreparedStatement(name: *const c_char, must_exist: bool) -> *mut PreparedStatement;
         fn GetCurrentRoleId() -> Oid;
+        fn GetCurrentTimestamp() -> TimestampTz;
         fn GetCurrentTransactionNestLevel() -> c_int;
         fn GetPortalByName(name: *const c_char) -> *mut PortalData;
         fn GetSessionUserId() -> Oid;
