@@ -9,6 +9,6 @@ used again. Stock recovery of a new base backup succeeded with 1,000 of 2,000 ro
 **Fix.** They are resent in descending order. A destination that was used before lacks the last files, so it gets those before it refuses one.
 
 **Not covered.** By reading, a destination that lacks a file below one that it refuses. It must have been in use only while the server was on
-a later timeline than now. Offering every file would cost 2 s for each refusal, and there can be 128.
+a later timeline than now. Offering every file would cost 2 s for each refusal, and there can be 128. That became bug 3321.
 
 **Tests.** `new_backup_recovers_after_return_to_earlier_archive`, and the schedule's unit tests, of which one now expects the new order.

@@ -80,6 +80,28 @@ def check_new_backup_recovers_after_return_to_earlier_archive(context):
     assert_new_backup_recovers_after_swap(context, cluster, uri, directory)
 
 
+@define_case(timeout_seconds=240)
+def check_new_backup_recovers_after_edit_of_archive_command_and_return_of_writes(context):
+    """While `writes` is on a restored branch, the archive moves to a new directory and the server is swapped.
+
+    Trigger: the command is then edited, with the same directory, before `writes` returns. Control: it is not edited.
+    """
+    cluster, first_directory, uri = start_archiving_database(context)
+    cluster.require_command("restore", "shop", "--at", "now", "--name", "restored", "--route", "writes")
+    require_condition(wait_for_archive(uri, first_directory), "the restored branch archives no segment")
+    directory = create_shared_directory(context)
+    set_archive_directory(cluster, uri, directory)
+    cluster.require_command("swap", "shop")
+    require_condition(wait_for_archive(uri, directory), "archiving has stopped after the swap")
+    if context.should_inject_fault:
+        cluster.require_command("database", "update", "shop", "--set", f"{build_archive_flags(directory)[-1]} # edited")
+        has_command = wait_until(lambda: "edited" in run_query(uri, "SHOW archive_command")[0][0], 30)
+        require_condition(has_command and wait_for_archive(uri, directory), "the edited command archives no segment")
+    cluster.require_command("endpoint", "set", "shop", "writes", "--branch", "main")
+    require_condition(wait_for_archive(uri, directory), "main archives no segment")
+    assert_new_backup_recovers_after_swap(context, cluster, uri, directory)
+
+
 @define_case(timeout_seconds=180)
 def check_first_move_of_writes_keeps_slot_that_was_created_on_its_target(context):
     """Trigger: before `writes` first moves to a branch, a slot is created there with the name of one on main.

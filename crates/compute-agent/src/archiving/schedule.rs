@@ -14,6 +14,8 @@ const MAX_BACKOFF_EXPONENT: u32 = 12;
 const MAX_PENDING_FILE_COUNT: usize = 256;
 /// After this many backoffs of a resent history file, between which other files were archived, the destination has it.
 const MAX_RESENT_REFUSAL_COUNT: u32 = 3;
+/// With this many refused resent files, segments precede the remaining ones, because the command may refuse them all.
+const MAX_URGENT_RESENT_FILE_COUNT: usize = 8;
 
 /// The WAL that the branch or one of its ancestors contributes.
 #[derive(Clone)]
@@ -38,17 +40,11 @@ impl Schedule {
     /// refusal does not tell a complete copy from a partial or an absent one.
     pub fn finish_attempt(&mut self, file: WalFile, is_archived: bool) {
         let (is_deferrable, is_resent) = (self.is_deferrable(file), self.is_resent(file));
+        let resent_file_count = self.count_resent_files();
         let pending_files = &mut self.archiving.pending_files;
         let Some(index) = pending_files.iter().position(|pending| pending.file == file) else { return };
         let pending = &mut pending_files[index];
-        let mut resent_timelines = self
-            .archiving
-            .destination
-            .as_mut()
-            .map(|destination| &mut destination.resent_timelines)
-            .filter(|_| is_resent);
         if is_archived {
-            resent_timelines.and_then(DoubleEndedIterator::next_back);
             pending_files.remove(index);
             for pending in pending_files {
                 pending.backoff_file_count = pending.backoff_file_count.saturating_sub(1);
@@ -58,10 +54,12 @@ impl Schedule {
             if pending.backoff_file_count == 0 {
                 pending.backoff_file_count = 1 << (3 * pending.refusal_count).min(MAX_BACKOFF_EXPONENT);
                 pending.refusal_count += 1;
+                if is_resent {
+                    // Staggers the retries, so that the refusals of all resent files do not precede one segment.
+                    pending.backoff_file_count += resent_file_count as u32 - 1;
+                }
             }
-            if let Some(timelines) = resent_timelines.take_if(|_| pending.refusal_count >= MAX_RESENT_REFUSAL_COUNT) {
-                // The destination has been used before, so it has the earlier files too.
-                *timelines = 0..0;
+            if is_resent && pending.refusal_count >= MAX_RESENT_REFUSAL_COUNT {
                 pending_files.remove(index);
             } else {
                 // Refused files are retried in rotation.
@@ -82,24 +80,32 @@ impl Schedule {
         let ArchiveDestination { first_timeline, resent_timelines, .. } = destination;
         if std::mem::replace(&mut destination.settings_checksum, settings_checksum) != settings_checksum {
             *first_timeline = archiving.last_history_timeline + 1;
-            let resent_file =
-                std::mem::take(resent_timelines).next_back().map(|timeline| WalFile::History { timeline });
-            archiving.pending_files.retain(|pending| Some(pending.file) != resent_file);
+            *resent_timelines = 0..0;
+            archiving.pending_files.retain(|pending| !pending.is_resent);
         }
         if Range::is_empty(resent_timelines) && self.timeline + 1 < *first_timeline {
             *resent_timelines = self.timeline + 1..std::mem::replace(first_timeline, self.timeline + 1);
         }
     }
 
-    /// Returns the next history file for a new destination. They are resent one at a time, because a command can refuse all.
-    /// The order is descending, because a destination that was used before lacks the last files.
-    fn get_resent_file(&self) -> Option<WalFile> {
-        let timeline = self.archiving.destination.as_ref()?.resent_timelines.clone().next_back()?;
-        Some(WalFile::History { timeline })
+    /// Returns the next history file for a new destination, unless `max_pending_count` resent files are pending. A refusal
+    /// tells nothing about other files, because a destination that was used before can lack any of them.
+    fn take_resent_file(&mut self, max_pending_count: usize) -> Option<WalFile> {
+        if self.count_resent_files() >= max_pending_count {
+            return None;
+        }
+        let ArchivingRecord { destination, pending_files, .. } = &mut self.archiving;
+        let timelines = destination.as_mut()?.resent_timelines.by_ref();
+        let mut files = timelines.map(|timeline| WalFile::History { timeline });
+        files.rfind(|file| pending_files.iter().all(|pending| pending.file != *file))
+    }
+
+    fn count_resent_files(&self) -> usize {
+        self.archiving.pending_files.iter().filter(|pending| pending.is_resent).count()
     }
 
     fn is_resent(&self, file: WalFile) -> bool {
-        self.get_resent_file() == Some(file)
+        self.archiving.pending_files.iter().any(|pending| pending.file == file && pending.is_resent)
     }
 
     /// Returns the next file, which is pending from then on.
@@ -147,20 +153,20 @@ impl Schedule {
 
     fn add_pending_file(&mut self) -> Option<usize> {
         let own_files = self.archiving.pending_files.iter().filter(|pending| self.is_in_lineage(pending.file));
-        if own_files.count() >= MAX_PENDING_FILE_COUNT {
+        if own_files.filter(|pending| !pending.is_resent).count() >= MAX_PENDING_FILE_COUNT {
             return None;
         }
-        let resent_file = self
-            .get_resent_file()
-            .filter(|file| self.archiving.pending_files.iter().all(|pending| pending.file != *file));
-        let file = self.take_history_file().or(resent_file).or_else(|| self.take_segment())?;
+        let (file, is_resent) = (self.take_history_file().map(|file| (file, false)))
+            .or_else(|| Some((self.take_resent_file(MAX_URGENT_RESENT_FILE_COUNT)?, true)))
+            .or_else(|| Some((self.take_segment()?, false)))
+            .or_else(|| Some((self.take_resent_file(MAX_PENDING_FILE_COUNT)?, true)))?;
         let history = match file {
-            WalFile::History { timeline } if !self.is_deferrable(file) => {
+            WalFile::History { timeline } if !is_resent && !self.is_deferrable(file) => {
                 Some(String::from_utf8_lossy(&self.encode_history(timeline)).into_owned())
             }
             _ => None,
         };
-        let pending = PendingWalFile { file, history, refusal_count: 0, backoff_file_count: 0 };
+        let pending = PendingWalFile { file, history, refusal_count: 0, backoff_file_count: 0, is_resent };
         self.archiving.pending_files.push(pending);
         Some(self.archiving.pending_files.len() - 1)
     }
@@ -312,7 +318,8 @@ mod tests {
             schedule.set_destination(settings_checksum);
             assert_eq!(run_attempts(&mut schedule, |_| false), []);
         }
-        assert_eq!(run_attempts(&mut schedule, |_| true), [6, 5, 4].map(|timeline| WalFile::History { timeline }));
+        // The outage has rotated the refused files.
+        assert_eq!(run_attempts(&mut schedule, |_| true), [4, 6, 5].map(|timeline| WalFile::History { timeline }));
         schedule.set_destination(3);
         assert_eq!(schedule.begin_attempt(), None);
     }
@@ -333,6 +340,35 @@ mod tests {
         schedule.set_destination(2);
         let archived_files = run_attempts(&mut schedule, |file| file != WalFile::History { timeline: 4 });
         assert_eq!(archived_files, [6, 5].map(|timeline| WalFile::History { timeline }));
+    }
+
+    #[test]
+    fn refused_resent_file_holds_back_no_other() {
+        let files = [6, 5, 4].map(|timeline| WalFile::History { timeline });
+        for refused_file in files {
+            let mut schedule = build_schedule_behind_alias();
+            schedule.set_destination(2);
+            let expected_files: Vec<_> = files.into_iter().filter(|file| *file != refused_file).collect();
+            assert_eq!(run_attempts(&mut schedule, |file| file != refused_file), expected_files);
+        }
+    }
+
+    #[test]
+    fn many_refused_resent_files_hold_back_neither_segments_nor_the_missing_file() {
+        let mut schedule = build_schedule_behind_alias();
+        (schedule.archiving.last_history_timeline, schedule.archiving.last_timeline) = (140, 140);
+        schedule.set_destination(2);
+        schedule.parts[1].end_lsn = Lsn(6 * MEGABYTE);
+        let missing_file = WalFile::History { timeline: 4 };
+        let run_command = |file| file == missing_file || matches!(file, WalFile::Segment { .. });
+        assert_eq!(run_attempts(&mut schedule, run_command), [build_segment(3, 5)]);
+        let archived_files: Vec<_> = (0..3).flat_map(|_| run_attempts(&mut schedule, run_command)).collect();
+        assert_eq!(archived_files, [missing_file]);
+        schedule.parts[1].end_lsn = Lsn(500 * MEGABYTE);
+        for _ in 0..20 {
+            assert!(run_attempts(&mut schedule, run_command).len() >= 10 || schedule.begin_attempt().is_none());
+        }
+        assert_eq!(schedule.archiving.pending_files, []);
     }
 
     #[test]
@@ -364,7 +400,8 @@ mod tests {
     fn segment_that_an_earlier_release_deferred_blocks_later_files() {
         let mut schedule = build_schedule();
         let file = build_segment(1, 0);
-        let pending = PendingWalFile { file, history: None, refusal_count: 3, backoff_file_count: 64 };
+        let pending =
+            PendingWalFile { file, history: None, refusal_count: 3, backoff_file_count: 64, is_resent: false };
         schedule.archiving.pending_files.push(pending);
         assert_eq!(run_attempts(&mut schedule, |other| other != file), []);
         assert_eq!(schedule.get_archived_lsn(), Lsn::ZERO);

@@ -50,6 +50,9 @@ pub struct PendingWalFile {
     pub refusal_count: u32,
     /// This many other files are archived before the next attempt, if there are that many.
     pub backoff_file_count: u32,
+    /// Whether this history file was archived before the destination changed, so that the new one may have it already.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_resent: bool,
 }
 
 /// It expires when another server has seen it unchanged for a while, so it needs no common clock.
@@ -69,7 +72,7 @@ pub struct ArchiveDestination {
     pub settings_checksum: u32,
     /// The command has received every history file from this one on, or will.
     pub first_timeline: u32,
-    /// The files from before the change that are still to be passed to it again. The first may be pending.
+    /// The files from before the change that are still to be passed to it again, and are not pending.
     pub resent_timelines: Range<u32>,
 }
 
