@@ -2,6 +2,8 @@
 
 import signal
 
+from .clients_support import Database, encode_query, list_errors, open_wire_client
+from .gateway_requests import wait_for_lock_waiters
 from .harness import (
     assert_equal,
     assert_true,
@@ -76,3 +78,38 @@ def check_expired_lease_reports_no_committed_direct_request_as_failed(context):
     rows = run_query(uri, "TABLE orders")
     assert_true(not (rows and getattr(result, "sqlstate", None) == "57P01"), f"{rows=} are saved after {result=}")
     return f"{result=} {rows=}"
+
+
+@define_case(timeout_seconds=120)
+def check_writes_move_gives_08007_only_to_request_that_has_committed(context):
+    """Trigger: requests outlast a move of `writes`, on each kind of connection. Control: the endpoint does not move."""
+    database = Database(context, "CREATE TABLE orders (id int)")
+    cluster = database.cluster
+    cluster.require_command("branch", "create", "shop/copy")
+    direct_uri = cluster.get_compute("shop/main")["direct_uri"]
+    holder = context.open_connection(direct_uri)
+    holder.execute("SELECT pg_advisory_lock(1)")
+    insertion = "INSERT INTO orders VALUES (1);"
+    wait = "PERFORM pg_advisory_xact_lock_shared(1);"
+    # Each block has its errors with the move and without it.
+    blocks = [
+        (f"{insertion} {wait}", ["E:40001"], []),
+        (f"{insertion} {wait} COMMIT;", ["E:40001"], []),
+        (f"{insertion} ROLLBACK; {insertion} {wait}", ["E:40001"], []),
+        (f"{insertion} COMMIT; {insertion} {wait}", ["E:08007"], []),
+        (f"{insertion} COMMIT; {wait} ROLLBACK; {insertion}", ["E:08007"], []),
+        (f"{insertion} COMMIT; {wait} RAISE serialization_failure;", ["E:40001"], ["E:40001"]),
+    ]
+    requests = []
+    for uri in (database.writes_uri, database.branch_uri, direct_uri):
+        for block, move_errors, control_errors in blocks:
+            client = open_wire_client(context, uri, timeout_seconds=60)
+            client.require_query("SET log_min_messages = panic", insertion)
+            client.send_messages(encode_query(f"DO $$ BEGIN {block} END $$"))
+            requests.append((client, block, move_errors if context.should_inject_fault else control_errors))
+    wait_for_lock_waiters(holder, len(requests))
+    if context.should_inject_fault:
+        cluster.require_command("endpoint", "set", "shop", "writes", "--branch", "copy", "--timeout", "500ms")
+    holder.close()
+    for index, (client, block, expected_errors) in enumerate(requests):
+        assert_equal(f"errors of {index=} {block=}", list_errors(client.receive_responses()), expected_errors)

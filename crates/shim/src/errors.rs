@@ -3,8 +3,9 @@
 #![allow(unsafe_code)]
 
 pub mod outcome;
+pub mod partial_requests;
 
-use std::ffi::c_int;
+use std::ffi::{CStr, c_int};
 use std::panic::Location;
 use std::sync::{Mutex, OnceLock};
 
@@ -44,6 +45,9 @@ const TRANSACTION_RESOLUTION_UNKNOWN: SqlState = SqlState::new(b"08007");
 /// Branchline's own code, for a request that must go to the endpoint's new server.
 pub const STALE_ROUTE: SqlState = SqlState::new(b"BL001");
 
+/// The routine field of the errors that Branchline causes.
+const ROUTINE_NAME: &CStr = c"branchline";
+
 /// Why the last intercepted call failed. PostgreSQL itself sees only an `errno`.
 pub struct IoErrorCause {
     error: Error,
@@ -62,7 +66,7 @@ fn report_message(level: c_int, state: SqlState, message: String) {
             sys::errcode(state.0);
             sys::errmsg_internal(c"%.*s".as_ptr(), message.len() as c_int, message.as_ptr());
             drop(message);
-            sys::errfinish(location.file_as_c_str().as_ptr(), location.line() as c_int, c"branchline".as_ptr());
+            sys::errfinish(location.file_as_c_str().as_ptr(), location.line() as c_int, ROUTINE_NAME.as_ptr());
         }
     }
 }
@@ -128,6 +132,7 @@ unsafe extern "C" fn amend_report(report: *mut ErrorData) {
             if cause.error.kind == ErrorKind::Fenced {
                 let (state, message) = describe_storage_error(level, &cause.error);
                 ErrorData::sqlerrcode.write_value(report, state.0);
+                ErrorData::funcname.write_value(report, ROUTINE_NAME.as_ptr());
                 ErrorData::message.write_value(report, allocate_text(&message));
                 ErrorData::detail.write_value(report, std::ptr::null_mut());
             }

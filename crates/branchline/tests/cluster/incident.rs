@@ -173,7 +173,7 @@ async fn moving_the_writes_waits_for_a_commit_that_the_log_delays() {
         count_rows(&observer, "visits").await
     };
     let (result, row_count) = tokio::join!(insert_rows, move_writes);
-    assert_eq!(result.unwrap_err().code(), Some(&SqlState::T_R_SERIALIZATION_FAILURE));
+    assert_eq!(result.unwrap_err().code(), Some(&SqlState::TRANSACTION_RESOLUTION_UNKNOWN));
     assert_eq!(count_rows(&observer, "visits").await, row_count);
 }
 

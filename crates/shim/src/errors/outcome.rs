@@ -19,10 +19,13 @@ thread_local! {
     static MAY_HAVE_COMMITTED: Cell<bool> = const { Cell::new(false) };
 }
 
-/// A server without an agent has no other callback that calls `observe_commit`.
+/// A server without an agent has no other callback that calls `observe_commit`. On any other, this one would run before
+/// the check that can refuse the commit.
 pub fn install_callback() {
-    // SAFETY: the callback ignores its argument.
-    unsafe { sys::RegisterXactCallback(Some(observe_commit), std::ptr::null_mut()) };
+    if find_server().is_none() {
+        // SAFETY: the callback ignores its argument.
+        unsafe { sys::RegisterXactCallback(Some(observe_commit), std::ptr::null_mut()) };
+    }
 }
 
 /// Must precede the callback of `postgres_fdw`, which commits a write without a local XID.
@@ -45,6 +48,10 @@ pub fn record_commit() {
     MAY_HAVE_COMMITTED.set(true);
 }
 
+pub fn may_have_committed() -> bool {
+    MAY_HAVE_COMMITTED.get()
+}
+
 /// Runs at each `ReadyForQuery`.
 pub fn finish_batch() {
     HAS_EXECUTED.set(false);
@@ -55,17 +62,13 @@ pub fn has_field(body: &[u8], expected: &[u8]) -> bool {
     body.split(|&byte| byte == 0).any(|field| field == expected)
 }
 
-fn find_field<'a>(body: &'a [u8], tag: &[u8]) -> &'a [u8] {
+pub fn find_field<'a>(body: &'a [u8], tag: &[u8]) -> &'a [u8] {
     body.split(|&byte| byte == 0).find_map(|field| field.strip_prefix(tag)).unwrap_or_default()
 }
 
 /// Returns what the gateway must get in place of the `ErrorResponse` with `body`. `has_cursors` tells whether the batch
 /// can have continued a portal, which passes no hook.
 pub fn amend_error(body: &[u8], has_cursors: impl FnOnce() -> bool) -> Option<Vec<u8>> {
-    if has_field(body, b"VFATAL") && has_field(body, b"C57P01") && MAY_HAVE_COMMITTED.get() {
-        let message = "terminating connection due to administrator command, and its last request may have committed";
-        return Some(encode_error("FATAL", "08007", message));
-    }
     if !has_field(body, b"VERROR") {
         return None;
     }

@@ -34,6 +34,7 @@ pub use self::channels::{finish_notifications, has_queued_notifications};
 pub use self::cursors::has_shared_snapshot;
 pub use self::hash_table::HashTable;
 pub use self::locks::list_write_locks;
+pub use self::output::{ERROR_RESPONSE, READY_FOR_QUERY, replace_put_message};
 pub use self::sequences::{discard_outdated_sequence_caches, record_setval};
 use crate::errors::{FEATURE_NOT_SUPPORTED, raise_error};
 use crate::login_origin::find_state_key;
@@ -54,6 +55,7 @@ pub fn install_hooks() {
     let hooks: (_, sys::GucStringAssignHook, sys::GucShowHook) = (None, Some(start_reports), Some(hide_token));
     define_setting(REPORT_TOKEN_SETTING, description, sys::PGC_BACKEND, sys::GUC_NO_SHOW_ALL, hooks);
     crate::client_address::define_address_setting();
+    crate::errors::partial_requests::install_hook();
     settings::initialize_postmaster();
     locks::install_callback();
     channels::install_callback();

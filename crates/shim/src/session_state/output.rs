@@ -19,9 +19,9 @@ use crate::errors::{ADMIN_SHUTDOWN, SERIALIZATION_FAILURE, raise_error};
 const PARSE_COMPLETE: u8 = b'1';
 const CLOSE_COMPLETE: u8 = b'3';
 const COMMAND_COMPLETE: u8 = b'C';
-const ERROR_RESPONSE: u8 = b'E';
+pub const ERROR_RESPONSE: u8 = b'E';
 const PORTAL_SUSPENDED: u8 = b's';
-const READY_FOR_QUERY: u8 = b'Z';
+pub const READY_FOR_QUERY: u8 = b'Z';
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum OutputState {
@@ -41,15 +41,21 @@ pub fn is_intercepted() -> bool {
 }
 
 pub fn intercept_messages() {
+    NEXT_METHOD.get_or_init(|| replace_put_message(Some(put_message)));
+    outcome::install_callback();
+}
+
+/// Makes `method` send this process's protocol messages, and returns the previous one.
+pub fn replace_put_message(method: sys::PutMessageMethod) -> sys::PutMessageMethod {
     type Methods = [usize; sys::PROTOCOL_METHODS_SIZE / size_of::<usize>()];
     // SAFETY: the structure consists of function pointers, and its copy lives as long as the process.
     unsafe {
         let methods = Box::into_raw(Box::new(sys::PqCommMethods.cast::<Methods>().read())).cast();
-        NEXT_METHOD.get_or_init(|| PQcommMethods::putmessage.read_value(methods));
-        PQcommMethods::putmessage.write_value(methods, Some(put_message));
+        let previous_method = PQcommMethods::putmessage.read_value(methods);
+        PQcommMethods::putmessage.write_value(methods, method);
         sys::PqCommMethods = methods;
+        previous_method
     }
-    outcome::install_callback();
 }
 
 /// [`REPORT_TAG`] says what it means.
@@ -132,5 +138,4 @@ fn send_report(status: &[u8]) {
             send_message(REPORT_TAG, chunk);
         }
     }
-    outcome::finish_batch();
 }
