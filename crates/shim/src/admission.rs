@@ -282,7 +282,13 @@ pub fn enforce_read_only() {
     if !IS_ADMITTED.load(Relaxed) || HAS_COMMITTED_INTERNALLY.load(Relaxed) {
         // This goes first, so that no fence falls between the two reads unnoticed.
         let version = get_server().get_routing().map_or(0, |routing| routing.get_known_version(get_writing_version()));
-        ADMISSION_VERSION.store(version, Relaxed);
+        if IS_ADMITTED.load(Relaxed) {
+            // After an internal commit, simple expressions can take sequence values before the next statement.
+            ADMISSION_VERSION.fetch_min(version, Relaxed);
+            crate::session_state::discard_outdated_sequence_caches(get_server().get_sequence_advance_count());
+        } else {
+            ADMISSION_VERSION.store(version, Relaxed);
+        }
         IS_WRITE_FENCED.store(get_write_fence() != WriteFence::None, Relaxed);
     }
     // PostgreSQL then refuses writes by itself, also after BEGIN READ WRITE.
