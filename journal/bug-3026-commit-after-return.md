@@ -7,7 +7,6 @@
 **Fix.** A server remembers the route version of its latest fence of all transactions. A transaction that was admitted under an earlier version
 cannot commit a write.
 
-**Cost.** A transaction that outlasts the timeout of a move that is then reverted also fails with 40001, as the manual says. Its `setval` and its
-non-transactional messages still stay on the old branch, as after any rollback.
+**Cost.** A transaction that outlasts the timeout of a move that is then reverted also fails with 40001, as the manual says.
 
 **Test.** `transaction_that_outlasts_move_commits_no_used_ids_after_return`.

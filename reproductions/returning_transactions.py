@@ -58,3 +58,25 @@ def check_procedure_that_outlasts_move_commits_no_used_id_after_return(context):
     later_ids = set(run_query(database.writes_uri, "TABLE orders"))
     assert_equal(f"IDs that two committed transactions got, with {errors=}", committed_ids & later_ids, set())
     return errors
+
+
+@define_case(timeout_seconds=120)
+def check_transaction_that_outlasts_move_makes_no_nontransactional_write(context):
+    """Trigger: open transactions call setval and emit a message after writes has left. Control: they begin after that."""
+    database = Database(
+        context,
+        "CREATE SEQUENCE ticket",
+        "SELECT pg_create_logical_replication_slot('feed', 'test_decoding')",
+        database_flags=("--set=wal_level=logical",),
+    )
+    database.cluster.require_command("branch", "create", "shop/restored")
+    calls = ["setval('ticket', 500)", "pg_logical_emit_message(false, 'orders', 'late', true)"]
+    clients = [open_wire_client(context, database.branch_uri) for _ in calls]
+    for client in clients if context.should_inject_fault else []:
+        client.require_query("BEGIN", "SELECT 1")
+    move_writes(database, "restored")
+    errors = [list_errors(client.run_query(f"SELECT {call}")) for client, call in zip(clients, calls, strict=True)]
+    messages = "SELECT count(*) FROM pg_logical_slot_peek_changes('feed', NULL, NULL) WHERE data LIKE '%content:late'"
+    rows = run_query(database.branch_uri, f"SELECT last_value, ({messages}) FROM ticket")
+    assert_equal(f"sequence position and message count on the previous branch, with {errors=}", rows, [(1, 0)])
+    assert_equal("errors", errors, [["E:40001" if context.should_inject_fault else "E:25006"]] * len(calls))

@@ -388,12 +388,18 @@ pub fn check_transaction_may_write() {
     if get_server().is_released() {
         raise_error(sys::ERROR, SERIALIZATION_FAILURE, REPLACEMENT_MESSAGE.to_owned());
     }
+    check_write_fence("commit");
+}
+
+/// Refuses `action` if the transaction has outlasted a move of the read-write endpoint.
+pub fn check_write_fence(action: &str) {
     // After a return of the endpoint, the transaction can hold sequence values that the other branch has issued too.
     let has_outlasted_move =
         || get_server().get_routing().is_ok_and(|routing| routing.has_closed_since(ADMISSION_VERSION.load(Relaxed)));
     if get_write_fence() == WriteFence::AllTransactions || has_outlasted_move() {
-        let message = "cannot commit: the endpoint \"writes\" has moved to another branch since the transaction began";
-        raise_error(sys::ERROR, SERIALIZATION_FAILURE, message.to_owned());
+        let message =
+            format!("cannot {action}: the endpoint \"writes\" has moved to another branch since the transaction began");
+        raise_error(sys::ERROR, SERIALIZATION_FAILURE, message);
     }
 }
 

@@ -160,6 +160,10 @@ fn check_write(call: &Call) {
 
 fn refuse_write(call: Call) -> usize {
     check_write(&call);
+    // The refusal of the commit would not undo a write such as a non-transactional message.
+    if read_global!(CritSectionCount) == 0 && !is_agent_session() {
+        admission::check_write_fence("write");
+    }
     without_xid::record_write();
     call.run_original()
 }

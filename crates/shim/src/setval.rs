@@ -29,6 +29,7 @@ fn run_setval(call: Call) -> usize {
     let Some(is_ascending) = check_setval(sequence, value).filter(|_| !is_agent_session()) else {
         return call.run_original();
     };
+    crate::admission::check_write_fence("execute setval()");
     // SAFETY: the transaction has locked the sequence, which is not temporary.
     unsafe {
         let schema = sys::get_namespace_name(sys::get_rel_namespace(sequence));
