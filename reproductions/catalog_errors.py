@@ -100,3 +100,33 @@ def check_parallel_worker_finds_new_table_after_failover(context):
     path.touch()
     responses = client.receive_responses()
     assert_true("D:f" not in responses, f"{responses=} after the table's creation")
+
+
+@define_case(timeout_seconds=90)
+def check_running_request_sets_no_revoked_role_after_swap(context):
+    """Trigger: running requests set a role whose membership was revoked after a swap. Control: no swap."""
+    database = Database(
+        context,
+        WAIT_FUNCTION,
+        "CREATE ROLE manager; CREATE ROLE clerk IN ROLE manager",
+        "ALTER FUNCTION wait_for_file SECURITY DEFINER",
+        cluster_flags=FAST_STORAGE_FLAGS,
+    )
+    path = database.cluster.directory / "continue"
+    wait = f"wait_for_file('{path}')"
+    queries = [
+        f"SELECT set_config('Role', 'manager' || repeat('x', {wait} - 1), true)",
+        f"SELECT {wait}; SET LOCAL ROLE manager",
+        f"SELECT set_config('work_mem', {wait} || 'MB', true); SET LOCAL search_path = reports",
+    ]
+    clients = [open_wire_client(context, database.reads_uri, timeout_seconds=60) for _ in queries]
+    for client, query in zip(clients, queries, strict=True):
+        client.require_query("SET SESSION AUTHORIZATION clerk")
+        client.send_messages(encode_query(query))
+    wait_for_backends(database, "wait_event = 'PgSleep'", len(clients))
+    database.require_swap()
+    run_query(database.writes_uri, "REVOKE manager FROM clerk")
+    path.touch()
+    *role_errors, other_errors = [list_errors(client.receive_responses()) for client in clients]
+    assert_true(all(errors in (["E:42501"], ["E:40001"]) for errors in role_errors), f"{role_errors=}")
+    assert_equal("errors of the request that sets no role", other_errors, [])

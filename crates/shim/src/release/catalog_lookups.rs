@@ -53,6 +53,7 @@ static INTERPRETER_IMPORTS: &[Interception] = define_interceptions! {
 
 static BUILTINS: &[Interception] = define_checks! {
     check_label => [enum_in],
+    check_setting_argument => [set_config_by_name],
     check_type_name => [pg_input_error_info, pg_input_is_valid],
     check_lookup::<ENUM_LABELS> => [enum_first, enum_last, enum_range_all, enum_range_bounds],
     check_lookup::<ROLES> => [
@@ -210,7 +211,11 @@ fn roll_back_interpreter_subtransaction(call: Call) -> usize {
 }
 
 fn check_lookup<const PARTS: u8>(_: &Call) {
-    if !are_parts_current(PARTS) {
+    check_parts(PARTS);
+}
+
+fn check_parts(parts: u8) {
+    if !are_parts_current(parts) {
         refuse_statement();
     }
 }
@@ -250,6 +255,23 @@ fn check_type_name(call: &Call) {
     };
     if !get_server().has_lease() && is_absent() {
         check_lookup::<OBJECTS>(call);
+    }
+}
+
+/// The choice of a role depends on the memberships. `name` is that of the setting that is about to change.
+pub fn check_setting(name: &[u8]) {
+    if name.eq_ignore_ascii_case(b"role") || name.eq_ignore_ascii_case(b"session_authorization") {
+        check_parts(ROLES);
+    }
+}
+
+fn check_setting_argument(call: &Call) {
+    let name = call.locate_sql_argument(0);
+    // SAFETY: the first argument of `set_config` is a text, and its null flag follows it.
+    unsafe {
+        if !get_server().has_lease() && !name.add(1).cast::<bool>().read() {
+            check_setting(borrow_text(sys::text_to_cstring(ptr::with_exposed_provenance(name.read()))));
+        }
     }
 }
 
