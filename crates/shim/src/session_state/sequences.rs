@@ -145,11 +145,13 @@ unsafe fn create_table() {
         let (memory_context, owner) = (sys::CurrentMemoryContext, sys::CurrentResourceOwner);
         let (exception_stack, context_stack) = (sys::PG_exception_stack, sys::error_context_stack);
         sys::BeginInternalSubTransaction(ptr::null());
+        let was_exiting_on_error = (&raw mut sys::ExitOnAnyError).replace(false);
         cee_scape::call_with_sigsetjmp(false, |jump_buffer| {
             sys::PG_exception_stack = ptr::from_ref(jump_buffer).cast_mut().cast();
             sys::nextval_internal(0, false);
             0
         });
+        sys::ExitOnAnyError = was_exiting_on_error;
         (sys::PG_exception_stack, sys::error_context_stack) = (exception_stack, context_stack);
         sys::CurrentMemoryContext = memory_context;
         sys::FlushErrorState();

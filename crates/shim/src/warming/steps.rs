@@ -34,6 +34,7 @@ impl StepRunner {
             let access_hook = (&raw mut sys::object_access_hook).replace(Some(refuse_user_function));
             let executor_hook = (&raw mut sys::ExecutorStart_hook).replace(Some(refuse_execution));
             let lock_timeout = (&raw mut sys::LockTimeout).replace(LOCK_TIMEOUT_MILLISECONDS);
+            let was_exiting_on_error = (&raw mut sys::ExitOnAnyError).replace(false);
             let planner_hook = sys::planner_hook;
             let exception_stack = sys::PG_exception_stack;
             let context_stack = sys::error_context_stack;
@@ -51,6 +52,7 @@ impl StepRunner {
             sys::PG_exception_stack = exception_stack;
             sys::error_context_stack = context_stack;
             sys::planner_hook = planner_hook;
+            sys::ExitOnAnyError = was_exiting_on_error;
             sys::LockTimeout = lock_timeout;
             sys::ExecutorStart_hook = executor_hook;
             sys::object_access_hook = access_hook;
