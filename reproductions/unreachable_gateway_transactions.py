@@ -8,6 +8,7 @@ import psutil
 
 from .consensus_partition import enter_network_namespace
 from .harness import (
+    assert_equal,
     assert_true,
     define_case,
     kill_processes,
@@ -100,3 +101,17 @@ def check_transaction_of_lost_gateway_ends_with_reply_in_flight(context):
     states = run_query(cluster.get_uri("shop"), "SELECT state FROM pg_stat_activity WHERE backend_xid IS NOT NULL")
     assert_true(swap.exit_code == 0, f"swap: {swap}; {states=}")
     return f"swap: {swap}"
+
+
+@define_case(timeout_seconds=300)
+def check_client_that_delays_reading_keeps_its_connection(context):
+    """The limit on retransmissions does not apply to a peer that acknowledges a full receive window.
+
+    Trigger: the client reads nothing of a 100 MB result for 100 s. Control: it reads at once.
+    """
+    cluster = context.start_cluster(*NO_LATENCY)
+    cursor = context.open_connection(cluster.create_database("shop")).cursor()
+    with cursor.copy("COPY (SELECT repeat('x', 1000) FROM generate_series(1, 100000)) TO STDOUT") as copy:
+        if context.should_inject_fault:
+            time.sleep(100)
+        assert_equal("row_count", sum(1 for _ in copy.rows()), 100000)

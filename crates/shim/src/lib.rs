@@ -48,6 +48,7 @@ mod read_only;
 mod relation_names;
 mod release;
 mod restrictions;
+mod retransmission;
 mod sequences;
 mod session_state;
 mod setval;

@@ -83,6 +83,7 @@ pub fn check_login(socket: c_int) {
     if let Some(server) = find_server() {
         server.record_login(matches!(origin, LoginOrigin::Gateway));
     }
+    crate::retransmission::limit_retransmission_interval(socket);
     drop(ORIGIN.set(origin));
 }
 
