@@ -88,6 +88,31 @@ fn find_cursor_name(mut requests: &[u8], state: &SessionState, unnamed_definitio
     closed_portal
 }
 
+/// A `Close` message for a named statement or portal.
+struct CloseRequest {
+    kind: u8,
+    name: CString,
+    /// Only `Close` messages precede it in its batch, so no error can skip it.
+    is_leading: bool,
+}
+
+/// Returns those of the first batch of `requests`.
+fn list_close_requests(mut requests: &[u8]) -> Vec<CloseRequest> {
+    let mut close_requests = Vec::new();
+    let mut is_leading = true;
+    while let Ok(Some(message)) = split_message(requests) {
+        match (message.tag, message.body) {
+            (request::SYNC | request::QUERY, _) => break,
+            (request::CLOSE, &[kind, ref name @ .., 0]) if !name.is_empty() => {
+                close_requests.extend(CString::new(name).map(|name| CloseRequest { kind, name, is_leading }))
+            }
+            (tag, _) => is_leading &= tag == request::CLOSE,
+        }
+        requests = requests.get(message.size..).unwrap_or_default();
+    }
+    close_requests
+}
+
 impl Session<'_> {
     pub(super) async fn keep_cursor_backend(&mut self, mut backend: Backend) -> SqlResult<()> {
         // The first request after the release stops `idle_in_transaction_session_timeout`.
@@ -130,6 +155,7 @@ impl Session<'_> {
         if remote.run_requests(&closures).await.is_err() {
             return Err(self.build_move_error("the server of its cursors was lost"));
         }
+        let close_requests = list_close_requests(self.relay.client.get_unaccepted_bytes());
         let previous_state = remote.state.clone();
         self.relay.tracker.transaction_end_tag = None;
         self.relay.tracker.unnamed_statement.record_backend_change();
@@ -156,6 +182,18 @@ impl Session<'_> {
         self.relay.tracker.unnamed_statement.record_backend_change();
         let mut requests = InternalRequests { may_open_transaction: true, ..Default::default() };
         requests.messages.put_close(b"");
+        let has_failed = remote.state.open_transaction == Some(OpenTransaction::Failed);
+        // The old server acknowledges the `Close` of a name that only the new one has, and reports no change.
+        for CloseRequest { kind, name, is_leading } in close_requests {
+            let is_absent = match kind {
+                b'S' => !remote.state.statements.contains_key(&name),
+                b'P' => !self.relay.remote_cursors.contains(&name),
+                _ => false,
+            };
+            if is_absent && (is_leading || !has_failed) {
+                requests.messages.put_message(request::CLOSE, &[&[kind], name.as_bytes_with_nul()]);
+            }
+        }
         requests.end_batch();
         let mut changes = remote.state.list_changes_since(&previous_state);
         changes.retain(|change| matches!(change, StateChange::Statement { .. }));
@@ -171,7 +209,7 @@ impl Session<'_> {
             let chain = if self.relay.tracker.is_idle() { "NO CHAIN" } else { "CHAIN" };
             requests.put_query(format!("{command} AND {chain}").as_bytes());
         }
-        if remote.state.open_transaction == Some(OpenTransaction::Failed) {
+        if has_failed {
             requests.put_query(FAILING_QUERY);
         }
         self.run_internal_requests(backend, &requests).await?;
