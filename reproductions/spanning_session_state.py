@@ -9,7 +9,7 @@ from .clients_support import (
     encode_parse,
     open_wire_client,
 )
-from .harness import assert_equal, define_case, require_equal
+from .harness import REFUSED_EXIT_CODE, assert_equal, define_case, require_condition, require_equal
 from .outcomes import FAST_STORAGE_FLAGS
 
 CREATE_ITEMS = "CREATE TABLE items AS SELECT generate_series(1, 100) AS id"
@@ -51,3 +51,16 @@ def check_portal_closes_in_batch_of_remote_cursor(context):
     expected = client.exchange_messages(messages)
     fetch_after_close(client, encode_close("details", b"P"))
     assert_equal("responses for the reused name", client.exchange_messages(messages), expected)
+
+
+@define_case(timeout_seconds=90)
+def check_transaction_writes_after_read_only_savepoint_in_swap(context):
+    """Trigger: a swap without --force, while a read-write transaction is in a read-only savepoint. Control: no swap."""
+    database = Database(context, CREATE_ITEMS, cluster_flags=FAST_STORAGE_FLAGS)
+    client = open_wire_client(context, database.writes_uri)
+    client.require_query("BEGIN ISOLATION LEVEL REPEATABLE READ READ WRITE", "SAVEPOINT report")
+    client.require_query("SET TRANSACTION READ ONLY", "TABLE items")
+    result = database.swap_server("--timeout", "5s")
+    require_condition(result is None or result.exit_code in (0, REFUSED_EXIT_CODE), f"branchline swap: {result}")
+    client.require_query("RELEASE report")
+    assert_equal("responses to INSERT", client.run_query("INSERT INTO items VALUES (0)"), ["C:INSERT 0 1", "Z:T"])

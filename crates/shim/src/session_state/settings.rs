@@ -193,6 +193,15 @@ pub fn list_assigned_modes() -> Vec<CString> {
     MODE_NAMES.into_iter().filter(has_stack).map(CString::from).collect()
 }
 
+/// Tells whether a subtransaction has set the access mode, which its end restores.
+pub fn has_nested_access_mode() -> bool {
+    // SAFETY: a built-in setting lives as long as the process, and has a stack only if the transaction has changed it.
+    unsafe {
+        let stack = config_generic::stack.read_value(find_setting(c"transaction_read_only", false));
+        !stack.is_null() && stack.byte_add(sys::SETTING_LEVEL_OFFSET).cast::<c_int>().read() > 1
+    }
+}
+
 /// Makes a failure of the transaction restore the current value of each setting in `names`.
 pub fn save_modes(names: &[CString]) {
     for name in names.iter().map(|name| name.as_ptr()) {

@@ -156,7 +156,10 @@ pub fn classify_transaction(status: &[u8], last_state: &SessionState) -> Option<
         // Other connections import a snapshot from the current server, and a held cursor outlasts its transaction.
         _ if HAS_EXPORTED_SNAPSHOT.load(Relaxed) || cursors::list_cursors().is_none() => None,
         _ if super::has_fixed_snapshot() => {
-            let has_no_effects = || !MAY_HAVE_EFFECTS.load(Relaxed) && locks::list_share_locks().is_some();
+            let may_write_later =
+                || settings::has_nested_access_mode() && !crate::release::is_released_snapshot_reader();
+            let has_no_effects =
+                || !MAY_HAVE_EFFECTS.load(Relaxed) && !may_write_later() && locks::list_share_locks().is_some();
             // SAFETY: it is a plain variable of this process.
             (unsafe { sys::XactReadOnly } && (is_unlocked_reader() || has_no_effects()))
                 .then_some(OpenTransaction::FixedSnapshot)
