@@ -9,6 +9,7 @@ use std::ffi::{CStr, c_int};
 use std::panic::Location;
 use std::sync::{Mutex, OnceLock};
 
+use branchline_session_protocol::encode_error;
 use branchline_types::{Error, ErrorKind};
 
 use crate::admission;
@@ -27,6 +28,10 @@ impl SqlState {
             index += 1;
         }
         Self(code)
+    }
+
+    fn format_code(self) -> String {
+        (0..5).map(|index| char::from(b'0' + (self.0 >> (6 * index) & 0x3F) as u8)).collect()
     }
 }
 
@@ -52,6 +57,19 @@ const ROUTINE_NAME: &CStr = c"branchline";
 pub struct IoErrorCause {
     error: Error,
     was_cancelled: bool,
+}
+
+impl IoErrorCause {
+    /// Returns the code that replaces PostgreSQL's in a report of `level`.
+    fn find_state(&self, level: c_int) -> Option<SqlState> {
+        if level == sys::ERROR && self.was_cancelled {
+            Some(QUERY_CANCELED)
+        } else if self.error.message == crate::read_only::SLOT_REFUSAL {
+            Some(READ_ONLY_SQL_TRANSACTION)
+        } else {
+            (self.error.kind == ErrorKind::Fenced).then(|| describe_storage_error(level, &self.error).0)
+        }
+    }
 }
 
 static IO_ERROR_CAUSE: Mutex<Option<IoErrorCause>> = Mutex::new(None);
@@ -110,6 +128,14 @@ pub fn take_io_error() -> Option<IoErrorCause> {
     IO_ERROR_CAUSE.lock().expect("a panic aborts").take()
 }
 
+/// Returns what replaces the `ErrorResponse` with `body`, if `log_min_messages` has kept it from `amend_report`.
+fn amend_unlogged_io_error(body: &[u8]) -> Option<Vec<u8>> {
+    let cause = outcome::has_field(body, b"C58030").then(take_io_error)??;
+    let (level, severity) =
+        if outcome::has_field(body, b"VERROR") { (sys::ERROR, "ERROR") } else { (sys::FATAL, "FATAL") };
+    Some(encode_error(severity, &cause.find_state(level)?.format_code(), &cause.error.message))
+}
+
 pub fn install_hook() {
     NEXT_LOG_HOOK.get_or_init(|| read_global!(emit_log_hook));
     // SAFETY: the postmaster has one thread.
@@ -130,17 +156,13 @@ unsafe extern "C" fn amend_report(report: *mut ErrorData) {
                 ErrorData::message.write_value(report, sys::pnstrdup(message.as_ptr().cast(), message.len()));
             }
             if cause.error.kind == ErrorKind::Fenced {
-                let (state, message) = describe_storage_error(level, &cause.error);
-                ErrorData::sqlerrcode.write_value(report, state.0);
+                let (_, message) = describe_storage_error(level, &cause.error);
                 ErrorData::funcname.write_value(report, ROUTINE_NAME.as_ptr());
                 ErrorData::message.write_value(report, allocate_text(&message));
                 ErrorData::detail.write_value(report, std::ptr::null_mut());
             }
-            if cause.error.message == crate::read_only::SLOT_REFUSAL {
-                ErrorData::sqlerrcode.write_value(report, READ_ONLY_SQL_TRANSACTION.0);
-            }
-            if level == sys::ERROR && cause.was_cancelled {
-                ErrorData::sqlerrcode.write_value(report, QUERY_CANCELED.0);
+            if let Some(state) = cause.find_state(level) {
+                ErrorData::sqlerrcode.write_value(report, state.0);
             }
         }
         // Outdated catalogs can cause such an error. `outcome` checks it again, but only for a gateway.

@@ -7,8 +7,8 @@ use std::sync::OnceLock;
 
 use branchline_session_protocol::ErrorMark;
 
-use super::ROUTINE_NAME;
 use super::outcome::{find_field, finish_batch, may_have_committed};
+use super::{ROUTINE_NAME, amend_unlogged_io_error};
 use crate::admission::explain_read_only;
 use crate::session_state::{ERROR_RESPONSE, READY_FOR_QUERY, replace_put_message, sys};
 
@@ -23,25 +23,30 @@ unsafe extern "C" fn put_message(tag: c_char, body: *const c_char, length: usize
     let next_method = NEXT_METHOD.get().copied().flatten().expect("the hook is installed");
     if tag as u8 == READY_FOR_QUERY {
         finish_batch();
-    } else if tag as u8 == ERROR_RESPONSE && may_have_committed() {
+    } else if tag as u8 == ERROR_RESPONSE
         // SAFETY: an error's body is not empty, so the pointer is not null.
-        let error = unsafe { std::slice::from_raw_parts(body.cast(), length) };
-        if implies_no_commit(error) {
-            let error = encode_unknown_outcome(error);
-            // SAFETY: the length is the buffer's.
-            return unsafe { next_method(tag, error.as_ptr().cast(), error.len()) };
-        }
+        && let Some(error) = amend_error(unsafe { std::slice::from_raw_parts(body.cast(), length) })
+    {
+        // SAFETY: the length is the buffer's.
+        return unsafe { next_method(tag, error.as_ptr().cast(), error.len()) };
     }
     // SAFETY: the arguments are PostgreSQL's.
     unsafe { next_method(tag, body, length) }
 }
 
+/// Returns what the client must get in place of the `ErrorResponse` with `body`.
+fn amend_error(body: &[u8]) -> Option<Vec<u8>> {
+    if ErrorMark::split_from(body).0.is_some() {
+        return None;
+    }
+    let io_error = amend_unlogged_io_error(body);
+    let body = io_error.as_deref().unwrap_or(body);
+    if may_have_committed() && implies_no_commit(body) { Some(encode_unknown_outcome(body)) } else { io_error }
+}
+
 /// Returns false for an error that stock PostgreSQL would raise too, such as its own serialization failure. A termination
 /// always counts, because the agent stops a server in the same way.
 fn implies_no_commit(body: &[u8]) -> bool {
-    if ErrorMark::split_from(body).0.is_some() {
-        return false;
-    }
     // An error that the shim has encoded itself has no routine.
     let is_from_shim = [ROUTINE_NAME.to_bytes(), b""].contains(&find_field(body, b"R"));
     match find_field(body, b"C") {
