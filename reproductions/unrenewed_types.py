@@ -109,3 +109,24 @@ def check_prepared_row_parameter_survives_restore_of_dropped_column(context):
         run_query(database.writes_uri, "ALTER TABLE orders DROP COLUMN price")
     database.cluster.require_command("endpoint", "set", "shop", "reads", "--branch", "restored")
     assert_equal("the result after the move", convert_value(client, '{"(1,2)"}'), ['{"(1,2)"}'])
+
+
+@define_case(timeout_seconds=120)
+def check_prepared_parameter_is_not_rounded_after_lost_backend_and_move(context):
+    """Trigger: a field's scale grows while a session is idle, its backend hangs, and `reads` moves to an earlier fork.
+
+    Control: the backend answers.
+    """
+    database = Database(context, "CREATE TYPE price AS (rate numeric(12, 2))", cluster_flags=FAST_STORAGE_FLAGS)
+    cluster = database.cluster
+    cluster.require_command("branch", "create", "shop/other")
+    client = open_wire_client(context, database.reads_uri, timeout_seconds=60)
+    client.require_query("PREPARE convert_value(price) AS SELECT $1::text")
+    backend_pid = int(list_rows(client.run_query("SELECT pg_backend_pid()"))[0])
+    run_query(database.writes_uri, "ALTER TYPE price ALTER ATTRIBUTE rate TYPE numeric(12, 4)")
+    if context.should_inject_fault:
+        os.kill(backend_pid, signal.SIGSTOP)
+    cluster.require_command("endpoint", "set", "shop", "reads", "--branch", "other")
+    results = convert_value(client, "(1.2345)")
+    new_results = run_query(database.reads_uri, "SELECT '(1.2345)'::price::text")
+    assert_true(results in (["E:42704"], ["(1.2345)"]), f"{results=}, and on a new connection {new_results=}")
