@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use branchline_metadata::records::{ComputeRecord, ComputeSpec, ComputeStatusRecord};
-use branchline_metadata::{Change, Record, Transaction};
+use branchline_metadata::{Change, Record, Transaction, retry_while_unavailable};
 use branchline_node::NodeContext;
 use branchline_types::{BranchId, ComputeId, DatabaseId, Error, Result};
 use parking_lot::Mutex;
@@ -44,23 +44,29 @@ pub struct Agent {
     supervisors: TaskTracker,
 }
 
+/// Deletes the statuses that earlier processes of this node have reported.
+async fn delete_previous_statuses(context: &NodeContext) -> Result<()> {
+    let metadata = &context.metadata;
+    for status in metadata.list_records::<ComputeStatusRecord>(&()).await? {
+        // A late deletion must not remove this process's status of the same compute.
+        let mut current = Some(status).filter(|status| status.node == context.name);
+        while let Some(status) = current {
+            let key = status.get_key();
+            let deletion = Transaction::new().require_unchanged(&status).delete_record::<ComputeStatusRecord>(&key);
+            metadata.commit_transaction(deletion).await?;
+            current = metadata.get_record(&key).await?;
+        }
+    }
+    Ok(())
+}
+
 impl Agent {
     pub async fn start(context: NodeContext, listen_address: IpAddr, config: Config) -> Result<Arc<Self>> {
         // Without TLS the agent is on loopback, possibly in a container that has few user IDs, and its servers share one.
         let users = context.tls.is_some().then(UserAllocator::new);
         let directories = Arc::new(DirectoryAllocator::new(context.data_directory.join("servers"), users)?);
         let installations = Installations::new(config.postgres_directory.as_deref(), directories.clone()).await?;
-        let metadata = &context.metadata;
-        for status in metadata.list_records::<ComputeStatusRecord>(&()).await? {
-            // A late deletion must not remove this process's status of the same compute.
-            let mut current = Some(status).filter(|status| status.node == context.name);
-            while let Some(status) = current {
-                let key = status.get_key();
-                let deletion = Transaction::new().require_unchanged(&status).delete_record::<ComputeStatusRecord>(&key);
-                metadata.commit_transaction(deletion).await?;
-                current = metadata.get_record(&key).await?;
-            }
-        }
+        retry_while_unavailable(|| delete_previous_statuses(&context)).await?;
         let cluster = Arc::new(ClusterClient::connect(context.clone()).await?);
         let metrics = Metrics::register(&mut context.metrics.lock());
         let servers = ServerFactory {

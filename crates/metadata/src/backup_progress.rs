@@ -9,7 +9,7 @@ use branchline_types::{Error, Result};
 use tokio::time::timeout;
 
 use crate::records::{BackupConfirmationRecord, ClusterRecord};
-use crate::{Metadata, Revision, TableCache};
+use crate::{Metadata, Revision, TableCache, retry_while_unavailable};
 
 pub struct BackupProgress {
     /// Earlier records come from a backup, or from a release that confirmed none.
@@ -20,7 +20,7 @@ pub struct BackupProgress {
 impl BackupProgress {
     pub async fn start(metadata: &Metadata) -> Result<Self> {
         // Only a store without a cluster, as in tests, has no backup to wait for.
-        let cluster = metadata.get_record::<ClusterRecord>(&()).await?;
+        let cluster = retry_while_unavailable(|| metadata.get_record::<ClusterRecord>(&())).await?;
         let initial_revision = cluster.map_or(Revision::MAX, |cluster| cluster.revision);
         Ok(Self { initial_revision, confirmations: metadata.watch_table().await? })
     }

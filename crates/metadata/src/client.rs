@@ -10,7 +10,7 @@ use crate::record::format_key;
 use crate::store::Store;
 use crate::store::etcd::EtcdStore;
 use crate::store::memory::MemoryStore;
-use crate::{EtcdConfig, Record, RecordKey, Revision, TableCache, Transaction, Versioned};
+use crate::{EtcdConfig, Record, RecordKey, Revision, TableCache, Transaction, Versioned, retry_while_unavailable};
 
 /// Clones share one connection. After an `Unavailable` error, a transaction may or may not have been applied.
 #[derive(Clone)]
@@ -83,7 +83,8 @@ impl Metadata {
     }
 
     /// Loads a table, and follows it until every clone of the cache is dropped. Create one per table and process.
+    /// It waits for etcd.
     pub async fn watch_table<R: Record>(&self) -> Result<TableCache<R>> {
-        TableCache::start(self.store.clone()).await
+        retry_while_unavailable(|| TableCache::start(self.store.clone())).await
     }
 }

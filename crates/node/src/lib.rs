@@ -18,7 +18,7 @@ use std::sync::Arc;
 use axum::Router;
 use axum::routing::get;
 use branchline_metadata::records::{NodeRecord, NodeRole};
-use branchline_metadata::{Metadata, Transaction};
+use branchline_metadata::{Metadata, Transaction, retry_while_unavailable};
 use branchline_rpc::calls::{NODE_PROTOCOL_VERSION, ProbeNode, ProbeReply};
 use branchline_rpc::{RpcClient, RpcRouter};
 use branchline_types::{NodeName, Result, Secret, Timestamp};
@@ -88,7 +88,7 @@ impl NodeContext {
         listener: std::net::TcpListener,
         routes: Router,
     ) -> Result<()> {
-        self.register_node(claim).await?;
+        retry_while_unavailable(|| self.register_node(claim)).await?;
         let common_calls = RpcRouter::new(Arc::new(self.clone()))
             .add_handler(|node, ProbeNode| async move {
                 Ok(ProbeReply {

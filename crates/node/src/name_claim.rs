@@ -5,7 +5,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use branchline_metadata::records::{NodeProcessRecord, NodeRecord};
-use branchline_metadata::{Transaction, Versioned};
+use branchline_metadata::{Transaction, Versioned, retry_while_unavailable};
 use branchline_types::{Error, Result};
 
 use crate::NodeContext;
@@ -76,7 +76,7 @@ impl NodeContext {
     /// process answers is irrelevant, because it may be paused, or its host may boot later.
     pub async fn check_no_successor(&self) -> Result<()> {
         let Some(number) = self.read_claim_number() else { return Ok(()) };
-        match self.metadata.get_record::<NodeProcessRecord>(&self.name).await? {
+        match retry_while_unavailable(|| self.metadata.get_record::<NodeProcessRecord>(&self.name)).await? {
             Some(other) if other.number > number && other.control_address != self.control_address => {
                 Err(self.record_replacement(&other))
             }
@@ -86,6 +86,10 @@ impl NodeContext {
 
     /// Ends any earlier process of this name, so it should follow the checks that can fail a start.
     pub async fn claim_name(&self) -> Result<NameClaim> {
+        retry_while_unavailable(|| self.try_claim_name()).await
+    }
+
+    async fn try_claim_name(&self) -> Result<NameClaim> {
         loop {
             let (previous, _) =
                 tokio::try_join!(self.metadata.get_record::<NodeProcessRecord>(&self.name), self.load_own_record())?;

@@ -31,8 +31,8 @@ mod verification;
 use std::sync::Arc;
 
 use branchline_log::LogClient;
-use branchline_metadata::TableCache;
 use branchline_metadata::records::{BranchRecord, EndpointRecord, HorizonRecord, ReaderPinRecord, ShardMapRecord};
+use branchline_metadata::{TableCache, retry_while_unavailable};
 use branchline_node::{Listeners, NodeContext};
 use branchline_page_store::PageStore;
 pub use branchline_page_store::{Config, lower_thread_priority};
@@ -72,7 +72,7 @@ pub async fn run_service(context: NodeContext, listeners: Listeners, config: Con
     let threads = serve::ConnectionThreads::new(config.memory_cache_mb);
     let store = PageStore::open(config, &context.data_directory.join("cache"), context.objects.clone())?;
     let claim = context.claim_name().await?;
-    attachment::take_new_generations(&context).await?;
+    retry_while_unavailable(|| attachment::take_new_generations(&context)).await?;
     store.register_metrics(&mut context.metrics.lock());
     let metrics = Metrics::register_metrics(&mut context.metrics.lock());
     let metadata = &context.metadata;

@@ -10,11 +10,10 @@ use std::io::IsTerminal;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr, TcpListener};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::Duration;
 
-use branchline_metadata::Metadata;
-use branchline_metadata::records::{BucketLocationRecord, NodeRecord, NodeRole};
+use branchline_metadata::records::{BucketLocationRecord, NodeRole};
 use branchline_metadata::store::etcd::EtcdStore;
+use branchline_metadata::{Metadata, retry_while_unavailable};
 use branchline_node::{
     Listeners, NodeContext, NodeHealth, add_metadata_relay, check_not_replaced, check_protocol_versions,
 };
@@ -34,7 +33,6 @@ use crate::api_client::ClusterLocation;
 use crate::values::parse_name;
 
 pub const DEFAULT_CONFIG_PATH: &str = "/etc/branchline/branchline.toml";
-const ETCD_RETRY_INTERVAL: Duration = Duration::from_millis(250);
 /// All clients of a lost gateway or server reconnect at once.
 const LISTEN_BACKLOG: u32 = 4096;
 
@@ -141,8 +139,7 @@ impl<C: clap::Args> ServeArguments<C> {
         let etcd_guard = etcd.get_guard();
         let metadata = add_metadata_relay(Metadata::new(Arc::new(etcd)), role, &rpc, &health, &data_directory);
         // Until it can serve, the node refuses connections instead of leaving them unanswered.
-        wait_for_etcd(&metadata, &NodeName(name.clone())).await?;
-        check_protocol_versions(&metadata, &rpc).await?;
+        retry_while_unavailable(|| check_protocol_versions(&metadata, &rpc)).await?;
         let (default_control_port, default_data_port) = get_default_ports(role);
         let control_port = node.control_port.unwrap_or(default_control_port);
         let storage = NodeStorage {
@@ -248,21 +245,6 @@ fn lock_data_directory(path: &Path) -> Result<File> {
         Ok(()) => Ok(directory),
         Err(error) => {
             Err(Error::refused(format!("another node may be using the data directory {}: {error}", path.display())))
-        }
-    }
-}
-
-async fn wait_for_etcd(metadata: &Metadata, name: &NodeName) -> Result<()> {
-    let mut is_reported = false;
-    loop {
-        match metadata.get_record::<NodeRecord>(name).await {
-            Err(error) if error.is_retryable() => {
-                if !std::mem::replace(&mut is_reported, true) {
-                    tracing::warn!(%error, "waiting for etcd; a new one needs `branchline deployment initialize`");
-                }
-                tokio::time::sleep(ETCD_RETRY_INTERVAL).await;
-            }
-            result => return result.map(drop),
         }
     }
 }
