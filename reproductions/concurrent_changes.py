@@ -1,6 +1,11 @@
 """Changes that other clients make while a move of `writes` or `swap --all` runs."""
 
+import os
+import shutil
 import time
+from pathlib import Path
+
+import psutil
 
 from .harness import (
     REFUSED_EXIT_CODE,
@@ -8,10 +13,12 @@ from .harness import (
     assert_equal,
     assert_true,
     define_case,
+    require_condition,
     run_query,
     run_statement,
     start_thread,
     try_statement,
+    wait_until,
 )
 
 NO_LATENCY = ("--object-latency", "none")
@@ -66,3 +73,33 @@ def check_patching_continues_after_test_branch_is_deleted(context):
         cluster.require_command("branch", "delete", "shop/test")
     run_statement(blocker, "COMMIT")
     assert_equal(f"exit code of {swap.result()}", swap.result().exit_code, 0)
+
+
+@define_case(timeout_seconds=240)
+def check_patching_sets_no_installation_before_a_swap_has_succeeded(context):
+    """`swap --all --postgres` stops at the swap of `shop`, which exceeds `--max-pause`.
+
+    Trigger: `shop` is created, and the only other database deleted, after the command has listed the servers.
+    Control: both precede the command.
+    """
+    cluster = context.start_cluster(*NO_LATENCY)
+    directory = cluster.directory / "patched"
+    shutil.copytree(Path(os.environ["POSTGRES_BIN_DIR"]).parent, directory, symlinks=True)
+    run_statement(context.open_connection(cluster.create_database("test")), "BEGIN; CREATE TABLE orders ()")
+
+    def replace_database():
+        cluster.create_database("shop")
+        cluster.require_command("database", "delete", "test")
+
+    if not context.should_inject_fault:
+        replace_database()
+    flags = ("--postgres", directory, "--timeout", "2m", "--max-pause", "0s")
+    swap = start_thread(cluster.run_command, "swap", "--all", *flags)
+    if context.should_inject_fault:
+        has_begun = wait_until(lambda: cluster.require_command("branch", "show", "test").get("swap_progress"), 90)
+        require_condition(has_begun, "the swap of test/main has not begun")
+        replace_database()
+    require_condition("exceeds --max-pause" in str(swap.result().error), f"swap: {swap.result()}")
+    cluster.create_database("later")
+    program = Path(psutil.Process(cluster.get_compute("later")["pid"]).exe())
+    assert_true(not program.is_relative_to(directory), f"a new database runs {program} after {swap.result()}")

@@ -113,9 +113,14 @@ impl SwapArguments {
         };
         // The first swap runs alone, so that a bad --postgres reaches only one server.
         let mut first_count = 0;
-        while first_count < names.len() && swapped_branches.borrow().is_empty() && first_error.borrow().is_none() {
+        let needs_first_swap = || swapped_branches.borrow().is_empty() && first_error.borrow().is_none();
+        while first_count < names.len() && needs_first_swap() {
             swap_unless_failed(&names[first_count]).await;
             first_count += 1;
+            // All listed branches were deleted, so a server that has started since must take the first swap.
+            if first_count == names.len() && needs_first_swap() {
+                add_new_names(&mut names, list_branch_names(client, is_unpatched).await?);
+            }
         }
         let is_accepted = first_error.borrow().is_none();
         let mut is_installation_set = false;
@@ -128,10 +133,8 @@ impl SwapArguments {
                 list_branch_names(client, is_unpatched).await
             };
             match set_installation.await {
-                Ok(mut unpatched_names) => {
-                    let listed_names: HashSet<_> = names.iter().map(ToString::to_string).collect();
-                    unpatched_names.retain(|name| !listed_names.contains(&name.to_string()));
-                    names.extend(unpatched_names);
+                Ok(unpatched_names) => {
+                    add_new_names(&mut names, unpatched_names);
                     progress.set_length(names.len() as u64);
                 }
                 Err(error) => drop(first_error.replace(Some(error))),
@@ -228,6 +231,11 @@ async fn list_branches(client: &ApiClient) -> Result<Vec<Branch>> {
 async fn list_branch_names(client: &ApiClient, is_selected: impl Fn(&Branch) -> bool) -> Result<Vec<BranchName>> {
     let get_name = |branch: Branch| BranchName { database: branch.database, branch: branch.name };
     Ok(list_branches(client).await?.into_iter().filter(is_selected).map(get_name).collect())
+}
+
+fn add_new_names(names: &mut Vec<BranchName>, candidates: Vec<BranchName>) {
+    let listed_names: HashSet<_> = names.iter().map(ToString::to_string).collect();
+    names.extend(candidates.into_iter().filter(|name| !listed_names.contains(&name.to_string())));
 }
 
 /// Without --postgres, a server that starts during the run is not swapped, and shows here if it has the old release.
