@@ -9,7 +9,7 @@ rotated password and access rules could be undone in the same way.
 **Fix.** Those commands take effect at once, but succeed only when the backup has them. A move of `reads` also keeps a branch from
 expiring, and must work while uploads fail. So a restore leaves every branch with a TTL at least 24 hours.
 
-Deletions of branches and databases do not wait, because undoing one loses nothing.
+[4063](bug-4063-deletion-without-backup.md) extends this to deletions.
 
 **Cost.** One backup for each such command. While uploads fail, they exit with 1 after about 60 s. Expired branches stay a day longer
 after a restore.

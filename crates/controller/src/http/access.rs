@@ -37,14 +37,17 @@ const ROUTE_SCOPES: [(Method, &str, TokenScope); 12] = [
     (Method::PUT, "/v1/databases/{database}/endpoints/{endpoint}", TokenScope::Restore),
 ];
 
-/// These protect data or revoke access, so they succeed only once the loss of etcd cannot undo them.
-const DURABLE_ROUTES: [(Method, &str); 6] = [
+/// These protect or delete data, or revoke access, so they succeed only once the loss of etcd cannot undo them.
+const DURABLE_ROUTES: [(Method, &str); 9] = [
     (Method::POST, "/v1/databases/{database}/branches/{branch}/protect"),
     (Method::POST, "/v1/databases/{database}/branches/{branch}/undelete"),
     (Method::PATCH, "/v1/databases/{database}"),
     (Method::POST, "/v1/databases/{database}/rotate-password"),
     (Method::PUT, "/v1/databases/{database}/access-rules"),
     (Method::DELETE, "/v1/tokens/{name}"),
+    (Method::DELETE, "/v1/databases/{database}"),
+    (Method::DELETE, "/v1/databases/{database}/branches/{branch}"),
+    (Method::DELETE, "/v1/imports/{name}"),
 ];
 
 pub fn build_routes() -> OpenApiRouter<Arc<Controller>> {
