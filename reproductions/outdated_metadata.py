@@ -1,5 +1,7 @@
 """What a metadata backup or an old etcd lacks: archived WAL, protections, revocations and revisions."""
 
+import itertools
+import json
 import signal
 import time
 
@@ -179,6 +181,41 @@ def check_paused_nodes_refuse_old_etcd_that_a_new_controller_used(context):
     if context.should_inject_fault:
         has_reported = wait_until(lambda: ROLLBACK_TEXT in read_node_log(cluster, "log-server-1"), 60)
         assert_true(has_reported, "the log server accepts the old etcd")
+        lose_and_restore_etcd(cluster)
+    assert_equal("acknowledged rows", wait_for_query(uri, COUNT_ORDERS, 60), [(2000,)])
+
+
+@define_case(timeout_seconds=300)
+def check_old_etcd_is_refused_after_a_paused_controller_ran_alone(context):
+    """Backups fail, and one of two controllers pauses for over 10 s. It resumes alone, and serves commands.
+
+    Trigger: etcd has a disk from the beginning of the pause. Control: it keeps its disk.
+    """
+    cluster, uri = start_database(context, cluster_flags=("--controllers", "2"))
+    proxy = cluster.start_proxy("http", "object-store-1", cluster.list_nodes("controller", "log-server"))
+    proxy.set_rules(FAILING_BACKUPS)
+    processes = cluster.list_processes("controller-2")
+    send_signal(processes, signal.SIGSTOP)
+    context.callback(send_signal, processes, signal.SIGCONT)
+    time.sleep(1)
+    roll_back_etcd = copy_node_directories(context, cluster, ["etcd-1"])
+    time.sleep(10)
+    commit_in_new_epoch(cluster, uri)
+    kill_nodes_together(cluster, set(cluster.list_nodes("etcd", *SERVICE_ROLES)) - {"controller-2"})
+    if context.should_inject_fault:
+        roll_back_etcd()
+    cluster.start_node("etcd-1")
+    send_signal(processes, signal.SIGCONT)
+
+    def read_revision(name):
+        return json.loads((cluster.get_data_directory(name) / "etcd-position").read_text())["revision"]
+
+    known_revision, indexes = max(map(read_revision, cluster.list_nodes(*SERVICE_ROLES))), itertools.count()
+    while read_revision("controller-2") <= known_revision:
+        cluster.require_command("token", "create", f"client-{next(indexes)}", "--scope", "read")
+    start = cluster.run_command("cluster", "up")
+    if start.exit_code != 0:
+        assert_true(context.should_inject_fault and ROLLBACK_TEXT in str(start.value), f"cluster up: {start}")
         lose_and_restore_etcd(cluster)
     assert_equal("acknowledged rows", wait_for_query(uri, COUNT_ORDERS, 60), [(2000,)])
 

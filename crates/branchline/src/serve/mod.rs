@@ -28,7 +28,7 @@ use tokio::net::TcpSocket;
 use tracing_subscriber::EnvFilter;
 
 use self::config::{NodeConfig, Overrides};
-use self::identity::{DataDirectory, NodeStorage};
+use self::identity::{DataDirectory, NodeStorage, ReconnectionStore};
 use crate::api_client::ClusterLocation;
 use crate::values::parse_name;
 
@@ -137,7 +137,8 @@ impl<C: clap::Args> ServeArguments<C> {
         let health = NodeHealth::measure_resources(&data_directory)?;
         let etcd = EtcdStore::new(etcd, tls.as_ref())?;
         let etcd_guard = etcd.get_guard();
-        let metadata = add_metadata_relay(Metadata::new(Arc::new(etcd)), role, &rpc, &health, &data_directory);
+        let etcd = Arc::new(ReconnectionStore::new(Arc::new(etcd)));
+        let metadata = add_metadata_relay(Metadata::new(etcd.clone()), role, &rpc, &health, &data_directory);
         // Until it can serve, the node refuses connections instead of leaving them unanswered.
         retry_while_unavailable(|| check_protocol_versions(&metadata, &rpc)).await?;
         let (default_control_port, default_data_port) = get_default_ports(role);
@@ -152,6 +153,7 @@ impl<C: clap::Args> ServeArguments<C> {
             is_controller: role == NodeRole::Controller,
         };
         let membership = storage.join_cluster(&etcd_guard).await?;
+        etcd.start_tracking();
         let listeners = Listeners {
             control: bind_listener((listen_address, control_port).into())?,
             data: bind_listener((listen_address, node.data_port.unwrap_or(default_data_port)).into())?,

@@ -1,4 +1,4 @@
-//! Periods of etcd's history. Each start of a node begins one.
+//! Periods of etcd's history. Each start of a node begins one, as does its first write after a long disconnection.
 //!
 //! An etcd that has gone back in time repeats revisions once a node without evidence uses it. That node's start closes
 //! the old period too early, which every node that saw a later revision can tell. The keys are below `LAST_CHANGE_KEY`,

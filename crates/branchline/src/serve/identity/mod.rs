@@ -7,6 +7,7 @@ mod assignment;
 mod directory;
 mod location;
 mod period;
+mod reconnection;
 #[cfg(test)]
 mod tests;
 
@@ -23,6 +24,7 @@ use branchline_objects::{Bucket, ClusterBucket};
 use branchline_types::{ClusterId, Error, Result};
 pub use directory::DataDirectory;
 use object_store::ObjectStore;
+pub use reconnection::ReconnectionStore;
 use tokio::time::{sleep, timeout};
 
 use self::location::LocationCheck;

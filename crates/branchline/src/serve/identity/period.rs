@@ -18,7 +18,7 @@ pub async fn begin_period(
     for attempt_index in 0..MAX_ATTEMPT_COUNT {
         let current = metadata.get_record::<PeriodRecord>(&()).await?;
         let current_period = current.as_deref().copied();
-        let mut transaction = Transaction::new().require_unchanged(cluster).require_current(&(), current.as_ref());
+        let transaction = Transaction::new().require_unchanged(cluster);
         if let Some(known) = known_position {
             let closed = metadata.get_record::<ClosedPeriodRecord>(&known.period.get_closed_key()).await?;
             if known.has_diverged(current_period, closed.as_ref()) {
@@ -30,19 +30,40 @@ pub async fn begin_period(
                 )));
             }
         }
-        if let Some(period) = current_period {
-            // Only an idle etcd allows this condition. The first node on an old etcd finds it idle.
-            let mut last_revision = None;
-            if attempt_index == 0 {
-                last_revision = metadata.get_store().get_entry(LAST_CHANGE_KEY).await?.map(|entry| entry.revision);
-                transaction = transaction.require_last_change(last_revision.unwrap_or(0));
-            }
-            transaction = transaction.put_record(&ClosedPeriodRecord { period, last_revision });
-        }
-        let period = PeriodRecord { number: current_period.unwrap_or_default().number + 1, nonce: rand::random() };
-        if let Some(revision) = metadata.commit_transaction(transaction.put_record(&period)).await? {
-            return Ok(HistoryPosition { period, revision });
+        if let Some(position) = commit_next_period(metadata, transaction, current.as_ref(), attempt_index == 0).await? {
+            return Ok(position);
         }
     }
     Err(Error::unavailable(format!("etcd has changed during {MAX_ATTEMPT_COUNT} checks of its history")))
+}
+
+/// Returns once the period that is current at the call has ended. `metadata` must have an active `EtcdGuard`.
+pub async fn end_period(metadata: &Metadata) -> Result<()> {
+    let current = metadata.get_record::<PeriodRecord>(&()).await?;
+    if commit_next_period(metadata, Transaction::new(), current.as_ref(), true).await?.is_none() {
+        // This conflicts only if another process has ended the period.
+        commit_next_period(metadata, Transaction::new(), current.as_ref(), false).await?;
+    }
+    Ok(())
+}
+
+/// Returns `None` after a conflict. `has_exact_end` needs an idle etcd, which the first node on an old etcd finds.
+async fn commit_next_period(
+    metadata: &Metadata,
+    transaction: Transaction,
+    current: Option<&Versioned<PeriodRecord>>,
+    has_exact_end: bool,
+) -> Result<Option<HistoryPosition>> {
+    let mut transaction = transaction.require_current(&(), current);
+    if let Some(current) = current {
+        let mut last_revision = None;
+        if has_exact_end {
+            last_revision = metadata.get_store().get_entry(LAST_CHANGE_KEY).await?.map(|entry| entry.revision);
+            transaction = transaction.require_last_change(last_revision.unwrap_or(0));
+        }
+        transaction = transaction.put_record(&ClosedPeriodRecord { period: current.value, last_revision });
+    }
+    let period = PeriodRecord { number: current.map_or(0, |current| current.number) + 1, nonce: rand::random() };
+    let revision = metadata.commit_transaction(transaction.put_record(&period)).await?;
+    Ok(revision.map(|revision| HistoryPosition { period, revision }))
 }
