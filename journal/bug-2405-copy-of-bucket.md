@@ -23,13 +23,19 @@ node refuses its own requests to the bucket until a check has passed, which it r
 |Check the backups on every node|A cluster whose backups were deleted could never write a new one|
 |Require an answer in step 1 for other endpoints too|A node behind its own proxy could not restart while backups fail|
 
-**Not covered.** These cannot be told from a move or from a second path to the bucket:
+A host can also reach a copy at the recorded name and endpoints, such as through another DNS server. So the first upload of a log server
+or page server asks for a backup too. If one is confirmed and the node's bucket lacks it, its uploads fail until that bucket has the last
+confirmed backup.
 
-- A copy that has the last confirmed backup, while no node answers within the 2 s, if the node is a controller or the copy has the
-  original's name.
-- A copy that the same name and endpoints lead to, such as through another DNS server.
+**Open.** While no node answers within the 2 s, a copy cannot be told from the bucket, a move or a second path. It is accepted if it
+has the recorded address. If it has the last confirmed backup, it is also accepted by a controller, or under the original's name.
+`copy_at_the_buckets_address_loses_no_commit_while_backups_fail` fails with this fix: the WAL is only in the copy, and the branch does not
+start. Requiring the answer would stop the archiving and flushes of every restarted node while the controllers are down or backups fail,
+and with them the commits. That was not built.
 
-**Cost.** One etcd read at a node's start, and one write at a controller's. A node with another location starts up to 2 s later.
+**Cost.** One etcd read at a node's start, and one write at a controller's. A node with another location starts up to 2 s later. A
+process's first upload waits for a backup, for up to 2 s. Until that check has finished, a silent etcd delays each upload by 4 s.
 
-**Tests.** `log_servers_with_copy_of_the_bucket_lose_no_commit`, `controller_and_page_server_store_nothing_in_copy_of_the_bucket`
+**Tests.** `log_servers_with_copy_at_the_buckets_address_lose_no_commit`,
+`log_servers_with_copy_of_the_bucket_lose_no_commit`, `controller_and_page_server_store_nothing_in_copy_of_the_bucket`
 and `stopped_cluster_moves_to_copy_of_its_bucket`.

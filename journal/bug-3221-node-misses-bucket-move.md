@@ -9,9 +9,19 @@ name and started first. They showed no fault, stored their layers in the previou
 only on a negative result, so a failed request or a controller with another path to the same bucket interrupts nothing. The repetition
 writes no record, so two such controllers do not alternate.
 
-**Not covered.** What the node stores in the previous bucket between its start and that result, about 7 s after the controller's start.
-Until the controller starts, the node cannot know of the move. Those objects must be copied again.
+That left what the node stored between its start and that result, about 7 s after the controller's start. Until the controller starts,
+the node cannot know of the move. So each log server and page server records its first upload in etcd, on the condition that the
+location is the one that it has checked. A controller changes the location only if its bucket has that object or a later backup, on
+the condition that this record is unchanged. Either the upload fails, or the controller asks for a new copy.
 
-**Cost.** One etcd read every 5 s on each node but the gateways.
+|Rejected|Reason|
+|---|---|
+|Refuse a move after any start with the previous name|A node that has stored nothing would force a new copy|
+|Fail the upload if etcd does not answer the check|Page servers could not flush during an outage of etcd. The next upload repeats the check|
 
-**Test.** `page_servers_that_miss_move_of_bucket_lose_no_commit`.
+**Not covered.** An upload whose check gets no answer within 4 s, and a copy that is made while nodes run.
+
+**Cost.** One etcd read every 5 s on each node but the gateways, and one write at a process's first upload. After a refusal, the cluster
+has no object store until the objects are copied again.
+
+**Tests.** `page_servers_that_miss_move_of_bucket_lose_no_commit` and `move_of_bucket_omits_no_upload_from_before_the_controllers_start`.

@@ -48,6 +48,7 @@ use object_store::client::{HttpConnector, HttpRequestBody, ReqwestConnector};
 use object_store::{Certificate, ClientOptions, ObjectStore};
 use prometheus_client::registry::Registry;
 use serde::{Deserialize, Serialize};
+pub use verified::UploadCheck;
 
 use crate::credentials::{Environment, add_credentials, read_process_variable};
 use crate::transport::InstrumentedConnector;

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::PROBE_OBJECT_NAME;
 use crate::partitioned::{combine_stores, compute_store_index};
-use crate::verified::VerifiedStore;
+use crate::verified::{UploadCheck, VerifiedStore};
 
 pub(crate) const MARKER_OBJECT_NAME: &str = "cluster-id";
 /// The number of an endpoint's objects that show its index, if it has no marker.
@@ -155,6 +155,10 @@ impl ClusterBucket {
     /// While `refusal` is set, every request to a store of `get_store` fails with it.
     pub fn set_refusal(&self, refusal: Option<Error>) {
         self.0.iter().for_each(|store| store.set_refusal(refusal.clone()));
+    }
+
+    pub fn set_upload_check(&self, check: Arc<dyn UploadCheck>) {
+        self.0.iter().for_each(|store| store.set_upload_check(check.clone()));
     }
 
     pub fn is_refused(&self) -> bool {

@@ -1,8 +1,8 @@
 //! Sends an endpoint no request until it has shown the cluster's marker. So a node can start while the store is down.
 
 use std::fmt::{self, Display};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
 
 use async_trait::async_trait;
 use branchline_types::Error;
@@ -17,6 +17,22 @@ use parking_lot::Mutex;
 
 use crate::marker::Marker;
 
+/// Runs after each stored object. Its error becomes the upload's, so the caller does not refer to the object.
+#[async_trait]
+pub trait UploadCheck: Send + Sync {
+    async fn check_upload(&self, path: &Path) -> branchline_types::Result<()>;
+}
+
+impl fmt::Debug for dyn UploadCheck {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("UploadCheck")
+    }
+}
+
+fn convert_error(error: Error) -> object_store::Error {
+    object_store::Error::Generic { store: "S3", source: error.into() }
+}
+
 /// Clones share the result of the verification.
 #[derive(Clone, Debug)]
 pub(crate) struct VerifiedStore {
@@ -25,11 +41,22 @@ pub(crate) struct VerifiedStore {
     is_verified: Arc<AtomicBool>,
     /// Every request fails with it, whatever the marker says.
     refusal: Arc<Mutex<Option<Error>>>,
+    upload_check: Arc<OnceLock<Arc<dyn UploadCheck>>>,
 }
 
 impl VerifiedStore {
     pub fn new(store: Arc<dyn ObjectStore>, expected_marker: Marker) -> Self {
-        Self { store, expected_marker, is_verified: Arc::default(), refusal: Arc::default() }
+        Self {
+            store,
+            expected_marker,
+            is_verified: Arc::default(),
+            refusal: Arc::default(),
+            upload_check: Arc::default(),
+        }
+    }
+
+    pub fn set_upload_check(&self, check: Arc<dyn UploadCheck>) {
+        self.upload_check.set(check).expect("a store has one upload check");
     }
 
     pub fn is_refused(&self) -> bool {
@@ -48,7 +75,6 @@ impl VerifiedStore {
     }
 
     async fn get_verified_store(&self) -> Result<&dyn ObjectStore> {
-        let convert_error = |error: Error| object_store::Error::Generic { store: "S3", source: error.into() };
         if !self.is_verified.load(Ordering::Relaxed) {
             self.verify_marker().await.map_err(convert_error)?;
         }
@@ -73,7 +99,11 @@ impl Display for VerifiedStore {
 #[async_trait]
 impl ObjectStore for VerifiedStore {
     async fn put_opts(&self, location: &Path, payload: PutPayload, options: PutOptions) -> Result<PutResult> {
-        self.get_verified_store().await?.put_opts(location, payload, options).await
+        let result = self.get_verified_store().await?.put_opts(location, payload, options).await?;
+        if let Some(check) = self.upload_check.get() {
+            check.check_upload(location).await.map_err(convert_error)?;
+        }
+        Ok(result)
     }
 
     async fn put_multipart_opts(

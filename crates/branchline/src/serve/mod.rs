@@ -154,6 +154,9 @@ impl<C: clap::Args> ServeArguments<C> {
         };
         let membership = storage.join_cluster(&etcd_guard).await?;
         etcd.start_tracking();
+        if matches!(role, NodeRole::LogServer | NodeRole::PageServer) {
+            membership.enable_upload_check();
+        }
         let listeners = Listeners {
             control: bind_listener((listen_address, control_port).into())?,
             data: bind_listener((listen_address, node.data_port.unwrap_or(default_data_port)).into())?,

@@ -49,6 +49,17 @@ impl Display for BucketLocationRecord {
     }
 }
 
+/// The first object of a database that a process has stored. Each log server and page server overwrites it once.
+///
+/// A copy of the bucket that has neither this object nor a later metadata backup predates that process's uploads.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FirstUploadRecord {
+    pub path: String,
+    /// The record's revision is meaningless in an etcd with another `ClusterRecord::restore_count`.
+    pub restore_count: u32,
+}
+define_record!(FirstUploadRecord, "first-upload", (), |_upload| ());
+
 /// The leading controller rewrites this record regularly. Another takes it once its revision stops changing.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct LeaderRecord {

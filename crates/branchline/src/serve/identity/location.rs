@@ -5,16 +5,19 @@
 
 use std::time::Duration;
 
-use branchline_metadata::Metadata;
-use branchline_metadata::records::{BackupConfirmationRecord, BucketLocationRecord, ClusterRecord};
+use branchline_metadata::records::{BackupConfirmationRecord, BucketLocationRecord, ClusterRecord, FirstUploadRecord};
+use branchline_metadata::{Metadata, Revision, Transaction};
 use branchline_metadata_backup::find_latest_sequence;
 use branchline_types::{Error, Result};
-use object_store::ObjectStore;
+use object_store::{ObjectStore, ObjectStoreExt};
 use tokio::time::timeout;
 
 /// No node may be running that could answer.
-const BACKUP_TIMEOUT: Duration = Duration::from_secs(2);
+pub const BACKUP_TIMEOUT: Duration = Duration::from_secs(2);
+const REFUSAL_HINT: &str =
+    "correct the [object_store] section or, to move the cluster, stop all nodes and copy all objects";
 
+#[derive(Clone)]
 pub struct LocationCheck {
     pub metadata: Metadata,
     pub location: BucketLocationRecord,
@@ -31,15 +34,48 @@ impl LocationCheck {
 
     /// Succeeds if the node may use `objects`, whose markers are valid. It writes to etcd, which must be verified first.
     pub async fn verify_location(&self, objects: &dyn ObjectStore, cluster: &ClusterRecord) -> Result<()> {
-        if let Some(recorded) = self.find_other_location().await?
-            && let Some(refusal) = self.find_refusal(&recorded, objects, cluster).await?
+        let other_location = self.find_other_location().await?;
+        if let Some(recorded) = &other_location
+            && let Some(refusal) = self.find_refusal(recorded, objects, cluster).await?
         {
             return Err(refusal);
         }
-        if self.is_controller {
-            self.metadata.put_record(&self.location).await?;
+        match other_location {
+            _ if !self.is_controller => Ok(()),
+            Some(recorded) => self.replace_location(&recorded, objects, cluster).await,
+            None => self.metadata.put_record(&self.location).await,
         }
-        Ok(())
+    }
+
+    /// Fails if a node has stored objects at `recorded` since `objects` was copied from there.
+    async fn replace_location(
+        &self,
+        recorded: &BucketLocationRecord,
+        objects: &dyn ObjectStore,
+        cluster: &ClusterRecord,
+    ) -> Result<()> {
+        loop {
+            let upload = self.metadata.get_record::<FirstUploadRecord>(&()).await?;
+            // A later backup precedes the object's deletion, so the backups are listed second.
+            if let Some(upload) = upload.as_ref().filter(|upload| upload.restore_count == cluster.restore_count)
+                && !has_object(objects, &upload.path).await?
+                && !has_backup(objects, cluster, upload.revision).await?
+            {
+                return Err(Error::unavailable(format!(
+                    "{} is not used, because it lacks {}, which a node has stored in {recorded}; {REFUSAL_HINT}",
+                    self.location, upload.path
+                )));
+            }
+            let transaction = Transaction::new().require_current(&(), upload.as_ref()).put_record(&self.location);
+            if self.metadata.commit_transaction(transaction).await?.is_some() {
+                return Ok(());
+            }
+        }
+    }
+
+    /// Returns whether a node has confirmed a new backup, which no earlier copy of the bucket has.
+    pub async fn request_backup(&self) -> bool {
+        timeout(BACKUP_TIMEOUT, self.metadata.wait_for_backup()).await == Ok(Ok(()))
     }
 
     /// Returns the reason if `objects` is not known to be the bucket at `recorded`. An error is a failed request.
@@ -49,25 +85,33 @@ impl LocationCheck {
         objects: &dyn ObjectStore,
         cluster: &ClusterRecord,
     ) -> Result<Option<Error>> {
-        // A backup from after this node's start is in no copy that was made before it.
-        let has_new_backup = timeout(BACKUP_TIMEOUT, self.metadata.wait_for_backup()).await == Ok(Ok(()));
+        let has_new_backup = self.request_backup().await;
         let is_eligible = has_new_backup || self.is_controller || recorded.bucket == self.location.bucket;
         if is_eligible && self.has_confirmed_backup(objects, cluster).await? {
             return Ok(None);
         }
         Ok(Some(Error::unavailable(format!(
-            "{} is not used, because the cluster's metadata backups go to {recorded}; correct the [object_store] \
-             section or, to move the cluster, stop all nodes and copy all objects",
+            "{} is not used, because the cluster's metadata backups go to {recorded}; {REFUSAL_HINT}",
             self.location
         ))))
     }
 
-    async fn has_confirmed_backup(&self, objects: &dyn ObjectStore, cluster: &ClusterRecord) -> Result<bool> {
+    pub async fn has_confirmed_backup(&self, objects: &dyn ObjectStore, cluster: &ClusterRecord) -> Result<bool> {
         let Some(confirmation) = self.metadata.get_record::<BackupConfirmationRecord>(&()).await? else {
             return Ok(true);
         };
-        let latest = find_latest_sequence(objects, cluster.id.expect("the cluster has an ID")).await?;
-        let confirmed = (cluster.restore_count, confirmation.included_revision);
-        Ok(latest.is_some_and(|latest| (latest.restore_count, latest.revision) >= confirmed))
+        has_backup(objects, cluster, confirmation.included_revision).await
+    }
+}
+
+async fn has_backup(objects: &dyn ObjectStore, cluster: &ClusterRecord, min_revision: Revision) -> Result<bool> {
+    let latest = find_latest_sequence(objects, cluster.id.expect("the cluster has an ID")).await?;
+    Ok(latest.is_some_and(|latest| (latest.restore_count, latest.revision) >= (cluster.restore_count, min_revision)))
+}
+
+async fn has_object(objects: &dyn ObjectStore, path: &str) -> Result<bool> {
+    match objects.head(&path.into()).await {
+        Err(object_store::Error::NotFound { .. }) => Ok(false),
+        result => result.map(|_| true).map_err(Error::unavailable),
     }
 }

@@ -5,6 +5,7 @@
 
 mod assignment;
 mod directory;
+mod first_upload;
 mod location;
 mod period;
 mod reconnection;
@@ -27,6 +28,7 @@ use object_store::ObjectStore;
 pub use reconnection::ReconnectionStore;
 use tokio::time::{sleep, timeout};
 
+use self::first_upload::FirstUploadCheck;
 use self::location::LocationCheck;
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(250);
@@ -64,6 +66,12 @@ fn build_rollback_error(evidence: String) -> Error {
 }
 
 impl Membership {
+    /// For the nodes whose objects replace the journals' WAL.
+    pub fn enable_upload_check(&self) {
+        let check = FirstUploadCheck::new(self.location_check.clone(), self.cluster, self.unverified_store.clone());
+        self.bucket.set_upload_check(Arc::new(check));
+    }
+
     /// Verifies the markers, and reads `backup_revision` if it is unknown.
     async fn check_bucket(&mut self) -> Result<()> {
         self.bucket.verify_markers().await?;
