@@ -12,10 +12,16 @@ set up again, as after any other move. A slot whose consumer was left alone has 
 Refusing a position beyond the end of the WAL was rejected: the subscriber retries, and is accepted once the branch has passed it.
 
 The first version asked only the source's server, and missed a return through a third branch. Each branch's slot names are now in etcd,
-beside their pin. A branch that has been purged leaves no such record, so its slots are still missed.
+beside their pin. A purge deleted that record, and a forced move skipped the step if it could not read the source. Both were found by
+reading, and then reproduced. A purge now keeps the names of a branch that `writes` has left, and such a forced move drops the slots by
+the recorded names, which trail the server by up to 500 ms. If that fails too, its warning says so. An earlier release recorded no names, so a
+return through a branch that it purged, or that still has its pin, drops every unused logical slot. No case covers that rule.
 
 **Cost.** One query in each pass of a move, and one call if the source has logical slots. A move that is reverted afterwards does not
-bring the target's slot back.
+bring the target's slot back. Each purged branch of `writes` keeps one small record until its database is purged. A forced move whose
+second pass fails can hold writes for 5 s more.
 
 **Tests.** `subscriber_skips_no_commit_silently_when_writes_returns` and `untouched_subscriber_continues_when_writes_returns`.
-`subscriber_skips_no_commit_silently_when_writes_returns_through_third_branch` covers the third branch.
+`subscriber_skips_no_commit_silently_when_writes_returns_through_third_branch` covers the third branch,
+`subscriber_skips_no_commit_silently_when_writes_returns_through_purged_branch` the purge, and
+`subscriber_skips_no_commit_silently_after_forced_return_from_unreadable_branch` the forced move.

@@ -1,5 +1,7 @@
 """Subscribers that are set up again after a move of the endpoint writes, which later returns (REP1)."""
 
+import time
+
 from .clients_support import Database, start_stock_server
 from .harness import assert_equal, assert_true, define_case, require_condition, run_query, wait_until
 
@@ -62,6 +64,37 @@ def check_subscriber_skips_no_commit_silently_when_writes_returns_through_third_
     subscriber.cluster.require_command("branch", "create", "shop/third")
     subscriber.follow_restored_branch(20 if context.should_inject_fault else 0)
     subscriber.move_writes("third", "main")
+    return subscriber.assert_no_skipped_commit()
+
+
+@define_case(timeout_seconds=240)
+def check_subscriber_skips_no_commit_silently_when_writes_returns_through_purged_branch(context):
+    """As the previous case, but the branch on which the subscriber was set up is purged first. Other slots are kept."""
+    subscriber = Subscriber(context)
+    cluster = subscriber.cluster
+    run_query(subscriber.publisher_uri, "SELECT pg_create_logical_replication_slot('untouched', 'pgoutput')")
+    cluster.require_command("branch", "create", "shop/third")
+    subscriber.follow_restored_branch(20 if context.should_inject_fault else 0)
+    subscriber.move_writes("third")
+    cluster.require_command("database", "update", "shop", "--retention", "1s", "--discard-history")
+    cluster.require_command("branch", "delete", "shop/restored")
+    # The undelete window ends after the retention and the bound on clock skew.
+    time.sleep(5)
+    cluster.require_command("gc", "shop")
+    subscriber.move_writes("main")
+    slots = run_query(subscriber.publisher_uri, "SELECT slot_name FROM pg_replication_slots")
+    assert_true(("untouched",) in slots, f"{slots=}")
+    return subscriber.assert_no_skipped_commit()
+
+
+@define_case(timeout_seconds=240)
+def check_subscriber_skips_no_commit_silently_after_forced_return_from_unreadable_branch(context):
+    """As the first case, but a damaged catalog makes the branch unreadable, and writes returns with --force."""
+    subscriber = Subscriber(context)
+    subscriber.follow_restored_branch(20 if context.should_inject_fault else 0)
+    run_query(subscriber.publisher_uri, "UPDATE pg_database SET datcollate = 'absent'")
+    move = subscriber.cluster.require_command("endpoint", "set", "shop", "writes", "--branch", "main", "--force")
+    require_condition("not carried over" in str(move["left_behind"].get("warning")), f"{move=}")
     return subscriber.assert_no_skipped_commit()
 
 

@@ -196,7 +196,7 @@ pub async fn set_protection(
     request.commit_once(controller, "protect", build_transaction).await
 }
 
-/// Deletes every record that is keyed by a branch under `prefix`.
+/// Deletes every record that is keyed by a branch under `prefix`, except its `SlotPinRecord`.
 pub fn delete_branch_records(transaction: Transaction, prefix: &impl RecordKey) -> Transaction {
     transaction
         .delete_records::<BranchRecord>(prefix)
@@ -205,7 +205,6 @@ pub fn delete_branch_records(transaction: Transaction, prefix: &impl RecordKey) 
         .delete_records::<ArchiveRecord>(prefix)
         .delete_records::<HorizonRecord>(prefix)
         .delete_records::<ReaderPinRecord>(prefix)
-        .delete_records::<SlotPinRecord>(prefix)
         .delete_records::<ArchivingCursorRecord>(prefix)
         .delete_records::<ManifestRecord>(prefix)
         .delete_records::<RepairRecord>(prefix)

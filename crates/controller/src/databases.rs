@@ -269,5 +269,6 @@ pub fn build_deletion(database: DatabaseId, now: Timestamp) -> Transaction {
         .delete_records::<EndpointRecord>(&database)
         .delete_records::<ShardMapRecord>(&database)
         .delete_records::<ArchivingRecord>(&database)
+        .delete_records::<SlotPinRecord>(&database)
         .put_record(&PurgeRecord::new(database, database.get_object_prefix(), now))
 }

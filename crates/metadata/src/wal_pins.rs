@@ -11,7 +11,7 @@ use crate::records::{ArchivingCursorRecord, ArchivingRecord, BranchRecord, Endpo
 pub async fn load_wal_pins(metadata: &Metadata, database: DatabaseId) -> Result<BTreeMap<BranchId, Lsn>> {
     let mut pins = BTreeMap::<BranchId, Lsn>::new();
     let mut add_pin = |branch, lsn: Lsn| _ = pins.entry(branch).and_modify(|pin| *pin = lsn.min(*pin)).or_insert(lsn);
-    for pin in metadata.list_records::<SlotPinRecord>(&database).await? {
+    for pin in metadata.list_records::<SlotPinRecord>(&database).await?.iter().filter(|pin| pin.lsn != Lsn::MAX) {
         add_pin(pin.branch, pin.lsn);
     }
     // A segment passes from a cursor to the pending files, so the cursors are read first.

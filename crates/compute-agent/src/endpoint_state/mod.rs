@@ -29,7 +29,7 @@ const PREPARED_TRANSACTIONS_QUERY: &str = "SELECT to_json(ARRAY(\
 const LOGICAL_SLOTS_QUERY: &str = "SELECT to_json(ARRAY(\
     SELECT slot_name FROM pg_replication_slots WHERE slot_type = 'logical' AND NOT temporary))::text";
 const DROP_SLOTS_STATEMENT: &str = "SELECT pg_drop_replication_slot(slot_name)::text FROM pg_replication_slots \
-    WHERE slot_type = 'logical' AND NOT active AND slot_name::text = ANY($1)";
+    WHERE slot_type = 'logical' AND NOT active AND ($1 IS NULL OR slot_name::text = ANY($1))";
 
 pub fn build_routes(agent: &Arc<Agent>) -> Router {
     RpcRouter::new(agent.clone())

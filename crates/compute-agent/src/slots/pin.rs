@@ -51,7 +51,7 @@ fn build_pin(branch: BranchId, server: &SharedServer, directory: &ServerDirector
     }
     logical_slots.sort_unstable();
     let lsn = restart_lsns.into_iter().min().map(|lsn| server.get_segment_size().get_segment_start(lsn));
-    Ok(lsn.map(|lsn| SlotPinRecord { branch, lsn, logical_slots }))
+    Ok(lsn.map(|lsn| SlotPinRecord { branch, lsn, logical_slots: Some(logical_slots) }))
 }
 
 async fn write_pin(

@@ -8,7 +8,7 @@ use std::fmt::Display;
 use std::time::Duration;
 
 use branchline_metadata::records::{
-    DatabaseRecord, EndpointRecord, PendingTransfer, ShardMapRecord, SlotPinRecord, Transfer,
+    BranchRecord, DatabaseRecord, EndpointRecord, PendingTransfer, ShardMapRecord, SlotPinRecord, Transfer,
 };
 use branchline_rpc::calls::endpoint_state::{DropLogicalSlots, WriteState};
 use branchline_types::{BranchId, Error, Result, ResultExt};
@@ -22,6 +22,8 @@ use crate::preconditions::Preconditions;
 
 /// Bounds the second pass, during which the endpoint serves nothing.
 const COMPLETION_TIMEOUT: Duration = Duration::from_secs(20);
+/// Extends that bound if the second pass of a forced move has failed.
+const SLOT_DROP_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_NAMED_TRANSACTIONS: usize = 50;
 const FORCE_HINT: &str = "cannot carry over the logins and sequences (--force moves the endpoint anyway)";
 
@@ -129,6 +131,8 @@ async fn carry_over_history(
 
 /// Drops the target's logical slots whose names a later target of the endpoint has too. Their consumers would resume them
 /// at an LSN of that branch, and skip the commits before it. `names` are those that the source's server has reported.
+///
+/// An earlier release recorded no names, in a pin or for a purged branch. Any slot can then be stale, so all are dropped.
 async fn drop_stale_slots(
     controller: &Controller,
     transfer: &PendingTransfer,
@@ -141,13 +145,18 @@ async fn drop_stale_slots(
         return Ok(());
     }
     let later_branches = transfer.previous_read_only_branches.iter().skip_while(|branch| **branch != target).skip(1);
+    let mut has_all_names = true;
     for branch in later_branches.chain([&transfer.source]) {
+        // A purge writes the pin, so the pin is read second.
+        let is_purged = controller.metadata.get_record::<BranchRecord>(branch).await?.is_none();
         let pin = controller.metadata.get_record::<SlotPinRecord>(branch).await?;
-        names.extend(pin.into_iter().flat_map(|pin| pin.value.logical_slots));
+        has_all_names &= pin.as_ref().map_or(!is_purged, |pin| pin.logical_slots.is_some());
+        names.extend(pin.and_then(|pin| pin.value.logical_slots).unwrap_or_default());
     }
-    if names.is_empty() {
+    if has_all_names && names.is_empty() {
         return Ok(());
     }
+    let names = has_all_names.then_some(names);
     call_server(controller, target, &preconditions.wrap_call(DropLogicalSlots { branch: target, names })).await
 }
 
@@ -211,14 +220,15 @@ pub async fn complete_transfer(
     };
     let result: Result<_> =
         tokio::time::timeout(COMPLETION_TIMEOUT, copy_state).await.map_err(Error::unavailable).flatten();
-    if result.is_err() {
-        check_own_links(controller, [transfer.source, target]).await?;
+    let Err(error) = result else { return result };
+    check_own_links(controller, [transfer.source, target]).await?;
+    if !transfer.is_forced {
+        return Ok(Some(Transfer::Reverted(Error::internal(format!("{FORCE_HINT}: {error}")))));
     }
-    Ok(result.unwrap_or_else(|error| {
-        Some(if transfer.is_forced {
-            Transfer::Forced { warning: format!("the logins and sequences were not carried over: {error}") }
-        } else {
-            Transfer::Reverted(Error::internal(format!("{FORCE_HINT}: {error}")))
-        })
-    }))
+    let mut warning = format!("the logins and sequences were not carried over: {error}");
+    let slot_drop = drop_stale_slots(controller, transfer, target, Vec::new(), preconditions);
+    if let Err(error) = tokio::time::timeout(SLOT_DROP_TIMEOUT, slot_drop).await.map_err(Error::unavailable).flatten() {
+        warning += &format!("; a logical slot's consumer that has followed another branch may skip commits: {error}");
+    }
+    Ok(Some(Transfer::Forced { warning }))
 }

@@ -4,9 +4,9 @@ use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use branchline_metadata::records::{BranchRecord, ComputeStatusRecord, DatabaseRecord};
+use branchline_metadata::records::{BranchRecord, ComputeStatusRecord, DatabaseRecord, EndpointRecord, SlotPinRecord};
 use branchline_metadata::{Record, RecordKey, Transaction, Versioned};
-use branchline_types::{BranchId, DatabaseId, Error, Result, ResultExt, Timestamp};
+use branchline_types::{BranchId, DatabaseId, Error, Lsn, Result, ResultExt, Timestamp};
 use futures::{StreamExt, TryStreamExt};
 
 use super::StepRunner;
@@ -98,6 +98,17 @@ fn list_purgeable<'a>(
     purgeable
 }
 
+/// Keeps the slot names of a purged `branch` that `writes` has left, for a return of `writes` to an earlier branch.
+async fn release_slot_pin(controller: &Controller, transaction: Transaction, branch: BranchId) -> Result<Transaction> {
+    let endpoints = controller.metadata.list_records::<EndpointRecord>(&branch.get_database()).await?;
+    if !endpoints.iter().any(|endpoint| endpoint.read_only_branches.contains(&branch)) {
+        return Ok(transaction.delete_record::<SlotPinRecord>(&branch));
+    }
+    let pin = controller.metadata.get_record::<SlotPinRecord>(&branch).await?;
+    let logical_slots = pin.map_or(Some(Vec::new()), |pin| pin.value.logical_slots);
+    Ok(transaction.put_record(&SlotPinRecord { branch, lsn: Lsn::MAX, logical_slots }))
+}
+
 /// Deletes the branches whose TTL has expired, and purges the deleted ones that nothing needs.
 pub async fn expire_branches(controller: &Controller, database: DatabaseId, now: Timestamp) -> Result<()> {
     let metadata = &controller.metadata;
@@ -110,6 +121,7 @@ pub async fn expire_branches(controller: &Controller, database: DatabaseId, now:
                 let purge = PurgeRecord::new(database.id, branch.id.get_object_prefix(), now);
                 let transaction =
                     Transaction::new().require_unchanged(&database).require_unchanged(branch).put_record(&purge);
+                let transaction = release_slot_pin(controller, transaction, branch.id).await?;
                 metadata.commit_transaction(branches::delete_branch_records(transaction, &branch.id)).await?;
             } else if is_expired(branch, now) {
                 match branches::build_deletion(controller, &database, branch).await {

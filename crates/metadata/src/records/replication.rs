@@ -8,13 +8,16 @@ use serde::{Deserialize, Serialize};
 use crate::define_record;
 
 /// Keeps the WAL from `lsn`. It exists while a replication slot of the branch retains WAL.
+///
+/// A purged branch that `writes` has pointed to keeps a record for its `logical_slots`, with the `lsn` `Lsn::MAX`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SlotPinRecord {
     pub branch: BranchId,
     pub lsn: Lsn,
     /// The names of the logical slots, which a move of `writes` needs also while the branch has no server.
+    /// Earlier releases did not record them.
     #[serde(default)]
-    pub logical_slots: Vec<String>,
+    pub logical_slots: Option<Vec<String>>,
 }
 define_record!(SlotPinRecord, "slot-pins", BranchId, |pin| pin.branch);
 

@@ -159,11 +159,11 @@ pub struct Sequence {
     pub is_locked: bool,
 }
 
-/// Drops each logical replication slot that has one of `names` and is not in use.
+/// Drops each logical replication slot that has one of `names` and is not in use. `None` matches every name.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct DropLogicalSlots {
     pub branch: BranchId,
-    pub names: Vec<String>,
+    pub names: Option<Vec<String>>,
 }
 define_call!(DropLogicalSlots => ());
 
