@@ -26,6 +26,10 @@ enum Decision {
     CheckEarlierTarget,
 }
 
+fn has_all_tables(subscription: &Subscription, previous: &Subscription) -> bool {
+    subscription.tables.as_ref().zip(previous.tables.as_ref()).is_some_and(|(own, previous)| own.is_superset(previous))
+}
+
 fn compare_progress(subscription: &Subscription, previous_subscriptions: &[Subscription]) -> Decision {
     // The OID alone could also name a subscription that the other branch created after the fork.
     let is_same = |other: &&Subscription| other.oid == subscription.oid && other.slot_name == subscription.slot_name;
@@ -34,6 +38,8 @@ fn compare_progress(subscription: &Subscription, previous_subscriptions: &[Subsc
         Some(previous) if previous.applied_lsn > subscription.applied_lsn => Decision::Disable,
         // The previous target may have confirmed changes that the publisher did not send to it.
         Some(previous) if previous.filter_hash != subscription.filter_hash => Decision::Disable,
+        // A table's copy delivers rows without advancing `applied_lsn`.
+        Some(previous) if !has_all_tables(subscription, previous) => Decision::Disable,
         Some(_) if subscription.is_copying_table => Decision::Disable,
         Some(previous) if previous.is_enabled => Decision::Continue,
         Some(_) => Decision::CheckEarlierTarget,

@@ -1,5 +1,7 @@
 //! Calls with which a controller moves logical replication subscriptions between branches. Compute agents serve them.
 
+use std::collections::BTreeSet;
+
 use branchline_types::{BranchId, Lsn};
 use serde::{Deserialize, Serialize};
 
@@ -18,6 +20,9 @@ pub struct Subscription {
     pub applied_lsn: Lsn,
     /// A table's initial copy has a slot of its own on the publisher.
     pub is_copying_table: bool,
+    /// The OID of each subscribed table, and the publisher's LSN at which its copy ended, or zero. `None` if unknown.
+    #[serde(default)]
+    pub tables: Option<BTreeSet<(u32, Lsn)>>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
