@@ -8,8 +8,11 @@
 after the fork's counter was rejected, because right after a wraparound all old roles are in it. Sequences use such a window, but they also match by
 every name that the source has logged since the fork.
 
-An old role still matches only by name if the target's own counter has passed its OID since the fork. A restore's new branch has passed none.
+The target's own counter can pass an old role's OID after the fork, and the role then still matched by name. Now it is shared if its row
+in `pg_authid`, or one of its grants or objects in `pg_shdepend`, has an `xmin` from before the oldest transaction that was running at the
+fork. `pg_authid` alone would not do, because the first copy rewrites that row. A role matches by name only if it has no such row
+left, or if the target's XIDs have wrapped around to them too. A restore's new branch has passed no OID.
 
-**Cost.** One more read of a start state, if the roles differ. Not timed.
+**Cost.** One more read of a start state, if the roles differ, and one query if the target has a role in that range. Not timed.
 
-**Tests.** The three wraparound cases of `inherited_catalog_state`, and the unit test in `shared_history.rs`.
+**Tests.** The four wraparound cases of `inherited_catalog_state`, and the unit test in `shared_history.rs`.

@@ -37,10 +37,10 @@ def check_password_rotation_applies_to_imported_base_backup(context):
     )
 
 
-def import_source_with_old_role(context):
+def import_source_with_old_role(context, high_oid=3_000_000_000):
     """The role `reporter` may read `orders`. With the trigger, the OID counter has wrapped around since its creation."""
     cluster, source = context.start_cluster(*CLUSTER_FLAGS), StockServer(context).create_data_directory()
-    oids = (3_000_000_000, 100_000) if context.should_inject_fault else (100_000, 3_000_000_000)
+    oids = (high_oid, 100_000) if context.should_inject_fault else (100_000, high_oid)
     require_program("pg_resetwal", "--next-oid", oids[0], source.data_directory)
     source.start_server()
     run_query(
@@ -93,3 +93,22 @@ def check_reused_role_name_gets_no_privileges_on_parent_after_oid_wraparound(con
     cluster.require_command("endpoint", "set", "shop", "reads", "--branch", "main")
     result = try_query(make_conninfo(cluster.get_uri("shop", "reads"), user="reporter", password="new"), COUNT_ORDERS)
     assert_true(getattr(result, "sqlstate", None) == "42501", f"the new role has no grant, and its query gave {result}")
+
+
+@define_case(timeout_seconds=150)
+def check_roles_keep_their_privileges_after_oid_counter_passes_them(context):
+    """Trigger: after a wraparound, the target's OID counter passes an old role. Production renames that role twice, and
+    gives each previous name to a new role. Control: the counter has only grown.
+    """
+    cluster, uri = import_source_with_old_role(context, high_oid=120_000)
+    cluster.require_command("branch", "create", "shop/target")
+    use_oids = "SELECT max(pg_nextoid('pg_class', 'oid', 'pg_class_oid_index')) FROM generate_series(1, 40000)"
+    run_query(cluster.get_uri("shop/target"), use_oids)
+    for previous_name, name in (("reporter", "analyst"), ("analyst", "auditor")):
+        cluster.require_command("endpoint", "set", "shop", "reads", "--branch", "main")
+        run_query(uri, f"ALTER ROLE {previous_name} RENAME TO {name}", f"CREATE USER {previous_name} PASSWORD 'old'")
+        cluster.require_command("endpoint", "set", "shop", "reads", "--branch", "target")
+        reads_uri = make_conninfo(cluster.get_uri("shop", "reads"), password="old")
+        assert_equal(f"orders of {name}", try_query(reads_uri, COUNT_ORDERS, user=name), [(100,)])
+        result = try_query(reads_uri, COUNT_ORDERS, user=previous_name)
+        assert_true(getattr(result, "sqlstate", None) == "42501", f"the new role has no grant, but {result=}")

@@ -46,9 +46,11 @@ pub async fn replace_logins(agent: &Agent, admin: &AdminSessions, call: &Replace
         Some(source) => {
             let counters = &mut ForkCounters::new(agent);
             let head_lsn = agent.get_primary(call.branch).await?.writer.get_committed_position().lsn;
-            let history = SharedHistory::fetch(counters, (call.branch, head_lsn), source.shared_end).await?;
+            let history =
+                SharedHistory::fetch(counters, (session, &current), (call.branch, head_lsn), source.shared_end).await?;
             let (source, target) = ((source.branch, expected), (call.branch, &current));
-            (history, RoleOrigins::find_origins(counters, source, target, history).await?)
+            let origins = RoleOrigins::find_origins(counters, source, target, &history).await?;
+            (history, origins)
         }
         None => (SharedHistory::COMPLETE, RoleOrigins::default()),
     };
@@ -56,7 +58,7 @@ pub async fn replace_logins(agent: &Agent, admin: &AdminSessions, call: &Replace
         origins.add_previous_production(source.branch, expected.lsn, &current);
     }
 
-    let mut target_oids = match_roles(&current, expected, history, &origins);
+    let mut target_oids = match_roles(&current, expected, &history, &origins);
     let new_roles: Vec<_> = expected.roles.iter().filter(|role| !target_oids.contains_key(&role.oid)).collect();
     let query = format!(
         "SELECT to_json(ARRAY(SELECT pg_nextoid('pg_authid', 'oid', 'pg_authid_oid_index')::int8 \
@@ -99,7 +101,7 @@ pub async fn replace_logins(agent: &Agent, admin: &AdminSessions, call: &Replace
 fn match_roles(
     current: &Logins,
     expected: &Logins,
-    history: SharedHistory,
+    history: &SharedHistory,
     origins: &RoleOrigins,
 ) -> HashMap<u32, u32> {
     let current_oids: HashSet<_> = current.roles.iter().map(|role| role.oid).collect();

@@ -18,15 +18,23 @@ use crate::agent::Agent;
 
 const MARKER_CLASS: &str = "'pg_shdescription'::regclass";
 
-/// Reads the OID counter of each fork point at most once.
+/// Reads the counters of each fork point at most once.
 pub struct ForkCounters<'a> {
     agent: &'a Agent,
-    next_oids: HashMap<(BranchId, Lsn), u32>,
+    counters: HashMap<(BranchId, Lsn), Counters>,
+}
+
+#[derive(Clone, Copy)]
+pub struct Counters {
+    /// A branch that forks there assigns only this OID and later ones.
+    pub next_oid: u32,
+    /// Every earlier 64-bit XID has ended there.
+    pub oldest_running_xid: u64,
 }
 
 impl<'a> ForkCounters<'a> {
     pub fn new(agent: &'a Agent) -> Self {
-        Self { agent, next_oids: HashMap::new() }
+        Self { agent, counters: HashMap::new() }
     }
 
     pub fn list_forks(&self, branch: BranchId) -> Result<Vec<ForkPoint>> {
@@ -35,14 +43,16 @@ impl<'a> ForkCounters<'a> {
         Ok(record.ancestry.clone())
     }
 
-    /// A branch that forks there assigns only this OID and later ones.
-    pub async fn fetch_next_oid(&mut self, log: BranchId, lsn: Lsn) -> Result<u32> {
-        if let Some(&next_oid) = self.next_oids.get(&(log, lsn)) {
-            return Ok(next_oid);
+    pub async fn fetch_counters(&mut self, log: BranchId, lsn: Lsn) -> Result<Counters> {
+        if let Some(&counters) = self.counters.get(&(log, lsn)) {
+            return Ok(counters);
         }
-        let next_oid = self.agent.cluster.fetch_start_state(log, lsn).await?.cluster.control.checkpoint.next_oid;
-        self.next_oids.insert((log, lsn), next_oid);
-        Ok(next_oid)
+        let state = self.agent.cluster.fetch_start_state(log, lsn).await?.cluster;
+        let checkpoint = &state.control.checkpoint;
+        let oldest_running_xid = state.running_xids.first().map_or(checkpoint.next_xid, |xids| xids.start);
+        let counters = Counters { next_oid: checkpoint.next_oid, oldest_running_xid };
+        self.counters.insert((log, lsn), counters);
+        Ok(counters)
     }
 
     async fn find_origin(&mut self, mut branch: BranchId, oid: u32, marker: &Option<String>) -> Result<String> {
@@ -50,7 +60,7 @@ impl<'a> ForkCounters<'a> {
             return Ok(origin.clone());
         }
         for fork in self.list_forks(branch)? {
-            if oid >= self.fetch_next_oid(fork.branch, fork.position.lsn).await? {
+            if oid >= self.fetch_counters(fork.branch, fork.position.lsn).await?.next_oid {
                 break;
             }
             branch = fork.branch;
@@ -88,7 +98,7 @@ impl RoleOrigins {
         counters: &mut ForkCounters<'_>,
         (source, expected): (BranchId, &Logins),
         (target, current): (BranchId, &Logins),
-        history: SharedHistory,
+        history: &SharedHistory,
     ) -> Result<Self> {
         let list_oids = |logins: &Logins| logins.roles.iter().map(|role| role.oid).collect::<HashSet<_>>();
         let (source_oids, target_oids) = (list_oids(expected), list_oids(current));
