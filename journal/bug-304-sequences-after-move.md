@@ -57,9 +57,14 @@ the source's history after the fork begins before it. With `--force` the search 
 |Compare the fork's time with that of the upgrade|A fork's time is that of its last commit, so an idle database would be refused for good|
 
 The cost is one more read of etcd for each log since the fork, and `--force` for a target from before the upgrade, even if no sequence was
-touched. The rule looks at where transactions end, so it does not cover one that the old release prepared and this one committed, if the
-target lacks no other old transaction. The search above still reads that one's committed states.
+touched.
 `sequence_continues_after_old_release_restarted_it_twice_in_one_transaction` shows the refusal, and that a target after the upgrade needs no `--force`.
+
+That rule looks at where transactions end, so it missed one that the old release prepared and this one committed: the next ID was 1 after
+1,000. Each log's record now also has the end of the old release's WAL. The first pass fails if a transaction that is prepared there has
+not ended at the fork. This costs one read of etcd for each ancestor, and one call to the first shard after an upgrade. The check needs the
+state at that LSN, so it ends when the upgrade leaves the retention. Refusing after that would need `--force` for good on an idle database.
+`sequence_continues_after_commit_of_transaction_that_old_release_prepared` starts from a fixture that cb91853 wrote.
 
 **Cost.** A commit does one catalog look-up for each file that it removes, and reads each dropped sequence's page. While
 gateways hold the endpoint, the move also reads the target's sequences and asks the first shard. An unlogged sequence makes a

@@ -8,15 +8,15 @@ from psycopg.conninfo import make_conninfo
 from .harness import assert_equal, assert_true, define_case, require_equal, run_query
 from .operators_support import erase_nodes_together, restore_metadata
 
-FIXTURE_PATH = Path(__file__).parent / "fixtures" / "old-sequence-history.tar.xz"
+FIXTURE_DIRECTORY = Path(__file__).parent / "fixtures"
 LAST_ISSUED_ID = 1000
 MOVE_WRITES = ("endpoint", "set", "shop", "writes", "--branch")
 
 
-def start_from_fixture(context):
+def start_from_fixture(context, name="sequence-history"):
     cluster = context.start_cluster()
     erase_nodes_together(cluster, list(cluster.nodes))
-    shutil.unpack_archive(FIXTURE_PATH, cluster.directory)
+    shutil.unpack_archive(FIXTURE_DIRECTORY / f"old-{name}.tar.xz", cluster.directory)
     cluster.start_node("object-store-1")
     require_equal("exit_code of metadata restore", restore_metadata(cluster).exit_code, 0)
     cluster.require_command("cluster", "up")
@@ -74,6 +74,24 @@ def check_sequence_continues_after_old_release_restarted_it_twice_in_one_transac
         return assert_equal("branch of writes", cluster.require_command("branch", "show", "shop")["name"], target)
     assert_true(move.exit_code == 0, f"endpoint set: {move}")
     assert_ids_are_new(cluster, [("postgres", table)])
+
+
+@define_case(timeout_seconds=180)
+def check_sequence_continues_after_commit_of_transaction_that_old_release_prepared(context):
+    """The old release prepared a transaction that restarted a sequence, used it, and restarted it again. This one commits it.
+
+    Trigger: the target of `writes` lacks that transaction, and no other of the old release. Control: it has the commit.
+    """
+    cluster = start_from_fixture(context, "prepared-transaction")
+    run_query(cluster.get_uri("shop"), "COMMIT PREPARED 'old'")
+    if context.should_inject_fault:
+        move = cluster.run_command(*MOVE_WRITES, "earlier")
+        if move.exit_code == 0:
+            return assert_ids_are_new(cluster, [("postgres", "restarted")])
+        assert_true("before the upgrade" in str(move.error) and "--force" in str(move.error), f"endpoint set: {move}")
+        assert_equal("branch of writes", cluster.require_command("branch", "show", "shop")["name"], "main")
+    move = cluster.run_command("restore", "shop", "--at", "now", "--route", "writes")
+    assert_true(move.exit_code == 0, f"restore: {move}")
 
 
 @define_case(timeout_seconds=180)

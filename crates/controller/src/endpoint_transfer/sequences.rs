@@ -7,11 +7,11 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 use std::time::Duration;
 
 use branchline_log::MAX_CLOCK_SKEW;
-use branchline_metadata::records::{BranchRecord, DatabaseRecord, EndpointRecord, LogRecord};
+use branchline_metadata::records::{BranchRecord, DatabaseRecord, EndpointRecord, HorizonRecord, LogRecord};
 use branchline_rpc::calls::endpoint_state::{
     AdvanceSequences, DatabaseSequences, ReadSequences, ReadWriteState, Sequence, SequenceReadMode, WriteState,
 };
-use branchline_rpc::calls::history::ListSequenceRewinds;
+use branchline_rpc::calls::history::{HasUnfinishedPrepared, ListSequenceRewinds};
 use branchline_types::{BranchId, Error, ErrorKind, Lsn, Result, ResultExt, Timestamp};
 
 use super::reader::{BranchReader, call_server};
@@ -63,27 +63,48 @@ async fn list_commits(
     }
 }
 
-/// Fails if a server of an earlier release has ended a transaction of `source` after `shared_end`. Such a server could
-/// lose a position without any record, so no search of its history proves that a mark is complete.
+/// Returns the end of the history of `source` that an earlier release wrote, if that state is retained.
+async fn find_upgrade_point(controller: &Controller, source: &BranchRecord) -> Result<Option<(BranchId, Lsn)>> {
+    let ancestors = source.ancestry.iter().map(|fork| (fork.branch, fork.position.lsn));
+    for (branch, end_lsn) in [(source.id, Lsn::MAX)].into_iter().chain(ancestors) {
+        let log = controller.metadata.get_required::<LogRecord>(&branch).await?;
+        let Some(lsn) = log.get_upgrade_lsn().map(|lsn| lsn.min(end_lsn)) else { continue };
+        let horizon = controller.metadata.get_record::<HorizonRecord>(&branch).await?;
+        let is_retained = lsn == end_lsn || horizon.is_none_or(|horizon| horizon.lsn <= lsn);
+        return Ok(is_retained.then_some((branch, lsn)));
+    }
+    Ok(None)
+}
+
+/// Fails if a server of an earlier release has run a transaction of `source` that ends after `shared_end`. Such a server
+/// could lose a position without any record, so no search of its history proves that a mark is complete.
 async fn check_history_is_complete(
     controller: &Controller,
     source: &BranchRecord,
     (shared_log, shared_lsn): (BranchId, Lsn),
 ) -> Result<()> {
+    let build_error = || {
+        Err(Error::internal(format!(
+            "the new branch lacks transactions that {} ran before the upgrade, and the earlier release did not log \
+                every restart, drop and setval of a sequence; check the sequences that had one",
+            source.name
+        )))
+    };
     let ancestors = source.ancestry.iter().map(|fork| (fork.branch, fork.position.lsn));
     for (branch, end_lsn) in [(source.id, Lsn::MAX)].into_iter().chain(ancestors) {
         let log = controller.metadata.get_required::<LogRecord>(&branch).await?;
         let start_lsn = if branch == shared_log { shared_lsn } else { log.start.lsn };
         if start_lsn < end_lsn.min(log.get_sequence_history_start()) {
-            return Err(Error::internal(format!(
-                "the new branch lacks transactions that {} ran before the upgrade, and the earlier release did not log \
-                every restart, drop and setval of a sequence; check the sequences that had one",
-                source.name
-            )));
+            return build_error();
         }
         if branch == shared_log {
             break;
         }
+    }
+    let Some(prepared_at) = find_upgrade_point(controller, source).await? else { return Ok(()) };
+    let request = HasUnfinishedPrepared { prepared_at, shared_end: (shared_log, shared_lsn) };
+    if history::call_first_shard(controller, source.id.get_database(), &request).await? {
+        return build_error();
     }
     Ok(())
 }

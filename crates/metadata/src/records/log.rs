@@ -120,6 +120,9 @@ pub struct LogRecord {
     /// so it is `None` in their logs until the next epoch opens.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub sequence_history_start: Option<Lsn>,
+    /// The end of the WAL that an earlier release wrote. Transactions that are prepared there end under this release.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub upgrade_lsn: Option<Lsn>,
 }
 define_record!(LogRecord, "logs", BranchId, |log| log.branch);
 
@@ -135,6 +138,7 @@ impl LogRecord {
             missing_commit: None,
             incarnation: Incarnation::default(),
             sequence_history_start: Some(start.lsn),
+            upgrade_lsn: None,
         }
     }
 
@@ -164,6 +168,15 @@ impl LogRecord {
         self.sequence_history_start.map_or(closed_lsn, |lsn| lsn.min(closed_lsn))
     }
 
+    /// Returns the `upgrade_lsn` that the log has, or will have once its next epoch opens.
+    pub fn get_upgrade_lsn(&self) -> Option<Lsn> {
+        let closed_lsn = self.get_open_epoch().map_or(self.get_closed_end().lsn, |_| Lsn::MAX);
+        match self.sequence_history_start {
+            Some(_) => self.upgrade_lsn.map(|lsn| lsn.min(closed_lsn)),
+            None => Some(closed_lsn),
+        }
+    }
+
     pub fn get_next_number(&self) -> EpochNumber {
         self.epochs.last().map_or(EpochNumber(1), |epoch| epoch.number.get_next())
     }
@@ -186,6 +199,7 @@ impl LogRecord {
     /// Appends `epoch`, and removes the epochs that end at or before `archived_lsn`.
     pub fn open_epoch(&mut self, epoch: Epoch, archived_lsn: Lsn) {
         assert_eq!((epoch.number, epoch.start), (self.get_next_number(), self.get_next_start()));
+        self.upgrade_lsn = self.get_upgrade_lsn();
         self.sequence_history_start = Some(self.get_sequence_history_start());
         self.epochs.retain(|old| old.end.is_some_and(|end| end.get_lsn() > archived_lsn.max(self.start.lsn)));
         self.epochs.push(epoch);

@@ -34,7 +34,7 @@ mod xids;
 use branchline_page_store::{Branch, ReadClass, ValueKind, WriteBatch};
 use branchline_types::{BranchId, Error, Key, KeyKind, Lsn, Result, Timestamp};
 pub use recorder::HistoryRecorder;
-pub use rewinds::list_sequence_rewinds;
+pub use rewinds::{has_unfinished_prepared, list_sequence_rewinds};
 pub use search::{count_commits, list_run_commits, search_history};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};

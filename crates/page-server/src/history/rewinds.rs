@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use branchline_page_protocol::decode_sequence_rewind;
 use branchline_postgres_format::{Event, Record, ResourceManager, Xid};
-use branchline_rpc::calls::history::{FormerNames, ListSequenceRewinds, SequenceRewinds};
+use branchline_rpc::calls::history::{FormerNames, HasUnfinishedPrepared, ListSequenceRewinds, SequenceRewinds};
 use branchline_types::{Fork, RelationFork, RelationId, RewindCause, SequenceRewind};
 
 use super::*;
@@ -145,6 +145,22 @@ fn has_file(relations: &Relations, (database, number): (u32, u32)) -> bool {
         let relation = RelationId { tablespace: directory.tablespace, database, number };
         [Fork::Main, Fork::Init].into_iter().any(|fork| relations.get_size(RelationFork { relation, fork }).is_some())
     })
+}
+
+async fn load_transactions(
+    attachments: &Attachments,
+    (log, lsn): (BranchId, Lsn),
+) -> Result<VersionedDocument<Transactions>> {
+    VersionedDocument::load_document(&open_branch_at(attachments, log, lsn).await?, lsn).await
+}
+
+pub async fn has_unfinished_prepared(attachments: Arc<Attachments>, call: HasUnfinishedPrepared) -> Result<bool> {
+    let (transactions, fork) = tokio::try_join!(
+        load_transactions(&attachments, call.prepared_at),
+        load_transactions(&attachments, call.shared_end)
+    )?;
+    let mut xids = transactions.prepared.keys().map(|xid| transactions.widen_xid(*xid));
+    Ok(xids.any(|xid| xid >= fork.counters.next_xid || fork.running.contains_xid(xid)))
 }
 
 pub async fn list_sequence_rewinds(

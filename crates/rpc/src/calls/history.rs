@@ -30,6 +30,15 @@ pub struct ListSequenceRewinds {
 }
 define_call!(ListSequenceRewinds => SequenceRewinds);
 
+/// Tells whether a transaction that is prepared at `prepared_at` has not ended at `shared_end`. Each is a log and an LSN of
+/// one history.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct HasUnfinishedPrepared {
+    pub prepared_at: (BranchId, Lsn),
+    pub shared_end: (BranchId, Lsn),
+}
+define_call!(HasUnfinishedPrepared => bool);
+
 /// The names in a branch's rewinds, which include each name that a sequence or a database has lost.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct FormerNames {
