@@ -1,7 +1,7 @@
 # Limits and suspicions from before cb91853, tried on the running system
 
 Earlier journal files name limits that were only read, or seen once. Model-run tests tried those that could lose data, answer wrongly,
-hang, crash or admit a client. Each ran once on a loaded machine, on cb91853 or 1a381ee. Those that became bugs have their own files.
+hang, crash or admit a client. Each ran once on a loaded machine, on cb91853, 1a381ee or ae88846. Those that became bugs have their own files.
 
 ## Reproduced, and documented as limits
 
@@ -18,6 +18,7 @@ hang, crash or admit a client. Each ran once on a loaded machine, on cb91853 or 
 |A moved reader that first locks a table after DDL loses its connection|57P01|
 |Spill entries stay until their page is rewritten|11.6 MB for a 65 MB table, unchanged by a checkpoint|
 |A deleted layer that is older than the archived WAL cannot be rebuilt|A query had no answer in 25 s. It is outside the assumptions|
+|No standby starts beside over 3.3 million ranges of running subtransactions|With 4.6 million, `swap --force` failed at once with that reason, and succeeded after the commits. A restore took 0.5 s and had no uncommitted row|
 |A token's login reads custom settings, and an advisory lock on `reads` excludes a writer|Both happened|
 
 ## Not reproduced
@@ -33,6 +34,10 @@ hang, crash or admit a client. Each ran once on a loaded machine, on cb91853 or 
 |`gc` hangs while page servers fail, or misses an object after an outage|It took 4.5 s, and eight runs around four pauses of the store succeeded|
 |Losing the new host after its promotion stops commits for 10 s|The gaps were 2.2 to 2.3 s|
 |Two of three compute hosts without the log stop commits for 7 s|3.3 s, with both paused|
+|Epochs of d60ba0d are rebuilt wrongly by `metadata restore`|Backups failed while each log server and the server were killed under d60ba0d. After the loss of etcd, ae88846 restored all 8,000 rows. A withdrawn proposal was not provoked|
+|Index prefetch fails a `LIMIT` query on a later, damaged leaf|With the second leaf zeroed, limits up to 366 succeeded and 367 failed, as on stock PostgreSQL. A leaf whose read itself fails was not tried|
+|A replacement's check of a client's login hangs under a catalog lock|Swaps beside 3 s locks on `pg_db_role_setting`, `pg_class` and `pg_am` took 3.4 to 3.5 s, and kept the settings|
+|A direct login after `branch undelete` loses its commit with etcd|While backups failed, the new server held direct logins. If the agent was paused through the deletion and the undelete, the old server accepted one commit, and stopped within 1 s. After the loss of etcd, a second `branch undelete` brought that commit back|
 |Swaps end clients that use session advisory locks|None in six swaps under 12 such clients|
 
 ## Not run
@@ -40,7 +45,7 @@ hang, crash or admit a client. Each ran once on a loaded machine, on cb91853 or 
 |Limit|Reason|
 |---|---|
 |A CRC collision in WAL capture; a postmaster's death between `fork` and `prctl`|They cannot be provoked from outside|
-|Epochs of 0.1.0 after `metadata restore`; PostgreSQL's own clock under skew; over 3.3 million ranges of subtransactions; an unreadable index leaf past a `LIMIT`|No time|
+|PostgreSQL's own clock under skew|PostgreSQL does not inherit its agent's libfaketime. With only the agent 0.5 s ahead, a restore had exactly the 100 commits before its target|
 |The gateway does not verify a compute's certificate; a superuser's native code; servers that share a user in a plaintext local cluster|They need an attacker, and are by design|
 
 ## A backend crash in PostgreSQL 18.6
