@@ -32,11 +32,11 @@ def start_subscriber(context):
     return shop, publisher_uri
 
 
-def assert_complete_or_disabled(context, shop, publisher_uri, table):
+def assert_complete_or_disabled(shop, publisher_uri, table, lacks_rows):
     result = shop.move_writes("before")
     require_condition(result.exit_code == 0, str(result))
     if result.value["left_behind"].get("disabled_subscriptions"):
-        assert_true(context.should_inject_fault, "a subscription that has every table copy is disabled")
+        assert_true(lacks_rows, "a subscription that has every table copy is disabled")
         return "the subscription is disabled and named"
     run_query(publisher_uri, f"INSERT INTO {table} VALUES (1000)")
     wait_for_confirmation(publisher_uri)
@@ -48,7 +48,7 @@ def assert_complete_or_disabled(context, shop, publisher_uri, table):
 
 @define_case(timeout_seconds=180)
 def check_subscription_is_disabled_after_publication_is_set_back(context):
-    """Trigger: after the fork, SET PUBLICATION is run by mistake and undone. Control: it is not run."""
+    """Trigger: after the fork, SET PUBLICATION is run by mistake and undone. Control: the rows are streamed."""
     shop, publisher_uri = start_subscriber(context)
     shop.cluster.require_command("branch", "create", "shop/before")
     if context.should_inject_fault:
@@ -60,7 +60,7 @@ def check_subscription_is_disabled_after_publication_is_set_back(context):
         shop.run_writes("ALTER SUBSCRIPTION feed SET PUBLICATION prices")
         wait_for_table_copies(shop)
     require_condition(shop.run_writes("SELECT count(*) FROM prices") == [(50,)], "production lacks the rows")
-    return assert_complete_or_disabled(context, shop, publisher_uri, "prices")
+    return assert_complete_or_disabled(shop, publisher_uri, "prices", lacks_rows=True)
 
 
 @define_case(timeout_seconds=180)
@@ -76,4 +76,4 @@ def check_subscription_is_disabled_after_refresh_adds_table(context):
     wait_for_table_copies(shop)
     if not context.should_inject_fault:
         shop.cluster.require_command("branch", "create", "shop/before")
-    return assert_complete_or_disabled(context, shop, publisher_uri, "stock")
+    return assert_complete_or_disabled(shop, publisher_uri, "stock", lacks_rows=context.should_inject_fault)
