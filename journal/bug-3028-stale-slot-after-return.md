@@ -15,7 +15,8 @@ The first version asked only the source's server, and missed a return through a 
 beside their pin. A purge deleted that record, and a forced move skipped the step if it could not read the source. Both were found by
 reading, and then reproduced. A purge now keeps the names of a branch that `writes` has left, and such a forced move drops the slots by
 the recorded names, which trail the server by up to 500 ms. If that fails too, its warning says so. An earlier release recorded no names, so a
-return through a branch that it purged, or that still has its pin, drops every unused logical slot. No case covers that rule.
+return through a branch that it purged, or that still has its pin, drops every unused logical slot.
+A model-run test of upgrades showed the loss with such a pin (4143). No case in the suite covers that rule.
 
 **Cost.** One query in each pass of a move, and one call if the source has logical slots. A move that is reverted afterwards does not
 bring the target's slot back. Each purged branch of `writes` keeps one small record until its database is purged. A forced move whose
