@@ -20,15 +20,15 @@ from .operators_support import StockServer, create_shared_directory, wait_for_ar
 from .replaced_archivers import CIPHER, COUNT_ORDERS, build_slow_reader, create_database, stall_command
 
 
-def recover_after_fault(context, inject_fault):
+def recover_after_fault(context, inject_fault, wrapper=None):
     """Call inject_fault(cluster, compute) while the command is stalled, and assert that the archive has every row."""
     directory = create_shared_directory(context)
     target = f"{directory}/%f"
-    cluster, uri = create_database(
-        context,
+    command = (
         f"if test -f {target}; then {CIPHER} -d -in {target} | cmp - %p; "
-        f"else {build_slow_reader(directory)} | {CIPHER} > {target}.tmp && mv {target}.tmp {target}; fi",
+        f"else {build_slow_reader(directory)} | {CIPHER} > {target}.tmp && mv {target}.tmp {target}; fi"
     )
+    cluster, uri = create_database(context, f"{wrapper} sh -c '{command}'" if wrapper else command)
     backup = StockServer(context).copy_base_backup(uri, "--wal-method=none")
     name, compute = stall_command(uri, directory), cluster.get_compute("shop")
     processes = cluster.list_server_processes(compute)
@@ -63,6 +63,26 @@ def check_crash_of_postmaster_during_archive_command_keeps_archive_valid(context
         cluster.wait_for_compute("shop", compute["pid"])
 
     recover_after_fault(context, kill_postmaster)
+
+
+def recover_after_crash_with_wrapper(context, wrapper):
+    def kill_postmaster(cluster, compute):
+        kill_processes(cluster.list_server_processes(compute)[:1])
+        cluster.wait_for_compute("shop", compute["pid"])
+
+    recover_after_fault(context, kill_postmaster, wrapper if context.should_inject_fault else "env")
+
+
+@define_case(timeout_seconds=200)
+def check_crash_during_archive_command_under_timeout_keeps_archive_valid(context):
+    """Trigger: the postmaster is killed while the command runs in a process group of its own. Control: in the archiver's."""
+    recover_after_crash_with_wrapper(context, "timeout 600")
+
+
+@define_case(timeout_seconds=200)
+def check_crash_during_archive_command_under_setsid_keeps_archive_valid(context):
+    """Trigger: the postmaster is killed while the command runs in a session of its own. Control: in the archiver's."""
+    recover_after_crash_with_wrapper(context, "setsid --wait")
 
 
 def recover_after_pause(context, pause_node):

@@ -11,14 +11,13 @@ use branchline_compute_shared::{ARCHIVE_REQUEST, SharedServer, WAL_SERVICE_PORT,
 use branchline_postgres_format::{TimelineHistory, WalIdentity};
 use branchline_types::{Lsn, Result};
 use parking_lot::Mutex;
-use rustix::process::Pid;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{UnixListener, UnixStream};
 use tokio::task::JoinSet;
 use tokio_util::task::AbortOnDropHandle;
 use tracing::Instrument;
 
-use crate::archiving::{ArchiveQueue, format_history_path};
+use crate::archiving::{ArchiveQueue, ArchiverProcess, format_history_path};
 use crate::cluster_client::ClusterClient;
 use crate::directory::{ServerDirectory, get_socket_path};
 use crate::segment_reader::SegmentReader;
@@ -137,10 +136,10 @@ impl Handler {
             request.strip_prefix(ARCHIVE_REQUEST).and_then(|text| text.split_once(' '))
             && let Ok(settings_checksum) = checksum.parse()
         {
-            let archiver_pid = socket.peer_cred()?.pid().and_then(Pid::from_raw);
+            let archiver = ArchiverProcess::open_peer(&socket);
             Ok(self
                 .archive_queue
-                .prepare_next_file(archived_name, archiver_pid, settings_checksum)
+                .prepare_next_file(archived_name, archiver, settings_checksum)
                 .await
                 .map(String::into_bytes))
         } else if let Some((timeline, lsn)) = self.origin.identity.segment_size.parse_file_name(&request) {

@@ -65,7 +65,9 @@ pub use server::{ServerConfig, SharedServer};
 pub use settings::{EARLY_RELEASE_SETTING, ENFORCED_SETTINGS, PIPELINED_COMMIT_SETTING};
 pub use slot_log::{SlotChange, SlotLog};
 pub use unlogged::{FLUSH_UNLOGGED_SQL, STAGING_DIRECTORY, UnloggedState, format_staged_name};
-pub use wal_service::{ARCHIVE_REQUEST, WAL_SERVICE_PORT, call_wal_service, encode_wal_service_reply};
+pub use wal_service::{
+    ARCHIVE_REQUEST, ARCHIVER_VARIABLE, WAL_SERVICE_PORT, call_wal_service, encode_wal_service_reply,
+};
 
 /// The name of a server's shared directory, which is a sibling of its data directory.
 pub const SHARED_DIRECTORY_NAME: &str = "shim";

@@ -17,6 +17,8 @@ pub const WAL_SERVICE_PORT: u16 = 2;
 /// Asks for the name of the next file to archive. A checksum of the settings that name the destination follows it, then
 /// a space, and the name of the last file that was archived, if any.
 pub const ARCHIVE_REQUEST: &str = "archive ";
+/// The archiver sets this environment variable to its data directory, so that the agent can find its command's processes.
+pub const ARCHIVER_VARIABLE: &str = "BRANCHLINE_ARCHIVER";
 
 const CANCEL_POLL_INTERVAL: Duration = Duration::from_millis(100);
 const EMPTY_REPLY: u8 = 1;

@@ -5,6 +5,7 @@
 //! `writes` gets files.
 
 mod claim;
+mod command_processes;
 mod schedule;
 mod status_files;
 mod timelines;
@@ -19,12 +20,13 @@ use branchline_metadata::{Metadata, Transaction};
 use branchline_postgres_format::TimelineHistory;
 use branchline_types::{BranchId, Error, Lsn, Result};
 use futures::future::try_join_all;
-use rustix::process::{Pid, Signal, kill_process_group};
+use rustix::process::Signal;
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep};
 
 pub use self::claim::ActiveArchivers;
 use self::claim::ClaimHolder;
+pub use self::command_processes::ArchiverProcess;
 use self::schedule::{LogPart, Schedule};
 pub use self::timelines::{allocate_timeline, configure_promotion, format_history_path};
 use crate::cluster_client::ClusterClient;
@@ -53,8 +55,7 @@ struct Attempt {
 #[derive(Default)]
 struct QueueState {
     attempt: Option<Attempt>,
-    /// The archiver leads a process group, which includes its command.
-    archiver_pid: Option<Pid>,
+    archiver: Option<ArchiverProcess>,
     /// Of the archiver's settings that name its destination.
     settings_checksum: u32,
     /// The last attempt's file and whether it succeeded, until etcd has recorded that.
@@ -88,8 +89,8 @@ pub struct ArchiveQueue {
 impl Drop for ArchiveQueue {
     fn drop(&mut self) {
         let state = self.state.get_mut();
-        if let Some(pid) = state.archiver_pid.filter(|_| state.attempt.is_some()) {
-            kill_process_group(pid, Signal::KILL).ok();
+        if let Some(archiver) = state.archiver.as_ref().filter(|_| state.attempt.is_some()) {
+            archiver.signal_command(&self.directory.get_data_path(), Signal::KILL);
         }
     }
 }
@@ -165,13 +166,13 @@ impl ArchiveQueue {
                     Err(error) => tracing::debug!(%error, "the archiver's claim was not renewed"),
                 }
             }
-            if must_interrupt && let Some(pid) = state.archiver_pid {
+            if must_interrupt && let Some(archiver) = &state.archiver {
                 tracing::warn!(
                     name,
                     "interrupting the archive command, because another server may run it for this file"
                 );
                 // The archiver itself survives this signal, so the server does not restart.
-                kill_process_group(pid, Signal::HUP).ok();
+                archiver.signal_command(&self.directory.get_data_path(), Signal::HUP);
             }
         }
     }
@@ -196,11 +197,11 @@ impl ArchiveQueue {
     pub async fn prepare_next_file(
         &self,
         archived_name: &str,
-        archiver_pid: Option<Pid>,
+        archiver: Option<ArchiverProcess>,
         settings_checksum: u32,
     ) -> Option<String> {
         let mut state = self.state.lock().await;
-        state.archiver_pid = archiver_pid;
+        state.archiver = archiver;
         if std::mem::replace(&mut state.settings_checksum, settings_checksum) != settings_checksum {
             // A new destination may need history files.
             state.idle_until_lsn = Lsn::ZERO;

@@ -9,7 +9,7 @@ use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::Once;
 
-use branchline_compute_shared::{ARCHIVE_REQUEST, Backend, call_wal_service};
+use branchline_compute_shared::{ARCHIVE_REQUEST, ARCHIVER_VARIABLE, Backend, call_wal_service};
 use branchline_postgres_format::{TimelineHistory, compute_crc32c};
 use branchline_types::Result;
 use rustix::fs::{MemfdFlags, Mode, OFlags, memfd_create};
@@ -95,6 +95,7 @@ pub fn prepare_rename(source: &str, target: &str) -> Result<()> {
 pub fn redirect_listing(path: &str) -> Result<Option<&'static CStr>> {
     match (read_global!(MyBackendType), path) {
         (sys::B_ARCHIVER, "pg_wal/archive_status") => {
+            set_archiver_variable()?;
             let checksum = compute_crc32c(DESTINATION_SETTINGS.map(get_setting).join("\0").as_bytes());
             let request = format!("{ARCHIVE_REQUEST}{checksum} {}", ARCHIVED_NAME.take());
             let name = call_wal_service(get_server(), &request, || false)?;
@@ -115,6 +116,16 @@ pub fn redirect_listing(path: &str) -> Result<Option<&'static CStr>> {
         }
         _ => Ok(None),
     }
+}
+
+#[allow(unsafe_code)]
+fn set_archiver_variable() -> Result<()> {
+    let data_directory = std::env::current_dir()?;
+    if std::env::var_os(ARCHIVER_VARIABLE).is_none_or(|value| value != data_directory) {
+        // SAFETY: the archiver has one thread.
+        unsafe { std::env::set_var(ARCHIVER_VARIABLE, data_directory) };
+    }
+    Ok(())
 }
 
 fn reset_directory(path: &CStr) -> Result<&Path> {
