@@ -1,5 +1,7 @@
 """Imports of sources with prepared DDL or without a timeline history file (IMP1, IMP3, IMP8)."""
 
+import re
+
 from psycopg.conninfo import make_conninfo
 
 from .harness import (
@@ -185,3 +187,36 @@ def check_import_refuses_missing_library_of_closed_database(context):
     run_query(source.uri, f"ALTER DATABASE seed ALLOW_CONNECTIONS {not context.should_inject_fault}")
     result = cluster.run_command("database", "import", "shop", "--from", source.uri, "--cache-size", "32MB")
     assert_true(result.exit_code == 3 and "absent" in str(result.error), f"import: {result}")
+
+
+@define_case(timeout_seconds=150)
+def check_import_ignores_dead_function_rows_of_closed_database(context):
+    """Trigger: a database without connections has a rewritten `pg_proc` with live and dead rows. Control: it allows them."""
+    cluster, source = context.start_cluster(*CLUSTER_FLAGS), start_source(context)
+    run_query(source.uri, "CREATE DATABASE seed")
+
+    def create_function(name):
+        return (
+            f"CREATE FUNCTION {name}(a int, b text DEFAULT '{'x' * 5000}', OUT c int) "
+            "LANGUAGE c AS '$libdir/plpgsql', 'plpgsql_validator'; "
+            f"UPDATE pg_proc SET probin = 'absent_{name}' WHERE proname = '{name}'"
+        )
+
+    run_query(
+        make_conninfo(source.uri, dbname="seed"),
+        *(create_function("frozen"), "VACUUM (FULL, FREEZE) pg_proc"),
+        *(create_function("dropped"), "DROP FUNCTION dropped"),
+        *(create_function("kept"), "BEGIN", "DROP FUNCTION kept", create_function("aborted"), "ROLLBACK"),
+        create_function("recent"),
+    )
+    run_query(source.uri, f"ALTER DATABASE seed ALLOW_CONNECTIONS {not context.should_inject_fault}")
+    result = cluster.run_command("database", "import", "shop", "--from", source.uri, "--cache-size", "32MB")
+    assert_equal(
+        f"missing libraries in {result}", re.findall(r"absent_(\w+)", str(result.error)), ["frozen", "kept", "recent"]
+    )
+    run_query(source.uri, "ALTER DATABASE seed ALLOW_CONNECTIONS true")
+    run_query(make_conninfo(source.uri, dbname="seed"), "DROP FUNCTION frozen, kept, recent")
+    run_query(source.uri, f"ALTER DATABASE seed ALLOW_CONNECTIONS {not context.should_inject_fault}")
+    start_import(cluster, source.uri)
+    cutover = cluster.run_command("database", "cutover", "shop")
+    assert_true(cutover.exit_code == 0, f"cutover: {cutover}")

@@ -7,14 +7,15 @@ use branchline_rpc::calls::import::{CheckDependencies, SourceDependencies};
 use branchline_runtime::{PostgresInstallation, run_command};
 use branchline_types::{Error, NodeName, Result, Secret};
 
+use super::closed_databases;
 use super::connection::{ConnectionKind, SourceConnection, build_protocol_error, parse_source_uri};
 use crate::blocking::run_blocking;
 use crate::confinement::DATA_DIRECTORY_ALIAS;
 use crate::directory::ServerDirectory;
 
-/// A connection limit of -2 marks a database whose `DROP DATABASE` was interrupted.
-const DATABASES_QUERY: &str =
-    "SELECT oid, datname, datcollate, datctype FROM pg_database WHERE datallowconn AND datconnlimit <> -2";
+/// A connection limit of -2 marks a database whose `DROP DATABASE` was interrupted. OID 4 is the `template0` of `initdb`.
+const DATABASES_QUERY: &str = "SELECT oid, datname, datallowconn, datcollate, datctype FROM pg_database \
+    WHERE (datallowconn OR oid <> 4) AND datconnlimit <> -2";
 const LIBRARIES_QUERY: &str = r#"
     SELECT probin FROM pg_proc JOIN pg_language language ON language.oid = prolang WHERE lanname = 'c'
     UNION SELECT btrim(string_to_table(substring(setting FROM '^session_preload_libraries=(.*)'), ','), ' "')
@@ -27,18 +28,21 @@ pub async fn list_dependencies(uri: &Secret) -> Result<SourceDependencies> {
     let mut dependencies = SourceDependencies::default();
     let mut config = parse_source_uri(uri)?;
     while let Some(row) = pending_rows.pop() {
-        let [oid, database, locales @ ..] = &row[..] else { return Err(build_protocol_error("its databases")) };
+        let [oid, database, allows_connections, locales @ ..] = &row[..] else {
+            return Err(build_protocol_error("its databases"));
+        };
         if inspected_oids.contains(oid) {
             continue;
         }
         let list_libraries = async {
-            SourceConnection::connect_with(config.dbname(database), ConnectionKind::Sql)
-                .await?
-                .run_command(LIBRARIES_QUERY)
-                .await
+            if allows_connections != "t" {
+                return closed_databases::list_libraries(uri, oid).await;
+            }
+            let mut connection = SourceConnection::connect_with(config.dbname(database), ConnectionKind::Sql).await?;
+            Ok(connection.run_command(LIBRARIES_QUERY).await?.concat())
         };
         let libraries = match list_libraries.await {
-            Ok(rows) => rows.into_iter().flatten(),
+            Ok(libraries) => libraries.into_iter(),
             Err(error) => {
                 // The source keeps running, so the database may have been dropped or renamed since the listing.
                 pending_rows = list_databases().await?;

@@ -7,6 +7,7 @@
 //! starts there.
 
 mod access_rules;
+mod closed_databases;
 mod connection;
 mod copy;
 mod dependencies;
