@@ -11,6 +11,7 @@ from .operators_support import create_shared_directory
 SOURCE = """
 #include "postgres.h"
 #include "access/relation.h"
+#include "access/tableam.h"
 #include "access/xloginsert.h"
 #include "fmgr.h"
 #include "miscadmin.h"
@@ -54,6 +55,22 @@ Datum access_page(PG_FUNCTION_ARGS) {
     relation_close(table, AccessShareLock);
     PG_RETURN_BOOL(true);
 }
+PG_FUNCTION_INFO_V1(insert_row);
+Datum insert_row(PG_FUNCTION_ARGS) {
+    Relation table = relation_open(PG_GETARG_OID(0), RowExclusiveLock);
+    TupleTableSlot *slot = ExecStoreAllNullTuple(table_slot_create(table, NULL));
+    table_tuple_insert(table, slot, GetCurrentCommandId(true), 0, NULL);
+    ExecDropSingleTupleTableSlot(slot);
+    relation_close(table, NoLock);
+    PG_RETURN_BOOL(true);
+}
+PG_FUNCTION_INFO_V1(truncate_table);
+Datum truncate_table(PG_FUNCTION_ARGS) {
+    Relation table = relation_open(PG_GETARG_OID(0), PG_GETARG_BOOL(1) ? AccessExclusiveLock : RowExclusiveLock);
+    table_relation_nontransactional_truncate(table);
+    relation_close(table, NoLock);
+    PG_RETURN_BOOL(true);
+}
 """
 
 
@@ -94,3 +111,30 @@ def check_extension_cannot_add_page_through_read_only_endpoint(context):
     actual = [getattr(result, "sqlstate", result) for result in results], page_count
     expected = ([[(True,)]] * 2 + ["25006"] * 7, 1) if context.should_inject_fault else ([[(True,)]] * 9, 8)
     assert_equal("results and page_count", actual, expected)
+
+
+def start_database_with_function(context, signature):
+    library = compile_library(create_shared_directory(context))
+    create_function = f"CREATE FUNCTION {signature} RETURNS bool LANGUAGE c AS '{library}'"
+    return Database(context, "CREATE TABLE orders AS SELECT 1 AS id", create_function)
+
+
+@define_case(timeout_seconds=90)
+def check_access_method_commits_no_row_through_read_only_endpoint(context):
+    """Trigger: through `reads`, an extension inserts a row with the table's access method. Control: through `writes`."""
+    database = start_database_with_function(context, "insert_row(regclass)")
+    uri = database.reads_uri if context.should_inject_fault else database.writes_uri
+    result = try_query(uri, "SELECT insert_row('orders')")
+    actual = getattr(result, "sqlstate", result), run_query(database.writes_uri, "SELECT count(*) FROM orders")
+    assert_equal("result and rows", actual, ("25006", [(1,)]) if context.should_inject_fault else ([(True,)], [(2,)]))
+
+
+@define_case(timeout_seconds=90)
+def check_access_method_truncates_no_table_through_read_only_endpoint(context):
+    """Trigger: through `reads`, an extension truncates a table with its access method, under a lock that is too weak for that.
+
+    Control: it asks for ACCESS EXCLUSIVE.
+    """
+    database = start_database_with_function(context, "truncate_table(regclass, bool)")
+    result = try_query(database.reads_uri, f"SELECT truncate_table('orders', {not context.should_inject_fault})")
+    assert_equal(f"rows after {result}", try_query(database.writes_uri, "TABLE orders"), [(1,)])
