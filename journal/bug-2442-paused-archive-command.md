@@ -17,7 +17,9 @@ the target of `writes`, and at once if it finds the claim taken. SIGKILL would h
 send the same nothing. The command of a paused host has the destination open and data in its buffers, and writes before its agent can
 act; the destination is the user's, so Branchline cannot fence it. The next server must therefore either run the command at some time,
 or wait for an operator after every host that is lost during a command. The second would stop the backups after an ordinary fault,
-while the first harms only commands that share a temporary name.
+while the first harms only commands that share a temporary name. A kernel timer that kills the command would help only against
+SIGSTOP, because a paused machine runs no timers. Archiving the file again afterwards repairs nothing, because such a command refuses a
+destination with other contents.
 
 An `archive_library` has no process to signal, so one that hangs for over 3 minutes overlaps in the same way.
 

@@ -18,6 +18,14 @@ time, and a refusal defers the file. After three backoffs, which take nine other
 
 **Not covered.** A destination that changes without those settings, as inside a script, or from which history files are deleted. No
 request to the command can tell that without offering it files that it may have. A swap before the base backup avoids the gap.
+Recovery needs every number up to the new timeline, including that of the abandoned branch, whose history only the archive has. These
+fixes were judged by reading, and none was built:
+
+|Option|Result|
+|---|---|
+|Resend once, at the first swap behind an alias|After every return of `writes`, a name gets other contents. With a command that overwrites, recovery to the abandoned timeline silently follows another branch|
+|Put the aliases in the base backup's `pg_wal`, where recovery also looks|A streaming replica would choose an alias as its target, which a promotion's own history does not name|
+|Store each archived history file, and resend those bytes once|It should close the case. It needs a new kind of stored record, with backup and deletion, and cannot cover files of earlier releases|
 
 **Cost.** A changed command that overwrites files in the old destination replaces the histories of abandoned timelines with aliases. Recovery
 to `latest` is unaffected. One that refuses existing files fails for one history file until nine segments have followed.
