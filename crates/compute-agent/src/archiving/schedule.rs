@@ -74,7 +74,8 @@ impl Schedule {
         let archiving = &mut self.archiving;
         let destination = archiving.destination.get_or_insert(ArchiveDestination {
             settings_checksum,
-            first_timeline: 0,
+            // An earlier release did not record changes of the destination, which can therefore lack any history file.
+            first_timeline: archiving.last_history_timeline + 1,
             resent_timelines: 0..0,
         });
         let ArchiveDestination { first_timeline, resent_timelines, .. } = destination;
@@ -321,6 +322,25 @@ mod tests {
         // The outage has rotated the refused files.
         assert_eq!(run_attempts(&mut schedule, |_| true), [4, 6, 5].map(|timeline| WalFile::History { timeline }));
         schedule.set_destination(3);
+        assert_eq!(schedule.begin_attempt(), None);
+    }
+
+    #[test]
+    fn record_without_destination_resends_the_history_files_after_the_current_timeline_once() {
+        let mut schedule = build_schedule_behind_alias();
+        schedule.archiving.destination = None;
+        schedule.set_destination(1);
+        assert_eq!(run_attempts(&mut schedule, |_| true), [6, 5, 4].map(|timeline| WalFile::History { timeline }));
+        schedule.set_destination(1);
+        assert_eq!(schedule.begin_attempt(), None);
+    }
+
+    #[test]
+    fn first_destination_gets_each_file_once() {
+        let mut schedule = build_schedule();
+        schedule.set_destination(1);
+        assert_eq!(run_attempts(&mut schedule, |_| true), list_expected_files());
+        schedule.set_destination(1);
         assert_eq!(schedule.begin_attempt(), None);
     }
 
