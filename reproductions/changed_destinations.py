@@ -2,6 +2,7 @@
 
 import time
 
+from .backup_outages import lose_and_restore_etcd
 from .backups_after_metadata_restore import assert_new_backup_recovers_after_swap
 from .bucket_copies import stop_cluster_and_copy_bucket
 from .harness import assert_equal, define_case, require_condition, run_query, try_query, wait_until
@@ -99,6 +100,33 @@ def check_new_backup_recovers_after_edit_of_archive_command_and_return_of_writes
         require_condition(has_command and wait_for_archive(uri, directory), "the edited command archives no segment")
     cluster.require_command("endpoint", "set", "shop", "writes", "--branch", "main")
     require_condition(wait_for_archive(uri, directory), "main archives no segment")
+    assert_new_backup_recovers_after_swap(context, cluster, uri, directory)
+
+
+@define_case(timeout_seconds=300)
+def check_new_backup_recovers_behind_many_refused_history_files(context):
+    """The steps of bug 3321, with `metadata restore` before the swap.
+
+    Trigger: the command is edited, with the same directory, before `writes` returns. Control: it is not edited.
+    """
+    cluster, first_directory, uri = start_archiving_database(context)
+    cluster.require_command("restore", "shop", "--at", "now", "--name", "restored", "--route", "writes")
+    require_condition(wait_for_archive(uri, first_directory), "the restored branch archives no segment")
+    directory = create_shared_directory(context)
+    set_archive_directory(cluster, uri, directory)
+    lose_and_restore_etcd(cluster)
+    wait_for_query(uri, COUNT_ORDERS)
+    require_condition(wait_for_archive(uri, directory, 90), "archiving has stopped after metadata restore")
+    cluster.require_command("swap", "shop")
+    require_condition(wait_for_archive(uri, directory), "archiving has stopped after the swap")
+    if context.should_inject_fault:
+        cluster.require_command("database", "update", "shop", "--set", f"{build_archive_flags(directory)[-1]} # edited")
+        has_command = wait_until(lambda: "edited" in run_query(uri, "SHOW archive_command")[0][0], 30)
+        require_condition(
+            has_command and wait_for_archive(uri, directory, 90), "the edited command archives no segment"
+        )
+    cluster.require_command("endpoint", "set", "shop", "writes", "--branch", "main")
+    require_condition(wait_for_archive(uri, directory, 90), "main archives no segment")
     assert_new_backup_recovers_after_swap(context, cluster, uri, directory)
 
 
