@@ -5,7 +5,7 @@ transaction, the swap succeeded after 75 s.
 
 **Cause.** Linux sends no keepalives while data is unacknowledged. It retransmits for about 15 minutes instead, at intervals that grow to 120 s.
 
-**Fix.** At each login, the shim limits that interval to 6 s with `TCP_RTO_MAX_MS`. The swap then succeeded after 74 s.
+**Fix.** At each login of a gateway, the shim limits that interval to 6 s with `TCP_RTO_MAX_MS`. The swap then succeeded after 74 s.
 
 |Rejected option|Reason|
 |---|---|

@@ -83,7 +83,10 @@ pub fn check_login(socket: c_int) {
     if let Some(server) = find_server() {
         server.record_login(matches!(origin, LoginOrigin::Gateway));
     }
-    crate::retransmission::limit_retransmission_interval(socket);
+    // A swap ends a direct connection's backend without its exit callbacks, and possibly with unread output.
+    if matches!(origin, LoginOrigin::Gateway | LoginOrigin::LocalGateway(_)) {
+        crate::retransmission::limit_retransmission_interval(socket);
+    }
     drop(ORIGIN.set(origin));
 }
 
