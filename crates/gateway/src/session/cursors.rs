@@ -104,6 +104,8 @@ fn list_close_requests(mut requests: &[u8]) -> Vec<CloseRequest> {
         match (message.tag, message.body) {
             (request::SYNC | request::QUERY, _) => break,
             (request::CLOSE, &[kind, ref name @ .., 0]) if !name.is_empty() => {
+                // Any other name can be invalid in the client's encoding.
+                is_leading &= name.is_ascii();
                 close_requests.extend(CString::new(name).map(|name| CloseRequest { kind, name, is_leading }))
             }
             (tag, _) => is_leading &= tag == request::CLOSE,
