@@ -113,3 +113,27 @@ def check_writes_move_gives_08007_only_to_request_that_has_committed(context):
     holder.close()
     for index, (client, block, expected_errors) in enumerate(requests):
         assert_equal(f"errors of {index=} {block=}", list_errors(client.receive_responses()), expected_errors)
+
+
+@define_case(timeout_seconds=120)
+def check_committed_request_gets_08007_after_writes_has_returned(context):
+    """Trigger: a request's last transaction begins while `writes` is away, and writes after its return. Control: no move."""
+    database = Database(context, "CREATE TABLE orders (id int)")
+    database.cluster.require_command("branch", "create", "shop/copy")
+    holder, client = context.open_connection(database.branch_uri), open_wire_client(context, database.branch_uri)
+    holder.execute("SELECT pg_advisory_lock(1), pg_advisory_lock(2)")
+    # An assignment passes no statement hook.
+    block = """DO $$ DECLARE result text; BEGIN
+        INSERT INTO orders VALUES (1); COMMIT;
+        result := pg_advisory_xact_lock(1)::text; ROLLBACK;
+        result := pg_advisory_xact_lock(2)::text; INSERT INTO orders VALUES (2);
+    END $$"""
+    client.send_messages(encode_query(block))
+    for key, branch in ((1, "copy"), (2, "main")):
+        query = f"SELECT FROM pg_locks WHERE NOT granted AND objid = {key}"
+        require_condition(wait_until(lambda query=query: holder.execute(query).rowcount, 30), f"no wait for {key=}")
+        if context.should_inject_fault:
+            database.cluster.require_command("endpoint", "set", "shop", "writes", "--branch", branch, "--timeout=200ms")
+        holder.execute(f"SELECT pg_advisory_unlock({key})")
+    expected_errors = ["E:08007"] if context.should_inject_fault else []
+    assert_equal("errors", list_errors(client.receive_responses()), expected_errors)

@@ -294,6 +294,7 @@ pub fn enforce_read_only() {
     // PostgreSQL then refuses writes by itself, also after BEGIN READ WRITE.
     if explain_read_only().is_some() {
         force_read_only();
+        crate::errors::partial_requests::record_forced_read_only();
     }
 }
 

@@ -173,7 +173,10 @@ async fn moving_the_writes_waits_for_a_commit_that_the_log_delays() {
         count_rows(&observer, "visits").await
     };
     let (result, row_count) = tokio::join!(insert_rows, move_writes);
-    assert_eq!(result.unwrap_err().code(), Some(&SqlState::TRANSACTION_RESOLUTION_UNKNOWN));
+    let error = result.unwrap_err();
+    let error = error.as_db_error().unwrap();
+    assert_eq!((error.severity(), error.code()), ("ERROR", &SqlState::TRANSACTION_RESOLUTION_UNKNOWN));
+    assert!(error.message().contains("has moved"), "{error}");
     assert_eq!(count_rows(&observer, "visits").await, row_count);
 }
 

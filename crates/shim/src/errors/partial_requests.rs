@@ -4,6 +4,8 @@
 
 use std::ffi::{c_char, c_int};
 use std::sync::OnceLock;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 
 use branchline_session_protocol::ErrorMark;
 
@@ -13,6 +15,12 @@ use crate::admission::explain_read_only;
 use crate::session_state::{ERROR_RESPONSE, READY_FOR_QUERY, replace_put_message, sys};
 
 static NEXT_METHOD: OnceLock<sys::PutMessageMethod> = OnceLock::new();
+static WAS_FORCED_READ_ONLY: AtomicBool = AtomicBool::new(false);
+
+/// The transaction stays read-only if its fence is lifted before it writes.
+pub fn record_forced_read_only() {
+    WAS_FORCED_READ_ONLY.store(true, Relaxed);
+}
 
 /// Runs in the postmaster.
 pub fn install_hook() {
@@ -23,6 +31,7 @@ unsafe extern "C" fn put_message(tag: c_char, body: *const c_char, length: usize
     let next_method = NEXT_METHOD.get().copied().flatten().expect("the hook is installed");
     if tag as u8 == READY_FOR_QUERY {
         finish_batch();
+        WAS_FORCED_READ_ONLY.store(false, Relaxed);
     } else if tag as u8 == ERROR_RESPONSE
         // SAFETY: an error's body is not empty, so the pointer is not null.
         && let Some(error) = amend_error(unsafe { std::slice::from_raw_parts(body.cast(), length) })
@@ -52,7 +61,7 @@ fn implies_no_commit(body: &[u8]) -> bool {
     match find_field(body, b"C") {
         b"40001" | b"57014" => is_from_shim,
         b"57P01" => is_from_shim || find_field(body, b"V") == b"FATAL",
-        b"25006" => explain_read_only().is_some(),
+        b"25006" => WAS_FORCED_READ_ONLY.load(Relaxed) || explain_read_only().is_some(),
         _ => false,
     }
 }
