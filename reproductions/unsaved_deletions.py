@@ -1,7 +1,7 @@
 """Deletions that the metadata backup lacks, and the loss of etcd afterwards."""
 
 from .backup_outages import FAILING_BACKUPS, lose_and_restore_etcd
-from .harness import assert_true, define_case, start_thread
+from .harness import assert_true, define_case, start_thread, wait_until
 from .operators_import import start_import, start_source
 from .operators_support import CLUSTER_FLAGS
 
@@ -34,3 +34,23 @@ def check_confirmed_deletions_survive_the_loss_of_etcd(context):
     for name, result in results.items():
         has_reported = context.should_inject_fault and result.exit_code == 1 and "backup lacks it" in str(result)
         assert_true(has_reported or (result.exit_code == 0 and name not in names), f"{name}: {result}; {names=}")
+
+
+@define_case(timeout_seconds=300)
+def check_branch_deletion_reports_its_effect_after_database_deletion(context):
+    """`database delete` follows a branch's deletion. Trigger: backups fail for 23 s. Control: they work."""
+    cluster = context.start_cluster("--object-latency", "none")
+    proxy = cluster.start_proxy("http", "object-store-1", cluster.list_nodes("controller", "log-server"))
+    cluster.create_database("shop")
+    cluster.require_command("branch", "create", "shop/child")
+    if context.should_inject_fault:
+        proxy.set_rules(FAILING_BACKUPS)
+    branch_deletion = start_thread(cluster.run_command, "branch", "delete", "shop/child")
+    is_deleted = wait_until(lambda: len(cluster.require_command("branch", "list", "shop")) == 1, 60)
+    require_condition(is_deleted, "the branch is still listed")
+    database_deletion = start_thread(cluster.run_command, "database", "delete", "shop")
+    wait_until(branch_deletion.done, 23)
+    proxy.set_rules()
+    database_deletion.result()
+    result = branch_deletion.result()
+    assert_true(result.exit_code == 0 or "backup lacks" in str(result), f"branch delete: {result}")

@@ -128,13 +128,14 @@ pub async fn delete_branch(
     controller: &Controller,
     request: &RequestId,
     caller: &Caller,
-    database: &DatabaseRecord,
+    database_name: &str,
     name: &str,
 ) -> Result<()> {
     let build_transaction = || async {
-        let branch = names::find_branch(controller, database, name).await?;
+        let database = names::find_database(controller, database_name).await?;
+        let branch = names::find_branch(controller, &database, name).await?;
         caller.check_owner(&branch)?;
-        Ok((build_deletion(controller, database, &branch).await?, branch.id))
+        Ok((build_deletion(controller, &database, &branch).await?, branch.id))
     };
     let branch = request.commit_once(controller, "delete", build_transaction).await?;
     computes::wait_for_stop(controller, &branch).await;

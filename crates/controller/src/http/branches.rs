@@ -83,7 +83,6 @@ async fn delete_branch(
     request: RequestId,
     Path((database, branch)): Path<(String, String)>,
 ) -> ApiResult<Deleted> {
-    let database = find_database(&controller, &database).await?;
     branches::delete_branch(&controller, &request, &caller, &database, &branch).await?;
     Ok(Json(Deleted { name: branch }))
 }
