@@ -8,6 +8,6 @@ its registration each had one attempt.
 
 **Fix.** Each of those steps repeats after a retryable error (`retry_while_unavailable`). All are idempotent, or only take another number.
 
-**Cost.** None.
+**Cost.** Without a timeout, it caused bug 4221.
 
 **Test.** `nodes_start_despite_transient_etcd_errors`.

@@ -34,6 +34,6 @@ pub use backup_progress::BackupProgress;
 pub use cache::{Change, TableCache};
 pub use client::Metadata;
 pub use record::{KEY_ROOT, Record, RecordKey, Revision, Versioned, format_key};
-pub use retry::retry_while_unavailable;
+pub use retry::{retry_while_unavailable, retry_with_timeout};
 pub use store::etcd::EtcdConfig;
 pub use transaction::Transaction;

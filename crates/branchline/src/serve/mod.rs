@@ -10,10 +10,11 @@ use std::io::IsTerminal;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr, TcpListener};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
 use branchline_metadata::records::{BucketLocationRecord, NodeRole};
 use branchline_metadata::store::etcd::EtcdStore;
-use branchline_metadata::{Metadata, retry_while_unavailable};
+use branchline_metadata::{Metadata, retry_with_timeout};
 use branchline_node::{
     Listeners, NodeContext, NodeHealth, add_metadata_relay, check_not_replaced, check_protocol_versions,
 };
@@ -140,7 +141,7 @@ impl<C: clap::Args> ServeArguments<C> {
         let etcd = Arc::new(ReconnectionStore::new(Arc::new(etcd)));
         let metadata = add_metadata_relay(Metadata::new(etcd.clone()), role, &rpc, &health, &data_directory);
         // Until it can serve, the node refuses connections instead of leaving them unanswered.
-        retry_while_unavailable(|| check_protocol_versions(&metadata, &rpc)).await?;
+        retry_with_timeout(Duration::MAX, || check_protocol_versions(&metadata, &rpc)).await?;
         let (default_control_port, default_data_port) = get_default_ports(role);
         let control_port = node.control_port.unwrap_or(default_control_port);
         let storage = NodeStorage {
