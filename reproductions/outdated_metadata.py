@@ -212,12 +212,16 @@ def check_old_etcd_is_refused_after_a_paused_controller_ran_alone(context):
 
     known_revision, indexes = max(map(read_revision, cluster.list_nodes(*SERVICE_ROLES))), itertools.count()
     while read_revision("controller-2") <= known_revision:
-        cluster.require_command("token", "create", f"client-{next(indexes)}", "--scope", "read")
-    start = cluster.run_command("cluster", "up")
-    if start.exit_code != 0:
-        assert_true(context.should_inject_fault and ROLLBACK_TEXT in str(start.value), f"cluster up: {start}")
+        result = cluster.run_command("token", "create", f"client-{next(indexes)}", "--scope", "read")
+        if result.exit_code != 0:
+            break  # The controller can notice the rollback by itself, from a response that arrived during its pause.
+    else:
+        result = cluster.run_command("cluster", "up")
+    if result.exit_code != 0:
+        assert_true(context.should_inject_fault and ROLLBACK_TEXT in str(result.value), f"last command: {result}")
         lose_and_restore_etcd(cluster)
     assert_equal("acknowledged rows", wait_for_query(uri, COUNT_ORDERS, 60), [(2000,)])
+    return f"token_count={next(indexes)}"
 
 
 @define_case(timeout_seconds=300)

@@ -1,7 +1,7 @@
 """Deletions that the metadata backup lacks, and the loss of etcd afterwards."""
 
 from .backup_outages import FAILING_BACKUPS, lose_and_restore_etcd
-from .harness import assert_true, define_case, start_thread, wait_until
+from .harness import assert_true, define_case, require_condition, start_thread, wait_until
 from .operators_import import start_import, start_source
 from .operators_support import CLUSTER_FLAGS
 
