@@ -87,3 +87,18 @@ def check_branch_during_refused_move_of_writes_has_earlier_commits(context):
     require_condition(future.result().exit_code in (1, 3), f"the move was not refused: {future.result()}")
     rows = run_query(database.cluster.get_uri("shop/snapshot"), "SELECT count(*) FROM orders")
     assert_equal("row count of the new branch", rows, [(100,)])
+
+
+@define_case(timeout_seconds=100)
+def check_restore_by_database_name_does_not_undo_pending_move(context):
+    """Trigger: `restore shop --at now --route writes` runs while a move waits. Control: after that move."""
+    database, target_connection = create_branches(context)
+    target_connection.execute("CREATE TABLE repaired ()")
+    future, connection = start_waiting_move(context, database)
+    commit = start_thread(lambda: (time.sleep(1.5), connection.execute("COMMIT")))
+    if not context.should_inject_fault:
+        future.result()
+    result = database.cluster.run_command("restore", "shop", "--at", "now", "--name", "second", "--route", "writes")
+    commit.result()
+    rows = run_query(database.writes_uri, "SELECT to_regclass('repaired') IS NOT NULL, count(*) FROM orders")
+    assert_true(rows[0][0], f"{rows=} move: {future.result()} restore: {result} {result.value.get('left_behind')}")

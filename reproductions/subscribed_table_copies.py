@@ -4,7 +4,7 @@ import time
 
 from psycopg import sql
 
-from .harness import assert_equal, assert_true, define_case, require_condition, run_query, wait_until
+from .harness import assert_equal, assert_true, define_case, require_condition, require_equal, run_query, wait_until
 from .incidents_support import Shop
 
 CREATE_PRICES = "CREATE TABLE prices (id int PRIMARY KEY); CREATE TABLE stock (id int PRIMARY KEY)"
@@ -77,3 +77,45 @@ def check_subscription_is_disabled_after_refresh_adds_table(context):
     if not context.should_inject_fault:
         shop.cluster.require_command("branch", "create", "shop/before")
     return assert_complete_or_disabled(shop, publisher_uri, "stock", lacks_rows=context.should_inject_fault)
+
+
+@define_case(timeout_seconds=170)
+def check_subscription_is_disabled_after_copied_table_is_dropped(context):
+    """Trigger: after the fork, production copies a table again, and drops it. Control: it keeps the table."""
+    shop, publisher_uri = start_subscriber(context)
+    shop.cluster.require_command("branch", "create", "shop/before")
+    shop.run_writes("ALTER SUBSCRIPTION feed SET PUBLICATION other")
+    time.sleep(8)
+    run_query(publisher_uri, "INSERT INTO prices SELECT generate_series(1, 50)")
+    wait_for_confirmation(publisher_uri)
+    shop.run_writes("ALTER SUBSCRIPTION feed SET PUBLICATION prices")
+    wait_for_table_copies(shop)
+    require_equal("rows", shop.run_writes("SELECT count(*) FROM prices"), [(50,)])
+    if context.should_inject_fault:
+        shop.run_writes("DROP TABLE prices")
+    return assert_complete_or_disabled(shop, publisher_uri, "prices", True)
+
+
+@define_case(timeout_seconds=170)
+def check_subscription_survives_catalog_lock_in_other_database(context):
+    """Trigger: a transaction on the target has locked pg_subscription_rel in another database. Control: none has."""
+    shop, publisher_uri = start_subscriber(context)
+    run_query(shop.admin_uri, "CREATE DATABASE archive")
+    for name in ("first", "second"):
+        run_query(
+            shop.get_branch_uri("main", "archive"),
+            sql.SQL("CREATE SUBSCRIPTION " + name + " CONNECTION {} PUBLICATION other WITH (connect = false)").format(
+                publisher_uri
+            ),
+        )
+    shop.cluster.require_command("branch", "create", "shop/before")
+    if context.should_inject_fault:
+        context.open_connection(shop.get_branch_uri("before", "archive")).execute("BEGIN; LOCK pg_subscription_rel")
+    result = shop.move_writes("before")
+    require_equal("exit code of the move", result.exit_code, 0)
+    assert_equal(
+        f"disabled subscriptions after {result}",
+        result.value["left_behind"]["disabled_subscriptions"],
+        ["archive.first", "archive.second"],
+    )
+    return str(result)
