@@ -5,7 +5,16 @@ import subprocess
 import time
 
 from .clients_support import Database
-from .harness import assert_equal, define_case, require_condition, require_equal, run_query, start_thread, wait_until
+from .harness import (
+    assert_equal,
+    assert_true,
+    define_case,
+    require_condition,
+    require_equal,
+    run_query,
+    start_thread,
+    wait_until,
+)
 from .outcomes import FAST_STORAGE_FLAGS
 
 CREATE_ORDERS = "CREATE TABLE orders (id serial PRIMARY KEY, client text)"
