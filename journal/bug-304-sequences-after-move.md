@@ -65,6 +65,8 @@ That rule looks at where transactions end, so it missed one that the old release
 not ended at the fork. This costs one read of etcd for each ancestor, and one call to the first shard after an upgrade. The check needs the
 state at that LSN, so it ends when the upgrade leaves the retention. Refusing after that would need `--force` for good on an idle database.
 `sequence_continues_after_commit_of_transaction_that_old_release_prepared` starts from a fixture that cb91853 wrote.
+One attempt with that fixture, a retention of 1 s and `gc` did not reproduce the remaining gap. The move was refused, because the sequence's
+last position was older than the retained history. A commit within the retention, after the upgrade has left it, was not tried.
 
 **Cost.** A commit does one catalog look-up for each file that it removes, and reads each dropped sequence's page. While
 gateways hold the endpoint, the move also reads the target's sequences and asks the first shard. An unlogged sequence makes a

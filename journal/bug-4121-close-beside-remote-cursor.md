@@ -6,7 +6,15 @@
 
 **Fix.** The gateway repeats such messages on the new server, with the requests that already follow the batch.
 
-**Limit.** It misses a `Close` that follows the batch's fetch, if the batch fails or that message arrives after the routing.
+**Limit.** It misses a `Close` that follows the batch's fetch, if the batch fails or that message arrives after the routing. A request
+with several statements also goes to one server, which its first statement selects. These cases are expected failures:
+
+|Request|Result|Case|
+|---|---|---|
+|`Execute`, `Close` and an error|The statement stays|`statement_closes_after_fetch_in_failing_batch_of_remote_cursor`|
+|`FETCH c; CLOSE ALL`|The new server's cursors stay|`close_all_applies_in_request_of_remote_cursor`|
+|`ROLLBACK TO a; FETCH c`|55000|`remote_cursor_fetches_in_request_of_savepoint_rollback`|
+|`CLOSE c; RELEASE a`|3B001|`savepoint_is_released_in_request_of_remote_cursor`|
 
 **Cost.** No further round trip.
 

@@ -6,7 +6,8 @@
 
 **Fix.** The filter of outgoing messages corrects an I/O error whose cause the hook has not taken, for a cancellation and for a fenced server.
 
-**Limit.** With that setting, a direct connection's catalog error still does not wait for the lease. That was read, and not reproduced.
+**Limit.** With that setting, a direct connection's catalog error still does not wait for the lease. That was read, and not reproduced:
+in one attempt with a paused agent and a failover, a request that named a new table got 57P01, with and without the setting.
 
 **Cost.** None.
 

@@ -130,3 +130,26 @@ def check_running_request_sets_no_revoked_role_after_swap(context):
     *role_errors, other_errors = [list_errors(client.receive_responses()) for client in clients]
     assert_true(all(errors in (["E:42501"], ["E:40001"]) for errors in role_errors), f"{role_errors=}")
     assert_equal("errors of the request that sets no role", other_errors, [])
+
+
+@define_case(timeout_seconds=120)
+def check_function_clause_sets_no_revoked_role_after_swap(context):
+    """Trigger: a running statement calls a function with `SET role`, after a swap and a REVOKE. Control: no swap."""
+    database = Database(
+        context,
+        WAIT_FUNCTION,
+        "CREATE ROLE manager; CREATE ROLE clerk IN ROLE manager",
+        "ALTER FUNCTION wait_for_file SECURITY DEFINER",
+        "CREATE FUNCTION get_role(int) RETURNS name SET role = manager LANGUAGE plpgsql AS 'BEGIN RETURN user; END'",
+        cluster_flags=FAST_STORAGE_FLAGS,
+    )
+    path = database.cluster.directory / "continue"
+    client = open_wire_client(context, database.reads_uri, timeout_seconds=60)
+    client.require_query("SET SESSION AUTHORIZATION clerk")
+    client.send_messages(encode_query(f"SELECT get_role(wait_for_file('{path}'))"))
+    wait_for_backends(database, "wait_event = 'PgSleep'", 1)
+    database.require_swap()
+    run_query(database.writes_uri, "REVOKE manager FROM clerk")
+    path.touch()
+    responses = client.receive_responses()
+    assert_true(list_errors(responses) in (["E:42501"], ["E:40001"]), f"{responses=} after the REVOKE")

@@ -6,6 +6,7 @@ from .harness import QueryFailure, assert_equal, assert_true, define_case, requi
 from .incidents_support import get_target_time
 from .operators_support import CLUSTER_FLAGS, StockServer, require_program
 
+ADVANCE_OID_COUNTER = "SELECT max(pg_nextoid('pg_class', 'oid', 'pg_class_oid_index')) FROM generate_series(1, 40000)"
 COUNT_ORDERS = "SELECT count(*) FROM orders"
 CREATE_ORDERS = "CREATE TABLE orders AS SELECT generate_series(1, 100) AS id"
 
@@ -102,8 +103,7 @@ def check_roles_keep_their_privileges_after_oid_counter_passes_them(context):
     """
     cluster, uri = import_source_with_old_role(context, high_oid=120_000)
     cluster.require_command("branch", "create", "shop/target")
-    use_oids = "SELECT max(pg_nextoid('pg_class', 'oid', 'pg_class_oid_index')) FROM generate_series(1, 40000)"
-    run_query(cluster.get_uri("shop/target"), use_oids)
+    run_query(cluster.get_uri("shop/target"), ADVANCE_OID_COUNTER)
     for previous_name, name in (("reporter", "analyst"), ("analyst", "auditor")):
         cluster.require_command("endpoint", "set", "shop", "reads", "--branch", "main")
         run_query(uri, f"ALTER ROLE {previous_name} RENAME TO {name}", f"CREATE USER {previous_name} PASSWORD 'old'")
@@ -112,3 +112,26 @@ def check_roles_keep_their_privileges_after_oid_counter_passes_them(context):
         assert_equal(f"orders of {name}", try_query(reads_uri, COUNT_ORDERS, user=name), [(100,)])
         result = try_query(reads_uri, COUNT_ORDERS, user=previous_name)
         assert_true(getattr(result, "sqlstate", None) == "42501", f"the new role has no grant, but {result=}")
+
+
+@define_case(timeout_seconds=150)
+def check_changed_role_keeps_its_privileges_after_oid_counter_passes_it(context):
+    """The target changes an old role and replaces its only grant. Production renames the role and reuses its name.
+
+    Trigger: after a wraparound, the target's OID counter passes that role. Control: the counter has only grown.
+    """
+    cluster, uri = import_source_with_old_role(context, high_oid=120_000)
+    cluster.require_command("branch", "create", "shop/target")
+    run_query(
+        cluster.get_uri("shop/target"),
+        ADVANCE_OID_COUNTER,
+        "ALTER ROLE reporter CONNECTION LIMIT 10",
+        "REVOKE SELECT ON orders FROM reporter",
+        "GRANT SELECT ON orders TO reporter",
+    )
+    run_query(uri, "ALTER ROLE reporter RENAME TO analyst", "CREATE USER reporter PASSWORD 'old'")
+    cluster.require_command("endpoint", "set", "shop", "reads", "--branch", "target")
+    query = (
+        "SELECT role FROM unnest('{analyst,reporter}'::name[]) role WHERE has_table_privilege(role, 'orders', 'SELECT')"
+    )
+    assert_equal("roles that can read orders", run_query(cluster.get_uri("shop", "reads"), query), [("analyst",)])

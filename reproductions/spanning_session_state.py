@@ -64,3 +64,40 @@ def check_transaction_writes_after_read_only_savepoint_in_swap(context):
     require_condition(result is None or result.exit_code in (0, REFUSED_EXIT_CODE), f"branchline swap: {result}")
     client.require_query("RELEASE report")
     assert_equal("responses to INSERT", client.run_query("INSERT INTO items VALUES (0)"), ["C:INSERT 0 1", "Z:T"])
+
+
+@define_case(timeout_seconds=90)
+def check_statement_closes_after_fetch_in_failing_batch_of_remote_cursor(context):
+    """Trigger: a batch fetches on the old server, closes a statement of the new one, and fails. Control: no swap."""
+    client = open_portal_across_swap(context)
+    parse = encode_parse("SELECT 1", "lookup") + SYNC
+    client.exchange_messages(parse)
+    client.exchange_messages(encode_execute("report", 1) + encode_close("lookup") + encode_execute("absent") + SYNC)
+    client.require_query("ROLLBACK")
+    assert_equal("responses for the reused name", client.exchange_messages(parse), ["1", "Z:I"])
+
+
+@define_case(timeout_seconds=90)
+def check_close_all_applies_in_request_of_remote_cursor(context):
+    """Trigger: CLOSE ALL follows a FETCH on the old server in one request. Control: no swap."""
+    client = open_portal_across_swap(context)
+    declaration = "DECLARE details CURSOR FOR TABLE items"
+    client.require_query(declaration, "FETCH report; CLOSE ALL")
+    assert_equal("responses for the reused name", client.run_query(declaration), ["C:DECLARE CURSOR", "Z:T"])
+
+
+@define_case(timeout_seconds=90)
+def check_remote_cursor_fetches_in_request_of_savepoint_rollback(context):
+    """Trigger: a FETCH from a cursor of the old server follows ROLLBACK TO in one request. Control: no swap."""
+    client = open_portal_across_swap(context)
+    client.require_query("SAVEPOINT attempt")
+    responses = client.run_query("ROLLBACK TO attempt; FETCH report")
+    assert_equal("responses", responses, ["C:ROLLBACK", "D:2", "C:FETCH 1", "Z:T"])
+
+
+@define_case(timeout_seconds=90)
+def check_savepoint_is_released_in_request_of_remote_cursor(context):
+    """Trigger: RELEASE follows the CLOSE of a cursor of the old server in one request. Control: no swap."""
+    client = open_portal_across_swap(context)
+    client.require_query("SAVEPOINT attempt")
+    assert_equal("responses", client.run_query("CLOSE report; RELEASE attempt"), ["C:CLOSE CURSOR", "C:RELEASE", "Z:T"])
