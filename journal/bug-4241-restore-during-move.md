@@ -4,8 +4,6 @@
 
 **Cause.** The restore resolved the database's name and forked before it waited for the pending move.
 
-**Fix.** A restore first waits for a pending move of each endpoint that it routes.
-
-**Cost.** None, because it waited for that move later anyway.
+**Fix.** The change for bug 4123 was reverted. Making a restore first wait for the pending move also passed the case, but by reading it delays `reads`.
 
 **Test.** `restore_by_database_name_does_not_undo_pending_move`.

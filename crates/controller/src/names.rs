@@ -39,10 +39,7 @@ pub async fn find_branch(
     name: &str,
 ) -> Result<Versioned<BranchRecord>> {
     if name == WRITES_BRANCH {
-        let writes = find_endpoint(controller, database, WRITES_ENDPOINT).await?;
-        // The target of a pending move lacks the source's last sequence positions, and the move can still be reverted.
-        let branch = writes.get_pending_transfer().map_or(writes.branch, |transfer| transfer.source);
-        return get_live_branch(controller, branch).await;
+        return get_live_branch(controller, find_endpoint(controller, database, WRITES_ENDPOINT).await?.branch).await;
     }
     validate_name("branch", name)?;
     let branch = match controller.metadata.get_record::<BranchNameRecord>(&(database.id, name.to_owned())).await? {

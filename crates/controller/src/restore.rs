@@ -38,8 +38,7 @@ pub async fn restore_branch(
     let mut has_read_only_endpoint = false;
     let mut writes_source = None;
     for name in &options.endpoints {
-        // A pending move decides which branch `source_name` means.
-        match endpoints::find_settled_endpoint(controller, database, name).await? {
+        match endpoints::find_endpoint(controller, database, name).await? {
             endpoint if endpoint.is_read_only => has_read_only_endpoint = true,
             endpoint => writes_source = Some(endpoint.branch),
         }

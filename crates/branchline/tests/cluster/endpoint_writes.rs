@@ -15,11 +15,8 @@ async fn connect_to_writes(cluster: &TestCluster) -> Client {
     connect_to_uri(&cluster.get_endpoint_uri("shop", "writes").await).await.unwrap()
 }
 
-/// Returns the target of a move as soon as it is pending.
 async fn get_writes_branch(cluster: &TestCluster) -> String {
-    let endpoints = cluster.run_json(&["endpoint", "list", "shop"]).await;
-    let writes = endpoints.as_array().unwrap().iter().find(|endpoint| endpoint["name"] == "writes").unwrap();
-    get_text(&writes["branch"]).to_owned()
+    get_text(&cluster.run_json(&["branch", "show", "shop"]).await["name"])
 }
 
 /// Runs `statements`, and creates the branch `past` after them.
