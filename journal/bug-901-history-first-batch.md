@@ -19,5 +19,5 @@ time: `--since` would then show a later part as if it were the first.
 **Cost.** A transaction with 20 changed rows in all, not in one table, now looks up its tables, and each partition's
 ancestors. A search reads up to 1,024 open runs. Neither was timed. More runs are listed.
 
-**Tests.** The cases in reproductions/incidents_history.py, of which `history_lists_first_batch_of_random_mistakes` checks 40
+**Tests.** The cases in reproductions/restore/history.py, of which `history_lists_first_batch_of_random_mistakes` checks 40
 seeded mistakes.

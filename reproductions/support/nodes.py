@@ -1,0 +1,156 @@
+"""Pauses, restarts and additional processes of nodes."""
+
+import contextlib
+import os
+import re
+import shutil
+import signal
+import subprocess
+import tempfile
+import time
+from pathlib import Path
+from urllib.request import urlopen
+
+import psutil
+
+from reproductions.harness import (
+    BASE_PORT,
+    DEFAULT_SETTINGS,
+    FIRST_PROXY_PORT,
+    Cluster,
+    kill_processes,
+    require_condition,
+    send_signal,
+    wait_until,
+)
+
+
+@contextlib.contextmanager
+def pause_processes(processes):
+    send_signal(processes, signal.SIGSTOP)
+    try:
+        yield
+    finally:
+        send_signal(processes, signal.SIGCONT)
+
+
+def wait_for_new_postmaster(agent_process, known_pids):
+    """Read /proc directly, because psutil's scan of all processes can take longer than a server's start."""
+
+    def find_postmaster():
+        for path in Path(f"/proc/{agent_process.pid}/task").glob("*/children"):
+            with contextlib.suppress(OSError, psutil.NoSuchProcess):
+                for pid in set(map(int, path.read_text().split())) - known_pids:
+                    if Path(f"/proc/{pid}/exe").readlink().name == "postgres":
+                        return psutil.Process(pid)
+        return None
+
+    postmaster = wait_until(find_postmaster, 10, 0.001)
+    require_condition(postmaster, "no postmaster started within 10 s")
+    return postmaster
+
+
+def start_replacement_node(context, cluster, name):
+    """Start a node under the same name with an empty disk and other ports, as on a new machine."""
+    command = [os.environ["BRANCHLINE_BINARY"], "serve", cluster.nodes[name]["role"], "--name", name]
+    command += ["--config", cluster.configuration_path, "--data-directory", cluster.directory / "nodes" / "replacement"]
+    command += ["--control-port", str(FIRST_PROXY_PORT), "--data-port", str(FIRST_PROXY_PORT + 1)]
+    with open(cluster.directory / "logs" / "replacement.log", "w") as log_file:
+        process = subprocess.Popen(command, stderr=log_file)
+    context.callback(process.wait)
+    context.callback(process.kill)
+
+    def is_registered():
+        node = cluster.get_registered_nodes()[name]
+        return node["reachable"] and node["address"].endswith(f":{FIRST_PROXY_PORT}")
+
+    require_condition(wait_until(is_registered, 20), f"the replacement of {name} did not register within 20 s")
+    return psutil.Process(process.pid)
+
+
+def crash_nodes(cluster, *roles):
+    names = cluster.list_nodes(*roles)
+    for name in names:
+        cluster.kill_node(name)
+    for name in names:
+        cluster.start_node(name)
+
+
+def try_restart_node(cluster, name, configuration):
+    """Restart one node with configuration. It may refuse to start."""
+    original_configuration = cluster.configuration_path.read_text()
+    cluster.require_command("cluster", "stop-node", name)
+    cluster.configuration_path.write_text(configuration)
+    cluster.run_command("cluster", "start-node", name, timeout_seconds=15)
+    cluster.configuration_path.write_text(original_configuration)
+
+
+def count_degraded_epochs(cluster):
+    ports = [cluster.nodes[name]["control_port"] for name in cluster.list_nodes("log-server")]
+    texts = [urlopen(f"http://127.0.0.1:{port}/metrics", timeout=5).read().decode() for port in ports]
+    return sum(int(re.search(r"(?m)^branchline_log_degraded_epochs (\d+)", text)[1]) for text in texts)
+
+
+def restart_nodes(cluster, names, configuration=None):
+    """Restart the nodes one at a time. With configuration, they read that text instead of the cluster's file."""
+    original_configuration = cluster.configuration_path.read_text()
+    for name in names:
+        cluster.require_command("cluster", "stop-node", name)
+        cluster.configuration_path.write_text(configuration or original_configuration)
+        try:
+            cluster.start_node(name)
+        finally:
+            cluster.configuration_path.write_text(original_configuration)
+
+
+def replace_configuration(cluster, old_text, new_text):
+    configuration = cluster.configuration_path.read_text()
+    require_condition(old_text in configuration, f"branchline.toml lacks old_text={old_text}")
+    return configuration.replace(old_text, new_text)
+
+
+def stop_extra_node(process):
+    if process.poll() is None:
+        processes = [process, *process.children(recursive=True)]
+        process.terminate()
+        wait_until(lambda: process.poll() is not None, 8)
+        kill_processes(processes)
+
+
+def start_extra_node(context, cluster, role, name, port, directory_name, configuration_path=None):
+    """Start `branchline serve` with the control port `port` and the data port `port + 1`, and return its process."""
+    command = [os.environ["BRANCHLINE_BINARY"], "serve", role, "--name", name]
+    command += ["--config", configuration_path or cluster.configuration_path]
+    command += ["--data-directory", cluster.directory / "nodes" / directory_name]
+    command += ["--control-port", port, "--data-port", port + 1]
+    log_file = context.enter_context((cluster.directory / "logs" / f"{directory_name}-extra.log").open("a"))
+    process = psutil.Popen(list(map(str, command)), env=cluster.environment, stdout=log_file, stderr=log_file)
+    context.callback(stop_extra_node, process)
+    return process
+
+
+def start_second_cluster(context):
+    """Start an empty cluster on the ports from BASE_PORT + 80. It runs no PostgreSQL server."""
+    directory = Path(tempfile.mkdtemp(prefix="faults-")).resolve()
+    context.callback(shutil.rmtree, directory, ignore_errors=True)
+    directory.chmod(0o755)
+    cluster = Cluster(directory)
+    context.callback(cluster.destroy_nodes)
+    flags = ["--base-port", BASE_PORT + 80, "--page-servers", 1, "--compute-agents", 1, "--object-latency", "none"]
+    cluster.require_command(
+        "cluster", "up", *flags, *(f"--set={key}={value}" for key, value in DEFAULT_SETTINGS.items())
+    )
+    return cluster
+
+
+def pause_processes_temporarily(processes, duration_seconds):
+    send_signal(processes, signal.SIGSTOP)
+    try:
+        time.sleep(duration_seconds)
+    finally:
+        send_signal(processes, signal.SIGCONT)
+
+
+def wait_until_unreachable(cluster, name):
+    is_unreachable = wait_until(lambda: not cluster.get_registered_nodes()[name]["reachable"], 60)
+    require_condition(is_unreachable, f"{name} is reachable")
