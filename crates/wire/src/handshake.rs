@@ -9,7 +9,7 @@ use crate::session::TlsSession;
 use crate::tls::ClientTls;
 use crate::{MAX_FRAME_BYTES, NodeTls};
 
-const PROTOCOL_VERSION: u32 = 2;
+const PROTOCOL_VERSION: u32 = 3;
 pub(crate) const MAX_HELLO_BYTES: usize = 512;
 /// A compute sends only read requests.
 const MAX_BRANCH_REQUEST_BYTES: usize = 1 << 20;

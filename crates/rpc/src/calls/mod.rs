@@ -18,7 +18,7 @@ use branchline_types::{NodeName, Timestamp};
 use serde::{Deserialize, Serialize};
 
 /// Nodes with different versions never run together. Increment it if a release cannot work beside the previous one.
-pub const NODE_PROTOCOL_VERSION: u32 = 3;
+pub const NODE_PROTOCOL_VERSION: u32 = 4;
 
 /// Served by every node.
 #[derive(Debug, Serialize, Deserialize)]
